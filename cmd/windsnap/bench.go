@@ -28,6 +28,7 @@ var bench = &cobra.Command{
 type benchFlags struct {
 	story.Options
 	dir, prepare    string
+	profiles        string
 	length, startIn time.Duration
 	json            bool
 }
@@ -56,6 +57,9 @@ func init() {
 	for _, cmd := range []*cobra.Command{bench, attach, figures} {
 		cmd.Flags().BoolVar(&f.json, "json", false, "print the figures as one line of JSON")
 	}
+	for _, cmd := range []*cobra.Command{bench, attach} {
+		cmd.Flags().StringVar(&f.profiles, "profiles", "", "keep each machine's processor and heap profiles in this `folder`")
+	}
 	bench.AddCommand(attach, figures)
 	root.AddCommand(bench)
 }
@@ -78,6 +82,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
+		run.Profiles = f.profiles
 		err = run.Bench(cmd.Context(), cmd.ErrOrStderr())
 		if run.Stop(); err != nil {
 			return err
@@ -111,6 +116,7 @@ func (f *benchFlags) attach(cmd *cobra.Command, dir string, play bool) error {
 	case play && !run.Record.Ended.IsZero():
 		return fmt.Errorf("%s has been played already: prepare a new folder", dir)
 	case play:
+		run.Profiles = f.profiles
 		if err := run.Bench(cmd.Context(), cmd.ErrOrStderr()); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package web
 import (
 	"fmt"
 	"net/http"
+	"net/http/pprof"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
@@ -86,6 +87,9 @@ func (s *Server) routes() []Route {
 		s.v1("POST /certificates", api.Admin, s.atHQ(s.enrolment.AddGatewayCertificate)),
 		s.v1("DELETE /certificates/{farm}/{name}", api.Admin, s.atHQ(s.enrolment.RevokeCertificate)),
 		{"GET /metrics", api.Viewer, s.metrics()},
+		{"GET /debug/pprof/{name}", api.Admin, http.HandlerFunc(pprof.Index)},
+		{"GET /debug/pprof/profile", api.Admin, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/trace", api.Admin, http.HandlerFunc(pprof.Trace)},
 		s.v1("POST /faults", api.Admin, s.inject),
 
 		s.v1("GET /users", api.Admin, s.signin.ListUsers),

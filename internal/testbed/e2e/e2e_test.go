@@ -166,7 +166,13 @@ func TestAScenarioOnNamedHosts(t *testing.T) {
 	for n := 1; n <= 3; n++ {
 		hosts = append(hosts, start(t, "up", "--dir", dir, "--host", fmt.Sprint(subnet, ".", n)))
 	}
-	played := figures(start(t, "bench", "attach", dir, "--json"))
+	profiles := t.TempDir()
+	played := figures(start(t, "bench", "attach", dir, "--json", "--profiles", profiles))
+	for _, pattern := range []string{"f1-edge-1.cpu.*", "f1-edge-3.heap.*", "hq-1.cpu.*"} {
+		if kept, _ := filepath.Glob(filepath.Join(profiles, pattern)); kept == nil {
+			t.Errorf("no profile %s was kept", pattern)
+		}
+	}
 	for _, host := range hosts {
 		host.signal(syscall.SIGINT)
 		host.status()

@@ -1,13 +1,13 @@
 package launch
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
@@ -134,28 +134,40 @@ func (c *Cluster) read(n *Node, full bool) Reading {
 	return r
 }
 
-// goroutines reads their number from a node's metrics.
-func (l *Layout) goroutines(ctx context.Context, n *Node) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, metricsWithin)
+// Fetch returns what a node serves an admin at a path outside its API.
+func (l *Layout) Fetch(ctx context.Context, n *Node, path string, within time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	options, err1 := l.Profile(n).Options()
-	request, err2 := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+"/metrics", nil)
+	request, err2 := http.NewRequestWithContext(ctx, http.MethodGet, n.URL()+path, nil)
 	if err := errors.Join(err1, err2); err != nil {
-		return 0, err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(options.Token))
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: options.RootCAs}, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if count, found := strings.CutPrefix(lines.Text(), "go_goroutines "); found {
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s for %s", n.Name, response.Status, path)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// goroutines reads their number from a node's metrics.
+func (l *Layout) goroutines(ctx context.Context, n *Node) (int, error) {
+	metrics, err := l.Fetch(ctx, n, "/metrics", metricsWithin)
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.SplitSeq(string(metrics), "\n") {
+		if count, found := strings.CutPrefix(line, "go_goroutines "); found {
 			return strconv.Atoi(count)
 		}
 	}
-	return 0, fmt.Errorf("%s answered %s, with no count of goroutines", n.Name, response.Status)
+	return 0, fmt.Errorf("%s gave no count of goroutines", n.Name)
 }
 
 // folderBytes leaves out files that vanish under it.

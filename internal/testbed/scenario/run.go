@@ -34,6 +34,8 @@ type Run struct {
 	Say func(format string, args ...any)
 	// Observe, if set, is called every second during Play with the alerts so far.
 	Observe func(ctx context.Context, alerts []*record.Alert)
+	// Profiles, if set, is a folder for the processor and heap profiles of the edges and headquarters.
+	Profiles string
 
 	cluster *launch.Cluster // Nil if the nodes were started by hand, on their hosts.
 	mu      sync.Mutex      // Guards Record and heard during Play.
@@ -220,6 +222,11 @@ func (r *Run) play(ctx context.Context) error {
 	}
 	for _, n := range r.Layout.Find(launch.HQ, 0) {
 		background(func() error { return r.pollHealth(ctx, n) })
+	}
+	if r.Profiles != "" {
+		for _, n := range slices.Concat(r.Layout.Find(launch.HQ, 0), r.Layout.Find(launch.Edge, 0)) {
+			background(func() error { return r.keepProfiles(ctx, n) })
+		}
 	}
 	for _, f := range r.Record.Story.Faults {
 		background(func() error { return r.strike(ctx, f) })
