@@ -20,7 +20,6 @@ import (
 // changed something since the loop that reads them last looked.
 type control struct {
 	table                   atomic.Pointer[route.Table]
-	unled                   atomic.Int64 // Not zero while there is no leader.
 	retired                 atomic.Bool
 	routing, sealing        atomic.Bool
 	routedAt                atomic.Uint64 // The ledger's RoutingAt that the stages and the keeper have been given.

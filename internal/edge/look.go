@@ -40,7 +40,6 @@ func (e *Edge) look(beat bool) {
 	}
 	e.mesh.TradeLives(e.presence.Trade)
 	e.presence.Step(time.Now(), sight)
-	e.unled.Store(int64(max(0, e.verdict().Lead-presence.Unsound)))
 	e.retired.Store(e.ledger.Retired())
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -202,7 +203,7 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for chans.Sleep(ctx, 2*mesh.Beat) && e.unled.Load() == 0 {
+		for chans.Sleep(ctx, 2*mesh.Beat) && e.verdict().Lead < presence.Unled {
 		}
 		cancel()
 	}()

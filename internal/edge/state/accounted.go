@@ -1,6 +1,12 @@
 package state
 
-import "github.com/windsnap/windsnap/internal/sample"
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// rejudgedFor is how old a silence may be, and yet be judged again when an edge returns. The logs have at least that by default.
+const rejudgedFor = sample.Hour
 
 // noteThrough takes a working edge's word that the ledger now knows of all that it had heard up to some time.
 func (a *applier) noteThrough(r *Report) {
@@ -11,7 +17,32 @@ func (a *applier) noteThrough(r *Report) {
 		a.Accounted = map[string]sample.Time{}
 	}
 	a.relistStrays(r.Edge)
+	before := a.AccountedThrough()
 	a.Accounted[r.Edge] = max(a.Accounted[r.Edge], r.Through)
+	a.rejudgeSilences(sample.Span{From: before, To: a.AccountedThrough()})
+}
+
+// rejudgeSilences is for a span that the last edge has just accounted for. Gateways that stayed with
+// that one seemed silent to the rest, and silences that were confirmed meanwhile say that they lack its word.
+func (a *applier) rejudgeSilences(accounted sample.Span) {
+	for _, still := range a.Standstills {
+		if accounted.Has(still.Span.To) {
+			a.list(Late{Span: still.Span, Deaf: true})
+		}
+	}
+	if accounted.Len() <= Pause {
+		return
+	}
+	accounted.From = max(accounted.From, a.now-rejudgedFor)
+	doubted := map[Slot]sample.Time{}
+	for _, id := range a.Order {
+		alert := a.Alerts[id]
+		lacksIt := alert.Standing == records.Confirmed && len(alert.Without) > 0 && accounted.Has(alert.Time)
+		if lacksIt && doubted[alert.Slot] != alert.Time && a.Rules[alert.Watch].Plan.LongestSilence() > 0 {
+			a.doubt(alert.Slot, alert.Time)
+			doubted[alert.Slot] = alert.Time
+		}
+	}
 }
 
 // AccountedThrough returns the time up to which every edge has told of all that it heard. A gateway may

@@ -23,7 +23,7 @@ func TestTheLedgerIsTurnedBackAfterItsClocksWereAhead(t *testing.T) {
 	l.setRules(sample.Hour, hot, smoothed)
 	l.apply(20*second, state.Command{TurnBack: true})
 	future := between(20*second, 2*sample.Hour)
-	if l.Now != future.From || l.SeemsDeaf(sample.Spans{future}, l.Now).Meets(future) {
+	if l.Now != future.From || l.Deaf.Meets(future) {
 		t.Errorf("its time is %v, and it is deaf in %v", l.Now, l.Deaf)
 	}
 	for slot, task := range l.Tasks {

@@ -1,31 +1,33 @@
 package state
 
 import (
-	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Pause is how long the ledger, or a log, must stand still for the farm to seem down. Every edge commits once a second.
+// This file keeps when the farm was listening. While the ledger moves, it is. A time in which the ledger
+// stood still is deaf, and so nobody's silence, until some edge's diary shows otherwise.
+
+// Pause is how long the ledger must stand still for the farm to seem down. Every edge commits once a second.
 const Pause = 4 * sample.Second
 
-// Standstill is a time without a quorum, and the edges that have yet to say what they heard in it.
-// Gateways that stayed with one of those seem silent to the rest.
+// Standstill is a time without a quorum, and how many edges the farm then had.
 type Standstill struct {
-	Span  sample.Span
-	Edges []string
+	Span sample.Span
+	Size int
 }
 
 // noteTime takes for deaf the time since the last command, if that is long or no edge has run through it.
-// What the logs show was heard in it is then taken out again (noteHeard).
 func (a *applier) noteTime(c *Command) {
 	allRestarted := c.View != nil && c.View.Epoch == a.View.Epoch && !a.View.sharesAProcess(c.View.Edges)
 	if a.Now != 0 && (a.now-a.Now > Pause || allRestarted) {
 		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
 		deaf := sample.Span{From: a.Now, To: a.now}
 		a.Deaf = recent.Add(deaf)
-		a.Standstills = append(a.Standstills, Standstill{deaf, slices.Sorted(maps.Keys(a.View.Edges))})
+		a.Standstills = slices.DeleteFunc(a.Standstills, func(still Standstill) bool { return still.Span.To < a.now-LateLimit })
+		a.Standstills = append(a.Standstills, Standstill{deaf, len(a.View.Edges)})
 		a.list(Late{Span: deaf, Deaf: true})
 		a.Changes.Routing = true
 	}
@@ -42,61 +44,52 @@ func (v View) sharesAProcess(next map[string]Member) bool {
 	return false
 }
 
-// SeemsDeaf returns the parts of some spans that the ledger has as deaf, or will if it next moves at now.
-func (s *State) SeemsDeaf(spans sample.Spans, now sample.Time) sample.Spans {
-	deaf := s.Deaf
-	if now-s.Now > Pause {
-		deaf = deaf.Add(sample.Span{From: s.Now, To: sample.Forever})
+// Listening splits the times that the ledger has as deaf, or will if it next moves at now, by what an edge's diary shows.
+func (s *State) Listening(diary presence.Diary, now sample.Time) (deaf, listened sample.Spans) {
+	deaf, stills := s.Deaf, s.Standstills
+	if since := (sample.Span{From: s.Now, To: now}); since.Len() > Pause {
+		deaf, stills = deaf.Add(since), append(slices.Clip(stills), Standstill{since, len(s.View.Edges)})
 	}
-	return spans.Minus(spans.Minus(deaf))
+	for _, still := range stills {
+		for _, span := range deaf.Clip(still.Span) {
+			listened = listened.Union(diary.Listened(span, still.Size))
+		}
+	}
+	return deaf.Minus(listened), listened
 }
 
-// noteHeard takes an edge's word that it was listening in some spans, as it can without a quorum.
+// noteHeard takes an edge's word that the farm was listening in some spans.
 func (a *applier) noteHeard(r *Report) {
-	a.wasListening(a.SeemsDeaf(r.Heard, a.Now))
-	// What is left may be only the moment in which gateways went from one edge to another.
-	a.wasListening(slices.DeleteFunc(slices.Clone(a.Deaf), func(span sample.Span) bool { return span.Len() > Pause || span.From < r.Started }))
-	if a.View.Works(r.Edge, r.As) {
-		a.noteAccounted(r.Edge)
-	}
-}
-
-func (a *applier) wasListening(spans sample.Spans) {
-	for _, span := range spans {
+	for _, span := range a.Deaf.Minus(a.Deaf.Minus(r.Heard)) {
 		a.Deaf = a.Deaf.Minus(sample.Spans{span})
 		a.list(Late{Span: span, Deaf: true})
 		a.Changes.Routing = true
 	}
 }
 
-// noteAccounted notes that an edge has reported, and that all the others can read its log. Silences are then judged again.
-func (a *applier) noteAccounted(edge string) {
-	a.Standstills = slices.DeleteFunc(a.Standstills, func(still Standstill) bool { return still.Span.To < a.now-LateLimit })
-	for i := range a.Standstills {
-		still := &a.Standstills[i]
-		if len(still.Edges) == 0 {
-			continue
-		}
-		still.Edges = slices.DeleteFunc(still.Edges, func(other string) bool {
-			_, isMember := a.View.Edges[other]
-			return !isMember || other == edge && a.now >= still.Span.To
-		})
-		if len(still.Edges) == 0 {
-			a.list(Late{Span: still.Span, Deaf: true})
-		}
-	}
-}
-
 // HeardSingly returns the parts of a span in which only one edge's log may show that a gateway was heard.
-// Some edge has yet to account for the first, and all have for the second.
+// It leaves out those that some edge has yet to account for.
 func (s *State) HeardSingly(span sample.Span) sample.Spans {
 	var accounted sample.Spans
+	through := s.AccountedThrough()
 	for _, still := range s.Standstills {
-		if len(still.Edges) == 0 {
+		if still.Span.To <= through {
 			accounted = accounted.Add(still.Span)
 		}
 	}
 	// What came in the moments before and after a blackout was soon copied.
 	isMoment := func(part sample.Span) bool { return part.Len() <= Pause }
 	return slices.DeleteFunc(accounted.Minus(s.Deaf), isMoment).Clip(span)
+}
+
+// SilencesUnjudged returns when a line may lack a "silent" alert, if nobody listened in some spans. Each count starts afresh after one.
+func (s *State) SilencesUnjudged(line *Line, unheard sample.Spans) (spans sample.Spans) {
+	count := s.Rules[line.Latest()].Plan.LongestSilence()
+	if count == 0 {
+		return nil
+	}
+	for _, span := range unheard.Clip(line.Span) {
+		spans = spans.Add(sample.Span{From: span.From, To: span.To + count})
+	}
+	return spans
 }

@@ -1,0 +1,38 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// One edge runs on, cut off from everything, while the others are down. Its gateways never stop.
+func TestALoneEdgeThatIsCutOffMakesNoSilence(t *testing.T) {
+	s := small(silent)
+	s.add(away(pause, 1, 5_000, 30_000), away(kill, 2, 5_000, 30_000), away(kill, 3, 5_000, 30_000))
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) > 0 {
+			r.Errorf("it has raised %s", r.describeListed())
+		}
+	})
+}
+
+// With no quorum and no gateway, two edges hear each other. Both lose power before they can tell the ledger.
+func TestListeningOutlivesARestart(t *testing.T) {
+	s := small(silent)
+	s.edges, s.turbines = 4, 1
+	s.add(away(kill, 3, 2_000, 50_000), away(kill, 4, 2_000, 50_000), away(powerOff, 1, 30_000, 32_000), away(powerOff, 2, 30_000, 32_000))
+	s.befall(0, sim.Silence, 10*second, 18*second, 0)
+	play(t, s, nil, standing(1))
+}
+
+// The node's edge is alone from 42 s, and hears it until 54 s.
+func TestAQuietNodeInABlackoutAfterALostQuorum(t *testing.T) {
+	s := small(savesSwitch)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}}
+	s.gateways = []habit{{protocol: batch, components: components}, {protocol: sparkplug, components: []string{tapComponent}, every: 500 * milli}}
+	s.add(away(powerOff, 1, 42_000, 56_000), away(powerOff, 3, 42_000, 56_000))
+	s.add(away(powerOff, 2, 54_000, 56_000))
+	s.trip(savesSwitch, 1, 1, 35*second)
+	play(t, s, nil, standing(1))
+}
