@@ -23,7 +23,7 @@ type Missing struct {
 }
 
 // Explain returns the logs' losses of a kind that may have been of the last copy. The first reason for a time counts.
-// One log's loss is none if the other copy's disk has been there ever since. It is not final until every log has answered.
+// One log's loss is none if the other copy's disk has been there ever since, or a census has made up for it. It is not final until every log has answered.
 func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 	for i := range g.logs {
 		for _, loss := range g.logs[i].Lost {
@@ -35,6 +35,7 @@ func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 			switch {
 			case loss.Reason == records.CopiesLost: // That is the farm's word, and not one log's.
 				final = sample.Spans{loss.Span}
+			case loss.Mended:
 			case g.uncovered > 0:
 				missing = appendMissing(missing, final.Holes(loss.Span), Missing{Reason: records.EdgesAway, Lasts: like.Lasts})
 			case loss.Reason == records.DiskFailed:

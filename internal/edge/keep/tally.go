@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // basis is all that can cost the farm a copy. An edge's count holds until it changes.
@@ -26,6 +27,8 @@ type tally struct {
 	Clean basis
 	// LoneThrough is up to when that may not hold: it has lost entries to damage, or had some that were too old for another log.
 	LoneThrough sample.Time `cbor:",omitempty"`
+	// DroppedThrough is up to when a budget, its own or another log's, has left entries with fewer than two copies.
+	DroppedThrough sample.Time `cbor:",omitempty"`
 }
 
 type tallyRequest struct {
@@ -44,10 +47,10 @@ func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, 
 		}
 	}
 	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps(), Used: k.log.Last() != 0}
-	damaged := k.log.DamagedThrough()
+	damaged, dropped := k.log.LacksThrough(records.DiskFailed), k.log.LacksThrough(records.HoldFull, records.OutboxFull)
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	t.LoneThrough = max(damaged, k.count.expiredThrough)
+	t.LoneThrough, t.DroppedThrough = max(damaged, k.count.expiredThrough), max(dropped, k.count.expiredThrough)
 	if !k.count.again {
 		t.Clean = k.count.clean
 	}
@@ -66,10 +69,11 @@ func (k *Keeper) pin(ctx context.Context) error {
 
 // poll is the tallies of all the edges that are not down in one view.
 type poll struct {
-	table *route.Table
-	basis basis
-	disks map[string]disk
-	used  bool // Some log has had an entry.
+	table   *route.Table
+	basis   basis
+	tallies map[string]tally
+	disks   map[string]disk
+	used    bool // Some log has had an entry.
 	// loneThrough is the latest of the tallies'.
 	loneThrough sample.Time
 	// counting is the edges that have yet to find all their entries on a second disk.
@@ -82,9 +86,8 @@ func (k *Keeper) poll(ctx context.Context, request tallyRequest) (*poll, error) 
 	if table == nil || table.Member.Role != state.Live {
 		return nil, fmt.Errorf("%s is still catching up with its farm", k.Self)
 	}
-	p := &poll{table: table, basis: basis{Epoch: table.View.Epoch}, disks: map[string]disk{}}
+	p := &poll{table: table, basis: basis{Epoch: table.View.Epoch}, tallies: map[string]tally{}, disks: map[string]disk{}}
 	edges := table.View.With(state.Live, state.Joining)
-	clean := map[string]basis{}
 	for _, edge := range edges {
 		t, err := k.tally.Call(ctx, edge, request)
 		if err != nil {
@@ -96,10 +99,10 @@ func (k *Keeper) poll(ctx context.Context, request tallyRequest) (*poll, error) 
 		p.basis.Mishaps += t.Mishaps
 		p.used = p.used || t.Used
 		p.loneThrough = max(p.loneThrough, t.LoneThrough)
-		p.disks[edge], clean[edge] = t.Disk, t.Clean
+		p.disks[edge], p.tallies[edge] = t.Disk, t
 	}
 	for _, edge := range edges {
-		if clean[edge] != p.basis {
+		if p.tallies[edge].Clean != p.basis {
 			p.counting = append(p.counting, edge)
 		}
 	}
@@ -112,8 +115,24 @@ func (k *Keeper) record(ctx context.Context, p *poll) error {
 		return nil
 	}
 	next, ok := nextCensus(p)
-	if !ok || next.Equal(p.table.Census) {
+	if !ok {
 		return nil
 	}
-	return k.Commit(ctx, state.Command{Census: &next})
+	if !next.Equal(p.table.Census) {
+		return k.Commit(ctx, state.Command{Census: &next})
+	}
+	k.log.Mend(p.pairedAfter(k.Self), p.tallies[k.Self].Mishaps)
+	return nil
+}
+
+// pairedAfter returns the time after which another log had all that one edge's has lost. It is for a poll that the ledger has recorded.
+func (p *poll) pairedAfter(self string) sample.Time {
+	after := doubtOf(p.table, p.disks).unpairedDamage
+	for edge, t := range p.tallies {
+		after = max(after, t.DroppedThrough)
+		if edge != self && t.LoneThrough != 0 {
+			after = max(after, t.LoneThrough+carryPause) // A damaged change would have stayed in force.
+		}
+	}
+	return after
 }

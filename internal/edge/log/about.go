@@ -12,8 +12,8 @@ import (
 
 const (
 	aboutName = "about"
-	// version is that of all the folder's files.
-	version = 1
+	// version is that of all the folder's files. Version 1 lacks some kinds of entry, and differs in nothing else.
+	version = 2
 )
 
 // about is what a log knows beside its entries. Its file is one blob.
@@ -27,6 +27,8 @@ type about struct {
 	// Stops is the latest spans from the log's last stamp to its next opening. It has no stamp in those.
 	Stops sample.Spans `cbor:",omitempty"`
 	Roll  []rolled     `cbor:",omitempty"`
+	// MendedAfter, if set, is the time after which the farm has made up for all of the log's damage.
+	MendedAfter sample.Time `cbor:",omitempty"`
 }
 
 // keptStops is how many restarts may pass before the farm can tell a log which stamps it once had.
@@ -88,25 +90,26 @@ func (a *about) lost(q Query) []Loss {
 	return lost
 }
 
-// DamagedThrough returns the end of the last span that the log remembers having lost to damage, or zero.
-// Damage that this process has found may so far show only in Mishaps.
-func (l *Log) DamagedThrough() (through sample.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	note := func(spans sample.Spans) {
-		if len(spans) > 0 {
-			through = max(through, spans[len(spans)-1].To)
-		}
+// lostThrough returns the end of the last span that was lost for a reason, or zero.
+func (a *about) lostThrough(reason records.Reason) (through sample.Time) {
+	if reason == records.DiskFailed {
+		through = lastOf(a.Unnamed)
 	}
-	note(l.about.Unnamed)
-	for _, rows := range l.about.Lost {
+	for _, rows := range a.Lost {
 		for _, row := range rows {
-			if row.Reason == records.DiskFailed {
-				note(row.Spans)
+			if row.Reason == reason {
+				through = max(through, lastOf(row.Spans))
 			}
 		}
 	}
 	return through
+}
+
+func lastOf(spans sample.Spans) sample.Time {
+	if len(spans) == 0 {
+		return 0
+	}
+	return spans[len(spans)-1].To
 }
 
 // hasDropped reports whether a budget has ever cost an entry.
@@ -163,6 +166,9 @@ func (a about) with(drafts map[int]lossDraft) about {
 }
 
 func (l *Log) saveAbout(a about) error {
+	if l.damagedAgain.Load() {
+		a.MendedAfter = 0
+	}
 	blob, _ := appendBlob(nil, records.Marshal(a))
 	return l.writeFile(aboutName, blob)
 }

@@ -77,6 +77,8 @@ type Log struct {
 
 	sifting chan struct{} // Held from a sift's look at the pins until its losses are noted.
 	forgone forgone
+	// damagedAgain says that damage has been found since about.MendedAfter was set. Changing it needs mu.
+	damagedAgain atomic.Bool
 
 	mu           sync.Mutex
 	segments     []*segment // By rising stamp. The slice is replaced or appended to, never changed.

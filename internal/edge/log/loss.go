@@ -15,6 +15,8 @@ type Loss struct {
 	Kinds  sample.Kinds
 	Span   sample.Span
 	Reason records.Reason // HoldFull, OutboxFull or DiskFailed.
+	// Mended says that a census has since found two copies of all that was lost.
+	Mended bool `cbor:",omitempty"`
 }
 
 // maxLostSpans is how many spans are remembered for one kind and reason. The earliest are forgotten.

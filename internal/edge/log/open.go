@@ -70,6 +70,7 @@ func (l *Log) recover() error {
 		l.segments = append(l.segments, s)
 	}
 	l.callRoll()
+	l.damagedAgain.Store(!l.troubledAt[records.DiskFailed].IsZero())
 	l.synced = l.last
 	if i := slices.IndexFunc(l.segments, func(s *segment) bool { return !s.packed }); i >= 0 {
 		l.synced = l.segments[i].first - 1
@@ -108,8 +109,11 @@ func (l *Log) readAbout() error {
 	if err := records.Unmarshal(encoded, &l.about); err != nil {
 		return err
 	}
-	if l.about.Version != version {
+	if l.about.Version > version {
 		return fmt.Errorf("it has version %d, which a later release of windsnap wrote", l.about.Version)
+	}
+	if l.about.Version < version {
+		l.about.Version, l.aboutUnsaved = version, true
 	}
 	return nil
 }

@@ -35,6 +35,7 @@ func (l *Log) Read(q Query) Found {
 		if r.readSpan() == nil && r.readNextBatches() == nil {
 			r.found.Entries = r.entries()
 			r.found.Lost = append(r.found.Lost, r.damage.rows().within(q)...)
+			l.markMended(&r.found)
 			return r.found
 		}
 	}

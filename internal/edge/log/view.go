@@ -70,6 +70,7 @@ func (l *Log) unreadable(s *segment, blob place, err error) error {
 	if present && !slices.Contains(s.damaged, blob) {
 		s.damaged = append(s.damaged, blob)
 		l.mishaps++
+		l.damagedAgain.Store(true)
 	}
 	l.mu.Unlock()
 	if !present {

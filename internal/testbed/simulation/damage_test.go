@@ -12,6 +12,10 @@ import (
 // The farm has made up for the new disk long before the damage, so every sample has a good copy throughout.
 func TestSilenceBesideDamageAfterANewDisk(t *testing.T) { playSilenceBesideDamage(t, 100_000, 50_000) }
 
+func TestSilenceBesideDamageBeforeANewDisk(t *testing.T) {
+	playSilenceBesideDamage(t, 100_000, 150_000)
+}
+
 // playSilenceBesideDamage takes the milliseconds at which one edge's blocks are damaged, and another gets a new disk.
 func playSilenceBesideDamage(t *testing.T, damaged, wiped sample.Time) {
 	s := small(rawLimit)
