@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -14,25 +15,19 @@ import (
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 	g := gather(had, shape)
 	var body []byte
-	for _, l := range g.lives {
-		for _, notice := range l.inForce(l.gateway, at) {
-			body = appendCarried(body, notice)
-		}
-		if len(l.replays) > 0 {
-			body = appendCarried(body, l.replays[max(0, countThrough(l.replays, at)-1)])
-		}
-	}
+	var notices []lastvalue.Notice
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		for _, notice := range s.noticesInForce(at, &g.lives) {
-			body = appendCarried(body, notice)
-			if replay := g.lives.of(notice.Gateway).replayOf(notice.Farm()); replay != nil {
-				body = appendCarried(body, *replay)
-			}
+		wills := s.dropOldWills(at)
+		for _, n := range s.value.InForce(at, wills, &g.origins) {
+			body, notices = appendCarried(body, loggedOf(&n, i)), append(notices, n)
 		}
 		for _, l := range s.lastSaid(at) {
 			body = appendCarried(body, l)
 		}
+	}
+	for _, n := range g.origins.InForce(at, notices) {
+		body = appendCarried(body, loggedOf(&n, 0))
 	}
 	if body == nil {
 		return nil
@@ -42,6 +37,7 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 
 // lastSaid returns all samples of the last time up to at, so that a resend of them is still known for one.
 // What was put aside of their messages goes too: without it, the rest of a message could pass for a resend.
+// So do those before a will, which hold again when it ends.
 func (s *sensor) lastSaid(at sample.Time) []logged {
 	n := countThrough(s.kept, at)
 	if n == 0 {
@@ -57,6 +53,9 @@ func (s *sensor) lastSaid(at sample.Time) []logged {
 		if messages[l.entry] {
 			said = append(said, l)
 		}
+	}
+	if !slices.ContainsFunc(said, func(l logged) bool { return !l.isWill() }) {
+		return append(s.lastSaid(last-1), said...)
 	}
 	return said
 }

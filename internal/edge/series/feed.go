@@ -102,12 +102,10 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		return e.Span.From < f.through || endsHole
 	}
 
-	for _, l := range g.lives {
-		l.forgetSigns(f.through - g.shape.memory()) // A sparse backlog would pile them up.
-	}
-	alive := g.lives.aliveThrough(f.through)
+	g.origins.ForgetSigns(f.through - g.shape.memory()) // A sparse backlog would pile them up.
+	alive := g.origins.Alive(f.through)
 	earliest := g.addField(e)
-	revives := g.sensors != nil && !slices.Equal(alive, g.lives.aliveThrough(f.through))
+	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))
 	closesGap := f.settle(e)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
@@ -277,16 +275,16 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 	var changed sample.Time
 	var reached []sample.Time // By each sensor's gateway.
 	for i := range g.sensors {
-		s := &g.sensors[i]
+		s := g.sensors[i].served()
 		n := s.servedThrough(now + mostAhead)
 		if n == 0 {
 			continue
 		}
 		change := &s.kept[n-1]
 		changed = max(changed, change.at())
-		l := g.lives.of(change.Gateway)
-		if l.isFollowedAt(change, now+1, false) {
-			reached = append(reached, min(l.clock.newest, unfollowed+l.clock.ahead))
+		if origin, isWatched := g.origins.Watching(change.change(), now+1); isWatched {
+			c := g.clockOf(origin)
+			reached = append(reached, min(c.newest, unfollowed+c.ahead))
 		} else {
 			reached = append(reached, unfollowed+aheadBy(change.Farm(), change.arrived))
 		}

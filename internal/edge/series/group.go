@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -60,7 +61,7 @@ func Latest(had []log.Entry, shape Shape) []sample.Point {
 	g := gather(had, shape)
 	latest := make([]sample.Point, shape.Sensors)
 	for i := range g.sensors {
-		if kept := g.sensors[i].kept; len(kept) > 0 {
+		if kept := g.sensors[i].served().kept; len(kept) > 0 {
 			latest[i] = kept[len(kept)-1].point()
 		}
 	}
@@ -84,15 +85,19 @@ type group struct {
 	shape   Shape
 	batches batches
 	sensors []sensor // Nil until there is a field reading.
-	lives   lives
+	origins lastvalue.Lives
+	lives   []*life
 	voided  map[log.ID]bool
 	stalls  map[log.ID]sample.Span
 	emptied sample.Spans // Of the Void entries.
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
-	forgot  sample.Time // When forget last went through the sensors.
+	forgot sample.Time // When forget last went through the sensors.
+	// columns, unsure and moved are of the last span whose points were read.
 	columns [][]sample.Point
+	unsure  records.Caveats
+	moved   sample.Spans
 	spare   [][]logged // Buffers for its sensors' samples.
 }
 
@@ -147,7 +152,7 @@ func (g *group) add(e *log.Entry) {
 func (g *group) addField(e *log.Entry) sample.Time {
 	earliest := sample.Forever
 	if g.shape.OnChange && e.Flags == 0 {
-		g.lives.of(0).addPeriodic(e)
+		g.addSign(e, &Reading{Mode: Alive})
 	}
 	var place int32
 	for kind, section := range e.FieldSections {
@@ -165,7 +170,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 				continue
 			}
 			if r.Mode == Alive {
-				g.lives.of(r.Gateway).addPeriodic(e)
+				g.addSign(e, &r)
 				continue
 			}
 			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
@@ -181,7 +186,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 				g.hearLate(int(r.Sensor), e.Arrived)
 			}
 			if g.shape.OnChange {
-				g.lives.of(r.Gateway).addSign(e, sample.Span{From: r.Farm() - 1, To: r.Farm() + NudgeRoom})
+				g.addSign(e, &r)
 			}
 		}
 	}
@@ -192,20 +197,17 @@ func (g *group) addReading(l logged) {
 	switch {
 	case l.Mode == Stalled:
 		g.addStall(l)
-	case l.Mode == Follow:
-		g.lives.of(l.Gateway).follows.add(l.Farm())
-	case l.Mode == Unfollow:
-		g.lives.of(l.Gateway).addUnfollow(l)
-	case l.Mode == Replay:
-		g.lives.of(l.Gateway).addReplay(l)
+	case !l.IsSample():
+		g.addNotice(&l)
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
-	case l.IsSample() && g.voided[l.entry]:
+	case g.voided[l.entry]:
 		g.sensor(l.Sensor)
-	case l.IsSample():
+	default:
 		s := g.sensor(l.Sensor)
 		s.kept = append(s.kept, l)
-	default:
-		g.sensor(l.Sensor).addNotice(l)
+		if g.shape.OnChange {
+			s.addReport(&l)
+		}
 	}
 }
 
@@ -244,6 +246,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
 	out.Runs, out.Caveats = g.pack(points), g.timings(span)
+	out.Caveats, out.Emptied = append(out.Caveats, g.unsure...).Joined(), g.moved
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
 		out.HeardApart = !slices.EqualFunc(points, hearings, isHeardAsServed)
@@ -293,16 +296,17 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 		g.columns = make([][]sample.Point, g.shape.Sensors)
 	}
 	var gaps, doubts sample.Spans
+	g.unsure, g.moved = nil, nil
 	for i := range g.columns {
 		points := g.columns[i][:0]
 		switch {
 		case g.sensors == nil:
 			gaps = append(gaps, span)
 		case g.shape.OnChange:
-			var unknown, doubted sample.Spans
-			points, unknown, doubted = g.sensors[i].appendChanges(points, span, &g.lives, false)
+			var v lastvalue.Verdict
+			points, v = g.appendChanges(points, i, span)
 			points = g.dropRestatedByBatches(points)
-			gaps, doubts = append(gaps, unknown...), doubts.Union(doubted)
+			gaps, doubts, g.unsure = append(gaps, v.Unknown...), doubts.Union(v.Doubted), append(g.unsure, v.Unsure...)
 		default:
 			points = g.sensors[i].appendPeriodic(points, span, g.shape.Period)
 			gaps = g.sensors[i].appendGaps(gaps, span, g.shape.Period)
@@ -363,16 +367,10 @@ func (g *group) forget(t sample.Time) {
 	g.forgot = t
 	t -= g.shape.memory()
 	maps.DeleteFunc(g.stalls, func(_ log.ID, stall sample.Span) bool { return stall.To < t })
-	oldestDoubt := t
-	for i := range g.sensors {
-		s := &g.sensors[i]
-		s.forget(t)
-		s.forgetNotices(t, &g.lives)
-		if i := slices.IndexFunc(s.notices, func(l logged) bool { return l.Mode == Doubt }); i >= 0 {
-			oldestDoubt = min(oldestDoubt, s.notices[i].Farm())
-		}
+	if g.shape.OnChange {
+		g.forgetNotices(t)
 	}
-	for _, l := range g.lives {
-		l.forget(t, oldestDoubt-AliveGap)
+	for i := range g.sensors {
+		g.sensors[i].forget(t)
 	}
 }

@@ -123,24 +123,7 @@ func (g *group) fieldHearings(s *sensor, span sample.Span) (heard []sample.Point
 	if !g.shape.OnChange {
 		return heard
 	}
-	points, _, _ := s.appendChanges(nil, span, &g.lives, true)
-	for _, p := range g.dropRestatedByBatches(points) {
-		if p.Quality&sample.Restated == 0 {
-			continue
-		}
-		h := hearing(p.Time)
-		if g.isPresumed(s, p.Time) {
-			h.Quality, h.Incarnation = sample.Presumed, sample.Stepped
-		}
-		heard = append(heard, h)
-	}
-	return heard
-}
-
-// isPresumed reports whether a value that is restated at some time rests on neither periodic samples nor a connection's birth.
-func (g *group) isPresumed(s *sensor, t sample.Time) bool {
-	change := &s.kept[s.servedThrough(t)-1]
-	return !g.lives.of(change.Gateway).isFollowedAt(change, t, true) && s.affirmedAt(t) == 0
+	return g.appendRestatedHearings(heard, s, span)
 }
 
 // isHeardAsServed reports whether a sensor's samples can stand for its hearings.

@@ -3,6 +3,7 @@ package series
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 )
 
@@ -13,7 +14,7 @@ func Lapsed(had []log.Entry, shape Shape, doubt Reading) (notices []Reading) {
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		hadValue := slices.ContainsFunc(s.kept, func(l logged) bool { return l.arrived < doubt.Time })
-		isLogged := slices.ContainsFunc(s.notices, func(l logged) bool { return l.Mode == Doubt && l.Time == doubt.Time })
+		isLogged := slices.ContainsFunc(s.value.Notices(), func(n lastvalue.Notice) bool { return n.Kind == lastvalue.Doubt && n.Time == doubt.Time })
 		if hadValue && !isLogged {
 			doubt.Sensor = uint16(i)
 			notices = append(notices, doubt)

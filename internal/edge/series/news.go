@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -33,9 +34,10 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 			return holesDiffer(g.batches.holes(window), with.holes(window)), false
 		}
 	}
-	oldStates, oldFollowed := g.states(window.To), g.followedGateways(window.To)
+	oldStates, oldFollowed, oldBeats := g.states(window.To), g.origins.Followed(window.To), g.origins.Beats(sample.Forever)
 	span, replaces = g.difference(e, window)
-	if !slices.Equal(oldStates, g.states(window.To)) || oldFollowed != g.followedGateways(window.To) {
+	movesPause := !slices.Equal(oldBeats, g.origins.Beats(sample.Forever))
+	if movesPause || !slices.Equal(oldStates, g.states(window.To)) || oldFollowed != g.origins.Followed(window.To) {
 		lasting := sample.Span{From: e.Span.From, To: sample.Forever}
 		// Other sensors may have values later on, which had doesn't show.
 		onlyValue := shape.Sensors == 1 && oldStates[0].time == 0
@@ -112,23 +114,13 @@ func holesDiffer(a, b []Hole) sample.Span {
 	return span
 }
 
-// followedGateways counts those whose later changes will depend on their signs of life.
-func (g *group) followedGateways(t sample.Time) int {
-	count := 0
-	for _, l := range g.lives {
-		if l.isCurrent(t) {
-			count++
-		}
-	}
-	return count
-}
-
 // state is all that a report-on-change sensor's past means for its future.
 type state struct {
 	time, offset, arrived sample.Time
 	affirmed              sample.Time // The birth in force, which may void a later Doubt.
 	value                 uint64
-	gateway               uint32
+	origin                lastvalue.Origin
+	unsure                int // How many reasons it has.
 	quality               sample.Quality
 	doubted, followed     bool
 }
@@ -139,17 +131,18 @@ func (g *group) states(t sample.Time) []state {
 	}
 	states := make([]state, g.shape.Sensors)
 	for i := range g.sensors {
-		s := &g.sensors[i]
+		s := g.sensors[i].served()
 		n := countThrough(s.kept, t)
 		if n == 0 {
 			continue
 		}
 		change := &s.kept[n-1]
+		v := s.judge(n-1, sample.Span{From: t, To: t + 1}, &g.origins)
+		_, isWatched := g.origins.Watching(change.change(), t+1)
 		states[i] = state{
-			time: change.at(), offset: change.Offset, arrived: change.arrived, affirmed: s.affirmedAt(t),
-			value: math.Float64bits(change.Value), quality: change.Quality, gateway: change.Gateway,
-			doubted:  len(s.doubted(change, sample.Span{From: t, To: t + 1}, &g.lives)) > 0,
-			followed: g.lives.of(change.Gateway).isFollowedAt(change, t+1, false),
+			time: change.at(), offset: change.Offset, arrived: change.arrived, affirmed: s.value.AffirmedAt(t),
+			value: math.Float64bits(change.Value), quality: change.Quality, origin: change.origin(),
+			doubted: len(v.Doubted) > 0, unsure: len(v.Unsure), followed: isWatched,
 		}
 	}
 	return states

@@ -1,44 +1,190 @@
 package series
 
 import (
+	"iter"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/column"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// appendChanges appends a report-on-change sensor's samples in a span, with its value restated on each
-// whole second at which it is known. It also returns the parts of the span in which it is not, and those of them that are in doubt.
-// With asHeard, a gateway is alive when the farm heard it, and not at the times of its samples.
-func (s *sensor) appendChanges(points []sample.Point, span sample.Span, gateways *lives, asHeard bool) (_ []sample.Point, unknown, doubted sample.Spans) {
-	lo, hi := s.within(span)
-	for i := lo - 1; i < hi; i++ {
-		held := span
-		if i+1 < hi {
-			held.To = s.kept[i+1].at() - 1
+func (r *Reading) isWill() bool { return r.Traits&lastvalue.Will != 0 }
+
+func (l *logged) change() *lastvalue.Change {
+	return &lastvalue.Change{Origin: l.origin(), Dated: l.Farm(), At: l.at(), Arrived: l.arrived, Taker: l.entry.Taker, Value: l.Value, Traits: l.Traits}
+}
+
+func changesOf(list []logged) (changes []lastvalue.Change) {
+	for i := range list {
+		changes = append(changes, *list[i].change())
+	}
+	return changes
+}
+
+// served returns the sensor, to be read only, with its changes placed against its wills.
+func (s *sensor) served() *sensor {
+	served, _ := s.placed()
+	return served
+}
+
+// placed is served, and also returns the spans in which fewer entries may have given other samples.
+func (s *sensor) placed() (*sensor, sample.Spans) {
+	if !s.hasWill {
+		return s, nil
+	}
+	served := &sensor{value: s.value}
+	placed, moved := s.value.Place(changesOf(s.kept))
+	for _, p := range placed {
+		l := s.kept[p.Index]
+		if l.isUntimed() {
+			l.Time = p.Dated
 		}
-		if i < 0 {
-			unknown = unknown.Add(held)
-			continue
+		l.Offset, l.nudge, l.arrived = p.Dated-l.Time, int32(p.At-p.Dated), p.Arrived
+		served.kept = append(served.kept, l)
+	}
+	return served, moved
+}
+
+// dropOldWills drops the wills up to a time that don't bear on later times, and returns the rest.
+func (s *sensor) dropOldWills(t sample.Time) (wills []lastvalue.Change) {
+	if !s.hasWill {
+		return nil
+	}
+	var last sample.Time
+	for _, l := range s.served().kept {
+		if l.isWill() && l.Farm() <= t {
+			last = l.Farm()
 		}
-		change := &s.kept[i]
-		if i >= lo {
-			points = append(points, change.point())
-			held.From = change.at()
-		}
-		l := gateways.of(change.Gateway)
-		signs := l.sent
-		if asHeard {
-			signs = l.heard
-		}
-		doubts := s.doubted(change, held, gateways)
-		gaps := l.followed(change, asHeard).Clip(held).Minus(signs.alive()).Union(doubts)
-		for _, known := range gaps.Holes(held) {
-			const every = column.RestateEvery
-			for t := known.From - known.From%every + every; t <= known.To; t += every {
-				points = append(points, column.Restate(change.point(), t))
+	}
+	s.kept = slices.DeleteFunc(s.kept, func(l logged) bool { return l.isWill() && l.Farm() <= t && l.Farm() != last })
+	s.settled = len(s.kept)
+	return slices.DeleteFunc(changesOf(s.kept), func(c lastvalue.Change) bool { return c.Traits&lastvalue.Will == 0 })
+}
+
+// tenures splits a span at the sensor's changes. It gives each part with the index of the change that holds in it, or -1.
+func (s *sensor) tenures(span sample.Span) iter.Seq2[int, sample.Span] {
+	return func(yield func(int, sample.Span) bool) {
+		lo, hi := s.within(span)
+		for i := lo - 1; i < hi; i++ {
+			held := span
+			if i >= lo {
+				held.From = s.kept[i].at()
+			}
+			if i+1 < hi {
+				held.To = s.kept[i+1].at() - 1
+			}
+			if !yield(i, held) {
+				return
 			}
 		}
-		unknown = append(unknown, gaps...)
-		doubted = append(doubted, doubts...)
 	}
-	return points, unknown, doubted
+}
+
+func (s *sensor) judge(i int, held sample.Span, lives *lastvalue.Lives) lastvalue.Verdict {
+	const mostTied = 16 // So that the work for a change is bounded.
+	tied := s.kept[max(i-mostTied, countThrough(s.kept[:i], s.kept[i].Farm()-1)):i]
+	return s.value.Judge(s.kept[i].change(), changesOf(tied), held, lives)
+}
+
+// restatements ranges over the times in some spans at which a value is restated.
+func restatements(spans sample.Spans) iter.Seq[sample.Time] {
+	const every = column.RestateEvery
+	return func(yield func(sample.Time) bool) {
+		for _, span := range spans {
+			for t := span.From - span.From%every + every; t <= span.To; t += every {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// appendChanges appends a report-on-change sensor's samples in a span, with its value restated on each whole second at which it is not unknown.
+func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Span) (_ []sample.Point, all lastvalue.Verdict) {
+	s, moved := g.sensors[sensor].placed()
+	g.moved = g.moved.Union(moved.Clip(span))
+	for i, held := range s.tenures(span) {
+		if i < 0 {
+			all.Unknown = all.Unknown.Add(held)
+			continue
+		}
+		change := s.kept[i].point()
+		if span.Has(change.Time) {
+			points = append(points, change)
+		}
+		v := s.judge(i, held, &g.origins)
+		for t := range restatements(v.Unknown.Holes(held)) {
+			points = append(points, column.Restate(change, t))
+		}
+		all.Unknown, all.Doubted = append(all.Unknown, v.Unknown...), append(all.Doubted, v.Doubted...)
+		for _, c := range v.Unsure {
+			all.Unsure = g.appendUnsure(all.Unsure, sensor, c)
+		}
+	}
+	return points, all
+}
+
+// appendUnsure leaves out where a batch source speaks for the kind.
+func (g *group) appendUnsure(list records.Caveats, sensor int, c records.Caveat) records.Caveats {
+	c.First, c.Count = sensor, 1
+	for _, uncovered := range g.batches.holes(c.Span) {
+		c.Span = uncovered.Span
+		list = append(list, c)
+	}
+	return list
+}
+
+// appendRestatedHearings appends the times in a span at which a sensor's value is restated for a source that was being heard.
+func (g *group) appendRestatedHearings(heard []sample.Point, s *sensor, span sample.Span) []sample.Point {
+	s = s.served()
+	for i, held := range s.tenures(span) {
+		if i < 0 {
+			continue
+		}
+		change := s.kept[i].change()
+		for t := range restatements(s.value.Unheard(change, held, &g.origins).Holes(held)) {
+			if slices.ContainsFunc(g.batches, func(b batch) bool { return b.span.Has(t) }) {
+				continue
+			}
+			h := hearing(t)
+			if s.value.IsPresumed(change, t, &g.origins) {
+				h.Quality, h.Incarnation = sample.Presumed, sample.Stepped
+			}
+			heard = append(heard, h)
+		}
+	}
+	return heard
+}
+
+// Unreported returns the caveats of a span for the values that have not been reported since all edges were stopped.
+func Unreported(had []log.Entry, shape Shape, stopped, span sample.Span) records.Caveats {
+	return gather(had, shape).unreported(stopped, span)
+}
+
+// Unreported is the package's, for the last span that the feed gave.
+func (f *Feed) Unreported(stopped, span sample.Span) records.Caveats {
+	return f.group.unreported(stopped, span)
+}
+
+func (g *group) unreported(stopped, span sample.Span) (list records.Caveats) {
+	if span.From = max(span.From, stopped.From); span.Empty() {
+		return nil
+	}
+	for sensor := range g.sensors {
+		s := g.sensors[sensor].served()
+		for i, held := range s.tenures(span) {
+			if i < 0 {
+				continue
+			}
+			held = s.value.Unreported(s.kept[i].change(), stopped.To, held)
+			for _, part := range s.judge(i, held, &g.origins).Unknown.Holes(held) {
+				list = g.appendUnsure(list, sensor, records.Caveat{Span: part, Unsure: records.FarmRestarted, Since: stopped.From})
+			}
+		}
+	}
+	return list
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -17,10 +18,16 @@ type Reading struct {
 	Value  float64
 	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
 	Gateway uint32
+	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
+	Source  uint32
+	Traits  lastvalue.Traits
 	Sensor  uint16
 	Quality sample.Quality
 	Mode    Mode
 }
+
+// MaxSource is the highest Source that can be stored.
+const MaxSource = 1<<24 - 1
 
 // Farm returns the reading's farm time.
 func (r *Reading) Farm() sample.Time { return r.Time + r.Offset }
@@ -53,12 +60,12 @@ const (
 	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time. Its Value is zero, or Resumed.
 	Affirm
 	// Follow says that the gateway also sends periodic samples, which show when it is alive.
-	// It is for the whole kind, and is repeated every FollowEvery.
+	// It is for the whole kind, and is repeated every lastvalue.FollowEvery.
 	Follow
 	// Replay says that the source has sent what it stored at about this farm time, while it was cut off.
 	// It is for the whole kind, and voids a Doubt within AliveGap of it, from before its own arrival.
 	Replay
-	// Alive says whose periodic samples its entry has. It is for the whole kind, and for the entry's whole span.
+	// Alive says whose signs of life its entry has. It is for the whole kind. See SignOfLife.
 	Alive
 	// Last is Timed, for a periodic sensor's last sample that a gateway repeats when it connects. If that is old,
 	// the sensor has not been heard from.
@@ -90,6 +97,8 @@ const Stalled Mode = 64
 //	tagTime:    varint: how far the time is from its forecast
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
+// The gateway's number has the traits in its bits from 32 on, and the source from 40 on.
+//
 // The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
 // before. So a time of a sensor's own costs a byte or two, and a shared one nothing.
 const (
@@ -105,6 +114,10 @@ var (
 	le   = binary.LittleEndian
 	tens = [...]sample.Time{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
 )
+
+func (r *Reading) sender() uint64 {
+	return uint64(r.Gateway) | uint64(r.Traits)<<32 | uint64(r.Source)<<40
+}
 
 // forecast guesses each time of a section from those before it.
 type forecast struct {
@@ -146,12 +159,12 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		var tag byte
 		tagAt := len(dst)
 		dst = append(dst, 0)
-		alike := r.Offset == last.Offset && r.Gateway == last.Gateway && r.Quality == last.Quality && r.Mode == last.Mode
+		alike := r.Offset == last.Offset && r.sender() == last.sender() && r.Quality == last.Quality && r.Mode == last.Mode
 		if !alike || r.Sensor-last.Sensor > 1 {
 			tag = tagDetails
 			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
 			dst = binary.AppendVarint(dst, int64(r.Offset))
-			dst = binary.AppendUvarint(dst, uint64(r.Gateway))
+			dst = binary.AppendUvarint(dst, r.sender())
 			dst = append(dst, byte(r.Quality), byte(r.Mode))
 		} else if r.Sensor != last.Sensor {
 			tag = tagNextSensor
@@ -244,7 +257,8 @@ func (in *bodyReader) next() bool {
 	if tag&tagDetails != 0 {
 		in.Sensor = uint16(in.uvarint())
 		in.Offset = sample.Time(in.varint())
-		in.Gateway = uint32(in.uvarint())
+		sender := in.uvarint()
+		in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
 		in.Quality = sample.Quality(in.byte())
 		in.Mode = Mode(in.byte())
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -73,9 +74,10 @@ type sensor struct {
 	settled int
 	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
 	resends []logged
-	notices []logged // Doubt, Lost and Affirm, by time.
-	affirms instants
 	bunch   bunch
+	// value and hasWill are for one that reports on change.
+	value   lastvalue.Sensor
+	hasWill bool
 }
 
 // settle sorts in the samples that were appended, and puts the resends aside.

@@ -30,7 +30,7 @@ type Stretch struct {
 	Holes []Hole
 	// Caveats say where times or values can't be taken as they stand. They lie within Span, and are Joined.
 	Caveats records.Caveats `cbor:",omitempty"`
-	// Emptied is where samples may have been moved away, to their right times. Only a read of the past sets it.
+	// Emptied is where samples may have been moved away, to their right times.
 	Emptied sample.Spans `cbor:",omitempty"`
 	// Heard stands in for Runs in tests of silence, if HeardApart is set. It has a row for each
 	// time at which a sensor was heard from, with values that mean nothing.
@@ -49,6 +49,7 @@ func joined(parts []Stretch) Stretch {
 	var runs, hearings [][]byte
 	for _, part := range parts {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
+		all.Emptied = all.Emptied.Union(part.Emptied)
 		all.Caveats = append(all.Caveats, part.Caveats...)
 		all.HeardApart = all.HeardApart || part.HeardApart
 		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())

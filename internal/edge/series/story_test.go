@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -317,7 +318,7 @@ func (d *drawer) drawChanges() {
 func (d *drawer) drawUnfollows(gateway uint32) {
 	for range d.IntN(3) {
 		t := d.upTo(storyLength)
-		d.send(t+d.delay(), UnfollowNotice(gateway, t0+t, t0+t+d.upTo(10*second)-5*second))
+		d.send(t+d.delay(), NoticeOf(lastvalue.Notice{Kind: lastvalue.Unfollow, Origin: lastvalue.Origin{Gateway: gateway}, Time: t0 + t, From: t0 + t + d.upTo(10*second) - 5*second}))
 		if again := t + d.upTo(20*second); d.oneIn(2) {
 			d.send(again, Reading{Time: t0 + again, Gateway: gateway, Mode: Follow})
 		}

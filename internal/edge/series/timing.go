@@ -39,7 +39,7 @@ func (g *group) timings(span sample.Span) (list records.Caveats) {
 // appendTimings is timings for one sensor. A sample's word holds until the next sample.
 // It goes back in time, since a sample that came on time speaks for those that led up to it.
 func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span) records.Caveats {
-	s := &g.sensors[sensor]
+	s := g.sensors[sensor].served()
 	lo, hi := s.within(span)
 	last := hi - 1
 	for last >= 0 && !s.kept[last].cameOnTime() && s.leadsOn(last) {

@@ -27,6 +27,7 @@ func (g *group) addVoid(e *log.Entry) {
 		s := &g.sensors[i]
 		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.voided[l.entry] })
 		s.resends, s.settled = nil, 0
+		s.value.Void(g.voided)
 		s.resolve(sample.Span{To: sample.Forever})
 		s.settled = len(s.kept)
 	}

@@ -3,9 +3,21 @@ package series
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+// These are package lastvalue's.
+const (
+	FollowEvery = lastvalue.FollowEvery
+	Misnamed    = lastvalue.Misnamed
+)
+
+// UnfollowNotice ends, at a time, a gateway's Follow notices up to another.
+func UnfollowNotice(gateway uint32, at, through sample.Time) Reading {
+	return NoticeOf(lastvalue.Notice{Kind: lastvalue.Unfollow, Origin: lastvalue.Origin{Gateway: gateway}, From: through + sample.Millisecond, Time: at})
+}
 
 // Will is a value that the end of a connection gave a sensor.
 type Will struct {
@@ -28,6 +40,8 @@ func LastWill(had []log.Entry, shape Shape, index int, gateway uint32) (_ Will, 
 			will.After = l.Time
 		}
 	}
-	cameWith := func(n logged) bool { return n.Mode == Doubt && n.Gateway == gateway && n.arrived == last.arrived }
-	return will, last.Mode == Untimed && last.Gateway == gateway && slices.ContainsFunc(s.notices, cameWith)
+	cameWith := func(n lastvalue.Notice) bool {
+		return n.Kind == lastvalue.Doubt && n.Gateway == gateway && n.Arrived == last.arrived
+	}
+	return will, last.Mode == Untimed && last.Gateway == gateway && slices.ContainsFunc(s.value.Notices(), cameWith)
 }

@@ -20,6 +20,9 @@ type carries struct {
 	carrying                  chan struct{} // Full during a carry.
 	// carryFrom is from when the carries so far may hide a change, or sample.Forever.
 	carryFrom sample.Time
+	// lateSigns is where signs of life may have come late, which wait for the next carry. During that, it is summing.
+	lateSigns, summing sample.Span
+	hasValues          bool // The last carry had some.
 	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
 	othersThrough sample.Time
 	othersNoted   int
@@ -88,13 +91,20 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 	at := max(c.frontier(now), c.carriedThrough)
 	s.serve(c, at)
 	since, noted, under := c.carryFrom, c.othersNoted, s.setting()
-	c.carryFrom = sample.Forever
+	if c.hasValues && !c.lateSigns.Empty() {
+		since = min(since, c.lateSigns.From)
+	}
+	c.carryFrom, c.lateSigns, c.summing = sample.Forever, sample.Span{}, c.lateSigns
 	s.mu.Unlock()
 
 	s.logLapses(ctx, c)
 	through, logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if !logged || through < at {
+		c.lateSigns = c.lateSigns.Hull(c.summing)
+	}
+	c.summing = sample.Span{}
 	if !logged {
 		c.carryFrom = min(c.carryFrom, since)
 		return
@@ -126,8 +136,12 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 		}
 	}
 	s.revise(c, had)
+	s.addSigns(ctx, c, had, span)
 	var section []byte
 	s.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
+	s.mu.Lock()
+	c.hasValues = section != nil
+	s.mu.Unlock()
 	if section == nil {
 		return through, true
 	}

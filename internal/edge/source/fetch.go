@@ -111,9 +111,10 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 		unheard = append(unheard, s.heardElsewhere(had.Gathered, span)...)
 		slices.SortFunc(unheard, byStart)
 	}
+	s.addSigns(ctx, c, had, span)
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
-	stretch.Emptied = series.Emptied(had.Entries, c.group.Kind)
+	stretch.Emptied = stretch.Emptied.Union(series.Emptied(had.Entries, c.group.Kind))
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale)
 	}

@@ -99,6 +99,7 @@ func (s *Stages) noteLate(listed []state.Late) (repairs []*repair) {
 }
 
 func (r *repair) note(late *state.Late) {
+	r.lateSigns = r.lateSigns.Hull(late.Span)
 	if late.Lost {
 		r.lost = r.lost.Add(late.Span)
 	}

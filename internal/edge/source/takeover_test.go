@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -57,7 +58,7 @@ func TestAChangeThatWentToTheWrongEdgeIsListedForAsLongAsItWasMissed(t *testing.
 			f.runUntil(80)
 			f.change(sample.Now(), 2)
 			f.runUntil(90)
-			if _, err := f.stages["a"].Fetch(t.Context(), nacelle, f.span(80, 87), false, 0); err != nil {
+			if _, err := f.stages["a"].Fetch(context.Background(), nacelle, f.span(80, 87), false, 0); err != nil {
 				t.Fatal(err)
 			}
 			f.route("b", "c")

@@ -1,0 +1,47 @@
+package source
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A pause in a gateway's signs of life leaves its values unsure for all later times, so each carry sums up the signs
+// so far. A read also needs those since its carry, and those of a backlog that no carry has summed up yet.
+
+// addSigns adds them to the entries of a span.
+func (s *Stages) addSigns(ctx context.Context, c *channel, had *found, span sample.Span) {
+	if !c.shape.OnChange || had.unsure {
+		return
+	}
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind)}
+	query.Span.To = series.Around(c.shape, span).From
+	from, matter := series.SignsFrom(had.Entries, c.group.Kind, query.Span.To)
+	s.mu.Lock()
+	if late := c.lateSigns.Hull(c.summing); !late.Empty() {
+		from = min(from, late.From)
+	}
+	query.Span.From = from
+	elsewhere := c.elsewhere.Meets(query.Span)
+	s.mu.Unlock()
+	if !matter || query.Span.Empty() {
+		return
+	}
+	more := s.Keeper.Local(query)
+	if elsewhere || len(more.Lost) > 0 {
+		more = s.Keeper.Gather(ctx, query)
+	}
+	for _, e := range more.Entries {
+		if e.Form == log.Field && e.Flags == 0 {
+			had.Entries = append(had.Entries, e)
+		}
+	}
+	// What the farm has dropped is no pause of the gateway's. If that may have held a change, the value is unknown.
+	for _, loss := range more.Explain(c.group.Kind) {
+		if lost := loss.Span.Clip(query.Span); !lost.Empty() {
+			had.Entries = append(had.Entries, series.Bridge(had.Entries, c.shape, lost))
+		}
+	}
+}
