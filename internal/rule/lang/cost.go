@@ -142,6 +142,7 @@ func (c *checker) questionCost(cost Cost) {
 // checkLimits refuses a rule that looks back too far, or takes too much of a farm by itself.
 func (c *checker) checkLimits() {
 	c.plan.AllowForRates(c.cat)
+	c.plan.AllowForRounding()
 	var windows, wait sample.Time
 	for _, s := range c.plan.Steps {
 		windows += s.Window

@@ -156,6 +156,7 @@ type Step struct {
 	Wraps   bool        `cbor:",omitempty"` // The input is a direction in degrees.
 	Counter bool        `cbor:",omitempty"` // The input of a Change or Rate only rises, unless it wraps or is reset.
 	Holds   bool        `cbor:",omitempty"` // A Rolling step counts a member's latest value at each tick in which it has no sample.
+	Rounds  bool        `cbor:",omitempty"` // A count takes an input that is within rounding of Limit as at it.
 	Unit    string      `cbor:",omitempty"` // Of the output.
 	Text    string      // As tidied: "rolling mean 10s".
 }

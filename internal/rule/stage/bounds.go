@@ -93,11 +93,15 @@ func (s *take) fill(key, missing int) (room float64) {
 }
 
 // bounds returns the least and the most that a column's value v could be, had no
-// total or count lacked a member.
+// total or count lacked a member. One that is within rounding of a limit is that limit.
 func (j *judge) bounds(column int, v float64) (low, high float64) {
 	low, high = v, v
 	for _, sh := range j.shadows {
 		low, high = min(low, sh.out.value[column]), max(high, sh.out.value[column])
+	}
+	steps := len(j.cond.Steps)
+	for _, limit := range j.limits {
+		low, high = j.task.snap(steps, column, low, limit), j.task.snap(steps, column, high, limit)
 	}
 	return low, high
 }

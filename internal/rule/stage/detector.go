@@ -88,7 +88,7 @@ type detector struct {
 func newDetector(t *Task, in *stream) *detector {
 	keys := t.merge(in.keys, testGroup(t.cond))
 	d := &detector{
-		judge: newJudge(t.cond, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
+		judge: newJudge(t, in), from: t.from, index: map[plan.Key]int{}, members: keys.inputs,
 		restless: filled(len(keys.keys), never), unchecked: make([]bool, len(keys.keys)),
 		keyOf: make([]int, len(in.keys)), gates: t.gatesOf(keys.keys), isChanged: make([]bool, len(keys.keys)),
 	}

@@ -37,6 +37,9 @@ func NewLeader(p *Prefix, turbine int, from sample.Time) *Leader {
 		words := make([]float64, wordsFor(len(in.keys)))
 		t.presence = &presence{step: step, in: in, words: words, kept: kept{period: l.levels[step].period, width: len(words)}}
 	}
+	if last := &l.levels[len(l.levels)-1]; p.Cancels(len(p.Steps)) {
+		t.sizes = &sizes{make([]float64, len(last.keys)), kept{period: last.period, width: len(last.keys)}}
+	}
 	return &Leader{task: t, output: p.Output(turbine)}
 }
 
@@ -68,12 +71,15 @@ func (l *Leader) Advance(to, keep sample.Time) {
 	if l.task.presence != nil {
 		l.task.presence.kept.trim(keep)
 	}
+	if l.task.sizes != nil {
+		l.task.sizes.kept.trim(keep)
+	}
 	l.task.run(to)
 }
 
 // Runs encodes the prefix's outputs in a span that it has kept, for a merging task's Feed. A row has
-// the last step's outputs, and then the roll call. Its number is its time over the step's period.
-// Rows in which nothing is known are left out.
+// the last step's outputs, the roll call, and the outputs' sizes if those differ from their own.
+// Its number is its time over the step's period. Rows in which nothing is known are left out.
 func (l *Leader) Runs(span sample.Span) (runs []byte) {
 	last := &l.task.steps[len(l.task.steps)-1].kept
 	run := sample.Run{Kind: l.output.Kind, Step: last.period, Wide: true}
@@ -88,6 +94,9 @@ func (l *Leader) Runs(span sample.Span) (runs []byte) {
 		row = append(row[:0], outputs...)
 		if presence := l.task.presence; presence != nil {
 			row = append(row, presence.kept.row(t)...)
+		}
+		if sizes := l.task.sizes; sizes != nil {
+			row = append(row, sizes.kept.row(t)...)
 		}
 		if !slices.ContainsFunc(row, known) {
 			continue

@@ -26,6 +26,8 @@ const (
 // state depends on recent samples alone, and never on the alerts that came of them.
 type judge struct {
 	cond      *plan.Condition
+	task      *Task
+	limits    []float64
 	in        *stream
 	shadows   []shadow // Of in.
 	low, high float64  // A resting instance stays so strictly between these.
@@ -49,8 +51,9 @@ type instance struct {
 	moving    hold
 }
 
-func newJudge(c *plan.Condition, in *stream) judge {
-	j := judge{cond: c, in: in, low: math.Inf(-1), high: math.Inf(1)}
+func newJudge(t *Task, in *stream) judge {
+	c := t.cond
+	j := judge{cond: c, task: t, limits: limitsOf(c), in: in, low: math.Inf(-1), high: math.Inf(1)}
 	j.instances, j.holds = filled(len(in.keys), instance{at: never, stirred: never}), make([]hold, len(in.keys)*len(c.Tests))
 	for _, test := range c.Tests {
 		if test.Check == plan.Above || test.Check == plan.Outside {
@@ -71,9 +74,9 @@ func newJudge(c *plan.Condition, in *stream) judge {
 	}
 	switch c.Clear.Check {
 	case plan.Above:
-		j.low = max(j.low, c.Clear.Limit)
+		j.low = max(j.low, c.Clear.Limit+nearness(c.Clear.Limit))
 	case plan.Below:
-		j.high = min(j.high, c.Clear.Limit)
+		j.high = min(j.high, c.Clear.Limit-nearness(c.Clear.Limit))
 	}
 	return j
 }

@@ -11,6 +11,7 @@ type relay struct {
 	rows    *reader
 	out     *stream
 	outputs []int // By column of out: the column of rows.
+	sizes   []int // The same for its size. Nil unless the prefix Cancels.
 
 	// These are set if the rule's roll call is of a merge in the prefix. members then has
 	// a known value for each one that is there.
@@ -61,6 +62,12 @@ func newRelay(t *Task, p *Prefix) *relay {
 		for i := range members[turbine] {
 			r.places = append(r.places, place{width + outputs[turbine] + i/wordBits, i % wordBits})
 		}
+		if p.Cancels(len(p.Steps)) {
+			for range outputs[turbine] {
+				r.sizes = append(r.sizes, width+in.count)
+				in.count++
+			}
+		}
 		r.rows.inlets, width = append(r.rows.inlets, in), width+in.count
 	}
 	r.rows.row = make([]float64, width)
@@ -93,6 +100,8 @@ func (r *relay) calculate(t sample.Time) {
 	}
 	r.roll.call(t)
 }
+
+func (r *relay) size(column int, t sample.Time) float64 { return r.rows.fresh(r.sizes[column], t) }
 
 // Explain gives a merging task a turbine's latest Leader.WhyUnknown, for Coverage and Probe.
 func (t *Task) Explain(turbine int, why string) { t.relay.whyUnknown[turbine] = why }

@@ -29,6 +29,7 @@ import (
 //	turbines N [of farm F]                  1, of farm 1, unless given
 //	hz N                                    the rate that sensors really have
 //	declared N                              the rate that the catalogue gives them all
+//	float32                                 sensors send only that many bits
 //	TIME SENSOR = SIGNAL [on A[-B]]         from then on, on those turbines or all
 //	lost FROM TO                            the task skips all input, which was sent
 //	clear TIME                              a person clears every alert
@@ -50,6 +51,7 @@ type script struct {
 	clear, length  sample.Time
 	events, checks []string
 	rule           string
+	narrow         bool
 }
 
 const longestSignal = 2 * sample.Hour
@@ -86,6 +88,8 @@ func parseScript(t *testing.T, text string) *script {
 			s.hz = number(rest)
 		case "declared":
 			s.declared = number(rest)
+		case "float32":
+			s.narrow = true
 		case "lost":
 			s.lost = sample.Span{From: epoch + duration(args[0]), To: epoch + duration(args[1])}
 		case "clear":
@@ -149,6 +153,9 @@ func (s *script) world(t *testing.T) *world {
 			case "restated":
 				p.Quality = sample.Restated
 			}
+			if s.narrow {
+				p.Value = float64(float32(p.Value))
+			}
 			signal = append(signal, p)
 		}
 		for turbine := first; turbine <= last; turbine++ {
@@ -200,6 +207,12 @@ func (s *script) run(t *testing.T) {
 		events, tasks = task.Advance(epoch+s.length, events), append(tasks, task)
 	}
 	slices.SortStableFunc(events, func(a, b stage.Event) int { return int(a.Time - b.Time) })
+	if p := stage.Split(s.c, s.cat, 1); p != nil && s.farm == 1 && s.clear == 0 && s.lost.Empty() {
+		split := newGraph(s.c, p, epoch-1).advance(rng, w, sample.Span{From: epoch - 1, To: epoch + s.length})
+		if fmt.Sprint(split) != fmt.Sprint(events) {
+			t.Errorf("%s\nsplit %v\nwhole %v", s.rule, split, events)
+		}
+	}
 	var got []string
 	for i, e := range events {
 		line := fmt.Sprintf("%v %v %v %s", time.Duration(e.Time-epoch), e.Type, e.Severity, s.name(e.Key))

@@ -10,6 +10,8 @@ import (
 // take merges the known values of each group's members.
 type take struct {
 	aggregate
+	task   *Task
+	step   int
 	plan   *plan.Step
 	picker *picker
 	out    *stream
@@ -24,12 +26,12 @@ type take struct {
 	room   *stream   // How much more it adds to the high total than to the low. Unknown if they are.
 }
 
-func newTake(l *layout, step int, in, out *stream) *take {
-	s := &l.cond.Steps[step]
-	low, high := l.memberRange(step)
+func newTake(t *Task, step int, in, out *stream) *take {
+	s := &t.cond.Steps[step]
+	low, high := t.memberRange(step)
 	return &take{
-		aggregate: newAggregate(l, step), plan: s, picker: newPicker(s, in), out: out,
-		inputs: l.levels[step].inputs, low: low, high: high,
+		aggregate: newAggregate(t.layout, step), task: t, step: step, plan: s, picker: newPicker(s, in), out: out,
+		inputs: t.levels[step].inputs, low: low, high: high,
 	}
 }
 
@@ -40,7 +42,7 @@ func (s *take) calculate(t sample.Time) {
 		for _, i := range inputs {
 			v := s.picker.pick(i, t)
 			if in := s.picker.in; known(v) {
-				v = s.share(v)
+				v = s.share(i, v)
 				s.values = append(s.values, v)
 			} else if in.gates == nil || in.openSince(i, t) <= t || in.gates[i].blind(t) {
 				missing++
@@ -62,7 +64,10 @@ func (s *take) calculate(t sample.Time) {
 }
 
 // share is what a member's value brings to the merge.
-func (s *take) share(v float64) float64 {
+func (s *take) share(member int, v float64) float64 {
+	if s.plan.Rounds {
+		v = s.task.snap(s.step, member, v, s.plan.Limit)
+	}
 	switch {
 	case s.fn == plan.CountAbove && v > s.plan.Limit, s.fn == plan.CountBelow && v < s.plan.Limit:
 		return 1

@@ -29,10 +29,11 @@ type Task struct {
 	steps    []step
 	detector *detector // Nil in a recomputation, and in a Leader.
 
-	// A merging task receives the outputs of its first steps, through a relay. A Leader may note its members' presence.
+	// A merging task receives the outputs of its first steps, through a relay. A Leader may note its members' presence, and its outputs' sizes.
 	received int
 	relay    *relay
 	presence *presence
+	sizes    *sizes
 
 	settling sample.Time // How long after its last input the task can still change.
 	steadyAt sample.Time // When passSteadyTime looks next.
@@ -112,7 +113,7 @@ func (t *Task) newOutput(step int) *stream {
 func (t *Task) newCalculator(i int, in, out *stream) calculator {
 	switch s := &t.cond.Steps[i]; {
 	case s.Op == plan.Take:
-		return newTake(t.layout, i, in, out)
+		return newTake(t, i, in, out)
 	case s.Op == plan.Rolling:
 		r := newRolling(newAggregate(t.layout, i), s.Window, t.levels[i].inputs, in, out)
 		if i == 0 && r.form == sums && in.gates == nil {
@@ -279,6 +280,9 @@ func (t *Task) calculate() {
 		if !t.forgetful && i >= t.received {
 			s.kept.add(t.now, s.out.value)
 		}
+	}
+	if t.sizes != nil {
+		t.sizes.take(t)
 	}
 }
 

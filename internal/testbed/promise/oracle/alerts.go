@@ -148,6 +148,7 @@ func (m *member) see(r *Rule, p Point) {
 	for _, side := range m.sides {
 		m.low, m.high = min(m.low, side.latest(p.Time)), max(m.high, side.latest(p.Time))
 	}
+	m.low, m.high = m.round.atLimits(r, p.Time, m.low), m.round.atLimits(r, p.Time, m.high)
 	for i, test := range tests {
 		e := &m.tests[i]
 		all, none := beyond(test.Check, test.Low, test.High, m.low, m.high)

@@ -29,7 +29,7 @@ func (r *Run) total(step int, key api.Key) *total {
 	for i, member := range keys {
 		for _, g := range r.While {
 			for _, sensor := range r.Sensors(member.Turbine, g.Sensors) {
-				a.whiles[i] = append(a.whiles[i], &stream{r.Read(0, sensor), sample.Spans{{From: 0, To: sample.Forever}}, r.stale(0, sensor)})
+				a.whiles[i] = append(a.whiles[i], &stream{points: r.Read(0, sensor), gate: sample.Spans{{From: 0, To: sample.Forever}}, stale: r.stale(0, sensor)})
 			}
 		}
 	}

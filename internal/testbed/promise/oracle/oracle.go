@@ -164,6 +164,7 @@ type stream struct {
 	points []Point
 	gate   sample.Spans
 	stale  sample.Time
+	round  rounder
 }
 
 // stale is the age at which the value of a sensor, or of a step, becomes unknown.
@@ -177,7 +178,7 @@ func (r *Rule) stale(step int, key api.Key) sample.Time {
 }
 
 func (r *Run) stream(step int, key api.Key) *stream {
-	s := &stream{points: r.Read(step, key), gate: r.gate(key), stale: r.stale(step, key)}
+	s := &stream{points: r.Read(step, key), gate: r.gate(key), stale: r.stale(step, key), round: r.rounder(step, key)}
 	if len(r.While) > 0 {
 		s.points = slices.DeleteFunc(slices.Clone(s.points), func(p Point) bool { return opened(s.gate, p.Time) > p.Time })
 	}

@@ -73,6 +73,9 @@ func take(s *plan.Step, members []*stream, t, spacing sample.Time) float64 {
 	for _, m := range members {
 		if v := m.chosen(s.Func, s.Wraps, t, spacing); known(v) {
 			values, all = append(values, v), all.with(one(v, s.Wraps))
+			if s.Rounds {
+				v = m.round(t, v, s.Limit)
+			}
 			if s.Func == plan.CountAbove && v > s.Limit || s.Func == plan.CountBelow && v < s.Limit {
 				count++
 			}
