@@ -46,32 +46,34 @@ const batchRows = 1024
 func (t *Table) exactFile() string { return "parquet/" + t.Name + ".parquet" }
 
 func writeParquet(b *bundle, s *sheet) (err error) {
-	b.add(s.exactFile(), zip.Store, func(out io.Writer) {
-		w := parquet.NewGenericWriter[row](out, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1),
-			parquet.MaxRowsPerRowGroup(1<<20), parquet.KeyValueMetadata("windsnap.state", s.manifest.State))
-		rows := make([]row, 0, batchRows)
-		flush := func() {
-			if err == nil {
-				_, err = w.Write(rows)
-			}
-			rows = rows[:0]
-		}
-		for i := range s.tracks {
-			t := &s.tracks[i]
-			id := t.ID.String()
-			for p := range t.all() {
-				rows = append(rows, row{
-					id, int32(t.ID.Turbine), t.Name, int64(p.Time), p.Value, int32(p.Quality), int64(p.Incarnation), p.Seq, int64(p.Offset), p.wide,
-				})
-				if len(rows) == batchRows {
-					flush()
-				}
-			}
-		}
-		flush()
-		err = errors.Join(err, w.Close())
-	})
+	b.add(s.exactFile(), zip.Store, func(out io.Writer) { err = s.writeRows(out) })
 	return err
+}
+
+func (s *sheet) writeRows(out io.Writer) (err error) {
+	w := parquet.NewGenericWriter[row](out, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1),
+		parquet.MaxRowsPerRowGroup(1<<20), parquet.KeyValueMetadata("windsnap.state", s.manifest.State))
+	rows := make([]row, 0, batchRows)
+	flush := func() {
+		if err == nil {
+			_, err = w.Write(rows)
+		}
+		rows = rows[:0]
+	}
+	for i := range s.tracks {
+		t := &s.tracks[i]
+		id := t.ID.String()
+		for p := range t.all() {
+			rows = append(rows, row{
+				id, int32(t.ID.Turbine), t.Name, int64(p.Time), p.Value, int32(p.Quality), int64(p.Incarnation), p.Seq, int64(p.Offset), p.wide,
+			})
+			if len(rows) == batchRows {
+				flush()
+			}
+		}
+	}
+	flush()
+	return errors.Join(err, w.Close())
 }
 
 // readParquet fills a sheet's tracks. It refuses rows that are not those of the
