@@ -1,6 +1,8 @@
 package csvfile
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"regexp"
@@ -16,20 +18,23 @@ const day = 24 * sample.Hour
 
 // Clock reads the time of each row of a recording.
 type Clock struct {
-	// Columns is the column of times, or a column of dates and one of times of day.
+	// Columns is the column of times, or a column of dates or days and one of times of day.
 	Columns []int
 	// Absolute says that times count from the Unix epoch, in the zone of the options
 	// unless they name one. Otherwise they count from the recording's own zero, or its first midnight.
 	Absolute bool
 
-	r       *Reader
-	unit    sample.Time // Of times that are plain numbers; 0 if they are not.
-	epoch   sample.Time
-	order   string
-	unclear bool   // The numbers could be seconds or dates.
-	rival   string // The heading of a column that may have the times, if these are numbers of rows.
-	strange bool   // The heading's unit is no unit of time.
-	other   string // A word of the heading that may be the unit.
+	r         *Reader
+	unit      sample.Time // Of times that are plain numbers; 0 if they are not.
+	epoch     sample.Time
+	order     string
+	zone      *time.Location // Of dates that name none. Nil if nothing says.
+	vagueZone string         // What the heading calls it, if that doesn't settle it.
+	doubt     string         // Why the times can't be read, if the heading or the first rows leave that open.
+
+	isPacked   bool         // Dates have no marks.
+	countsDays bool         // The first of Columns has numbers of days.
+	calendar   []steadyCell // Years and months beside times of day.
 
 	date           string // The last date read, and its midnight.
 	midnight, last sample.Time
@@ -45,9 +50,16 @@ var (
 
 // Clock finds the times: in the column that is named as such, or else the first.
 func (r *Reader) Clock() *Clock {
+	packed := make([]bool, len(r.Columns))
+	for i := range packed {
+		packed[i] = r.isPacked(i)
+	}
 	first := func(column int) string {
 		for _, row := range r.layout.data {
 			if cell := cellAt(row.cells, column); cell != "" && !isComment(row.cells) {
+				if packed[column] {
+					return unpack(cell)
+				}
 				return cell
 			}
 		}
@@ -71,10 +83,10 @@ func (r *Reader) Clock() *Clock {
 			column, best = i, score
 		}
 	}
-	c := &Clock{r: r, Columns: []int{column}, order: r.options.Dates, Absolute: isDate(first(column))}
+	c := &Clock{r: r, Columns: []int{column}, order: r.options.Dates, Absolute: isDate(first(column)), isPacked: packed[column]}
 	if best == 1 && numberHeading.MatchString(r.Columns[column].Name) {
 		if i := slices.IndexFunc(r.Columns, func(other Column) bool { return namesTime(other.Name) }); i >= 0 {
-			c.rival = r.Columns[i].Heading
+			c.doubts(`the times could be this or %.40q: head their column "time", with its unit, as in "time (ms)"`, r.Columns[i].Heading)
 		}
 	}
 	if _, clock := splitStamp(first(column)); c.Absolute && clock == "" {
@@ -93,9 +105,20 @@ func (r *Reader) Clock() *Clock {
 	}
 	c.date = ""
 	if v, fault := parseNumber(first(column), pointOnlyOr(r.marks[column])); fault == "" && !c.Absolute {
-		c.judgeNumbers(v)
+		c.judgeNumbers(first(column), v)
+	}
+	switch {
+	case c.Absolute && (c.unit == 0 || c.epoch != 0):
+		c.findZone()
+	case c.unit == 0:
+		c.findDays()
 	}
 	return c
+}
+
+// doubts refuses the times. The first reason stands.
+func (c *Clock) doubts(format string, args ...any) {
+	c.doubt = cmp.Or(c.doubt, fmt.Sprintf(format, args...))
 }
 
 func pointOnlyOr(mark byte) byte {
@@ -106,7 +129,7 @@ func pointOnlyOr(mark byte) byte {
 }
 
 // judgeNumbers finds the unit and the zero of times that are plain numbers, from the first.
-func (c *Clock) judgeNumbers(first float64) {
+func (c *Clock) judgeNumbers(cell string, first float64) {
 	const unixSince = 1e9 // September 2001, in seconds.
 	column := c.r.Columns[c.Columns[0]]
 	name := strings.ToLower(column.Name)
@@ -119,15 +142,22 @@ func (c *Clock) judgeNumbers(first float64) {
 	if (c.unit == 0 || c.unit == day) && first > 30000 && first < 70000 {
 		if c.unit == day || dateHeading.MatchString(name) || onlyDays(c.firstStep()) {
 			c.unit, c.Absolute, c.epoch = day, true, -25569*day // A spreadsheet's days since 1899-12-30.
-		} else {
-			c.unclear = !secondsHeading.MatchString(name) && (c.allWhole() || usualInDays(c.firstStep()))
+		} else if !secondsHeading.MatchString(name) && (c.allWhole() || usualInDays(c.firstStep())) {
+			c.doubts(`%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
 		}
 	}
 	if c.unit == 0 {
-		c.unit, c.strange = sample.Second, !namesClock.MatchString(writtenUnit(column))
+		switch c.unit = sample.Second; {
+		case !namesClock.MatchString(writtenUnit(column)):
+			c.doubts(`%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, writtenUnit(column))
+		case namesDate.MatchString(name) && first >= 1000:
+			c.doubts(`%.40q could be seconds or a date: head the column "time (s)", or write dates as 2024-07-01`, cell)
+		case c.r.isPackedClock(c.Columns[0]):
+			c.doubts(`%.40q could be seconds or a time of day: head the column "time (s)", or write times as 13:05`, cell)
+		}
 	}
-	if !c.Absolute {
-		c.other = otherUnit(column, c.unit)
+	if other := otherUnit(column, c.unit); other != "" && !c.Absolute {
+		c.doubts(`%.40q may or may not be the unit of these times: put the unit in brackets, as in "time (s)" or "time (ms)"`, other)
 	}
 }
 
@@ -176,17 +206,8 @@ func (c *Clock) Time() (sample.Time, error) {
 	if cell == "" {
 		return 0, c.r.Errorf(column, "the row has no time")
 	}
-	if c.rival != "" {
-		return 0, c.r.Errorf(column, `the times could be this or %.40q: head their column "time", with its unit, as in "time (ms)"`, c.rival)
-	}
-	if c.unclear {
-		return 0, c.r.Errorf(column, `%.40q could be seconds or a spreadsheet's date: head the column "time (s)" or "date"`, cell)
-	}
-	if c.strange {
-		return 0, c.r.Errorf(column, `%.40q is not a known unit of time: write s, ms, min or h, as in "time (s)"`, writtenUnit(c.r.Columns[column]))
-	}
-	if c.other != "" {
-		return 0, c.r.Errorf(column, `%.40q may or may not be the unit of these times: put the unit in brackets, as in "time (s)" or "time (ms)"`, c.other)
+	if c.doubt != "" {
+		return 0, c.r.Errorf(column, "%s", c.doubt)
 	}
 	if c.unit != 0 {
 		t, err := c.number(column, cell)
@@ -195,7 +216,13 @@ func (c *Clock) Time() (sample.Time, error) {
 		}
 		return c.place(t)
 	}
+	if c.isPacked {
+		cell = unpack(cell)
+	}
 	date, clock := splitStamp(cell)
+	if c.countsDays {
+		date = ""
+	}
 	if len(c.Columns) > 1 {
 		clock = c.r.Text(c.Columns[1])
 	}
@@ -216,8 +243,11 @@ func (c *Clock) Time() (sample.Time, error) {
 		}
 		c.date, c.midnight = strings.Clone(date), sample.At(t)
 	}
-	if !c.Absolute && c.midnight+sample.Time(sinceMidnight) < c.last-day/2 {
-		c.midnight += day
+	if !c.Absolute {
+		var err error
+		if c.midnight, err = c.dayStart(sample.Time(sinceMidnight)); err != nil {
+			return 0, err
+		}
 	}
 	t := c.midnight + sample.Time(sinceMidnight)
 	if !c.Absolute || namesZone(clock) {

@@ -1,6 +1,7 @@
 package csvfile
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,11 +12,43 @@ import (
 // namesZone reports whether a valid time of day ends in Z, UTC, GMT or an offset.
 func namesZone(clock string) bool { return strings.ContainsAny(clock, "zZtT+-") }
 
+var (
+	offsetInHeading = regexp.MustCompile(`(?i)(?:^|[^a-z]|time|stamp)(?:utc|gmt)(?: ?([-+−]) ?(\d\d?)(?::?(\d\d))?)?(?:$|[^a-z0-9.]|h\b)`)
+	placeInHeading  = regexp.MustCompile(`[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]+)+`)
+	// A short name may be that of several zones, and loggers write it both with and without summer time.
+	vagueInHeading = regexp.MustCompile(`(?:^|[^A-Z])([CEW]ES?T|MES?Z|[BIJK]ST|(?:[ECMP]|A[ECW]|NZ)[SD]T|(?:Standard|Daylight|Summer) Time|(?:UTC|GMT) ?[-+][\d.]+|[-+]\d\d:?\d\d)(?:$|[^A-Za-z])`)
+)
+
+// findZone takes the zone of dates that name none from their heading, or else from the options.
+func (c *Clock) findZone() {
+	var heading string
+	for _, i := range c.Columns {
+		heading += c.r.Columns[i].Heading + " " + c.r.Columns[i].Unit + " "
+	}
+	place := placeInHeading.FindString(heading)
+	if zone, err := time.LoadLocation(place); err == nil && place != "" {
+		c.zone = zone
+	} else if m := offsetInHeading.FindStringSubmatch(heading); m != nil && (m[1] != "" || !vagueInHeading.MatchString(heading)) {
+		seconds := 60 * (60*atoi(m[2]) + atoi(m[3]))
+		if m[1] != "+" {
+			seconds = -seconds
+		}
+		c.zone = time.FixedZone("", seconds)
+	} else if c.r.options.Zone != "" {
+		c.zone = c.r.zone
+	} else if m := vagueInHeading.FindStringSubmatch(heading); m != nil {
+		c.vagueZone = m[1]
+	}
+}
+
 // place turns what a wall clock showed into an instant. In the hour that comes twice in
 // autumn, that is the first one that keeps the rows in order.
 func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 	cell := c.r.Text(c.Columns[0])
-	if c.r.options.Zone == "" {
+	if c.vagueZone != "" {
+		return 0, c.r.Errorf(c.Columns[0], "the heading's %q doesn't say which clock these times follow: give the file's time zone, such as --zone Europe/Berlin, or write UTC+1 there", c.vagueZone)
+	}
+	if c.zone == nil {
 		if clocksWentBack(c.last, wall) {
 			return 0, c.r.Errorf(c.Columns[0], "%.40q is not after the row before: if the clocks went back that night, give the file's time zone, such as --zone Europe/Berlin, and don't sort the rows", cell)
 		}
@@ -23,7 +56,7 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 		return wall, nil
 	}
 	offsetAt := func(t sample.Time) sample.Time {
-		_, seconds := t.UTC().In(c.r.zone).Zone()
+		_, seconds := t.UTC().In(c.zone).Zone()
 		return sample.Time(seconds) * sample.Second
 	}
 	var instants []sample.Time // Rising, since clocks go back to a smaller offset.
@@ -33,9 +66,12 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 		}
 	}
 	if instants == nil {
-		return 0, c.r.Errorf(c.Columns[0], "%.40q is no time in %s, where the clocks went forward that night: is the file in UTC?", cell, c.r.zone)
+		return 0, c.r.Errorf(c.Columns[0], "%.40q is no time in %s, where the clocks went forward that night: is the file in UTC?", cell, c.zone)
 	}
 	first := slices.IndexFunc(instants, func(t sample.Time) bool { return t > c.last })
+	if first < 0 && offsetAt(c.last-2*sample.Hour) > offsetAt(instants[0]+2*sample.Hour) && c.last-instants[0] <= 2*sample.Hour {
+		return 0, c.r.Errorf(c.Columns[0], "%.40q is in the hour that came twice as the clocks went back, and the rows' order doesn't tell which: write that night's times with their offsets, such as +02:00", cell)
+	}
 	c.last = instants[max(0, first)]
 	return c.last, nil
 }

@@ -35,6 +35,13 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 	overMidnight := func(first, second string) string {
 		return "time,gearbox oil temp\n" + first + " 23:40,120\n" + first + " 23:50,120\n" + second + " 00:00,120\n"
 	}
+	stamped := func(heading string, times ...string) string {
+		return heading + ",gearbox oil temp\n" + strings.Join(times, ",120\n") + ",120\n"
+	}
+	autumn := func(times ...string) string {
+		return rows("time (Europe/Berlin),gearbox oil temp", len(times), func(i int) string { return "2024-10-27 " + times[i] + ",60" })
+	}
+	noon := []string{"2024-07-01 12:00", "2024-07-01 12:01"}
 	for _, c := range []struct{ name, rule, file, want string }{
 		{"a late column has the rows' rate", oil + "1 h", late(600, 1), "1 alert"},
 		{"a late and sparse column", oil + "1 min", late(1, 10), "starts late, and has a sample only every 10 s"},
@@ -86,6 +93,22 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 		{"an unknown unit", oil + "10s", "time (ticks)" + spike, `"ticks" is not a known unit of time`},
 		{"the year first", oil + "20 min", overMidnight("24-01-15", "24-01-16"), "could have its year first"},
 		{"the year first, with slashes", oil + "20 min", overMidnight("24/01/15", "24/01/16"), "could have its year first"},
+		{"hours with no marks", oil + "1 h", stamped("date", "2024070122", "2024070123", "2024070200"), "1 alert in 2h0m"},
+		{"minutes with no marks", oil + "10 min", stamped("time", "202407012350", "202407020000"), "1 alert in 10m"},
+		{"days with no marks", oil + "1 h", stamped("id,MESS_DATUM", "44,20240731", "44,20240801"), "1 alert in 24h"},
+		{"such days beside times", oil + "10 min", stamped("date,time", "20240731,23:50", "20240801,00:00"), "1 alert in 10m"},
+		{"Unix times that look so", oil + "1 h", stamped("time (s)", "2024070122", "2024070123"), "0 alerts in 1s"},
+		{"a short date with no marks", oil + "1 h", stamped("date", "240731", "240801"), "could be seconds or a date"},
+		{"times of day with no marks", oil + "1 h", stamped("time", "1240", "1250", "1300"), "could be seconds or a time of day"},
+		{"numbers of days", oil + "1 h", stamped("id,Day,Tmstamp", "1,1,00:00", "1,1,00:10", "1,5,00:20"), "in 96h20m"},
+		{"names of days", oil + "1 h", stamped("Day,Time", "Mon,00:00", "Fri,00:10"), "neither a date nor the number of a day"},
+		{"months and days", oil + "1 h", stamped("Month,Day,Time", "1,1,00:00", "2,1,00:10"), "spread over several columns"},
+		{"an offset in the heading", oil + "1 min", stamped(`"Date Time, GMT-05:00"`, noon...), "17:01"},
+		{"a place in the heading", oil + "1 min", stamped("time (Europe/Berlin)", noon...), "10:01"},
+		{"a zone's short name in the heading", oil + "1 min", stamped("Timestamp_CET", noon...), `"CET" doesn't say which clock`},
+		{"an offset with a fraction", oil + "1 min", stamped("time (UTC+5.5)", noon...), "doesn't say which clock"},
+		{"a repeated hour that is sorted", oil + "1 h", autumn("01:45", "02:00", "02:00", "02:15", "02:15"), "came twice"},
+		{"a repeated hour that is stamped at its ends", oil + "1 h", autumn("02:45", "03:00", "02:15"), "came twice"},
 		{"the year last", oil + "20 min", overMidnight("15/01/24", "16/01/24"), "1 alert"},
 		{"the year last, at its turn", oil + "20 min", overMidnight("31.12.23", "01.01.24"), "1 alert"},
 	} {
