@@ -103,6 +103,9 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if !isCurrent && f.BacklogBytes == 0 {
 			upload = "not known"
 		}
+		if atFarm := len(fleet.HQ) == 0; atFarm && !f.LinkUp {
+			rules = "not known"
+		}
 		if f.Config < fleet.Config {
 			rules = "behind"
 		}

@@ -60,6 +60,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	}
 	if out.Health.Leader || !e.Led() {
 		out.Link = new(e.uplink.Link())
+		out.Link.Up = out.Link.Up && out.Health.Leader // Another's connection carries only alerts, and brings no changes.
 	}
 	if out.Link != nil && out.Link.Outdated {
 		out.Health.Problems = append(out.Health.Problems, "Headquarters runs an earlier release, so snapshots' samples wait here. Upgrade all its machines.")

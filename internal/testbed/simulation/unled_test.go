@@ -33,6 +33,10 @@ func TestARecordTellsALostQuorumFromALostLink(t *testing.T) {
 					if reasons := r.reasonsOf(alert); alert.State != api.Partial || len(reasons) != 1 || reasons[c.want] == nil {
 						r.Errorf("it is %s, and lacks %v", alert.State, reasons)
 					}
+					// The last edge gets through, but hears of no change to the rules.
+					if fleet, err := r.groups[1].machines[2].api.Fleet(r.ctx); err != nil || fleet.Farms[0].LinkUp {
+						r.Errorf("the farm says that its link is up, or: %v", err)
+					}
 				})
 			}, completeAlerts(1))
 		})
