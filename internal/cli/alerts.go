@@ -58,22 +58,46 @@ type row struct {
 	flood []api.Alert
 }
 
-// fold makes one row of the alerts of a flood that share a severity, so that a
-// graver alert among them stays visible. Rows keep the alerts' order.
-func fold(alerts []api.Alert) []row {
-	key := func(a *api.Alert) string { return fmt.Sprint(a.Farm, a.Snapshot, " ", a.Severity) }
-	floods := map[string][]api.Alert{}
-	for _, a := range alerts {
-		floods[key(&a)] = append(floods[key(&a)], a)
+// floodGap is how far apart alerts may begin, and still be one flood.
+const floodGap = api.Time(5 * time.Second)
+
+// earlier is the API's order, so that a tie has the same first everywhere.
+func earlier(a, b api.Alert) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.ID, b.ID)) }
+
+// waves groups alerts by id. A wave is those of one snapshot and severity that begin together, with their quick repeats.
+func waves(alerts []api.Alert) map[string]*[]api.Alert {
+	type seen struct {
+		wave *[]api.Alert
+		at   api.Time
 	}
+	waveOf, begun, lastOfKey := map[string]*[]api.Alert{}, map[string]seen{}, map[string]seen{}
+	for _, a := range slices.SortedFunc(slices.Values(alerts), earlier) {
+		sort := fmt.Sprint(a.Farm, a.Snapshot, " ", a.Severity)
+		key := fmt.Sprint(sort, a.Rule, a.Key)
+		isOpen := func(s seen) bool { return s.wave != nil && a.Time-s.at <= floodGap }
+		joins := lastOfKey[key]
+		if !isOpen(joins) {
+			if !isOpen(begun[sort]) {
+				begun[sort] = seen{new([]api.Alert), a.Time}
+			}
+			joins = begun[sort]
+		}
+		*joins.wave = append(*joins.wave, a)
+		waveOf[a.ID], lastOfKey[key] = joins.wave, seen{joins.wave, a.Time}
+	}
+	return waveOf
+}
+
+// fold makes one row of each large wave, so that a graver or a later fault stays visible. Rows keep the alerts' order.
+func fold(alerts []api.Alert) []row {
 	var rows []row
+	waveOf, folded := waves(alerts), map[*[]api.Alert]bool{}
 	for _, a := range alerts {
-		switch flood := floods[key(&a)]; {
-		case len(flood) <= floodSize:
+		switch wave := waveOf[a.ID]; {
+		case len(*wave) <= floodSize:
 			rows = append(rows, row{Alert: a})
-		case flood[0].ID == a.ID:
-			first := slices.MinFunc(api.ThatStand(flood), func(a, b api.Alert) int { return cmp.Compare(a.Time, b.Time) })
-			rows = append(rows, row{first, flood})
+		case !folded[wave]:
+			rows, folded[wave] = append(rows, row{api.ThatStand(*wave)[0], *wave}), true
 		}
 	}
 	return rows
@@ -87,7 +111,11 @@ func (r *row) what() string {
 	for _, a := range api.ThatStand(r.flood) {
 		turbines[a.Turbine] = true
 	}
-	return fmt.Sprintf("%s on %s; first: %s", api.Count(len(api.ThatStand(r.flood)), "alert"), api.Count(len(turbines), "turbine"), r.describe())
+	size := api.Count(len(api.ThatStand(r.flood)), "alert")
+	if delete(turbines, 0); len(turbines) > 0 { // A feeder's or a farm's alert has none.
+		size += " on " + api.Count(len(turbines), "turbine")
+	}
+	return fmt.Sprintf("%s; first: %s", size, r.describe())
 }
 
 func (r *row) describe() string {
