@@ -26,7 +26,7 @@ type TriedPlace struct {
 	Span
 	// InputShare is how much of the rule's input the farm had in the span, from 0 to 1.
 	InputShare float64 `json:"input_share"`
-	// Tested is false if the rule had nothing to judge, as when its "only while" was never true.
+	// Tested is false if the rule had too little to judge, as when its "only while" was never true, or its hold is longer than the data.
 	Tested bool         `json:"tested"`
 	Alerts int          `json:"alerts"`
 	First  []TriedAlert `json:"first,omitempty"` // The first ten.

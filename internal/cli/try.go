@@ -27,13 +27,32 @@ func rulesTry() *cobra.Command {
 	return cmd
 }
 
-func (s *Session) tried(tried *api.Tried) {
-	alerts, active := 0, 0
+// verdictOf gives a count only of what could be judged.
+func verdictOf(tried *api.Tried) string {
+	alerts, untested := 0, 0
 	for _, place := range tried.Places {
-		alerts += place.Alerts
+		if alerts += place.Alerts; !place.Tested {
+			untested++
+		}
+	}
+	raised := fmt.Sprintf("On farm %d it would have raised %s.", tried.Farm, api.Count(alerts, "alert"))
+	switch {
+	case len(tried.Places) == 0:
+		return fmt.Sprintf("It could not be tried on farm %d.", tried.Farm)
+	case untested == len(tried.Places):
+		return fmt.Sprintf("It could not be tried on farm %d: there was too little to judge.", tried.Farm)
+	case untested > 0:
+		return fmt.Sprintf("%s It could not be tried on %d of %s.", raised, untested, api.Count(len(tried.Places), "turbine"))
+	}
+	return raised
+}
+
+func (s *Session) tried(tried *api.Tried) {
+	active := 0
+	for _, place := range tried.Places {
 		active += place.AlreadyActive
 	}
-	s.say("On farm %d it would have raised %s.\n", tried.Farm, api.Count(alerts, "alert"))
+	s.say("%s\n", verdictOf(tried))
 	if active > 0 {
 		s.say("Besides, %s would have been active already when the span began.\n", api.Count(active, "alert"))
 	}
@@ -50,7 +69,7 @@ func (s *Session) tried(tried *api.Tried) {
 		case p.AlreadyActive > 0:
 			first = "before the span began"
 		case !p.Tested:
-			first = "it had nothing to judge"
+			first = "it had too little to judge"
 		}
 		return []any{where, between(p.After, p.Through), fmt.Sprintf("%d%%", int(100*p.InputShare)), p.Alerts, first}
 	})

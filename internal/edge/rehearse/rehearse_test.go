@@ -103,3 +103,25 @@ func TestFewerTurbinesAreAdvisedOnlyWhereTheyHelp(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldLongerThanTheDataIsNotTested(t *testing.T) {
+	young := &route.Table{Farm: 1, Catalog: table.Catalog, Since: map[string]sample.Time{"e1": now - 5*sample.Minute}}
+	lastMinutes := func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error) {
+		if span.From < now-5*sample.Minute {
+			return dropped(ctx, g, span, heard, seen)
+		}
+		return highUntil(0)(ctx, g, span, heard, seen)
+	}
+	for test, want := range map[string]bool{
+		"alert if above 95 for 2 min": true, "alert if above 95 for 30 min": false, "warn if above 90 for 30 min | alert if above 95": true,
+		"alert if silent for 2 min": true, "alert if silent for 30 min": false,
+	} {
+		condition := lang.Check("read gearbox oil temp | only turbines 3 | "+test, table.Catalog, nil).Plan.Condition
+		ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
+		for _, farm := range []*route.Table{young, table} {
+			if got := must.Get(Run(t.Context(), farm, lastMinutes, ask)).Places[0]; got.Tested != want {
+				t.Errorf("%s: got %+v", test, got)
+			}
+		}
+	}
+}
