@@ -86,3 +86,5 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
+| [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
+| [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |

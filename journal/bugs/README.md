@@ -372,3 +372,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [upgrade-6](upgrade-6.md) | the upgrade from 0.1.0 doubled a switch's last change | Mended |
 | [upgrade-7](upgrade-7.md) | the last HQ machine to be upgraded was ready before the others knew its release | Mended |
 | [vouch-again](vouch-again.md) | a connection that outlasts its edge's absence makes any doubted value good again | Mended |
+| [limit-1](limit-1.md) | a value at its limit counted as beyond it | Mended |
+| [file-1](file-1.md) | NaN spoilt the bounds in a Parquet file, so readers skipped rows | Mended |
+| [file-2](file-2.md) | `replay` misread dates with no marks, numbers of days, and a heading's zone | Mended |
