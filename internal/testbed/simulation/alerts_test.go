@@ -42,6 +42,7 @@ func (a *audit) checkAlerts() {
 			a.checkUnjudged(farm, rule)
 			got := slices.DeleteFunc(slices.Clone(a.listed), func(x api.Alert) bool { return x.Farm != farm || x.Rule != rule })
 			a.violations = append(a.violations, a.bestFit(farm, rule, got)...)
+			a.checkTrueAlerts(farm, rule, got)
 			a.checkSilences(farm, rule, got)
 		}
 	}
@@ -103,8 +104,8 @@ type doubt struct {
 func (a *audit) doubts(farm, rule int) (all []doubt) {
 	const most = 40 // The farm seldom has more than a few seconds that it has not acknowledged.
 	for _, s := range a.inputs(a.ruleOn(farm, a.rules[rule-1].text), api.Key{}) {
-		for _, x := range s.readings[:s.through(a.horizon)] {
-			if !x.inDoubt() {
+		for _, x := range slices.Concat(s.readings, s.restatements) {
+			if !x.inDoubt() || x.at > a.horizon {
 				continue
 			}
 			from, cut := start{s.gateway, x.boot}, s.gateway.model.BatchEnd(x.taken)

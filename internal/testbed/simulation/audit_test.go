@@ -77,10 +77,11 @@ func (r *run) audit(last bool) []string {
 		return a.violations
 	}
 	a.fetchUnjudged()
-	records := a.fetchRecords(last)
+	records, dates := a.fetchRecords(last), r.readDates()
 
 	r.sent.mu.Lock()
 	defer r.sent.mu.Unlock()
+	a.takeDates(dates)
 	a.checkRecords(records)
 	if !last {
 		a.awaitPausedRevisions(records)

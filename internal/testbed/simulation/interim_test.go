@@ -127,6 +127,6 @@ func (r *run) lagOfGateways() (lag sample.Time) {
 func (a *audit) hadLateInput(p *api.Picture) bool {
 	causes := p.Raw[0]
 	return slices.ContainsFunc(a.sensorsOf(causes), func(s *sensor) bool {
-		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool { return x.sent > x.earliest()+second })
+		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool { return x.sent > x.at+second || !x.wandered.Empty() })
 	})
 }

@@ -82,9 +82,13 @@ func (d *drawer) story(allowed []kind) {
 	spoken := slices.DeleteFunc(slices.Clone(allowed), func(k kind) bool { return !isProtocol(k) })
 	d.layOut(spoken)
 
-	// People and rules act in farm time, which a field gateway's wrong clock is not in. If it is far ahead,
-	// the farm has a choice of offset, and only plain limits have exactly one right answer.
-	if d.has(clocks) && slices.ContainsFunc(d.gateways, func(h habit) bool { return h.protocol != batch }) {
+	// People act in farm time, which a field gateway's wrong clock is not in. Only seeds of clocks draw one beside every kind of rule.
+	drawClocks := d.wrongClocks
+	if d.seed/1_000_000 == firstOfClocks/1_000_000 {
+		d.kinds = slices.DeleteFunc(d.kinds, func(k kind) bool { return slices.Contains([]kind{clocks, switches, edits, clears}, k) })
+		d.kinds, drawClocks = append(d.kinds, pick(d, []kind{clocks}, []kind{clocks, switches})...), d.anyClocks
+		d.addRule(brieflyHeld)
+	} else if d.has(clocks) && slices.ContainsFunc(d.gateways, func(h habit) bool { return h.protocol != batch }) {
 		d.kinds = slices.DeleteFunc(d.kinds, func(k kind) bool { return slices.Contains([]kind{switches, lookBacks, edits, clears}, k) })
 		d.plain = d.IntN(2) == 0
 	}
@@ -94,7 +98,7 @@ func (d *drawer) story(allowed []kind) {
 		draw func()
 	}{
 		{lookBacks, d.lookBack}, {switches, func() { d.switching(spoken) }}, {quality, d.badSamples}, {backlogs, d.backlogs},
-		{sources, d.sourceMishaps}, {clocks, d.wrongClocks}, {power, d.powerCut}, {faults, d.someFaults},
+		{sources, d.sourceMishaps}, {clocks, drawClocks}, {power, d.powerCut}, {faults, d.someFaults},
 		{starved, d.starve}, {clears, func() { d.clears(1 + d.IntN(3)) }}, {edits, d.edit},
 	} {
 		if d.has(part.kind) {

@@ -32,6 +32,7 @@ type offline struct {
 	*audit
 	farm    int
 	guess   guess
+	truly   bool // It goes by true times, and not by the farm's.
 	outputs map[api.Stream][]oracle.Point
 }
 
@@ -67,36 +68,38 @@ func (o *offline) read(step int, key api.Key) []oracle.Point {
 	return o.outputs[id]
 }
 
+func (o *offline) timeOf(x *reading) sample.Time {
+	if o.truly {
+		return x.taken
+	}
+	return x.at
+}
+
 func (o *offline) points(s *sensor) (points []oracle.Point) {
-	var last, inForce *reading
-	var holding []float64 // After each point.
-	byArrival := slices.Clone(s.readings[:s.through(o.horizon)])
-	slices.SortStableFunc(byArrival, func(a, b *reading) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.sent, b.sent)) })
+	var last *reading
+	byArrival := slices.Concat(s.readings, s.restatements)
+	slices.SortStableFunc(byArrival, func(a, b *reading) int {
+		return cmp.Or(cmp.Compare(o.timeOf(a), o.timeOf(b)), cmp.Compare(a.sent, b.sent))
+	})
 	for _, x := range byArrival {
-		isResend := last != nil && s.gateway.protocol != batch && x.at == last.at && x.twin() == last.twin()
-		if !o.guess.keeps(x) || isResend {
+		at := o.timeOf(x)
+		isResend := last != nil && s.gateway.protocol != batch && at == o.timeOf(last) && x.twin() == last.twin()
+		if !o.guess.keeps(x) || isResend || at > o.horizon {
 			continue
 		}
-		at := x.at
 		if last != nil { // Samples of one time are a nanosecond apart.
 			at = max(at, points[len(points)-1].Time+1)
 		}
 		points, last = append(points, oracle.Point{Time: at, Value: x.good()}), x
-		// A batch gateway restates for itself, so an earlier start's change has no force after a later one's, even if it is dated so.
-		if inForce == nil || s.gateway.protocol != batch || x.boot >= inForce.boot {
-			inForce = x
-		}
-		holding = append(holding, inForce.good())
 	}
-	if s.kind.OnChange {
-		return s.gateway.restated(points, holding, o.horizon)
+	if s.kind.OnChange && s.gateway.protocol != batch {
+		return s.gateway.restated(points, o.horizon)
 	}
 	return points
 }
 
-// restated repeats each second the value that holds after a change, until the next or until its gateway stops.
-// The farm does that for a field gateway, on whole seconds.
-func (g *gateway) restated(changes []oracle.Point, holding []float64, end sample.Time) (points []oracle.Point) {
+// restated repeats a field gateway's change on each whole second, as the farm does, until the next or until the gateway stops.
+func (g *gateway) restated(changes []oracle.Point, end sample.Time) (points []oracle.Point) {
 	stopped := g.seenToStop()
 	for i, p := range changes {
 		until := end
@@ -104,31 +107,18 @@ func (g *gateway) restated(changes []oracle.Point, holding []float64, end sample
 			until = changes[i+1].Time
 		}
 		points = append(points, p)
-		first := p.Time + second
-		if g.protocol != batch {
-			first -= p.Time % second
-		}
-		for t := first; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
-			points = append(points, oracle.Point{Time: t, Value: holding[i]})
+		for t := p.Time + second - p.Time%second; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
+			points = append(points, oracle.Point{Time: t, Value: p.Value})
 		}
 	}
 	return points
 }
 
-// seenToStop returns when a gateway is stopped, as far as the farm can tell.
+// seenToStop returns when a field gateway is stopped, as far as the farm can tell.
 func (g *gateway) seenToStop() (seen sample.Spans) {
 	const aliveGap = 3 * second
 	for _, stop := range g.during(sim.Reboot, sim.Silence, sim.Death) {
 		isSilence := slices.Contains(g.during(sim.Silence), stop)
-		if g.protocol == batch {
-			for _, outage := range g.during(sim.Outage) {
-				if outage.Has(stop.From) && !isSilence { // What it had restated since is lost with its backlog.
-					stop.From = outage.From
-				}
-			}
-			seen = seen.Add(stop)
-			continue
-		}
 		// Nothing shows a short pause, unless the connection ends with a will.
 		pause := g.pauseAround(stop.From)
 		if pause.Len() > aliveGap || !isSilence && g.protocol != line {
@@ -214,7 +204,7 @@ func (o *offline) alerts(inForce sample.Span, clears []oracle.Clear) (found []ex
 			}
 		}
 		if x := o.trigger(alert); x != nil {
-			e.earliest, e.latest, e.why = e.earliest-x.early, e.latest+x.late, e.why+", from "+o.tell(x)
+			e.latest, e.why = e.latest+x.late, e.why+", from "+o.tell(x)
 		}
 		found = append(found, e)
 	}

@@ -38,7 +38,7 @@ func (a *audit) checkReasons(rec *record) {
 func (s *sensor) misdated() (spans sample.Spans) {
 	var first *reading // From the fast clock.
 	for _, x := range s.readings {
-		if x.early == 0 || x.acked == 0 {
+		if !x.isFromFastClock() || x.acked == 0 {
 			continue
 		}
 		first = cmp.Or(first, x)
@@ -47,7 +47,7 @@ func (s *sensor) misdated() (spans sample.Spans) {
 			usual = clockTolerance
 		}
 		if x.acked > x.taken+usual {
-			spans = spans.Add(sample.Span{From: x.earliest(), To: x.acked + clockTolerance})
+			spans = spans.Add(sample.Span{From: x.taken - clockTolerance, To: x.acked + clockTolerance})
 		} else if len(spans) == 0 {
 			return nil
 		}
@@ -120,7 +120,7 @@ func showsAnotherValue(p *api.Picture) bool {
 
 // declaresStep reports whether a span is listed because the sensor has two runs of samples there. The record must still have both.
 func (s *sensor) declaresStep(m api.Missing) bool {
-	return m.Reason == "source_restarted" && s.overlaps.Covers(spanOf(m.Span))
+	return m.Reason == "source_restarted" && s.onceOverlapped.Covers(spanOf(m.Span))
 }
 
 func unless(isTrue bool, otherwise string) string {
@@ -138,7 +138,8 @@ func (s *sensor) keptIn(m api.Missing, by sample.Time) *reading {
 	span := spanOf(m.Span)
 	for _, x := range s.in(span) {
 		isOfAnotherRun := m.Reason == "sequence_gap" && s.overlaps.Meets(instant(x.at))
-		if x.within(span) && !isOfAnotherRun && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
+		wasThere := by == sample.Forever || x.wandered.Clip(span).Len() == x.wandered.Len()
+		if x.within(span) && wasThere && !isOfAnotherRun && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
 			return x
 		}
 	}
@@ -165,17 +166,17 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 	var broke, restarted, dropped bool
 	for _, x := range s.readings {
 		if !x.kept() {
-			dropped = dropped || x.earliest() <= span.To && x.latest() > span.From
+			dropped = dropped || x.at <= span.To && x.latest() > span.From
 			continue
 		}
-		isAround := x.latest() > span.From && (before == nil || before.earliest() < span.To)
+		isAround := x.latest() > span.From && (before == nil || before.at < span.To)
 		if isAround && (before == nil || !x.follows(before)) {
 			broke = true
 			restarted = restarted || before != nil && (x.boot != before.boot || x.stamp-x.taken != before.stamp-before.taken)
 		}
 		before = x
 	}
-	hasEnded := before == nil || before.earliest() < span.To
+	hasEnded := before == nil || before.at < span.To
 	switch {
 	case !broke && !hasEnded:
 		return "its source lost nothing there"

@@ -113,7 +113,7 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	for _, x := range sameStamp {
 		isSame := x.sent != 0 && float64(x.value) == float64(s.Value) && x.quality == s.Quality&^api.Restated
 		hasItsNumber := x.sensor.gateway.protocol != batch || x.boot == s.Incarnation && x.seq == s.Seq
-		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated) {
+		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated || !isRestated && x.at == at) {
 			found = x
 		}
 	}
@@ -127,11 +127,7 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 		a.checkRestated(rec, found, at)
 		return found
 	}
-	isFarLate := found.early > 0 && at > found.taken+clockTolerance+second
-	if found.early > 0 {
-		found.sensor.noteCorrected(found, at, sample.Time(s.Offset))
-	}
-	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
+	a.checkTiming(rec, s, found)
 	isDeclared := func(c api.Clock) bool {
 		nudge := s.Offset - c.Offset // Keeps it apart from samples with the same time.
 		return c.Farm == s.Stream.Farm && c.Turbine == s.Stream.Turbine && 0 <= nudge && nudge < int64(milli) && spanOf(c.Span).Has(at)
@@ -139,10 +135,8 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	switch {
 	case seen[found]:
 		a.failIn(rec, "promise 6, twice", "has a sample twice: %s", a.tell(found))
-	case at < found.earliest() || at > found.latest() || found.acked != 0 && at > found.acked+fromTheFuture:
+	case at < found.at || at > found.latest():
 		a.failIn(rec, "promise 6, shifted", "dates a sample %s, by an offset of %v s: %s", a.when(at), sample.Time(s.Offset).Seconds(), a.tell(found))
-	case isFarLate && at > found.taken+found.sensor.leastLateness(found)+clockTolerance+second:
-		a.failIn(rec, "promise 6, misdated", "dates a sample %s, though others prove its clock faster: %s", a.when(at), a.tell(found))
 	case max(s.Offset, -s.Offset) >= int64(milli) && !slices.ContainsFunc(rec.Clocks, isDeclared):
 		a.failIn(rec, "promise 6, shifted", "doesn't declare the offset of %v s: %s", sample.Time(s.Offset).Seconds(), a.tell(found))
 	}
@@ -229,25 +223,13 @@ func (r *run) sensorsOf(parts ...api.Part) (sensors []*sensor) {
 func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
 	listed, there := rec.listed(s.Stream), make(map[twin]bool, len(rec.readings[s.Stream]))
 	lacking := listed.Minus(s.overlaps) // In an overlap, a listed span declares the step.
-	var taken sample.Span               // Of the first and last that it has. What lies between is due, whatever offset the farm chose.
 	for i, x := range rec.readings[s.Stream] {
-		if got := rec.samples[s.Stream][i]; x != nil && got.Quality&api.Restated == 0 {
-			taken = instant(x.taken).Hull(taken)
-			if lacking.Meets(instant(sample.Time(got.Time))) {
-				a.failIn(rec, "promise 4, listed", "lists as missing a sample that it has: %s", a.tell(x))
-			}
+		if got := rec.samples[s.Stream][i]; x != nil && got.Quality&api.Restated == 0 && lacking.Meets(instant(sample.Time(got.Time))) {
+			a.failIn(rec, "promise 4, listed", "lists as missing a sample that it has: %s", a.tell(x))
 		}
 		if x != nil {
 			there[x.twin()] = true
 		}
-	}
-	// Where the record declares that an offset stepped back, farm time is not in the order of taking.
-	offsetStepsBack := slices.ContainsFunc(listed, s.overlaps.Meets)
-	mayLieOutside := func(x *reading) bool {
-		return slices.ContainsFunc(rec.Clocks, func(c api.Clock) bool {
-			at := x.stamp + sample.Time(c.Offset)
-			return c.Farm == s.Farm && c.Turbine == s.Turbine && x.earliest() <= at && at <= x.latest() && !span.Has(at)
-		})
 	}
 	start := window(rec.Alert).From
 	var standing *reading // A report-on-change sensor's value at the window's start.
@@ -255,21 +237,13 @@ func (a *audit) checkKept(rec *record, s *sensor, span sample.Span) {
 		if s.kind.OnChange && x.kept() && x.latest() <= start {
 			standing = x
 		}
-		liesBetween := x.early > 0 && taken.Has(x.taken) && (!offsetStepsBack || !mayLieOutside(x))
-		isDue := x.kept() && (x.within(span) || liesBetween)
-		isListed := lacking.Meets(sample.Span{From: x.earliest() - 1, To: x.latest()}) // Then its reason is checked.
+		isDue := x.kept() && x.within(span)
+		isListed := lacking.Meets(sample.Span{From: x.at - 1, To: x.latest()}) // Then its reason is checked.
 		if isDue && !there[x.twin()] && !isListed {
 			a.failIn(rec, "promise 4, unlisted", "neither has nor lists %s", a.tell(x))
 		}
 	}
-	hasValueAtStart := len(rec.samples[s.Stream]) > 0 && sample.Time(rec.samples[s.Stream][0].Time) <= start+1
-	if hasValueAtStart { // From a fast clock, a later change may lie before the start too.
-		if first := rec.readings[s.Stream][0]; first != nil && first.early > 0 && standing != nil && first.taken > standing.taken {
-			standing = first
-		}
-	}
-	isSettled := standing == nil || there[standing.twin()] || standing.early > 0 && hasValueAtStart
-	if !isSettled && !listed.Meets(instant(start+1)) {
+	if standing != nil && !there[standing.twin()] && !listed.Meets(instant(start+1)) {
 		a.failIn(rec, "promise 4, unlisted", "neither has nor lists the value at its window's start: %s", a.tell(standing))
 	}
 }
@@ -285,7 +259,7 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		between := sample.Span{From: sample.Time(before.Time), To: sample.Time(got.Time)}
 		wereNeighbours := readings[i].boot == readings[i-1].boot && readings[i].seq == readings[i-1].seq+1
 		areNeighbours := got.Incarnation == before.Incarnation && got.Seq == before.Seq+1
-		isExact := readings[i].early == 0 && readings[i-1].early == 0 && !s.overlaps.Meets(between.Hull(instant(between.To)))
+		isExact := !s.overlaps.Meets(between.Hull(instant(between.To)))
 		// A field protocol has no numbers, so only a long enough pause shows a loss or a restart.
 		shows := s.gateway.protocol == batch || between.Len() > 3*s.gateway.model.Step(s.kind.ID)/2
 		if isExact && (!areNeighbours || !wereNeighbours && shows) && !listed.Meets(between) {

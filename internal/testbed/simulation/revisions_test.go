@@ -50,7 +50,7 @@ func (a *audit) checkAgreesWithItself(rec *record) {
 	}
 }
 
-// checkNothingGoes lets a sample go only if the next revision is not of its time, or its clock was fast, so that it may have moved.
+// checkNothingGoes lets a sample go only if the next revision is not of its time, or its clock was wrong, so that it may have moved.
 func (a *audit) checkNothingGoes(rec, next *record) {
 	type identity struct {
 		source int64
@@ -67,7 +67,7 @@ func (a *audit) checkNothingGoes(rec, next *record) {
 				if !isDue || has[identity{s.Source, math.Float64bits(float64(s.Value))}] {
 					continue
 				}
-				if !slices.ContainsFunc(a.byStamp(sensor)[sample.Time(s.Source)], func(x *reading) bool { return x.early > 0 }) {
+				if !slices.ContainsFunc(a.byStamp(sensor)[sample.Time(s.Source)], func(x *reading) bool { return !x.wandered.Empty() }) {
 					a.failIn(next, "promise 4, erased", "lacks in revision %d the %v of %s, which the one before had", next.Alert.Revision, s.Stream, a.when(sample.Time(s.Time)))
 					return
 				}

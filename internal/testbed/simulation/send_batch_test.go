@@ -65,7 +65,7 @@ func (b *batchSender) send(span sample.Span, readings []*reading) error {
 	}
 	status := b.publisher.Status()
 	b.run.sent.add(readings, sample.Time(status.Offset))
-	b.run.sent.noteFlushed(b.gateway, span.To+ahead+sample.Time(status.Offset))
+	readings = append(readings, b.run.sent.noteFlushed(b.gateway, span.To, span.To+ahead+sample.Time(status.Offset))...)
 	b.run.sent.markSent(readings, b.free(sample.Now()))
 	b.flushed, b.unacked = span.To, append(b.unacked, flush{status.Flushed, readings})
 	return nil

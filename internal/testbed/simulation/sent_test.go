@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -30,8 +29,11 @@ type sensor struct {
 	gateway  *gateway
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
-	overlaps  sample.Spans
-	corrected map[sample.Time]correction // By offset.
+	// onceOverlapped also has where they lay before the farm moved them.
+	overlaps, onceOverlapped sample.Spans
+	// restatements are those that a batch gateway has sent of a report-on-change value, and held is the last, or the last change.
+	restatements []*reading
+	held         *reading
 	// restatedThrough is, by start of a batch gateway, the farm time up to which that has vouched for a report-on-change value.
 	restatedThrough map[uint32]sample.Time
 }
@@ -48,9 +50,11 @@ type reading struct {
 	seq  uint64
 	// taken is its true time, and stamp the time that it was sent with.
 	taken, stamp sample.Time
-	// at is its farm time. Where the farm has a choice of offset, that may be anywhere from
-	// early before it to late after it.
-	at, early, late sample.Time
+	// at is its farm time, as of the last audit. It may be served up to late after that, to keep it apart from another.
+	at, late sample.Time
+	// wandered holds the other times that the farm may have given it before, and marked says that the farm doubts this one.
+	wandered sample.Span
+	marked   bool
 	// It reached the farm no sooner than sent, and no later than acked. Zero is not yet.
 	sent, acked sample.Time
 	// abandoned is when its gateway forgot it, or was refused, with no acknowledgement.
@@ -65,12 +69,11 @@ func (x *reading) kept() bool { return x.acked != 0 || x.shown }
 // inDoubt reports whether the farm may or may not have it.
 func (x *reading) inDoubt() bool { return x.sent != 0 && !x.kept() }
 
-func (x *reading) earliest() sample.Time { return x.at - x.early }
-func (x *reading) latest() sample.Time   { return x.at + x.late }
+func (x *reading) latest() sample.Time { return x.at + x.late }
 
 // within reports whether its farm time must be in a span.
 func (x *reading) within(span sample.Span) bool {
-	return span.Has(x.earliest()) && span.Has(x.latest())
+	return span.Has(x.at) && span.Has(x.latest())
 }
 
 // good returns its value as a rule sees it.
@@ -105,6 +108,7 @@ func (s *sensor) insert(x *reading) {
 	if old := s.restatedThrough[x.boot-1]; x.at < old {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - milli, To: old + milli})
 	}
+	s.onceOverlapped = s.onceOverlapped.Union(s.overlaps)
 	if hasItsTime {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
 	}
@@ -124,43 +128,6 @@ func (s *sensor) keptOverlaps() sample.Spans {
 	}
 	return kept.overlaps
 }
-
-// leastLateness is the shortest time that a sample from its fast clock took to be acknowledged, of those that came before one
-// or just after it. By that much, nothing proves the clock fast: a delay that shrinks later looks like a clock that drifts.
-func (s *sensor) leastLateness(of *reading) sample.Time {
-	least := never
-	for _, x := range s.readings {
-		if x.early > 0 && x.acked != 0 && x.acked <= of.sent+second {
-			least = min(least, x.acked-x.taken)
-		}
-	}
-	return least
-}
-
-// noteCorrected takes the time and offset that a record gives a sample from a clock that is ahead. An offset that
-// has been in use for some time stays, and a greater one then steps back over its last samples.
-func (s *sensor) noteCorrected(x *reading, at, offset sample.Time) {
-	const inUse = 5 * second
-	offset = sample.Time(time.Duration(offset).Round(time.Millisecond))
-	if s.corrected == nil {
-		s.corrected = map[sample.Time]correction{}
-	}
-	own := s.corrected[offset]
-	own = correction{own.dated.Hull(sample.Span{From: at - beat, To: at + beat}), own.sent.Hull(instant(x.sent))}
-	s.corrected[offset] = own
-	for otherOffset, other := range s.corrected {
-		earlier := own
-		if otherOffset > offset {
-			earlier = other
-		}
-		if max(otherOffset-offset, offset-otherOffset) >= clockTolerance && earlier.sent.Len() >= inUse {
-			s.overlaps = s.overlaps.Add(own.dated.Clip(other.dated))
-		}
-	}
-}
-
-// correction is where records have put the samples with one offset, and when those were sent.
-type correction struct{ dated, sent sample.Span }
 
 // twin is what a record can tell of a sample on any protocol. Of two that are alike, the second is a resend.
 type twin struct {
@@ -205,20 +172,25 @@ func (l *sentLog) note(readings []*reading, change func(*reading)) {
 	}
 }
 
-// add notes readings whose farm time is their stamp plus an offset. The farm itself must correct a field
-// gateway's clock that is plainly ahead, since its samples are dated after their arrival, but only from when it sees that.
+// add notes readings whose farm time is their stamp plus an offset, until an audit finds that the farm has given them another.
 func (l *sentLog) add(readings []*reading, offset sample.Time) {
 	l.note(readings, func(x *reading) {
-		x.at = x.stamp + offset
-		if ahead := x.at - x.taken; x.sensor.gateway.protocol != batch && ahead > clockTolerance {
-			x.at, x.early, x.late = x.taken, clockTolerance, ahead
+		x.at, x.wandered = x.stamp+offset, x.sensor.gateway.mayBeDated(x)
+		if x.isFromFastClock() {
+			x.at = x.taken
 		}
 		x.sensor.insert(x)
+		x.sensor.held = x
 	})
 }
 
-// noteFlushed takes the farm time that a batch gateway has reached.
-func (l *sentLog) noteFlushed(g *gateway, through sample.Time) {
+// isFromFastClock reports whether the farm must correct it, since it is stamped well after its true time.
+func (x *reading) isFromFastClock() bool {
+	return x.sensor.gateway.protocol != batch && x.stamp-x.taken > clockTolerance
+}
+
+// noteFlushed takes the farm time that a batch gateway has reached at a true one, and returns the values that its client restates then.
+func (l *sentLog) noteFlushed(g *gateway, taken, through sample.Time) (restated []*reading) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, sensors := range g.kinds {
@@ -226,8 +198,13 @@ func (l *sentLog) noteFlushed(g *gateway, through sample.Time) {
 			if s.kind.OnChange {
 				s.restatedThrough[g.boot] = through
 			}
+			if s.kind.OnChange && s.held != nil && s.held.boot == g.boot && through-s.held.at >= second {
+				s.held = &reading{sensor: s, value: s.held.value, quality: s.held.quality, boot: g.boot, taken: taken, at: through}
+				s.restatements, restated = append(s.restatements, s.held), append(restated, s.held)
+			}
 		}
 	}
+	return restated
 }
 
 // steppedOver reports whether some clock has stepped back into an alert's window, or an offset has. Nothing could have shown that
@@ -236,7 +213,7 @@ func (l *sentLog) steppedOver(alert api.Alert) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.sensors {
-		if s.overlaps.Meets(window(alert)) {
+		if s.onceOverlapped.Meets(window(alert)) {
 			return true
 		}
 	}

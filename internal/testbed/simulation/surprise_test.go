@@ -21,13 +21,17 @@ func (s *sensor) wasSurprised(span sample.Span, alert api.Alert) bool {
 // isUnforeseen reports whether a reading is a late change on a field protocol that may hold in a span, or one of a second run over its times.
 func (s *sensor) isUnforeseen(x *reading, span sample.Span) bool {
 	const timely = 250 * milli
-	if x.earliest() > span.To {
+	first := min(x.at, x.stamp)
+	if s.gateway.protocol == batch {
+		first = x.at
+	}
+	if first > span.To {
 		return false
 	}
 	if s.kind.OnChange && s.gateway.protocol != batch {
-		return x.acked == 0 || x.acked > x.earliest()+timely
+		return x.acked == 0 || x.acked > first+timely
 	}
-	return s.overlaps.Meets(instant(x.at)) && (s.kind.OnChange || x.latest() > span.From)
+	return s.onceOverlapped.Meets(instant(first)) && (s.kind.OnChange || x.latest() > span.From)
 }
 
 // alertWasSurprised reports whether an alert's input had such a sample by its time. An earlier one may begin its episode.

@@ -181,8 +181,7 @@ func (a *audit) hadBacklog(rule *oracle.Rule, alert api.Alert) bool {
 	at := sample.Time(alert.Time)
 	read := sample.Span{From: at - rule.WarmUp(), To: at + 3*second}
 	return slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
-		hasWrongClock := s.gateway.protocol != batch && slices.ContainsFunc(s.gateway.events, func(e sim.Event) bool { return e.Type == sim.Clock })
-		return hasWrongClock || s.gateway.during(sim.Outage, sim.Reboot).Meets(read)
+		return s.gateway.isDatedByFarm() || s.gateway.during(sim.Outage, sim.Reboot).Meets(read)
 	})
 }
 
@@ -206,8 +205,8 @@ func (a *audit) inputSent(rule *oracle.Rule, alert api.Alert) sample.Time {
 			}
 		}
 		through := at
-		if len(next) > 0 { // With a wrong clock, which sample has the alert's time depends on the offset.
-			through = next[0].at + next[0].early
+		if len(next) > 0 {
+			through = next[0].at
 		}
 		ready = max(ready, a.allReached(s, through))
 	}

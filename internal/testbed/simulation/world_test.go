@@ -94,6 +94,7 @@ type machine struct {
 // process is one run of a machine.
 type process struct {
 	close func() error
+	edge  *edge.Edge // Nil at headquarters.
 
 	mu      sync.Mutex
 	hosts   map[string]*memnet.Host // Its own, and one for each socket on the link.
@@ -223,7 +224,7 @@ func (w *world) boot(m *machine) {
 			},
 		})
 		w.check(err)
-		server.Handler, p.close = e.Web().Handler(), e.Close
+		server.Handler, p.close, p.edge = e.Web().Handler(), e.Close, e
 		w.serveField(m, host, e)
 	}
 	listener := host.Listen(webService, anyone)

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+)
+
+// Promise 8, by true times: the alerts that stand are those that the rule would raise if every clock were right.
+// They may differ only as far as the input can't settle, and then they say so.
+
+// longestDelay is the most that docs/gateways.md lets a slow clock pass for a delay.
+const longestDelay = 10 * minute
+
+// clockErrors is how wrongly the farm has dated some samples.
+type clockErrors struct {
+	least, most sample.Time // Farm time minus true time.
+	// settleable says that some were heard live, and yet lie over others or absurdly far back.
+	settleable bool
+	doubtful   bool // Some came late, or from a wrong clock, or with no time.
+}
+
+func (e clockErrors) areSmall() bool { return max(-e.least, e.most) <= nearEnough }
+
+// mayChangeAlerts reports whether the samples are out of step with each other, in a way that no farm could mend.
+func (e clockErrors) mayChangeAlerts() bool { return e.most-e.least > milli && !e.settleable }
+
+// errorsIn looks at a key's input: that which is dated in a span, or with truly, that which was taken in it.
+func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly bool) clockErrors {
+	e := clockErrors{least: never, most: -never}
+	for _, s := range a.inputs(rule, key) {
+		g := s.gateway
+		for _, x := range s.readings {
+			at := x.at
+			if truly {
+				at = x.taken
+			}
+			if x.sent == 0 || !span.Has(at) && !s.kind.OnChange {
+				continue
+			}
+			isLate := x.acked == 0 || x.acked > x.taken+clockTolerance
+			e.doubtful = e.doubtful || g.protocol != batch && isLate || g.untimed || g.hasWrongClock()
+			// A change is wrongly in force, or wrongly not, between its two times.
+			if instant(x.at).Hull(instant(x.taken)).Clip(span).Empty() {
+				continue
+			}
+			e.least, e.most = min(e.least, x.at-x.taken), max(e.most, x.at-x.taken)
+			isAbsurd := x.taken-x.at > longestDelay || x.taken-x.at > 2*nearEnough && s.overlaps.Meets(instant(x.at))
+			e.settleable = e.settleable || isAbsurd && s.staysLiveAfter(x)
+		}
+	}
+	return e
+}
+
+// staysLiveAfter reports whether a periodic sensor's clock went on unchanged for long enough to be measured.
+func (s *sensor) staysLiveAfter(from *reading) bool {
+	const enough = 20 * second
+	var live sample.Span
+	for _, x := range s.readings {
+		isPrompt := x.acked != 0 && x.acked <= x.taken+s.gateway.every+clockTolerance
+		if x.taken >= from.taken && x.boot == from.boot && x.stamp-x.taken == from.stamp-from.taken && isPrompt {
+			live = live.Hull(instant(x.taken))
+		}
+	}
+	return !s.kind.OnChange && live.Len() >= enough
+}
+
+func (a *audit) checkTrueAlerts(farm, id int, got []api.Alert) {
+	o := a.offline(farm, a.rules[id-1].text, nil)
+	o.truly = true
+	got = slices.DeleteFunc(slices.Clone(got), func(x api.Alert) bool { return !stands(x) || o.SilentAt(severityOf(x)) })
+	for _, x := range got {
+		causes := sample.Span{From: sample.Time(x.Time) - o.WarmUp(), To: sample.Time(x.Time)}
+		if x.Timing != "" && !a.errorsIn(o.Rule, x.Key, causes, false).doubtful {
+			a.fail("promise 6, marked: %s is called %s, and its samples came in time from right clocks", a.describe(x), x.Timing)
+		}
+	}
+	// People act in farm time, so an edit or a clear has no one meaning in true times.
+	wasHandled := a.changeOf(farm, id) != nil || slices.ContainsFunc(got, func(x api.Alert) bool { return x.ClearedBy == operator })
+	if wasHandled || !slices.ContainsFunc(a.inputs(o.Rule, api.Key{}), func(s *sensor) bool { return s.gateway.isDatedByFarm() }) {
+		return
+	}
+	want := o.alerts(sample.Span{To: sample.Forever}, nil)
+	for _, e := range want {
+		a.checkIsRaised(o, id, e, got)
+	}
+	for _, x := range got {
+		at := sample.Time(x.Time)
+		isTrue := slices.ContainsFunc(want, func(e expectation) bool { return e.Key == x.Key && distance(e.Time, at) <= nearEnough })
+		errors := a.errorsIn(o.Rule, x.Key, sample.Span{From: at - o.Leeway(severityOf(x)), To: at}, false)
+		if !isTrue && x.Timing == "" && !errors.areSmall() {
+			a.fail("promise 8, unmarked: the true times don't give %s, and it doesn't say that its samples' times are in doubt", a.describe(x))
+		}
+	}
+}
+
+// checkIsRaised wants an alert of the true times to stand, or to be part of one that does, no further off than its samples are.
+func (a *audit) checkIsRaised(o *offline, id int, e expectation, got []api.Alert) {
+	errors := a.errorsIn(o.Rule, e.Key, sample.Span{From: e.Time - o.Leeway(e.Severity), To: e.Time}, true)
+	due := sample.Span{From: e.Time + errors.least - second, To: e.Time + errors.most + second}
+	isRaised := slices.ContainsFunc(got, func(x api.Alert) bool {
+		return x.Key == e.Key && sample.Time(x.Time) <= due.To && (x.Active || sample.Time(x.Cleared) > due.From)
+	})
+	// Samples that seem to be from before a rule was added, or from after the horizon, raise nothing.
+	isDue := a.isJudged(o.farm, id, e.Time) && due.To < a.horizon && (errors.settleable || a.isJudged(o.farm, id, due.From-o.Leeway(e.Severity)))
+	if isDue && !errors.mayChangeAlerts() && !isRaised {
+		a.fail("promise 8, missed: by true times, rule %d has a %v on farm %d turbine %d sensor %d at %s. Its samples are dated %v to %v s off",
+			id, e.Severity, o.farm, e.Key.Turbine, e.Key.Sensor, a.when(e.Time), errors.least.Seconds(), errors.most.Seconds())
+	}
+}

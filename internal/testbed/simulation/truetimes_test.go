@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Promise 6, by true times. A farm has some choice in dating the samples of a field gateway whose clock is wrong. So the checks
+// first read from its logs which times it has chosen, and want each within 2 s of the true one, or marked. All other checks then
+// want exactly the alerts and records that those times give, and truealerts_test.go compares these with the alerts of the true times.
+
+// nearEnough is how far from its true time a sample may be with no mark. The farm can't see how long it took to come.
+const nearEnough = clockTolerance + beat
+
+func distance(a, b sample.Time) sample.Time { return max(a-b, b-a) }
+
+func (g *gateway) hasWrongClock() bool {
+	return slices.ContainsFunc(g.events, func(e sim.Event) bool { return e.Type == sim.Clock })
+}
+
+// isDatedByFarm reports whether it is a field gateway whose clock is wrong at some time.
+func (g *gateway) isDatedByFarm() bool {
+	return g.protocol != batch && !g.untimed && g.hasWrongClock()
+}
+
+// mayBeDated returns the times that the farm may give a sample until it knows better: by any error that its clock has had.
+func (g *gateway) mayBeDated(x *reading) (span sample.Span) {
+	for _, e := range g.events {
+		if e.Type == sim.Clock && e.At <= x.taken+beat && g.isDatedByFarm() {
+			corrected := x.stamp - g.ahead(e.At)
+			span = span.Hull(instant(x.stamp)).Hull(sample.Span{From: corrected - nearEnough, To: corrected + nearEnough})
+		}
+	}
+	return span
+}
+
+// readDates returns all that the farms' logs have of the sensors that they must date.
+func (r *run) readDates() map[*sensor]series.Stretch {
+	dates := map[*sensor]series.Stretch{}
+	span := sample.Span{From: r.dataFrom - 3*sample.Hour, To: sample.Now() + minute}
+	for _, g := range r.sent.gateways {
+		running := slices.DeleteFunc(slices.Clone(r.groups[g.farm].machines), func(m *machine) bool { return m.process == nil || m.retiring })
+		if !g.isDatedByFarm() || len(running) == 0 {
+			continue
+		}
+		for _, sensors := range g.kinds {
+			kind := sensors[0].kind
+			entries := running[0].process.edge.Inputs().Sink.Gather(r.ctx, log.Query{Turbine: g.turbine, Kinds: sample.KindsOf(kind.ID), Span: span})
+			stretch := series.Read(entries, series.Shape{Kind: kind.ID, Sensors: kind.Count, Period: g.period(kind), OnChange: kind.OnChange}, span, false)
+			for _, s := range sensors {
+				dates[s] = stretch
+			}
+		}
+	}
+	return dates
+}
+
+func (g *gateway) period(kind *catalog.Kind) sample.Time {
+	if kind.OnChange {
+		return second
+	}
+	return g.model.Step(kind.ID)
+}
+
+// takeDates gives each reading the time that the farm has given it, and checks that.
+func (a *audit) takeDates(dates map[*sensor]series.Stretch) {
+	for _, g := range a.sent.gateways {
+		for _, s := range slices.Concat(g.kinds...) {
+			if stretch, ok := dates[s]; ok {
+				s.refile(a.dateReadings(s, &stretch))
+			}
+		}
+	}
+}
+
+// dateReadings returns the readings that the farm has.
+func (a *audit) dateReadings(s *sensor, stretch *series.Stretch) map[*reading]bool {
+	var points []sample.Point
+	for r := range sample.Runs(stretch.Runs) {
+		points = r.AppendPoints(points, s.Sensor-1)
+	}
+	dated, faulted := map[*reading]bool{}, false
+	for _, p := range slices.DeleteFunc(points, func(p sample.Point) bool { return p.Quality&sample.Restated != 0 }) {
+		twins := slices.DeleteFunc(slices.Clone(a.byStamp(s)[p.Time-p.Offset]), func(x *reading) bool {
+			return x.sent == 0 || float64(x.value) != float64(float32(p.Value)) || x.quality != uint8(p.Quality)
+		})
+		if len(twins) == 0 {
+			continue // The check of a record finds one that was never sent.
+		}
+		x, wrong := twins[0], "twice: the farm has it again"
+		if twins = slices.DeleteFunc(twins, func(x *reading) bool { return dated[x] }); len(twins) > 0 {
+			x = slices.MinFunc(twins, func(a, b *reading) int { return cmp.Compare(distance(a.taken, p.Time), distance(b.taken, p.Time)) })
+			dated[x], x.at = true, p.Time
+			x.marked = slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool {
+				return c.Timing.IsDoubtful() && c.Has(s.Sensor-1) && c.Span.Has(p.Time)
+			})
+			wrong = x.whyNotAt(p.Time, x.marked)
+		}
+		if wrong != "" && !faulted && x.taken < a.horizon {
+			faulted = true
+			a.fail("promise 6, %s, at %s: %s", wrong, a.when(p.Time), a.tell(x))
+		}
+	}
+	return dated
+}
+
+// whyNotAt says what is wrong with a time for a reading, or nothing. A mark doesn't excuse a time that the farm could know to be wrong.
+func (x *reading) whyNotAt(at sample.Time, marked bool) string {
+	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
+	switch {
+	case distance(at, x.taken) <= nearEnough:
+		return ""
+	case !marked:
+		return "unmarked: it is dated over 2 s from its true time"
+	case at < min(x.stamp, x.taken) || x.acked != 0 && at > x.acked+fromTheFuture:
+		return "shifted: it is moved away from its true time"
+	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second:
+		return "misdated: others prove its clock faster"
+	}
+	return ""
+}
+
+// leastLateness is the shortest time that a sample from a reading's clock took to be acknowledged, of those that came before it
+// or just after it. By that much, nothing proves the clock fast: a delay that shrinks later looks like a clock that drifts.
+func (s *sensor) leastLateness(of *reading) sample.Time {
+	least := never
+	for _, x := range s.readings {
+		if x.stamp-x.taken == of.stamp-of.taken && x.acked != 0 && x.acked <= of.sent+second {
+			least = min(least, x.acked-x.taken)
+		}
+	}
+	return least
+}
+
+// refile sorts the readings by their new times. One that the farm lacks gets the offset of the last that it has from the same clock, or the first.
+func (s *sensor) refile(dated map[*reading]bool) {
+	all := slices.SortedStableFunc(slices.Values(s.readings), func(a, b *reading) int { return cmp.Or(cmp.Compare(a.taken, b.taken), cmp.Compare(a.seq, b.seq)) })
+	offsets := map[sample.Time]sample.Time{} // By the clock's error.
+	for _, x := range slices.Backward(all) {
+		if dated[x] {
+			offsets[x.stamp-x.taken] = x.at - x.stamp
+		}
+	}
+	s.readings, s.overlaps = nil, nil
+	for _, x := range all {
+		if offset, known := offsets[x.stamp-x.taken]; known && !dated[x] {
+			x.at = x.stamp + offset
+		}
+		offsets[x.stamp-x.taken] = x.at - x.stamp
+		s.insert(x)
+	}
+}
+
+// timingOf returns the word that a record has for a sample, and how far inside that word's span it lies.
+func (rec *record) timingOf(s *api.Sample) (word string, depth sample.Time) {
+	word = rec.Timing
+	for i := range rec.Timings {
+		if t := &rec.Timings[i]; spanOf(t.Span).Has(sample.Time(s.Time)) && t.Covers(s.Stream) {
+			word, depth = t.Timing, sample.Time(min(s.Time-t.After, t.Through-s.Time))
+		}
+	}
+	return word, depth
+}
+
+// checkTiming wants the word that a record has for a sample to be true, and no doubt cast on a right clock that was heard in time.
+func (a *audit) checkTiming(rec *record, s *api.Sample, x *reading) {
+	g := x.sensor.gateway
+	word, depth := rec.timingOf(s)
+	marked := records.Timing(word).IsDoubtful()
+	isPrompt := g.protocol == batch || x.acked != 0 && x.acked <= x.taken+clockTolerance
+	hasRightClock := !g.untimed && !g.hasWrongClock()
+	switch {
+	case distance(sample.Time(s.Time), x.taken) > nearEnough && !marked, g.untimed != (word == api.Arrival),
+		word == api.AsSent && distance(sample.Time(s.Offset), 0) >= milli, word == api.NotRecorded:
+		a.failIn(rec, "promise 6, unmarked", "calls %s a sample at %s: %s", word, a.when(sample.Time(s.Time)), a.tell(x))
+	case marked && hasRightClock && isPrompt && depth > second: // docs/api.md lets a span be a second wider.
+		a.failIn(rec, "promise 6, marked", "calls %s a sample that came in time from a right clock: %s", word, a.tell(x))
+	}
+}
