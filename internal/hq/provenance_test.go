@@ -39,6 +39,7 @@ func TestTheAPIAndExportsShowTheMarkersAndClocks(t *testing.T) {
 	f.raise(scope)
 	pieces := r.pieces(scope, 1, always)
 	pieces[0] = snapshottest.Piece(piece.Group, piece.Span, runs...)
+	pieces[0].Gaps = append(records.Caveats{{Count: 1, Span: piece.Span, Timing: records.Estimated}}.Notes(), records.TimedNote(piece.Span))
 	f.ship(1, pieces...)
 	f.awaitVerdict(scope, records.Partial, 1, time.Minute)
 
@@ -65,7 +66,14 @@ func TestTheAPIAndExportsShowTheMarkersAndClocks(t *testing.T) {
 		for _, name := range slices.Concat([]string{"README.txt"}, must.Get(fs.Glob(files, "comtrade/*.hdr"))) {
 			texts = append(texts, string(must.Get(fs.ReadFile(files, name))))
 		}
+		streams := string(must.Get(fs.ReadFile(files, "streams.csv")))
+		if strings.Count(streams, ",estimated,timing") != 1 || !strings.Contains(streams, ",as_sent,numbers") {
+			t.Errorf("%s lists the streams as %s", format, streams)
+		}
 		for _, text := range texts {
+			if !strings.Contains(text, "(sensors of gearbox oil temp) are marked ESTIMATED") || !strings.Contains(text, "checked only by timing") {
+				t.Errorf("%s gives no timing: %s", format, text)
+			}
 			if !strings.Contains(text, "(sensors of gearbox oil temp) are NOT as sent: an offset of -8s") || !strings.Contains(text, "windsnap's") {
 				t.Errorf("%s says only: %s", format, text)
 			}

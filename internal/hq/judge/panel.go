@@ -31,8 +31,10 @@ type Config struct {
 	Explain assemble.Explain
 	// Saving may add to a batch that saves records of these rows.
 	Saving func(*archive.Batch, []*index.Row)
-	CPU    *fair.Queue // One unit for each running piece of work.
-	Log    *slog.Logger
+	// TakeSnapshot stores a request for a snapshot by hand, unless it is stored.
+	TakeSnapshot func(context.Context, records.Alert) error
+	CPU          *fair.Queue // One unit for each running piece of work.
+	Log          *slog.Logger
 }
 
 // Panel is one run of judging. It has a judge for each farm's alerts.

@@ -128,6 +128,9 @@ func (j *judge) write(due []record) {
 		if len(batch.If) == 0 {
 			return nil
 		}
+		if err := j.askForArrivals(due); err != nil {
+			return err
+		}
 		index.SortLists(&batch)
 		j.Saving(&batch, revised)
 		return j.store(&batch, slices.Collect(maps.Values(blobs)))

@@ -1,11 +1,6 @@
 package simulation
 
 import (
-	"slices"
-	"testing"
-
-	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -44,21 +39,4 @@ func (d *drawer) anyClocks() {
 			d.mishaps = append(d.mishaps, m)
 		}
 	}
-}
-
-func TestRelatedStreamOnASlowClockIsMarked(t *testing.T) {
-	s := loneTurbine(line, oldestFirst)
-	s.split("grid")
-	s.befall(2, sim.Clock, -10*minute, 0, -40)
-	s.trip(rawLimit, 1, 1, 20*second)
-	play(t, s, nil, func(r *run) {
-		completeAlerts(1)(r)
-		p := r.picture(r.alerts[0])
-		isOfTheLag := func(t api.Timing) bool {
-			return t.Timing == api.Unverified && spanOf(t.Span).Has(sample.Time(p.Alert.Time)) && distance(sample.Time(t.LagNS), 40*second) < second
-		}
-		if p.Alert.Timing != "" || !slices.ContainsFunc(p.Timings, isOfTheLag) {
-			r.Errorf("the alert's timing is %q, and its record's are %+v", p.Alert.Timing, p.Timings)
-		}
-	})
 }
