@@ -52,10 +52,9 @@ func TestSlowClockOrSteadyDelay(t *testing.T) {
 
 func TestAnAlertAcrossTurbinesHasItsSamplesTiming(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
-	s.rules, s.turbines = []rule{acrossTurbines}, 3
+	s.rules, s.turbines = []rule{acrossTurbines}, 4
 	s.befall(0, sim.Clock, -10*minute, 0, 8)
 	s.trip(acrossTurbines, 1, 1, 20*second)
-	s.events[0].Value = -100
 	play(t, s, nil, func(r *run) {
 		if len(r.alerts) != 1 || r.alerts[0].Timing != api.Estimated {
 			r.Errorf("the alerts are %+v", r.alerts)
