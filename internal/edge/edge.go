@@ -83,6 +83,8 @@ type Edge struct {
 	counters ingest.Counters
 	stalls   ingest.Stalls
 	intake   intake
+	gate     *ingest.Gate
+	backlogs *mesh.Backlogs
 
 	inspect    *mesh.Method[struct{}, inspection]
 	probe      *mesh.Method[records.Ask, []records.Probe]
@@ -141,6 +143,8 @@ func Start(opts Options) (*Edge, error) {
 	}
 
 	e.work.Go(func() { e.mesh.Run(ctx, e.addresses) })
+	e.work.Go(func() { e.gate.Run(ctx) })
+	e.work.Go(func() { e.runBacklogs(ctx) })
 	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
@@ -151,7 +155,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 	e.work.Go(func() {
 		defer e.stalls.Watch(ctx)()
-		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log, Stalls: &e.stalls})
+		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log, Stalls: &e.stalls, Gate: e.gate})
 	})
 	if err := e.startField(ctx); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -176,8 +180,10 @@ func (e *Edge) wire(ctx context.Context) {
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
 		Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
+	e.backlogs = mesh.NewBacklogs(e.mesh, func(ctx context.Context) { e.runner.AwaitPushes(ctx) })
+	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)
 	e.sources = source.New(source.Options{
-		Self: e.name, Mesh: e.mesh, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background,
+		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})

@@ -36,6 +36,8 @@ type Machine struct {
 	Led func() bool
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
 	SyncTakes atomic.Int64
+	// Syncs counts those.
+	Syncs atomic.Int64
 
 	host *memnet.Host
 	stop func()
@@ -73,6 +75,7 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 
 func (m *Machine) delaySync(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		m.Syncs.Add(1)
 		time.Sleep(time.Duration(m.SyncTakes.Load()))
 	}
 	return nil

@@ -50,8 +50,8 @@ func NewMethod[Request, Reply any](m *Mesh, kind Kind, answer func(context.Conte
 	return &Method[Request, Reply]{m, kind, answer, 1}
 }
 
-// BehindMessages has each request wait its turn among the messages to its edge, and returns the method.
-func (method *Method[Request, Reply]) BehindMessages() *Method[Request, Reply] {
+// behindMessages has each request wait its turn among the messages to its edge, and returns the method.
+func (method *Method[Request, Reply]) behindMessages() *Method[Request, Reply] {
 	method.lane = 0
 	return method
 }

@@ -125,20 +125,21 @@ func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time, 
 	return count
 }
 
-// Problems names, in plain words, the sources that are steadily late.
+// Problems names, in plain words, the sources that are steadily late by their own doing.
 func (s *Stages) Problems() (problems []string) {
 	const steadilyLate = 15 * sample.Second
+	unread := s.Backlogs.Unread()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(s.turbines)) {
 		var lag sample.Time
 		var kind string
 		for _, c := range s.turbines[id].fed {
-			if c.feed.Lag() > lag {
-				lag, kind = c.feed.Lag(), s.table.Catalog.Kinds[c.group.Kind].Name
+			if c.feed.Lateness() > lag {
+				lag, kind = c.feed.Lateness(), s.table.Catalog.Kinds[c.group.Kind].Name
 			}
 		}
-		if lag >= steadilyLate {
+		if _, isFarms := unread[id]; lag >= steadilyLate && !isFarms {
 			problems = append(problems, fmt.Sprintf(
 				"Turbine %s: %s keeps arriving %.0f s after its time, so its alerts are that late. Its gateway is behind, or its clock is slow.",
 				s.table.Catalog.TurbineLabel(s.table.Farm, id), kind, lag.Seconds()))

@@ -27,7 +27,7 @@ const (
 	pullBytes = 8 << 20
 	// noMarker is the reason for a span that no markers have enclosed.
 	noMarker records.Reason = "marker_not_arrived"
-	// notSent is the reason for one that waits for its samples' times to be proved.
+	// notSent is the reason for one that the farm has yet to read, or whose samples' times have yet to be proved.
 	notSent records.Reason = "not_arrived"
 )
 
@@ -59,6 +59,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 	}
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
 	if err == nil {
+		s.blameFarm(&reply.Piece)
 		s.annotate(&reply.Piece)
 		s.noteCounts(&reply.Piece)
 	}

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -62,6 +64,7 @@ func story(t *testing.T, play func(f *farm)) {
 			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
 			stages := source.New(source.Options{
 				Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1),
+				Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
 			})
 			stages.SetReader(f)
 			m.Arrived, m.Led = stages.Arrived, f.Led

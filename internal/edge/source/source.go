@@ -55,6 +55,8 @@ type Options struct {
 	Keeper   *keep.Keeper
 	Ledger   Ledger
 	Presence *presence.Judge
+	// Backlogs says where the farm is behind its gateways.
+	Backlogs *mesh.Backlogs
 	// Unlisted is given what comes late while the ledger is slow to list it, or has no leader.
 	Unlisted func([]state.Late)
 	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
