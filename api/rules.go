@@ -109,6 +109,8 @@ type FarmCoverage struct {
 	Blind     []Blind `json:"blind,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
 	Unjudged []Span `json:"unjudged,omitempty"`
+	// LostDisks is those of Unjudged in which alerts may have been raised, and lost with every disk that had them.
+	LostDisks []Span `json:"lost_disks,omitempty"`
 	// Stale says that the link is down, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`
 }

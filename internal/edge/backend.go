@@ -54,8 +54,12 @@ func (b backend) Config() *records.Config { return b.replica.config.Load() }
 
 func (b backend) Feed() *model.Feed { return b.replica.feed }
 
-func (b backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog) {
-	b.Read(func(s *state.State) { rule, cat = s.Rule(id, version) })
+func (b backend) RuleOf(a *records.Alert) (rule *records.Rule, cat *catalog.Catalog) {
+	b.Read(func(s *state.State) {
+		if rule, cat = s.Rule(a.Rule, a.Version); a.ByHand != nil {
+			rule, cat = &records.Rule{}, s.Catalogs[a.ByHand.Catalog]
+		}
+	})
 	return rule, cat
 }
 

@@ -194,7 +194,7 @@ func shown(committed *state.Alert, p *pending) (alert model.Alert) {
 	if committed != nil {
 		alert = model.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
 	} else {
-		alert.Alert = p.notice.Alert
+		alert.Alert = *cmp.Or(p.notice.Committed, &p.notice.Alert)
 	}
 	if p != nil && p.notice.Finding.Ended != 0 && alert.Cleared == 0 {
 		alert.Cleared, alert.Unchecked = p.notice.Finding.Ended, false
@@ -284,6 +284,7 @@ func (r *replica) orphans() (list []state.Notice) {
 		case r.State.Has(&p.notice):
 			delete(r.pending, id)
 			chans.Signal(r.pendingChanged)
+		case r.State.Started == 0 || r.State.Predates(&p.notice.Alert): // Headquarters hands it back.
 		case time.Since(p.since) >= adoptAfter:
 			list = append(list, p.notice)
 		}

@@ -61,6 +61,9 @@ func (r *replica) leaveOld(at sample.Time) {
 }
 
 func (r *replica) logLastValues(carries []log.Entry) {
+	if r.log == nil { // The ledger is only being read.
+		return
+	}
 	for _, carry := range carries {
 		_, _ = r.log.Append(carry) // Every edge logs them, so one whose disk fails is no loss.
 		r.log.Hurry()

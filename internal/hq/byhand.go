@@ -37,6 +37,11 @@ func dueByHand(asked *records.ByHand, now sample.Time) sample.Time {
 // catalogByHand returns the catalogue of a request, once it is sure that this has all that the request names.
 func (h *HQ) catalogByHand(a *records.Alert) (*catalog.Catalog, error) {
 	cat, err := h.Catalog(a.ByHand.Catalog)
+	if isUnknown(err) || a.ByHand.MoreOf != "" { // It may add to a snapshot whose rule the farm has given back.
+		if lost, lostErr := h.rules.lost.Catalog(h.archive, a.ByHand.Catalog, a.Farm); lost != nil || lostErr != nil {
+			cat, err = lost, lostErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

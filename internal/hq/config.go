@@ -44,17 +44,31 @@ func findRule(config *records.Config, id int) *records.Rule {
 	return nil
 }
 
-// Rule returns any version of a rule with the catalogue of its plan, or nils.
-func (h *HQ) Rule(id, version int) (*records.Rule, *catalog.Catalog) {
-	rule, cat, _ := h.rule(id, version, anyFarm)
+// RuleOf implements model.Backend.
+func (h *HQ) RuleOf(a *records.Alert) (*records.Rule, *catalog.Catalog) {
+	rule, cat, _ := h.rule(a)
 	return rule, cat
 }
 
-// anyFarm stands for a farm where it does not matter whose plan a rule has.
-const anyFarm = 0
+// rule returns the version that raised an alert, as its farm ran it.
+func (h *HQ) rule(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
+	if a.ByHand != nil {
+		cat, err := h.catalogByHand(a)
+		return &records.Rule{}, cat, err
+	}
+	rule, cat, err := h.ownRule(a.Rule, a.Version)
+	if err == nil && (rule == nil || a.RuleSum != 0 && a.RuleSum != rule.At(a.Farm).Sum()) {
+		rule, cat, err = h.rules.lost.Get(h.archive, a.Rule, a.Version, a.Farm)
+	}
+	if rule == nil {
+		return nil, nil, cmp.Or(err, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold",
+			model.ErrNotFound, a.Version, a.Rule))
+	}
+	return rule.At(a.Farm), cat, nil
+}
 
-// rule returns a version, if headquarters knows how a farm ran it.
-func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error) {
+// ownRule returns a version from the archive's own history, or nils.
+func (h *HQ) ownRule(id, version int) (*records.Rule, *catalog.Catalog, error) {
 	c := &h.rules
 	var cat *catalog.Catalog
 	c.mu.RLock()
@@ -68,14 +82,8 @@ func (h *HQ) rule(id, version, farm int) (*records.Rule, *catalog.Catalog, error
 	}
 
 	change, err := index.Get[model.RuleChange](h.archive, index.Rules.Key(uint64(id), uint64(version)))
-	if err != nil {
-		return nil, nil, err
-	}
 	if change.Value == nil {
-		if rule, cat, err := c.lost.Get(h.archive, id, version, farm); rule != nil || err != nil {
-			return rule, cat, err
-		}
-		return nil, nil, fmt.Errorf("%w: headquarters has no version %d of rule %d, as after a restore from an earlier backup, so it cannot tell what the snapshot should hold", model.ErrNotFound, version, id)
+		return nil, nil, err
 	}
 	rule = &change.Value.Rule
 	if cat, err = h.Catalog(rule.Catalog); err != nil {
@@ -117,13 +125,9 @@ func isUnknown(err error) bool { return errors.Is(err, model.ErrNotFound) }
 
 // ruleOf returns the rule and catalogue of an alert, as its farm ran them, once it is sure that they have its key.
 func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
-	if a.ByHand != nil {
-		cat, err := h.catalogByHand(a)
-		return &records.Rule{}, cat, err
-	}
-	rule, cat, err := h.rule(a.Rule, a.Version, a.Farm)
-	if err != nil {
-		return nil, nil, err
+	rule, cat, err := h.rule(a)
+	if err != nil || a.ByHand != nil {
+		return rule, cat, err
 	}
 	farm, key := cat.Farm(a.Farm), a.Key
 	turbine := farm.Turbine(key.Turbine)
@@ -131,7 +135,7 @@ func (h *HQ) ruleOf(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 		key.Sensor != 0 && (!cat.Has(turbine, key.Kind) || key.Sensor < 0 || key.Sensor > cat.Kinds[key.Kind].Count) {
 		return nil, nil, fmt.Errorf("%w: the alert is about a farm, turbine or sensor that its rule's catalogue lacks", model.ErrNotFound)
 	}
-	return rule.At(a.Farm), cat, nil
+	return rule, cat, nil
 }
 
 func (h *HQ) scope(a *records.Alert) (*assemble.Scope, error) {

@@ -55,7 +55,7 @@ func TestAFarmHearsOfARevisionThatItMissed(t *testing.T) {
 		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
 		f.awaitVerdict(scope, records.Complete, 2, promptly)
 		next := r.farm(1)
-		next.connect(r.any(), records.Hello{Oldest: scope.Alert.Time, LastSaved: sample.Now() + sample.Hour})
+		next.connect(r.any(), records.Hello{Oldest: scope.Alert.Time})
 		next.awaitVerdict(scope, records.Complete, 2, promptly)
 
 		r.check(r.any().UnlistRevised(r.Context(), scope.Alert.ID()))

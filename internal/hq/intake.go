@@ -123,7 +123,10 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 	if slices.ContainsFunc(alerts, s.lacksRuleOf) {
 		s.hasRules.Store(false)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.handBackEarlier(alerts)
 }
 
 func supersedes(a, old *records.Alert) bool {
@@ -146,7 +149,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
 	}
 	row.SetAlert(*a)
-	row.Alert.Resent = false
+	row.Alert.Resent, row.Alert.Earlier = false, false
 	if pending != nil {
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
 	}

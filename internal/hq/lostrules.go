@@ -19,7 +19,7 @@ func (s *session) recoverRules() error {
 		return err
 	}
 	var void []records.AlertID
-	outcomes := map[[2]int]error{}
+	outcomes := map[[3]int]error{}
 	for i := range alerts {
 		a := &alerts[i]
 		row, err := index.GetRow(s.hq.archive, a.ID())
@@ -29,9 +29,9 @@ func (s *session) recoverRules() error {
 		if !restore.AwaitsRule(row.Value) {
 			continue
 		}
-		key := [2]int{a.Rule, a.Version}
+		key := [3]int{a.Rule, a.Version, int(a.RuleSum)}
 		if _, isAsked := outcomes[key]; !isAsked {
-			outcomes[key] = s.recoverRule(a.Rule, a.Version)
+			outcomes[key] = s.recoverRule(&a.Alert)
 		}
 		if err := outcomes[key]; err != nil && !errors.Is(err, restore.ErrNotAtFarm) {
 			return err
@@ -43,13 +43,13 @@ func (s *session) recoverRules() error {
 	return s.reopenVoid(void)
 }
 
-// recoverRule asks the farm for a version, unless headquarters has it.
-func (s *session) recoverRule(id, version int) error {
-	if _, _, err := s.hq.rule(id, version, s.farm); !isUnknown(err) {
+// recoverRule asks the farm for an alert's rule, unless headquarters has it.
+func (s *session) recoverRule(a *records.Alert) error {
+	if _, _, err := s.hq.rule(a); !isUnknown(err) {
 		return err
 	}
 	return s.hq.update(s.ctx, func(b *archive.Batch) error {
-		return restore.RecoverRule(s.hq.archive, b, s.farm, id, version, func(ask records.Ask) (*records.Answer, error) { return s.hq.ask(s.ctx, s.farm, ask) })
+		return restore.RecoverRule(s.hq.archive, b, s.farm, a.Rule, a.Version, func(ask records.Ask) (*records.Answer, error) { return s.hq.ask(s.ctx, s.farm, ask) })
 	})
 }
 
@@ -75,7 +75,7 @@ func (s *session) reopenVoid(void []records.AlertID) error {
 
 // tendLostRules recovers rules if some may be lost, and can be had. What fails is tried again.
 func (s *session) tendLostRules() {
-	if s.hello.Release < records.OldestPeer || !s.hq.restoredLately() || s.hasRules.Swap(true) {
+	if s.hello.Release < records.OldestPeer || s.hasRules.Swap(true) {
 		return
 	}
 	if err := s.recoverRules(); err != nil {
@@ -85,9 +85,6 @@ func (s *session) tendLostRules() {
 }
 
 func (s *session) lacksRuleOf(a records.Alert) bool {
-	if !s.hq.restoredLately() {
-		return false
-	}
 	_, _, err := s.hq.ruleOf(&a)
 	return isUnknown(err)
 }

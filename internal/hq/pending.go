@@ -45,12 +45,41 @@ func (s *session) handBackPending() error {
 	return nil
 }
 
-// adoptDeclined ends the pending alerts that their farm will never commit, gives each a snapshot of its own, and asks the farm for its samples.
+// handBackEarlier gives a farm's new ledger the stored alerts that it has asked about, so that each keeps its snapshot id.
+func (s *session) handBackEarlier(alerts []records.Alert) error {
+	var down records.Down
+	for i := range alerts {
+		if !alerts[i].Earlier {
+			continue
+		}
+		row, err := index.GetRow(s.hq.archive, alerts[i].ID())
+		if err != nil {
+			return err
+		}
+		known := alerts[i]
+		if row.Value != nil { // Unless retention has deleted it.
+			known = row.Value.Alert
+		}
+		known.Shelved, known.Earlier = false, false
+		down.Pending = append(down.Pending, known)
+	}
+	if down.Pending != nil {
+		s.send(&down)
+	}
+	return nil
+}
+
+// adoptDeclined ends the alerts that their farm will never commit, gives a pending one a snapshot of its own, and asks the farm for its samples.
 func (s *session) adoptDeclined(declined []records.AlertID) error {
 	for ids := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(declined))), rowsPerBatch) {
+		var earlier []*index.Row
 		if err := s.changeRows(ids, func(i int, old index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-			if old.Value == nil || old.Value.Committed() {
+			if old.Value == nil {
 				return nil, nil
+			}
+			if old.Value.Committed() {
+				earlier = append(earlier, old.Value)
+				return restore.WithoutFarm(old.Value, s.isRefounded()), nil
 			}
 			a := old.Value.Alert
 			a.Snapshot = fmt.Sprintf("f%d-hq-%s", s.farm, ids[i])
@@ -60,7 +89,9 @@ func (s *session) adoptDeclined(declined []records.AlertID) error {
 			}
 			return cmp.Or(restore.WithoutFarm(row, s.isRefounded()), row), nil
 		}, func(b *archive.Batch, added []*index.Row) error {
-			return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, added, true))
+			own := slices.Concat(added, earlier)
+			earlier = nil
+			return errors.Join(s.addCutsOf(b, added, false), s.addCutsOf(b, own, true))
 		}); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -27,7 +28,8 @@ func (s *session) noteRefounded(config int) error {
 		return err
 	}
 	s.log.Warn("a farm has begun its ledger again", "farm", s.farm, "open records", len(open))
-	s.steward.record.Refounded = true
+	t := &s.steward
+	t.record.Refounded, t.record.Heard = true, cmp.Or(t.found.CaughtUp, t.found.LastContact)
 	return s.record(s.ctx, &b)
 }
 

@@ -82,12 +82,7 @@ func TestEachFarmGivesBackItsOwnPlanOfALostVersion(t *testing.T) {
 			f.connect(r.any(), records.Hello{Release: records.Release})
 			f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, i+1, always)})
 			f.awaitVerdict(scope, records.Partial, 1, promptly)
-			f.wait(9 * time.Second)
-			answers := []records.Answer{{Rule: ran}, {Catalog: r.cat}}
-			for _, answer := range answers[:2-i] { // The catalogue is asked for once.
-				answer.N = f.awaitDown("a question", isAsk).Ask.N
-				f.send(records.Up{Answer: &answer})
-			}
+			f.giveBack(ran)
 			f.awaitVerdict(scope, records.Complete, 2, time.Minute)
 			if got := r.picture(r.any(), scope, 2).Rule.Plan.Holds(); got != ran.Plan.Holds() {
 				r.Errorf("farm %d's record counts values in force: %v", i+1, got)

@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -207,4 +208,51 @@ func TestARecordThatWasCollectingInADiskImageIsAskedForAgain(t *testing.T) {
 		f.connect(r.any(), records.Hello{})
 		f.awaitDown("its cut", func(d *records.Down) bool { return d.Relay != nil && len(d.Relay.Cuts) == 1 })
 	})
+}
+
+func TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		image := r.any().disk.Crash(nil)
+		ran := r.rule(oilRule)
+		r.startOn(image)
+		if other := r.rule("read power | warn if above 3000"); other.ID != ran.ID || other.Version != ran.Version {
+			r.Fatalf("the new rule is %+v", other)
+		}
+		f, scope := r.connected(1), r.alert(ran, 1, 1, sample.Now())
+		scope.Alert.RuleSum = ran.Sum()
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		if shown, _ := r.any().RuleOf(scope.Alert); shown != nil {
+			r.Fatalf("it is shown under %q", shown.Text)
+		}
+		f.giveBack(ran)
+		f.awaitVerdict(scope, records.Complete, 2, time.Minute)
+		if shown := r.picture(r.any(), scope, 2).Rule; shown.Text != oilRule {
+			r.Errorf("its record has the rule %q", shown.Text)
+		}
+	})
+}
+
+func TestMoreOfASnapshotCanHaveACatalogueThatOnlyItsFarmKept(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.cat = new(*r.cat)
+		r.cat.Version++
+		ran := snapshottest.Rule(r, r.cat, 1, oilRule)
+		f, scope := r.connected(1), r.alert(ran, 1, 1, sample.Now())
+		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
+		f.giveBack(ran)
+		more := byHand(1, scope)
+		more.Alert.Checking = false
+		r.check(r.any().TakeSnapshot(r.Context(), *more.Alert))
+		f.raise(more)
+		f.awaitVerdict(more, records.Complete, 1, time.Minute)
+	})
+}
+
+// giveBack answers the questions for a rule and its catalogue.
+func (f *farm) giveBack(ran *records.Rule) {
+	for _, answer := range []records.Answer{{Rule: ran}, {Catalog: f.r.cat}} {
+		f.wait(9 * time.Second)
+		answer.N = f.awaitDown("a question", isAsk).Ask.N
+		f.send(records.Up{Answer: &answer})
+	}
 }

@@ -179,6 +179,9 @@ func (s *session) status(status *records.Status, durable bool) error {
 		durable = durable || status.Config != t.record.Config || status.Owes != t.record.Behind
 		t.record.Behind, t.statusCame = status.Owes, sample.Now()
 		t.statusAt, t.record.Config = status.At, status.Config
+		if !status.Owes {
+			t.record.CaughtUp = status.At
+		}
 	}
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true

@@ -84,7 +84,7 @@ func fill(backend *webtest.Backend, spoil func(*records.Piece) error) {
 // sealed adds a rule and one alert of it, whose steps have been sealed.
 func sealed(t testing.TB, backend *webtest.Backend, site *webtest.Site, text string) *model.Alert {
 	a := webtest.Storm(must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: text, Confirm: true})), "s1", 1)[0]
-	rule, cat := backend.Rule(a.Rule, a.Version)
+	rule, cat := backend.RuleOf(&a.Alert)
 	window := plan.Window(a.Time)
 	read := func(g sample.Group) []byte { return sent(&cat.Kinds[g.Kind]) }
 	for _, streams := range stage.Recompute(&rule.Plan.Condition, cat, a.Farm, a.Key, window, 0, read, nil) {

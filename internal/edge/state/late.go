@@ -39,6 +39,8 @@ type Report struct {
 	Heard sample.Spans `cbor:",omitempty"`
 	// Started is when its process did.
 	Started sample.Time
+	// Born is when its log was begun.
+	Born sample.Time `cbor:",omitempty"`
 	// Through is when the audit began. It and Audited hold if no lane has moved since PlacedAt.
 	Through  sample.Time `cbor:",omitempty"`
 	Audited  Audited
@@ -63,6 +65,7 @@ func (s *State) LateAfter(index uint64) []Late {
 }
 
 func (a *applier) report(r *Report) {
+	a.noteDisk(r)
 	a.noteHeard(r)
 	a.noteLife(r)
 	a.noteUndated(r.Undated)

@@ -18,7 +18,11 @@ type Notice struct {
 // NoticeOf makes a notice again from the alert that it showed.
 func NoticeOf(a *records.Alert) Notice {
 	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without, Timing: a.Timing}
-	return Notice{Finding: f, Alert: *a}
+	n := Notice{Finding: f, Alert: *a}
+	if a.Snapshot != "" {
+		n.Committed = new(*a)
+	}
+	return n
 }
 
 // notice commits what has been shown, unless it is known, and has the alert's task judge that time again.
@@ -126,6 +130,9 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	if committed != nil {
 		alert.Alert = *committed
 		alert.Rev++
+		if committed.ClearedBy != "" {
+			alert.Stopped, alert.StoppedBy = committed.Cleared, committed.ClearedBy
+		}
 		f.Standing, f.Value, f.Without, f.Timing = committed.Standing, committed.Value, committed.Without, committed.Timing
 	}
 	undecided := f.Standing == records.Provisional
@@ -135,6 +142,8 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	a.raise(alert, &f)
 	if undecided {
 		alert.StandingReason = records.LedgerLostReason
+	} else {
+		alert.StandingReason = committed.StandingReason
 	}
 	if alert.Cleared == 0 {
 		alert.stop(a.Started, "its farm's ledger was begun again")

@@ -46,7 +46,10 @@ type State struct {
 	Joined map[string]sample.Time // When each edge was first in a view.
 	// Retired is when edges were retired.
 	Retired []sample.Time
-	Census  Census
+	// LostDisks is when alerts may have been raised that were only on disks which are lost.
+	LostDisks sample.Spans    `cbor:",omitempty"`
+	Disks     map[string]Disk `cbor:",omitempty"`
+	Census    Census
 	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
 	PutBack sample.Span    `cbor:",omitzero"`
 	Leaving *Leaving       `cbor:",omitempty"`
@@ -221,6 +224,7 @@ func (a *applier) route(c *Command) {
 	}
 	if a.Started == 0 {
 		a.Started = max(c.Now, a.View.At)
+		a.Changes.Cuts = true // So that the uplink looks for alerts from before.
 	}
 	if a.Changes.Routing {
 		a.placeLanes()
@@ -231,6 +235,7 @@ func (a *applier) route(c *Command) {
 func (a *applier) hearFromHQ(c *Command) {
 	if c.Relay != nil {
 		a.relay(c.Relay)
+		a.noteLostLedger(c.Relay)
 	}
 	for _, sent := range c.Sent {
 		a.sent(sent)

@@ -58,6 +58,7 @@ func (a *applier) changeView(c *ViewChange) {
 	for edge := range a.View.Edges {
 		if _, stays := c.Edges[edge]; !stays {
 			a.Retired = append(a.Retired, a.now)
+			a.retireDisk(edge)
 			delete(a.Joined, edge)
 			delete(a.Strayed, edge)
 		}

@@ -24,7 +24,12 @@ const (
 // sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
 	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
-	for {
+	for hasStarted := false; ; {
+		if !hasStarted {
+			if s.Farm.Read(func(farm *state.State) { hasStarted = farm.Started != 0 }); hasStarted {
+				told = nil // Those from before the ledger must go again, as such.
+			}
+		}
 		var fresh, revised []records.Alert
 		var shelves []records.Shelf
 		// The pending ones come first, so that an end which is committed meanwhile is in one or the other.
@@ -35,7 +40,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			switch {
 			case !sent && alert.Snapshot == "":
 				fresh = append(fresh, *alert)
-			case end != alert.Cleared:
+			case end != alert.Cleared, !sent:
 				revised = append(revised, *alert)
 			}
 		})
@@ -161,10 +166,7 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 	var shelves records.Shelves
 	s.Farm.Read(func(state *state.State) {
 		shelves = state.Shelves
-		for i := range batch {
-			known := state.Alerts[batch[i].ID()]
-			batch[i].Resent = known != nil && known.AtHQ
-		}
+		label(batch, state)
 	})
 	meaning := unsaved{saved: saved}
 	for i := range batch {
@@ -176,4 +178,22 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 	n := s.number(meaning)
 	s.mu.Unlock()
 	return s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}), class, rank)
+}
+
+// label sets what alerts say only on the link.
+func label(alerts []records.Alert, farm *state.State) {
+	sums := map[*records.Rule]uint32{}
+	for i := range alerts {
+		a := &alerts[i]
+		known := farm.Alerts[a.ID()]
+		a.Resent, a.Earlier = known != nil && known.AtHQ, farm.Predates(a)
+		rule, _ := farm.Rule(a.Rule, a.Version)
+		if rule == nil {
+			continue
+		}
+		if sums[rule] == 0 {
+			sums[rule] = rule.Sum()
+		}
+		a.RuleSum = sums[rule]
+	}
 }

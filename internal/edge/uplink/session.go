@@ -110,7 +110,6 @@ func (s *session) hello() error {
 		for _, id := range state.Order {
 			alert := state.Alerts[id]
 			hello.Oldest = min(cmp.Or(hello.Oldest, alert.Time), alert.Time)
-			hello.LastSaved = max(hello.LastSaved, alert.Saved)
 			if alert.AtHQ && alert.State != records.Complete {
 				hello.Waiting = append(hello.Waiting, id)
 			}

@@ -34,8 +34,8 @@ const (
 	Rules         Table = 'r' // id, version: model.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
 	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.
-	LostRules     Table = 'R' // id, version: a records.Rule that a restore had lost, and a farm has given back.
-	LostCatalogs  Table = 'K' // version: the catalog.Catalog of such rules.
+	LostRules     Table = 'R' // id, version, farm: a records.Rule that a restore had lost, and a farm has given back.
+	LostCatalogs  Table = 'K' // version, farm: the catalog.Catalog of such rules.
 	Lineage       Table = 'b' // Which life of the archive this is, and where numbering went on after a restore.
 	Policy        Table = 'p' // model.Policy.
 	Web           Table = 'w' // Package web's own key.

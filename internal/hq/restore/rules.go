@@ -1,7 +1,7 @@
 package restore
 
 import (
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -14,50 +14,74 @@ import (
 
 // A restore loses the versions of rules that came after its backup, and a farm may have raised alerts under those.
 // It gives them back. They serve only for such alerts' records, and never come into force.
-// Where farms' plans may have differed, each gives its own, which is kept as its stand-in.
+// Each farm's are kept apart, since the same numbers may have meant something else at another.
 
 // ErrNotAtFarm says that a farm can't give a version back.
 var ErrNotAtFarm = errors.New("the farm has no such version")
 
 // The caches are emptied when they reach these sizes.
-const cachedRules, cachedCatalogs = 8192, 16
+const cachedRules, cachedCatalogs = 8192, 128
 
 // LostRules reads the versions that farms have given back. The zero value is ready.
 type LostRules struct {
-	mu       sync.Mutex
-	rules    map[[2]int]*records.Rule
-	catalogs map[int]*catalog.Catalog
+	rules    givenBack[records.Rule]
+	catalogs givenBack[catalog.Catalog]
 }
 
 // Get returns a version that a farm has given back, or nils. Farm zero stands for any.
 func (c *LostRules) Get(from index.Reader, id, version, farm int) (*records.Rule, *catalog.Catalog, error) {
-	key := [2]int{id, version}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	rule := c.rules[key]
-	if rule == nil {
-		stored, err := index.Get[records.Rule](from, index.LostRules.Key(uint64(id), uint64(version)))
-		if rule = stored.Value; rule == nil {
+	if shared := index.LostRules.Key(uint64(id), uint64(version)); farm == 0 {
+		if err := from.Scan(archive.Prefix(shared), func(key, _ []byte) bool {
+			if len(key) > len(shared) {
+				farm = int(binary.BigEndian.Uint64(key[len(shared):]))
+			}
+			return farm == 0
+		}); err != nil {
 			return nil, nil, err
 		}
 	}
-	cat := c.catalogs[rule.Catalog]
+	rule, err := c.rules.get(from, index.LostRules.Key(uint64(id), uint64(version), uint64(farm)), cachedRules)
+	if rule == nil || rule.StandIns != nil && !rule.HasStandIn(farm) {
+		return nil, nil, err
+	}
+	cat, err := c.Catalog(from, rule.Catalog, farm)
 	if cat == nil {
-		stored, err := index.Get[catalog.Catalog](from, index.LostCatalogs.Key(uint64(rule.Catalog)))
-		if cat = stored.Value; cat == nil {
-			return nil, nil, err
-		}
-	}
-	if c.rules == nil || len(c.rules) >= cachedRules || len(c.catalogs) >= cachedCatalogs {
-		c.rules, c.catalogs = map[[2]int]*records.Rule{}, map[int]*catalog.Catalog{}
-	}
-	c.catalogs[rule.Catalog] = cat
-	if rule.StandIns == nil { // Otherwise more may come.
-		c.rules[key] = rule
-	} else if farm != 0 && !rule.HasStandIn(farm) {
-		return nil, nil, nil
+		return nil, nil, err
 	}
 	return rule, cat, nil
+}
+
+// Catalog returns a version that a farm has given back, or nil.
+func (c *LostRules) Catalog(from index.Reader, version, farm int) (*catalog.Catalog, error) {
+	return c.catalogs.get(from, index.LostCatalogs.Key(uint64(version), uint64(farm)), cachedCatalogs)
+}
+
+// givenBack caches records whose keys end in a farm.
+type givenBack[T any] struct {
+	mu    sync.Mutex
+	byKey map[string]*T
+}
+
+func (c *givenBack[T]) get(from index.Reader, key []byte, most int) (*T, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range [][]byte{key, key[:len(key)-8]} { // Release 0.3.0 kept one for all farms.
+		if cached := c.byKey[string(key)]; cached != nil {
+			return cached, nil
+		}
+		stored, err := index.Get[T](from, key)
+		if err != nil {
+			return nil, err
+		}
+		if stored.Value != nil {
+			if c.byKey == nil || len(c.byKey) >= most {
+				c.byKey = map[string]*T{}
+			}
+			c.byKey[string(key)] = stored.Value
+			return stored.Value, nil
+		}
+	}
+	return nil, nil
 }
 
 // RecoverRule asks a farm for a version, and adds it to a batch.
@@ -70,7 +94,7 @@ func RecoverRule(from index.Reader, b *archive.Batch, farm, id, version int, ask
 	if rule == nil || rule.ID != id || rule.Version != version {
 		return ErrNotAtFarm
 	}
-	stored, err := index.Get[catalog.Catalog](from, index.LostCatalogs.Key(uint64(rule.Catalog)))
+	stored, err := index.Get[catalog.Catalog](from, index.LostCatalogs.Key(uint64(rule.Catalog), uint64(farm)))
 	if err != nil {
 		return err
 	}
@@ -88,19 +112,7 @@ func RecoverRule(from index.Reader, b *archive.Batch, farm, id, version int, ask
 	if err := rule.Plan.Check(cat); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAtFarm, err)
 	}
-	known, err := index.Get[records.Rule](from, index.LostRules.Key(uint64(id), uint64(version)))
-	if err != nil {
-		return err
-	}
-	kept := *cmp.Or(known.Value, rule)
-	if kept.Catalog != rule.Catalog {
-		return ErrNotAtFarm
-	}
-	if kept.Plan.DiffersByRelease(cat) {
-		kept.StandIns = append(kept.StandIns, records.StandIn{Farms: []int{farm}, Plan: rule.Plan})
-	}
-	b.If = append(b.If, known.Unchanged())
-	index.Set(b, known.Key, kept)
+	index.Set(b, index.LostRules.Key(uint64(id), uint64(version), uint64(farm)), rule)
 	return nil
 }
 

@@ -21,8 +21,3 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 		})
 	})
 }
-
-// DiffersByRelease reports whether releases with and without Step.Holds calculate it differently.
-func (c *Condition) DiffersByRelease(cat *catalog.Catalog) bool {
-	return c.needsHolding(cat, c.Samplers(cat))
-}

@@ -68,9 +68,8 @@ type Hello struct {
 	Wanted sample.Spans
 	// Waiting lists the alerts that headquarters has, and that the farm has not seen complete.
 	Waiting []AlertID
-	// Oldest is the time of the earliest alert that the farm remembers, and LastSaved that of the latest
-	// record that it has heard of. They say which revisions it may have missed.
-	Oldest, LastSaved sample.Time `cbor:",omitempty"`
+	// Oldest is the time of the earliest alert that the farm remembers. It may have missed revisions of any since.
+	Oldest sample.Time `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
@@ -141,6 +140,7 @@ type RuleStatus struct {
 	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
 	Since         sample.Time      // When the rule came into force.
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
+	LostDisks     sample.Spans     `cbor:",omitempty"` // When alerts may have been raised that were only on disks which are lost.
 }
 
 // Down is one message from headquarters, under the same terms as Up.
@@ -160,6 +160,7 @@ type Down struct {
 	// which did not match its mark. Such a piece is stored as an open gap.
 	Differs []uint64 `cbor:"12,keyasint,omitempty"`
 	// Pending hands back alerts that still have no snapshot id. The edges that raised them may be gone.
+	// It also answers Alert.Earlier, with the id if there is one.
 	Pending []Alert `cbor:"13,keyasint,omitempty"`
 	// ByHand has the requests for snapshots that were made at headquarters, until the farm sends them back.
 	ByHand   []Alert   `cbor:"20,keyasint,omitempty"`
@@ -200,6 +201,8 @@ type Relay struct {
 	Cuts []Cut
 	// Refounded says that the farm had another ledger before this one. Cuts then has what that one had left to send.
 	Refounded bool `cbor:",omitempty"`
+	// Heard, with Refounded, is until when headquarters had every alert of that ledger.
+	Heard sample.Time `cbor:",omitempty"`
 	// PutBack is the last time of which the farm has lost its logs to disk images.
 	PutBack sample.Span `cbor:",omitzero"`
 }

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"fmt"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -27,6 +29,16 @@ func (r *Rule) Print() Print {
 	runs := *r
 	runs.Origin = 0 // A farm that dropped it before its upgrade still runs the same.
 	return Print{ID: r.ID, Version: r.Version, Digest: xxhash.Sum64(Marshal(&runs))}
+}
+
+// Sum tells a rule from another with the same numbers, as a headquarters that has lost its archive gives out.
+// It is never zero, and is stored, so it takes in only what every release keeps.
+func (r *Rule) Sum() uint32 {
+	text := fmt.Appendf(nil, "%q %q %d", r.Name, r.Text, r.Catalog)
+	for _, read := range r.Plan.Read {
+		text = fmt.Appendf(text, " %d", read.Kind)
+	}
+	return uint32(xxhash.Sum64(text)) | 1
 }
 
 // PrintOf returns a catalogue's.

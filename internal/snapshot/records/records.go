@@ -63,6 +63,10 @@ type Alert struct {
 	Shelved bool `cbor:",omitempty"`
 	// Resent is set only on the link. It says that headquarters has acknowledged the alert before.
 	Resent bool `cbor:",omitempty"`
+	// Earlier is set only on the link. It says that the alert is from before its farm's ledger, which waits for headquarters to hand it back.
+	Earlier bool `cbor:",omitempty"`
+	// RuleSum is Rule.Sum of what its farm ran. It is set on the link, from release 0.4.0 on, and headquarters keeps it.
+	RuleSum uint32 `cbor:",omitempty"`
 
 	// Rev counts changes to the fields below. The highest wins.
 	Rev       int         `cbor:",omitempty"`

@@ -69,7 +69,10 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 		out.ByHand, out.Value, out.Cleared = byHandOf(a.ByHand), api.Float(math.NaN()), 0
 		return out
 	}
-	rule, cat := s.Backend.Rule(a.Rule, a.Version)
+	if a.Snapshot == "" && s.HQ == nil {
+		out.StandingReason = strings.TrimSpace(out.StandingReason + " The farm has not recorded it yet, so it may be on one machine only.")
+	}
+	rule, cat := s.Backend.RuleOf(&a.Alert)
 	if rule != nil {
 		out.RuleName, out.Message, out.Unit = rule.Name, rule.Plan.Message, rule.Plan.UnitAt(a.Severity)
 		out.Test, out.Silent = rule.Test, rule.Plan.SilentAt(a.Severity)

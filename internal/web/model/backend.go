@@ -38,9 +38,9 @@ type Backend interface {
 	// Config is in force here. It is nil until a farm has heard from headquarters.
 	// It is called for every request.
 	Config() *records.Config
-	// Rule returns any version of a rule with the catalogue of its plan, or nils.
-	// It is called for every alert that is shown.
-	Rule(id, version int) (*records.Rule, *catalog.Catalog)
+	// RuleOf returns the version of a rule that raised an alert, with the catalogue of its plan, or nils.
+	// A snapshot by hand has an empty rule. It is called for every alert that is shown.
+	RuleOf(a *records.Alert) (*records.Rule, *catalog.Catalog)
 	// Catalog returns a version of the catalogue, or ErrNotFound.
 	Catalog(version int) (*catalog.Catalog, error)
 	// Fleet returns the latest health and rule coverage.

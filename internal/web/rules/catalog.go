@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
@@ -20,7 +21,7 @@ func (s *Server) ShowCatalog(c *serve.Call) (any, error) {
 		return nil, err
 	}
 	if id != 0 || version != 0 {
-		if _, cat := s.Backend.Rule(id, version); cat != nil {
+		if _, cat := s.Backend.RuleOf(&records.Alert{Rule: id, Version: version}); cat != nil {
 			return cat, nil
 		}
 		return nil, serve.NotFound("%s has no version %d of rule %d", s.Node.Name, version, id)

@@ -75,7 +75,11 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			for _, span := range status.Unjudged {
 				one.Unjudged = append(one.Unjudged, serve.SpanOf(span))
 			}
-			if status.Unjudged.Meets(sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}) {
+			for _, span := range status.LostDisks {
+				one.LostDisks = append(one.LostDisks, serve.SpanOf(span))
+			}
+			one.Unjudged = append(one.Unjudged, one.LostDisks...)
+			if status.Unjudged.Union(status.LostDisks).Meets(sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}) {
 				unjudged = append(unjudged, farm.ID)
 			}
 		}

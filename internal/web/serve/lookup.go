@@ -65,14 +65,10 @@ func (s *Core) FindTurbine(config *records.Config, farm, turbine int) (int, erro
 }
 
 func (s *Core) Scope(a *model.Alert) (*assemble.Scope, error) {
-	if a.ByHand != nil {
-		cat, err := s.Backend.Catalog(a.ByHand.Catalog)
-		if err != nil {
-			return nil, err
-		}
-		return assemble.NewScope(&a.Alert, nil, cat), nil
+	rule, cat := s.Backend.RuleOf(&a.Alert)
+	if a.ByHand != nil && cat == nil {
+		return nil, NotFound("%s does not have version %d of the catalogue, which the snapshot was asked for by", s.Node.Name, a.ByHand.Catalog)
 	}
-	rule, cat := s.Backend.Rule(a.Rule, a.Version)
 	if rule == nil || cat == nil {
 		return nil, NotFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
 	}

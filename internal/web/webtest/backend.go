@@ -91,10 +91,14 @@ func (b *Backend) Config() *records.Config {
 	return read(b, func(s *State) *records.Config { return s.Config })
 }
 
-func (b *Backend) Rule(id, version int) (rule *records.Rule, cat *catalog.Catalog) {
+func (b *Backend) RuleOf(a *records.Alert) (rule *records.Rule, cat *catalog.Catalog) {
 	b.With(func(s *State) {
+		if a.ByHand != nil {
+			rule, cat = &records.Rule{}, s.Catalogs[a.ByHand.Catalog]
+			return
+		}
 		for i := range s.History {
-			if r := &s.History[i].Rule; r.ID == id && r.Version == version {
+			if r := &s.History[i].Rule; r.ID == a.Rule && r.Version == a.Version {
 				rule, cat = r, s.Catalogs[r.Catalog]
 			}
 		}
@@ -140,7 +144,7 @@ func (b *Backend) Picture(ctx context.Context, id records.AlertID, _ int) (*asse
 	if err != nil {
 		return nil, err
 	}
-	rule, cat := b.Rule(a.Rule, a.Version)
+	rule, cat := b.RuleOf(&a.Alert)
 	if a.ByHand != nil {
 		cat = b.Config().Catalog
 	}

@@ -1,0 +1,77 @@
+package simulation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// loseLedger plays a farm whose second and third edges lose their disks at 50 s. The runbook's steps follow.
+// Promise 8 can't hold in all such stories, so it checks only what the test does.
+func loseLedger(t *testing.T, s *script, check func(r *run, before []api.Alert)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, finish := newRun(t, s)
+		defer finish()
+		r.build()
+		r.configure()
+		edges := r.groups[1].machines
+		var before []api.Alert
+		r.at(49*second, func() { before = must.Get(edges[1].api.Alerts(r.ctx, client.AlertSearch{})) })
+		r.at(50*second, func() {
+			starts := []func(){r.stop(edges[0], kill), r.stop(edges[1], wipe), r.stop(edges[2], wipe)}
+			must.Get(edge.DropLedger(edges[0].disk, dataDir, 1, false))
+			for _, start := range starts {
+				start()
+			}
+		})
+		r.perform()
+		r.sleepUntil(3 * minute)
+		check(r, before)
+	})
+}
+
+// sameAlerts wants headquarters and the farm to list just some alerts, under the snapshot ids that they had.
+func sameAlerts(r *run, before []api.Alert) {
+	for _, g := range r.groups {
+		got := must.Get(g.api.Alerts(r.ctx, client.AlertSearch{}))
+		if len(before) != 1 || len(got) != 1 || got[0].ID != before[0].ID || got[0].Snapshot != before[0].Snapshot || got[0].Standing != api.Confirmed || got[0].Active {
+			r.Errorf("the alerts were %+v, and group %d has %+v", before, g.farm, got)
+		}
+	}
+}
+
+func TestDroppingALedgerKeepsItsUnsentAlerts(t *testing.T) {
+	s := small(rawLimit)
+	s.trip(rawLimit, 1, 1, 30*second)
+	s.add(fault{kind: linkDown, farm: 1, at: 20 * second, length: 50 * second})
+	loseLedger(t, s, sameAlerts)
+}
+
+// The first edge has only a notice of the alert, which the others have committed and sent.
+func TestANewLedgerTakesTheSnapshotIDThatHeadquartersHas(t *testing.T) {
+	s := small(rawLimit)
+	s.trip(rawLimit, 1, 1, 30*second)
+	loseLedger(t, s, func(r *run, before []api.Alert) {
+		m, a := r.groups[1].machines[0], before[0]
+		pending := records.Alert{
+			Farm: 1, Rule: a.Rule, Version: a.RuleVersion, Key: plan.Key{Turbine: a.Turbine, Kind: sample.KindID(a.Kind), Sensor: a.Sensor},
+			Severity: plan.Alert, Time: sample.Time(a.Time), Raised: sample.Time(a.Time), Standing: records.Provisional,
+		}
+		start := r.stop(m, kill)
+		must.Do(must.Get(durable.Replace(m.disk, dataDir+"/notices", records.Marshal([]state.Notice{state.NoticeOf(&pending)}))).Close())
+		start()
+		time.Sleep(time.Minute)
+		sameAlerts(r, before)
+	})
+}
