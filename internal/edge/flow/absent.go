@@ -3,7 +3,6 @@ package flow
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -32,22 +31,4 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 		}
 	}
 	return without, now < left+giveUpAfter
-}
-
-// seemsActive reports whether people were last told that an alert is active, by the ledger or by this task's notice.
-func (t *task) seemsActive(f *finding, have *state.Alert) bool {
-	shownEnded, shown := t.shown[f.id]
-	if have == nil {
-		return shown && !shownEnded
-	}
-	return have.Ended == 0 && !shownEnded
-}
-
-// mayEnd reports whether the farm can know that an alert's fault had passed by its end. It can't
-// while input that bears on that is out of reach, or has changed since the front read it.
-func (t *task) mayEnd(f *finding) bool {
-	ending := t.bearsOn(f.Ended, f.Ended)
-	isAway := func(hole series.Hole) bool { return hole.Open && series.LostByFarm(hole.Reason) }
-	bearing := t.condition().Ending(sample.Span{From: f.Time, To: f.Ended})
-	return t.front.holes.through(bearing, isAway) == 0 && !t.outdated(ending)
 }

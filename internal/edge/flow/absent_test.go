@@ -31,6 +31,6 @@ func TestASilenceIsNotWithdrawnWhileTheStraysBeforeItAreOutOfReach(t *testing.T)
 		f.runUntil(50)
 		f.cutOff(1, 10, 1000)
 		f.reportUntil(60)
-		f.want(life{provisional, withdrawn}, life{provisional, confirmed})
+		f.want(life{provisional, confirmed})
 	})
 }

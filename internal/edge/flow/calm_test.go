@@ -112,7 +112,7 @@ func (f *farm) feedAll(s *state.State, stages *stage.Task, from sample.Time) {
 func (r *calmRun) advance(to sample.Time) {
 	for _, e := range r.Advance(to, nil) {
 		for _, alert := range r.alerts[r.open:] {
-			alert.Unchecked = e.Type == stage.Unchecked
+			alert.Unchecked = e.Type == stage.Unchecked && alert.Cleared == 0
 		}
 		switch e.Type {
 		case stage.Raised:
@@ -125,7 +125,7 @@ func (r *calmRun) advance(to sample.Time) {
 
 func (r *calmRun) end(at sample.Time) {
 	for _, alert := range r.alerts[r.open:] {
-		alert.Cleared, alert.Unchecked = at, false
+		alert.Cleared, alert.Unchecked = cmp.Or(alert.Cleared, at), false
 	}
 	r.open = len(r.alerts)
 }
@@ -141,11 +141,20 @@ func (r *calmRun) clear(cleared *state.Alert) {
 	}
 	open := r.alerts[r.open:]
 	last := open[len(open)-1]
+	open = slices.DeleteFunc(slices.Clone(open), func(a *state.Alert) bool { return a != last && (a.ClearedBy == operator || a.Cleared != 0) })
 	isAsGrave := func(a *state.Alert) bool { return a.Severity >= cleared.Severity }
 	isAnotherFault := open[0].Time > cleared.Time+r.condition.Leeway(cleared.Severity) ||
 		last.Time > cleared.Time && slices.ContainsFunc(open[:len(open)-1], isAsGrave)
 	if isIt(last) || cleared.Standing == withdrawn && last.Severity <= cleared.Severity && !isAnotherFault {
 		r.End(last.Key, cleared.Stopped)
 		r.end(cleared.Stopped)
+		return
+	}
+	// A later fault keeps the episode open, but not the alert in the cleared one's place.
+	next := slices.IndexFunc(open, func(a *state.Alert) bool { return a.Time > cleared.Time })
+	moved := open[max(0, next-1)]
+	isNear := moved.Time <= cleared.Time+r.condition.Leeway(cleared.Severity)
+	if cleared.Standing == withdrawn && next >= 0 && moved != last && moved.Severity == cleared.Severity && isNear {
+		moved.Cleared, moved.Unchecked = cleared.Stopped, false
 	}
 }

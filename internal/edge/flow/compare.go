@@ -106,7 +106,7 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, c caveat
 		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
 		return want, false
 	}
-	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(f) {
+	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(farm, f) {
 		want.Ended = 0
 		return want, false
 	}

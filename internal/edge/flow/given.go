@@ -53,6 +53,11 @@ func (r *run) believe(believed []*finding, after sample.Time) {
 		r.givens = append(r.givens, given{f.stopped, f, (*run).passClear})
 	}
 	r.givens = slices.DeleteFunc(r.givens, func(g given) bool { return g.at <= after })
+	for _, f := range believed {
+		if f.belief >= asConfirmed && f.Heard > r.done && f.Time > after { // That may lie in the warm-up.
+			r.givens = append(r.givens, given{f.Heard, f, (*run).passHearing})
+		}
+	}
 	slices.SortStableFunc(r.givens, func(a, b given) int { return cmp.Compare(a.at, b.at) })
 }
 
@@ -141,20 +146,35 @@ func (r *run) repeats(f, last *finding) bool {
 	return !mayHaveEnded
 }
 
+// passHearing keeps a confirmed silence at its time, even if the last sample before it is now out of reach.
+func (r *run) passHearing(believed *finding) { r.stages.Excuse(believed.Key) }
+
 // passEnd ends an episode whose recovery the run can't see because those samples are lost.
 func (r *run) passEnd(believed *finding) {
 	last := r.last(believed.Key)
 	if last != nil && last.id == believed.id && r.lacksCauseThrough(believed) != 0 {
 		r.end(believed.Key)
+		r.recovered[believed.Key] = r.done
+	}
+}
+
+// muteRecovered keeps a value from before a lost recovery from ringing again, for as long as it would still count.
+func (r *run) muteRecovered() {
+	for key, at := range r.recovered {
+		stale := at + plan.StaleAfter(r.condition().Read)
+		r.stages.Mute(key, min(stale, r.holes.lostThrough(sample.Span{From: at - 1, To: at})))
+		if r.done >= stale {
+			delete(r.recovered, key)
+		}
 	}
 }
 
 // passClear ends an episode once a person has cleared all its alerts.
 func (r *run) passClear(cleared *finding) {
 	alerts, through := r.open[cleared.Key], r.movedTo(cleared)
-	left := len(alerts)
-	for ; left > 0; left-- {
-		f := alerts[left-1]
+	count := len(alerts)
+	for ; count > 0; count-- {
+		f := alerts[count-1]
 		covered := f.Severity <= cleared.Severity && f.Time <= through
 		if !covered && !r.isCleared(f) {
 			break
@@ -162,19 +182,38 @@ func (r *run) passClear(cleared *finding) {
 	}
 	switch {
 	case len(alerts) == 0:
-	case left == 0:
+	case count == 0:
 		r.end(cleared.Key)
 	default: // A later alert is left, or a graver one that came before a new code.
-		r.endAlerts(alerts[left:])
-		r.open[cleared.Key] = alerts[:left]
+		r.endAlerts(alerts[count:])
+		left := alerts[:count]
+		if i := r.inPlaceOf(cleared, left, through); i >= 0 && i < count-1 {
+			r.endAlerts(left[i : i+1])
+			left = slices.Delete(left, i, i+1)
+		}
+		r.open[cleared.Key] = left
 		r.stages.Recede(r.episode(cleared.Key))
 	}
+}
+
+// inPlaceOf returns which of an episode's alerts, up to some time, is like one that was cleared and no longer stands. It may be -1.
+func (r *run) inPlaceOf(cleared *finding, alerts []*finding, through sample.Time) int {
+	if r.cleared[cleared.id].stands {
+		return -1
+	}
+	for i, f := range slices.Backward(alerts) {
+		if f.Time <= through && !r.isCleared(f) && f.Severity == cleared.Severity && (!r.testsCodes() || f.Value == cleared.Value) {
+			return i
+		}
+	}
+	return -1
 }
 
 // movedTo returns the time of the alert that a person has cleared or, if late input has moved it on, of the one in its place.
 // A later fault of the same episode is not that, nor is an episode that began beyond the rule's leeway.
 func (r *run) movedTo(cleared *finding) sample.Time {
-	at, alerts := cleared.Time, r.open[cleared.Key]
+	// One that has had a clear of its own is in no other's place, and a run that starts after that doesn't know of it.
+	at, alerts := cleared.Time, slices.DeleteFunc(slices.Clone(r.open[cleared.Key]), r.isCleared)
 	later := slices.IndexFunc(alerts, func(f *finding) bool { return f.Time > at })
 	isOtherCode := func(f *finding) bool { return r.testsCodes() && f.Value != cleared.Value }
 	isLikeIt := func(f *finding) bool { return f.Severity >= cleared.Severity && !isOtherCode(f) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func TestATaskThatPanicsStopsAloneAndSaysSo(t *testing.T) {
@@ -27,5 +28,25 @@ func TestATaskThatPanicsStopsAloneAndSaysSo(t *testing.T) {
 				t.Errorf("turbines %v: %q", turbines, reason)
 			}
 		}
+	})
+}
+
+func TestAPanicInASealCostsOnlyThatSeal(t *testing.T) {
+	story(t, average, func(f *farm) {
+		f.heatFarm()
+		f.runUntil(81)
+		sealer := f.runner.sealer
+		broken := &sealing{rule: &records.Rule{}} // It has no catalogue, and no steps.
+		sealer.mu.Lock()
+		sealer.alerts[broken.Alert] = broken
+		sealer.mu.Unlock()
+		sealer.queueResums([]resum{{broken, make([]records.Seal, 1)}})
+		task := f.runner.placed.Load().list[0]
+		task.mu.Lock()
+		task.front.stages = &stage.Task{}
+		task.mu.Unlock()
+		f.mark(true, 1, 2)
+		f.runUntil(83)
+		f.wantSealed()
 	})
 }

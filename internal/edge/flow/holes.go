@@ -7,7 +7,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -88,7 +87,7 @@ func (r *run) weigh(f *finding, all holes) {
 	back := r.bearsOn(f.restless, f.Time)
 	back.From = max(back.From, f.moot)
 	// That nothing was heard stays true, whatever comes later.
-	onlySilence := !slices.ContainsFunc(r.condition().Tests, func(t plan.Test) bool { return t.Check != plan.Silent }) && len(r.condition().While) == 0
+	onlySilence := r.testsOnlySilence()
 	for _, g := range slices.SortedFunc(maps.Keys(all), compareGroups) {
 		var spans sample.Spans
 		for _, hole := range all[g] {

@@ -71,7 +71,7 @@ func (s *sealer) runResums() {
 		case <-s.resumsWait:
 		}
 		if shared := s.takeResums(); len(shared) > 0 {
-			s.resum(shared)
+			guarded(func() { s.resum(shared) }) // After a fault they stay busy, since another try would fail alike.
 		}
 	}
 }

@@ -39,6 +39,8 @@ type run struct {
 	cleared map[records.AlertID]*clearing
 	// forgotten has the alerts of whose waits the ledger lacks those from the run's start up to some time.
 	forgotten map[records.AlertID]sample.Time
+	// recovered has when each key last had an end that was taken as given.
+	recovered map[plan.Key]sample.Time
 	events    []stage.Event
 
 	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
@@ -96,11 +98,12 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 			r.takeOn(f)
 		}
 	}
+	r.recovered = map[plan.Key]sample.Time{}
 	r.noteForgotten(believed)
-	r.give(believed, clears)
-
 	r.start = max(s.dataFrom, since-s.warmUp)
 	r.done, r.kept = r.start, -sample.Forever
+	r.give(believed, clears)
+
 	r.cursors = slices.Repeat([]sample.Time{r.start}, len(s.inputs))
 	r.readings = slices.Repeat([]prefix.Reading{{Start: r.start}}, len(s.inputs))
 	r.stages = s.newStages(r.start)
@@ -251,6 +254,7 @@ func (r *run) advanceTo(to sample.Time) (raised []*finding, changed bool) {
 		keep := min(r.pin, r.done-stage.KeptOutputs)
 		r.stages.Keep(keep)
 		r.kept = max(r.kept, keep)
+		r.muteRecovered()
 		r.events = r.stages.Advance(next, r.events[:0])
 		r.done = next
 		for i := range r.events {
@@ -283,7 +287,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 		return raised
 	}
 	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), origin: raisedHere, restless: e.Restless, Finding: state.Finding{
-		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
+		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing), Heard: e.Heard,
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}
@@ -300,6 +304,7 @@ func (r *run) raise(f *finding) {
 	if cleared := r.cleared[f.id]; cleared != nil {
 		cleared.stands = true
 	}
+	delete(r.recovered, f.Key)
 	r.assess(f)
 	r.open[f.Key] = append(r.open[f.Key], f)
 	r.changed[f.id] = f

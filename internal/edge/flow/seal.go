@@ -157,6 +157,9 @@ func (s *sealer) run() {
 	}
 }
 
+// guarded has a fault in a step cost only the seals that it was working out. Their records then say that they are not sealed.
+func guarded(work func()) { new(stage.Guard).Do(work) }
+
 // sealedRule is all that the sealer reads of the ledger.
 type sealedRule struct {
 	farm    int
@@ -185,7 +188,7 @@ func (s *sealer) noteAll(markers []source.Marker) {
 				rules[mark.Watch] = s.readRule(mark.Watch)
 			}
 			if rule := rules[mark.Watch]; rule != nil {
-				s.note(rule, marker.Group, mark)
+				guarded(func() { s.note(rule, marker.Group, mark) })
 			}
 		}
 	}
@@ -280,7 +283,9 @@ func (s *sealer) sealDue() (waits bool) {
 		if seals == nil {
 			continue
 		}
-		switch s.runner.sumOutputs(a, seals) {
+		got := notKept
+		guarded(func() { got = s.runner.sumOutputs(a, seals) })
+		switch got {
 		case summed:
 			s.complete(a, seals)
 		case notYet:

@@ -35,6 +35,9 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 	if t.stopped || t.front == nil || t.until < window.To || t.rule.Catalog != a.rule.Catalog || t.prefix != nil && a.prefix == nil {
 		return notKept
 	}
+	if t.front.guard.Failure != nil {
+		return notKept
+	}
 	if t.front.done < window.To {
 		return notYet
 	}

@@ -208,7 +208,9 @@ func (s *Stages) answerSeal(ctx context.Context, request sealRequest) ([]records
 	}
 	for step, part := range request.Parts {
 		span := sample.Span{From: w.spans[step].From, To: seals[step].Through}
-		seals[step].Sum = stage.SumOn(part.Sum, p.leader.Outputs(part.Keys, step, span))
+		if !in.guard.Do(func() { seals[step].Sum = stage.SumOn(part.Sum, p.leader.Outputs(part.Keys, step, span)) }) {
+			return nil, in.guard.Failure
+		}
 		// Headquarters may have samples that the farm has since lost, and would then get another sum.
 		seals[step].Rebuilt = p.lost.Meets(causes)
 	}

@@ -21,6 +21,7 @@ type Alert struct {
 	Missing []byte       `cbor:",omitempty"` // As in its Finding.
 	Waited  sample.Spans `cbor:",omitempty"` // The same.
 	Losses  []Loss       `cbor:",omitempty"` // The same.
+	Heard   sample.Time  `cbor:",omitempty"` // The same.
 	// Unproven is as in its Finding. A change of that alone makes no revision.
 	Unproven bool `cbor:",omitempty"`
 	// Ended is when its value recovered. Stopped is when a person, or the end of its rule, cleared it.
@@ -47,7 +48,7 @@ func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
 		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
-		Losses: a.Losses, Timing: a.Timing,
+		Losses: a.Losses, Heard: a.Heard, Timing: a.Timing,
 	}
 }
 
@@ -85,6 +86,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 	}
 	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
 	a.Timing = f.Timing
+	a.Heard = max(a.Heard, f.Heard)
 	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
 	a.showEnd()
 }

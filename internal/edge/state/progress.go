@@ -69,7 +69,9 @@ type Finding struct {
 	// Waited is the latest times in which it was Unchecked, if its key has members. One of those may stay away for longer than any warm-up.
 	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
 	// Losses is what the farm had lost of its look-back, hole by hole. Without may name several as one.
-	Losses []Loss              `cbor:"15,keyasint,omitempty"`
+	Losses []Loss `cbor:"15,keyasint,omitempty"`
+	// Heard, for a silence, is the hearing from which it counts, if it counts from one.
+	Heard  sample.Time         `cbor:"16,keyasint,omitempty"`
 	Timing records.AlertTiming `cbor:"23,keyasint,omitzero"`
 }
 

@@ -38,6 +38,9 @@ type Event struct {
 	Restless sample.Time
 	// Sampled, with Raised, is the time of the sample or output that gave Value. It is zero for a silence.
 	Sampled sample.Time
+	// Since, with Raised for a silence, is when the key's last sample arrived, and Heard is when that counts as heard.
+	// If the count began afresh after that, Since is when it did, and Heard is zero.
+	Since, Heard sample.Time
 }
 
 // Episode is a key's state after its last event, at Time.
@@ -169,6 +172,7 @@ func (d *detector) settle() {
 func (d *detector) tick(t sample.Time) {
 	if d.silence != nil {
 		d.silence.excuse(t)
+		d.silence.passEarly(t)
 	} else if !d.watch {
 		return
 	}
@@ -259,7 +263,7 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	sampled := t
 	switch changed := d.changedMember(key, t, i); {
 	case test.Check == plan.Silent:
-		value, sampled = quietFor(d.cond, test).Seconds(), 0
+		value, sampled = d.cond.QuietFor(test).Seconds(), 0
 	case !isNew && changed != nil:
 		value = changed.value
 	case !isNew:
@@ -276,6 +280,9 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	d.emit(e, Raised, t, value)
 	raised := &d.events[len(d.events)-1]
 	raised.Again, raised.Restless, raised.Sampled = again, min(d.restless[key], t), sampled
+	if test.Check == plan.Silent {
+		d.silence.describe(key, raised)
+	}
 }
 
 // doubts reports whether a key's value may meet a test only because its members changed.

@@ -118,9 +118,9 @@ func sameEvents(t *testing.T, what string, got, want []stage.Event) {
 	}
 }
 
-// sameEvent passes over Restless, which is a bound that depends on where a task started, and Sampled, which the reference lacks.
+// sameEvent passes over Restless, which is a bound that depends on where a task started, and what the reference lacks.
 func sameEvent(a, b stage.Event) bool {
-	a.Restless, a.Sampled = b.Restless, b.Sampled
+	a.Restless, a.Sampled, a.Since, a.Heard = b.Restless, b.Sampled, b.Since, b.Heard
 	return a == b
 }
 

@@ -20,6 +20,15 @@ type silence struct {
 	hasOthers []bool
 	edge      sample.Time // The last start or end of a lost span that was passed.
 	keys      []silentKey
+	// early is the hearings that came before their times, and that it has yet to pass. came has, by column, the last such of that sensor.
+	early map[*inlet][]early
+	came  map[int]early
+}
+
+// early is a span in which samples are dated after their arrival.
+type early struct {
+	span    sample.Span
+	arrived sample.Time
 }
 
 type silentKey struct {
@@ -29,18 +38,10 @@ type silentKey struct {
 	tallies []tally // By test.
 }
 
-// quietFor is how long a sensor must say nothing to meet a "silent" test.
-func quietFor(c *plan.Condition, test *plan.Test) sample.Time {
-	if test.For == 0 {
-		return plan.StaleAfter(c.Read)
-	}
-	return test.For
-}
-
 func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Time) *silence {
 	s := &silence{
 		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
-		excused: filled(len(read.keys), from), keys: make([]silentKey, len(index)),
+		excused: filled(len(read.keys), from), keys: make([]silentKey, len(index)), early: map[*inlet][]early{}, came: map[int]early{},
 	}
 	for column, key := range read.keys {
 		i := index[l.final(key)]
@@ -114,6 +115,15 @@ func (t *Task) Hear(turbine int, r *sample.Run) {
 	}
 }
 
+// HearEarly says that a group's samples in a span came before their times, as those of a clock that is slightly fast do.
+// A silence still counts from their times, which the channel had passed. Only its Event.Since differs.
+// Give the spans by rising start.
+func (t *Task) HearEarly(group sample.Group, span sample.Span, arrived sample.Time) {
+	for in := range t.ears(group) {
+		t.detector.silence.early[in] = append(t.detector.silence.early[in], early{span, arrived})
+	}
+}
+
 // Deaf says that a group could not have been heard in a span that Advance has not yet
 // passed, so that this is no silence. It drops no sample.
 func (t *Task) Deaf(group sample.Group, span sample.Span) {
@@ -152,6 +162,40 @@ func (s *silence) excuse(t sample.Time) {
 	}
 }
 
+// passEarly notes which sensors were last heard early, as of t.
+func (s *silence) passEarly(t sample.Time) {
+	for in, list := range s.early {
+		for i := 0; i < len(list) && list[i].span.From < t; i++ {
+			for column := in.column; column < in.column+in.count; column++ {
+				if list[i].span.Has(s.read.at[column]) {
+					s.came[column] = list[i]
+				}
+			}
+		}
+		for len(list) > 0 && list[0].span.To <= t {
+			list = list[1:]
+		}
+		s.early[in] = list
+	}
+}
+
+// describe says in an event when its key's silence began.
+func (s *silence) describe(key int, e *Event) {
+	e.Since = s.keys[key].since
+	heard, arrived := never, never
+	for _, column := range s.sensors[key] {
+		at := s.read.at[column]
+		heard = max(heard, at)
+		if came := s.came[column]; came.span.Has(at) {
+			at = min(at, came.arrived)
+		}
+		arrived = max(arrived, at)
+	}
+	if heard == e.Since {
+		e.Heard, e.Since = heard, arrived
+	}
+}
+
 // tick judges one alert key, whose gate opened at the given time.
 func (s *silence) tick(key int, t, opened sample.Time) verdict {
 	k := &s.keys[key]
@@ -166,8 +210,8 @@ func (s *silence) tick(key int, t, opened sample.Time) verdict {
 		if test.Check != plan.Silent || opened > t {
 			continue
 		}
-		met := t-k.since >= quietFor(s.cond, test)
-		reporting = reporting && t-heard < quietFor(s.cond, test)
+		met := t-k.since >= s.cond.QuietFor(test)
+		reporting = reporting && t-heard < s.cond.QuietFor(test)
 		if test.Times > 0 {
 			reached := k.tallies[i].reached(test, met, t, opened, plan.Recall)
 			met, reporting = met && reached, reporting && !reached

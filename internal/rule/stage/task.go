@@ -73,7 +73,7 @@ func (t *Task) addDetector() {
 	}
 	for i := range c.Tests {
 		if test := &c.Tests[i]; test.Check == plan.Silent {
-			t.settling += quietFor(c, test) + test.Within + c.Clear.For
+			t.settling += c.QuietFor(test) + test.Within + c.Clear.For
 		}
 	}
 }

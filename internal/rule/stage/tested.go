@@ -60,6 +60,6 @@ func latestValue(runs []byte, sensor int, span sample.Span) float64 {
 // IsSilence reports whether an alert's value is the seconds of one of its rule's "silent" tests.
 func IsSilence(c *plan.Condition, severity plan.Severity, value float64) bool {
 	return slices.ContainsFunc(c.Tests, func(test plan.Test) bool {
-		return test.Check == plan.Silent && test.Severity == severity && quietFor(c, &test).Seconds() == value
+		return test.Check == plan.Silent && test.Severity == severity && c.QuietFor(&test).Seconds() == value
 	})
 }

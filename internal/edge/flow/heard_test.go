@@ -1,0 +1,43 @@
+package flow
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const quiet = "read nacelle temp | alert if silent for 8s"
+
+func TestASilenceNamesNothingOnceEveryEdgeHasAccountedForIt(t *testing.T) {
+	story(t, quiet, func(f *farm) {
+		f.cutOff(1, 10, 30)
+		f.reportUntil(5)
+		f.runUntil(100)
+		if alert := f.want(life{provisional, confirmed})[0]; len(alert.Without) == 0 {
+			t.Error("it is vouched for, though an edge has yet to say what it heard")
+		}
+		f.reportUntil(110)
+		alert := f.want(life{provisional, confirmed})[0]
+		if f.wantTime("it ended", alert.Cleared, f.at(40)+period); len(alert.Without) > 0 {
+			t.Errorf("it still names %v", alert.Without)
+		}
+	})
+}
+
+// The last second before the silence is on one edge alone. A review reads that time when the farm has long stopped waiting for the edge.
+func TestAConfirmedSilenceStaysWhenItsLastSampleIsOutOfReach(t *testing.T) {
+	story(t, quiet, func(f *farm) {
+		f.cutOff(1, 10, 1000)
+		f.reportUntil(11)
+		f.reportUntil(25, state.Late{Turbine: 1, Kinds: sample.KindsOf(edgetest.NacelleTemp), Span: f.span(9, 10), Stray: true})
+		f.runUntil(200)
+		f.cutOff(1, 9, 1000)
+		for _, from := range []sample.Time{5, 12} {
+			f.list(1, from, 20)
+			f.runUntil(220 + from)
+			f.want(life{provisional, confirmed})
+		}
+	})
+}
