@@ -15,6 +15,7 @@ const (
 	Estimated   = "estimated"    // With an offset that their arrivals gave.
 	Unverified  = "unverified"   // They came over 2 s after the times shown.
 	Arrival     = "arrival"      // They had no stamps.
+	Stepped     = "stepped"      // Their gateway saw its clock step forward among them, by up to 2 s.
 	NotRecorded = "not_recorded" // They were sent or saved by a release before 0.4.0.
 )
 
@@ -52,6 +53,8 @@ func TimingWords(timing string, lagNS int64) string {
 		return fmt.Sprintf("came up to %s after the times shown. They were held up, or their clock is wrong", lag)
 	case Arrival:
 		return "had no times, and are dated when they were read. They may include resends"
+	case Stepped:
+		return "have times that leap, since their gateway's clock was set forward by up to 2 s"
 	case NotRecorded:
 		return "come from a release that did not record how far times can be trusted"
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/batchproto"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // PublishOptions describes one source: a gateway's part of one turbine.
@@ -283,6 +284,9 @@ func (p *Publisher) Resume(at time.Time) error {
 
 func (p *Publisher) flush(through sample.Time) {
 	b, offset := p.clock.seal(min(p.pending.earliest(), through), through)
+	if b.Timing == records.Stepped && p.pending.hasSkipped() {
+		b.Timing = "" // At a window's end, the leap would excuse the loss.
+	}
 	b.Runs = p.pending.take(through, offset, b.Span.To)
 	p.link.queue.push(b)
 	p.pending.follow(p.link.sensors.Load(), through, offset)

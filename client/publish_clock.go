@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// clockNoise is the least change that counts as a step back.
+	// clockNoise is the least change that counts as a step.
 	clockNoise = 5 * sample.Millisecond
 	// stepShows is how long a small step back may take to show in the samples.
 	stepShows = 5 * sample.Second
@@ -32,15 +32,16 @@ type sourceClock struct {
 	read func() time.Time
 	farm *farmClock
 
-	now         sample.Time // The last reading.
-	skew        sample.Time // Source time minus uptime, as the samples now being added have it.
-	steppedBack sample.Time // The uptime until which a small step back may still show.
-	backBy      sample.Time // The size of those that may.
-	oldNow      sample.Time // The last reading, as the clock would give it without a step that the samples have yet to show.
-	lag         sample.Time // How far the highest sample was behind that, when it came.
-	oldEnd      sample.Time // After a larger step back, the latest source time that the clock can have given before it.
-	target      sample.Time // The offset to use as soon as farm time would still rise.
-	offset      sample.Time // The last batch's.
+	now         sample.Time  // The last reading.
+	skew        sample.Time  // Source time minus uptime, as the samples now being added have it.
+	steppedBack sample.Time  // The uptime until which a small step back may still show.
+	backBy      sample.Time  // The size of those that may.
+	oldNow      sample.Time  // The last reading, as the clock would give it without a step that the samples have yet to show.
+	lag         sample.Time  // How far the highest sample was behind that, when it came.
+	oldEnd      sample.Time  // After a larger step back, the latest source time that the clock can have given before it.
+	leaps       sample.Spans // The source times, not yet flushed, between two readings with a small step forward.
+	target      sample.Time  // The offset to use as soon as farm time would still rise.
+	offset      sample.Time  // The last batch's.
 
 	flushed, highest sample.Time // Source times since the last step; zero for none.
 	floor            sample.Time // The earliest source time that the last step explains.
@@ -62,7 +63,7 @@ func (c *sourceClock) measure() sample.Time {
 // start begins a stretch of source time that has no step in it.
 func (c *sourceClock) start() {
 	c.skew, c.steppedBack, c.flushed, c.highest = c.measure(), 0, 0, 0
-	c.oldNow, c.oldEnd = c.now, sample.Forever
+	c.oldNow, c.oldEnd, c.leaps = c.now, sample.Forever, nil
 }
 
 // step begins the stretch after a step, and changes the offset by the step's size, so that
@@ -101,6 +102,7 @@ func (c *sourceClock) limit() sample.Time {
 
 // follow takes in drift and small steps, and returns the size of any larger step.
 func (c *sourceClock) follow() sample.Time {
+	last := c.now
 	change := c.measure() - c.skew
 	c.oldNow = c.now - change
 	if change < -batchproto.ClockTolerance {
@@ -114,6 +116,9 @@ func (c *sourceClock) follow() sample.Time {
 	if c.skew += change; change < -clockNoise {
 		c.backBy = c.smallSteps() - change
 		c.steppedBack = c.farm.uptime() + stepShows
+	}
+	if change > clockNoise {
+		c.leaps = c.leaps.Add(sample.Span{From: last, To: c.now})
 	}
 	return 0
 }
@@ -167,6 +172,19 @@ func (c *sourceClock) seal(earliest, through sample.Time) (batchproto.Batch, sam
 		}
 		b.Before, b.Span.From = records.SourceSilent, max(c.sealed, from+c.offset)
 	}
+	b.Timing = c.timingOf(sample.Span{From: b.Span.From - c.offset, To: through})
+	c.leaps = c.leaps.Clip(sample.Span{From: through, To: sample.Forever})
 	c.flushed, c.sealed, c.silent = through, b.Span.To, false
 	return b, c.offset
+}
+
+// timingOf returns what the farm must know of the clock in a span of source time, if anything.
+func (c *sourceClock) timingOf(span sample.Span) records.Timing {
+	switch {
+	case c.oldEnd != sample.Forever && span.From <= c.now+batchproto.ClockTolerance:
+		return records.Unverified // The clock has shown these times both before a step back and since.
+	case c.leaps.Meets(span):
+		return records.Stepped
+	}
+	return ""
 }

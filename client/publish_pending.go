@@ -114,6 +114,13 @@ func (k *pendingKind) latest(first, count int) (t sample.Time) {
 	return t
 }
 
+// hasSkipped reports whether a sensor has lost samples just before its latest one, or since.
+func (p *pendingSamples) hasSkipped() bool {
+	return slices.ContainsFunc(p.kinds, func(k *pendingKind) bool {
+		return !k.onChange && slices.ContainsFunc(k.sensors, func(s pendingSensor) bool { return s.knownFrom != 0 && s.knownFrom >= s.latest.Seq })
+	})
+}
+
 func (p *pendingSamples) forgetTimes() {
 	for _, k := range p.kinds {
 		for i := range k.sensors {

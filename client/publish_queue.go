@@ -57,7 +57,7 @@ func (q *batchQueue) push(b batchproto.Batch) {
 }
 
 func clipBatch(b batchproto.Batch, span sample.Span, before records.Reason) batchproto.Batch {
-	part := batchproto.Batch{Span: span, Before: before}
+	part := batchproto.Batch{Span: span, Before: before, Timing: b.Timing}
 	for r := range sample.Runs(b.Runs) {
 		if clipped := r.Clip(span); clipped.Count > 0 {
 			part.Runs = clipped.Append(part.Runs)
@@ -106,8 +106,8 @@ func (q *batchQueue) after(t sample.Time) (batchproto.Batch, bool) {
 // recall joins the batches that are asked for into one, up to the first gap between them.
 func (q *batchQueue) recall(request batchproto.Recall) (batchproto.Batch, bool) {
 	first, ok := q.after(request.Span.From)
-	joined := batchproto.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before}
-	for b, more := first, ok; more && b.Span.From == joined.Span.To; b, more = q.after(b.Span.To) {
+	joined := batchproto.Batch{Span: sample.Span{From: first.Span.From, To: first.Span.From}, Before: first.Before, Timing: first.Timing}
+	for b, more := first, ok; more && b.Span.From == joined.Span.To && b.Timing == joined.Timing; b, more = q.after(b.Span.To) {
 		runs := joined.Runs
 		for r, encoded := range sample.Runs(b.Runs) {
 			if slices.Contains(request.Kinds, r.Kind) {

@@ -94,7 +94,7 @@ func (s *edgeSession) write(ctx context.Context) error {
 			if started && b.Span.From == sent && b.Before == records.SourceDropped {
 				b.Before = "" // What was dropped had already left on this connection.
 			}
-			out, sent, started = b.Append(out), b.Span.To, true
+			out, sent, started = s.understood(b).Append(out), b.Span.To, true
 			s.mu.Lock()
 			s.unacked = append(s.unacked, sent)
 			s.mu.Unlock()
@@ -107,7 +107,7 @@ func (s *edgeSession) write(ctx context.Context) error {
 				continue
 			case recall := <-s.recall:
 				if b, ok := s.link.queue.recall(recall); ok {
-					out = b.AppendAs(out, batchproto.TypeRecalled)
+					out = s.understood(b).AppendAs(out, batchproto.TypeRecalled)
 				} else {
 					out = batchproto.AppendTimes(out, batchproto.TypeRecalled)
 				}
@@ -119,6 +119,14 @@ func (s *edgeSession) write(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// understood leaves out of a batch what the edge would refuse.
+func (s *edgeSession) understood(b batchproto.Batch) batchproto.Batch {
+	if !s.welcome.Timings {
+		b.Timing = ""
+	}
+	return b
 }
 
 func (s *edgeSession) read() error {

@@ -184,7 +184,7 @@ func (r *refill) keep(ctx context.Context, answer *batchproto.Batch, wanted samp
 	kindsAt := r.kindsSpokenFor(answer)
 	for rest := answer.Span.Clip(wanted); !rest.Empty(); rest.From += recalledPiece {
 		span := rest.Clip(sample.Span{To: rest.From + recalledPiece})
-		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Flags: log.Recalled, Arrived: span.To, Span: span, Kinds: kindsAt(span.To)}
+		e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Flags: log.Recalled, Arrived: span.To, Span: span, Timing: answer.Timing, Kinds: kindsAt(span.To)}
 		if e.Kinds == "" {
 			continue
 		}

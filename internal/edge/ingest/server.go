@@ -234,7 +234,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 		g.refill.learn(g.kinds)
 	}
 	return g.write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{
-		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds,
+		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds, Timings: true,
 	}))
 }
 
@@ -284,7 +284,7 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 		cancel()
 	}
 	came := g.Stalls.batchCame(b.Span, sample.At(g.started), sample.Now())
-	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
 	defer g.window.place.Leave(e)
 	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
 	return g.sink.Add(keeping, g.name, e, kept)

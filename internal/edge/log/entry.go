@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -57,6 +58,8 @@ type Entry struct {
 	Span sample.Span
 	// Before is a Batch source's reason for having nothing just before Span, if it gave one.
 	Before records.Reason
+	// Timing is a Batch source's word on its clock in Span, if it gave one.
+	Timing records.Timing
 	// Kinds are those that the entry speaks for, whether or not it has samples of them.
 	Kinds sample.Kinds
 	Data  []byte
@@ -115,10 +118,12 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before u8, copied u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before + 16 × timing u8, copied u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
+
+var timingCodes = [...]records.Timing{"", records.Stepped, records.Unverified}
 
 // ErrMalformed reports bytes that are not an entry.
 var ErrMalformed = errors.New("malformed log entry")
@@ -133,6 +138,9 @@ func (e *Entry) Append(dst []byte) []byte {
 		if reason == e.Before {
 			before = byte(code)
 		}
+	}
+	if e.Timing != "" {
+		before |= byte(slices.Index(timingCodes[:], e.Timing)) << 4
 	}
 	for _, word := range [...]uint64{e.ID.Taker, e.ID.Number, uint64(e.Arrived), uint64(e.Span.From), uint64(e.Span.To)} {
 		dst = le.AppendUint64(dst, word)
@@ -150,7 +158,7 @@ func (e *Entry) Size() int { return entryHeader + len(e.Kinds) + len(e.Data) }
 
 // Parse reads the first entry in some bytes, and returns the rest. The entry's data is a part of them.
 func Parse(encoded []byte) (e Entry, rest []byte, err error) {
-	if len(encoded) < entryHeader || int(encoded[46]) >= len(beforeCodes) {
+	if len(encoded) < entryHeader || int(encoded[46]&15) >= len(beforeCodes) || int(encoded[46]>>4) >= len(timingCodes) {
 		return e, nil, ErrMalformed
 	}
 	data := entryHeader + int(le.Uint32(encoded[48:]))
@@ -166,7 +174,8 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Turbine: int(le.Uint32(encoded[40:])),
 		Form:    Form(encoded[44]),
 		Flags:   Flags(encoded[45]),
-		Before:  beforeCodes[encoded[46]],
+		Before:  beforeCodes[encoded[46]&15],
+		Timing:  timingCodes[encoded[46]>>4],
 		Copied:  encoded[47] != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],

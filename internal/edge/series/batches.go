@@ -22,12 +22,13 @@ const longestFirstBatch = 10 * sample.Second
 type batch struct {
 	span    sample.Span
 	before  records.Reason
+	timing  records.Timing
 	arrived sample.Time
 	runs    []byte
 }
 
 func batchOf(e *log.Entry, kind sample.KindID) batch {
-	b := batch{span: e.Span, before: e.Before, arrived: e.Arrived}
+	b := batch{span: e.Span, before: e.Before, timing: e.Timing, arrived: e.Arrived}
 	at, end := 0, 0
 	for k, run := range sample.ByKind(e.Data) {
 		at += len(run)
@@ -184,6 +185,22 @@ func (list batches) holes(span sample.Span) []Hole {
 		holes = append(holes, Hole{Span: span, Reason: records.SourceSilent, Open: true})
 	}
 	return holes
+}
+
+// timings returns what the source has said of its clock in a span.
+func (list batches) timings(span sample.Span, sensors int) (caveats records.Caveats) {
+	for i := range list {
+		b := &list[i]
+		if b.timing == "" {
+			continue
+		}
+		c := records.Caveat{Count: sensors, Span: b.span.Clip(span), Timing: b.timing}
+		if b.timing == records.Unverified {
+			c.Lag = b.arrived - b.span.From
+		}
+		caveats = caveats.Append(c)
+	}
+	return caveats.Joined()
 }
 
 // explanation returns what the source said of the time before the first batch, in any copy of it.

@@ -54,7 +54,12 @@ func Around(shape Shape, span sample.Span) sample.Span {
 }
 
 // memory is how long after its time a periodic sample, or a sign of life, can make a difference.
-func (shape Shape) memory() sample.Time { return shape.reach() + paceMemory + NudgeRoom }
+func (shape Shape) memory() sample.Time {
+	if shape.OnChange {
+		return shape.reach() + shortestPaceMemory + NudgeRoom
+	}
+	return shape.reach() + paceMemory(shape.Period) + NudgeRoom
+}
 
 // Latest returns each sensor's last sample, with a zero time if it has none.
 func Latest(had []log.Entry, shape Shape) []sample.Point {
@@ -95,10 +100,11 @@ type group struct {
 
 	forgot sample.Time // When forget last went through the sensors.
 	// columns, unsure and moved are of the last span whose points were read.
-	columns [][]sample.Point
-	unsure  records.Caveats
-	moved   sample.Spans
-	spare   [][]logged // Buffers for its sensors' samples.
+	columns  [][]sample.Point
+	silences []Silence // Of the last span that was read.
+	unsure   records.Caveats
+	moved    sample.Spans
+	spare    [][]logged // Buffers for its sensors' samples.
 }
 
 func gather(entries []log.Entry, shape Shape) *group {
@@ -236,7 +242,8 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	if span.Empty() {
 		return out
 	}
-	if g.sensors == nil && !g.batches.overlap(span) {
+	out.Caveats = g.batches.timings(span, g.shape.Sensors)
+	if g.sensors == nil && !g.batches.overlap(span) && !g.mayBeRetold(span) {
 		out.Runs, out.Holes = g.batches.join(span), g.batches.holes(span)
 		if heard && g.anyLate(span) {
 			out.Heard, out.HeardApart = g.pack(g.hearings(span)), true
@@ -245,8 +252,8 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	}
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
-	out.Runs, out.Caveats = g.pack(points), g.timings(span)
-	out.Caveats, out.Emptied = append(out.Caveats, g.unsure...).Joined(), g.moved
+	out.Runs, out.Silences = g.pack(points), g.silences
+	out.Caveats, out.Emptied = slices.Concat(out.Caveats, g.timings(span), g.unsure).Joined(), g.moved
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
 		out.HeardApart = !slices.EqualFunc(points, hearings, isHeardAsServed)
@@ -270,7 +277,7 @@ func (g *group) points(span sample.Span) ([][]sample.Point, []Hole) {
 	}
 	wider := sample.Span{From: span.From - NudgeRoom, To: span.To}
 	points, fieldHoles := g.fieldPoints(wider)
-	for i, numbered := range g.batches.points(wider, g.shape.Sensors) {
+	for i, numbered := range g.batches.points(g.shape.batchesAround(span), g.shape.Sensors) {
 		if g.shape.OnChange {
 			numbered = withoutRetold(numbered)
 			points[i] = withoutBatched(points[i], numbered)
@@ -296,9 +303,9 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 		g.columns = make([][]sample.Point, g.shape.Sensors)
 	}
 	var gaps, doubts sample.Spans
-	g.unsure, g.moved = nil, nil
+	g.unsure, g.moved, g.silences = nil, nil, nil
 	for i := range g.columns {
-		points := g.columns[i][:0]
+		points, before := g.columns[i][:0], len(gaps)
 		switch {
 		case g.sensors == nil:
 			gaps = append(gaps, span)
@@ -312,6 +319,9 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 			gaps = g.sensors[i].appendGaps(gaps, span, g.shape.Period)
 		}
 		g.columns[i] = points
+		if g.sensors != nil && len(g.sensors[i].kept) > 0 { // Anybody can see that the others are silent.
+			g.silences = appendSilence(g.silences, i, gaps[before:])
+		}
 	}
 	holes := g.markEmptied(holesOf(gaps, g.shape.Sensors))
 	return g.columns, g.blameFarm(mark(holes, doubts, func(h *Hole) { h.Doubted = true }))
@@ -357,7 +367,8 @@ func holesOf(gaps sample.Spans, sensors int) []Hole {
 
 // forget drops what no longer bears on the time after t.
 func (g *group) forget(t sample.Time) {
-	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= t-NudgeRoom })
+	needed := g.shape.batchesAround(sample.Span{From: t, To: t})
+	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= needed.From })
 	for i := range g.late {
 		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
 	}

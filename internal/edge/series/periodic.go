@@ -9,12 +9,17 @@ import (
 const (
 	// slowestPace is the longest step that a sensor is believed to have, if its declared one is shorter.
 	slowestPace = 2 * sample.Second
-	// A sensor's pace at a sample is judged from its last paceSteps, within paceMemory.
-	paceMemory = 4500 * sample.Millisecond
-	paceSteps  = 16
+	// A sensor's pace at a sample is judged from its last paceSteps, within its paceMemory.
+	paceSteps                             = 16
+	shortestPaceMemory, longestPaceMemory = 4500 * sample.Millisecond, 3 * sample.Minute
 	// untimedJitter is how unevenly samples may arrive, where arrival gives them their times.
 	untimedJitter = 2 * sample.Second
 )
+
+// paceMemory has a bound, since every read of the log goes back that far.
+func paceMemory(period sample.Time) sample.Time {
+	return max(shortestPaceMemory, min(period, longestPaceMemory/paceSteps)*paceSteps)
+}
 
 // reach is the longest gap between two samples that may be no loss.
 func (shape Shape) reach() sample.Time { return max(slowestPace, shape.Period) * 7 / 4 }
@@ -122,7 +127,7 @@ func (s *sensor) gapBehind(t, period sample.Time) sample.Span {
 // recentSteps fills a buffer with the steps that led to a sample, the latest first.
 // It leaves out a long step up to a birth, which shows when the gateway connected, and no pace.
 func (s *sensor) recentSteps(steps []sample.Time, i int, period sample.Time) []sample.Time {
-	since := s.kept[i].Farm() - paceMemory
+	since := s.kept[i].Farm() - paceMemory(period)
 	for ; i > 0 && len(steps) < cap(steps) && s.kept[i-1].Farm() > since; i-- {
 		step := s.kept[i].Farm() - s.kept[i-1].Farm()
 		if step == 0 {
@@ -154,6 +159,8 @@ func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 	switch {
 	case gap <= step*3/2, next.isUntimed() && gap <= untimedJitter:
 		return true
+	case sample.IsRoundedUp(last.Time, next.Time, step):
+		return keepsUp(gap, steps, step)
 	case gap > step*7/4:
 		return false
 	}
@@ -169,6 +176,17 @@ func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 		count++
 	}
 	return sum/count <= step*3/2
+}
+
+// keepsUp is follows for a gap of two units of rounded times. Rounding never puts a sensor a whole unit behind its pace.
+func keepsUp(gap sample.Time, steps []sample.Time, pace sample.Time) bool {
+	var behind sample.Time
+	for _, step := range slices.Backward(steps) {
+		if behind = max(0, behind+step-pace); behind > gap/2 {
+			behind = 0 // That was an earlier loss.
+		}
+	}
+	return behind+gap-pace <= gap/2
 }
 
 // unbrokenFrom returns how far from a time the sensor has no gap. It passes a gap that began before

@@ -28,6 +28,8 @@ type Stretch struct {
 	// Runs has each sensor's samples in rising time, none twice.
 	Runs  []byte
 	Holes []Hole
+	// Silences say which field sensors lack samples in the holes. Only the source stage needs them.
+	Silences []Silence `cbor:"-"`
 	// Caveats say where times or values can't be taken as they stand. They lie within Span, and are Joined.
 	Caveats records.Caveats `cbor:",omitempty"`
 	// Emptied is where samples may have been moved away, to their right times.
@@ -50,6 +52,7 @@ func joined(parts []Stretch) Stretch {
 	for _, part := range parts {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
 		all.Emptied = all.Emptied.Union(part.Emptied)
+		all.Silences = append(all.Silences, part.Silences...)
 		all.Caveats = append(all.Caveats, part.Caveats...)
 		all.HeardApart = all.HeardApart || part.HeardApart
 		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())

@@ -16,7 +16,7 @@ func (s *Stages) noteCounts(piece *records.Piece) {
 	}
 	for _, was := range table.Imports {
 		count, grew := was.Counts[piece.Group.Kind]
-		if !grew || len(piece.Data) == 0 {
+		if !grew {
 			continue
 		}
 		before := widened(sample.Spans{{To: was.At}}, table.Shape(piece.Group))

@@ -101,7 +101,7 @@ type part struct {
 
 func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 	runs := clip(stretch, span)
-	gaps := append(gapsOf(stretch.Holes, span, sample.Now()), c.sparseNotes(stretch.Holes, span)...)
+	gaps := append(gapsOf(stretch.Holes, span, sample.Now()), silenceNotes(stretch, span)...)
 	for _, emptied := range stretch.Emptied.Clip(span) {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}
@@ -159,9 +159,6 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 	for _, hole := range holes {
 		gap := records.Gap{Span: hole.Span.Clip(span), Reason: hole.Reason, Open: hole.Open, Doubted: hole.Doubted && !hole.Some}
 		away := hole.Reason == records.EdgesAway
-		if hole.Some && hole.Doubted && !gap.Span.Empty() {
-			gaps = append(gaps, records.Note(gap.Span, records.InDoubt))
-		}
 		if gap.Span.Empty() || hole.Some && hole.Reason == records.SourceSilent {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -19,7 +20,7 @@ func (a *applier) takeByHand(asked records.Alert) {
 		return // It has overtaken its catalogue. Headquarters asks again.
 	}
 	want := cut.Want{ByHand: true}
-	if asked.Checking = asked.Checking || a.mayHaveForgotten(asked.ByHand); asked.Checking {
+	if asked.Checking = asked.Checking || a.mayHaveForgotten(asked.ByHand) || a.addedSensorsSince(asked.ByHand); asked.Checking {
 		a.list(Late{}) // So that the source stages come to this edition.
 		want.Edition, want.Replaces = a.Index, true
 	}
@@ -39,6 +40,18 @@ func (a *applier) takeByHand(asked records.Alert) {
 func (a *applier) mayHaveForgotten(h *records.ByHand) bool {
 	isOld := func(part plan.Part) bool { return part.Span.From < a.now-LateLimit }
 	return len(a.Past) >= keptAlerts || slices.ContainsFunc(h.Parts[1:], isOld)
+}
+
+// addedSensorsSince reports whether an import has raised the count of a kind since a request's time. Pieces that were sent before it don't say so.
+func (a *applier) addedSensorsSince(h *records.ByHand) bool {
+	for _, was := range a.Imports {
+		for _, part := range h.Parts[1:] {
+			if part.Span.From < was.At && slices.ContainsFunc(part.Kinds, func(kind sample.KindID) bool { return was.Counts[kind] > 0 }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checked notes that headquarters has all that the logs have for a cut.

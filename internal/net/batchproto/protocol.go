@@ -58,7 +58,8 @@ type Welcome struct {
 	Clock     sample.Time    `json:"clock,string"`
 	Healthy   bool           `json:"healthy"`
 	Catalogue int            `json:"catalogue"`
-	Kinds     []catalog.Kind `json:"kinds"` // This source's, with its own rates.
+	Kinds     []catalog.Kind `json:"kinds"`             // This source's, with its own rates.
+	Timings   bool           `json:"timings,omitempty"` // The edge takes a Batch with a Timing.
 }
 
 // The codes of an Error.
@@ -147,10 +148,14 @@ const batchHeader = 17
 
 var reasons = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
 
+// timings are in the upper half of the byte that has the reason.
+var timings = [...]records.Timing{"", records.Stepped, records.Unverified}
+
 // Batch is a span of one source's samples.
 type Batch struct {
 	Span   sample.Span
 	Before records.Reason
+	Timing records.Timing
 	Runs   []byte
 }
 
@@ -161,15 +166,16 @@ func (b Batch) Append(dst []byte) []byte { return b.AppendAs(dst, TypeBatch) }
 func (b Batch) AppendAs(dst []byte, typ byte) []byte {
 	header := append(make([]byte, 0, 1+batchHeader), typ)
 	header = le.AppendUint64(le.AppendUint64(header, uint64(b.Span.From)), uint64(b.Span.To))
-	return mtls.AppendFrame(dst, append(header, byte(slices.Index(reasons[:], b.Before))), b.Runs)
+	codes := slices.Index(reasons[:], b.Before) | slices.Index(timings[:], b.Timing)<<4
+	return mtls.AppendFrame(dst, append(header, byte(codes)), b.Runs)
 }
 
 // ParseBatch reads the body of a Batch. It does not look into the runs.
 func ParseBatch(body []byte) (b Batch, err error) {
-	if len(body) < batchHeader || int(body[16]) >= len(reasons) {
-		return b, Errorf(CodeMalformed, "a batch must start with its span and a \"before\" of 0, 1 or 2")
+	if len(body) < batchHeader || int(body[16]&15) >= len(reasons) || int(body[16]>>4) >= len(timings) {
+		return b, Errorf(CodeMalformed, "a batch must start with its span and a \"before\" of 0, 1 or 2, plus 0, 16 or 32")
 	}
-	b.Before, b.Runs = reasons[body[16]], body[batchHeader:]
+	b.Before, b.Timing, b.Runs = reasons[body[16]&15], timings[body[16]>>4], body[batchHeader:]
 	return b, ParseTimes(body, &b.Span.From, &b.Span.To)
 }
 

@@ -45,14 +45,20 @@ func (t *Track) check(place Place, want shape) {
 	for count := range t.counts {
 		t.lanes.split(min(count, want.sensors))
 	}
+	t.named.split(&t.lanes, want.sensors)
 	told := t.told()
 	var before []Hole // The flaws of the lane before, so that like ones are listed once.
 	for _, l := range t.lanes {
 		if l.First >= want.sensors {
 			break
 		}
+		told.silent, told.steps = t.named.of(l.First)
 		holes := t.ratedHoles(l.Stretches, want, told)
-		holes = append(holes, t.sparseHoles(l.Stretches, want, holes)...)
+		if want.onChange {
+			holes = append(holes, unknownHoles(told.silent.Minus(told.gaps), holes)...)
+		} else {
+			holes = append(holes, t.sparseHoles(l.Stretches, want, holes, told.silent)...)
+		}
 		holes = blame(blame(holes, t.yetToBeAdded(l.First)), t.notes)
 		if want.onChange {
 			holes = append(holes, doubtedHoles(l.Stretches, t.inDoubt.Minus(t.filled.Holes(sample.Span{To: sample.Forever})), holes)...)

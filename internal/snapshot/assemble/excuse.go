@@ -1,15 +1,22 @@
 package assemble
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // told is what the farm has said of a group's silences. It has every sample's time, where a summary has only some.
 type told struct {
 	gaps   sample.Spans // Of all the sensors.
 	paused sample.Spans // Of some of them.
+	// silent and steps are what the notes that name the lane say.
+	silent sample.Spans
+	steps  []sample.Span
+	// stepped is where a batch gateway has seen its clock step forward.
+	stepped sample.Spans
 	// judged is where the farm has noted the declared rate, as one does that also notes each short silence.
 	judged sample.Spans
 }
@@ -22,15 +29,38 @@ func (t *Track) told() *told {
 	for _, spans := range t.periods {
 		all.judged = all.judged.Union(spans)
 	}
+	for _, c := range t.caveats.times {
+		if c.Timing == records.Stepped {
+			all.stepped = all.stepped.Add(c.Span)
+		}
+	}
 	return all
 }
 
 // isExcused reports whether a pause before stretch i is no loss, though it is long.
 func (c *checker) isExcused(i int, last, next *stretch, pause sample.Span, told *told) bool {
-	if c.isNoted(last, next, pause, told.paused) {
+	if told.silent.Meets(pause) || c.isNoted(last, next, pause, told.paused) {
 		return false
 	}
+	if c.isLeap(last, next, pause, told.stepped) || c.endsInOneStep(last, next, pause, told.steps) {
+		return true
+	}
 	return c.madeUp(i, pause) || last != nil && next != nil && c.mayBeJitter(i) && told.judged.Covers(pause)
+}
+
+// isLeap reports whether a pause would be none, but for the time in it that its clock may have stepped over.
+func (c *checker) isLeap(last, next *stretch, pause sample.Span, stepped sample.Spans) bool {
+	leap := min(stepped.Clip(pause).Len(), longestLeap)
+	runsOn := last == nil || next == nil || last.followedBy(next)
+	return leap > 0 && runsOn && pause.Len()-leap <= max(c.due(last), c.due(next))
+}
+
+// endsInOneStep reports whether a pause at the edge of what has arrived is part of an ordinary step, to a sample beyond that edge.
+func (c *checker) endsInOneStep(last, next *stretch, pause sample.Span, steps []sample.Span) bool {
+	return slices.ContainsFunc(steps, func(step sample.Span) bool {
+		isOwn := last == nil && next != nil && step.To == next.Start || next == nil && last != nil && step.From == last.End
+		return isOwn && pause.Clip(step) == pause && step.Len() <= c.usual*3/2
+	})
 }
 
 // isNoted reports whether the farm has found a silence in a pause. A long one may be another sensor's,
@@ -50,10 +80,13 @@ func (c *checker) isNoted(last, next *stretch, pause sample.Span, notes sample.S
 // and is long enough for the farm to have noted it otherwise.
 func (c *checker) mayBeJitter(i int) bool {
 	last, next := &c.list[i-1], &c.list[i]
-	if c.exact || c.onChange || !unnumbered(last.Incarnation) || !last.joins(next) {
+	if c.onChange || !unnumbered(last.Incarnation) || !last.joins(next) {
 		return false
 	}
-	if step := next.Start - last.End; step > c.usual*7/4 || step <= 2*sample.Clearance(c.period) {
+	if sample.IsRoundedUp(last.sourceOfLast(), next.Start-next.Offset, c.period) {
+		return true
+	}
+	if step := next.Start - last.End; c.exact || step > c.usual*7/4 || step <= 2*sample.Clearance(c.period) {
 		return false
 	}
 	// The step up to an early sample is short. After a long one, the sensor has slowed.

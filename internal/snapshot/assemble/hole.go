@@ -31,7 +31,7 @@ var words = map[records.Reason]string{
 	records.CopiesLost:     "The farm has lost every copy of whatever the source sent.",
 	records.HoldFull:       "The samples left memory while the farm's hold was at its budget.",
 	records.OutboxFull:     "The samples left memory while the farm's outbox was at its budget.",
-	records.DiskFailed:     "An edge machine could not write the samples to disk or read them back.",
+	records.DiskFailed:     "An edge machine could not write or read back whatever the source sent at this time, and no other is known to have a copy.",
 	records.HistoryExpired: "The samples were asked for after the farm had stopped keeping them.",
 	NotArrived:             "The farm has not sent the samples yet.",
 	Unreadable:             "The farm sent data that could not be decoded.",

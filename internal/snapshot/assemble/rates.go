@@ -31,7 +31,8 @@ func (t *Track) ratedHoles(list []stretch, want shape, told *told) []Hole {
 }
 
 // atDeclaredRate gives a spacing to each single row with no number that shows a faster source to have slowed to its declared
-// period: it comes that long after the row before, and the next comes no sooner. A short piece can't show that by itself.
+// period: it comes that long after the row before, and the next comes no sooner. The first of such rows may come sooner.
+// A short piece can't show that by itself.
 func atDeclaredRate(list []stretch, period sample.Time) []stretch {
 	list = slices.Clone(list)
 	least, most := period-period/100, period+period/100
@@ -40,6 +41,12 @@ func atDeclaredRate(list []stretch, period sample.Time) []stretch {
 		spacing := s.Start - last.End
 		keepsIt := least <= spacing && spacing <= most && (i+1 == len(list) || list[i+1].Start-s.End >= least)
 		if keepsIt && s.Count == 1 && unnumbered(s.Incarnation) && last.joins(s) {
+			s.Min, s.Max = spacing, spacing
+		}
+	}
+	for i := 0; i+1 < len(list); i++ {
+		s, next := &list[i], &list[i+1]
+		if spacing := next.Start - s.End; s.Max == 0 && unnumbered(s.Incarnation) && s.joins(next) && least <= min(spacing, next.Min) && spacing <= most {
 			s.Min, s.Max = spacing, spacing
 		}
 	}

@@ -182,5 +182,5 @@ func Compare(source Source, place Place, span sample.Span, digest uint64) (Match
 	if errors.Is(err, ErrDamaged) {
 		return Match{}, nil
 	}
-	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span), Runs: runs}, err
+	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span) || track.named.hasSilence(span), Runs: runs}, err
 }

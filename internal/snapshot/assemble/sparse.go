@@ -8,9 +8,10 @@ import (
 )
 
 // sparseHoles returns a lane's silences that run over the edge of what has arrived, and that only the farm could see:
-// irregular times hide a lost sample from whoever lacks the next. The farm's note begins or ends at a known distance from the sensor's sample.
-func (t *Track) sparseHoles(list []stretch, want shape, found []Hole) (holes []Hole) {
-	if len(t.sparse) == 0 || want.onChange {
+// irregular times hide a lost sample from whoever lacks the next.
+// own is the notes that name the lane. One that names none begins or ends at a known distance from its sensor's sample.
+func (t *Track) sparseHoles(list []stretch, want shape, found []Hole, own sample.Spans) (holes []Hole) {
+	if len(t.sparse)+len(own) == 0 {
 		return nil
 	}
 	c, clearance := newChecker(list, want), sample.Clearance(want.period)
@@ -21,13 +22,18 @@ func (t *Track) sparseHoles(list []stretch, want shape, found []Hole) (holes []H
 			holes = append(holes, Hole{Missing: Missing{Span: span, Reason: records.SourceSilent, Detail: silentWords}, Test: test})
 		}
 	}
-	for _, note := range t.sparse {
+	for n, note := range slices.Concat(own, t.sparse) {
 		for i := range list {
 			s := &list[i]
-			if s.End+clearance == note.From && !t.filled.Meets(sample.Span{From: note.To, To: note.To + 1}) {
+			isBefore, isAfter := s.End+clearance == note.From, s.Start-clearance == note.To
+			if n < len(own) {
+				isBefore = s.End <= note.From && (i+1 == len(list) || list[i+1].Start > note.To) && t.filled.Covers(sample.Span{From: s.End, To: note.To})
+				isAfter = s.Start > note.To && (i == 0 || list[i-1].End <= note.From) && t.filled.Covers(sample.Span{From: note.From, To: s.Start})
+			}
+			if isBefore && !t.filled.Meets(sample.Span{From: note.To, To: note.To + 1}) {
 				add(sample.Span{From: s.End, To: note.To}, meets(note))
 			}
-			if s.Start-clearance == note.To && !t.filled.Meets(sample.Span{From: note.From - 1, To: note.From}) {
+			if isAfter && !t.filled.Meets(sample.Span{From: note.From - 1, To: note.From}) {
 				add(sample.Span{From: note.From, To: s.Start - 1}, meets(note))
 			}
 		}

@@ -2,6 +2,7 @@ package assemble
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -20,7 +21,8 @@ type Track struct {
 	lost map[int]sample.Spans
 	// notes say why some sensors have no samples, where others have.
 	notes []records.Gap
-	// sparse is where the last piece has noted that some sensors are silent.
+	named named
+	// sparse is where the last piece, of a release before 0.4.0, has noted that some sensors are silent.
 	sparse sample.Spans
 	// paused is the same, with the silences that no late sample elsewhere can close.
 	paused sample.Spans
@@ -123,9 +125,10 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
 	t.caveats.add(s, fresh)
-	if len(t.paused) > 0 {
+	if len(t.paused)+len(t.named.silent) > 0 {
 		again := (&records.Piece{Span: s.Span, Gaps: s.Gaps}).Filled()
 		t.sparse, t.paused = t.sparse.Minus(again), t.paused.Minus(again)
+		t.named.forget(again)
 	}
 	for _, g := range s.Gaps {
 		if g.Caveat != nil {
@@ -163,6 +166,9 @@ func (t *Track) add(s *Summary, fresh sample.Spans) {
 }
 
 func (t *Track) addNote(note records.Gap) {
+	if t.named.add(note) {
+		return
+	}
 	if period, ok := note.Period(); ok {
 		if t.periods == nil {
 			t.periods = map[sample.Time]sample.Spans{}
@@ -253,8 +259,14 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		return
 	}
 	unfilled := func(g records.Gap) {
-		missing := Missing{sensorID(place, 0), want.sensors, g.Span, g.Reason, wordsOf(g), g.Open}
-		sheet.Holes = append(sheet.Holes, Hole{missing, meets(g.Span), true})
+		first := 0
+		for _, end := range append(slices.Sorted(maps.Keys(t.counts)), want.sensors) {
+			if end = min(end, want.sensors); first < end {
+				missing := Missing{sensorID(place, first), end - first, g.Span, g.Reason, wordsOf(g), g.Open}
+				sheet.Holes = append(sheet.Holes, blame([]Hole{{missing, meets(g.Span), true}}, t.yetToBeAdded(first))...)
+			}
+			first = end
+		}
 	}
 	var gaps []records.Gap
 	for _, g := range t.gaps {

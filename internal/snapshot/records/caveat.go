@@ -17,6 +17,7 @@ const (
 	Estimated  Timing = "estimated"  // With an offset that their arrivals gave. They are late by their gateway's delay, if any.
 	Unverified Timing = "unverified" // They came over OnTime after the times shown: a delay, or a slow clock.
 	Arrival    Timing = "arrival"    // They had no stamps, and have the times at which they were read. Some may be resends.
+	Stepped    Timing = "stepped"    // Their gateway saw its clock step forward among them, by no more than OnTime.
 )
 
 // OnTime is how far a sample's time may be from its arrival, and count as true.

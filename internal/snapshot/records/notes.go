@@ -1,6 +1,7 @@
 package records
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,15 @@ const AnySensor = -1
 // Moved is the reason of a note on a span whose samples may have been given other times.
 // Only there may a piece take away what an earlier edition had.
 const Moved Reason = "moved"
+
+// Silent is the reason of a note on a span in which some sensors, which it names, have no sample or no known value.
+// It holds until another piece has that span.
+const Silent Reason = "silent"
+
+// Neighbours is the reason of a note from one sample to the next of some sensors, which it names. One of the two lies beyond its piece.
+const Neighbours Reason = "neighbours"
+
+// Before release 0.4.0, farms gave the next three in place of Silent, and named no sensors.
 
 // InDoubt is the reason of a note on a span in which some report-on-change sensors may have changed unseen.
 const InDoubt Reason = "in_doubt"
@@ -60,6 +70,23 @@ func (g Gap) Count() (int, bool) {
 	return count, ok && err == nil && count > 0
 }
 
+// NoteOn is Note for some adjacent sensors, counted from 0.
+func NoteOn(first, count int, span sample.Span, reason Reason) Gap {
+	return Note(span, reason+Reason("@"+strconv.Itoa(first)+"+"+strconv.Itoa(count)))
+}
+
+// Sensors returns what NoteOn was given.
+func (g Gap) Sensors() (first, count int, reason Reason, ok bool) {
+	word, sensors, _ := strings.Cut(string(g.Reason), "@")
+	firstText, countText, ok := strings.Cut(sensors, "+")
+	if !ok {
+		return 0, 0, "", false
+	}
+	first, _ = strconv.Atoi(firstText)
+	count, _ = strconv.Atoi(countText)
+	return first, count, Reason(word), 0 <= first && first <= math.MaxUint16 && 0 < count && count <= math.MaxUint16
+}
+
 // IsNote reports whether the gap was made by Note.
 func (g Gap) IsNote() bool { return g.Unknown != nil && g.Unknown.Sensor == AnySensor }
 
@@ -76,4 +103,11 @@ func (p *Piece) Doubted() (spans sample.Spans) {
 // HasGaps reports whether a piece lacks all samples in some span.
 func (p *Piece) HasGaps() bool {
 	return slices.ContainsFunc(p.Gaps, func(g Gap) bool { return !g.Span.Empty() })
+}
+
+// ChangesHoles reports whether a note can change what a record lacks, or why, though its samples stay the same.
+func (g Gap) ChangesHoles() bool {
+	_, _, _, namesSensors := g.Sensors()
+	_, isCount := g.Count()
+	return namesSensors || isCount
 }

@@ -1,5 +1,3 @@
-//go:build known
-
 package series
 
 import (
@@ -10,8 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// This is expected to fail: see known/README.md.
-func TestKnownAChangeIsToldAgainWithAnotherOffset(t *testing.T) {
+func TestAChangeIsToldAgainWithAnotherOffset(t *testing.T) {
 	s, span := story{shape: switches}, between(0, second)
 	s.batch(second, span, 1, "")
 	before := pointsOf(s.read(span).Runs, 0)
@@ -19,7 +16,10 @@ func TestKnownAChangeIsToldAgainWithAnotherOffset(t *testing.T) {
 	last.Incarnation, last.Seq, last.Time, last.Offset = 2, 0, last.Time+ms, ms
 	data := (&group{shape: switches}).pack([][]sample.Point{{last}})
 	s.add(50*second, log.Entry{Form: log.Batch, Span: sample.Span{From: last.Time - 1, To: last.Time + 49*second}, Before: records.SourceSilent, Data: data})
-	if len(pointsOf(s.read(span).Runs, 0)) > len(before) {
-		t.Error("the change counts twice")
+	for _, split := range []sample.Time{span.From, last.Time - ms} { // The second lies between the change and its copy.
+		parts := append(s.read(sample.Span{From: span.From, To: split}).Runs, s.read(sample.Span{From: split, To: span.To}).Runs...)
+		if got := pointsOf(parts, 0); len(got) != len(before) {
+			t.Errorf("%d samples have become %d", len(before), len(got))
+		}
 	}
 }

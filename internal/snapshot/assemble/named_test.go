@@ -1,0 +1,76 @@
+package assemble_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func TestANeighbourBeyondTheWindowShowsWhetherASampleIsLost(t *testing.T) {
+	l := newLone(t, false)
+	rows := withoutNumbers(regular(100*ms, sample.Span{From: l.Window.From + 100*ms, To: l.Window.To}))
+	shift := l.Window.From + 101*ms - rows[0].time
+	rows = changed(rows, -sample.Hour, func(r *row) { r.time += shift })
+	for step, isComplete := range map[sample.Time]bool{102 * ms: true, 200 * ms: false} {
+		piece := l.piece(l.Window, rows)
+		piece.Gaps = []records.Gap{records.NoteOn(0, 6, sample.Span{From: rows[0].time - step, To: rows[0].time}, records.Neighbours)}
+		if p := assembled(t, l.Scope, store{l.place: {piece}}); p.Complete() != isComplete {
+			t.Errorf("after a step of %v, it lacks %q", step, describe(p.Missing))
+		}
+	}
+}
+
+func TestAShortDoubtIsListedForItsOwnSensorUntilItsSpanComesAgain(t *testing.T) {
+	l := newLone(t, true)
+	plain := l.piece(l.Window, withoutNumbers(regular(second, l.Window)))
+	noted, doubt := plain, rel(100*ms, 300*ms)
+	noted.Gaps = []records.Gap{records.NoteOn(2, 1, doubt, records.Silent)}
+	missing := assembled(t, l.Scope, store{l.place: {noted}}).Missing
+	if len(missing) != 1 || missing[0].Key.Sensor != 3 || missing[0].Streams != 1 || missing[0].Span != doubt {
+		t.Errorf("it lacks %q", describe(missing))
+	}
+	if p := assembled(t, l.Scope, store{l.place: {noted, plain}}); !p.Complete() {
+		t.Errorf("once the doubt is void, it lacks %q", describe(p.Missing))
+	}
+}
+
+func TestTheFirstSlowSampleMayComeAtAnyDistance(t *testing.T) {
+	l := newLone(t, false)
+	fast := sample.Span{From: l.Window.From, To: at + 20*second}
+	rows := regular(100*ms, fast)
+	for slow := rows[len(rows)-1].time + 700*ms; slow <= l.Window.To; slow += second {
+		rows = append(rows, row{time: slow})
+	}
+	rows, s := withoutNumbers(rows), store{}
+	for span, period := fast, 100*ms; span.From < l.Window.To; span, period = (sample.Span{From: span.To, To: span.To + second}), second {
+		piece := l.piece(span, rows)
+		piece.Gaps = append(piece.Gaps, records.RateNote(span, period))
+		s.add(l.place, piece)
+	}
+	if p := assembled(t, l.Scope, s); !p.Complete() {
+		t.Errorf("it lacks %q", describe(p.Missing))
+	}
+}
+
+// At 8 Hz, times in tenths of a second have a double step after every three.
+func TestRoundedTimesAreNoSilenceUnlessTheFarmNotesOne(t *testing.T) {
+	l := newLone(t, false)
+	var rows []row
+	for t := l.Window.From - second; t < l.Window.To+second; t += 125 * ms {
+		rows = append(rows, row{time: t - t%(100*ms)})
+	}
+	piece := l.piece(rel(-31*second, 31*second), withoutNumbers(rows))
+	piece.Gaps = []records.Gap{records.RateNote(piece.Span, 125*ms)}
+	if p := assembled(t, l.Scope, store{l.place: {piece}}); !p.Complete() {
+		t.Errorf("it lacks %d spans", len(p.Missing))
+	}
+	i := 100 + slices.IndexFunc(rows[100:], func(r row) bool {
+		return !slices.ContainsFunc(rows, func(next row) bool { return next.time == r.time+100*ms })
+	})
+	piece.Gaps = append(piece.Gaps, records.NoteOn(0, 1, sample.Span{From: rows[i].time + 70*ms, To: rows[i].time + 130*ms}, records.Silent))
+	if p := assembled(t, l.Scope, store{l.place: {piece}}); len(p.Missing) != 1 || p.Missing[0].Streams != 1 {
+		t.Errorf("with a note, it lacks %d spans", len(p.Missing))
+	}
+}
