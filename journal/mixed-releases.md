@@ -35,3 +35,10 @@ A hello has the farm's release. HQ keeps from 0.1.0 the rules that it would misr
 
 A farm that is upgraded too early sends its alerts, and no samples until a welcome says that all of HQ has this release: an earlier one would drop their notes, and could call a record complete that isn't.
 Its alerts are not held back, so an earlier HQ takes a twin for the withdrawn alert whose time and key it shares.
+
+## Ending it for 0.1.0 and 0.2.0
+
+Running beside them took a reading of each rule for each farm, two ways of storing a piece and two of queueing mail. HQ's own tests also played a farm of 0.1.0 by default, so most of them never sent a mark.
+
+Hanging up on such a farm would have been the plainest refusal, but HQ would then see none of its alerts. It gets no welcome instead: it sends its alerts, which need no code of their own, and keeps its samples. A run of the real 0.2.0 had the record complete after the farm's upgrade.
+The guard against an earlier fellow at HQ stays, and now serves for 0.3.0, which would drop 0.4.0's fields in the same way.

@@ -4,12 +4,14 @@
 
 **Cause.** A lone edge must alert within a second, and has no second disk to write to first.
 
-**State.** Open. No design keeps both promises. Take an edge that hears a gateway and a viewer, and no other machine. Promise 7 has it show an alert. Its disk and the gateway are then lost.
+**State.** A stated limit. No design keeps both promises. Take an edge that hears a gateway and a viewer, and no other machine. Promise 7 has it show an alert. Its disk and the gateway are then lost.
 Every other machine has seen exactly what it would have in a run with no fault on that turbine, and so can't list the alert. To show nothing while alone would lose the alert too, and break promise 7 in every such outage.
 
 The loss is narrowed already: a notice goes to every edge in reach and to headquarters, and samples that were not acknowledged raise the same alert elsewhere if the gateway sends them again.
 
-**Test.** `known/cases/k1_lone_alert_lost_with_disk.py`, an expected failure.
+**What is said.** Until the ledger has it, the alert says that it may be on one machine only. Once the edge has a new disk, or is retired while down, each rule's coverage lists its time away as `unjudged` and under `lost_disks`.
+
+**Test.** `TestALoneEdgesLostDiskIsListedWhetherOrNotItHadAnAlert`, in the simulation.
 
 **Seed 202893** shows it in about one order of three, since [K56](K56.md)'s fix shows a silence with no quorum. Its three edges are frozen nearly all the time for a minute, and none reaches another. The one that showed the alert dials headquarters all along, and then dies for good. The seed has moved from `once_failed.txt` to the expected failures. The simulation drops the datagrams of a frozen machine, where a real one would send them on waking, so it is harsher than life here. That was left as it is.
 

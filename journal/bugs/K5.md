@@ -4,6 +4,10 @@
 
 **Cause.** A machine mends its index by copying another's whole, and a damaged one gives no copy. It takes three faults between two scrubs, where the promise covers the loss of one machine. No damaged index is deleted until a good copy has come.
 
-**State.** Open. Where the damage is in the same keys, no fix is possible. Where it is not, a copy could be pieced together, and that was designed but not built. The pieces must be of one moment. Each machine stops applying commands when it meets its own damage, so the three stop at different moments, and bringing one forward means applying commands that read the very keys it has lost. A copy from different moments would give records that no longer match their samples, with nothing to show it. That is worse than the refusal. Piecing together only machines that happen to stand at one moment would pass the test below, where all are damaged at rest, and would hardly ever help a running headquarters. So that was not built either.
+**Fix.** A machine keeps its damaged index open, for salvage alone. If no whole copy is to be had, those that are behind apply commands up to the moment of the furthest. One then reads keys in order, and goes on at another machine wherever it meets damage. Parts of different moments are never mixed.
 
-**Test.** `TestEveryIndexIsDamaged`, in `internal/hq/archive`, an expected failure.
+**Not taken.** Each machine could keep its last writes, and bring an older part forward with those. That costs every write, and a restart loses them.
+
+**Left.** HQ stops, and says to restore a backup, if some keys are whole on no machine. A machine counts for that only if its index opens, and its damage doesn't keep it from that moment.
+
+**Tests.** `TestIndexesThatAreDamagedInDifferentKeysMendOneAnother` and `TestIndexesThatAreDamagedInTheSameKeysAskForABackup`, in `internal/hq/archive`.

@@ -8,8 +8,9 @@
 
 **What is kept.** Alerts that the last edge showed without a quorum go to HQ by its messenger, and into the new ledger ([ops-6](ops-6.md)). Records list what the remaining logs lack as `copies_lost`.
 
-**Left.** The survivor's own copy of the ledger may have unsent alerts, and step 2 deletes it. Its messenger sends those too, so the runbook says to bring the link back first. Founding the new ledger from that copy was not tried: it may be behind, and would then give out again ids that HQ has.
+**The survivor's alerts.** The runbook used to delete its copy of the ledger, with any unsent alerts. `windsnap drop-ledger` now makes notices of those first. They reach HQ with their snapshot ids, and HQ hands them to the new ledger.
+Founding the new ledger from that copy was not tried: it may be behind, and would then give out again ids that HQ has.
 
-**State.** Open, with no fix possible.
+**State.** A stated limit, for alerts of which every copy is gone. Each rule's coverage lists the time since HQ last had all the farm's alerts as `unjudged`, and under `lost_disks`.
 
-**Test.** `known/cases/k6_alert_lost_with_two_disks.py`, an expected failure. In its control the remaining edge has the alert, and the runbook's steps keep it.
+**Tests.** `TestDroppingALedgerKeepsItsUnsentAlerts` and `TestALostLedgerIsListedWhetherOrNotItHadAnAlert`, in the simulation.

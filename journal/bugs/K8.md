@@ -6,6 +6,4 @@
 
 **Why no fix is possible.** They are gone when that process ends, before any later release runs, and 0.1.0 can't be changed. The changelog says to stop when no window is open, so that no snapshot needs them. From 0.2.0 on, a sample is acknowledged only from disk.
 
-**State.** Open, with no fix possible. A record that reaches back before the stop is partial, and truly says `copies_lost`.
-
-**Test.** `TestKnownAWindowReachesBackAcrossAFarmsUpgrade`, in `internal/testbed/releases`, an expected failure from 0.1.0. From 0.2.0 it passes.
+**State.** A stated limit. A record that reaches back before the stop is partial, and truly says `copies_lost`, as a run of the real 0.1.0 showed.

@@ -8,6 +8,6 @@
 
 **Cost.** Batch gateways that send it must be restarted, its active alerts end, and its value is unknown until it is next reported.
 
-**Not done.** A kind whose id release 0.2.0 kept through such an import is still read in the new way, for as long as the logs hold its earlier samples.
+**Only from 0.2.0.** A kind whose id that release kept through such an import is read in the new way, for the hours that the logs hold its earlier samples. Headquarters no longer sends such a farm any import.
 
 **Tests.** `TestASensorThatComesToReportOnChangeGetsANewID`.

@@ -7,6 +7,6 @@
 **Fix.** Headquarters lists the groups once, by the alert's catalogue, and marks the parts as exact. The farm takes the cut once it has that catalogue or a later one. Snapshots by hand, and what is left of any cut, are exact too.
 Two like faults were mended with it. A snapshot whose alerts straddle an import was read by the newest catalogue alone, and more of an old snapshot left out sensors that had since gone.
 
-**Not done.** A farm that is still on 0.2.0 goes by its own catalogues, as before. Headquarters then keeps such a cut open.
+A farm on 0.2.0 went by its own catalogues. Headquarters now asks it for no samples until it is upgraded.
 
 **Tests.** `TestImportWhileAnotherFarmsShareWaits`, `TestARelayedCutWaitsForItsCatalogueAndKeepsItsGroupsUnderALaterOne`, `TestASnapshotAcrossAnImportHasEachAlertsOwnStreams`, `TestMoreOfASnapshotHasTheSensorsOfItsOwnTime`.

@@ -10,6 +10,6 @@
 
 **Not taken.** Doing so for every set. A gateway that sends several probes under one name, with a tag that we ignore, would get them mixed in place of a refusal.
 
-**What stays.** A set that grew under an earlier release has no mark. A Go gateway that starts again gets the whole set for that name, and `Add` tells it that a value is missing.
+**What stays.** A set that grew before 0.3.0 has no mark, so its name with no number is refused, as it has been since then. A Go gateway that starts again gets the whole set for that name, and `Add` tells it that a value is missing.
 
 **Tests.** `TestANameStaysWithItsSensorWhenASecondIsAdded` in `internal/catalog`, and `TestAGatewayGoesOnWhenAnImportAddsASecondSensor` in `internal/edge/ingest/field`.

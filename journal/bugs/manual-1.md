@@ -6,6 +6,6 @@
 
 **Fix.** The judge takes neither date for later than when it first saw the revision or the alert (`hq/judge/dates.go`).
 
-**Left.** The saved revision keeps its wrong date. Until that has come, a farm that reconnects is not told again of a revision of a complete record whose verdict it missed.
+The saved revision keeps its wrong date, as saved revisions never change. Until that date, a farm that reconnected was not told of a revision that it had missed. No date decides that any more ([record-9](record-9.md)).
 
 **Tests.** `TestARecordThatWasSavedWhileTheClockWasAheadIsRevised` and `TestAnAlertThatCameWhileTheClockWasAheadKeepsItsDeadline`. In the first case, run again, the record had every sample 62 s after the alert.

@@ -6,7 +6,8 @@
 
 **Cause.** The whole ballast goes at the first start, and is made again only once the reserve is free too.
 
-**State.** Open. No change of the code was tried. Taking the room back straight after the start was weighed: it is also the room in which retention and deletions then work, so that would harm the commoner case of a disk that is filled once.
-Whatever is left for them, the other writer takes, so keeping part would only allow a restart or two more. The manual and the changelog now say one start.
+**Fix.** The process stays, answers every request with 503 and the reason, and starts by itself once there is room. It can't serve what it has meanwhile, since opening the index writes.
 
-**Test.** `known/cases/full_hq_starts_only_once.py`, an expected failure.
+**Not taken.** Taking the ballast's room back straight after a start. It is also the room in which retention and deletions then work, and whatever is left for them, the other writer takes.
+
+**Test.** `TestAMachineThatCannotStartOnAFullDiskSaysSoAndWaits`, in `internal/hq`.

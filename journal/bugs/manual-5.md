@@ -1,4 +1,4 @@
-# manual-5: an empty HQ shows a farm's earlier alerts under a new rule (open)
+# manual-5: an empty HQ shows a farm's earlier alerts under a new rule
 
 **Found by** an independent test of the manual's claims.
 
@@ -6,7 +6,10 @@
 
 **Cause.** An alert names its rule by id and version alone. An empty HQ takes itself for a new one, and numbers from 1 again. It renumbers once the farm connects, but keeps its own first versions, and finds those before it asks the farm.
 
-**No fix has been tried.** An alert could carry a digest of its rule, which changes the link's records. Or a new HQ could take its ids from the clock, as a restored one does, which would give every new fleet nine-digit ids.
-The [manual](../../docs/storage.md#back-up-and-restore) says to let every farm connect before any change, and then the alert has its own rule.
+**Fix.** On the link, an alert carries a sum of its rule's name, text and sensors. If HQ's version has another, HQ asks the farm for the rule, as for [tools-10](tools-10.md). Until the answer, the alert has no rule's name.
 
-**Test.** `known/cases/old_alert_under_new_rule.py`, which is expected to fail.
+**Not taken.** A new HQ could take its ids from the clock, as a restored one does, which would give every new fleet nine-digit ids. A digest of the whole rule would differ wherever an earlier release had dropped a field.
+
+**Left.** A farm on 0.3.0 sends no sum. A search by the rule's number finds the alerts of both rules.
+
+**Test.** `TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers`, in `internal/hq`.

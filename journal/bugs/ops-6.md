@@ -17,6 +17,6 @@ So does one that a restore has made provisional again after its farm has forgott
 
 **Tests.** `TestANoticeFromBeforeTheLedgerIsNeitherConfirmedNorWithdrawn`, in `internal/edge/state`. `TestAnAlertOfALostLedgerDoesNotStayProvisional` and `TestAnAlertThatItsFarmHasForgottenEnds`, in `internal/hq`.
 
-**Open.** `unjudged` is true, but promise 8 wants such an alert confirmed or withdrawn. `TestKnownAnAlertFromBeforeTheLedgerGetsAVerdict` is expected to fail.
+**A stated limit.** Such an alert is never confirmed or withdrawn, and says so.
 No fix is possible for the kind. Take an alert on `above 95` that was raised just after a hole, whose samples had reached only the two lost disks. If they were hot, the episode began in the hole, and the alert must be withdrawn. If they were cool, it must be confirmed.
 All that is left, at the farm and at HQ, is the same in both.

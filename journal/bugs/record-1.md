@@ -10,6 +10,6 @@
 
 **Not taken.** Choosing pieces for each sensor when reading would change every saved sheet's meaning. Refusing the whole piece would leave the record partial with all its samples at hand.
 
-**Left.** Farms of 0.2.0 don't note re-dating, so their editions still replace whole spans.
+Farms of 0.2.0 didn't note re-dating, so their editions replaced whole spans. Headquarters now takes no pieces from them.
 
 **Tests.** `TestALaterEditionKeepsWhatTheFarmHasLost`, `TestALossOfSomeSensorsIsNotCalledSilence` and `TestAnEditionWithFewerSamplesTakesNoneAway`. The simulation holds every revision against the one before.

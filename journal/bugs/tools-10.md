@@ -10,6 +10,6 @@
 
 **Not taken.** Holding the alert back until the answer has come. The answer would queue behind the alerts that wait for it.
 
-**Left.** "Get more" of such an alert may still be refused. A snapshot by hand of its time works.
+"Get more" of such an alert was still refused, for want of its catalogue. It now has the one that the farm gave back.
 
-**Test.** `TestAFarmGivesBackTheRuleThatARestoreHasLost`, in `internal/hq`.
+**Test.** `TestAFarmGivesBackTheRuleThatARestoreHasLost` and `TestMoreOfASnapshotCanHaveACatalogueThatOnlyItsFarmKept`, in `internal/hq`.

@@ -8,6 +8,6 @@
 
 **Fix.** The notice of an end now carries the ledger's record. A new ledger goes on from that, with its id, standing and notes.
 
-**Left.** If the lost edges had committed an alert and told headquarters before the last edge learnt of it, that edge's notice still gets another id at the farm. Headquarters keeps the first.
+If the lost edges had committed an alert and told headquarters before the last edge learnt of it, that edge's notice still got another id. So a new ledger now takes an alert from before its start only when headquarters hands it back, with the id that it has there.
 
-**Test.** `TestANewLedgerKeepsTheIdAndStandingOfAnAlertWhoseEndItIsTold`, in `internal/edge/state`.
+**Test.** `TestANewLedgerKeepsTheIdAndStandingOfAnAlertWhoseEndItIsTold`, in `internal/edge/state`, and `TestANewLedgerTakesTheSnapshotIDThatHeadquartersHas`, in the simulation.

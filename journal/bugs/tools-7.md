@@ -8,6 +8,6 @@
 
 **Fix.** After a restore, headquarters relays a cut to each open record's own farm. It does so too for each alert that a farm sends again, and that it had lost.
 
-**Left.** A lone machine that is put back from a disk image with the same rules knows of no restore, so it doesn't ask for a record that was collecting in the image. "Get more" completes that.
+A machine that is put back from a disk image knows of no restore. So at every connection it asks for each open record from before its own start that the farm isn't working on.
 
-**Test.** `TestARestoreAsksAgainForSamplesThatItHasLost`, in `internal/hq`.
+**Test.** `TestARestoreAsksAgainForSamplesThatItHasLost` and `TestARecordThatWasCollectingInADiskImageIsAskedForAgain`, in `internal/hq`.

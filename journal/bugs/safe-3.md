@@ -1,0 +1,11 @@
+# safe-3: a restore revived a revoked token
+
+**Found by** a review of the defaults, on real processes.
+
+**Cause.** The backup's accounts came into force as they were, at headquarters and then at every farm.
+
+**Fix.** Headquarters refuses them until they are confirmed. [restored-accounts](../restored-accounts.md) has the design.
+
+**Left.** A lone machine that is put back from a disk image knows of no restore, and accepts the image's accounts. Health says to revoke again once a farm has shown the loss.
+
+**Tests.** `TestARestoreRevivesNoRevokedToken` and its neighbours in `internal/hq`, and `TestWhatWasRevokedAfterABackupStaysSo` in `internal/cli/install`.

@@ -1,0 +1,18 @@
+# Accounts after a restore
+
+A token that was revoked after a backup worked again after the restore, at headquarters (HQ) and then at every farm. Only the manual warned of it. The restored archive is the same whether or not anything was revoked, so HQ alone can't know.
+
+| Option, on paper | Outcome |
+|---|---|
+| List the revived accounts | The token works until somebody reads that |
+| Delete every account | A restore cuts off each gateway that uses a token, so the farms go blind |
+| Send farms no configuration until an admin confirms | Safe, but every restore then stops changes of rules, and revocations too. It is kept only for a farm on 0.3.0 that had later changes |
+| Take the first farm's later list | A farm could make itself an admin at HQ. And its link may have failed before the revocation that another farm knows |
+| **Mark them unconfirmed, and let farms only take away** | Chosen |
+
+HQ refuses an unconfirmed account, and farms accept it. Before a farm with a later list gets a configuration, HQ removes each unconfirmed account that the list lacks, or has with another secret. So no farm revives what it knew to have ended, and its gateways go on.
+Once every farm has been compared, and one had a later list, the rest are confirmed. Otherwise an admin does it. A farm that has just the backup's list confirms nothing: it looks the same if its link was down at the revocation.
+
+The first design overlooked two things. The set-up token's hash is a file beside the archive, so losing its revocation revived it, and it is also the admin's way in. Revoking it now deletes the file. And join codes came back with their uses, so a restore ends them all.
+
+A revocation that reached no farm is still lost, if an earlier change since the backup did reach one.
