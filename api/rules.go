@@ -107,6 +107,8 @@ type FarmCoverage struct {
 	Watched   int     `json:"watched"`
 	WouldFire int     `json:"would_fire,omitempty"`
 	Blind     []Blind `json:"blind,omitempty"`
+	// Unsure lists those of the watched turbines for which a report-on-change value may be out of date.
+	Unsure []UnsureInput `json:"unsure,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
 	Unjudged []Span `json:"unjudged,omitempty"`
 	// LostDisks is those of Unjudged in which alerts may have been raised, and lost with every disk that had them.

@@ -46,6 +46,8 @@ type Contents struct {
 	// Timing says how far the times of the raw streams can be trusted, wherever Timings says nothing else.
 	Timing  string   `json:"timing,omitempty"`
 	Timings []Timing `json:"timings,omitempty"`
+	// Unsure lists the report-on-change values that may be out of date.
+	Unsure []Unsure `json:"unsure,omitempty"`
 	// CheckedByTiming lists the periodic streams in which only a pause can show a loss. Where times are irregular, a lost sample could hide.
 	CheckedByTiming []TurbineKinds `json:"checked_by_timing,omitempty"`
 	// Numbered lists the streams whose protocol has no sequence numbers. Theirs are windsnap's, and hold only within this revision.
@@ -208,6 +210,8 @@ type Skip struct {
 	Kind    int `json:"kind"`
 	Span
 	Lost bool `json:"lost,omitempty"`
+	// Unsure, if set, is why the rule may have lacked a change in the span. It went on with the last value.
+	Unsure string `json:"unsure,omitempty"`
 }
 
 // Review is an engineer's judgement of an alert and its snapshot.

@@ -173,7 +173,7 @@ func (s *Session) snapshot(whole *api.Snapshot) {
 	s.contents(&whole.Contents, whole.Review, first.Time)
 }
 
-// timings says how far the times can be trusted, and the check for gaps.
+// timings says how far the times and values can be trusted, and the check for gaps.
 func (s *Session) timings(c *api.Contents, alert api.Time) {
 	const shown = 8
 	timings := c.TimingsByTurbine()
@@ -186,6 +186,13 @@ func (s *Session) timings(c *api.Contents, alert api.Time) {
 		s.field("Times", "and %s more, which --json lists", api.Count(len(timings)-shown, ""))
 	case len(timings) == 0:
 		s.field("Times", "%s", strings.ReplaceAll(c.Timing, "_", " "))
+	}
+	for _, u := range c.Unsure[:min(shown, len(c.Unsure))] {
+		s.field("Values", "unsure for %s of farm %d, %s, since %s and to %+.1f s. %s", c.KindNames(u.Sensors), u.Farm,
+			api.Turbines(s.forNames(), u.Farm, u.Turbine), when(u.Since), time.Duration(u.Through-alert).Seconds(), u.Detail)
+	}
+	if len(c.Unsure) > shown {
+		s.field("Values", "and %s more, which --json lists", api.Count(len(c.Unsure)-shown, ""))
 	}
 	if n := len(c.CheckedByTiming); n > 0 {
 		s.field("Gaps", "streams of %s %s", api.Count(n, "turbine"), api.CheckedByTimingWords)

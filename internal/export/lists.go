@@ -75,7 +75,7 @@ func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog) {
 
 func writeStreams(w io.Writer, m *Manifest, cat *catalog.Catalog, gaps gapIndex) {
 	l := newLines(w, m.Options)
-	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)", "tag", "farm name", "turbine name", "timing", "gaps checked by")
+	l.text("stream", "farm", "turbine", "step", "name", "unit", "table", "samples", "missing (s)", "tag", "farm name", "turbine name", "timing", "gaps checked by", "unsure")
 	l.end()
 	timings := map[[2]int][]api.Timing{}
 	for _, t := range m.contents().Timings {
@@ -90,6 +90,7 @@ func writeStreams(w io.Writer, m *Manifest, cat *catalog.Catalog, gaps gapIndex)
 			tag, farm, turbine := siteNames(cat, s.ID)
 			l.text(tag, farm, turbine)
 			l.text(timingsOf(m.contents(), timings[[2]int{s.ID.Farm, s.ID.Turbine}], s.ID))
+			l.text(whyUnsure(m.contents(), s.ID))
 			l.end()
 		}
 	}

@@ -137,6 +137,7 @@ type RuleStatus struct {
 	Rule, Version int
 	Watched       int              // Turbines whose value is being tested now.
 	Blind         map[string][]int `cbor:",omitempty"` // The other turbines, by reason in plain words.
+	Unsure        UnsureInputs     `cbor:",omitempty"`
 	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
 	Since         sample.Time      // When the rule came into force.
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
@@ -205,6 +206,8 @@ type Relay struct {
 	Heard sample.Time `cbor:",omitempty"`
 	// PutBack is the last time of which the farm has lost its logs to disk images.
 	PutBack sample.Span `cbor:",omitzero"`
+	// Checked is the last restart of the farm's edges that headquarters has looked at for that.
+	Checked sample.Time `cbor:",omitempty"`
 }
 
 // Ask asks for the current value at each step of a rule on one turbine or, if Kinds

@@ -153,6 +153,8 @@ type Skip struct {
 	Span  sample.Span
 	// Lost says that the source may have sent it, so that it does not count as silence.
 	Lost bool `cbor:",omitempty"`
+	// Unsure, if set, is why it may have lacked a change in the span. It went on with the last value.
+	Unsure Reason `cbor:",omitempty"`
 }
 
 // Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.

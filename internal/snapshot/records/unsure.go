@@ -1,5 +1,12 @@
 package records
 
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
 // Why a report-on-change value may be out of date, as Caveat.Unsure gives it.
 const (
 	GatewayPaused Reason = "gateway_paused"
@@ -10,12 +17,37 @@ const (
 )
 
 var unsureWords = map[Reason]string{
-	GatewayPaused: "its gateway's samples have a gap, in which a change may have been dropped",
-	SourceQuiet:   "its OPC UA server sends nothing, and has no heartbeat to show whether it is alive",
-	OrderUnknown:  "it has had changes whose times and arrivals don't show which was the last",
-	WillDisputed:  "it is the will of one connection, and the gateway may have gone on with another",
-	FarmRestarted: "all edges have restarted, and headquarters has yet to confirm that their disks are not old copies",
+	GatewayPaused: "The gateway's samples have a gap, in which a change may have been dropped.",
+	SourceQuiet:   "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
+	OrderUnknown:  "The times and the arrivals of the latest changes don't show which was the last.",
+	WillDisputed:  "It is the will of one connection, and the gateway may have gone on with another.",
+	FarmRestarted: "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
 }
 
-// UnsureWords says why a value may be out of date, as a clause.
+// UnsureWords says in a sentence why a value may be out of date.
 func UnsureWords(why Reason) string { return unsureWords[why] }
+
+// UnsureInput lists the turbines that a rule watches with values of a kind that may be out of date.
+type UnsureInput struct {
+	Kind     sample.KindID
+	Why      Reason
+	Since    sample.Time // The earliest.
+	Turbines []int
+}
+
+// UnsureInputs are in order, with one for each kind and reason.
+type UnsureInputs []UnsureInput
+
+// Add may change its receiver.
+func (list UnsureInputs) Add(more ...UnsureInput) UnsureInputs {
+	for _, in := range more {
+		i, have := slices.BinarySearchFunc(list, in, func(a, b UnsureInput) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Why, b.Why)) })
+		if !have {
+			list = slices.Insert(list, i, in)
+			continue
+		}
+		list[i].Since = min(list[i].Since, in.Since)
+		list[i].Turbines = slices.Compact(slices.Sorted(slices.Values(slices.Concat(list[i].Turbines, in.Turbines))))
+	}
+	return list
+}

@@ -270,7 +270,7 @@ func (s *Server) findAlerts(c *serve.Call, ids []string) ([]model.Alert, error) 
 
 func SkipsOf(skips []records.Skip) (out []api.Skip) {
 	for _, skip := range skips {
-		out = append(out, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: serve.SpanOf(skip.Span), Lost: skip.Lost})
+		out = append(out, api.Skip{Turbine: skip.Group.Turbine, Kind: int(skip.Group.Kind), Span: serve.SpanOf(skip.Span), Lost: skip.Lost, Unsure: string(skip.Unsure)})
 	}
 	return out
 }

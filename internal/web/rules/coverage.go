@@ -57,7 +57,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard, unjudged []int
+	var unheard, unsure, unjudged []int
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
 		if len(turbines) == 0 {
@@ -71,6 +71,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			one.Watched = min(status.Watched, len(turbines)) // An older version may watch more.
 			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
 				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
+			}
+			if one.Unsure = cov.unsureInputs(status); one.Unsure != nil {
+				unsure = append(unsure, farm.ID)
 			}
 			for _, span := range status.Unjudged {
 				one.Unjudged = append(one.Unjudged, serve.SpanOf(span))
@@ -96,6 +99,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	if unheard != nil {
 		out.Summary += "; no link to " + api.Numbered("farm", unheard)
 	}
+	if unsure != nil {
+		out.Summary += "; some values may be out of date on " + api.Numbered("farm", unsure)
+	}
 	if unjudged != nil {
 		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
 	}
@@ -103,6 +109,17 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
 	}
 	return out
+}
+
+func (cov *coverage) unsureInputs(status *records.RuleStatus) (list []api.UnsureInput) {
+	for _, in := range status.Unsure {
+		one := api.UnsureInput{Turbines: in.Turbines, Since: api.Time(in.Since), Reason: string(in.Why), Detail: records.UnsureWords(in.Why)}
+		if int(in.Kind) < len(cov.cat.Kinds) {
+			one.Sensor = cov.cat.Kinds[in.Kind].Name
+		}
+		list = append(list, one)
+	}
+	return list
 }
 
 func (s *Server) ListRules(c *serve.Call) (any, error) {

@@ -4,7 +4,7 @@ import { query, useLoad } from "../lib/api";
 import { Card, fieldsOf, Problem, Tag, useMore } from "../lib/parts";
 import { placeFrom, TurbineSelect, type Place } from "../lib/turbines";
 import type { Probe, Rule } from "../lib/types";
-import { capital, count, number, sentence, turbinesOf, within } from "../lib/words";
+import { capital, count, number, sentence, turbinesOf, within, when } from "../lib/words";
 import { ShelvedLines, useShelves } from "./shelved";
 
 export function Coverage({ rule }: { rule: Rule }) {
@@ -25,6 +25,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
                 {rule.trial && `, would have raised ${count(f.would_fire ?? 0, "alert")}`}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
+                {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} may have changed since {when(u.since)} UTC. {u.detail}</p>)}
               </td>
             </tr>
           ))}

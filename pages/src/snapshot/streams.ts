@@ -47,7 +47,13 @@ export const sensorsOf = ({ first_sensor, count }: Omit<Sensors, "kind">): numbe
 /** "+8 s". */
 export const clockOffset = (clock: Clock): string => offset(Number(clock.offset_ns) / 1e9);
 
-/** Says which offsets were added to the times of a plot's lines, and how far those can be trusted, or is empty. */
+/** Names the kinds of some lists of sensors, or the first few. */
+export function kindsAmong(p: Picture, lists: { sensors: { kind: number }[] }[]): string {
+  const kinds = [...new Set(lists.flatMap((list) => list.sensors.map((run) => kindOf(p, run.kind).name)))];
+  return kinds.length > 5 ? `${kinds.slice(0, 4).join(", ")} and ${kinds.length - 4} more` : kinds.join(", ");
+}
+
+/** Says which offsets were added to the times of a plot's lines, and how far those and the values can be trusted, or is empty. */
 export function offsetNote(p: Picture, spec: PlotSpec): string {
   const shifts = (clock: Pick<Clock, "farm" | "turbine" | "sensors">, s: Stream): boolean => {
     const onTurbine = !s.step && s.farm === clock.farm && s.turbine === clock.turbine;
@@ -56,7 +62,8 @@ export function offsetNote(p: Picture, spec: PlotSpec): string {
   const streams = spec.lines.map((line) => parse(line.stream));
   const offsets = new Set(p.clocks?.filter((clock) => streams.some((s) => shifts(clock, s))).map(clockOffset));
   const words = new Set(p.timings?.filter((t) => t.timing !== "measured" && streams.some((s) => shifts(t, s))).map((t) => t.timing.replace("_", " ")));
-  return [offsets.size && `Times shifted by ${[...offsets].join(", ")}`, words.size && `Times: ${[...words].join(", ")}`].filter(Boolean).join(". ");
+  const unsure = p.unsure?.some((u) => streams.some((s) => shifts(u, s)));
+  return [unsure && "Values unsure", offsets.size && `Times shifted by ${[...offsets].join(", ")}`, words.size && `Times: ${[...words].join(", ")}`].filter(Boolean).join(". ");
 }
 
 /** Changes whenever more of a picture has arrived. */
