@@ -11,6 +11,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [without-a-quorum](without-a-quorum.md) | How does a farm with no quorum clear alerts, judge backlogs and count silence? |
 | [markers](markers.md) | How do markers decide what is in a snapshot? |
+| [timings](timings.md) | Who says how far a time can be trusted, and how is that checked against the truth? |
 | [true-reasons](true-reasons.md) | Why did records give stale or false reasons, and how is each revision checked? |
 | [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |

@@ -10,8 +10,8 @@ A late sample beyond the window may close that silence and change no digest, so 
 **Not chosen.** Sending one more sample at each end would widen every cut, and put each record off until that sample has come.
 
 **No fix is possible for the rest, without numbers.** With a spacing of 100 ms that varies by 30 each way, two samples 150 ms apart are neighbours in one history, and have lost one between them in another. One record must be complete, and the other must not.
-A record says which numbers are windsnap's own.
+So a record lists such streams as `checked_by_timing`, and its page, command and exports say that a lost sample could hide.
 
 **Not done.** A batch gateway that skips a number at a window's edge, with irregular times, and declares no loss. A sensor that is slower than declared. And if several sensors are silent across one edge, only the first may be listed.
 
-**Tests.** `TestOneSensorsLossAtTheEdgeOfAWindow` in the simulation, and `TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain`. `TestKnownTheLossOfAnIrregularSampleBetweenTwoNearOnesIsListed` is an expected failure.
+**Tests.** `TestOneSensorsLossAtTheEdgeOfAWindow` in the simulation, and `TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain`. `TestAStreamWithNoNumbersSaysThatALossCouldHide` plays both histories.

@@ -10,4 +10,6 @@ Refusing it until those edges return would stop that gateway's alerts for as lon
 **Not tried.** Once they are back, the later copy could be voided, as a misdated one is. That would revise complete records and withdraw confirmed alerts, and needs an hour's look through the logs at each return.
 Reading can't drop it either: a message's name is kept only with its first kind, and a reader sees one kind, and only 8 s back. The copy has the same values, and comes before its gateway's later changes, so no switch ends up wrong.
 
-**Test.** `TestKnownANamedResendCountsOnceWhileItsFirstCopyIsAway`, an expected failure.
+**The record says so.** Such samples, and the alerts that they raise, have the timing `arrival`: they may include resends.
+
+**Test.** `TestUntimedSamplesSayThatTheyMayBeResends` plays both histories.

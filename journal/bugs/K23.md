@@ -14,4 +14,6 @@ The end of a connection lies behind its data, so such a write waits for that unt
 **No fix is possible for the time itself.** The kernel keeps no time of receipt for each message of a stream. Refusing what is read on waking would make the gateway send it again, later still.
 A pause of over 2 s in untimed samples is listed as missing, so no record across a longer stall is complete.
 
-**Tests.** Seeds from 23,000,000 on draw untimed gateways, though with no fault that holds up a message. `TestAnUntimedChangeThatIsReadOnWakingIsTheLatestOnlyIfItsGatewayHasWaited`. `TestKnownAnUntimedSampleThatIsReadOnWakingKeepsItsArrival` is an expected failure.
+**The record says so.** The edge logs the stall beside the sample, and the record's timing `arrival` gives it as the span in which the sample came.
+
+**Tests.** Seeds from 23,000,000 on draw untimed gateways, though with no fault that holds up a message. `TestAnUntimedChangeThatIsReadOnWakingIsTheLatestOnlyIfItsGatewayHasWaited`. `TestAnUntimedSampleThatIsReadOnWakingGivesTheStall` plays a sample that came at each end of the stall.

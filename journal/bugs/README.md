@@ -12,8 +12,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Open |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
-| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Open |
-| [K22](K22.md) | a sample with no time counts twice when it is sent again | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Open |
@@ -30,7 +28,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Open |
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Open |
 | [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Open |
-| [seed-41000428](seed-41000428.md) | a switch's alert ends early across a reboot | Open |
 | [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
 | [third-2](third-2.md) | a cut-off edge turns a restart into silence | Open |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
@@ -67,7 +64,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
 | [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Mended in part |
-| [K23](K23.md) | an untimed sample that is read on waking is dated then | Mended in part |
 | [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
@@ -230,6 +226,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
+| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Mended |
+| [K22](K22.md) | a sample with no time counts twice when it is sent again | Mended |
+| [K23](K23.md) | an untimed sample that is read on waking is dated then | Mended |
 | [K24](K24.md) | a silence is missed while no edge hears anybody | Mended |
 | [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
 | [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
@@ -340,6 +339,8 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [seed-31001230](seed-31001230.md) | a record waits for good for a late change | Mended |
 | [seed-32000518](seed-32000518.md) | acknowledged samples cross the link again | Mended |
 | [seed-32000585](seed-32000585.md) | a record says `farm_down` untruly | Mended |
+| [seed-41000428](seed-41000428.md) | a switch's alert ends early across a reboot | Mended |
+| [seed-57000098](seed-57000098.md) | a switch's alert seemed to end 5 s early | Mended |
 | [shown-1](shown-1.md) | `except turbine 3 farm 1` leaves out all of farm 1 | Mended |
 | [shown-2](shown-2.md) | `alerts watch` misses a withdrawal during its failover | Mended |
 | [shown-3](shown-3.md) | a flood is led by a withdrawn alert | Mended |
@@ -356,6 +357,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [story-5](story-5.md) | a new leader drops a healthy edge for 50 ms | Mended |
 | [story-6](story-6.md) | a refill on a slow path delays alerts by over a second | Mended |
 | [thousands](thousands.md) | the editor offered `2 kW` for `2k` | Mended |
+| [time-3](time-3.md) | a slow clock put a complete record's streams 40 s apart, with no mark | Mended |
 | [tools-4](tools-4.md) | undoing an import brings back a switch's old value | Mended |
 | [tools-5](tools-5.md) | an alert that was raised with no quorum stayed active with no id, if a new ledger lacked its rule's version | Mended |
 | [tools-6](tools-6.md) | a new ledger took a saved record's derived samples away | Mended |

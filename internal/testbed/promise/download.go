@@ -104,6 +104,7 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 		return nil, err
 	}
 	d := &download{Manifest: in.Manifest, tracks: map[api.Stream]*track{}, whole: map[group]sample.Spans{}, consumed: map[api.Stream][]api.Range{}}
+	c.checkTimings(subject, d)
 	var causes []int
 	if a != nil && len(a.rule.plan.Steps) > 0 {
 		causes = inputKinds(c.on(a.rule, a.Farm), a.Key)
@@ -148,6 +149,17 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 		d.whole[g] = whole
 	}
 	return d, err
+}
+
+// checkTimings wants no right clock corrected. compareRun holds every sample to its true time, so no mark is ever needed.
+// One for lateness may be true, on a busy computer.
+func (c *checker) checkTimings(subject any, d *download) {
+	for _, t := range d.contents().Timings {
+		isCorrected := t.Timing == api.Measured || t.Timing == api.Estimated
+		if t.Timing != api.Unverified && (!isCorrected || !c.clockWrong(t.Farm, t.Turbine)) {
+			c.broken(Contiguous, subject, "calls the times of turbine %d %s, and they were sent with right ones", t.Turbine, t.Timing)
+		}
+	}
 }
 
 // compareRun checks that a run's numbers, times and values are those that were sent.

@@ -151,6 +151,9 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.runs("lone", func(r *api.Run) { r.Values[len(r.Values)-4] ^= 1 })
 		}},
 		{"a changed time", promise.Contiguous, "it was taken at", func(f forgery) { f.runs("lone", func(r *api.Run) { r.Start++ }) }},
+		{"a doubted clock", promise.Contiguous, "sent with right ones", func(f forgery) {
+			f.pictures("lone", func(p *api.Picture) { p.Timings = []api.Timing{{Farm: 1, Turbine: 3, Timing: api.Estimated}} })
+		}},
 		{"a changed spacing", promise.Contiguous, "it was taken at", func(f forgery) { f.runs("lone", func(r *api.Run) { r.Step++ }) }},
 		{"a gap renumbered", promise.Contiguous, "never sent", func(f forgery) {
 			f.downloads("gap", func(d *samples) {

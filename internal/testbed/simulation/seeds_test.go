@@ -46,3 +46,11 @@ func playFieldSeeds(t *testing.T, seeds ...uint64) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
 	}
 }
+
+func TestSeedsOfBatchSwitches(t *testing.T) {
+	allowed, err := parseKinds("batch,clocks,backlogs,sources,switches")
+	if err != nil {
+		t.Fatal(err)
+	}
+	play(t, draw(41000428, allowed), nil, nil)
+}
