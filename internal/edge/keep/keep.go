@@ -29,7 +29,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // ErrNotPlaced says that the farm has no place for a turbine's samples yet.
@@ -49,8 +48,6 @@ type Options struct {
 	Commit func(context.Context, state.Command) error
 	// Pin returns once the log has been told of all that the ledger wanted kept at the time of the call.
 	Pin func(context.Context) error
-	// Frozen returns the latest times in which this process stood still.
-	Frozen func() sample.Spans
 }
 
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
@@ -63,8 +60,7 @@ type Keeper struct {
 	placed chan struct{} // Closed once it has a table.
 	// openedAt is the log's last stamp from before this process.
 	openedAt log.Stamp
-	// started is when this process did. checked says that it knows whether its disk is an old one.
-	started sample.Time
+	// checked says that this process knows whether its disk is an old one.
 	checked atomic.Bool
 
 	secure *mesh.Method[secureRequest, uint64]
@@ -96,7 +92,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{
-		Options: opts, log: l, started: sample.Now(),
+		Options: opts, log: l,
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
@@ -141,6 +137,3 @@ func (k *Keeper) Run(ctx context.Context) {
 		k.resend()
 	}
 }
-
-// Stops returns the latest times in which this edge's log was closed, or its process stood still.
-func (k *Keeper) Stops() sample.Spans { return k.log.Stops().Union(k.Frozen()) }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -12,9 +13,9 @@ func TestAnEdgeIsBehindOnlyIfMostAreAheadOfIt(t *testing.T) {
 		peers []sample.Time
 		want  sample.Time
 	}{{nil, 0}, {[]sample.Time{4000}, 0}, {[]sample.Time{4000, 0}, 0}, {[]sample.Time{4000, 3000}, 3000}, {[]sample.Time{500, 500}, 0}, {[]sample.Time{-3000, -3000}, 0}} {
-		statuses := map[string]Status{"self": {}}
+		statuses := map[string]presence.Status{"self": {}}
 		for i, ahead := range c.peers {
-			statuses[fmt.Sprint(i)] = Status{Clock: ahead * sample.Millisecond}
+			statuses[fmt.Sprint(i)] = presence.Status{Clock: ahead * sample.Millisecond}
 		}
 		if got := Behind(statuses); got != c.want*sample.Millisecond {
 			t.Errorf("with peers %v ms ahead, it is %v s behind", c.peers, got.Seconds())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -256,7 +257,7 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 		case handle != nil:
 			handle(from.name, body)
 		case kind == kindStatus:
-			var status Status
+			var status presence.Status
 			if records.Unmarshal(body, &status) != nil {
 				return false
 			}

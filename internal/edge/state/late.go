@@ -35,10 +35,8 @@ type Report struct {
 	Late []Late `cbor:",omitempty"`
 	// Undated is what has changed of that since its last report.
 	Undated []Undated `cbor:",omitempty"`
-	// Heard is when entries kept coming into its log, though the ledger stood still.
+	// Heard is when its diary shows that the farm listened, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
-	// Started is when its process did.
-	Started sample.Time
 	// Born is when its log was begun.
 	Born sample.Time `cbor:",omitempty"`
 	// Through is when the audit began. It and Audited hold if no lane has moved since PlacedAt.

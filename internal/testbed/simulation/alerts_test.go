@@ -58,7 +58,9 @@ func (a *audit) fetchUnjudged() {
 		for _, farm := range rule.Coverage.Farms {
 			for _, span := range farm.Unjudged {
 				key := [2]int{farm.Farm, rule.ID}
-				a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
+				if isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule.ID).Covers(spanOf(span)) {
+					a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
+				}
 			}
 		}
 	}
