@@ -5,12 +5,7 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Open |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
-| [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Open |
-| [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Open |
-| [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Open |
-| [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
@@ -21,8 +16,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [K82](K82.md) | no outside program had ever read a COMTRADE export | Open |
-| [manual-2](manual-2.md) | an HQ whose disk stays full comes back from one restart only | Open |
-| [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule (open) | Open |
 | [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Open |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
 | [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Open |
@@ -30,6 +23,14 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Open |
 | [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
 | [third-2](third-2.md) | a cut-off edge turns a restart into silence | Open |
+| [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
+| [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
+| [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
+| [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
+| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
+| [safe-3](safe-3.md) | a restore revived a revoked token | Mended in part |
+| [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
+| [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
@@ -53,8 +54,6 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
-| [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended in part |
-| [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended in part |
 | [jitter](jitter.md) | times that vary by 30% of a step make records partial, and hide losses | Mended in part |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
@@ -81,25 +80,18 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
 | [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
 | [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
-| [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Mended in part |
-| [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Mended in part |
 | [peer-4](peer-4.md) | a Go gateway's restart made an earlier record partial | Mended in part |
-| [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
 | [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
 | [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
-| [record-9](record-9.md) | a farm showed an old revision for good | Mended in part |
 | [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended in part |
 | [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Mended in part |
 | [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
 | [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
 | [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
-| [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended in part |
-| [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended in part |
 | [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
-| [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended in part |
 | [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
 | [admin-1](admin-1.md) | the advice for a lone machine's damaged log left it down | Mended |
 | [admin-2](admin-2.md) | `doctor` failed for good after a machine's address had changed | Mended |
@@ -377,3 +369,14 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [limit-1](limit-1.md) | a value at its limit counted as beyond it | Mended |
 | [file-1](file-1.md) | NaN spoilt the bounds in a Parquet file, so readers skipped rows | Mended |
 | [file-2](file-2.md) | `replay` misread dates with no marks, numbers of days, and a heading's zone | Mended |
+| [K7](K7.md) | after a restore, a webhook's message that was neither delivered nor in the backup is lost | Mended |
+| [manual-2](manual-2.md) | an HQ whose disk stays full comes back from one restart only | Mended |
+| [import-3](import-3.md) | making a sensor `on change` turns a record with lost samples into a complete one | Mended |
+| [import-5](import-5.md) | another farm's share of a waiting snapshot is dropped for good | Mended |
+| [record-1](record-1.md) | a late sensor's backlog erased saved samples | Mended |
+| [record-9](record-9.md) | a farm showed an old revision for good | Mended |
+| [tools-3](tools-3.md) | a new ledger gave a saved alert a second snapshot id | Mended |
+| [tools-7](tools-7.md) | after a restore, records waited for samples that the farm's log had | Mended |
+| [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended |
+| [safe-1](safe-1.md) | a backup to an address went to a local folder | Mended |
+| [safe-2](safe-2.md) | anyone could read a backup's secrets | Mended |
