@@ -62,7 +62,7 @@ func (s *Stages) runReports(ctx context.Context) {
 			late = keep.AddLate(late, stray)
 		}
 		late = s.sift(ctx, late)
-		report := &state.Report{Edge: s.Self, As: table.Member, Late: late, Through: through, Audited: audited, PlacedAt: table.PlacedAt}
+		report := &state.Report{Born: s.Keeper.Born(), Edge: s.Self, As: table.Member, Late: late, Through: through, Audited: audited, PlacedAt: table.PlacedAt}
 		report.Undated = s.undated()
 		now := time.Now()
 		diary := s.Presence.Diary(now)
