@@ -57,6 +57,10 @@ func (a *audit) fetchUnjudged() {
 	for _, rule := range rules {
 		for _, farm := range rule.Coverage.Farms {
 			for _, span := range farm.Unjudged {
+				if slices.Contains(farm.LostDisks, span) { // It excuses no missed alert.
+					a.checkLostDisk(farm.Farm, spanOf(span))
+					continue
+				}
 				key := [2]int{farm.Farm, rule.ID}
 				if isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule.ID).Covers(spanOf(span)) {
 					a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
