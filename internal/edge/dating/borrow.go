@@ -13,15 +13,16 @@ import (
 type lender struct {
 	live   []*piece // In order of arrival.
 	base   sample.Time
-	filled sample.Spans // The farm times of the runs that have their offsets.
+	runs   []run        // Those that have their offsets,
+	filled sample.Spans // and their farm times.
 	// proofs are the last few runs that no neighbour's offset would keep out of the future, and that so proved their own.
 	proofs []run
 }
 
-// borrow gives offsets to some runs, beside those that live pieces lead.
-func borrow(runs, led []run, pieces []piece, clocks []records.Clock) {
+// borrow gives offsets to some runs, beside those that live pieces lead, and returns them all.
+func borrow(runs, led []run, pieces []piece, clocks []records.Clock) []run {
 	if len(runs) == 0 {
-		return
+		return led
 	}
 	l := lender{base: records.LastAdminClock(clocks).Offset}
 	for i := range pieces {
@@ -30,7 +31,7 @@ func borrow(runs, led []run, pieces []piece, clocks []records.Clock) {
 		}
 	}
 	for _, r := range led {
-		l.filled = l.filled.Add(r.span())
+		l.add(r)
 	}
 	// Those that show most of an error go first. Of the rest, the longest have the least choice.
 	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(a.leastLag(), b.leastLag()) })
@@ -46,6 +47,7 @@ func borrow(runs, led []run, pieces []piece, clocks []records.Clock) {
 	for _, r := range rest {
 		l.place(r, clocks)
 	}
+	return l.runs
 }
 
 // neighbours returns the live pieces that came just before and after a run began to. Either may be nil.
@@ -68,18 +70,23 @@ func (l *lender) usual(r run) sample.Time {
 	return l.base
 }
 
+// place gives a run its offset. If none fits, it may be parts of two that share their stamps, joined where both were cut.
 func (l *lender) place(r run, clocks []records.Clock) {
 	const mostProofs = 8
 	lag := r.leastLag()
-	offsets, floor := l.offers(r)
-	fits := func(offset sample.Time) bool {
-		return !InFuture(lag, offset) && r.under(offset).From >= floor && l.hasRoom(r.under(offset))
+	offset, fits := l.fit(r)
+	if !fits {
+		if at := l.seam(r); at > 0 {
+			l.place(r[:at], clocks)
+			l.place(r[at:], clocks)
+			return
+		}
 	}
-	switch i := slices.IndexFunc(offsets, fits); {
-	case i >= 0 && offsets[i] == 0 && l.onlySeemsOnTime(r):
+	switch {
+	case fits && offset == 0 && l.onlySeemsOnTime(r):
 		r.setOffset(doubtful)
-	case i >= 0:
-		r.setOffset(offsets[i])
+	case fits:
+		r.setOffset(offset)
 	case !InFuture(lag, l.usual(r)):
 		r.setOffset(l.usual(r))
 	case !InFuture(lag, 0):
@@ -88,7 +95,36 @@ func (l *lender) place(r run, clocks []records.Clock) {
 		r.setOffset(Shared(clocks, lag))
 		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
 	}
-	l.filled = l.filled.Add(r.span())
+	l.add(r)
+}
+
+func (l *lender) add(r run) { l.runs, l.filled = append(l.runs, r), l.filled.Add(r.span()) }
+
+// fit returns the likeliest offset that puts a run neither in the future nor on other samples.
+func (l *lender) fit(r run) (_ sample.Time, found bool) {
+	lag := r.leastLag()
+	offsets, floor := l.offers(r)
+	for _, offset := range offsets {
+		if !InFuture(lag, offset) && r.under(offset).From >= floor && l.hasRoom(r.under(offset)) {
+			return offset, true
+		}
+	}
+	return 0, false
+}
+
+// seam returns a weak link of a run, on each side of which another offset fits, or zero.
+func (l *lender) seam(r run) int {
+	for at, tries := 1, 16; at < len(r) && tries > 0; at++ {
+		if !r[at].weak {
+			continue
+		}
+		before, fitsBefore := l.fit(r[:at])
+		if after, fitsAfter := l.fit(r[at:]); fitsBefore && fitsAfter && before != after {
+			return at
+		}
+		tries--
+	}
+	return 0
 }
 
 // onlySeemsOnTime reports whether a run is a backlog that ends in the present, beside a wrong clock. A fast clock's may do so by chance.

@@ -92,10 +92,13 @@ func (f *follower) offsetOf(s *Sample) sample.Time {
 		}
 	}
 	const longestOvertaken = sample.Minute
+	mayBeDelayed := !InFuture(lag, own) && (f.last == nil || s.Stamp+own >= f.last.farm()-longestOvertaken)
 	switch {
+	case OnTime(lag, 0) && mayBeDelayed && own > -longestOvertaken:
+		return doubtful
 	case OnTime(lag, 0):
 		return 0
-	case !InFuture(lag, own) && (f.last == nil || s.Stamp+own >= f.last.farm()-longestOvertaken):
+	case mayBeDelayed:
 		return own
 	case !InFuture(lag, f.admin.Offset):
 		return f.admin.Offset
@@ -111,7 +114,7 @@ func (f *follower) beside(s *Sample) (best *piece) {
 		if f.last != nil && s.Stamp+p.offset < f.last.farm() {
 			reverses = 1
 		}
-		outside := max(0, p.first-s.Stamp, s.Stamp-p.last)
+		outside := max(0, p.first-s.Stamp, s.Stamp-p.last) / steadyWithin * steadyWithin
 		return []sample.Time{distance(p.arrived, s.Arrived) + outside, reverses, p.offset}
 	}
 	for i := range f.guides {

@@ -137,8 +137,7 @@ func date(pieces []piece, step sample.Time, clocks []records.Clock) Course {
 			others = append(others, rest)
 		}
 	}
-	borrow(others, c.runs, pieces, clocks)
-	c.runs = append(c.runs, others...)
+	c.runs = borrow(others, c.runs, pieces, clocks)
 	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
 	return c
 }

@@ -117,7 +117,7 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 	case OnTime(lag, e.lag) && e.settled && e.isFarBack(lag, was):
 		return Shared(e.clocks, lag), sureAfter, true
 	case (OnTime(lag, e.lag) || OnTime(lag, was)) && !putRight:
-		return was, liveAfter, !OnTime(lag, e.lag)
+		return was, likelyAfter, !OnTime(lag, e.lag)
 	case unbroken && was < 0 && OnTime(lag, 0):
 		return doubtful, sureAfter, true
 	case unbroken: // Its delay has changed.

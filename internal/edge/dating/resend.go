@@ -9,8 +9,8 @@ import (
 // A sample with the stamp and value of an earlier one is a resend, and gets that one's offset. But a clock that has
 // stepped back gives its stamps again, and a steady sensor then repeats its values too. The rest of the input may tell.
 
-// Fresh has the arrivals of the messages that are no resends, since they give some sensor a new value for an old stamp.
-type Fresh map[sample.Time]bool
+// Fresh has, by arrival, the stamps around which a message is no resend, since it gives some sensor a new value for an old stamp.
+type Fresh map[sample.Time]sample.Span
 
 // Add takes one sensor's samples, in the order in which they came.
 func (f Fresh) Add(samples []Sample) {
@@ -21,7 +21,7 @@ func (f Fresh) Add(samples []Sample) {
 			continue
 		}
 		if stamps[s.Stamp] && !seen[s.saying()] {
-			f[s.Arrived] = true
+			f[s.Arrived] = f[s.Arrived].Hull(sample.Span{From: s.Stamp - Tolerance, To: s.Stamp + Tolerance})
 		}
 		stamps[s.Stamp], seen[s.saying()] = true, true
 	}
@@ -60,7 +60,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 		first, repeats := seen[s.saying()]
 		putRight := repeats && InFuture(samples[first].lag(), 0) && right.Meets(instant(s.Stamp))
-		if repeats && (samples[first].Arrived == s.Arrived || !fresh[s.Arrived] && !putRight) {
+		if repeats && (samples[first].Arrived == s.Arrived || !fresh[s.Arrived].Has(s.Stamp) && !putRight) {
 			originals[i] = first
 		} else {
 			seen[s.saying()] = i

@@ -32,6 +32,8 @@ type doubt struct {
 	before Sent   // The newest that is settled, if it has arrived.
 	sent   []Sent // Those since, each with the offset that it was last found to need.
 	hole   sample.Span
+	// All that had arrived by one time is settled. The sensor was last heard at another.
+	settled, heard sample.Time
 	// It began at one time, and was last dated at another. It has had news since if isStale is set.
 	began, dated sample.Time
 	isStale      bool
@@ -41,41 +43,46 @@ type doubt struct {
 	heldUntil sample.Time
 }
 
-// Step is the declared period or, if the sensor is slower, its own.
-func (w *Watch) Step() sample.Time {
+// step is the declared period or, if the sensor is slower, its own.
+func (w *Watch) step() sample.Time {
 	const unknown = 2 * sample.Second
 	return max(1, w.Period, min(cmp.Or(w.pauses[0], unknown), cmp.Or(w.pauses[1], unknown), slowestStep))
 }
 
-// FollowsOn reports whether one stamp follows another with no break, and learns the sensor's pace from them.
-func (w *Watch) FollowsOn(last, next sample.Time) bool {
-	if next <= last {
-		return next == last
+// Continues reports whether one stamp of a message follows another with no break.
+func (w *Watch) Continues(last, next sample.Time) bool {
+	follows := next >= last && (next-last <= sample.Second || followsOn(last, next, w.step()))
+	if follows {
+		w.learn(next - last)
 	}
-	follows := next-last <= sample.Second || followsOn(last, next, w.Step())
-	w.pauses = [2]sample.Time{next - last, w.pauses[0]}
 	return follows
+}
+
+func (w *Watch) learn(pause sample.Time) {
+	if pause > 0 {
+		w.pauses = [2]sample.Time{pause, w.pauses[0]}
+	}
 }
 
 // Recall takes samples from before the watch began, unless they may be of a slow clock.
 func (w *Watch) Recall(s Sent) {
 	if s.lag()-s.Offset <= farBack {
-		w.FollowsOn(cmp.Or(w.newest.Last, s.First), s.First)
+		w.learn(s.First - cmp.Or(w.newest.Last, s.First))
 		w.newest = s
 	}
 }
 
-// Reached returns the farm time of the newest sample, or zero.
-func (w *Watch) Reached() sample.Time { return w.newest.Last + w.newest.Offset }
-
 // Add takes samples as they come.
 func (w *Watch) Add(s Sent, now sample.Time) {
-	before, reached := w.newest, w.Reached()
+	before, reached := w.newest, w.newest.Last+w.newest.Offset
 	isFirst, sameOffset := before.Arrived == 0, s.Offset == before.Offset
 	if sameOffset && s.Last == before.Last && s.Says == before.Says && w.doubt == nil {
 		return
 	}
-	follows := !isFirst && sameOffset && w.FollowsOn(before.Last, s.First)
+	follows := !isFirst && sameOffset && w.Continues(before.Last, s.First)
+	if !follows && !isFirst {
+		w.learn(s.First - before.Last)
+	}
 	if s.Last+s.Offset >= reached {
 		w.newest = s
 	}
@@ -84,7 +91,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 			return
 		}
 		start := s.First + s.Offset - 1
-		w.doubt = &doubt{before: before, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		w.doubt = &doubt{before: before, settled: cmp.Or(before.Arrived, now-sureAfter), began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
 		if w.doubt.hole.Empty() {
 			w.doubt.hole = sample.Span{From: start, To: s.Last + s.Offset}
 		}
@@ -93,7 +100,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	if !isFirst && !sameOffset || d.stirred != 0 && s.Last+s.Offset < reached-liveAfter {
 		d.stirred = now
 	}
-	d.add(s, w.Step(), now)
+	d.add(s, w.step(), now)
 }
 
 func (d *doubt) add(s Sent, step, now sample.Time) {
@@ -107,6 +114,7 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		d.leastLag = late
 	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
+	d.settled, d.heard = min(d.settled, s.Arrived-1), now
 	slot := steadyWithin
 	if now-d.began > 2*likelyAfter {
 		slot = likelyAfter
@@ -155,7 +163,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		w.doubt = nil // An admin's word moves nothing.
 		return 0, false
 	}
-	course, differs := d.date(w.Step(), clocks, now)
+	course, differs := d.date(w.step(), clocks, now)
 	if differs {
 		d.stirred = now
 		w.newest = slices.MaxFunc(append(d.sent[:len(d.sent):len(d.sent)], d.before), func(a, b Sent) int { return cmp.Compare(a.Last+a.Offset, b.Last+b.Offset) })
@@ -176,17 +184,11 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	return settled, look
 }
 
-// Settled returns the arrival up to which nothing is in doubt.
-func (w *Watch) Settled() sample.Time {
-	if w.doubt == nil {
-		return sample.Forever
-	}
-	settled := cmp.Or(w.doubt.before.Arrived, w.doubt.began-liveAfter)
-	for _, s := range w.doubt.sent {
-		settled = min(settled, s.Arrived-1)
-	}
-	return settled
-}
+// Settled returns the arrival up to which nothing is in doubt. There must be a doubt.
+func (w *Watch) Settled() sample.Time { return w.doubt.settled }
+
+// Heard returns when a sensor that is in doubt last sent.
+func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
 // date reports whether some samples need other offsets than they were last found to.
 func (d *doubt) date(step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
@@ -236,7 +238,7 @@ func (d *doubt) moveOn(proved *piece) bool {
 		return false
 	}
 	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
-	d.before, d.sent, d.began = d.sent[i], d.sent[i+1:], proved.arrived
+	d.before, d.sent, d.began, d.settled = d.sent[i], d.sent[i+1:], proved.arrived, proved.arrived
 	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
 	for _, s := range d.sent {
 		d.hole.From = min(d.hole.From, s.First+s.Offset-1)

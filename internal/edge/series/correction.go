@@ -3,183 +3,246 @@ package series
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Correction gathers the entries that move one turbine's misdated samples to their right times.
+// Correction is what it takes to put one turbine's field samples at the times that package dating gives them.
 // It never changes an entry: it logs the samples again, and then voids their first copies.
 type Correction struct {
-	// Within is the farm times of the samples that it may move.
-	Within sample.Span
-	Clocks []records.Clock // The turbine's.
-	Now    sample.Time
-	// MoreBefore is set by Add, if there seem to be misdated samples before Within too.
-	MoreBefore bool
-	// MoreToCome is set by Add, if samples that are still to come may show some change to be misdated.
-	MoreToCome bool
-
-	moved map[log.ID]*log.Entry // By the entry that each replaces.
-	voids []log.Entry
-	moves []move // Of periodic samples, but for those after a step back.
-
-	leadUps   []leadUp
-	timely    []timely
-	disproved []sample.Time // When steps back were seen that were none.
+	// Clocks are what the ledger lacks, for takers to date the next samples in the same way.
+	Clocks []records.Clock
+	// Log the Voids only once the Copies are on two disks.
+	Copies, Voids []log.Entry
+	// Unsettled says that samples which are still to come may change the answer.
+	Unsettled bool
 }
 
-// move is a change of offset, for what arrived at one time, since a source time.
-type move struct{ arrived, since, from, to sample.Time }
-
-// Reach returns the span whose entries bear on the correction.
-func (c *Correction) Reach() sample.Span {
-	const showsPace = 40 * sample.Second
-	return sample.Span{From: c.Within.From - showsPace, To: c.Within.To + showsPace}
+// corrector works out a Correction.
+type corrector struct {
+	Correction
+	terms   dating.Terms
+	now     sample.Time
+	entries []*log.Entry // In order of arrival, each once.
+	fresh   dating.Fresh
+	guides  map[uint32][]dating.Guide // By gateway, or by zero if that is not known.
+	moved   map[log.ID]*log.Entry     // By the entry that each replaces.
 }
 
-// Add takes all that the logs have of a kind in Reach. Add the periodic kinds first, each with the entries
-// of the report-on-change kinds too, whose signs of life move with it.
-func (c *Correction) Add(entries []log.Entry, shape Shape) {
-	entries = slices.Clone(entries)
-	slices.SortFunc(entries, func(a, b log.Entry) int { return byID(a.ID, b.ID) })
-	sections := standingSections(entries, shape.Kind)
-	if !shape.OnChange {
-		c.noteTimely(sections)
-	}
-	bySensor := make([][]dating, shape.Sensors)
-	before := make([]int, shape.Sensors)
-	for _, s := range sections {
-		for i := range s.readings {
-			r := &s.readings[i]
-			if r.HasTime() && int(r.Sensor) < shape.Sensors {
-				bySensor[r.Sensor] = append(bySensor[r.Sensor], dating{Reading: r, arrived: s.entry.Arrived, right: r.Offset})
-			}
-		}
-		for sensor, all := range bySensor {
-			markSteps(all[before[sensor]:])
-			before[sensor] = len(all)
+// Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
+func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
+	c := &corrector{terms: terms, now: now, fresh: dating.Fresh{}, guides: map[uint32][]dating.Guide{}, moved: map[log.ID]*log.Entry{}}
+	for i := range entries {
+		if entries[i].Form == log.Field {
+			c.entries = append(c.entries, &entries[i])
 		}
 	}
-	rights := map[*Reading]sample.Time{}
-	for index, all := range bySensor {
-		sensor := records.SensorOf(shape.Kind, uint16(index))
-		for _, d := range c.redateEras(all, sensor, c.stepsOf(sensor, shape), shape) {
-			switch {
-			case d.right == d.Offset:
-			case c.Within.Has(d.Farm()):
-				rights[d.Reading] = d.right
-			case d.Farm() <= c.Within.From:
-				c.MoreBefore = true
-			}
+	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
+	c.entries = slices.CompactFunc(c.entries, func(a, b *log.Entry) bool { return a.ID == b.ID })
+	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
+	for _, shape := range periodic {
+		for _, samples := range c.read(shape).samples {
+			c.fresh.Add(samples)
 		}
 	}
-	c.replace(sections, rights, shape)
-	if !shape.OnChange {
-		c.moveSigns(entries)
+	for _, shape := range periodic {
+		c.datePeriodic(shape, moves.Has(shape.Kind))
 	}
-}
-
-// stepsOf returns the steps back that a sensor may have been through. A change is too rare to show one, and goes by those of periodic sensors.
-func (c *Correction) stepsOf(sensor records.SensorID, shape Shape) (steps []records.SetBack) {
-	if !shape.OnChange {
-		return records.SetBacks(c.Clocks, sensor)
-	}
-	for _, clock := range c.Clocks {
-		if clock.Since != 0 {
-			steps = append(steps, records.SetBacks(c.Clocks, clock.Sensors[0])...)
+	c.moveSigns()
+	for _, shape := range shapes {
+		if shape.OnChange && moves.Has(shape.Kind) {
+			c.dateChanges(shape)
 		}
 	}
-	return steps
+	for _, id := range slices.SortedFunc(maps.Keys(c.moved), byID) {
+		c.Copies = append(c.Copies, *c.moved[id])
+	}
+	return &c.Correction
 }
 
 func byID(a, b log.ID) int {
 	return cmp.Or(cmp.Compare(a.Taker, b.Taker), cmp.Compare(a.Number, b.Number))
 }
 
-// section is one entry's readings of a kind.
-type section struct {
-	entry    *log.Entry
-	readings []Reading
+// stamped is a kind's samples that came with times of their own, and have not been voided.
+type stamped struct {
+	shape Shape
+	// samples has each sensor's. The first few may be from carries, and the rest are from entries, in that order.
+	samples [][]dating.Sample
+	carried []int
+	entries []*log.Entry
+	gateway []uint32 // Each sensor's last, or zero.
 }
 
-// standingSections leaves out repeats, and what has been voided. The entries are sorted by id.
-func standingSections(entries []log.Entry, kind sample.KindID) (sections []section) {
-	voided := map[log.ID]bool{}
-	for i := range entries {
-		e := &entries[i]
-		if n := len(sections); n > 0 && sections[n-1].entry.ID == e.ID {
-			continue
-		}
-		s := section{entry: e}
-		for r := range readingsOf(e, kind) {
-			if r.Mode == Void {
+func (c *corrector) read(shape Shape) *stamped {
+	s := &stamped{shape: shape, samples: make([][]dating.Sample, shape.Sensors), carried: make([]int, shape.Sensors), gateway: make([]uint32, shape.Sensors)}
+	voided, had := map[log.ID]bool{}, map[log.ID]bool{}
+	var repeated []logged
+	for _, e := range c.entries {
+		switch {
+		case !e.Kinds.Has(shape.Kind):
+		case e.Flags&log.Void != 0:
+			for r := range readingsOf(e, shape.Kind) {
 				voided[r.voids()] = true
-			} else {
-				s.readings = append(s.readings, *r)
 			}
-		}
-		if len(s.readings) > 0 {
-			sections = append(sections, s)
+		case e.Flags&log.Carry != 0:
+			for kind, section := range e.FieldSections {
+				if kind == shape.Kind {
+					repeated = slices.AppendSeq(repeated, carried(log.SectionBody(section)))
+				}
+			}
+		default:
+			s.entries, had[e.ID] = append(s.entries, e), true
 		}
 	}
-	return slices.DeleteFunc(sections, func(s section) bool { return voided[s.entry.ID] })
-}
-
-// followPeriodic moves changes as the periodic samples that came with them, if their clocks seemed about as fast.
-func (c *Correction) followPeriodic(changes []dating) {
-	const together, longestMessage = sample.Second, 30 * sample.Second
-	for i := range changes {
-		d := &changes[i]
-		for _, m := range c.moves {
-			cameWith := distance(m.arrived, d.arrived) <= together && d.Time >= m.since-together
-			if cameWith && distance(m.from, d.Offset) <= longestMessage {
-				d.right = min(d.right, m.to)
-			}
+	for _, l := range repeated {
+		if !voided[l.entry] && !had[l.entry] && s.add(&l.Reading, min(l.arrived, c.terms.Settled), 0) {
+			s.carried[l.Sensor]++
 		}
 	}
+	s.entries = slices.DeleteFunc(s.entries, func(e *log.Entry) bool { return voided[e.ID] })
+	for _, e := range s.entries {
+		sender := senderOf(e)
+		for r := range readingsOf(e, shape.Kind) {
+			s.add(r, e.Arrived, sender)
+		}
+	}
+	return s
 }
 
-// replace notes a new copy and a void for each section that has a sample to move.
-func (c *Correction) replace(sections []section, rights map[*Reading]sample.Time, shape Shape) {
-	void := log.Entry{Form: log.Field, Flags: log.Void, Arrived: c.Now, Kinds: sample.KindsOf(shape.Kind)}
-	var voids []Reading
-	for _, s := range sections {
-		var last move
-		for i := range s.readings {
-			if right, moves := rights[&s.readings[i]]; moves {
-				last = move{s.entry.Arrived, cmp.Or(last.since, s.readings[i].Time), s.readings[i].Offset, right}
-				s.readings[i].Offset = right
-			}
+func (s *stamped) takes(r *Reading) bool { return r.HasTime() && int(r.Sensor) < s.shape.Sensors }
+
+func (s *stamped) add(r *Reading, arrived sample.Time, sender uint32) bool {
+	if s.takes(r) {
+		s.samples[r.Sensor] = append(s.samples[r.Sensor], dating.Sample{Stamp: r.Time, Arrived: arrived, Offset: r.Offset, Says: r.says()})
+		s.gateway[r.Sensor] = cmp.Or(r.Gateway, sender, s.gateway[r.Sensor])
+	}
+	return s.takes(r)
+}
+
+// says stands for a sample's value and quality.
+func (r *Reading) says() uint64 {
+	return math.Float64bits(r.Value) ^ uint64(r.Quality)*0x9e3779b97f4a7c15
+}
+
+// senderOf returns the gateway whose periodic samples an entry has, if it says so. Signs of life are its last sections.
+func senderOf(e *log.Entry) uint32 {
+	var last []byte
+	for _, last = range e.FieldSections { //nolint:revive // Only the last is wanted.
+	}
+	if last != nil {
+		if in := openBody(log.SectionBody(last)); in.next() && in.Mode == Alive {
+			return in.Gateway
 		}
-		if last == (move{}) {
+	}
+	return 0
+}
+
+func (c *corrector) datePeriodic(shape Shape, moves bool) {
+	s := c.read(shape)
+	guided := map[uint32]bool{}
+	for i, samples := range s.samples {
+		if len(samples) == 0 {
 			continue
 		}
-		if !shape.OnChange && last.to < last.from+mostAhead {
-			c.moves = append(c.moves, last)
+		course, sensor := dating.Periodic(samples, shape.Period, c.fresh, c.terms), records.SensorOf(shape.Kind, uint16(i))
+		if gateway := s.gateway[i]; !guided[gateway] {
+			c.guides[gateway], guided[gateway] = append(c.guides[gateway], dating.Guide{Course: course, Sensor: sensor}), true
 		}
-		c.copyTo(s.entry, shape.Kind, slices.DeleteFunc(s.readings, func(r Reading) bool { return !r.IsSample() }))
-		voids = append(voids, voidOf(s.entry.ID))
-		void.Turbine, void.Span = s.entry.Turbine, void.Span.Hull(s.entry.Span)
+		if clock, found := course.Clock(); found && moves && samples[len(samples)-1].Arrived > c.terms.Settled {
+			c.post(sensor, clock)
+			c.Unsettled = c.Unsettled || !course.IsSettled()
+		}
 	}
-	if len(voids) == 0 {
+	if moves {
+		c.move(s)
+	}
+}
+
+func (c *corrector) dateChanges(shape Shape) {
+	s := c.read(shape)
+	for i, samples := range s.samples {
+		if len(samples) > 0 {
+			guides := slices.Concat(c.guides[s.gateway[i]], c.guides[0])
+			c.post(records.SensorOf(shape.Kind, uint16(i)), dating.Changes(samples, guides, c.terms))
+		}
+	}
+	c.move(s)
+}
+
+// post notes a sensor's clock, unless the ledger's last agrees with it. The sensors that are dated next can then share its offset.
+func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
+	if cmp.Or(records.LastClock(c.terms.Clocks, sensor, sample.Forever), &records.Clock{}).Agrees(clock.Offset) {
 		return
 	}
-	if shape.OnChange {
-		// It must outlast every Carry that repeats one of the samples.
-		void.Flags, void.Span.To = log.Void|log.Changes, max(void.Span.To, c.Now+2*mostAhead)
+	clock.Turbine, clock.Sensors, clock.At = c.entries[0].Turbine, []records.SensorID{sensor}, c.now
+	c.terms.Clocks = records.AddClock(c.terms.Clocks, clock)
+	for i := range c.Clocks {
+		if other := &c.Clocks[i]; other.Offset == clock.Offset && dating.OnTime(other.From, clock.From) {
+			at, _ := slices.BinarySearch(other.Sensors, sensor)
+			other.Sensors, other.From = slices.Insert(other.Sensors, at, sensor), min(other.From, clock.From)
+			return
+		}
 	}
-	void.Data = log.AppendSection(nil, shape.Kind, AppendReadings(nil, voids))
-	c.voids = append(c.voids, void)
+	c.Clocks = append(c.Clocks, clock)
+}
+
+// move notes a new copy and a void for each entry that has a sample whose offset has changed.
+// Those that arrived with it are copied too, since only their ids keep them in order.
+func (c *corrector) move(s *stamped) {
+	kind, changed := s.shape.Kind, map[sample.Time]bool{}
+	s.redated(func(e *log.Entry, _ []Reading, differs bool) {
+		if differs {
+			changed[e.Arrived] = true
+		}
+	})
+	if len(changed) == 0 {
+		return
+	}
+	void := log.Entry{Form: log.Field, Flags: log.Void, Arrived: c.now, Kinds: sample.KindsOf(kind)}
+	var voids []Reading
+	s.redated(func(e *log.Entry, samples []Reading, _ bool) {
+		if changed[e.Arrived] && len(samples) > 0 {
+			c.copyTo(e, kind, samples)
+			voids, void.Turbine, void.Span = append(voids, voidOf(e.ID)), e.Turbine, void.Span.Hull(e.Span)
+		}
+	})
+	if s.shape.OnChange {
+		// It must outlast every Carry that repeats one of the samples.
+		void.Flags, void.Span.To = log.Void|log.Changes, max(void.Span.To, c.now+2*mostAhead)
+	}
+	void.Data = log.AppendSection(nil, kind, AppendReadings(nil, voids))
+	c.Voids = append(c.Voids, void)
+}
+
+// redated calls f with each entry's samples under their new offsets, and whether any is another than it was.
+func (s *stamped) redated(f func(e *log.Entry, samples []Reading, differs bool)) {
+	next := slices.Clone(s.carried)
+	var samples []Reading
+	for _, e := range s.entries {
+		samples = samples[:0]
+		differs := false
+		for r := range readingsOf(e, s.shape.Kind) {
+			if r.IsSample() {
+				samples = append(samples, *r)
+			}
+			if s.takes(r) {
+				right := s.samples[r.Sensor][next[r.Sensor]].Offset
+				samples[len(samples)-1].Offset, differs = right, differs || right != r.Offset
+				next[r.Sensor]++
+			}
+		}
+		f(e, samples, differs)
+	}
 }
 
 // copyTo adds some readings to the entry that replaces one.
-func (c *Correction) copyTo(old *log.Entry, kind sample.KindID, readings []Reading) {
-	if c.moved == nil {
-		c.moved = map[log.ID]*log.Entry{}
-	}
+func (c *corrector) copyTo(old *log.Entry, kind sample.KindID, readings []Reading) {
 	e := c.moved[old.ID]
 	if e == nil {
 		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: old.Flags, Arrived: old.Arrived}
@@ -193,28 +256,20 @@ func (c *Correction) copyTo(old *log.Entry, kind sample.KindID, readings []Readi
 }
 
 // moveSigns has each new copy say whose it is, to the kinds that the first one told.
-func (c *Correction) moveSigns(entries []log.Entry) {
-	for i := range entries {
-		old := &entries[i]
+func (c *corrector) moveSigns() {
+	for _, old := range c.entries {
 		e := c.moved[old.ID]
 		if e == nil {
 			continue
 		}
 		for kind := range old.Kinds.Minus(e.Kinds).All() {
 			for r := range readingsOf(old, kind) {
-				if r.Mode == Alive {
-					c.copyTo(old, kind, []Reading{{Time: e.Span.To, Gateway: r.Gateway, Mode: Alive}})
+				if sign := *r; sign.Mode == Alive {
+					sign.Time = e.Span.To
+					c.copyTo(old, kind, []Reading{sign})
 				}
 				break
 			}
 		}
 	}
-}
-
-// Entries returns what to log. Log the voids only once the new copies are on two disks.
-func (c *Correction) Entries() (copies, voids []log.Entry) {
-	for _, id := range slices.SortedFunc(maps.Keys(c.moved), byID) {
-		copies = append(copies, *c.moved[id])
-	}
-	return copies, c.voids
 }

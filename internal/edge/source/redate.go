@@ -6,216 +6,181 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// A taker dates samples by what it knows of their clock as they arrive. Where a clock is fast, the primary of the
-// turbine's first lane looks again around each new offset and each late span, and moves what was misdated.
+// A taker dates samples by the ledger's offsets. Each lane's primary has the last word: it takes a look at the
+// logs, and moves what package dating puts elsewhere (move.go). This file says when. Steady traffic calls for no look.
 
 const (
-	// It looks when no offset has changed for leastRest, so that a backlog moves once. Each look that
-	// moves nothing doubles the rest before the next, since some gateways are always late. None waits over mostRest.
-	leastRest, mostRest = sample.Second, sample.Minute
-	// It looks redateAround to each side, and on back through a backlog, up to longestLook. What it moves is late, so it then looks further.
-	redateAround, longestLook = 30 * sample.Second, 10 * sample.Minute
-	// redateAgainFor is how long a span is remembered, to look again if edges come or go.
-	redateAgainFor = 15 * sample.Minute
-	// keepPatience bounds the wait for two disks.
-	keepPatience = 10 * time.Second
+	// Looks are leastRest apart, so that a backlog moves once. Each that changes nothing doubles the rest, up to mostRest.
+	leastRest, mostRest = sample.Second, 8 * sample.Second
+	// While the answer is unsettled, looks go on for followFor after one was last called for.
+	followFor = sample.Minute
+	// stepSeenWithin is how long before a new offset the samples may have come that it bears on.
+	stepSeenWithin = 35 * sample.Second
+	// lookAgainFor is how long a look is remembered, to repeat it if edges come or go.
+	lookAgainFor = 15 * sample.Minute
+	// looksTogether is how many turbines it works on at once. Most of a look is spent waiting for the ledger and for disks.
+	looksTogether = 8
 )
 
-// misdated is where a turbine with a fast clock may have samples at wrong times.
-type misdated struct {
-	clocks        []records.Clock // As last seen.
-	fresh, recent sample.Spans
-	kinds         sample.Kinds // Of fresh.
-	// It has had fresh spans from since on, and looks no sooner than next.
-	since, next, rest sample.Time
-	looking           bool
-	fast              sample.Kinds // Those whose clocks have lately been.
+// unsettled is a turbine's samples that have arrived since some time. Few or none did before began. It is zero if there are none.
+type unsettled struct{ since, began sample.Time }
+
+func (u unsettled) and(other unsettled) unsettled {
+	if u.since == 0 || other.since == 0 {
+		return unsettled{u.since + other.since, u.began + other.began}
+	}
+	return unsettled{min(u.since, other.since), min(u.began, other.began)}
 }
 
-// isFast reports whether any of the turbine's samples could be moved. There may be no m.
-func (m *misdated) isFast() bool { return m != nil && m.fast != "" }
+// misdated says when a turbine's samples need a look.
+type misdated struct {
+	clocks []records.Clock // As last seen.
+	// open is for the next look, and recent has been for those since recentFrom.
+	open, recent unsettled
+	recentFrom   sample.Time
+	// called is when a look was last called for. The next comes no sooner than next.
+	called, next, rest sample.Time
+	// due says that one has been called for and not begun, and looking that such a one is under way.
+	due, looking bool
+	copies       map[copyKey]bool // Those that are being logged.
+}
 
-// mayMove reports whether a look is due, or under way.
-func (m *misdated) mayMove() bool { return m.isFast() && (len(m.fresh) > 0 || m.looking) }
-
-func (m *misdated) add(span sample.Span, kinds sample.Kinds, now sample.Time) {
-	if len(m.fresh) == 0 {
-		m.since = now
+// misdatedOf returns a turbine's. The caller holds s.mu.
+func (s *Stages) misdatedOf(turbine int) *misdated {
+	if s.misdated[turbine] == nil {
+		s.misdated[turbine] = new(misdated)
 	}
-	span = sample.Span{From: span.From - redateAround, To: min(span.To, now) + redateAround}
-	m.fresh, m.recent, m.kinds = m.fresh.Add(span), m.recent.Add(span), m.kinds.Or(kinds)
+	return s.misdated[turbine]
+}
+
+func (m *misdated) callForLook(u unsettled, now sample.Time) {
+	if now-m.recentFrom > lookAgainFor {
+		m.recent, m.recentFrom = m.open, now
+	}
+	m.open, m.recent, m.called, m.due = m.open.and(u), m.recent.and(u), now, true
+	m.next, m.rest = min(m.next, m.next-m.rest+leastRest), leastRest
+}
+
+func (m *misdated) lookAgain(now sample.Time) {
+	if now-m.recentFrom <= lookAgainFor {
+		m.callForLook(m.recent, now)
+	}
 }
 
 // suspectDates takes a late span. The caller holds s.mu.
 func (s *Stages) suspectDates(late *state.Late) {
-	if m := s.misdated[late.Turbine]; m != nil {
-		m.add(late.Span, late.Kinds, sample.Now())
+	if m := s.misdated[late.Turbine]; m != nil && late.Stray {
+		m.lookAgain(sample.Now())
 	}
 }
 
 func (s *Stages) runRedating(ctx context.Context) {
 	var placedAt uint64
-	looks := chans.Every(ctx, time.Second/2)
+	ticks := chans.Every(ctx, time.Second/2)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-looks:
+		case <-ticks:
 		}
 		var clocks map[int][]records.Clock
-		s.Ledger.Read(func(farm *state.State) { clocks = maps.Clone(farm.Clocks) })
+		var undated []state.Undated
+		s.Ledger.Read(func(farm *state.State) { clocks, undated = maps.Clone(farm.Clocks), farm.Undated })
+		led := s.Ledger.Led()
 		s.mu.Lock()
-		table := s.table
+		table, now := s.table, sample.Now()
+		for turbine, list := range clocks {
+			s.misdatedOf(turbine).noteClocks(list, now)
+		}
+		s.checkWatches()
+		var due []int
+		if table != nil && led {
+			s.takeOverLooks(undated, table.PlacedAt != placedAt, now)
+			due, placedAt = s.dueForLook(now), table.PlacedAt
+		}
 		s.mu.Unlock()
-		if table == nil || !s.Ledger.Led() {
-			continue
+		var work errgroup.Group
+		work.SetLimit(looksTogether)
+		for _, turbine := range due {
+			work.Go(func() error {
+				s.redate(ctx, table, turbine, undated)
+				return nil
+			})
 		}
-		for _, turbine := range slices.Sorted(maps.Keys(clocks)) {
-			s.noteClocks(turbine, clocks[turbine], table.PlacedAt != placedAt)
-			s.redateIfDue(ctx, table, turbine)
-		}
-		placedAt = table.PlacedAt
+		_ = work.Wait() // None fails.
 	}
 }
 
-// noteClocks suspects the samples around each clock that is new, or has more sensors.
-func (s *Stages) noteClocks(turbine int, clocks []records.Clock, lanesMoved bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	m, now := s.misdated[turbine], sample.Now()
-	if m == nil {
-		m = new(misdated)
-		s.misdated[turbine] = m
-	}
-	kinds := records.FastKinds(clocks, now-redateAgainFor)
+// noteClocks calls for a look around each clock that is new, or has more sensors. Changes may have to follow it.
+func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 	for _, c := range clocks {
-		known := slices.ContainsFunc(m.clocks, func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) })
-		if !known && c.At > now-redateAgainFor {
-			m.add(sample.Span{From: c.At, To: now}, kinds, now)
-			m.add(misdatedBy(clocks, c), kinds, now)
-			m.next, m.rest = now+leastRest, leastRest
+		isSame := func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) }
+		if !c.ForAll() && c.At > now-lookAgainFor && !slices.ContainsFunc(m.clocks, isSame) {
+			m.callForLook(unsettled{c.At - stepSeenWithin, c.At}, now)
 		}
 	}
-	m.fast = kinds
-	m.clocks, m.recent = clocks, m.recent.Clip(sample.Span{From: now - redateAgainFor, To: sample.Forever})
-	if lanesMoved && len(m.recent) > 0 {
-		m.fresh, m.kinds = m.fresh.Union(m.recent), kinds
+	m.clocks = clocks
+}
+
+// takeOverLooks goes on with what an earlier primary has left unfinished. The caller holds s.mu.
+func (s *Stages) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
+	for _, u := range undated {
+		if u.Settled != 0 && (lanesMoved && now < u.Until || s.mustFinish(&u)) {
+			s.misdatedOf(u.Group.Turbine).callForLook(unsettled{u.Settled, min(now, u.Until)}, now)
+		}
+	}
+	if lanesMoved {
+		for _, m := range s.misdated {
+			m.lookAgain(now)
+		}
 	}
 }
 
-// misdatedBy returns where the old offset has put the samples that came before a step back was seen. For any other clock, it is when that was set.
-func misdatedBy(clocks []records.Clock, c records.Clock) sample.Span {
-	if c.Since != 0 {
-		for _, step := range records.SetBacks(clocks, c.Sensors[0]) {
-			if step.At == c.At {
-				return sample.Span{From: c.From + step.Was, To: c.At - c.Offset + step.Was}
-			}
+// dueForLook lists the turbines that are. The caller holds s.mu.
+func (s *Stages) dueForLook(now sample.Time) (turbines []int) {
+	for turbine, m := range s.misdated {
+		if m.open.since != 0 && now >= m.next {
+			turbines = append(turbines, turbine)
 		}
 	}
-	return sample.Span{From: c.At, To: c.At}
+	slices.Sort(turbines)
+	return turbines
 }
 
-func (s *Stages) redateIfDue(ctx context.Context, table *route.Table, turbine int) {
+// redate takes one look at a turbine, and says when the next is due.
+func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, undated []state.Undated) {
 	s.mu.Lock()
-	m, now := s.misdated[turbine], sample.Now()
-	due := *m
-	isDue := len(m.fresh) > 0 && now >= min(m.next, m.since+mostRest)
-	if isDue {
-		m.fresh, m.kinds = nil, ""
-	}
-	lanes := table.Lanes[turbine]
-	looks := isDue && len(lanes) > 0 && lanes[0].Primary == s.Self
-	m.looking = looks
+	m := s.misdated[turbine]
+	open := m.open
+	m.open, m.due, m.looking = unsettled{}, false, m.due
 	s.mu.Unlock()
-	if !looks {
-		return
-	}
-	rest := min(max(leastRest, 2*due.rest), mostRest)
-	var undone sample.Spans
-	for _, span := range due.fresh {
-		correction := s.correctFromStep(ctx, table, turbine, &due, span)
-		copies, voids := correction.Entries()
-		if len(copies) > 0 || correction.MoreToCome { // Alerts wait for the next look.
-			rest = leastRest
-		}
-		if !s.keepAll(ctx, copies) || !s.keepAll(ctx, voids) || correction.MoreToCome {
-			undone = undone.Add(span)
+	for _, u := range undated {
+		if u.Group.Turbine == turbine && u.Settled != 0 {
+			open.since = min(open.since, u.Settled)
 		}
 	}
+
+	l := look{Stages: s, table: table, turbine: turbine, unsettled: open}
+	done := l.take(ctx)
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	m.next, m.rest, m.looking = sample.Now()+rest, rest, false
-	if len(undone) > 0 {
-		m.fresh, m.kinds = m.fresh.Union(undone), m.kinds.Or(due.kinds)
+	now := sample.Now()
+	m.looking, m.due, m.copies = false, m.due || !done, nil
+	m.rest = min(2*m.rest, mostRest)
+	if m.due || l.changed {
+		m.rest = leastRest
 	}
-}
-
-// correctFromStep works out how to move the misdated samples of a span, and those before it in the same backlog.
-func (s *Stages) correctFromStep(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
-	correction := s.correct(ctx, table, turbine, m, span)
-	for correction.MoreBefore && span.Len() < longestLook {
-		span.From -= span.Len()
-		correction = s.correct(ctx, table, turbine, m, span)
+	if m.next = now + m.rest; m.due || l.changed || l.mayChange && now-m.called < followFor {
+		m.open = m.open.and(l.unsettled)
 	}
-	return correction
-}
-
-func (s *Stages) correct(ctx context.Context, table *route.Table, turbine int, m *misdated, span sample.Span) *series.Correction {
-	correction := &series.Correction{Within: span, Now: sample.Now(), Clocks: m.clocks}
-	var onChange sample.Kinds
-	for _, kind := range table.Catalog.Kinds {
-		if kind.OnChange {
-			onChange = onChange.Or(sample.KindsOf(kind.ID))
-		}
-	}
-	add := func(kinds, others sample.Kinds) {
-		for kind := range kinds.All() {
-			query := log.Query{Turbine: turbine, Kinds: others.Or(sample.KindsOf(kind)), Span: correction.Reach()}
-			entries, shape := s.Keeper.Gather(ctx, query).Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind})
-			s.Background.Do(ctx, func() { correction.Add(entries, shape) })
-		}
-	}
-	fast := records.FastKinds(m.clocks, correction.Now-redateAgainFor)
-	add(fast.And(m.kinds).Minus(onChange), onChange)
-	add(fast.And(onChange), "")
-	return correction
-}
-
-// keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.
-func (s *Stages) keepAll(ctx context.Context, entries []log.Entry) bool {
-	const together = 32
-	for some := range slices.Chunk(entries, together) {
-		if !s.keepTogether(ctx, some) {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *Stages) keepTogether(ctx context.Context, entries []log.Entry) bool {
-	ctx, cancel := context.WithTimeout(ctx, keepPatience)
-	defer cancel()
-	kept := make(chan struct{}, len(entries))
-	for _, e := range entries {
-		if s.Keeper.Keep(ctx, e, func() { kept <- struct{}{} }) != nil {
-			return false
-		}
-	}
-	for range entries {
-		select {
-		case <-kept:
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return true
 }

@@ -15,23 +15,21 @@ import (
 
 // jumps is what this edge has seen of samples that may yet be dated again.
 type jumps struct {
-	watched map[sample.Group]watchedJump
+	watched map[sample.Group]watch
 	// unreported has what the ledger has yet to be told, and the number of the first report that can have it.
-	unreported map[records.Skip]unreportedJump
+	unreported map[records.Skip]unreportedWait
 }
 
-func newJumps() jumps {
-	return jumps{map[sample.Group]watchedJump{}, map[records.Skip]unreportedJump{}}
-}
+func newJumps() jumps { return jumps{map[sample.Group]watch{}, map[records.Skip]unreportedWait{}} }
 
-type watchedJump struct {
-	*series.Jump
+type watch struct {
+	*series.Watch
 	feed *series.Feed // Nil for unreadKinds.
 }
 
-type unreportedJump struct {
-	until, heldUntil sample.Time
-	report           int
+type unreportedWait struct {
+	series.Wait
+	report int
 }
 
 // unreadKinds stands for all of a turbine's kinds that no task reads. Only snapshots wait for those.
@@ -42,26 +40,30 @@ func (s *Stages) watchJump(c *channel, e *log.Entry) {
 	if e.Form != log.Field || len(c.readers) == 0 {
 		return
 	}
-	j := s.jumps.watched[c.group]
-	if j.feed != c.feed {
-		j = watchedJump{c.feed.Jump(), c.feed}
-		s.jumps.watched[c.group] = j
+	m := s.misdatedOf(e.Turbine)
+	if m.copies[copyKey{e.Arrived, e.Span}] {
+		return
 	}
-	now, was, m := sample.At(s.arrived), j.Wait, s.misdated[e.Turbine]
-	j.Add(e, now, m.isFast(), m.mayMove())
-	s.noteEntrysWait(c.group, was, j.Wait, now)
+	w := s.jumps.watched[c.group]
+	if w.feed != c.feed {
+		w = watch{c.feed.Watch(), c.feed}
+		s.jumps.watched[c.group] = w
+	}
+	now, was := sample.At(s.arrived), w.Wait
+	w.Add(e, m.clocks, now)
+	s.noteEntrysWait(c.group, was, w.Wait, now)
 }
 
 // watchUnread is watchJump for the rest of a turbine's channels.
 func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
-	if e.Form != log.Field {
+	if e.Form != log.Field || s.misdatedOf(e.Turbine).copies[copyKey{e.Arrived, e.Span}] {
 		return
 	}
 	g := sample.Group{Turbine: e.Turbine, Kind: unreadKinds}
-	j := s.jumps.watched[g]
-	if j.Jump == nil {
-		j.Jump = new(series.Jump)
-		s.jumps.watched[g] = j
+	w := s.jumps.watched[g]
+	if w.Watch == nil {
+		w.Watch = new(series.Watch)
+		s.jumps.watched[g] = w
 	}
 	shapeOf := func(kind sample.KindID) (series.Shape, bool) {
 		c := t.channel(kind)
@@ -70,9 +72,9 @@ func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
 		}
 		return c.shape, len(c.readers) == 0
 	}
-	now, was, m := sample.At(s.arrived), j.Wait, s.misdated[e.Turbine]
-	j.AddUnread(e, shapeOf, now, m.isFast(), m.mayMove())
-	s.noteEntrysWait(g, was, j.Wait, now)
+	now, was := sample.At(s.arrived), w.Wait
+	w.AddUnread(e, shapeOf, now)
+	s.noteEntrysWait(g, was, w.Wait, now)
 }
 
 // noteEntrysWait is noteWait for what an entry has done. If that is to ask for more, nothing on the entry is confirmed before the report.
@@ -90,26 +92,74 @@ func (s *Stages) noteWait(g sample.Group, was, is series.Wait, now sample.Time) 
 		return
 	}
 	if now < was.Until || was.Until != 0 && g.Kind == unreadKinds {
-		s.jumps.unreported[records.Skip{Group: g, Span: was.Hole}] = unreportedJump{report: s.reports + 1}
+		s.reportWait(g, series.Wait{Hole: was.Hole})
 	}
 	if now < is.Until {
-		s.jumps.unreported[records.Skip{Group: g, Span: is.Hole}] = unreportedJump{is.Until, is.HeldUntil, s.reports + 1}
+		s.reportWait(g, is)
 	}
 }
 
-// checkJumps ends the waits that time has settled, and the watches that would miss entries. The caller holds s.mu.
-func (s *Stages) checkJumps() {
+func (s *Stages) reportWait(g sample.Group, w series.Wait) {
+	s.jumps.unreported[records.Skip{Group: g, Span: w.Hole}] = unreportedWait{w, s.reports + 1}
+}
+
+// checkWatches ends the waits that are settled, and the watches that would miss entries. The caller holds s.mu.
+func (s *Stages) checkWatches() {
 	now := sample.Now()
-	for g, j := range s.jumps.watched {
+	for g, w := range s.jumps.watched {
 		c := s.channel(g)
-		isRead := c != nil && c.feed == j.feed && len(c.readers) > 0
+		isRead := c != nil && c.feed == w.feed && len(c.readers) > 0
 		if !isRead && g.Kind != unreadKinds {
 			delete(s.jumps.watched, g)
 			continue
 		}
-		was := j.Wait
-		j.Check(now, s.misdated[g.Turbine].mayMove())
-		s.noteWait(g, was, j.Wait, now)
+		was, m := w.Wait, s.misdatedOf(g.Turbine)
+		if settled, look := w.Check(m.clocks, now, m.due || m.looking); look {
+			m.callForLook(unsettled{settled, now}, now)
+		}
+		s.noteWait(g, was, w.Wait, now)
+	}
+}
+
+// beginMove has snapshots wait for a correction, however long it takes and whichever edge ends it.
+func (s *Stages) beginMove(turbine int, c *series.Correction, settled sample.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait, copies := series.Wait{Until: sample.Now() + followFor, HeldUntil: sample.Forever, Settled: settled}, map[copyKey]bool{}
+	for _, e := range slices.Concat(c.Copies, c.Voids) {
+		wait.Hole, copies[copyKey{e.Arrived, e.Span}] = wait.Hole.Hull(e.Span), true
+	}
+	s.misdatedOf(turbine).copies = copies
+	for _, void := range c.Voids {
+		for kind := range void.Kinds.All() {
+			s.reportWait(sample.Group{Turbine: turbine, Kind: kind}, wait)
+		}
+	}
+	s.oweReport(turbine)
+}
+
+// mustFinish reports whether the ledger's wait is for a move that only this edge can end. The caller holds s.mu.
+func (s *Stages) mustFinish(u *state.Undated) bool {
+	if !u.IsMove() {
+		return false
+	}
+	if told, ok := s.jumps.unreported[records.Skip{Group: u.Group, Span: u.Hole}]; ok && told.Until == 0 {
+		return false
+	}
+	return cmp.Or(s.table.LaneOf(u.Group).Primary, s.Self) == s.Self // An import may have taken the kind out.
+}
+
+// endMoves ends those that a look has finished, unless lanes have moved since it began.
+func (s *Stages) endMoves(turbine int, placedAt uint64) {
+	var undated []state.Undated
+	s.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, u := range undated {
+		if u.Group.Turbine == turbine && s.table.PlacedAt == placedAt && s.mustFinish(&u) {
+			s.reportWait(u.Group, series.Wait{Hole: u.Hole})
+			s.oweReport(turbine)
+		}
 	}
 }
 
@@ -117,17 +167,20 @@ func (s *Stages) checkJumps() {
 func (s *Stages) undated() (list []state.Undated) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.checkJumps()
-	for hole, j := range s.jumps.unreported {
-		list = append(list, state.Undated{Group: hole.Group, Hole: hole.Span, Until: j.until, HeldUntil: j.heldUntil})
+	s.checkWatches()
+	for hole, w := range s.jumps.unreported {
+		if w.Until == 0 && len(s.suspects)+len(s.plainlyLate) > 0 && w.report > s.reports {
+			continue // The report has missed what came late since it began, which may be the end of a move.
+		}
+		list = append(list, state.Undated{Group: hole.Group, Hole: hole.Span, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled})
 	}
 	slices.SortFunc(list, func(a, b state.Undated) int {
-		return cmp.Or(a.Group.Turbine-b.Group.Turbine, cmp.Compare(a.Group.Kind, b.Group.Kind), cmp.Compare(a.Hole.From, b.Hole.From))
+		return cmp.Or(a.Group.Turbine-b.Group.Turbine, cmp.Compare(a.Group.Kind, b.Group.Kind), cmp.Compare(a.Hole.From, b.Hole.From), cmp.Compare(a.Hole.To, b.Hole.To))
 	})
 	return list
 }
 
 // noteReported forgets what a report has told.
 func (j *jumps) noteReported(number int) {
-	maps.DeleteFunc(j.unreported, func(_ records.Skip, u unreportedJump) bool { return u.report <= number })
+	maps.DeleteFunc(j.unreported, func(_ records.Skip, w unreportedWait) bool { return w.report <= number })
 }

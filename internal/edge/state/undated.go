@@ -16,7 +16,12 @@ type Undated struct {
 	Hole  sample.Span
 	// Alerts wait for the backlog's end until Until, and snapshots until HeldUntil. Both are zero if the samples' times have been proved.
 	Until, HeldUntil sample.Time `cbor:",omitempty"`
+	// Settled is an arrival up to which nothing is in doubt. A new primary dates again from there.
+	Settled sample.Time `cbor:",omitempty"`
 }
+
+// IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.
+func (u *Undated) IsMove() bool { return u.HeldUntil == sample.Forever }
 
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
@@ -32,7 +37,8 @@ func (a *applier) noteUndated(reported []Undated) {
 	a.Undated = slices.DeleteFunc(slices.Clone(a.Undated), func(old Undated) bool {
 		isSame := func(u Undated) bool { return u.Group == old.Group && u.Hole == old.Hole }
 		isOfAnotherClock := old.Until > a.now+2*sample.Minute // The edges' were ahead.
-		return old.Until < a.now-undatedKeptFor || isOfAnotherClock || slices.ContainsFunc(reported, isSame)
+		hasLapsed := !old.IsMove() && (old.Until < a.now-undatedKeptFor || isOfAnotherClock)
+		return hasLapsed || slices.ContainsFunc(reported, isSame)
 	})
 	for _, u := range reported {
 		if u.Until != 0 {

@@ -11,7 +11,7 @@ import (
 )
 
 // leftBehind has the fields of package level3 that today's state lacks on purpose, or has in another form.
-var leftBehind = map[string]bool{"State.Level": true, "Audited.Copied": true, "Standstill.Edges": true}
+var leftBehind = map[string]bool{"Clock.Since": true, "State.Level": true, "Audited.Copied": true, "Standstill.Edges": true}
 
 // fill gives a value other than zero to everything that a snapshot holds.
 func fill(v reflect.Value, depth int) {

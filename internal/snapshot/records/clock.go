@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -20,8 +19,6 @@ type Clock struct {
 	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
 	At      sample.Time // When it was set.
 	By      string      `cbor:",omitempty"` // The admin who set it.
-	// Since is set if the source's clock was set back. What arrived before it was not taken after the step.
-	Since sample.Time `cbor:",omitempty"`
 	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
 	Replaces *sample.Time `cbor:",omitempty"`
 }
@@ -81,26 +78,6 @@ func LastClock(clocks []Clock, sensor SensorID, t sample.Time) *Clock {
 // IsFast reports whether the clock has been measured to be ahead.
 func (c *Clock) IsFast() bool { return !c.ForAll() && c.Offset < 0 }
 
-// Briefly is how long a clock can seem right by mistake, as when a backlog comes out of order: until its gateway next sends.
-const Briefly = 35 * sample.Second
-
-// JustEnded returns a sensor's last fast clock, if that was ended so lately that it may have been a mistake, or else nil.
-func JustEnded(clocks []Clock, sensor SensorID, now sample.Time) *Clock {
-	ended := false
-	for i := len(clocks) - 1; i >= 0; i-- {
-		switch c := &clocks[i]; {
-		case !c.Has(sensor):
-		case c.IsFast() && ended:
-			return c
-		case c.IsFast(), c.ForAll(), now-c.At >= Briefly:
-			return nil
-		default:
-			ended = true
-		}
-	}
-	return nil
-}
-
 // AddClock returns a turbine's clocks with one more, and doesn't change the list that it is given.
 // When two edges have measured one error, the first wins.
 func AddClock(clocks []Clock, c Clock) []Clock {
@@ -126,9 +103,6 @@ func AddClock(clocks []Clock, c Clock) []Clock {
 			sensors := slices.Concat(other.Sensors, c.Sensors)
 			slices.Sort(sensors)
 			other.Sensors, other.From = slices.Compact(sensors), min(other.From, c.From)
-			if c.Since != 0 {
-				other.Since, other.At = min(cmp.Or(other.Since, c.Since), c.Since), max(other.At, c.At)
-			}
 			return clocks
 		}
 		if slices.ContainsFunc(c.Sensors, other.Has) {

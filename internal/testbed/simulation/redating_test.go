@@ -153,3 +153,27 @@ func TestFastClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 80*second)
 	play(t, s, nil, completeAlerts(1))
 }
+
+// oneAlertNear wants one alert to stand, within 3 s of a time.
+func oneAlertNear(at sample.Time) func(*run) {
+	return func(r *run) {
+		if len(r.alerts) != 1 || distance(sample.Time(r.alerts[0].Time), r.origin+at) > 3*second {
+			r.Errorf("%d alerts stand, want one at %v s", len(r.alerts), at.Seconds())
+		}
+	}
+}
+
+func TestFaultAfterAClockStepsBackAMinute(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules = []rule{brieflyHeld}
+	s.befall(0, sim.Clock, 50*second, 0, -60)
+	s.trip(brieflyHeld, 1, 1, 70*second)
+	play(t, s, nil, oneAlertNear(75*second))
+}
+
+func TestNewRuleOnAClockThatIsAnHourSlow(t *testing.T) {
+	s := loneTurbine(mqttJSON, oldestFirst)
+	s.befall(0, sim.Clock, -10*minute, 0, -3600)
+	s.trip(rawLimit, 1, 1, 40*second)
+	play(t, s, nil, oneAlertNear(40*second))
+}

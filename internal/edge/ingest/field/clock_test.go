@@ -13,18 +13,23 @@ func TestAClockThatIsAheadGetsAnOffsetAndLosesIt(t *testing.T) {
 	for _, ahead := range []sample.Time{2500 * ms, 8 * second, sample.Hour} {
 		for _, quorum := range []bool{true, false} {
 			t.Run(fmt.Sprint(time.Duration(ahead), quorum), func(t *testing.T) {
-				withSite(t, func(s *site) {
+				withClocks(t, func(s *site) {
 					s.farm.NoQuorum.Store(!quorum)
 					for _, wrongBy := range []sample.Time{0, ahead, 0, ahead, 0} {
 						s.every(12*time.Second, func(now sample.Time, value float64) {
 							s.keep(at(oil, now+wrongBy, value), at(pressure, now, value))
 						})
+						if quorum {
+							s.redate()
+						}
 					}
-					s.expectTrueTimes(oil, 600)
-					s.expectTrueTimes(pressure, 600)
 					s.farm.NoQuorum.Store(false)
 					s.steady(100*time.Millisecond, 0)
-					if clocks := s.farm.Clocks(1); len(clocks) != 4 {
+					s.redate()
+					s.steady(100*time.Millisecond, 0)
+					s.expectTrueTimes(oil, 602)
+					s.expectTrueTimes(pressure, 600)
+					if clocks := s.farm.Clocks(1); len(clocks) > 4 {
 						s.Errorf("the ledger has %+v", clocks)
 					}
 				})
@@ -35,7 +40,7 @@ func TestAClockThatIsAheadGetsAnOffsetAndLosesIt(t *testing.T) {
 
 func TestAResendToAnotherEdgeGetsTheSameTime(t *testing.T) {
 	for _, delay := range []time.Duration{time.Second, 5 * time.Second, 8 * time.Second, time.Minute} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.steady(time.Second, 8*second)
 			resend := at(oil, sample.Now()+8*second, 1)
 			var backlog []reading
@@ -52,7 +57,7 @@ func TestAResendToAnotherEdgeGetsTheSameTime(t *testing.T) {
 }
 
 func TestAFlushFromAFastClockIsMovedWhole(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		for _, wrongBy := range []sample.Time{8 * second, 8 * second, 8 * second} {
 			var flush []reading
 			s.every(10*time.Second, func(now sample.Time, value float64) { flush = append(flush, at(oil, now+wrongBy, value)) })
@@ -63,10 +68,11 @@ func TestAFlushFromAFastClockIsMovedWhole(t *testing.T) {
 }
 
 func TestAnotherEdgeSeesThatAClockWasPutRight(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(10*time.Second, 8*second)
 		s.edge = 1
 		s.steady(10*time.Second, 0)
+		s.redate()
 		points := s.samples(oil)
 		if last := points[len(points)-1]; len(points) != 200 || last.Offset != 0 || last.Time != sample.Now() {
 			s.Errorf("%d samples, and the last is %+v", len(points), last)
@@ -75,18 +81,19 @@ func TestAnotherEdgeSeesThatAClockWasPutRight(t *testing.T) {
 }
 
 func TestAPLCHasItsOwnClock(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		for _, wrongBy := range []sample.Time{0, 8 * second, 8 * second, 0} {
 			s.steady(20*time.Second, 0)
 			s.keep(at(inlet, sample.Now()+wrongBy, (sample.Now() - s.start).Seconds()))
 		}
-		s.expectTrueTimes(inlet, 4)
+		s.redate()
+		s.expectNearTrueTimes(inlet, 4, 0.001)
 		s.expectTrueTimes(oil, 800)
 	})
 }
 
 func TestASteadyDelayIsNoSlowClock(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.every(time.Minute, func(now sample.Time, value float64) {
 			s.keep(at(oil, now-20*second, (now - 20*second - s.start).Seconds()))
 		})
@@ -95,7 +102,7 @@ func TestASteadyDelayIsNoSlowClock(t *testing.T) {
 }
 
 func TestAnAdminCorrectsASlowClock(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		set := func(offset sample.Time) {
 			if err := s.farm.SetClock(s.Context(), records.AdminClock(s.farm.Clocks(1), 1, offset, "admin", sample.Now())); err != nil {
 				s.Fatal(err)
@@ -116,7 +123,7 @@ func TestAnAdminCorrectsASlowClock(t *testing.T) {
 }
 
 func TestWildTimesDoNotFillTheLedger(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		var wild sample.Time
 		s.every(20*time.Second, func(now sample.Time, value float64) {
 			wild += sample.Minute

@@ -15,7 +15,7 @@ func (s *site) flush(gathered ...[][]reading) {
 		time.Sleep(time.Microsecond)
 		s.keep(message...)
 	}
-	s.farm.Redate(1, sample.Span{From: sample.Now() - 2*sample.Minute, To: sample.Forever})
+	s.farm.Redate(1, sample.Now()-2*sample.Minute)
 }
 
 func TestAClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
 		for _, every := range []time.Duration{5 * time.Second, 10 * time.Second} {
 			for _, stepAfter := range []time.Duration{0, 2 * time.Second} {
 				t.Run(fmt.Sprint(time.Duration(ahead), ", every ", every, ", ", stepAfter), func(t *testing.T) {
-					withSite(t, func(s *site) {
+					withClocks(t, func(s *site) {
 						s.steady(20*time.Second, ahead)
 						for range 3 {
 							s.flush(s.buffer(every, ahead))
@@ -41,7 +41,7 @@ func TestAClockIsPutRightThoughEachFlushIsSeveralMessages(t *testing.T) {
 }
 
 func TestABacklogMovesFromWhereItsClockWasSetBackPartOfTheWay(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(time.Minute, 20*second)
 		s.flush(s.buffer(5*time.Second, 20*second), s.buffer(40*time.Second, 12*second))
 		s.steady(15*time.Second, 12*second)
@@ -63,7 +63,7 @@ func TestFlushesOfAClockThatStaysFastKeepTheirOffset(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
+			withClocks(t, func(s *site) {
 				s.steady(20*time.Second, 20*second)
 				for range 10 {
 					send(s, s.buffer(10*time.Second, 20*second))
@@ -78,7 +78,7 @@ func TestFlushesOfAClockThatStaysFastKeepTheirOffset(t *testing.T) {
 }
 
 func TestABacklogThatDrainsSlowlyAfterAResendIsNoStepBack(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(20*time.Second, 30*second)
 		unanswered := s.buffer(5*time.Second, 30*second)
 		s.flush(unanswered)

@@ -8,12 +8,13 @@ import (
 )
 
 func TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		const ahead = 30 * second
 		s.steady(5*time.Second, ahead)
 		s.keep(at(stop, sample.Now()+ahead, 0))
 		s.steady(10*time.Second, ahead)
 		s.steady(45*time.Second, 0)
+		s.redate()
 		changed := sample.Now()
 		s.steady(10*time.Second, 0)
 		s.keep(at(stop, changed, 1), at(stop, changed+4*second, 0))
@@ -25,7 +26,7 @@ func TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset(t *testing.T)
 
 // For 40 s the delay is within 2 s of the clock's error.
 func TestABacklogThatDrainsSlowlyIsNoClockPutRight(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		const ahead = 5 * second
 		s.steady(10*time.Second, ahead)
 		taken, count := sample.Now(), 100

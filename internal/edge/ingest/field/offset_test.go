@@ -23,10 +23,11 @@ func (s *site) expectOffset(ahead, want sample.Time) {
 
 func TestOneStrayTimeLeavesADelayedGatewayAsItIs(t *testing.T) {
 	for _, stray := range []sample.Time{3 * second, 20 * second, sample.Hour} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.steady(5*time.Second, -3*second)
 			s.keep(at(oil, sample.Now()+stray, -1))
 			s.steady(time.Minute, -3*second)
+			s.redate()
 			s.expectOffset(-3*second, 0)
 			if clocks := s.farm.Clocks(1); clocks[len(clocks)-1].IsFast() {
 				s.Errorf("the ledger has %+v", clocks)
@@ -40,10 +41,11 @@ func TestAClockThatIsSetAgainGetsTheOffsetThatIsProved(t *testing.T) {
 		{year, 0, 3 * second}, {2 * year, year * 3 / 2}, {30 * sample.Minute, 0, 3 * second}, {sample.Minute, 40 * second},
 	} {
 		t.Run(fmt.Sprint(errors), func(t *testing.T) {
-			withSite(t, func(s *site) {
+			withClocks(t, func(s *site) {
 				for _, ahead := range errors {
 					s.steady(30*time.Second, ahead)
 				}
+				s.redate()
 				last := errors[len(errors)-1]
 				s.expectOffset(last, -last)
 			})
@@ -52,7 +54,7 @@ func TestAClockThatIsSetAgainGetsTheOffsetThatIsProved(t *testing.T) {
 }
 
 func TestADelayedChangeKeepsItsGatewaysOffset(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		const fast = 5 * second
 		s.keep(at(inlet, sample.Now()+fast, 0))
 		s.steady(10*time.Second, fast)
@@ -67,7 +69,7 @@ func TestNoOffsetLeavesTwoChangesReversed(t *testing.T) {
 	for _, fast := range []sample.Time{2500 * ms, 3 * second, 5 * second, 20 * second} {
 		for delay := 200 * ms; delay < fast+3*second; delay += 400 * ms {
 			for _, pulse := range []sample.Time{100 * ms, second, 2 * second} {
-				withSite(t, func(s *site) {
+				withClocks(t, func(s *site) {
 					s.keep(at(inlet, sample.Now()+fast, 0))
 					time.Sleep(time.Minute)
 					opened := sample.Now()
@@ -75,7 +77,7 @@ func TestNoOffsetLeavesTwoChangesReversed(t *testing.T) {
 					s.keep(at(inlet, opened+fast, 1))
 					time.Sleep(time.Duration(max(ms, pulse-delay)))
 					s.keep(at(inlet, opened+pulse+fast, 2))
-					s.farm.Redate(1, sample.Span{From: opened - sample.Minute, To: sample.Now() + sample.Minute})
+					s.farm.Redate(1, opened-sample.Minute)
 					if got := s.held(inlet, 100); got != "[2]" {
 						s.Errorf("%v fast, with a delay of %v and a pulse of %v, it ends at %s", time.Duration(fast), time.Duration(delay), time.Duration(pulse), got)
 					}
@@ -86,7 +88,7 @@ func TestNoOffsetLeavesTwoChangesReversed(t *testing.T) {
 }
 
 func TestAWildTimeMovesNoOtherChange(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		for _, ahead := range []sample.Time{0, 20 * year, 0, 3 * second} {
 			s.keep(at(inlet, sample.Now()+ahead, (sample.Now() - s.start).Seconds()))
 			time.Sleep(3 * time.Second)

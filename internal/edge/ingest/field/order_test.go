@@ -34,7 +34,7 @@ func TestOfAChangeAndARefusalWithOneTimeTheLaterCounts(t *testing.T) {
 }
 
 func TestAChangeRightAfterItsClockIsPutRightKeepsItsPlace(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.keep(at(inlet, sample.Now()+10*second, 0))
 		s.steady(20*time.Second, 10*second)
 		s.keep(at(inlet, sample.Now()+10*second, 1))
@@ -50,7 +50,7 @@ func TestAChangeRightAfterItsClockIsPutRightKeepsItsPlace(t *testing.T) {
 func TestAChangeThatIsOvertakenOnAFastClockKeepsItsPlace(t *testing.T) {
 	for name, edge := range map[string]int{"beside its gateway's periodic samples": 0, "at another edge": 1} {
 		t.Run(name, func(t *testing.T) {
-			withSite(t, func(s *site) {
+			withClocks(t, func(s *site) {
 				s.keep(at(inlet, sample.Now()+5*second, 0))
 				s.steady(20*time.Second, 5*second)
 				overtaken := at(inlet, sample.Now()+5*second, 20)
@@ -70,7 +70,7 @@ func TestAChangeThatIsOvertakenOnAFastClockKeepsItsPlace(t *testing.T) {
 
 func TestAChangeInABacklogKeepsItsGatewaysOffset(t *testing.T) {
 	for _, outage := range []time.Duration{10 * time.Second, 30 * time.Second} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.keep(at(inlet, sample.Now()+10*second, 0))
 			s.steady(20*time.Second, 10*second)
 			backlog := s.buffer(outage, 10*second)

@@ -10,7 +10,7 @@ import (
 
 func TestAChangeAfterAStepBackThatPeriodicSamplesShowHolds(t *testing.T) {
 	for _, back := range []sample.Time{5 * second, 5*second + 30*ms, 40 * second} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.steady(time.Minute, 0)
 			s.keep(at(inlet, sample.Now(), 1))
 			for _, value := range []float64{0, 2} {
@@ -20,7 +20,9 @@ func TestAChangeAfterAStepBackThatPeriodicSamplesShowHolds(t *testing.T) {
 				s.keep(change)
 			}
 			s.steady(time.Minute, -back)
-			s.expectHeld(inlet, "[2]", 70)
+			s.redate()
+			s.expectTrueTimes(oil, 1220)
+			s.expectHeld(inlet, "[1 0 2]", 60, 61, 70)
 			if n := len(s.samples(inlet)); n != 3 {
 				s.Errorf("it has %d changes", n)
 			}
@@ -31,7 +33,7 @@ func TestAChangeAfterAStepBackThatPeriodicSamplesShowHolds(t *testing.T) {
 func TestAChangeThatWasOnlyHeldUpKeepsItsTime(t *testing.T) {
 	for _, how := range []string{"late", "resent", "rounded"} {
 		t.Run(how, func(t *testing.T) {
-			withSite(t, func(s *site) {
+			withClocks(t, func(s *site) {
 				var samples []reading
 				s.every(10*time.Second, func(now sample.Time, value float64) {
 					if how == "rounded" {
@@ -57,7 +59,7 @@ func TestAChangeThatWasOnlyHeldUpKeepsItsTime(t *testing.T) {
 }
 
 func TestAnEdgesOwnSlowClockGivesNoSourceAnOffset(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.farm.Slow = 4 * second
 		s.steady(5*time.Second, 4*second)
 		if clocks := s.farm.Clocks(1); len(clocks) > 0 {
@@ -71,7 +73,7 @@ func TestAnEdgesOwnSlowClockGivesNoSourceAnOffset(t *testing.T) {
 }
 
 func TestSamplesThatFillAShortGapLateAreNoStepBack(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		var late []reading
 		for n := range sample.Time(500) { // Ten times as many as are declared.
 			time.Sleep(10 * time.Millisecond)

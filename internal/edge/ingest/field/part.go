@@ -100,6 +100,9 @@ func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
 // It also returns the spans in which the readings have no long pause.
 func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Time) (_ []log.Entry, unbroken sample.Spans) {
 	spans, unbroken := p.clusters(kinds)
+	if flags&log.Changes != 0 && len(spans) > 1 && p.goesBack(kinds) {
+		spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}
+	}
 	spanOf := func(r series.Reading) int {
 		return sort.Search(len(spans)-1, func(i int) bool { return r.Farm() <= spans[i].To })
 	}

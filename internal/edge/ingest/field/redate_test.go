@@ -14,11 +14,25 @@ import (
 // redate puts the turbine's times right, and checks that once is enough.
 func (s *site) redate() {
 	s.Helper()
-	always := sample.Span{To: sample.Forever}
-	s.farm.Redate(1, always)
-	if n := s.farm.Redate(1, always); n > 0 {
+	s.farm.Redate(1, 0)
+	if n := s.farm.Redate(1, 0); n > 0 {
 		s.Errorf("a second look logged %d entries", n)
 	}
+}
+
+// withClocks is withSite, for a story whose times must be as true after the primary's look as they were at its end.
+func withClocks(t *testing.T, story func(*site)) {
+	withSite(t, func(s *site) {
+		story(s)
+		all := func() []sample.Point {
+			return slices.Concat(s.samples(oil), s.samples(pressure), s.samples(inlet), s.samples(stop))
+		}
+		before := all()
+		s.redate()
+		if !slices.Equal(all(), before) {
+			s.Error("a look has moved samples")
+		}
+	})
 }
 
 // expectNearTrueTimes wants so many samples, in the order in which they were taken, each within some seconds of that time.
@@ -192,7 +206,7 @@ func TestWhatWasHeardLiveIsNotMoved(t *testing.T) {
 		withSite(t, func(s *site) {
 			s.steady(20*time.Second, 1900*ms)
 			s.steady(20*time.Second, 2100*ms)
-			if n := s.farm.Redate(1, sample.Span{To: sample.Forever}); n > 0 {
+			if n := s.farm.Redate(1, 0); n > 0 {
 				s.Errorf("it logged %d entries", n)
 			}
 		})

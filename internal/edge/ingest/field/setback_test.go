@@ -19,7 +19,7 @@ func eachSetBack(t *testing.T, story func(s *site, before, after sample.Time)) {
 	for _, errors := range setBacks {
 		for edge := range 2 {
 			t.Run(fmt.Sprint(time.Duration(errors[0]), " to ", time.Duration(errors[1]), " at edge ", edge), func(t *testing.T) {
-				withSite(t, func(s *site) {
+				withClocks(t, func(s *site) {
 					s.keep(at(inlet, sample.Now()+errors[0], 0))
 					s.steady(time.Minute, errors[0])
 					s.edge = edge
@@ -54,7 +54,7 @@ func TestChangesFollowTheirGatewaysClockWhenItIsSetBack(t *testing.T) {
 
 func TestABacklogMovesThoughItsClockIsPutRightAtOnce(t *testing.T) {
 	for _, ahead := range []sample.Time{8 * second, sample.Hour} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.steady(20*time.Second, 0)
 			s.drain(s.buffer(time.Minute, ahead))
 			time.Sleep(2 * time.Second) // It starts again.
@@ -79,7 +79,7 @@ func TestAResendFromBeforeAStepBackCountsOnce(t *testing.T) {
 }
 
 func TestADelayThatGrowsIsNoStepBack(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(20*time.Second, 30*second)
 		time.Sleep(10 * time.Second)
 		s.edge = 1
@@ -92,7 +92,7 @@ func TestADelayThatGrowsIsNoStepBack(t *testing.T) {
 }
 
 func TestAFlushThatComesNewestFirstAtTwoEdgesIsNoStepBack(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(10*time.Second, 8*second)
 		for range 8 {
 			flush := s.buffer(5*time.Second, 8*second)
@@ -109,7 +109,7 @@ func TestABacklogMovesFromWhereItsClockWasPutRight(t *testing.T) {
 	for _, ahead := range []sample.Time{8 * second, 30 * second, sample.Hour} {
 		for _, size := range []int{5, 50, 1000} {
 			t.Run(fmt.Sprint(time.Duration(ahead), ", ", size, " to a message"), func(t *testing.T) {
-				withSite(t, func(s *site) {
+				withClocks(t, func(s *site) {
 					s.steady(time.Minute, ahead)
 					backlog := slices.Concat(slices.Concat(s.buffer(5*time.Second, ahead), s.buffer(40*time.Second, 0))...)
 					for message := range slices.Chunk(backlog, size) {
@@ -129,7 +129,7 @@ func TestABacklogMovesFromWhereItsClockWasPutRight(t *testing.T) {
 
 func TestNothingFromBeforeAStepBackMovesWithItsMessage(t *testing.T) {
 	for _, size := range []int{7, 60, 100, 200} {
-		withSite(t, func(s *site) {
+		withClocks(t, func(s *site) {
 			s.steady(time.Minute, 8*second)
 			for message := range slices.Chunk(slices.Concat(slices.Concat(s.buffer(5*time.Second, 8*second), s.buffer(40*time.Second, 0))...), size) {
 				time.Sleep(time.Millisecond)
@@ -148,7 +148,7 @@ func TestNothingFromBeforeAStepBackMovesWithItsMessage(t *testing.T) {
 }
 
 func TestAMessageAcrossAStepBackMovesNothingThatWasHeardLive(t *testing.T) {
-	withSite(t, func(s *site) {
+	withClocks(t, func(s *site) {
 		s.steady(time.Minute, 20*second)
 		s.keep(slices.Concat(slices.Concat(s.buffer(400*time.Millisecond, 20*second), s.buffer(600*time.Millisecond, 0))...)...)
 		s.steady(10*time.Second, 0)

@@ -3,27 +3,37 @@ package ingesttest
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Redate does what a source stage would for a turbine's misdated samples in a span, and returns how many entries it logged.
-func (l *Log) Redate(turbine int, span sample.Span) int {
-	clocks := l.Clocks(turbine)
-	correction := series.Correction{Within: span, Now: sample.Now(), Clocks: clocks}
-	for _, onChange := range []bool{false, true} {
-		for kind := range records.FastKinds(clocks, 0).All() {
-			if shape := l.shape(turbine, kind); shape.OnChange == onChange {
-				correction.Add(l.Entries(turbine), shape)
-			}
+// Redate does what a source stage would for a turbine's samples that have arrived since some time, and returns how many entries it logged.
+func (l *Log) Redate(turbine int, since sample.Time) int {
+	c := l.correction(turbine, since)
+	for _, clock := range c.Clocks {
+		if err := l.SetClock(l.t.Context(), clock); err != nil {
+			l.t.Fatal(err)
 		}
 	}
-	copies, voids := correction.Entries()
-	for _, e := range slices.Concat(copies, voids) {
+	for _, e := range slices.Concat(c.Copies, c.Voids) {
 		if err := l.Add(l.t.Context(), "", e, func() {}); err != nil {
 			l.t.Fatal(err)
 		}
 	}
-	return len(copies) + len(voids)
+	return len(c.Copies) + len(c.Voids)
+}
+
+func (l *Log) correction(turbine int, since sample.Time) *series.Correction {
+	entries := l.Entries(turbine)
+	slices.Reverse(entries) // Their order must not matter.
+	var kinds sample.Kinds
+	for _, e := range entries {
+		kinds = kinds.Or(e.Kinds)
+	}
+	var shapes []series.Shape
+	for kind := range kinds.All() {
+		shapes = append(shapes, l.shape(turbine, kind))
+	}
+	return series.Correct(entries, shapes, kinds, dating.Terms{Clocks: l.Clocks(turbine), Settled: since}, sample.Now())
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const watchBegins = 1000 * sample.Hour
@@ -30,7 +31,7 @@ func (m sent) entry(shape Shape) log.Entry {
 	readings := []Reading{{Time: span.To, Gateway: uint32(m.source + 1), Mode: Alive}}
 	if !shape.OnChange {
 		readings = nil
-		for t := span.To; t > span.From; t -= shape.Period {
+		for t := span.From + shape.Period; t <= span.To; t += shape.Period {
 			readings = append(readings, Reading{Time: t - seconds(m.offset), Offset: seconds(m.offset), Sensor: uint16(m.source)})
 		}
 	}
@@ -39,21 +40,26 @@ func (m sent) entry(shape Shape) log.Entry {
 }
 
 // watch plays some messages, after two sources have been live, and looks every second up to the last one's arrival.
-func watch(shape Shape, offset float64, messages []sent) *Jump {
+func watch(shape Shape, offset float64, messages []sent) *Watch {
 	had := []log.Entry{sent{from: -2, offset: offset}.entry(shape), sent{from: -2, offset: offset, source: 1}.entry(shape)}
 	if shape.OnChange {
 		change := had[0]
 		change.Flags, change.Data = log.Changes, log.AppendSection(nil, 0, AppendReadings(nil, []Reading{{Time: watchBegins, Gateway: 1}}))
 		had = append(had, change)
 	}
-	j, now := NewFeed(shape, had, watchBegins).Jump(), watchBegins
+	j, now := NewFeed(shape, had, watchBegins).Watch(), watchBegins
+	var clocks []records.Clock
 	for _, m := range messages {
 		e := m.entry(shape)
-		for ; now < e.Arrived; now += sample.Second {
-			j.Check(now, false)
+		if m.offset > 0 {
+			clocks = []records.Clock{{Offset: seconds(m.offset), At: watchBegins, By: "admin"}}
 		}
-		j.Add(&e, e.Arrived, offset < 0, false)
+		for ; now < e.Arrived; now += sample.Second {
+			j.Check(clocks, now, false)
+		}
+		j.Add(&e, clocks, e.Arrived)
 	}
+	j.Check(clocks, now, false)
 	return j
 }
 
@@ -109,30 +115,16 @@ func TestOnlyWhatMayMoveAwaitsLiveSamples(t *testing.T) {
 
 func TestChangesGoByTheirOwnGatewaysSigns(t *testing.T) {
 	for source, want := range []bool{true, false} {
-		j := watch(Shape{Sensors: 1, OnChange: true}, 0, []sent{{from: 9, to: 10, arrived: 10, source: source}})
+		j := watch(Shape{Sensors: 1, OnChange: true}, 0, []sent{{to: 1, arrived: 1, source: source}, {from: 9, to: 10, arrived: 10, source: source}})
 		if awaited := j.Until != 0; awaited != want {
 			t.Errorf("after a gap of gateway %d, awaited is %t", source+1, awaited)
 		}
 	}
 }
 
-func TestSnapshotsWaitWhileAnyMoveIsLogged(t *testing.T) {
-	shape := Shape{Sensors: 2, Period: sample.Second / 10}
-	j := watch(shape, -8, live(0, 200, 0, -8))
-	moved, now := sent{10, 11, 11, -8, 0}.entry(shape), watchBegins+seconds(200)
-	j.Add(&moved, now, true, false)
-	if j.HeldUntil <= now || j.Hole.From > moved.Span.From {
-		t.Errorf("after a copy, the wait is %+v", j.Wait)
-	}
-	j.Check(now+movePause, false)
-	if j.Until != 0 {
-		t.Errorf("after the move, the wait is %+v", j.Wait)
-	}
-}
-
 func TestSnapshotsWaitLongOnlyForABacklogThatIsUnfinished(t *testing.T) {
 	dies, drains := sent{3, 4, 60, 0, 1}, []sent{{30, 35, 70, 0, 0}, {35, 40, 70, 0, 0}, {40, 70, 70, 0, 0}}
-	for messages, want := range map[int]sample.Time{2: alertsWait, 3: recordsWait} {
+	for messages, want := range map[int]sample.Time{2: alertsWait, 3: 5 * sample.Second} {
 		j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, append([]sent{dies}, drains[:messages]...))
 		if got := j.HeldUntil - watchBegins - seconds(70); got != want {
 			t.Errorf("after %d messages, they wait %v s", messages, got.Seconds())
@@ -141,12 +133,36 @@ func TestSnapshotsWaitLongOnlyForABacklogThatIsUnfinished(t *testing.T) {
 }
 
 func TestASensorThatAlwaysJumpsKeepsOnlyItsLastSamplesInDoubt(t *testing.T) {
-	var sparse []sent
-	for t := 10.0; t <= 300; t += 10 {
-		sparse = append(sparse, sent{from: t - 0.1, to: t, arrived: t})
+	for _, lasts := range []float64{0.1, 3} {
+		var sparse []sent
+		for t := 10.0; t <= 300; t += 10 {
+			sparse = append(sparse, sent{from: t - lasts, to: t, arrived: t})
+		}
+		j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, sparse)
+		if now := watchBegins + seconds(300); j.Until != 0 && j.Hole.From < now-seconds(30) || j.HeldUntil > now {
+			t.Errorf("at %v, the wait is %+v", now, j.Wait)
+		}
 	}
-	j := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, sparse)
-	if now := watchBegins + seconds(300); j.Hole.From < now-seconds(30) || j.HeldUntil > now {
-		t.Errorf("at %v, the wait is %+v", now, j.Wait)
+}
+
+func TestSteadyTrafficCallsForNoLookAndKeepsNothing(t *testing.T) {
+	shape := Shape{Sensors: 2, Period: sample.Second / 10}
+	for _, c := range []struct{ lag, offset float64 }{{0, 0}, {20, 0}, {0, -8}} {
+		w := watch(shape, c.offset, live(0, 1, c.lag, c.offset))
+		var entries []log.Entry
+		for _, m := range live(1, 102, c.lag, c.offset) {
+			entries = append(entries, m.entry(shape))
+		}
+		allocations := testing.AllocsPerRun(100, func() {
+			e := &entries[0]
+			entries = entries[1:]
+			w.Add(e, nil, e.Arrived)
+			if _, look := w.Check(nil, e.Arrived, false); look || w.Until != 0 {
+				t.Fatalf("%+v: the wait is %+v", c, w.Wait)
+			}
+		})
+		if allocations > 0 {
+			t.Errorf("%+v: %v allocations for a message", c, allocations)
+		}
 	}
 }

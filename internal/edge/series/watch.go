@@ -1,0 +1,247 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// After a doubted source last sent, alerts wait alertsWait for more. Snapshots have a deadline, so they wait longestHold in all.
+	alertsWait, longestHold = sample.Minute, 2 * sample.Minute
+	// signPeriod stands for the period of signs of life, which come about once a second.
+	signPeriod = 700 * sample.Millisecond
+	// For steppedLately after a turbine's offsets have changed, a late change may be from either side of the step.
+	steppedLately = 5 * sample.Minute
+)
+
+// Wait says that a group's samples from some time on may yet be dated again.
+type Wait struct {
+	// Hole is where the doubt began. Alerts wait until Until, and snapshots until HeldUntil. All are zero once it is settled.
+	Hole             sample.Span
+	Until, HeldUntil sample.Time
+	Settled          sample.Time // Nothing that had arrived by then is in doubt.
+}
+
+// Watch follows a group's field entries as they arrive, for samples that a Correction may move.
+// It follows each periodic sensor by itself. Changes go by the signs of life of the gateways that send them.
+type Watch struct {
+	Wait
+	shape    Shape
+	sensors  []dating.Watch
+	gateways []*gatewayWatch
+	changes  []Reading // Each sensor's latest.
+
+	heldFrom sample.Time // When snapshots began to wait.
+	// wantsLook says that a change has called for a Correction, and awaitsLook that the wait lasts until one is done.
+	wantsLook, awaitsLook bool
+}
+
+type gatewayWatch struct {
+	dating.Watch
+	id           uint32
+	sendsChanges bool
+}
+
+// Watch starts one from what a feed has had.
+func (f *Feed) Watch() *Watch {
+	f.readUnread()
+	g := &f.group
+	w := &Watch{shape: g.shape}
+	if g.shape.OnChange {
+		w.changes = make([]Reading, g.shape.Sensors)
+	} else {
+		w.sensors = slices.Repeat([]dating.Watch{{Period: g.shape.Period}}, g.shape.Sensors)
+	}
+	for i := range g.sensors {
+		kept := g.sensors[i].kept
+		for _, l := range kept[max(0, len(kept)-3):] {
+			switch {
+			case !l.HasTime():
+			case g.shape.OnChange:
+				w.changes[i], w.gateway(l.Gateway).sendsChanges = l.Reading, true
+			default:
+				w.sensors[i].Recall(l.sent(l.arrived))
+			}
+		}
+	}
+	return w
+}
+
+func (r *Reading) sent(arrived sample.Time) dating.Sent {
+	return dating.Sent{First: r.Time, Last: r.Time, Arrived: arrived, Offset: r.Offset, Says: r.says()}
+}
+
+func (w *Watch) gateway(id uint32) *gatewayWatch {
+	i := slices.IndexFunc(w.gateways, func(g *gatewayWatch) bool { return g.id == id })
+	if i < 0 {
+		i, w.gateways = len(w.gateways), append(w.gateways, &gatewayWatch{Watch: dating.Watch{Period: signPeriod}, id: id})
+	}
+	return w.gateways[i]
+}
+
+func isNews(e *log.Entry) bool { return e.Form == log.Field && e.Flags&(log.Carry|log.Void) == 0 }
+
+// Add takes an entry of the group's kind, other than this edge's own copies, and its turbine's clocks.
+func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
+	switch {
+	case !isNews(e):
+	case w.shape.OnChange:
+		w.addSigns(e, clocks, now)
+	default:
+		for kind, section := range e.FieldSections {
+			if kind == w.shape.Kind {
+				w.addSamples(w.sensors, section, e.Arrived, now)
+			}
+		}
+	}
+}
+
+// AddUnread is Add for the periodic kinds that no rule reads, where shapeOf gives a shape. Snapshots have those too.
+// There are many, so one Watch has all of a turbine's, and goes by each kind's first sensor. The zero Watch is ready for that.
+func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool), now sample.Time) {
+	if !isNews(e) {
+		return
+	}
+	for kind, section := range e.FieldSections {
+		if missing := int(kind) + 1 - len(w.sensors); missing > 0 {
+			w.sensors = append(w.sensors, make([]dating.Watch, missing)...)
+		}
+		if shape, isUnread := shapeOf(kind); isUnread && !shape.OnChange {
+			w.sensors[kind].Period = shape.Period
+			w.addSamples(w.sensors[kind:kind+1], section, e.Arrived, now)
+		} else {
+			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
+		}
+	}
+}
+
+// addSamples gives each of some sensors, from the first on, its samples of a section.
+func (w *Watch) addSamples(sensors []dating.Watch, section []byte, arrived, now sample.Time) {
+	var of *dating.Watch
+	var sent dating.Sent
+	for in := openBody(log.SectionBody(section)); in.next() && int(in.Sensor) < len(sensors); {
+		switch {
+		case !in.HasTime():
+		case of == &sensors[in.Sensor] && in.Offset == sent.Offset && of.Continues(sent.Last, in.Time):
+			sent.Last, sent.Says = in.Time, in.says()
+		default:
+			w.addSent(of, sent, now)
+			of, sent = &sensors[in.Sensor], in.sent(arrived)
+		}
+	}
+	w.addSent(of, sent, now)
+}
+
+func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time) {
+	if source == nil {
+		return
+	}
+	source.Add(sent, now)
+	if hole, heldUntil := source.Doubt(); !hole.Empty() {
+		w.wait(hole, source.Settled(), now)
+		w.hold(now, heldUntil)
+	}
+}
+
+func (w *Watch) addSigns(e *log.Entry, clocks []records.Clock, now sample.Time) {
+	for r := range readingsOf(e, w.shape.Kind) {
+		sign := dating.Sent{First: e.Span.From + 1, Last: e.Span.To, Arrived: e.Arrived}
+		switch {
+		case r.Mode == Alive && w.gateway(r.Gateway).sendsChanges:
+			w.addSent(&w.gateway(r.Gateway).Watch, sign, now)
+		case r.Mode == Alive:
+			w.gateway(r.Gateway).Add(sign, now)
+		case r.HasTime() && int(r.Sensor) < len(w.changes):
+			w.addChange(r, e.Arrived, clocks, now)
+		}
+	}
+}
+
+func (w *Watch) addChange(r *Reading, arrived sample.Time, clocks []records.Clock, now sample.Time) {
+	last, g := w.changes[r.Sensor], w.gateway(r.Gateway)
+	g.sendsChanges = true
+	if r.Time == last.Time && r.Offset == last.Offset {
+		return
+	}
+	if r.Farm() >= last.Farm() || r.Time == last.Time {
+		w.changes[r.Sensor] = *r
+	}
+	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || len(clocks) > 0 && now-clocks[len(clocks)-1].At < steppedLately
+	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && !dating.OnTime(arrived-r.Time, r.Offset) {
+		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-1, now)
+		w.hold(now, now+alertsWait)
+		w.wantsLook = true
+	}
+	if hole, _ := g.Doubt(); !hole.Empty() {
+		w.wait(hole, g.Settled(), now)
+	}
+}
+
+// wait begins or prolongs the wait, for a doubt about some span. One that has run out stays in the
+// ledger, so that its alerts go on naming the hole. It begins again if a doubted source sends more.
+func (w *Watch) wait(span sample.Span, settled, now sample.Time) {
+	if now >= w.Until {
+		w.Wait = Wait{Hole: span, Settled: settled}
+	}
+	w.Hole.From, w.Settled, w.Until = min(w.Hole.From, span.From), min(w.Settled, settled), now+alertsWait
+}
+
+// hold has snapshots wait until a time, if they have not waited too long.
+func (w *Watch) hold(now, until sample.Time) {
+	if now-w.HeldUntil > longestHold && until > now {
+		w.heldFrom = now
+	}
+	w.HeldUntil = min(max(w.HeldUntil, until), w.heldFrom+longestHold)
+}
+
+// Check ends the wait, as far as all that it is for is settled. Call it every second or so. If a Correction is needed,
+// it returns the arrival up to which that may take all as settled. looking says that one is due, or under way.
+func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (settled sample.Time, look bool) {
+	settled = sample.Forever
+	if w.wantsLook {
+		settled, w.wantsLook = w.Settled, false
+	}
+	left := Wait{Hole: sample.Span{From: sample.Forever}, Settled: sample.Forever}
+	for source, counts := range w.sources {
+		from, wanted := source.Check(clocks, now)
+		if wanted && counts {
+			settled = min(settled, from)
+		}
+		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts {
+			left.HeldUntil, left.Settled = max(left.HeldUntil, heldUntil), min(left.Settled, source.Settled())
+			if hole.From < left.Hole.From && now-source.Heard() < alertsWait {
+				left.Hole = hole
+			}
+		}
+	}
+	look = settled != sample.Forever
+	w.awaitsLook = look || w.awaitsLook && looking
+	switch {
+	case now >= w.Until, !w.awaitsLook && left.Hole.Empty():
+		w.Wait = Wait{}
+	case !w.awaitsLook:
+		w.HeldUntil, w.Settled = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled
+		if left.Hole.From > w.Hole.From {
+			w.Hole = left.Hole
+		}
+	}
+	return settled, look
+}
+
+// sources ranges over what it follows, and whether the group's samples go by each.
+func (w *Watch) sources(yield func(*dating.Watch, bool) bool) {
+	for i := range w.sensors {
+		if !yield(&w.sensors[i], true) {
+			return
+		}
+	}
+	for _, g := range w.gateways {
+		if !yield(&g.Watch, g.sendsChanges) {
+			return
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package source
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	// A look reads what arrived in longestLook at most, and for lookBefore before that, which is settled.
+	longestLook, lookBefore = 12 * sample.Minute, 20 * sample.Second
+	// keepPatience bounds a wait for two disks, or for the ledger.
+	keepPatience = 10 * time.Second
+)
+
+// look dates a turbine's unsettled samples, and moves those of this edge's lanes that are elsewhere.
+type look struct {
+	*Stages
+	unsettled
+	table   *route.Table
+	turbine int
+	// changed says that it has set an offset or moved a sample, and mayChange that later samples may have it do so.
+	changed, mayChange bool
+}
+
+// copyKey tells a copy from what gateways send meanwhile.
+type copyKey struct {
+	arrived sample.Time
+	span    sample.Span
+}
+
+// take reports whether it has done all that is needed for now.
+func (l *look) take(ctx context.Context) (done bool) {
+	through, isLast := l.began+longestLook, l.began+longestLook >= sample.Now()
+	c := l.correct(ctx, through)
+	// Offsets go first. Takers then misdate no more, and if another lane's primary has measured the same error, its figure stands.
+	if c != nil && len(c.Clocks) > 0 && isLast {
+		l.changed = true
+		if !l.post(ctx, c.Clocks) {
+			return false
+		}
+		c = l.correct(ctx, through)
+	}
+	if c == nil || !l.move(ctx, c) {
+		return false
+	}
+	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, c.Unsettled
+	if !isLast {
+		l.unsettled = unsettled{through - sample.Minute, through - sample.Minute}
+		return false
+	}
+	l.endMoves(l.turbine, l.table.PlacedAt)
+	return true
+}
+
+// correct returns nil if ctx ends.
+func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Correction) {
+	var all, own sample.Kinds
+	for _, lane := range l.table.Lanes[l.turbine] {
+		if all = all.Or(lane.Kinds); lane.Primary == l.Self {
+			own = own.Or(lane.Kinds)
+		}
+	}
+	if own == "" {
+		return new(series.Correction)
+	}
+	var shapes []series.Shape
+	var onChange sample.Kinds
+	for kind := range all.All() {
+		shapes = append(shapes, l.table.Shape(sample.Group{Turbine: l.turbine, Kind: kind}))
+		if shapes[len(shapes)-1].OnChange {
+			onChange = onChange.Or(sample.KindsOf(kind))
+		}
+	}
+	if !own.Meets(onChange) { // Only changes go by other lanes' samples.
+		all = own.Or(onChange)
+		shapes = slices.DeleteFunc(shapes, func(shape series.Shape) bool { return !own.Has(shape.Kind) })
+	}
+	terms := dating.Terms{Settled: l.since}
+	entries := l.gather(ctx, all, sample.Span{From: l.since - lookBefore, To: through})
+	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
+	l.Background.Do(ctx, func() { c = series.Correct(entries, shapes, own, terms, sample.Now()) })
+	return c
+}
+
+// gather returns what arrived in a span, and what lies among its samples: their voids, and the originals of its resends.
+func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Span) []log.Entry {
+	const mostSpans = 16
+	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true}
+	entries := l.Keeper.Gather(ctx, query).Entries
+	var earlier sample.Spans
+	for i := range entries {
+		if e := &entries[i]; e.Form == log.Field && e.Flags&(log.Void|log.Carry) == 0 && e.Arrived > l.since && e.Span.From < arrived.From {
+			earlier = earlier.Add(sample.Span{From: e.Span.From - lookBefore, To: min(e.Span.To, arrived.From)})
+		}
+	}
+	for _, query.Span = range earlier[max(0, len(earlier)-mostSpans):] {
+		query.Arrived = false
+		entries = append(entries, l.Keeper.Gather(ctx, query).Entries...)
+	}
+	return slices.DeleteFunc(entries, func(e log.Entry) bool { return e.Arrived > arrived.To && e.Flags&log.Void == 0 })
+}
+
+func (l *look) post(ctx context.Context, clocks []records.Clock) bool {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	for i := range clocks {
+		if l.Ledger.Commit(ctx, state.Command{Clock: &clocks[i]}) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// move logs a correction's entries. Until the last is logged some samples are there twice, so the ledger first has snapshots wait.
+func (l *look) move(ctx context.Context, c *series.Correction) bool {
+	if len(c.Voids) == 0 {
+		return true
+	}
+	l.beginMove(l.turbine, c, l.since)
+	announce, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	_, err := l.AwaitReport(announce, []int{l.turbine})
+	return err == nil && l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
+}
+
+// keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.
+func (s *Stages) keepAll(ctx context.Context, entries []log.Entry) bool {
+	const together = 32
+	for some := range slices.Chunk(entries, together) {
+		if !s.keepTogether(ctx, some) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Stages) keepTogether(ctx context.Context, entries []log.Entry) bool {
+	ctx, cancel := context.WithTimeout(ctx, keepPatience)
+	defer cancel()
+	kept := make(chan struct{}, len(entries))
+	for _, e := range entries {
+		if s.Keeper.Keep(ctx, e, func() { kept <- struct{}{} }) != nil {
+			return false
+		}
+	}
+	for range entries {
+		select {
+		case <-kept:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
