@@ -39,7 +39,7 @@ func (s *Stages) Sensors() (seen, due int) {
 			shapes[key] = append(shapes[key], c.shape)
 		}
 	}
-	allSilent := hasPeriodic && !s.hearing.hears(now)
+	allSilent := hasPeriodic && s.allSilent(now)
 	s.mu.Unlock()
 	if allSilent {
 		return 0, due

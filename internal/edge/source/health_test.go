@@ -110,3 +110,43 @@ func TestASensorThatComesLessOftenThanItsKindIsCounted(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondOutageShowsAsSoonAsTheFirst(t *testing.T) {
+	story(t, func(f *farm) {
+		for _, from := range []sample.Time{1, 51, 200} {
+			for s := from; s < from+30; s++ {
+				f.sendSensors(s, 0, 1)
+			}
+			f.change(f.at(from+29), 1)
+			f.runUntil(from + 30)
+			if seen, _ := f.stages["a"].Sensors(); seen == 0 {
+				f.t.Errorf("it hears nothing of what came from %d s", from)
+			}
+			f.runUntil(from + 34)
+			f.wantSeen(0)
+		}
+	})
+}
+
+func TestSlowGatewaysThatSendInTurnAreNoOutage(t *testing.T) {
+	story(t, func(f *farm) {
+		var kinds []sample.KindID
+		for g := (sample.Group{Turbine: 1}); len(kinds) < 6; g.Kind++ {
+			if !f.Table("a").Shape(g).OnChange {
+				kinds = append(kinds, g.Kind)
+			}
+		}
+		for s := sample.Time(1); s < 240; s++ {
+			f.runUntil(s)
+			if turn := int(s % 60 / 4); s%4 == 1 && turn < len(kinds) {
+				f.keep("c", log.Entry{
+					Turbine: 1, Form: log.Field, Arrived: sample.Now(), Span: f.span(s-1, s), Kinds: sample.KindsOf(kinds[turn]),
+					Data: log.AppendSection(nil, kinds[turn], series.AppendReadings(nil, []series.Reading{{Time: f.at(s)}})),
+				})
+			}
+			if s > 90 && f.stages["a"].Hearing() == 0 {
+				f.t.Fatalf("at %d s it hears nothing", s)
+			}
+		}
+	})
+}

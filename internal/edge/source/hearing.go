@@ -1,6 +1,7 @@
 package source
 
 import (
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -10,30 +11,35 @@ import (
 const (
 	// shortestSilence is over the time that gateways take to find another edge.
 	shortestSilence = 3 * time.Second
-	// pauseMemory is how long a pause counts as usual, in lengths of itself.
-	pauseMemory = 10
+	// roundsKept is for how many rounds a pause counts as usual. A round ends with the first arrival after shortestSilence.
+	// So an outage is forgotten in seconds if its gateway sends often, and after a few messages if not.
+	roundsKept = 4
 	// missedSamples is how many of its intervals a sensor may be quiet for, however promptly it has come before.
 	missedSamples = 3
 )
 
-// hearing tells when a sensor, a group's gateways, or all of an edge's, have fallen silent. It learns how long they
+// hearing tells when a sensor, or a group's gateways, have fallen silent. It learns how long they
 // usually pause, since some send ten times a second and others once a minute.
 type hearing struct {
-	last     time.Time // When a gateway was last heard.
-	pause    time.Duration
-	forgetAt time.Time // When pause no longer counts.
+	last       time.Time // When a gateway was last heard.
+	roundSoFar time.Duration
+	pauses     [roundsKept]time.Duration // The longest of each round, latest first.
 }
 
 func (h *hearing) heard(now time.Time) {
-	pause := now.Sub(h.last)
-	if !h.last.IsZero() && (pause >= h.pause || now.After(h.forgetAt)) {
-		h.pause, h.forgetAt = pause, now.Add(pauseMemory*pause)
+	if !h.last.IsZero() {
+		pause := now.Sub(h.last)
+		h.pauses[0], h.roundSoFar = max(h.pauses[0], pause), h.roundSoFar+pause
+	}
+	if h.roundSoFar >= shortestSilence {
+		copy(h.pauses[1:], h.pauses[:])
+		h.pauses[0], h.roundSoFar = 0, 0
 	}
 	h.last = now
 }
 
 func (h *hearing) hears(now time.Time) bool {
-	return now.Sub(h.last) < max(shortestSilence, 2*h.pause)
+	return now.Sub(h.last) < max(shortestSilence, 2*slices.Max(h.pauses[:]))
 }
 
 // hasStopped reports whether something periodic was heard here, and is now overdue.
@@ -43,9 +49,20 @@ func (h *hearing) hasStopped(now time.Time, period sample.Time) bool {
 
 func (c *channel) hasStopped(now time.Time) bool { return c.hearing.hasStopped(now, c.shape.Period) }
 
+// allSilent reports whether nothing has come lately, though something periodic was due. The caller holds s.mu.
+func (s *Stages) allSilent(now time.Time) bool {
+	if now.Sub(s.lastHeard) < shortestSilence {
+		return false
+	}
+	awaited := s.channels(func(c *channel) bool {
+		return !c.shape.OnChange && !c.hearing.last.IsZero() && !c.hasStopped(s.lastHeard)
+	})
+	return len(awaited) == 0 || slices.ContainsFunc(awaited, func(c *channel) bool { return c.hasStopped(now) })
+}
+
 // noteHeard takes an entry from a gateway. The caller holds s.mu.
 func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
-	s.hearing.heard(s.arrived)
+	s.lastHeard = s.arrived
 	s.uncalled = append(s.uncalled, *e)
 	for kind := range e.Kinds.All() {
 		if c := t.channel(kind); c != nil {
@@ -59,7 +76,7 @@ func (s *Stages) Hearing() (sensors int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	if !s.hearing.hears(now) {
+	if s.allSilent(now) {
 		return 0
 	}
 	for _, t := range s.turbines {

@@ -85,8 +85,8 @@ type Stages struct {
 	turbines map[int]*turbine
 	// seen is the ledger index up to which all that it lists as late can be read here.
 	seen        uint64
-	arrived     time.Time // When an entry last did.
-	hearing     hearing
+	arrived     time.Time              // When an entry last did.
+	lastHeard   time.Time              // When any gateway was.
 	uncalled    []log.Entry            // Those since the last roll call.
 	overdue     map[sample.Group][]int // The sensors that it found stopped. The map is replaced, never changed.
 	takers      takers
