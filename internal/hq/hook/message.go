@@ -76,7 +76,8 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 // cannot hide an unrelated critical alert. Withdrawn ones come last.
 func keepWorst(rows []*index.Row, row *index.Row) []*index.Row {
 	at, _ := slices.BinarySearchFunc(rows, row, func(a, b *index.Row) int {
-		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(b.Alert.Severity, a.Alert.Severity), cmp.Compare(a.Alert.Time, b.Alert.Time))
+		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(b.Alert.Severity, a.Alert.Severity),
+			cmp.Compare(a.Alert.Time, b.Alert.Time), cmp.Compare(a.Alert.ID(), b.Alert.ID()))
 	})
 	rows = slices.Insert(rows, at, row)
 	return rows[:min(len(rows), listed)]

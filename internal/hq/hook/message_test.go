@@ -14,3 +14,13 @@ func TestAMessageIsNotLedByAWithdrawnAlert(t *testing.T) {
 		t.Error("the withdrawn alert comes first")
 	}
 }
+
+func TestATieIsLedByTheAlertThatTheAPIListsFirst(t *testing.T) {
+	var a, b index.Row
+	a.Alert.Key.Turbine, b.Alert.Key.Turbine = 1, 2
+	for _, rows := range [][]*index.Row{keepWorst(keepWorst(nil, &a), &b), keepWorst(keepWorst(nil, &b), &a)} {
+		if rows[0].Alert.ID() != min(a.Alert.ID(), b.Alert.ID()) {
+			t.Errorf("turbine %d comes first", rows[0].Alert.Key.Turbine)
+		}
+	}
+}
