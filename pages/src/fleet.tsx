@@ -102,7 +102,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const current = isCurrent(farm, atHQ);
   const figure = (value: ComponentChildren, zero: string): VNode => <td class={`num ${current ? "" : "old"}`}>{value || (current ? zero : "Not known")}</td>;
   // Without its link, a farm can't know what has been changed at headquarters.
-  const upToDate = atHQ || farm.link_up ? "Current" : <Tag tone="warn">As last heard</Tag>;
+  const upToDate = atHQ || farm.link_up ? "Current" : <Tag tone="warn">{isLed(farm) ? "As last heard" : "Not known"}</Tag>;
   return (
     <tbody>
       <tr>

@@ -1,7 +1,7 @@
 // Two people handle the same alerts, and the farm's link and machines fail under them.
 import assert from "node:assert/strict";
 import { alerts, amend, drawn, newPage, page, password, press, see, setUp, shows, signIn, site, soon, test, watching, write } from "./shift.js";
-import { until } from "./site.js";
+import { apiOf, until } from "./site.js";
 
 const row = (text, on = page) => on.locator(".alert-row", { hasText: text });
 const rowOf = (alert, on = page) => on.locator(".alert-row", { has: on.locator(`a[href="/alerts/${alert.id}"]`) });
@@ -243,7 +243,11 @@ test("a farm that has lost most of its machines never says that alerts ring", as
   await see("This list may lack alerts.", farm);
   assert.doesNotMatch(await banner(farm).innerText(), /still ring/);
   await farm.getByRole("link", { name: "Fleet", exact: true }).click();
-  await shows(farm.locator(".figures"), /Links known up\s+1 of 1.*known live\s+1 of 3/s);
+  const fleet = () => apiOf(site.farm, site.token)("GET", "/fleet"), { now } = await fleet();
+  await until("the last edge to get through by itself", async () => (await fleet()).farms.some((f) => f.last_contact > now && !f.edges.some((m) => m.leader)));
+  await farm.reload();
+  await shows(farm.locator(".figures"), /Links known up\s+0 of 1.*known live\s+1 of 3/s);
+  await shows(farm.locator("tr", { hasText: "Farm 1" }).first(), /Not known with no leader.*Not known$/s);
   await farm.goBack();
   await banner().waitFor();
   assert.doesNotMatch(await banner().innerText(), /ring on site/);

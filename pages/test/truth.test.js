@@ -91,6 +91,42 @@ test("a flood is not led by a withdrawn alert", async () => {
   await tab.close();
 });
 
+test("a new fault rings and shows as itself, however soon after a flood", async () => {
+  const wave = (secondsAgo, turbine, sensors) => Array.from({ length: sensors }, (_, i) => madeUp(secondsAgo, 1000 * secondsAgo + i, { turbine, sensor: i + 1 }));
+  const chatter = (from, to) => Array.from({ length: from - to }, (_, i) => madeUp(from - i, 500 + from - i, { turbine: 3, sensor: 99 }));
+  const tab = await tabWith([...chatter(400, 300), ...wave(303, 1, 6), ...wave(300, 1, 6)]);
+  await shows(row("Flood of 12 alerts", tab), /Farm 2, turbine 1/);
+  await press("Sound off", tab);
+  await tab.evaluate(() => {
+    window.rings = 0;
+    OscillatorNode.prototype.stop = () => window.rings++;
+  });
+  const tell = (some) => tab.evaluate((all) => window.tell(all.map((alert) => ({ type: "raised", alert }))), some);
+  await tell([...chatter(300, 255), madeUp(255, 7, { turbine: 2, value: 123 })]);
+  await shows(row("Farm 2, turbine 2", tab), /123 °C/);
+  await tab.waitForFunction(() => window.rings === 1);
+  await tell(wave(240, 1, 20));
+  await see("Flood of 20 alerts", tab);
+  await tab.waitForFunction(() => window.rings === 2);
+  await tell([230, 200, 170].map((ago) => madeUp(ago, ago, { turbine: 3, sensor: 99 })));
+  await see("Flood of 148 alerts", tab);
+  assert.equal(await tab.locator(".alert-row").count(), 4);
+  await tab.close();
+});
+
+test("a farm's alert is no turbine", async () => {
+  const tab = await tabWith([hot, madeUp(1, 1, { turbine: 2 }), madeUp(1, 2, { turbine: undefined })], `/alerts/${hot.id}`);
+  await shows(tab.locator(".lead", { hasText: "3 alerts" }), /^3 alerts on 2 turbines in/);
+  await tab.close();
+});
+
+test("a withdrawn alert does not look like news", async () => {
+  const tab = await tabWith([madeUp(100, 1, { standing: "withdrawn", value: 123 })]);
+  await shows(row("hot", tab).locator("s"), "123 °C");
+  assert.equal(await tab.locator(".alert-row.new").count(), 0);
+  await tab.close();
+});
+
 test("each plot of a trigger has its own unit, and not the alert's", async () => {
   await page.goto(`${site.hq}/alerts`);
   await amend(/\/snapshot(\?|$)/, (picture) => {

@@ -6,7 +6,7 @@ import { useSite, type Site } from "../lib/site";
 import type { Alert, Rule, Shelf } from "../lib/types";
 import { clock, count, instant, numbered, sentence } from "../lib/words";
 import { Filters } from "./filters";
-import type { Row } from "./fold";
+import { isNews, type Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
 import { AlertRow } from "./row";
 import { ShelveAny } from "./shelve";
@@ -59,7 +59,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const shelves = useLoad<Shelf[]>("/shelves", { every: 5000 });
   const rings = (a: Alert): boolean => a.active && !a.shelved;
   const ringing = (row: Row): boolean => row.some(rings);
-  const unseen = rows?.filter((row) => row.some((a) => !a.ack && !a.shelved));
+  const unseen = rows?.filter((row) => row.some(isNews));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
   const searching = !!query(search);
   const narrowed = Object.keys(search).some((name) => name !== "farm" && name !== "rule");

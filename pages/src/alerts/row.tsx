@@ -7,11 +7,14 @@ import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
 import { between, clock, count, duration, place, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
-import { type Row, thatStand } from "./fold";
+import { isNews, type Row, thatStand } from "./fold";
 import { changeAlerts, Handling } from "./handling";
 import { rank } from "./live";
 import { ReviewDialog, Reviews } from "./review";
 import { tied } from "./ties";
+
+/** A withdrawn alert's value has been disproved. */
+const Value = ({ alert: a }: { alert: Alert }): VNode => (a.standing === "withdrawn" ? <s class="quiet">{valueOf(a)}</s> : <>{valueOf(a)}</>);
 
 function Members({ row }: { row: Row }) {
   const [shown, more] = useMore(row, 10);
@@ -24,7 +27,7 @@ function Members({ row }: { row: Row }) {
               <td>{clock(a.time, true)}</td>
               <td><a href={`/alerts/${a.id}`}>{place(a)}</a></td>
               <td>{what(a)}<StandingReason alert={a} /></td>
-              <td class="num">{valueOf(a)}</td>
+              <td class="num"><Value alert={a} /></td>
               <td><Condition alerts={[a]} /></td>
               <td><SnapshotState state={a.state} /></td>
             </tr>
@@ -106,11 +109,11 @@ export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boole
   const unacked = row.filter((a) => !a.ack);
   const byRule = [...Map.groupBy(row, (a) => a.rule).values()];
   const rules = byRule.map((some) => ruleName(some[0])).join(", ");
-  const subject = first.value_name ?? first.sensor_name;
+  const subject = (first.value_name ?? first.sensor_name) && what(first);
   const words = wordsOf(row, narrowed);
   const lastNote = notesOf(row).findLast((n) => n.note);
   return (
-    <tbody class={`alert-row ${worst.severity} ${unacked.length && !first.shelved ? "new" : ""}`}>
+    <tbody class={`alert-row ${worst.severity} ${row.some(isNews) ? "new" : ""}`}>
       <tr>
         <td class="nowrap"><Twisty open={open} label="Details" toggle={() => setOpen(!open)} /> <SeverityMark severity={worst.severity} /></td>
         <td>{when(first.time)}<div><Late alert={first} /></div></td>
@@ -125,7 +128,7 @@ export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boole
           {lastNote && !open && <p><span class="quiet">{lastNote.by}: </span><q>{lastNote.note}</q></p>}
           <Problem error={error} />
         </td>
-        <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}>{valueOf(worst)}</td>
+        <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}><Value alert={worst} /></td>
         <td><Condition alerts={row} /></td>
         <td><SnapshotState state={worstState(row)} /></td>
         <td class="num">

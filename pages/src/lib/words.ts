@@ -99,7 +99,7 @@ export const within = (at: Where): string => partsOf(at).join(", ") || "the whol
 export const ruleName = (a: Alert) => a.rule_name ?? `Rule ${a.rule}`;
 
 /** What an alert's value is of, such as a sensor's difference from the farm. */
-export const what = (a: Alert): string => a.value_name ?? a.sensor_name ?? ruleName(a);
+export const what = (a: Alert): string => (a.silent ? a.value_name?.replace(/ for$/, "") : a.value_name) ?? a.sensor_name ?? ruleName(a);
 
 export const valueOf = (a: Alert): string => (a.value_word ? `${number(a.value)} (${a.value_word})` : reading(a.value, a.unit));
 

@@ -75,6 +75,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
   const save = (trial: boolean) => () => run(async () => {
     const change = { name: newName ? name : undefined, text, trial, confirm: asks, version: rule?.version };
     const next = await (rule ? call<Rule>("PATCH", `/rules/${rule.id}`, change) : call<Rule>("POST", "/rules", change));
+    if (!rule && next.unchanged) throw new Error(`Nothing was added: “${next.name}” has this text already. Change the text, or give this one another name`);
     setDraft();
     saved(next);
   });

@@ -31,7 +31,14 @@ function firstOf(place: TriedPlace): string {
   const a = place.first?.[0];
   if (a) return `${when(a.time)} UTC: ${a.sensor_name ?? ""} ${number(a.value)} ${a.unit ?? ""}`;
   if (place.already_active) return "Before the span began";
-  return place.tested ? "–" : "It had nothing to judge";
+  return place.tested ? "–" : "It had too little to judge";
+}
+
+/** Gives a count only of what could be judged. */
+function verdictOf(places: TriedPlace[], farm: number, alerts: string): string {
+  const untested = places.filter((place) => !place.tested).length;
+  if (untested === places.length) return `It could not be tried on farm ${farm}${untested ? ": there was too little to judge" : ""}.`;
+  return `On farm ${farm} it would have raised ${alerts}.${untested ? ` It could not be tried on ${untested} of ${count(places.length, "turbine")}.` : ""}`;
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
@@ -43,7 +50,7 @@ function Result({ text, farm }: { text: string; farm: number }): VNode {
   const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on farm ${farm}.`;
   return (
     <div class="stack">
-      <p role="status"><b>{done ? `On farm ${farm} it would have raised ${alerts}.` : error ? stopped : `Trying: ${sofar}.`}</b></p>
+      <p role="status"><b>{done ? verdictOf(places, farm, alerts) : error ? stopped : `Trying: ${sofar}.`}</b></p>
       {active > 0 && <p><b>Besides, {count(active, "alert")} would have been active already when the span began.</b></p>}
       <Problem error={error} />
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}

@@ -100,7 +100,10 @@ export function Chart(given: Props) {
       const sheet = sheetOf(u);
       props.current.pick?.(sheet, sheet.left + e.offsetX, sheet.top + e.offsetY);
     });
+    const scheme = matchMedia("(prefers-color-scheme: dark)");
+    scheme.onchange = () => u.redraw();
     return () => {
+      scheme.onchange = null;
       sizes.disconnect();
       u.destroy();
     };

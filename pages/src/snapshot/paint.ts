@@ -108,9 +108,9 @@ function band(sheet: Sheet, { line, series: { times = [], values = [] } }: Drawn
 /** end is where the snapshot ends, in seconds from the alert. */
 export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: number, focus?: string) {
   const { ctx, x, y, left, top, width, height } = sheet;
-  if (spec.hold) {
+  if (spec.marked) {
     ctx.fillStyle = sheet.colour("var(--warn-soft)");
-    ctx.fillRect(x(-spec.hold), top, x(0) - x(-spec.hold), height);
+    ctx.fillRect(x(-spec.marked.seconds), top, x(0) - x(-spec.marked.seconds), height);
   }
   hatch(sheet, drawn);
   for (const d of drawn.toReversed()) {
@@ -127,5 +127,5 @@ export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: num
   }
   rule(sheet, x(0), top, x(0), top + height, "var(--bad)");
   if (spec.limits) label(sheet, "alert", x(0) + 6, top + 6, "var(--bad)");
-  if (spec.hold) label(sheet, `held for ${duration(spec.hold)}`, x(0) - 6, top + 6, "var(--warn)", "right");
+  if (spec.marked) label(sheet, `${spec.marked.words} for ${duration(spec.marked.seconds)}`, x(0) - 6, top + 6, "var(--warn)", "right");
 }

@@ -74,8 +74,8 @@ function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdr
   const events = useMemo(() => members.toReversed().map((alert) => ({ alert, at: between(members.at(-1)!.time, alert.time) })), [members]);
   const storm = events.length > flood;
   const [shown, more] = useMore(events, storm ? 0 : flood, 50);
-  const first = events[0], turbines = new Set(members.map((a) => a.turbine)).size;
-  const rivals = new Set(tiedWith(events, first, error).map((e) => e.alert.turbine).filter((t) => t !== first.alert.turbine)).size;
+  const first = events[0], turbines = new Set(members.flatMap((a) => a.turbine ?? [])).size;
+  const rivals = new Set(tiedWith(events, first, error).map((e) => e.alert.turbine).filter((t) => t && t !== first.alert.turbine)).size;
   const assumed = (
     <label>Assume that turbine clocks agree within{" "}
       <select value={error} onInput={(e) => setError(Number(e.currentTarget.value))}>{clockErrors.map((s) => <option value={s}>{duration(s)}</option>)}</select>
@@ -85,7 +85,7 @@ function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdr
     <Card title="Sequence of events" aside={turbines > 1 && assumed}>
       {events.length > 1 && (
         <p class="lead">
-          <b>{count(events.length, "alert")} on {count(turbines, "turbine")} in {duration(events.at(-1)!.at)}.</b>{" "}
+          <b>{count(events.length, "alert")}{turbines > 0 && ` on ${count(turbines, "turbine")}`} in {duration(events.at(-1)!.at)}.</b>{" "}
           {cut ? "The snapshot has earlier alerts too. The first of these" : "The first"} was{" "}
           <a href={`/alerts/${first.alert.id}`}>{what(first.alert)} on {within(first.alert)}</a> at {clock(first.alert.time, true)}
           {rivals > 0 && `, tied with ${count(rivals, "other turbine")} within the clock error`}.

@@ -3,6 +3,7 @@ import { Meter, type Tone } from "../lib/parts";
 import { useSite, type Site } from "../lib/site";
 import type { Picture } from "../lib/types";
 import { between, count, duration, turbinesAmong, when } from "../lib/words";
+import { CameLate } from "./late";
 import { MissingList } from "./missing";
 import { DoubtfulTimes } from "./timings";
 import { UnsureValues } from "./unsure";
@@ -44,6 +45,7 @@ export function Status({ picture: p }: { picture: Picture }) {
         {!!p.progress?.streams && p.alert.state !== "complete" && <Meter share={p.progress.share} tone={tone} />}
         {!!p.progress?.streams && <span class="nowrap">{count(p.progress.whole)} of {count(p.progress.streams, "stream")} whole</span>}
       </div>
+      <CameLate picture={p} />
       {p.missing && <MissingList picture={p} missing={p.missing} />}
       {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} are not counted here. Headquarters checks them.</p>}
       <UnsureValues picture={p} />

@@ -23,7 +23,8 @@ export interface PlotSpec {
   lines: Line[];
   note?: string;
   limits?: Limit[];
-  hold?: number;
+  /** A span that ends at the alert, in seconds, and what happened in it. */
+  marked?: { seconds: number; words: string };
 }
 
 /** Some sensors of one kind on one turbine, which share a plot. */
@@ -132,6 +133,8 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
 export function triggerPlots(p: Picture): PlotSpec[] {
   if (p.alert.by_hand) return [];
   const { inputs, tested, limits, hold_s: hold, same_scale } = p.trigger;
+  const silence = p.alert.silent ? { seconds: Number(p.alert.value), words: "nothing arrived" } : undefined;
+  const marked = silence ?? (hold ? { seconds: hold, words: "held" } : undefined);
   const shown = sensorsAtFirst * 2;
   const label = (s: Stream) => [s.turbine && s.turbine !== p.alert.turbine && shortTurbine(s.farm, s.turbine), s.sensor && sensorName(kindOf(p, s.kind), s.sensor)].filter(Boolean).join(" ");
   const steps = p.derived.filter((d) => tested.includes(d.stream)).slice(0, shown);
@@ -142,12 +145,12 @@ export function triggerPlots(p: Picture): PlotSpec[] {
   });
   const note = inputs.length > shown ? `${shown} of ${inputs.length} inputs` : undefined;
   const byUnit = [...Map.groupBy(raw, (line) => line.kind!.unit)];
-  const input = byUnit.map(([unit, lines]): PlotSpec => ({ title: "Raw input", unit, lines, note }));
-  if (!steps.length) return same_scale ? input.map((plot) => ({ ...plot, limits, hold })) : input;
+  const input = byUnit.map(([unit, lines]): PlotSpec => ({ title: "Raw input", unit, lines, note, marked: silence }));
+  if (!steps.length) return same_scale ? input.map((plot) => ({ ...plot, limits, marked })) : input;
   const computed = steps.map((d, i): Line => (steps.length > 1
     ? { stream: d.stream, label: label(parse(d.stream)), colour: colour(i), weight: "strong" }
     : { stream: d.stream, label: d.text, colour: "var(--ink)", weight: "strong" }));
-  const result = { title: "Tested value", unit: steps[0].unit, lines: computed, limits, hold };
+  const result = { title: "Tested value", unit: steps[0].unit, lines: computed, limits, marked };
   if (overlaid && byUnit.length <= 1) return [{ ...result, lines: [...computed, ...raw], note }];
   return [result, ...input];
 }

@@ -1,0 +1,68 @@
+// What someone who takes over a shift must be told: what is not watched, what came late, and what a change would end.
+import assert from "node:assert/strict";
+import { alerts, drawn, page, press, see, setUp, shows, signIn, site, test, watching, write } from "./shift.js";
+import { until } from "./site.js";
+
+setUp("farms = 2\nedges = 1\nturbines = 2\n");
+
+const add = async (name, text, more) => {
+  const { id } = await site.api("POST", "/rules", { name, text, confirm: true, ...more });
+  await watching(id);
+  return id;
+};
+
+test("a rule that could not be tried gives no count", async () => {
+  await signIn(page, `${site.hq}/rules/new`, "ann");
+  for (const [text, words] of [
+    ["read gearbox oil temp | only farm 2 | alert if above 95", "It could not be tried on farm 1."],
+    ["read gearbox oil temp | alert if above 95 for 50 min", "It could not be tried on farm 1: there was too little to judge."],
+  ]) {
+    await write(text);
+    await press("Try on the last hour");
+    await shows(page.locator("p[role=status] b"), words);
+  }
+  await press("Discard it");
+  await page.goto(site.hq);
+});
+
+test("a copy that is started unchanged is not said to be a new rule", async () => {
+  const id = await add("original", "read gearbox oil temp | only farm 2 | alert if above 95 | clear manually");
+  await page.goto(`${site.hq}/rules/new?copy=${id}`);
+  await press("Start rule");
+  await see("Nothing was added: “original” has this text already");
+  await page.getByLabel("Name (optional)").fill("second");
+  await press("Start rule");
+  await shows(page.locator("h1"), "Rules / second");
+});
+
+test("a silence whose samples came later says so", async () => {
+  const rule = await add("quiet", "read wind speed | only farm 1 | alert if silent for 8s");
+  await site.command("pause f1-sim-1");
+  const { id } = await until("the silence", async () => (await alerts(`rule=${rule}&active=true&standing=confirmed`))[0]);
+  await page.goto(`${site.hq}/alerts`);
+  await shows(page.locator(".alert-row", { hasText: "quiet" }).locator(".what .quiet").first(), "wind speed, silent");
+  await page.addInitScript(() => {
+    const { fillText } = CanvasRenderingContext2D.prototype;
+    window.written = new Set();
+    CanvasRenderingContext2D.prototype.fillText = function (text, ...at) {
+      window.written.add(text);
+      fillText.call(this, text, ...at);
+    };
+  });
+  await page.goto(`${site.hq}/alerts/${id}`);
+  await drawn();
+  assert.equal(await page.getByText("These samples came late").count(), 0);
+  await site.command("resume f1-sim-1");
+  await shows(page.getByLabel("Status"), /These samples came late/);
+  await page.waitForFunction(() => [...window.written].some((text) => text.startsWith("nothing arrived for 8")));
+});
+
+test("plots are drawn again when the screen turns dark", async () => {
+  await shows(page.getByLabel("Status"), /^(Complete|Partial)/);
+  await drawn();
+  await page.route(/\/api\/v1\/alerts/, () => {}); // Nothing else may draw them.
+  await page.evaluate(() => window.written.clear());
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.waitForFunction(() => window.written.size > 0);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
