@@ -53,6 +53,8 @@ const (
 	Subscribed
 	// Numbered is for an Affirm whose connection shows each message that it loses.
 	Numbered
+	// Overflowed follows changes that its source had no room for.
+	Overflowed
 )
 
 // Change is one sample of a report-on-change sensor.

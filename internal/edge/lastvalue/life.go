@@ -20,6 +20,7 @@ type life struct {
 	heard   signs   // By when the farm heard them.
 	// beats is sent without the changes. It is remembered for as long as a value may hold.
 	beats signs
+	words signs // A subscription's changes, of any kind.
 }
 
 // Lives has those of one group's origins. The zero Lives has none.
@@ -54,8 +55,8 @@ type Sign struct {
 	Heard [2]sample.Span
 	// IsChange says that it is only one of the group's own changes.
 	IsChange bool
-	// OfSourceOnly says that it is a subscription's change of any kind, whose pauses are not its gateway's.
-	OfSourceOnly bool
+	// IsWord says that it stands for a subscription's changes of any kind.
+	IsWord bool
 }
 
 // AddSign takes signs in any order.
@@ -64,9 +65,12 @@ func (all *Lives) AddSign(sign Sign) {
 		l.sent.add(sign.Sent)
 		l.heard.add(sign.Heard[0])
 		l.heard.add(sign.Heard[1])
-		if !sign.IsChange && (l.Source != 0 || !sign.OfSourceOnly) {
+		if !sign.IsChange && !sign.IsWord {
 			l.beats.add(sign.Sent)
 		}
+	}
+	if sign.IsWord {
+		all.of(sign.Origin).words.add(sign.Sent)
 	}
 }
 
@@ -81,8 +85,28 @@ func (all *Lives) Add(n Notice) {
 	case Replay:
 		l.addReplay(n)
 	default:
-		l.beats.add(sample.Span{From: n.From, To: n.Time})
+		l.summed(n.Traits).add(sample.Span{From: n.From, To: n.Time})
 	}
+}
+
+// summed returns the signs that Lived notices with some traits sum up.
+func (l *life) summed(traits Traits) *signs {
+	if traits == Subscribed {
+		return &l.words
+	}
+	return &l.beats
+}
+
+// lived returns those notices, for the runs that a function picks.
+func (l *life) lived(pick func(signs) sample.Spans) (list []Notice) {
+	for _, traits := range [...]Traits{0, Subscribed} {
+		if signs := *l.summed(traits); len(signs) > 0 {
+			for _, run := range pick(signs) {
+				list = append(list, Notice{Kind: Lived, Origin: l.Origin, Traits: traits, From: run.From, Time: run.To})
+			}
+		}
+	}
+	return list
 }
 
 func (l *life) addReplay(n Notice) {
@@ -142,7 +166,7 @@ func (all *Lives) quiet(c *Change, held sample.Span, asHeard bool) sample.Spans 
 		return nil
 	}
 	l := all.of(c.Origin)
-	spoke := l.beats
+	spoke := l.words
 	if asHeard {
 		spoke = l.heard
 	}
@@ -151,9 +175,9 @@ func (all *Lives) quiet(c *Change, held sample.Span, asHeard bool) sample.Spans 
 
 func (all *Lives) judgeQuiet(v *Verdict, c *Change, held sample.Span) {
 	for _, span := range all.quiet(c, held, false) {
-		last, beats := c.Dated, all.of(c.Origin).beats
-		if n := beats.endedBefore(span.From + 1); n > 0 {
-			last = max(last, beats[n-1].To-AliveGap)
+		last, words := c.Dated, all.of(c.Origin).words
+		if n := words.endedBefore(span.From + 1); n > 0 {
+			last = max(last, words[n-1].To-AliveGap)
 		}
 		v.addUnsure(span, records.SourceQuiet, last)
 	}
@@ -192,7 +216,7 @@ func (all *Lives) Alive(through sample.Time) (spans sample.Spans) {
 // Beats is Alive for the signs that can bear on all later times.
 func (all *Lives) Beats(through sample.Time) (spans sample.Spans) {
 	for _, l := range all.list {
-		spans = append(spans, l.beats.alive(sample.Span{To: through})...)
+		spans = slices.Concat(spans, l.beats.alive(sample.Span{To: through}), l.words.alive(sample.Span{To: through}))
 	}
 	return spans
 }
@@ -208,9 +232,7 @@ func (all *Lives) InForce(t sample.Time, sensors []Notice) (inForce []Notice) {
 		if len(l.replays) > 0 {
 			inForce = append(inForce, l.replays[max(0, len(l.replays.through(t))-1)])
 		}
-		for _, run := range l.beats.thinned(t).alive(sample.Span{To: t + AliveGap}) {
-			inForce = append(inForce, Notice{Kind: Lived, Origin: l.Origin, From: run.From, Time: run.To})
-		}
+		inForce = append(inForce, l.lived(func(s signs) sample.Spans { return s.thinned(t).alive(sample.Span{To: t + AliveGap}) })...)
 	}
 	for i := range sensors {
 		if replay := all.replayOf(&sensors[i]); replay != nil && sensors[i].Kind == Doubt {
@@ -223,7 +245,7 @@ func (all *Lives) InForce(t sample.Time, sensors []Notice) (inForce []Notice) {
 // Bridge returns notices that no origin paused in a span. It is for one whose signs the farm no longer has.
 func (all *Lives) Bridge(span sample.Span) (lived []Notice) {
 	for _, l := range all.list {
-		lived = append(lived, Notice{Kind: Lived, Origin: l.Origin, From: span.From, Time: span.To})
+		lived = append(lived, l.lived(func(signs) sample.Spans { return sample.Spans{span} })...)
 	}
 	return lived
 }
@@ -233,7 +255,7 @@ func (all *Lives) ForgetSigns(t sample.Time) {
 	for _, l := range all.list {
 		l.sent.forget(t)
 		l.heard.forget(t)
-		l.beats = l.beats.thinned(t)
+		l.beats, l.words = l.beats.thinned(t), l.words.thinned(t)
 	}
 }
 

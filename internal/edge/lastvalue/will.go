@@ -87,18 +87,18 @@ func (s *Sensor) revived(placed []Placed, before sample.Time) (again Placed, isD
 			break
 		}
 	}
-	at := s.affirms.first(will.ended()+1) - 1
-	if at >= before-1 && again.follows(will) { // Its connection has no will.
+	at := s.affirms.first(will.ended() + 1)
+	if at >= before && again.follows(will) { // Its connection has no will.
 		at = again.Arrived
 	}
 	again.Dated, again.At, again.Arrived = at, at, at
-	return again, at < before-1 && !again.isWill()
+	return again, at < before && !again.isWill()
 }
 
 // closing returns the Doubt that came with a will, or nil if its connection had vouched for nothing.
 func (s *Sensor) closing(will *Change) *Notice {
-	list := s.notices.through(will.Dated).after(will.ended() - records.OnTime)
-	for i := range list {
+	list := s.notices.through(will.Dated)
+	for i := range slices.Backward(list) {
 		if n := &list[i]; n.Kind == Doubt && n.Arrived == will.Arrived && n.Entry.Taker == will.Taker && n.Gateway == will.Gateway {
 			return n
 		}

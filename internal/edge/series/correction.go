@@ -265,10 +265,9 @@ func (c *corrector) moveSigns() {
 		for kind := range old.Kinds.Minus(e.Kinds).All() {
 			for r := range readingsOf(old, kind) {
 				if sign := *r; sign.Mode == Alive {
-					sign.Time = e.Span.To
+					sign.Time, sign.Value = e.Span.To, min(sign.Value, float64(e.Span.Len()))
 					c.copyTo(old, kind, []Reading{sign})
 				}
-				break
 			}
 		}
 	}

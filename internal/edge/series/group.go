@@ -91,7 +91,7 @@ type group struct {
 	batches batches
 	sensors []sensor // Nil until there is a field reading.
 	origins lastvalue.Lives
-	lives   []*life
+	clocks  map[lastvalue.Origin]*clock
 	voided  map[log.ID]bool
 	stalls  map[log.ID]sample.Span
 	emptied sample.Spans // Of the Void entries.

@@ -94,7 +94,7 @@ func SignOfLife(of lastvalue.Origin, traits lastvalue.Traits, span sample.Span) 
 
 // addSign takes an Alive notice or a change.
 func (g *group) addSign(e *log.Entry, r *Reading) {
-	sign := lastvalue.Sign{Origin: r.origin(), Sent: e.Span, IsChange: r.Mode != Alive, OfSourceOnly: r.Mode == Alive && r.Traits&lastvalue.Subscribed != 0}
+	sign := lastvalue.Sign{Origin: r.origin(), Sent: e.Span, IsChange: r.Mode != Alive, IsWord: r.Mode == Alive && r.Traits&lastvalue.Subscribed != 0}
 	switch {
 	case sign.IsChange:
 		sign.Sent = sample.Span{From: r.Farm() - 1, To: r.Farm() + NudgeRoom}
@@ -114,18 +114,15 @@ func (g *group) addSign(e *log.Entry, r *Reading) {
 	}
 }
 
-// life is how far one origin's signs of life have come.
-type life struct {
-	gateway, source uint32
-	clock           clock
-}
-
+// clockOf returns what an origin's signs of life show of its clock.
 func (g *group) clockOf(o lastvalue.Origin) *clock {
-	i := slices.IndexFunc(g.lives, func(l *life) bool { return l.gateway == o.Gateway && l.source == o.Source })
-	if i < 0 {
-		i, g.lives = len(g.lives), append(g.lives, &life{gateway: o.Gateway, source: o.Source})
+	if g.clocks == nil {
+		g.clocks = map[lastvalue.Origin]*clock{}
 	}
-	return &g.lives[i].clock
+	if g.clocks[o] == nil {
+		g.clocks[o] = new(clock)
+	}
+	return g.clocks[o]
 }
 
 // forgetNotices drops those that don't bear on the time after t.

@@ -24,6 +24,17 @@ func changesOf(list []logged) (changes []lastvalue.Change) {
 	return changes
 }
 
+// ChangeTimes returns the farm times of each sensor's samples, in order.
+func ChangeTimes(had []log.Entry, shape Shape) [][]sample.Time {
+	times := make([][]sample.Time, shape.Sensors)
+	for i, s := range gather(had, shape).sensors {
+		for _, l := range s.kept {
+			times[i] = append(times[i], l.Farm())
+		}
+	}
+	return times
+}
+
 // served returns the sensor, to be read only, with its changes placed against its wills.
 func (s *sensor) served() *sensor {
 	served, _ := s.placed()

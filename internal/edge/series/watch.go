@@ -151,6 +151,7 @@ func (w *Watch) addSigns(e *log.Entry, clocks []records.Clock, now sample.Time) 
 	for r := range readingsOf(e, w.shape.Kind) {
 		sign := dating.Sent{First: e.Span.From + 1, Last: e.Span.To, Arrived: e.Arrived}
 		switch {
+		case r.Mode == Alive && r.Value != 0: // A heartbeat, or one source's share of the entry.
 		case r.Mode == Alive && w.gateway(r.Gateway).sendsChanges:
 			w.addSent(&w.gateway(r.Gateway).Watch, sign, now)
 		case r.Mode == Alive:

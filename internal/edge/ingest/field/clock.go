@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -36,7 +35,7 @@ type clockWatch struct {
 }
 
 // correctTimes gives a part's samples their offsets.
-func (t *turbine) correctTimes(ctx context.Context, _ *catalog.Catalog, p *Part, arrived sample.Time) {
+func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time) {
 	clocks := t.currentClocks()
 	if len(clocks) > 0 || p.times.To > arrived+tolerance {
 		arrived += t.sink.Behind() // To an edge whose own clock is slow, every source would seem fast.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -68,6 +69,8 @@ type Inputs struct {
 	index  atomic.Pointer[index]
 	warned atomic.Int64
 	parts  sync.Pool
+	// classic has the gateways that have sent one of OPC Classic's qualities.
+	classic sync.Map
 
 	mu       sync.Mutex
 	turbines map[int]*turbine
@@ -85,7 +88,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	defer in.mu.Unlock()
 	t := in.turbines[id]
 	if t == nil {
-		t = &turbine{id: id, sink: in.Sink, gateways: map[uint32]*gateway{}, repeats: map[records.SensorID]repeat{}}
+		t = &turbine{id: id, sink: in.Sink, origins: map[lastvalue.Origin]*origin{}, repeats: map[records.SensorID]repeat{}}
 		in.turbines[id] = t
 	}
 	return t

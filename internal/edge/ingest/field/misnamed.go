@@ -2,6 +2,7 @@ package field
 
 import (
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,6 +23,6 @@ func (w *Write) doubtMisnamed(p *Part, sensors []catalog.Sensor, t sample.Time) 
 			at = min(t, at)
 		}
 		w.count++
-		p.add(s, series.Reading{Time: at + 1, Value: float64((at - dropped) / sample.Millisecond), Gateway: series.Misnamed, Mode: series.Doubt})
+		p.add(s, series.Reading{Time: at + 1, Value: float64((at - dropped) / sample.Millisecond), Gateway: lastvalue.Misnamed, Mode: series.Doubt})
 	}
 }

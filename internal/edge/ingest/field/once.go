@@ -34,10 +34,9 @@ type Sender struct {
 	pause     sample.Span // The last long one.
 	looks     map[look]series.Names
 	// latest has the farm time of each sensor's last change.
-	latest      map[turbineSensor]sample.Time
-	will        []*willed
-	standing    sample.Time // This edge's, when the will's sensors were last vouched for.
-	soughtWills bool        // Those of earlier connections.
+	latest   map[turbineSensor]sample.Time
+	will     []*willed
+	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
 
 type turbineSensor struct {

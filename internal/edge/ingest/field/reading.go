@@ -8,6 +8,7 @@ package field
 import (
 	"math"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -20,8 +21,25 @@ type Reading struct {
 	Value   float64
 	Quality sample.Quality
 	Mode    Mode
+	Source  Source
+	// Overflowed says that its source has dropped changes just before it.
+	Overflowed bool
 	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
 	Born sample.Time
+}
+
+// traits is for a change.
+func (r *Reading) traits() (traits lastvalue.Traits) {
+	if r.Mode == Replayed {
+		traits |= lastvalue.Replayed
+	}
+	if r.Source.subscribed {
+		traits |= lastvalue.Subscribed
+	}
+	if r.Overflowed {
+		traits |= lastvalue.Overflowed
+	}
+	return traits
 }
 
 // Mode says how a Reading came about.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -22,7 +23,7 @@ type turbine struct {
 	sink Sink
 
 	mu        sync.Mutex
-	gateways  map[uint32]*gateway
+	origins   map[lastvalue.Origin]*origin
 	repeats   map[records.SensorID]repeat
 	clocks    clockWatch
 	staleCame sample.Time // Of the last changes that were read after a stall.
@@ -44,8 +45,8 @@ func (r *repeat) is(other series.Reading) bool {
 func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log.Entry, kept func()) {
 	cat, arrived := w.index.cat, w.Arrived
 	losses := p.datedLosses()
-	t.correctTimes(ctx, cat, p, arrived)
-	w.sender.vouch(ctx, w, p, losses)
+	t.correctTimes(ctx, p, arrived)
+	w.sender.vouch(w, p, losses)
 	if len(losses) > 0 {
 		p.addLosses(losses, t.currentClocks(), arrived)
 	}
@@ -68,51 +69,30 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	}
 
 	w.sender.noteChanges(p, onChange)
+	w.loseOverflows(ctx, p, onChange)
 	isStale := w.isStale()
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	present := slices.DeleteFunc(slices.Clone(onChange), func(kind sample.KindID) bool { return gone[kind] != 0 })
+	signer := &signer{turbine: t, w: w, p: p, onChange: present, periodic: periodic, signs: signs}
+	signer.markCurrent()
 	repeats := t.dropRepeats(p, arrived)
-	g := t.gateways[p.gateway]
-	if g == nil {
-		g = new(gateway)
-		t.gateways[p.gateway] = g
-	}
-	followDue := len(signs) > 0 && (arrived-g.followed >= series.FollowEvery || g.version != cat.Version)
-	var unfollow series.Reading
-	var unfollowDue bool
-	g.noteSigns(signs)
-	if len(signs) == 0 {
-		unfollow, unfollowDue = g.unfollow(w, p, periodic)
-	}
+	signer.splitBySource()
+	signer.follow()
 	for _, kind := range onChange {
-		if unfollowDue && gone[kind] == 0 {
-			p.readings[kind] = append(p.readings[kind], unfollow)
-		}
-		if followDue && gone[kind] == 0 {
-			p.readings[kind] = append(p.readings[kind], series.Reading{Time: arrived, Gateway: p.gateway, Mode: series.Follow})
-		}
 		for _, at := range p.replayed {
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Gateway: p.gateway, Mode: series.Replay})
 		}
 	}
-	// Changes go first, since the periodic samples that came with them move their frontier on.
+	// Changes go first, since the signs of life that came with them move their frontier on.
 	entries, _ = p.entries(onChange, log.Changes, t.changesCame(w, p, onChange))
-	onChange = slices.DeleteFunc(onChange, func(kind sample.KindID) bool { return gone[kind] != 0 })
 	periodicEntries, unbroken := p.entries(periodic, 0, arrived)
-	for _, e := range periodicEntries {
-		var followers sample.Kinds
-		if unbroken.Covers(e.Span) {
-			followers = t.followers(g, &e, signs, sample.KindsOf(onChange...))
-		}
+	signer.sign(periodicEntries, unbroken)
+	for _, e := range append(periodicEntries, signer.unsampled()...) {
 		if gone != nil && unbroken.Covers(e.Span) && slices.ContainsFunc(signs, e.Kinds.Has) {
 			entries = append(entries, signsForGone(&e, p.gateway, cat, gone)...)
 		}
-		alive := series.AppendReadings(nil, []series.Reading{{Time: e.Span.To, Gateway: p.gateway, Mode: series.Alive}})
-		for kind := range followers.All() {
-			e.Data = log.AppendSection(e.Data, kind, alive)
-		}
-		e.Kinds = e.Kinds.Or(followers)
 		if isStale {
 			e.Arrived = w.CameAt(e.Span.To)
 		}
@@ -121,12 +101,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	return entries, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if followDue {
-			g.followed, g.version = arrived, cat.Version
-		}
-		if unfollowDue && g.version < cat.Version {
-			g.followed, g.version = 0, cat.Version
-		}
+		signer.noteKept()
 		for sensor, r := range repeats {
 			// A later message may have brought another sample while this one waited for its disks.
 			if t.repeats[sensor].since == r.since {
@@ -134,26 +109,6 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 			}
 		}
 	}
-}
-
-// followers returns the report-on-change kinds for which a periodic entry is a sign of life. Those in
-// other lanes are told only about once a second, since that takes the entry to more machines.
-func (t *turbine) followers(g *gateway, e *log.Entry, signs []sample.KindID, onChange sample.Kinds) sample.Kinds {
-	if onChange == "" || !slices.ContainsFunc(signs, e.Kinds.Has) {
-		return ""
-	}
-	toldLately := e.Span.From >= g.told-sample.Second && e.Span.To/sample.Second == g.told/sample.Second
-	if !toldLately {
-		g.told = e.Span.To
-		return onChange
-	}
-	var lanes sample.Kinds
-	for _, kind := range signs {
-		if e.Kinds.Has(kind) && !lanes.Has(kind) {
-			lanes = lanes.Or(t.sink.Lane(t.id, kind))
-		}
-	}
-	return onChange.And(lanes)
 }
 
 // dropRepeats thins out what a gateway sends when it polls a value with the time of its last change.

@@ -1,11 +1,10 @@
 package field
 
 import (
-	"cmp"
-	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -21,9 +20,6 @@ type willed struct {
 	// since is when the connection last vouched for its value, or zero. refused says that a change has been refused since.
 	since   sample.Time
 	refused bool
-	// reported is when the connection first sent a sample of it, or zero.
-	reported sample.Time
-	former   *formerWill
 }
 
 // SetWill takes a write that has only the connection's will, and that is never committed.
@@ -38,22 +34,24 @@ func (s *Sender) SetWill(will *Write) {
 	}
 }
 
-// vouch adds an Affirm for each of the will's sensors that a part is the first to give a value, and says which client did.
-// The part's samples have their offsets. There may be no sender.
-func (s *Sender) vouch(ctx context.Context, w *Write, p *Part, losses []loss) {
-	if s == nil || len(s.will) == 0 {
+// vouch says that a connection vouches for a sensor's value from a time on.
+func (p *Part) vouch(s catalog.Sensor, from sample.Time, client uint32, traits lastvalue.Traits) {
+	p.add(s, series.Reading{Time: from + 1, Gateway: p.gateway, Source: client, Traits: traits, Mode: series.Affirm})
+}
+
+// id is the client's, as notices have it.
+func (s *Sender) id() uint32 { return 1 + s.client%series.MaxSource }
+
+// vouch is for each of the will's sensors that a part is the first to give a value. There may be no sender.
+func (s *Sender) vouch(w *Write, p *Part, losses []loss) {
+	if s == nil {
 		return
 	}
-	s.findFormerWills(ctx, w, p)
 	for _, one := range s.will {
-		if one.id != p.entry.ID {
+		if one.id != p.entry.ID || int(one.sensor.Kind) >= len(p.readings) {
 			continue
 		}
-		samples := one.samplesIn(p)
-		givesValue := len(samples) > 0 && one.replaceFormer(p, samples, w.Came)
-		if len(samples) > 0 {
-			one.reported = cmp.Or(one.reported, w.Came)
-		}
+		givesValue := slices.ContainsFunc(p.readings[one.sensor.Kind], func(r series.Reading) bool { return r.IsSample() && int(r.Sensor) == one.sensor.Index })
 		isLast := func(l loss) bool { return l.sensor == one.sensor && !l.followed }
 		switch {
 		case slices.ContainsFunc(losses, isLast):
@@ -62,8 +60,7 @@ func (s *Sender) vouch(ctx context.Context, w *Write, p *Part, losses []loss) {
 			one.refused = false
 			if one.since == 0 {
 				one.since = w.Came
-				p.addNotice(one.sensor, series.Affirm, w.Came, 0)
-				p.add(one.sensor, series.Name(s.client, firstReport, w.Came))
+				p.vouch(one.sensor, w.Came, s.id(), 0)
 			}
 		}
 	}
@@ -93,24 +90,19 @@ func (s *Sender) VouchAgain(w *Write) {
 	}
 }
 
-// endWill is for a write that is to have the will itself, whose values hold whatever becomes of this edge.
-// It returns the time, from at on, that the will must follow.
-func (s *Sender) endWill(w *Write, at sample.Time) sample.Time {
+// EndWithWill is for the write that is to have the will itself, whose values hold whatever becomes of this edge.
+// It takes when the connection seems to have ended, by the farm's clock.
+func (s *Sender) EndWithWill(w *Write, at sample.Time) {
 	for _, one := range s.will {
-		since := one.since
-		if since == 0 && one.former != nil {
-			since = one.reported // It has vouched for nothing, but the next connection knows a will by this notice.
-		}
-		if since == 0 {
+		if one.since == 0 {
 			continue
 		}
 		if p := w.Turbine(0, []byte(one.turbine)); p != nil {
-			at = max(at, since+2)
-			p.addNotice(one.sensor, series.Doubt, at-1, at-1-since)
+			at = max(at, one.since+2)
+			p.addNotice(one.sensor, series.Doubt, at-1, at-1-one.since)
 		}
 	}
-	s.will = nil
-	return at
+	s.will, w.willOf, w.untimed = nil, s.id(), at+1
 }
 
 // CancelWill is for the write that has a proper goodbye. What the connection has vouched for then holds whatever becomes of this edge.

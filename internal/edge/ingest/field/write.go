@@ -12,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -37,23 +38,24 @@ type Write struct {
 	// SaidGoodbye, if set, tells whether a connection that has ended was ended properly.
 	SaidGoodbye *atomic.Bool
 
-	in       *Inputs
-	protocol string
-	who      trust.Identity
-	index    *index
-	parts    []*Part
-	count    int
-	refused  map[records.Refused]*tally
-	problems map[int]Problem
-	woke     sample.Time     // When the stall ended, if Came is from before one.
-	hungUp   <-chan struct{} // Closed once its gateway has ended the connection.
-	untimed  sample.Time     // The time for samples that have none.
-	message  *Message        // The one at hand, if it has a name.
-	sender   *Sender         // Its connection, if that outlasts it.
-	place    *ingest.Place   // Its connection's at the gate, if it has entered that.
-	refusing bool            // What is being added has been refused.
-	// superseded is the sensors of a will whose values are left out.
-	superseded []turbineSensor
+	in        *Inputs
+	protocol  string
+	who       trust.Identity
+	index     *index
+	parts     []*Part
+	count     int
+	refused   map[records.Refused]*tally
+	problems  map[int]Problem
+	woke      sample.Time     // When the stall ended, if Came is from before one.
+	hungUp    <-chan struct{} // Closed once its gateway has ended the connection.
+	untimed   sample.Time     // The time for samples that have none.
+	message   *Message        // The one at hand, if it has a name.
+	sender    *Sender         // Its connection, if that outlasts it.
+	place     *ingest.Place   // Its connection's at the gate, if it has entered that.
+	refusing  bool            // What is being added has been refused.
+	voices    map[int]voices  // By turbine.
+	isClassic bool            // Its gateway writes qualities as OPC Classic does.
+	willOf    uint32          // The client whose will it has, or zero.
 }
 
 // Problem is the first thing that was refused at one place.
@@ -220,6 +222,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 		w.refuseName(place, p.name)
 	case !isKnown && p.index != w.index:
 		w.refuseTurbine(place, p.entry.ID)
+	case !isKnown && w.addHeartbeat(p, name, r):
 	case !isKnown:
 		w.doubtMisnamed(p, sensors, r.Time)
 		unknown := records.Refused{Reason: UnknownSensor, Turbine: p.entry.ID, Tag: string(name)}
@@ -241,13 +244,11 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 			at = w.stampFor(p, sensors[0])
 		}
 		for _, s := range sensors {
-			if len(w.superseded) > 0 && slices.Contains(w.superseded, turbineSensor{p.entry.ID, idOf(s)}) {
-				continue
-			}
 			onChange := w.index.cat.Kinds[s.Kind].OnChange
 			p.addSample(s, r, onChange, at)
+			w.attribute(p, s.Kind, &r)
 			if onChange && r.Mode == Birth {
-				p.addNotice(s, series.Affirm, cmp.Or(r.Born, w.Arrived), 0)
+				p.vouch(s, cmp.Or(r.Born, w.Arrived), 0, lastvalue.Numbered)
 			}
 		}
 	}
@@ -258,6 +259,7 @@ func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
 func (w *Write) AddText(place int, p *Part, name []byte, r Reading) {
 	switch {
 	case len(w.sensorsFor(nil, p, name, r)) == 0 && p.index == w.index:
+		w.addHeartbeat(p, name, r)
 	case r.Quality == sample.Bad:
 		r.Value = math.NaN()
 		w.Add(place, p, name, r)

@@ -27,9 +27,8 @@ type point struct {
 	node                 []byte // The tag "id", in which Telegraf names an OPC UA node.
 	names                []byte
 	values               []value
-	quality              sample.Quality
-	stamp                []byte // As written. Lines often share one.
-	time                 sample.Time
+	reading              field.Reading // What its values share.
+	stamp                []byte        // As written. Lines often share one.
 	badQuality           error
 }
 
@@ -45,8 +44,8 @@ func (p *point) addTo(w *field.Write, place int) {
 	if part == nil {
 		return
 	}
-	if len(p.values) == 0 && p.quality != 0 {
-		w.AddFailure(place, part, p.measurement, p.node, field.Reading{Time: p.time, Quality: p.quality})
+	if len(p.values) == 0 && p.reading.Quality != 0 {
+		w.AddFailure(place, part, p.measurement, p.node, p.reading)
 	}
 	start := 0
 	for _, v := range p.values {
@@ -57,11 +56,12 @@ func (p *point) addTo(w *field.Write, place int) {
 		}
 		switch {
 		case v.err != nil:
-			w.RefuseSample(place, part, name, p.time, fmt.Errorf("%.80q: %w", name, v.err))
+			w.RefuseSample(place, part, name, p.reading.Time, fmt.Errorf("%.80q: %w", name, v.err))
 		case v.text:
-			w.AddText(place, part, name, field.Reading{Time: p.time, Quality: p.quality})
+			w.AddText(place, part, name, p.reading)
 		default:
-			w.Add(place, part, name, field.Reading{Time: p.time, Value: v.number, Quality: p.quality})
+			p.reading.Value = v.number
+			w.Add(place, part, name, p.reading)
 		}
 	}
 }
@@ -73,8 +73,8 @@ func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) 
 		return err
 	}
 	p.measurement = append(p.measurement, measurement...)
-	p.quality = 0
-	if err := p.readTags(d); err != nil {
+	p.reading.Quality, p.reading.Overflowed = 0, false
+	if err := p.readTags(w, d); err != nil {
 		return err
 	}
 	if err := p.readFields(w, d); err != nil {
@@ -87,9 +87,8 @@ func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) 
 	return cmp.Or(p.readTime(stamp, unit), p.badQuality)
 }
 
-func (p *point) setQuality(text []byte) {
-	quality, err := field.ParseQuality(text)
-	p.quality, p.badQuality = quality, cmp.Or(p.badQuality, err)
+func (p *point) setQuality(w *field.Write, text []byte) {
+	p.badQuality = cmp.Or(p.badQuality, w.ReadQuality(&p.reading, text))
 }
 
 var (
@@ -106,7 +105,7 @@ func (p *point) addNamed(w *field.Write, place int, line []byte, unit sample.Tim
 	line = bytes.TrimSpace(line)
 	r := field.Reading{Time: field.NoTime}
 	if p.readTime(line[bytes.LastIndexByte(line, ' ')+1:], unit) == nil {
-		r.Time = p.time
+		r.Time = p.reading.Time
 	}
 	w.Add(place, part, p.measurement, r)
 	for _, key := range keys.FindAll(line, field.MaxReadings) {
@@ -114,19 +113,22 @@ func (p *point) addNamed(w *field.Write, place int, line []byte, unit sample.Tim
 	}
 }
 
-func (p *point) readTags(d *lineprotocol.Decoder) error {
+func (p *point) readTags(w *field.Write, d *lineprotocol.Decoder) error {
 	p.node = p.node[:0]
+	var tags field.Tags
 	for {
 		key, text, err := d.NextTag()
+		tags.Note(key, text)
 		switch {
 		case key == nil:
+			p.reading.Source = tags.Source(p.measurement)
 			return err
 		case field.IsKey(key, "turbine"):
 			p.turbine = append(p.turbine[:0], text...)
 		case field.IsKey(key, "id"):
 			p.node = append(p.node[:0], text...)
 		case field.IsKey(key, "quality"):
-			p.setQuality(text)
+			p.setQuality(w, text)
 		}
 	}
 }
@@ -139,7 +141,7 @@ func (p *point) readFields(w *field.Write, d *lineprotocol.Decoder) error {
 		case key == nil:
 			return err
 		case field.IsKey(key, "quality") && (kind == lineprotocol.String || !w.IsTag(key)):
-			p.setQuality(text)
+			p.setQuality(w, text)
 		default:
 			p.names = append(p.names, key...)
 			v := value{nameEnd: len(p.names), text: kind == lineprotocol.String}
@@ -154,13 +156,13 @@ func (p *point) readFields(w *field.Write, d *lineprotocol.Decoder) error {
 func (p *point) readTime(stamp []byte, unit sample.Time) error {
 	switch {
 	case len(stamp) == 0:
-		p.time = field.NoTime
+		p.reading.Time = field.NoTime
 	case !bytes.Equal(stamp, p.stamp):
 		n, err := strconv.ParseInt(string(stamp), 10, 64)
 		if most := math.MaxInt64 / int64(unit); err != nil || n > most || n < -most {
 			return fmt.Errorf("%.40q is not a time: check its unit", stamp)
 		}
-		p.time = sample.Time(n) * unit
+		p.reading.Time = sample.Time(n) * unit
 	}
 	p.stamp = append(p.stamp[:0], stamp...)
 	return nil

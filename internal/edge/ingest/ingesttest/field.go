@@ -5,10 +5,12 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
@@ -19,10 +21,28 @@ const Token = "test-token"
 // Gateway may send for turbines 1 and 2.
 var Gateway = trust.Identity{Role: trust.Gateway, Farm: 1, Name: "gateway", Turbines: []int{1, 2}}
 
+// taker is one edge's way to the log. It names itself in the entries that it takes.
+type taker struct {
+	*Log
+	id uint64
+}
+
+var takers atomic.Uint64
+
+func (t taker) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {
+	e.ID.Taker = t.id
+	return t.Log.Add(ctx, gateway, e, kept)
+}
+
 // Field returns the field inputs of one more edge.
-func (l *Log) Field() *field.Inputs {
+func (l *Log) Field() *field.Inputs { return inputsOf(l) }
+
+// OwnField is Field, for an edge whose entries have a taker of their own.
+func (l *Log) OwnField() *field.Inputs { return inputsOf(taker{l, takers.Add(1)}) }
+
+func inputsOf(sink field.Sink) *field.Inputs {
 	return field.New(field.Options{
-		Farm: 1, Sink: l, Counters: new(ingest.Counters), Log: slog.New(slog.DiscardHandler),
+		Farm: 1, Sink: sink, Counters: new(ingest.Counters), Log: slog.New(slog.DiscardHandler),
 		Token: func(token string) (trust.Identity, bool) { return Gateway, token == Token },
 	})
 }

@@ -85,7 +85,7 @@ func (l *Log) Add(_ context.Context, _ string, e log.Entry, kept func()) error {
 	defer l.mu.Unlock()
 	if !l.Discard {
 		l.number++
-		e.ID = log.ID{Taker: 1, Number: l.number}
+		e.ID = log.ID{Taker: 1 + e.ID.Taker, Number: l.number}
 		l.entries[e.Turbine] = append(l.entries[e.Turbine], e)
 	}
 	l.held = append(l.held, kept)

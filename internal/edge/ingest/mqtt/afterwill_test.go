@@ -90,28 +90,29 @@ func TestAReportThatIsOnTimeReplacesTheWillBeforeIt(t *testing.T) {
 	}
 }
 
-// A clock that is far behind, a backlog and the time of a value's last change all look the same.
-func TestAnOldReportLeavesTheWillBeforeItUnknown(t *testing.T) {
+// A clock that is far behind, a backlog and the time of a value's last change all look the same. In each, the gateway is back.
+func TestAnOldReportEndsTheWillBeforeIt(t *testing.T) {
 	for _, away := range []time.Duration{200 * time.Millisecond, time.Hour} {
 		t.Run(fmt.Sprint(away), func(t *testing.T) {
 			withWills(t, func(b *bench) {
 				changed := nowMillis()
 				b.deliver(change(changed, 1))
 				time.Sleep(time.Second)
-				for _, want := range [][]float64{{1, 0}, {1, 0, 0}} {
+				for _, want := range [][]float64{{1, 0, 1}, {1, 0, 1, 0, 1}} {
 					b.die(b.session)
 					b.comeBack(away)
 					b.deliver(change(changed, 1))
 					if !b.knownAt(sample.Now() - 100*sample.Millisecond) {
 						t.Error("the will doesn't hold while its gateway is away")
 					}
-					b.expect(false, want...)
+					b.expect(true, want...)
+					b.expectValue("1")
 				}
 				time.Sleep(time.Millisecond)
 				b.deliver(change(nowMillis(), 2))
-				b.expect(true, 1, 0, 0, 2)
+				b.expect(true, 1, 0, 1, 0, 1, 2)
 				b.loseEdge()
-				b.expect(false, 1, 0, 0, 2)
+				b.expect(false, 1, 0, 1, 0, 1, 2)
 			})
 		})
 	}
@@ -145,7 +146,7 @@ func TestAPulseThatIsSentAgainAfterAWillCountsOnce(t *testing.T) {
 			b.die(b.session)
 			b.comeBack(100 * time.Millisecond)
 		}
-		b.expect(true, 1, 2, 0, 0)
+		b.expect(true, 1, 2, 0, 2, 0) // Only its last value holds again.
 	})
 }
 

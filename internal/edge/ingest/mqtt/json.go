@@ -171,6 +171,7 @@ func (m *jsonMessage) addValues(r *record) {
 	if part == nil {
 		return
 	}
+	r.Source = r.tags.Source(r.name)
 	if failure {
 		m.write.AddFailure(m.place, part, r.name, r.node, r.Reading)
 	}
@@ -196,7 +197,7 @@ func (m *jsonMessage) checkUntimed(r *record) error {
 	}
 	for i := range r.values {
 		v := &r.values[i]
-		if string(v.name) == singleValue || !looksLikeTime(v.scalar, m.write.Arrived) {
+		if string(v.name) == singleValue || field.IsKey(v.name, field.Heartbeat) || !looksLikeTime(v.scalar, m.write.Arrived) {
 			continue
 		}
 		if part := m.write.Turbine(m.place, r.turbine); part != nil && !m.write.Knows(part, v.name) {

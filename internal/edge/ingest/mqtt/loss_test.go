@@ -31,7 +31,7 @@ func onBench(t *testing.T, story func(*bench)) {
 
 // reconnect goes on at another edge.
 func (b *bench) reconnect() {
-	b.session = &session{inputs: b.farm.Field(), who: ingesttest.Gateway, connected: sample.Now()}
+	b.session = &session{inputs: b.farm.OwnField(), who: ingesttest.Gateway, connected: sample.Now()}
 	b.codec.version = 4
 }
 

@@ -225,7 +225,7 @@ func parseQualityValue(value []byte) (q sample.Quality, err error) {
 	malformed := eachField(value, func(id protowire.Number, number uint64, bytes []byte) {
 		switch id {
 		case propertyInt, propertyLong:
-			q = field.QualityOfCode(uint32(number))
+			q = sample.QualityOfCode(uint32(number))
 		case propertyBoolean:
 			q, err = field.ParseQuality(strconv.AppendBool(nil, number != 0))
 		case propertyString:

@@ -28,6 +28,7 @@ type record struct {
 	field.Reading
 	turbine, name []byte
 	node          []byte // The tag "id", in which Telegraf names an OPC UA node.
+	tags          field.Tags
 	values        []namedValue
 	listed        bool    // It has an object of values, which may be empty.
 	batch, items  scanner // Telegraf's and Kepware's arrays, unread.
@@ -48,7 +49,6 @@ type namedValue struct {
 
 // read goes on past a member that is wrong, so that it learns whose record that is.
 func (r *record) read(in *scanner, w *field.Write) error {
-	now := w.Arrived
 	inner := inside{time: field.NoTime}
 	var problem error
 	readWith := func(take func(key []byte, v scalar) error, key []byte) error {
@@ -67,7 +67,7 @@ func (r *record) read(in *scanner, w *field.Write) error {
 			})
 		case in.peek() == '{' && string(key) == "tags":
 			return in.members(func(key []byte) error {
-				return readWith(func(key []byte, v scalar) error { return r.takeTag(key, v, &inner, now) }, key)
+				return readWith(func(key []byte, v scalar) error { return r.takeTag(key, v, &inner, w) }, key)
 			})
 		}
 		return readWith(func(key []byte, v scalar) error { return r.takeMember(key, v, w) }, key)
@@ -103,7 +103,7 @@ func (r *record) takeMember(key []byte, v scalar, w *field.Write) (err error) {
 	case isTimeKey(key) && !isSample(key, v, w):
 		r.Time, err = parseTime(v, w.Arrived)
 	case word == "quality" && !isSample(key, v, w):
-		r.Quality, err = field.ParseQuality(v.text)
+		err = w.ReadQuality(&r.Reading, v.text)
 	case word == "turbine" && !isSample(key, v, w):
 		r.turbine, err = v.unescaped()
 	case word == "name" && v.kind == jsonparser.String:
@@ -136,7 +136,7 @@ func (r *record) hold(v namedValue) error {
 func (r *record) takeValue(key []byte, v scalar, inner *inside, w *field.Write) (err error) {
 	switch {
 	case field.IsKey(key, "quality") && !isSample(key, v, w):
-		r.Quality, err = field.ParseQuality(v.text)
+		err = w.ReadQuality(&r.Reading, v.text)
 	case field.IsKey(key, "turbine") && !isSample(key, v, w):
 		inner.turbine, err = v.unescaped()
 	case isTimeKey(key) && len(v.text) >= shortestTime && !isSample(key, v, w):
@@ -148,14 +148,16 @@ func (r *record) takeValue(key []byte, v scalar, inner *inside, w *field.Write) 
 }
 
 // takeTag takes the tags that line protocol does. A time among them goes to inner.
-func (r *record) takeTag(key []byte, v scalar, inner *inside, now sample.Time) (err error) {
+func (r *record) takeTag(key []byte, v scalar, inner *inside, w *field.Write) (err error) {
+	now := w.Arrived
+	r.tags.Note(key, v.text)
 	switch {
 	case field.IsKey(key, "turbine"):
 		r.turbine, err = v.unescaped()
 	case field.IsKey(key, "id"):
 		r.node, err = v.unescaped()
 	case field.IsKey(key, "quality"):
-		r.Quality, err = field.ParseQuality(v.text)
+		err = w.ReadQuality(&r.Reading, v.text)
 	case isTimeKey(key):
 		inner.time, inner.badTime = parseTime(v, now)
 	case r.Time == field.NoTime && looksLikeTime(v, now):

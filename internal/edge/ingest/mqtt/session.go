@@ -303,7 +303,7 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 		if errors.Is(cause, os.ErrDeadlineExceeded) {
 			ended = s.came // The end was noticed late.
 		}
-		s.sender.DateWill(ctx, w, ended, s.heard)
+		s.sender.EndWithWill(w, ended)
 		s.decode(w, 0, s.will)
 	}
 	return w.Start(ctx)

@@ -7,6 +7,7 @@ import (
 
 	v5 "github.com/eclipse/paho.golang/packets"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -124,7 +125,7 @@ func TestAGoodbyeEndsNoDoubt(t *testing.T) {
 func TestAConnectionThatOutlastsItsEdgesAbsenceEndsNoOtherDoubt(t *testing.T) {
 	for name, doubt := range map[string]series.Reading{
 		"an import's":            {Mode: series.Doubt},
-		"a dropped name's":       {Mode: series.Doubt, Gateway: series.Misnamed},
+		"a dropped name's":       {Mode: series.Doubt, Gateway: lastvalue.Misnamed},
 		"lost copies'":           series.GoneNotice(0, records.CopiesLost),
 		"another's lost message": {Mode: series.Lost, Gateway: 7},
 	} {
