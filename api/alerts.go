@@ -53,6 +53,8 @@ type Alert struct {
 	Time     Time `json:"time"`               // Of the sample that made the rule true.
 	Raised   Time `json:"raised"`             // When the farm's detector fired.
 	Received Time `json:"received,omitempty"` // When headquarters first had it.
+	// SilentSince, for a silence, is when the last sample arrived, or when the count began afresh after that.
+	SilentSince Time `json:"silent_since,omitempty"`
 
 	// Timing is the least trusted word among the samples that raised it, if Time may be over 2 s from the truth.
 	Timing       string `json:"timing,omitempty"`
@@ -70,6 +72,8 @@ type Alert struct {
 	Ack       *Ack    `json:"ack,omitempty"`        // The first.
 	Notes     []Note  `json:"notes,omitempty"`      // Oldest first.
 	Review    *Review `json:"review,omitempty"`     // Only at headquarters.
+	// EndUnsure says that it has cleared while some of the rule's look-back was missing. If that comes, it may be active again.
+	EndUnsure bool `json:"end_unsure,omitempty"`
 	// WaitsForFarm says that an acknowledgement, a clear or a request for a snapshot, made at headquarters, has not reached the farm.
 	WaitsForFarm bool `json:"waits_for_farm,omitempty"`
 

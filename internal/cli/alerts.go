@@ -155,6 +155,9 @@ func status(a *api.Alert) string {
 	if a.Timing != "" {
 		words += ", time: " + a.Timing
 	}
+	if a.EndUnsure {
+		words += ", end unsure"
+	}
 	if a.Active && a.Unchecked {
 		words += ", unchecked"
 	}

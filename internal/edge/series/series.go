@@ -38,6 +38,8 @@ type Stretch struct {
 	// time at which a sensor was heard from, with values that mean nothing.
 	Heard      []byte
 	HeardApart bool
+	// Early is where samples count as heard later than they arrived. A source stage sets it.
+	Early Earlies `cbor:",omitempty"`
 	// Derived is set if the stretch is of a derived channel. Its holes are then there.
 	Derived *Derivation `cbor:",omitempty"`
 }

@@ -26,6 +26,7 @@ type pushExtra struct {
 	Heard      []byte
 	HeardApart bool
 	Caveats    records.Caveats
+	Early      series.Earlies
 }
 
 var le = binary.LittleEndian
@@ -37,8 +38,8 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
 	dst = append(dst, p.Runs...)
-	if len(p.Holes)+len(p.Caveats) > 0 || p.HeardApart {
-		dst = append(dst, records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats})...)
+	if len(p.Holes)+len(p.Caveats)+len(p.Early) > 0 || p.HeardApart {
+		dst = append(dst, records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, Early: p.Early})...)
 	}
 	return dst
 }
@@ -59,7 +60,7 @@ func parsePush(body []byte) (p Push, ok bool) {
 	}
 	var extra pushExtra
 	err := records.Unmarshal(body[end:], &extra)
-	p.Holes, p.Heard, p.HeardApart, p.Caveats = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats
+	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.Early = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.Early
 	return p, err == nil
 }
 

@@ -48,7 +48,7 @@ func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
 		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
-		Losses: a.Losses, Heard: a.Heard, Timing: a.Timing,
+		Losses: a.Losses, Heard: a.Heard, SilentSince: a.SilentSince, EndUnsure: a.EndUnsure, Timing: a.Timing,
 	}
 }
 
@@ -56,6 +56,9 @@ func (a *Alert) Finding() Finding {
 func (a *Alert) Differs(f *Finding) bool {
 	if f.Standing == records.Withdrawn {
 		return a.Standing != records.Withdrawn
+	}
+	if a.Ended != 0 && a.ClearedBy == "" && a.EndUnsure != f.EndUnsure {
+		return true
 	}
 	active := a.Cleared == 0
 	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
@@ -79,6 +82,7 @@ func Splice(spans, others sample.Spans, within sample.Span) sample.Spans {
 func (a *Alert) take(f *Finding, now sample.Time) {
 	a.Standing, a.StandingReason = f.Standing, f.reason()
 	if f.Standing == records.Withdrawn {
+		a.EndUnsure = false
 		if a.Cleared == 0 {
 			a.Cleared, a.ClearedBy, a.Unchecked = max(now, a.Time), withdrawal, false
 		}
@@ -87,7 +91,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
 	a.Timing = f.Timing
 	a.Heard = max(a.Heard, f.Heard)
-	a.Ended, a.Unchecked, a.Waited = f.Ended, f.Unchecked, f.Waited
+	a.Ended, a.EndUnsure, a.Unchecked, a.Waited = f.Ended, f.EndUnsure, f.Unchecked, f.Waited
 	a.showEnd()
 }
 
@@ -113,6 +117,7 @@ func (a *Alert) showEnd() {
 		a.Cleared, a.ClearedBy = a.Ended, ""
 	}
 	a.Unchecked = a.Unchecked && a.Cleared == 0
+	a.EndUnsure = a.EndUnsure && a.Cleared != 0 && a.ClearedBy == ""
 }
 
 func (a *applier) update(id records.AlertID, change func(*Alert)) {

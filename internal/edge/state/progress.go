@@ -70,6 +70,9 @@ type Finding struct {
 	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
 	// Losses is what the farm had lost of its look-back, hole by hole. Without may name several as one.
 	Losses []Loss `cbor:"15,keyasint,omitempty"`
+	// These are the record's.
+	SilentSince sample.Time `cbor:"17,keyasint,omitempty"`
+	EndUnsure   bool        `cbor:"18,keyasint,omitempty"`
 	// Heard, for a silence, is the hearing from which it counts, if it counts from one.
 	Heard  sample.Time         `cbor:"16,keyasint,omitempty"`
 	Timing records.AlertTiming `cbor:"23,keyasint,omitzero"`
@@ -86,7 +89,7 @@ type Loss struct {
 // Alert returns the alert that a finding raises, as yet with no snapshot.
 func (f *Finding) Alert(farm int, rule *records.Rule, dataFrom sample.Time) records.Alert {
 	return records.Alert{
-		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: f.Key, Severity: f.Severity, Time: f.Time, Value: f.Value,
+		Farm: farm, Rule: rule.ID, Version: rule.Version, Key: f.Key, Severity: f.Severity, Time: f.Time, Value: f.Value, SilentSince: f.SilentSince,
 		Raised: f.Found, DataFrom: dataFrom, Standing: f.Standing, StandingReason: f.reason(), Without: f.Without, Timing: f.Timing,
 	}
 }

@@ -57,6 +57,8 @@ type Alert struct {
 	Lead          sample.Time `cbor:",omitempty"` // For plan.ReachBack: what its farm's cut asked for.
 	Snapshot      string      `cbor:",omitempty"` // Empty only until the ledger commits the alert.
 	ByHand        *ByHand     `cbor:",omitempty"` // Set if it is no alert, but a request for a snapshot.
+	// SilentSince, for a silence, is when its last sample arrived, or when its count began afresh after that.
+	SilentSince sample.Time `cbor:",omitempty"`
 	// Twin says that a cut-off edge had raised the same key at the same time, under a version that was no longer in force.
 	Twin bool `cbor:",omitempty"`
 	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.
@@ -75,6 +77,8 @@ type Alert struct {
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"` // The earliest.
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
+	// EndUnsure says that it has cleared while input that could take that back was missing, and may yet come.
+	EndUnsure bool `cbor:",omitempty"`
 	// Checking says that a snapshot by hand is of a time so old that late samples may not have reached headquarters.
 	// Its first record waits until the farm has compared what headquarters has with its logs.
 	Checking bool     `cbor:",omitempty"`

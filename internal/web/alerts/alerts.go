@@ -50,7 +50,7 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: s.isShelved(a),
 		Snapshot: a.Snapshot, State: a.ShownState(), WaitsForFarm: a.WaitsForFarm,
 		Standing: string(a.Stands()), StandingReason: a.StandingReason, Without: SkipsOf(a.Without),
-		Review: reviewOf(a.Review),
+		Review: reviewOf(a.Review), SilentSince: api.Time(a.SilentSince), EndUnsure: a.EndUnsure,
 	}
 	if out.Timing = string(a.Timing.Timing); out.Timing != "" {
 		out.TimingReason = "Some of its samples " + api.TimingWords(out.Timing, int64(a.Timing.Lag)) + "."

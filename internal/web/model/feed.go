@@ -94,16 +94,16 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 
 // handling is what an "updated" event tells of.
 type handling struct {
-	acked, unchecked, shelved, waitsForFarm bool
-	standing                                records.Standing
-	reason                                  string
-	review                                  Review
-	valueBits                               uint64
-	remarks                                 int
+	acked, unchecked, endUnsure, shelved, waitsForFarm bool
+	standing                                           records.Standing
+	reason                                             string
+	review                                             Review
+	valueBits                                          uint64
+	remarks                                            int
 }
 
 func handlingOf(a *Alert) handling {
-	return handling{a.Ack != nil, a.Unchecked, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
+	return handling{a.Ack != nil, a.Unchecked, a.EndUnsure, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
 }
 
 // Update announces as updated the alerts that read returns. One that was published meanwhile

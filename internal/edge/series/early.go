@@ -1,0 +1,39 @@
+package series
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Early is a span whose samples arrived before their times, as those of a clock that is slightly fast do.
+type Early struct {
+	_       struct{} `cbor:",toarray"`
+	Span    sample.Span
+	Arrived sample.Time
+}
+
+// Earlies is a list of those, by rising start.
+type Earlies []Early
+
+// Note adds an entry, if it came over Timely before its time.
+func (list Earlies) Note(e *log.Entry) Earlies {
+	if e.Flags&(log.Carry|log.Void) != 0 || e.Span.To-Timely <= e.Arrived {
+		return list
+	}
+	i, _ := slices.BinarySearchFunc(list, e.Span.From, func(early Early, from sample.Time) int { return cmp.Compare(early.Span.From, from) })
+	return slices.Insert(list, i, Early{Span: e.Span, Arrived: e.Arrived})
+}
+
+// Take returns the parts that lie in a span, and drops all that end by its end.
+func (list *Earlies) Take(span sample.Span) (parts Earlies) {
+	*list = slices.DeleteFunc(*list, func(early Early) bool {
+		if part := early.Span.Clip(span); !part.Empty() {
+			parts = append(parts, Early{Span: part, Arrived: early.Arrived})
+		}
+		return early.Span.To <= span.To
+	})
+	return parts
+}
