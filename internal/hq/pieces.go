@@ -195,7 +195,7 @@ func (s *session) check(up *records.Up) error {
 	var renewed []records.Piece
 	err := s.hq.cpu.Do(s.ctx, claim, func() error {
 		match, err := assemble.Compare(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
-		match.Noted = match.Noted || slices.ContainsFunc(up.Notes, records.Gap.ChangesHoles)
+		match.Noted = match.Noted || !match.SaysTheSame(up.Notes) || slices.ContainsFunc(up.Notes, records.Gap.ChangesHoles)
 		switch {
 		case err != nil:
 			return err

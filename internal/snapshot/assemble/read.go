@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // ErrNoStream reports a stream that is not in the alert's scope.
@@ -170,6 +171,8 @@ type Match struct {
 	// Noted says that some of the span is noted as some sensors' silence. A late sample beyond it may have shown that to be none.
 	Noted bool
 	Runs  []byte
+
+	unsure records.Caveats
 }
 
 // Compare reads a group's span, and compares it with a digest.
@@ -182,5 +185,5 @@ func Compare(source Source, place Place, span sample.Span, digest uint64) (Match
 	if errors.Is(err, ErrDamaged) {
 		return Match{}, nil
 	}
-	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span) || track.named.hasSilence(span), Runs: runs}, err
+	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span) || track.named.hasSilence(span), Runs: runs, unsure: track.unsureIn(span)}, err
 }

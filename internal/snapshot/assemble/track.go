@@ -254,6 +254,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 			sheet.Holes = append(sheet.Holes, t.flaws[i])
 		}
 	}
+	sheet.Holes = append(sheet.Holes, t.quietHoles(place, span)...)
 	t.remark(sheet, place, span)
 	if t.filled.Covers(span) {
 		return
