@@ -96,14 +96,14 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, c caveat
 	if f.origin == absent || want.Standing == records.Withdrawn {
 		return want, final
 	}
-	want.Slot, want.Ended, want.Unchecked, want.Waited = t.slot, f.Ended, f.Unchecked, f.Waited
+	want.Slot, want.Ended, want.EndUnsure, want.Unchecked, want.Waited = t.slot, f.Ended, f.EndUnsure, f.Unchecked, f.Waited
 	if have != nil && t.trails(have) {
 		want.Unchecked, want.Waited, final = have.Unchecked, have.Waited, false
 	}
 	want = farm.Within(want, have)
 	reopens := have != nil && have.Ended != 0 && want.Ended == 0
 	if reopens && (have.Ended > t.front.done || t.outdated(t.bearsOn(have.Ended, have.Ended))) {
-		want.Ended, want.Unchecked = have.Ended, false // The run that saw it end may yet prove right.
+		want.Ended, want.EndUnsure, want.Unchecked = have.Ended, have.EndUnsure, false // The run that saw it end may yet prove right.
 		return want, false
 	}
 	if f.Ended != 0 && t.seemsActive(f, have) && !t.mayEnd(farm, f) {

@@ -52,6 +52,21 @@ func (t *task) hasSuccessor(farm *state.State, f *finding) bool {
 	return false
 }
 
+// mayReopen reports whether input that may yet come could take back an alert's end. An end rests on a whole
+// clear time of samples, so only a window or a count that reaches into a hole can be overturned.
+func (r *run) mayReopen(f *finding, ended sample.Time) bool {
+	if len(r.holes) == 0 || r.testsOnlySilence() {
+		return false
+	}
+	c, counted := r.condition(), sample.Time(0)
+	for _, test := range c.Tests {
+		counted = max(counted, test.Within)
+	}
+	bearing := c.Ending(sample.Span{From: f.Time, To: ended})
+	bearing.From = max(bearing.From, ended-c.Clear.For-counted-c.LookBack())
+	return r.holes.through(bearing, func(hole series.Hole) bool { return r.givesUp(hole) != 0 }) != 0
+}
+
 func (s *spec) testsOnlySilence() bool {
 	isOther := func(test plan.Test) bool { return test.Check != plan.Silent }
 	return !slices.ContainsFunc(s.condition().Tests, isOther) && len(s.condition().While) == 0

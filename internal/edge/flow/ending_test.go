@@ -71,3 +71,52 @@ func TestAClearFollowsItsAlertWhileALaterCodeIsLatched(t *testing.T) {
 		f.wantTime("the alert in its place was cleared", f.alerts()[2].Cleared, f.at(20))
 	})
 }
+
+// The gateway keeps some seconds to itself, with three more excursions in them or none. Until they come, both look alike.
+func TestAnEndThatLateInputMayTakeBackSaysSo(t *testing.T) {
+	for _, flaps := range []bool{false, true} {
+		story(t, "read nacelle temp | alert if above 70 3 times in 60s", func(f *farm) {
+			for at := sample.Time(10); at < 19; at += 3 {
+				if f.heatUp(1, at, at+1); flaps {
+					f.heatUp(1, at+40, at+41)
+				}
+			}
+			f.cutOff(1, 49, 59)
+			f.runUntil(90)
+			if alert := f.want(life{confirmed})[0]; alert.Cleared == 0 || !alert.EndUnsure {
+				t.Errorf("before the backlog it is %+v", alert.Alert)
+			}
+			f.replay(1, 49, 59)
+			f.runUntil(95)
+			if alert := f.want(life{confirmed})[0]; (alert.Cleared == 0) != flaps || alert.EndUnsure {
+				t.Errorf("after the backlog it is %+v", alert.Alert)
+			}
+		})
+	}
+}
+
+func TestAnEndThatRestsOnWholeInputIsSure(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 15)
+		f.cutOff(1, 14, 20)
+		f.runUntil(40)
+		if alert := f.want(life{confirmed})[0]; alert.Cleared == 0 || alert.EndUnsure {
+			t.Errorf("it is %+v", alert.Alert)
+		}
+	})
+}
+
+// Both copies go out of reach, and the gateway brings a part back. The mean of that part passes the limit sooner.
+func TestPartOfAnEpisodesInputRaisesNoSecondAlert(t *testing.T) {
+	story(t, "read nacelle temp | rolling mean 10s | alert if above 70", func(f *farm) {
+		f.heatUp(1, 20, 40)
+		f.runUntil(80)
+		away := func(from, to sample.Time) series.Hole {
+			return series.Hole{Span: f.span(from, to), Reason: records.EdgesAway, Open: true}
+		}
+		f.lack(1, away(0, 19), away(25, 70))
+		f.list(1, 19, 25)
+		f.runUntil(100)
+		f.want(life{confirmed})
+	})
+}

@@ -126,13 +126,32 @@ func (r *run) passStart(believed *finding) {
 	displaced := last != nil && last.Unproven && believed.belief == asWhole
 	lacking := r.lacksCauseThrough(believed)
 	knowsEnough := lacking == 0 || r.hasAllThatRaised(believed)
+	if found {
+		last.belief = believed.belief
+	}
 	if found || believed.belief == asGuess || knowsEnough && !displaced || r.repeats(believed, last) {
 		return
 	}
-	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time}
-	f.Ended, f.Unchecked, f.Waited, f.Unproven = 0, false, nil, true
+	r.dropForerunners(believed)
+	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief}
+	f.Ended, f.EndUnsure, f.Unchecked, f.Waited, f.Unproven = 0, false, false, nil, true
 	r.raise(f)
 	r.stages.Begin(r.episode(f.Key), max(r.done, lacking))
+}
+
+// dropForerunners takes back what the run has raised, on a part of the input, for the episode of an alert that was confirmed on all of it.
+func (r *run) dropForerunners(believed *finding) {
+	if believed.belief < asConfirmed || len(believed.Losses) > 0 || r.testsCodes() || len(believed.Missing) > 0 {
+		return
+	}
+	r.open[believed.Key] = slices.DeleteFunc(r.open[believed.Key], func(f *finding) bool {
+		isOwn := f.origin == raisedHere && !f.Unproven && f.Time > r.since
+		isForerunner := isOwn && f.belief < asConfirmed && f.lost && f.Severity == believed.Severity
+		if isForerunner {
+			f.origin, r.changed[f.id] = absent, f
+		}
+		return isForerunner
+	})
 }
 
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
@@ -153,6 +172,9 @@ func (r *run) passHearing(believed *finding) { r.stages.Excuse(believed.Key) }
 func (r *run) passEnd(believed *finding) {
 	last := r.last(believed.Key)
 	if last != nil && last.id == believed.id && r.lacksCauseThrough(believed) != 0 {
+		for _, f := range r.open[believed.Key] {
+			f.EndUnsure = believed.EndUnsure
+		}
 		r.end(believed.Key)
 		r.recovered[believed.Key] = r.done
 	}

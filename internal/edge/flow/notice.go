@@ -122,7 +122,7 @@ func (t *task) notices(farm *state.State, led bool, steady, wait sample.Time) (n
 			continue
 		}
 		ended := t.endOf(f, led)
-		if ended != 0 && !t.mayShowEnd(ended, now) {
+		if ended != 0 && (f.EndUnsure || !t.mayShowEnd(ended, now)) {
 			ended, more = 0, true
 		}
 		if !isNew && ended == 0 {

@@ -124,7 +124,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 // takeOn has the run follow the episode of an alert that it has not raised.
 func (r *run) takeOn(f *finding) {
 	own := *f
-	own.Ended = 0
+	own.Ended, own.EndUnsure = 0, false
 	if len(f.Waited) > 0 {
 		own.setWaiting(r.since, f.WaitedAt(r.since))
 	}
@@ -195,6 +195,9 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 		r.heardLate = max(r.heardLate, span.To)
 	}
 	eachRun(stretch.Hearings(), span, g.Turbine, r.stages.Hear)
+	for _, early := range stretch.Early {
+		r.stages.HearEarly(g, early.Span.Clip(span), early.Arrived)
+	}
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
 	}
@@ -270,7 +273,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	for _, f := range r.open[e.Key] {
 		unchecked := e.Type == stage.Unchecked
 		if e.Type == stage.Cleared {
-			f.Ended = e.Time
+			f.Ended, f.EndUnsure = e.Time, r.mayReopen(f, e.Time)
 		} else if f.Unchecked == unchecked {
 			continue
 		}
@@ -287,7 +290,8 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 		return raised
 	}
 	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), origin: raisedHere, restless: e.Restless, Finding: state.Finding{
-		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing), Heard: e.Heard,
+		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
+		Heard: e.Heard, SilentSince: e.Since,
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}

@@ -67,7 +67,7 @@ func (r *run) passWait(believed *finding) {
 
 // goOnAs takes what became of an alert after some time from another finding of it.
 func (f *finding) goOnAs(other *state.Finding, after sample.Time) {
-	f.Ended, f.Unchecked = other.Ended, other.Unchecked
+	f.Ended, f.EndUnsure, f.Unchecked = other.Ended, other.EndUnsure, other.Unchecked
 	f.Waited = state.Splice(f.Waited, other.Waited, sample.Span{From: after, To: sample.Forever})
 }
 

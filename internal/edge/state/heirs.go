@@ -92,7 +92,7 @@ func (s *State) Within(f Finding, have *Alert) Finding {
 	t, said := s.Tasks[f.Slot], f
 	if have != nil && have.Slot != f.Slot {
 		f = have.Finding()
-		f.Slot, f.Ended, f.Unchecked = said.Slot, said.Ended, said.Unchecked
+		f.Slot, f.Ended, f.EndUnsure, f.Unchecked = said.Slot, said.Ended, said.EndUnsure, said.Unchecked
 	}
 	if have != nil {
 		f.Waited = Splice(have.Waited, said.Waited, sample.Span{From: t.Began, To: t.Span.To})
@@ -102,7 +102,7 @@ func (s *State) Within(f Finding, have *Alert) Finding {
 	}
 	f.Ended = 0
 	if have != nil && have.Ended > t.Span.To {
-		f.Ended = have.Ended
+		f.Ended, f.EndUnsure = have.Ended, have.EndUnsure
 	}
 	if have != nil {
 		f.Unchecked = have.Unchecked

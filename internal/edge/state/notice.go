@@ -18,6 +18,7 @@ type Notice struct {
 // NoticeOf makes a notice again from the alert that it showed.
 func NoticeOf(a *records.Alert) Notice {
 	f := Finding{Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Ended: a.Cleared, Standing: a.Standing, Without: a.Without, Timing: a.Timing}
+	f.SilentSince = a.SilentSince
 	n := Notice{Finding: f, Alert: *a}
 	if a.Snapshot != "" {
 		n.Committed = new(*a)
