@@ -46,7 +46,7 @@ func TestCSV(t *testing.T) {
 	}
 	wantIn(t, f.text(readmeFile), "PARTIAL", "1 gap")
 	wantIn(t, f.text(missingFile), ",2,3,copies_lost,'=edge7 was down,no\n")
-	wantIn(t, f.text(streamsFile), "farm1.turbine1.kind1.sensor1,1,1,,oil temp,°C,farm1-turbine1-10Hz,591,1,,,,,numbers\n")
+	wantIn(t, f.text(streamsFile), "farm1.turbine1.kind1.sensor1,1,1,,oil temp,°C,farm1-turbine1-10Hz,591,1,,,,,numbers,\n")
 	wantIn(t, j.Name(), "-partial-csv.zip")
 
 	f = unpack(t, j, Options{Format: Excel, DecimalComma: true})
