@@ -61,17 +61,25 @@ func (c *checker) struck(farm int, span sample.Span, sort func(record.Fault) boo
 }
 
 // twoDown returns the times at which at least two of a farm's machines had a fault of some sort.
-func (c *checker) twoDown(farm int, sort func(record.Fault) bool) (two sample.Spans) {
-	var one sample.Spans
+func (c *checker) twoDown(farm int, sort func(record.Fault) bool) sample.Spans {
+	return c.downAtOnce(farm, 2, sort)
+}
+
+// downAtOnce is twoDown for any number of machines.
+func (c *checker) downAtOnce(farm, machines int, sort func(record.Fault) bool) sample.Spans {
+	atLeast := make([]sample.Spans, machines+1)
+	atLeast[0] = sample.Spans{{To: sample.Forever}}
 	for _, f := range c.rec.Faults {
 		if f.Farm != farm || !sort(f) {
 			continue
 		}
 		for range f.Nodes {
-			one, two = one.Add(lasted(f)), two.Union(one.Clip(lasted(f)))
+			for n := machines; n > 0; n-- {
+				atLeast[n] = atLeast[n].Union(atLeast[n-1].Clip(lasted(f)))
+			}
 		}
 	}
-	return two
+	return atLeast[machines]
 }
 
 // scripted returns the times at which a turbine had events of some types, for a kind's sensors.

@@ -107,6 +107,16 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 			f.fault(story.Kill, 1, 10*second, 0)
 			f.blame("edges_away")
 		}},
+		{"a lost link where only the quorum is", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.fault(story.Kill, 2, second, 0)
+			f.Run.Ended = f.Run.Ended.Add(time.Minute)
+			f.blame("farm_unreachable")
+		}},
+		{"no quorum with two edges of five dead", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) {
+			f.fault(story.Kill, 2, second, 0)
+			f.Run.Story.Edges = 5
+			f.blame("no_quorum")
+		}},
 		{"a value that differs for good", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("value_mismatch") }},
 		{"a full hold with no limit set", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("hold_full") }},
 		{"data that never crosses", promise.PartialIsTrue, "nothing in the run makes true", func(f forgery) { f.blame("not_arrived") }},
@@ -272,6 +282,10 @@ func TestWhatAFaultExcusesIsNoViolation(t *testing.T) {
 		"an alert whose only copy died with its source": func(f forgery) { f.missInBlackout("lone", 1900*milli) },
 		"a provisional alert that is confirmed":         func(f forgery) { f.sightings("lone")[0].Alert.Standing = api.Provisional },
 		"an all-clear before a machine can know better": func(f forgery) { f.allClearWhileCutOff(3 * second) },
+		"no quorum with two edges of three dead": func(f forgery) {
+			f.fault(story.Kill, 2, 15*second, 0)
+			f.blame("no_quorum")
+		},
 		"lost copies with two edges dead": func(f forgery) {
 			f.fault(story.Kill, 2, 15*second, 0)
 			f.blame("copies_lost")

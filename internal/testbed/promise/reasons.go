@@ -100,12 +100,23 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "not_arrived":
 		return onItsWay
 	case "no_quorum":
-		return onItsWay && c.twoDown(farm, stopsMachine).Meets(sofar)
+		return onItsWay && c.downAtOnce(farm, (c.rec.Story.Edges+1)/2, stopsMachine).Meets(sofar)
 	case "farm_unreachable":
-		return onItsWay && (c.struck(farm, sofar, disconnects) || c.twoDown(farm, stopsMachine).Meets(sofar))
+		return onItsWay && (c.struck(farm, sofar, disconnects) || c.mayHaveNoVoice(farm, sofar.To))
 	}
 	// No scenario damages a disk or fills an outbox.
 	return false
+}
+
+// unledAfter is how long an edge is without a leader before it tells headquarters so.
+const unledAfter = 30 * second
+
+// mayHaveNoVoice reports whether, with its link up, no edge may be speaking for a farm at some time:
+// all were lately down, or the time in which two were has only just begun or ended.
+func (c *checker) mayHaveNoVoice(farm int, at sample.Time) bool {
+	lately := sample.Span{From: at - unledAfter - reconnect, To: at}
+	return c.downAtOnce(farm, c.rec.Story.Edges, stopsMachine).Meets(lately) ||
+		slices.ContainsFunc(c.twoDown(farm, stopsMachine), func(down sample.Span) bool { return lately.Has(down.From) || lately.Has(down.To) })
 }
 
 // lookAgain is the longest that a farm leaves an open gap without looking at it.
