@@ -59,15 +59,28 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		}
 		return false
 	})
+	for i := range strays {
+		strays[i].Span.From -= closingOf(table, &strays[i])
+	}
 	return strays, audited
 }
 
+// closingOf returns how long before its own span a stray may have closed what seemed a silence.
+func closingOf(table *route.Table, stray *state.Late) (longest sample.Time) {
+	for kind := range stray.Kinds.All() {
+		if stray.Field && int(kind) < len(table.Catalog.Kinds) {
+			longest = max(longest, table.Shape(sample.Group{Turbine: stray.Turbine, Kind: kind}).Closing())
+		}
+	}
+	return longest
+}
+
 func (h *held) asStray() state.Late {
-	return state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true}
+	return state.Late{Turbine: h.turbine, Kinds: h.kinds, Span: h.span, Replaces: true, Stray: true, Field: h.isField}
 }
 
 func strayOf(e *log.Entry) state.Late {
-	return state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(e), Replaces: true, Stray: true}
+	return state.Late{Turbine: e.Turbine, Kinds: e.Kinds, Span: reach(e), Replaces: true, Stray: true, Field: e.Form == log.Field}
 }
 
 // inOrder reports whether an entry was first logged by an edge that has been its rightful primary ever since.
@@ -111,7 +124,7 @@ func AddLate(list []state.Late, late state.Late) []state.Late {
 	for i := range list {
 		have := &list[i]
 		if have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray && !have.Span.Clip(near).Empty() {
-			have.Kinds, have.Span = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span)
+			have.Kinds, have.Span, have.Field = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span), have.Field || late.Field
 			return list
 		}
 	}

@@ -29,6 +29,7 @@ type held struct {
 	turbine  int
 	kinds    sample.Kinds
 	span     sample.Span
+	isField  bool
 	hurried  bool
 	content  content
 
@@ -86,7 +87,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 		return
 	}
 	h := &held{
-		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), content: contentOf(e),
+		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), isField: e.Form == log.Field, content: contentOf(e),
 		hurried: paceOf(e) == mesh.Now, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}

@@ -233,6 +233,9 @@ func TestAnEntryOnOneDiskIsListedAgainOnceOthersCanReadIt(t *testing.T) {
 		if isRead(s) {
 			t.Fatal("the new primary could read it already")
 		}
+		if f.machines["a"].Keeper.HurrySync(sample.Group{Turbine: 1, Kind: edgetest.NacelleTemp}, s.Span) == nil {
+			t.Error("a piece could leave with it")
+		}
 
 		f.world.Heal()
 		time.Sleep(15 * time.Second)
@@ -350,6 +353,24 @@ func TestAReadThatComesBeforeTheRoutingWaitsForIt(t *testing.T) {
 		query := log.Query{Turbine: 1, Kinds: sample.KindsOf(edgetest.NacelleTemp), Span: sample.Span{To: sample.Forever}}
 		if had := f.machines["a"].Keeper.Gather(f.t.Context(), query); had.Blind() {
 			t.Errorf("it could not ask %v", had.Away)
+		}
+	})
+}
+
+// A reader that came between the sample before and this one may have found its sensor silent.
+func TestAFieldStrayIsLateFromWhereASilenceMayHaveBegun(t *testing.T) {
+	story(t, func(f *farm) {
+		f.Evict("a")
+		f.route("b", "c")
+		at := sample.Now()
+		e := log.Entry{Turbine: 1, Form: log.Field, Arrived: at, Span: sample.Span{From: at - 1, To: at}, Kinds: sample.KindsOf(edgetest.NacelleTemp)}
+		e.Data = log.AppendSection(nil, edgetest.NacelleTemp, series.AppendReadings(nil, []series.Reading{{Time: at}}))
+		if err := f.machines["a"].Keeper.Keep(f.t.Context(), e, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		if strays := f.audit("a"); len(strays) != 1 || !strays[0].Span.Has(at-edgetest.Period) {
+			t.Errorf("the strays are %+v", strays)
 		}
 	})
 }

@@ -1,8 +1,11 @@
 package keep
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // loneStrays is the entries that may never have had a second disk.
@@ -20,6 +23,13 @@ type loneStrays struct {
 func (l *loneStrays) add(h *held) {
 	l.abandoned = AddLate(l.abandoned, h.asStray())
 	l.suspect(h.stamp, h.stamp)
+}
+
+// has reports whether entries of a group in a span have found no second disk, and no census has copied them.
+func (l *loneStrays) has(g sample.Group, span sample.Span) bool {
+	return slices.ContainsFunc(l.abandoned, func(late state.Late) bool {
+		return late.Turbine == g.Turbine && late.Kinds.Has(g.Kind) && !late.Span.Clip(span).Empty()
+	})
 }
 
 func (l *loneStrays) suspect(from, through log.Stamp) {

@@ -107,14 +107,17 @@ func (k *Keeper) standbysOf(turbines []int) (standbys []string) {
 	return standbys
 }
 
-// HurrySync returns nil if two disks have a group's entries in a span, or if this edge's has stalled or they have
-// found no second. Otherwise it returns a channel that is closed when the last of them has settled. The first time
+// HurrySync returns nil if two disks have a group's entries in a span, or if no second has room for them.
+// Otherwise it returns a channel that is closed, if ever, when the last of them has settled. The first time
 // that an entry is asked for, both its disks are told to sync at once.
 func (k *Keeper) HurrySync(g sample.Group, span sample.Span) (settled <-chan struct{}) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.audit.lone.has(g, span) && !k.count.stuck {
+		return make(chan struct{}) // They wait for a census.
+	}
 	entries := k.unsettled[g.Turbine]
-	if entries == nil || k.log.Stalled() {
+	if entries == nil {
 		return nil
 	}
 	var standbys []string

@@ -2,6 +2,7 @@ package source
 
 import (
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -21,6 +22,9 @@ func (s *Stages) annotate(piece *records.Piece) {
 	unlisted := widened(table.Unlisted(piece.Group), shape)
 	excuse(piece, unlisted, records.NotInCatalogue)
 	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
+	var unrecorded sample.Spans // Releases before 0.3.0 kept no imports, nor that a ledger was begun again.
+	s.Ledger.Read(func(farm *state.State) { unrecorded = unrecorded.Add(sample.Span{To: farm.LevelledAt}) })
+	excuse(piece, unrecorded, records.ReasonUnknown)
 	if shape.OnChange || len(piece.Data) == 0 {
 		return
 	}

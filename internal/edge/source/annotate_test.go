@@ -3,12 +3,13 @@ package source_test
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-func TestASilenceWhileTheFarmWasDeafIsNotTheSources(t *testing.T) {
-	for _, want := range []records.Reason{records.SourceSilent, records.FarmDown} {
+func TestASilenceIsTheSourcesOnlyIfTheFarmKnowsNoOtherCause(t *testing.T) {
+	for _, want := range []records.Reason{records.SourceSilent, records.FarmDown, records.ReasonUnknown} {
 		story(t, func(f *farm) {
 			f.stream(0, 40)
 			f.raise()
@@ -16,6 +17,9 @@ func TestASilenceWhileTheFarmWasDeafIsNotTheSources(t *testing.T) {
 			table := f.Table("c")
 			if want == records.FarmDown {
 				table.Deaf = sample.Spans{f.span(40, 55)}
+			}
+			if want == records.ReasonUnknown {
+				f.Read(func(s *state.State) { s.LevelledAt = f.at(55) })
 			}
 			f.stages["c"].SetTable(table)
 			f.stream(55, 75)

@@ -90,7 +90,8 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 		return pullReply{}, err
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
-	c.sortNotes(&piece)
+	c.dropPlainSilences(&piece)
+	piece.Gaps = append(piece.Gaps, s.neighbourNotes(ctx, c, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:

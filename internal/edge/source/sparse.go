@@ -30,8 +30,8 @@ func silenceNotes(stretch *series.Stretch, span sample.Span) (notes []records.Ga
 	return notes
 }
 
-// sortNotes leaves out the notes of silences that are long enough for headquarters to see.
-func (c *channel) sortNotes(piece *records.Piece) {
+// dropPlainSilences leaves out the notes of silences that are long enough for headquarters to see.
+func (c *channel) dropPlainSilences(piece *records.Piece) {
 	const longestHoldUp = 2 * sample.Second
 	piece.Gaps = slices.DeleteFunc(piece.Gaps, func(g records.Gap) bool {
 		_, _, reason, _ := g.Sensors()

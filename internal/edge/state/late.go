@@ -20,6 +20,8 @@ type Late struct {
 	Replaces bool `cbor:",omitempty"`
 	// Stray says that the groups' source stages may not have them.
 	Stray bool `cbor:",omitempty"`
+	// Field says that some strays have no numbers. Only their own edge needs that.
+	Field bool `cbor:"-"`
 	// Slot, if set, is the only task that must judge the span again. No samples have changed.
 	Slot *Slot `cbor:",omitempty"`
 	// Deaf says the same of every task that tests for silence.

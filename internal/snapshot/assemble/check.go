@@ -58,6 +58,7 @@ func (t *Track) check(place Place, want shape) {
 			holes = append(holes, unknownHoles(told.silent.Minus(told.gaps), holes)...)
 		} else {
 			holes = append(holes, t.sparseHoles(l.Stretches, want, holes, told.silent)...)
+			doubtTrickles(holes, l.Stretches, told.judged)
 		}
 		holes = blame(blame(holes, t.yetToBeAdded(l.First)), t.notes)
 		if want.onChange {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -72,5 +73,18 @@ func TestRoundedTimesAreNoSilenceUnlessTheFarmNotesOne(t *testing.T) {
 	piece.Gaps = append(piece.Gaps, records.NoteOn(0, 1, sample.Span{From: rows[i].time + 70*ms, To: rows[i].time + 130*ms}, records.Silent))
 	if p := assembled(t, l.Scope, store{l.place: {piece}}); len(p.Missing) != 1 || p.Missing[0].Streams != 1 {
 		t.Errorf("with a note, it lacks %d spans", len(p.Missing))
+	}
+}
+
+// Releases before 0.3.0 noted no rate, and an import may since have raised it.
+func TestASlowSensorIsBlamedOnlyWhereItsDeclaredRateIsKnown(t *testing.T) {
+	l := newLone(t, false)
+	for want, notes := range map[records.Reason][]records.Gap{records.ReasonUnknown: nil, records.SourceSilent: {records.RateNote(l.Window, 100*ms)}} {
+		piece := l.piece(l.Window, withoutNumbers(regular(second, l.Window)))
+		piece.Gaps = notes
+		missing := assembled(t, l.Scope, store{l.place: {piece}}).Missing
+		if len(missing) == 0 || slices.ContainsFunc(missing, func(m assemble.Missing) bool { return m.Reason != want }) {
+			t.Errorf("want %s, got %q", want, describe(missing))
+		}
 	}
 }

@@ -53,6 +53,23 @@ func atDeclaredRate(list []stretch, period sample.Time) []stretch {
 	return list
 }
 
+// doubtTrickles takes the blame from a source with no numbers that seems silent on both sides of a sample, where
+// no piece has noted a rate. It may have kept to one that an import has since raised.
+func doubtTrickles(holes []Hole, list []stretch, rated sample.Spans) {
+	if len(holes) < 2 || !slices.ContainsFunc(list, func(s stretch) bool { return unnumbered(s.Incarnation) }) {
+		return
+	}
+	isUnrated := func(h *Hole) bool {
+		return (isSilence(*h) || h.Reason == records.ReasonUnknown) && !rated.Meets(h.Span)
+	}
+	for i := 1; i < len(holes); i++ {
+		if before, after := &holes[i-1], &holes[i]; before.Span.To+1 == after.Span.From && isUnrated(before) && isUnrated(after) {
+			before.Reason, before.Detail = records.ReasonUnknown, Words(records.ReasonUnknown)
+			after.Reason, after.Detail = before.Reason, before.Detail
+		}
+	}
+}
+
 func isSilence(h Hole) bool { return h.Reason == records.SourceSilent }
 
 // silencesIn returns the parts of some holes' silences that lie in some spans, if a sample was due there.
