@@ -59,16 +59,17 @@ type Options struct {
 	Log         *slog.Logger
 	// Gate, if set, is run by the caller.
 	Gate *ingest.Gate
+	// Stalls, if set, is watched by the caller.
+	Stalls *ingest.Stalls
 }
 
 // Inputs is what an edge's field protocols share.
 type Inputs struct {
 	Options
-	// Stalls must be watched while a server runs.
-	Stalls ingest.Stalls
-	index  atomic.Pointer[index]
-	warned atomic.Int64
-	parts  sync.Pool
+	ownStalls ingest.Stalls
+	index     atomic.Pointer[index]
+	warned    atomic.Int64
+	parts     sync.Pool
 	// classic has the gateways that have sent one of OPC Classic's qualities.
 	classic sync.Map
 
@@ -80,7 +81,18 @@ type Inputs struct {
 func New(options Options) *Inputs {
 	in := &Inputs{Options: options, turbines: map[int]*turbine{}}
 	in.parts.New = func() any { return new(Part) }
+	if in.Stalls == nil {
+		in.Stalls = &in.ownStalls
+	}
 	return in
+}
+
+// Watch notices stalls until stop is called, unless the caller of New does.
+func (in *Inputs) Watch(ctx context.Context) (stop func()) {
+	if in.Stalls != &in.ownStalls {
+		return func() {}
+	}
+	return in.Stalls.Watch(ctx)
 }
 
 func (in *Inputs) turbine(id int) *turbine {

@@ -51,7 +51,7 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 			return context.WithValue(ctx, connectionKey{}, &connection{made: sample.Now()})
 		},
 	}
-	defer inputs.Stalls.Watch(ctx)()
+	defer inputs.Watch(ctx)()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(tls.NewListener(netutil.LimitListener(mtls.Sockets(l), maxConnections), config)); !errors.Is(err, http.ErrServerClosed) {
 		inputs.Log.Error("the line protocol server stopped", "error", err)

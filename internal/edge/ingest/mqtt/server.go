@@ -27,7 +27,7 @@ const (
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	connected := &clients{byID: map[clientID]*connection{}}
-	defer inputs.Stalls.Watch(ctx)()
+	defer inputs.Watch(ctx)()
 	mtls.Serve(ctx, netutil.LimitListener(mtls.Sockets(l), maxConnections), func(raw net.Conn) {
 		conn := tls.Server(raw, config)
 		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
