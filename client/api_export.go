@@ -9,11 +9,16 @@ import (
 type ExportOptions struct {
 	Format  string // "csv", "excel", "parquet" or "comtrade".
 	Decimal string // "comma" gives CSV decimal commas, and semicolons between its cells.
+	Full    bool   // A zip also has reviews, notes, and every farm's layout.
 }
 
 // Export returns a zip of the samples, with a manifest. Reading fails if it is cut short.
 func (a *API) Export(ctx context.Context, r SampleRequest, o ExportOptions) (io.ReadCloser, error) {
-	return a.getSamples(ctx, r, "/export", "format", o.Format, "decimal", o.Decimal)
+	var full *bool
+	if o.Full {
+		full = &o.Full
+	}
+	return a.getSamples(ctx, r, "/export", "format", o.Format, "decimal", o.Decimal, "full", full)
 }
 
 // ExportAlerts returns as CSV all the alerts that a search finds, whatever its Limit.

@@ -38,6 +38,7 @@ func exportCommand() *cobra.Command {
 	cmd.Example = "  windsnap export latest --wait --format excel\n  windsnap export SNAPSHOT --format comtrade --component grid\n  windsnap export alerts --since 7d"
 	f.attach(cmd)
 	exportFlags(cmd, &options, "csv", "csv, excel, parquet or comtrade")
+	cmd.Flags().BoolVar(&options.Full, "full", false, "add reviews, notes, and every farm's layout")
 	cmd.AddCommand(exportAlerts())
 	return cmd
 }

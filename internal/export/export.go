@@ -51,6 +51,8 @@ type Job struct {
 	Status  api.Manifest // It describes Picture.
 	Picture *assemble.Picture
 	Streams []assemble.StreamID // Some or all of Picture's, in its order.
+	// Full adds reviews, notes, and the layout of every farm.
+	Full bool
 	// Cores gives a turn for each table. Jobs share them, to leave the machine's other cores free.
 	Cores fair.Share
 }
@@ -67,6 +69,10 @@ func (j *Job) Name() string {
 // Write writes the zip. After an error, what it wrote does not open as one.
 func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	m := &Manifest{Version: Version, Options: j.Options, Manifest: j.Status, Tables: layOut(j.Picture, j.Streams)}
+	cat := j.Picture.Catalog
+	if !j.Full {
+		m.Manifest, cat = withoutNotes(j.Status), ownFarms(cat, j.Picture.Parts)
+	}
 	if m.State = m.state(); j.Picture.Rule != nil {
 		m.Plan = records.Marshal(&j.Picture.Rule.Plan)
 	}
@@ -78,7 +84,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	if len(m.contents().Missing) > 0 {
 		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
 	}
-	if err := front.json(catalogFile, j.Picture.Catalog); err != nil {
+	if err := front.json(catalogFile, cat); err != nil {
 		return err
 	}
 	if err := out.add(front); err != nil {

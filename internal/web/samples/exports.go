@@ -38,6 +38,9 @@ func (s *Server) ExportSnapshot(c *serve.Call) error {
 
 func (s *Server) export(c *serve.Call, p *serve.Params, open func(*export.Job) error) (err error) {
 	job, filter := export.Job{Options: exportOptionsOf(p, export.Formats()...), Status: api.Manifest{Format: 1}}, streamFilterOf(p)
+	if full := p.Flag("full"); full != nil {
+		job.Full = *full
+	}
 	if err := p.Done(); err != nil {
 		return err
 	}

@@ -1,0 +1,48 @@
+package export
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+)
+
+// Exports go to makers and insurers. Unless they are Full, they leave out what only the owner should see.
+
+// withoutNotes returns a status with no review or note.
+func withoutNotes(m api.Manifest) api.Manifest {
+	if m.Picture != nil {
+		m.Picture = new(*m.Picture)
+		m.Picture.Review = nil
+		dropNotes(&m.Picture.Alert)
+	}
+	if m.Snapshot != nil {
+		m.Snapshot = new(*m.Snapshot)
+		m.Snapshot.Review, m.Snapshot.Members = nil, slices.Clone(m.Snapshot.Members)
+		for i := range m.Snapshot.Members {
+			dropNotes(&m.Snapshot.Members[i])
+		}
+	}
+	return m
+}
+
+func dropNotes(a *api.Alert) {
+	a.Review, a.Notes = nil, nil
+	if a.Ack != nil {
+		a.Ack = &api.Ack{By: a.Ack.By, At: a.Ack.At}
+	}
+	if a.ByHand != nil {
+		a.ByHand = new(*a.ByHand)
+		a.ByHand.Note = ""
+	}
+}
+
+// ownFarms returns a catalogue with only the farms of some parts.
+func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
+	cat := *fleet
+	cat.Farms = slices.DeleteFunc(slices.Clone(cat.Farms), func(farm catalog.Farm) bool {
+		return !slices.ContainsFunc(parts, func(p plan.Part) bool { return p.Farm == farm.ID })
+	})
+	return &cat
+}

@@ -1,0 +1,36 @@
+package export
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
+	j := scene(t)
+	cat, p := j.Picture.Catalog, j.Status.Picture
+	cat.Farms = append(cat.Farms, catalog.Farm{ID: 2, Name: "secret farm", Turbines: cat.Farms[0].Turbines})
+	ack := api.Ack{Note: "secret note"}
+	p.Review = &api.Review{Note: "secret review"}
+	p.Alert.Review, p.Alert.Ack, p.Alert.Notes = p.Review, &ack, []api.Note{{Ack: ack}}
+	whole := api.Manifest{Snapshot: &api.Snapshot{Members: []api.Alert{p.Alert}, Review: p.Review}}
+
+	if r := unpack(t, j, Options{Format: CSV}).verify(t); len(r.Problems) > 0 {
+		t.Error(r)
+	}
+	for _, j.Status = range []api.Manifest{j.Status, whole} {
+		for _, j.Full = range []bool{false, true} {
+			var all strings.Builder
+			for _, file := range unpack(t, j, Options{Format: Parquet}) {
+				all.Write(file.Data)
+			}
+			for _, secret := range []string{"secret farm", "secret note", "secret review"} {
+				if has := strings.Contains(all.String(), secret); has != j.Full {
+					t.Errorf("full %v: has %q: %v", j.Full, secret, has)
+				}
+			}
+		}
+	}
+}
