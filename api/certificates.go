@@ -37,3 +37,9 @@ type GatewayRequest struct {
 	Request  []byte `json:"request"`            // PKCS #10, as DER.
 	Replace  bool   `json:"replace,omitempty"`  // Revoke the name's earlier certificate.
 }
+
+// BrowserAuthority is the certificate for browsers to trust. It vouches for no site but Hosts.
+type BrowserAuthority struct {
+	PEM   string   `json:"pem"`
+	Hosts []string `json:"hosts"`
+}

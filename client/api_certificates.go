@@ -38,3 +38,8 @@ func (a *API) AddGateway(ctx context.Context, req api.GatewayRequest) (api.Certi
 func (a *API) RevokeCertificate(ctx context.Context, farm int, name string) error {
 	return a.remove(ctx, fmt.Sprintf("/certificates/%d/", farm), name)
 }
+
+// BrowserAuthority returns the certificate for browsers to trust.
+func (a *API) BrowserAuthority(ctx context.Context) (api.BrowserAuthority, error) {
+	return apiGet[api.BrowserAuthority](ctx, a, "/certificates/browser", nil)
+}

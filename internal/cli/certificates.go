@@ -79,7 +79,7 @@ func certificatesCommand() *cobra.Command {
 	revoke.Flags().IntVar(&farm, "farm", 0, "its farm")
 	revoke.Flags().BoolVar(&atHQ, "hq", false, "it is a headquarters machine")
 	revoke.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")
-	return group("certificates", "Manage the certificates of machines and gateways", gatewayCommand(), revoke,
+	return group("certificates", "Manage the certificates of machines and gateways", gatewayCommand(), browserCommand(), revoke,
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			all, err := s.Certificates(s.Ctx)
 			return s.show(all, err, func() {
@@ -166,4 +166,16 @@ func saveGateway(key *trust.Request, cert api.Certificate, out string) (file, wh
 		err = creds.Save(out)
 	}
 	return trust.NodeFile(out), "its certificate and secret key", err
+}
+
+func browserCommand() *cobra.Command {
+	return Command("browser FILE", "Save a certificate for browsers to trust, which vouches only for the fleet's machines", cobra.ExactArgs(1), func(s *Session) error {
+		authority, err := s.BrowserAuthority(s.Ctx)
+		if err == nil {
+			err = os.WriteFile(s.Args[0], []byte(authority.PEM), 0o644)
+		}
+		return s.show(authority, err, func() {
+			s.say("Saved %s. It vouches for %s.\nSave it again after another machine joins.", s.Args[0], strings.Join(authority.Hosts, ", "))
+		})
+	})
 }

@@ -84,6 +84,7 @@ func (s *Server) routes() []Route {
 		s.v1("POST /codes", api.Admin, s.atHQ(s.enrolment.AddCode)),
 		s.v1("DELETE /codes/{id}", api.Admin, s.atHQ(s.enrolment.RevokeCode)),
 		s.v1("GET /certificates", api.Admin, s.enrolment.ListCertificates),
+		s.v1("GET /certificates/browser", api.Admin, s.atHQ(s.enrolment.BrowserAuthority)),
 		s.v1("POST /certificates", api.Admin, s.atHQ(s.enrolment.AddGatewayCertificate)),
 		s.v1("DELETE /certificates/{farm}/{name}", api.Admin, s.atHQ(s.enrolment.RevokeCertificate)),
 		{"GET /metrics", api.Viewer, s.metrics()},
