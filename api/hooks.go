@@ -37,6 +37,15 @@ type Webhook struct {
 	To   []string `json:"to,omitempty"`
 	// Secret signs each delivery of FormatJSON. It is shown once, when the webhook is added.
 	Secret string `json:"secret,omitempty"`
+	// Failing is listed while messages are not being delivered.
+	Failing []HookFailure `json:"failing,omitempty"`
+}
+
+// HookFailure says since when, and why, a Webhook's messages have not been delivered.
+type HookFailure struct {
+	To     []string `json:"to,omitempty"` // For mail.
+	Since  Time     `json:"since"`
+	Reason string   `json:"reason"`
 }
 
 // HookFilter narrows what a Webhook is told of. A field that is zero selects all.
@@ -53,6 +62,8 @@ type Delivery struct {
 	Text  string `json:"text"`           // One line for a person, which ends in Link.
 	Link  string `json:"link"`           // The page of the first of Alerts, or of the fleet.
 	Farm  int    `json:"farm,omitempty"` // Whose link was lost or restored.
+	// MayBeRepeat says that headquarters was restored, and may have told of these alerts under another ID.
+	MayBeRepeat bool `json:"may_be_repeat,omitempty"`
 	// Count is how many alerts the message stands for, and Partial how many of their
 	// saved snapshots are partial.
 	Count   int `json:"count"`

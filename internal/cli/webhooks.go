@@ -65,6 +65,11 @@ func listWebhooks(s *Session) error {
 			}
 			return []any{h.ID, h.URL, format, strings.Join(h.Events, ", "), filterWords(h.HookFilter)}
 		})
+		for _, h := range hooks {
+			for _, f := range h.Failing {
+				s.say("\n%s is not delivering, since %s: %s", strings.Join(append([]string{h.ID}, f.To...), " to "), when(f.Since), f.Reason)
+			}
+		}
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -67,7 +68,11 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	if v == nil {
 		return model.Fleet{}, errCatchingUp
 	}
-	fleet := model.Fleet{Restored: v.lineage.At}
+	undelivered, err := hook.Undelivered(h.archive, h.Policy().Webhooks)
+	if err != nil {
+		return model.Fleet{}, err
+	}
+	fleet := model.Fleet{Restored: v.lineage.At, Undelivered: undelivered}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {
@@ -76,7 +81,7 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		machine := records.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
-			machine.State, machine.Problems = "live", append(h.problems(), restore.Losses(v.config, v.farms, now)...)
+			machine.State, machine.Problems = "live", slices.Concat(h.problems(), restore.Losses(v.config, v.farms, now), deliveryProblems(undelivered, now))
 			if r != nil {
 				machine.Since = r.Started
 			}

@@ -61,6 +61,9 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	if err != nil {
 		return // It is not ready, and has said so.
 	}
+	if s.HQ != nil {
+		measureWebhooks(m, s.HQ.Policy().Webhooks, fleet.Undelivered)
+	}
 	for i := range fleet.HQ {
 		measureMachine(m, "hq", &fleet.HQ[i])
 	}

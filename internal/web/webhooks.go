@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -24,7 +25,7 @@ const (
 
 // webhookOf leaves out all of the address that could be a secret.
 func webhookOf(w model.Webhook) api.Webhook {
-	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Events, From: w.From, To: w.To}
+	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Hears(), From: w.From, To: w.To}
 	out.Farms, out.Rules = w.Farms, w.Rules
 	if w.Severity != 0 {
 		out.Severity = w.Severity.String()
@@ -35,12 +36,34 @@ func webhookOf(w model.Webhook) api.Webhook {
 	return out
 }
 
-func (s *Server) listWebhooks(*serve.Call) (any, error) {
+func (s *Server) listWebhooks(c *serve.Call) (any, error) {
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
 	hooks := []api.Webhook{}
 	for _, w := range s.HQ.Policy().Webhooks {
-		hooks = append(hooks, webhookOf(w))
+		hook := webhookOf(w)
+		for _, u := range fleet.Undelivered {
+			if u.Webhook == w.ID {
+				hook.Failing = append(hook.Failing, api.HookFailure{To: u.To, Since: api.Time(u.Since), Reason: u.Reason})
+			}
+		}
+		hooks = append(hooks, hook)
 	}
 	return hooks, nil
+}
+
+func measureWebhooks(m model.Meter, hooks []model.Webhook, undelivered []model.Undelivered) {
+	for _, w := range hooks {
+		var longest sample.Time
+		for _, u := range undelivered {
+			if u.Webhook == w.ID {
+				longest = max(longest, sample.Now()-u.Since)
+			}
+		}
+		m.Gauge("webhook_failing_seconds", "How long a webhook's messages have not been delivered.", longest.Seconds(), "webhook", w.ID)
+	}
 }
 
 func (s *Server) addWebhook(c *serve.Call) (any, error) {

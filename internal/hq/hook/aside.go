@@ -69,7 +69,7 @@ func (c *Config) sendAfter(ctx context.Context, hook model.Webhook, waiting []po
 	if slices.ContainsFunc(waiting, message.sharesSubject) {
 		return errBehind
 	}
-	return c.send(ctx, hook, message)
+	return c.attempt(ctx, hook, message)
 }
 
 // sharesSubject reports whether two messages tell of one link, or list one alert.

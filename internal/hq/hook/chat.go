@@ -16,11 +16,34 @@ func slackBody(lines []string, link string) []byte {
 	return must.Get(json.Marshal(object{"text": text, "mrkdwn": false}))
 }
 
-// teamsBody is an Adaptive Card, for a Teams workflow. A TextRun, unlike a TextBlock, reads no Markdown.
+const (
+	// teamsLimit leaves room for what Teams adds to a message, which may have 28 kB in all. A line of longestLine always fits.
+	teamsLimit, longestLine = 24_000, 3000
+	leftOut                 = "There is more than fits here."
+)
+
+// teamsBody has as many of the lines as Teams takes.
 func teamsBody(lines []string, link string) []byte {
+	body := teamsCard(lines, link)
+	for n := len(lines) - 1; len(body) > teamsLimit && n > 0; n-- {
+		body = teamsCard(append(lines[:n:n], leftOut), link)
+	}
+	return body
+}
+
+// shortened cuts a text to so many characters.
+func shortened(text string, most int) string {
+	if letters := []rune(text); len(letters) > most {
+		return string(letters[:most-1]) + "…"
+	}
+	return text
+}
+
+// teamsCard is an Adaptive Card, for a Teams workflow. A TextRun, unlike a TextBlock, reads no Markdown.
+func teamsCard(lines []string, link string) []byte {
 	var blocks []object
 	for _, line := range lines {
-		blocks = append(blocks, object{"type": "RichTextBlock", "inlines": []object{{"type": "TextRun", "text": line}}})
+		blocks = append(blocks, object{"type": "RichTextBlock", "inlines": []object{{"type": "TextRun", "text": shortened(line, longestLine)}}})
 	}
 	card := object{
 		"type": "AdaptiveCard", "version": "1.2", "body": blocks,

@@ -108,6 +108,9 @@ func (c *Config) drain(ctx context.Context, id string) {
 		case err != nil && !errors.Is(err, archive.ErrConflict):
 			c.Log.Warn("could not deliver a webhook", "webhook", id, "retry", retry, "error", err)
 			pause, retry = retry, min(2*retry, lastRetry)
+			if asked, ok := errors.AsType[pauseError](err); ok {
+				pause = time.Until(asked.until)
+			}
 		default:
 			retry = firstRetry
 		}

@@ -3,9 +3,12 @@ package hook
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
+	"net/netip"
 	"net/url"
-	"strconv"
+	"os"
 	"strings"
 
 	"github.com/wneessen/go-mail"
@@ -22,51 +25,56 @@ func sendMail(ctx context.Context, server *mailServer, hook model.Webhook, m *ap
 	if err := errors.Join(message.From(hook.From), message.To(hook.To...)); err != nil {
 		return err
 	}
-	subject := []rune(lines[0])
-	if len(subject) > subjectLength {
-		subject = append(subject[:subjectLength-1], '…')
-	}
-	message.Subject(string(subject))
+	message.Subject(shortened(lines[0], subjectLength))
 	message.SetMessageIDWithValue(m.ID + "@windsnap.invalid")
 	message.SetGenHeader("Auto-Submitted", "auto-generated")
-	client, err := mailClient(hook.URL)
+	address, err := url.Parse(hook.URL)
 	if err != nil {
-		return err
+		return errAddress
 	}
-	// The library does not end a wait when ctx does, and a leader that resigns must not be held up. So that is left to end by itself.
-	sent := make(chan error, 1)
-	go func() {
-		sent <- server.send(ctx, client, letter{message, strings.Join(lines, "\n") + "\n\n" + m.Link + "\n"})
-	}()
-	select {
-	case err := <-sent:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
+	return server.send(ctx, address, letter{message, strings.Join(lines, "\n") + "\n\n" + m.Link + "\n"})
+}
+
+// dialMail connects to a server. The library would leave that open if a greeting failed, and would not end a wait with ctx.
+func dialMail(ctx context.Context, address *url.URL) (net.Conn, error) {
+	dial, usualPort := (&net.Dialer{}).DialContext, "25"
+	if address.Scheme == "smtps" {
+		dial, usualPort = (&tls.Dialer{}).DialContext, "465"
+	} else if address.User != nil {
+		usualPort = "587"
 	}
+	ctx, cancel := context.WithTimeout(ctx, dialLimit)
+	defer cancel()
+	return dial(ctx, "tcp", net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), usualPort)))
 }
 
 // mailClient never sends a password unencrypted. Without one, it encrypts if the server can.
-func mailClient(address string) (*mail.Client, error) {
-	u, err := url.Parse(address)
-	if err != nil {
-		return nil, errAddress
+func mailClient(address *url.URL, conn net.Conn) (*mail.Client, error) {
+	host, _ := os.Hostname() // The address serves without it.
+	options := []mail.Option{
+		mail.WithDialContextFunc(func(context.Context, string, string) (net.Conn, error) { return conn, nil }),
+		mail.WithHELO(greetingName(host, conn.LocalAddr().(*net.TCPAddr).AddrPort().Addr())),
+		mail.WithTimeout(replyLimit), mail.WithTLSPolicy(mail.TLSOpportunistic),
 	}
-	options := []mail.Option{mail.WithTimeout(postLimit), mail.WithTLSPolicy(mail.TLSOpportunistic)}
-	usualPort := "25"
-	if u.User != nil {
-		password, _ := u.User.Password()
-		options = append(options, mail.WithTLSPolicy(mail.TLSMandatory), mail.WithSMTPAuth(mail.SMTPAuthAutoDiscover),
-			mail.WithUsername(u.User.Username()), mail.WithPassword(password))
-		usualPort = "587"
+	if address.User != nil {
+		password, _ := address.User.Password()
+		// A server that keeps hashed passwords may offer challenges that it can't check.
+		options = append(options, mail.WithTLSPolicy(mail.TLSMandatory), mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin),
+			mail.WithUsername(address.User.Username()), mail.WithPassword(password))
 	}
-	if u.Scheme == "smtps" {
+	if address.Scheme == "smtps" {
 		options = append(options, mail.WithSSL())
-		usualPort = "465"
 	}
-	port, err := strconv.Atoi(cmp.Or(u.Port(), usualPort))
-	if err != nil {
-		return nil, errAddress
+	return mail.NewClient(address.Hostname(), options...)
+}
+
+// greetingName is the machine's full name or else its address, as RFC 5321 asks in 4.1.4.
+func greetingName(host string, ip netip.Addr) string {
+	switch ip = ip.Unmap().WithZone(""); {
+	case strings.Contains(host, "."):
+		return host
+	case ip.Is6():
+		return "[IPv6:" + ip.String() + "]"
 	}
-	return mail.NewClient(u.Hostname(), append(options, mail.WithPort(port))...)
+	return "[" + ip.String() + "]"
 }

@@ -5,14 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"sync"
 	"time"
 
 	"github.com/wneessen/go-mail"
 )
 
-// verdictLimit is how long a server may look at a text, as RFC 5321 asks in 4.5.3.2.6. It may have taken one that is given up sooner.
-const verdictLimit = 10 * time.Minute
+const (
+	dialLimit = 30 * time.Second
+	// These are how long a server may take to greet or reply, and to look at a text, as RFC 5321 asks in 4.5.3.2.
+	// It may have taken a text that is given up sooner.
+	replyLimit, verdictLimit = 5 * time.Minute, 10 * time.Minute
+)
 
 // letter is a message that has no body yet, and the text for that.
 type letter struct {
@@ -32,8 +37,8 @@ type mailServer struct {
 
 func newMailServer() *mailServer { return &mailServer{ended: make(chan struct{})} }
 
-func (s *mailServer) send(ctx context.Context, client *mail.Client, message letter) error {
-	room, err := s.attempt(ctx, client, message)
+func (s *mailServer) send(ctx context.Context, address *url.URL, message letter) error {
+	room, err := s.attempt(ctx, address, message)
 	if room == nil {
 		return err
 	}
@@ -42,7 +47,7 @@ func (s *mailServer) send(ctx context.Context, client *mail.Client, message lett
 	for room != nil && ctx.Err() == nil {
 		select {
 		case <-room:
-			room, err = s.attempt(ctx, client, message)
+			room, err = s.attempt(ctx, address, message)
 		case <-ctx.Done():
 		}
 	}
@@ -50,13 +55,13 @@ func (s *mailServer) send(ctx context.Context, client *mail.Client, message lett
 }
 
 // attempt sends once. If that may have failed because of others, room is closed once one of those has ended.
-func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message letter) (room <-chan struct{}, err error) {
+func (s *mailServer) attempt(ctx context.Context, address *url.URL, message letter) (room <-chan struct{}, err error) {
 	s.mu.Lock()
 	s.open++
 	room = s.ended
 	s.mu.Unlock()
 
-	err = s.converse(ctx, client, message)
+	err = s.converse(ctx, address, message)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -73,10 +78,24 @@ func (s *mailServer) attempt(ctx context.Context, client *mail.Client, message l
 	return room, err
 }
 
-func (s *mailServer) converse(ctx context.Context, client *mail.Client, message letter) error {
+func (s *mailServer) converse(ctx context.Context, address *url.URL, message letter) error {
+	// Connections are opened in turn, but one that the server is slow to greet gives its turn up.
 	s.dialling.Lock()
+	endTurn := sync.OnceFunc(s.dialling.Unlock)
+	defer endTurn()
+	defer time.AfterFunc(postLimit, endTurn).Stop()
+	wire, err := dialMail(ctx, address)
+	if err != nil {
+		return err
+	}
+	defer wire.Close()
+	defer context.AfterFunc(ctx, func() { wire.Close() })()
+	client, err := mailClient(address, wire)
+	if err != nil {
+		return err
+	}
 	conn, err := client.DialToSMTPClientWithContext(ctx)
-	s.dialling.Unlock()
+	endTurn()
 	if err != nil {
 		return err
 	}
@@ -85,11 +104,9 @@ func (s *mailServer) converse(ctx context.Context, client *mail.Client, message 
 		return int64(n), errors.Join(err, conn.UpdateDeadline(verdictLimit))
 	})
 	err = client.SendWithSMTPClient(conn, message.Msg)
-	_ = conn.UpdateDeadline(postLimit) // It fails only if the connection is closed.
-	if client.CloseWithSMTPClient(conn) != nil {
-		_ = conn.Close() // The server did not answer the goodbye.
-	}
-	if message.IsDelivered() { // A server may hang up once it has taken one.
+	_ = conn.UpdateDeadline(postLimit)   // It fails only if the connection is closed.
+	_ = client.CloseWithSMTPClient(conn) // The server need not answer the goodbye.
+	if message.IsDelivered() {           // A server may hang up once it has taken one.
 		return nil
 	}
 	if refusal, ok := errors.AsType[*mail.SendError](err); ok && refusal.Reason == mail.ErrSMTPDataClose && refusal.ErrorCode()/100 == 5 {

@@ -27,7 +27,7 @@ type post struct {
 // compose makes one message of an event. It returns nil if its alerts have all been deleted.
 // The id follows from what the message tells, so one that is made again after a restore keeps it.
 func (c *Config) compose(hookID string, e event) (*post, error) {
-	message := api.Delivery{Event: e.Type, Farm: e.Farm, Alerts: []api.Alert{}}
+	message := api.Delivery{Event: e.Type, Farm: e.Farm, MayBeRepeat: e.Repeat, Alerts: []api.Alert{}}
 	identity := sha256.New()
 	fmt.Fprintln(identity, hookID, e.Type, e.Farm, int64(e.Since))
 	if e.Turns != 0 {

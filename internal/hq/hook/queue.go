@@ -114,7 +114,7 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 
 func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 	for _, hook := range to {
-		if !slices.Contains(hook.Events, e.Type) {
+		if !slices.Contains(hook.Hears(), e.Type) {
 			continue
 		}
 		e.Alerts, e.Turns = nil, 0
@@ -148,7 +148,7 @@ func Forget(b *archive.Batch, before, after model.Policy) {
 	for _, hook := range queuesOf(before.Webhooks...) {
 		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
 			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)))
-			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID))
+			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID), failureKey(hook.ID))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -76,11 +77,28 @@ func (c *Config) post(ctx context.Context, address string, header http.Header, b
 		return err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode/100 == 2 {
+		return nil
+	}
+	words, _ := io.ReadAll(io.LimitReader(resp.Body, 100)) // The status says enough without them.
+	err = fmt.Errorf("it answered with status %d: %q", resp.StatusCode, words)
 	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, resp.StatusCode) {
-		return fmt.Errorf("%w: it answered with status %d", errContent, resp.StatusCode)
+		return fmt.Errorf("%w: %w", errContent, err)
 	}
-	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("it answered with status %d", resp.StatusCode)
+	if pause := retryAfter(resp.Header.Get("Retry-After")); pause > 0 {
+		return pauseError{err, time.Now().Add(min(max(pause, firstRetry), longestPause))}
 	}
-	return nil
+	return err
+}
+
+// longestPause bounds what a receiver can ask for.
+const longestPause = time.Hour
+
+// retryAfter reads that header's seconds or date. It is zero for anything else.
+func retryAfter(text string) time.Duration {
+	if at, err := http.ParseTime(text); err == nil {
+		return time.Until(at)
+	}
+	seconds, _ := strconv.ParseUint(text, 10, 31)
+	return time.Duration(seconds) * time.Second
 }

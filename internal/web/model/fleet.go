@@ -12,7 +12,8 @@ type Fleet struct {
 	HQ    []records.EdgeHealth // Name, State, Leader, Since and Problems. Empty at a farm.
 	Farms []Farm               // One that has never been heard from may be left out.
 	// Restored is when headquarters last found that it had gone back, as by a restore, or zero.
-	Restored sample.Time
+	Restored    sample.Time
+	Undelivered []Undelivered // Only at headquarters.
 }
 
 // Farm is the latest that is known of one farm.

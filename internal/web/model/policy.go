@@ -1,7 +1,11 @@
 package model
 
 import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Policy is headquarters' own settings, which don't go to the farms.
@@ -23,4 +27,23 @@ type Webhook struct {
 	Severity plan.Severity `cbor:",omitempty"`
 	From     string        `cbor:",omitempty"`
 	To       []string      `cbor:",omitempty"`
+}
+
+// Hears lists the events that are sent. Whoever is told of an alert is told of its withdrawal.
+func (w *Webhook) Hears() []string {
+	tellsOfAlert := func(event string) bool {
+		return event == api.HookAlertRaised || event == api.HookAlertConfirmed || event == api.HookSnapshotSaved
+	}
+	if slices.ContainsFunc(w.Events, tellsOfAlert) && !slices.Contains(w.Events, api.HookAlertWithdrawn) {
+		return append(slices.Clip(w.Events), api.HookAlertWithdrawn)
+	}
+	return w.Events
+}
+
+// Undelivered says that a webhook's messages are not reaching its receiver, or some of its recipients.
+type Undelivered struct {
+	Webhook string
+	To      []string
+	Since   sample.Time
+	Reason  string
 }

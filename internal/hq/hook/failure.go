@@ -1,0 +1,85 @@
+package hook
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// failure is stored for a queue from a failed attempt until its receiver next answers, so that every machine can tell of it.
+type failure struct {
+	Since     sample.Time
+	Reason    string
+	NotBefore sample.Time `cbor:",omitempty"` // The receiver has asked for a pause until then.
+}
+
+// pauseError is a refusal that says when to try again.
+type pauseError struct {
+	error
+	until time.Time
+}
+
+func failureKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/failure") }
+
+// attempt sends a message, unless its receiver has asked for a pause, and stores how that went.
+func (c *Config) attempt(ctx context.Context, hook model.Webhook, message *post) error {
+	stored, err := index.Get[failure](c.Archive, failureKey(hook.ID))
+	if err != nil {
+		return err
+	}
+	next := failure{Since: sample.Now()}
+	if last := stored.Value; last != nil {
+		if sample.Now() < last.NotBefore {
+			return pauseError{errors.New(last.Reason), last.NotBefore.UTC()}
+		}
+		next.Since = last.Since
+	}
+	var b archive.Batch
+	switch err = c.send(ctx, hook, message); {
+	case err != nil && !errors.Is(err, errContent):
+		next.Reason = fmt.Sprintf("%.300s", err)
+		if pause, ok := errors.AsType[pauseError](err); ok {
+			next.NotBefore = sample.At(pause.until)
+		}
+		index.Set(&b, stored.Key, next)
+	case stored.Value != nil:
+		b.Delete = append(b.Delete, stored.Key)
+	default:
+		return err
+	}
+	if _, writeErr := c.Archive.Write(ctx, &b); writeErr != nil {
+		return writeErr
+	}
+	return err
+}
+
+// Undelivered lists the receivers that their messages are not reaching.
+func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Undelivered, err error) {
+	c := Config{Archive: from}
+	for _, hook := range hooks {
+		for _, queue := range queuesOf(hook) {
+			stored, err := index.Get[failure](from, failureKey(queue.ID))
+			_, aside, asideErr := c.readAside(queue.ID)
+			found := model.Undelivered{Webhook: hook.ID, To: queue.To}
+			switch {
+			case err != nil || asideErr != nil:
+				return nil, errors.Join(err, asideErr)
+			case stored.Value != nil:
+				found.Since, found.Reason = stored.Value.Since, stored.Value.Reason
+			case len(aside) > 0:
+				found.Since, found.Reason = aside[0].At, fmt.Sprintf("it refuses what a message says, which holds back %s", api.Count(len(aside), "message"))
+			default:
+				continue
+			}
+			all = append(all, found)
+		}
+	}
+	return all, nil
+}
