@@ -41,6 +41,7 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 	autumn := func(times ...string) string {
 		return rows("time (Europe/Berlin),gearbox oil temp", len(times), func(i int) string { return "2024-10-27 " + times[i] + ",60" })
 	}
+	const hot = "read gearbox oil temp | alert if above 95"
 	noon := []string{"2024-07-01 12:00", "2024-07-01 12:01"}
 	for _, c := range []struct{ name, rule, file, want string }{
 		{"a late column has the rows' rate", oil + "1 h", late(600, 1), "1 alert"},
@@ -109,6 +110,12 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 		{"an offset with a fraction", oil + "1 min", stamped("time (UTC+5.5)", noon...), "doesn't say which clock"},
 		{"a repeated hour that is sorted", oil + "1 h", autumn("01:45", "02:00", "02:00", "02:15", "02:15"), "came twice"},
 		{"a repeated hour that is stamped at its ends", oil + "1 h", autumn("02:45", "03:00", "02:15"), "came twice"},
+		{"a quality with capitals", hot, "time,Gearbox Oil Temp,Gearbox Oil Temp Quality\n0,60,Good\n1,999,Bad\n", "0 alerts"},
+		{"OPC UA's names", hot, "time,gearbox oil temp,x,gearbox_oil_temp.StatusCode\n0,60,1,Good\n1,999,1,BadSensorFailure\n", "0 alerts"},
+		{"OPC Classic's numbers", hot, "time,gearbox oil temp,Quality\n0,999,0\n1,96,192\n", "is 96 °C\n1 alert"},
+		{"OPC UA's numbers", hot, "time,gearbox oil temp,Quality\n0,999,0x808C0000\n1,96,0\n", "is 96 °C\n1 alert"},
+		{"a maker's own numbers", hot, "time,gearbox oil temp,Quality\n0,60,0\n1,999,1\n", `"1" could be good or bad`},
+		{"a status that is no quality", hot, "time,gearbox oil temp,Status\n0,60,running\n1,96,3\n", "1 alert"},
 		{"the year last", oil + "20 min", overMidnight("15/01/24", "16/01/24"), "1 alert"},
 		{"the year last, at its turn", oil + "20 min", overMidnight("31.12.23", "01.01.24"), "1 alert"},
 	} {

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -28,8 +27,6 @@ const Farm, Turbine = 1, 1
 const batchCells, fewestRows = 1 << 16, 64
 
 const mostWorkers = 8
-
-var doubtfulQuality = regexp.MustCompile(`(?i)^(bad|uncertain)\b`)
 
 // Recording is an open file.
 type Recording struct {
@@ -68,10 +65,10 @@ type Batch struct {
 
 type column struct {
 	csvfile.Column
-	index      int  // In the file.
-	hasQuality bool // The next column has its samples' qualities, as in an export.
-	sensor     catalog.Sensor
-	fault      error // It matters only if the column is read.
+	index     int // In the file.
+	qualities []qualities
+	sensor    catalog.Sensor
+	fault     error // It matters only if the column is read.
 
 	seq           uint64
 	times, values []byte
@@ -88,14 +85,14 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 		return nil, err
 	}
 	r := &Recording{table: t, clock: t.Clock(), ready: make(chan error, 1)}
+	qualities := findQualities(t)
 	for i, c := range t.Columns {
 		switch {
 		case c.Name == "" || r.clock.Has(i):
 		case c.Text:
 			r.Text = append(r.Text, c.Heading)
 		default:
-			hasQuality := i+1 < len(t.Columns) && t.Columns[i+1].Heading == c.Name+" quality"
-			r.columns = append(r.columns, &column{Column: c, index: i, hasQuality: hasQuality})
+			r.columns = append(r.columns, &column{Column: c, index: i, qualities: qualities[i]})
 		}
 	}
 	if len(r.columns)+len(fleet.Kinds) > math.MaxUint16 {
@@ -177,8 +174,14 @@ func (r *Recording) read() error {
 
 // cell returns a column's text in the current row. A sample that rules must ignore has no value.
 func (r *Recording) cell(c *column) string {
-	if c.hasQuality && doubtfulQuality.MatchString(r.table.Text(c.index+1)) {
-		return "nan"
+	for _, q := range c.qualities {
+		isGood, err := q.isGood(r.table.Text(q.index))
+		if err != nil && c.fault == nil {
+			c.fault = r.table.Errorf(q.index, "%s", err)
+		}
+		if !isGood {
+			return "nan"
+		}
 	}
 	return r.table.Text(c.index)
 }
