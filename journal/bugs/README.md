@@ -380,3 +380,9 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [tools-10](tools-10.md) | after a restore, alerts of a lost version of their rule had empty records | Mended |
 | [safe-1](safe-1.md) | a backup to an address went to a local folder | Mended |
 | [safe-2](safe-2.md) | anyone could read a backup's secrets | Mended |
+| [file-3](file-3.md) | `replay` judged samples that were marked bad | Mended |
+| [safe-4](safe-4.md) | browsers were told to trust an authority that can sign for any site | Mended |
+| [safe-5](safe-5.md) | an export had private notes, and every farm's layout | Mended |
+| [safe-6](safe-6.md) | a program that was told of an alert was not told of its withdrawal | Mended |
+| [notify-1](notify-1.md) | a receiver that took no messages showed only in the log | Mended |
+| [notify-2](notify-2.md) | mail never reached a strict or slow relay | Mended |
