@@ -18,6 +18,7 @@ const (
 	inputChanged   reason = "late input awaits a review"
 	mayBeInherited reason = "it may be part of an episode from before an import"
 	mayBeHeard     reason = "an edge may have heard what seems silent"
+	mayBeOutdated  reason = "a value that it went by may be out of date"
 	mayMove        reason = "its samples may move to other times"
 )
 
@@ -39,6 +40,7 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	c.add(notReached, nil, !reached || f.origin == inherited)
 	c.add(onOneDisk, nil, f.Time > t.secured || f.after >= t.answered)
 	c.add(inputMissing, f.Without, now < f.waitUntil)
+	c.add(mayBeOutdated, f.unnamedUnsure(), false)
 	c.add(inputChanged, nil, t.outdated(t.bearsOn(f.restless, f.Time)))
 
 	without, waits := t.bequestTo(farm, f)

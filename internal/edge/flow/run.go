@@ -50,6 +50,7 @@ type run struct {
 // finding is what a run knows of one alert.
 type finding struct {
 	state.Finding
+	unsure  []records.Skip // The values that it went by, and that may have been out of date.
 	id      records.AlertID
 	stopped sample.Time // When a person cleared it.
 	// restless is stage.Event's, or zero if the run did not raise it.
@@ -298,7 +299,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	if e.Sampled != 0 && e.Sampled <= plan.Window(e.Time).From {
 		f.Sampled = e.Sampled
 	}
-	f.Timing = r.timingOf(f)
+	f.Timing, f.unsure = r.timingOf(f), r.unsureOf(f)
 	r.raise(f)
 	return append(raised, f)
 }

@@ -51,13 +51,13 @@ func (s *Sensor) reportsInForce(t sample.Time) (inForce []Notice) {
 	return inForce
 }
 
-// confirmations splits a span where a Current report confirms a change. With each part it gives the arrival of the last such, or zero.
+// confirmations splits a span at the Current reports. With each part it gives the arrival of the last, if that confirms a change, or zero.
 func (s *Sensor) confirmations(c *Change, held sample.Span) iter.Seq2[sample.Span, sample.Time] {
 	return func(yield func(sample.Span, sample.Time) bool) {
 		var confirmed sample.Time
 		for i, end := s.arrivedBy(c.Arrived-1), s.arrivedBy(held.To-confirmsAfter-1); i < end; i++ {
 			r := &s.reports[i]
-			if r.Traits&Current == 0 || r.Time > c.Dated || !sameValue(r.Value, c.Value) {
+			if r.Traits&Current == 0 || r.Time > c.Dated {
 				continue
 			}
 			if at := r.Arrived + confirmsAfter; at > held.From {
@@ -66,7 +66,9 @@ func (s *Sensor) confirmations(c *Change, held sample.Span) iter.Seq2[sample.Spa
 				}
 				held.From = at
 			}
-			confirmed = r.Arrived
+			if confirmed = r.Arrived; !sameValue(r.Value, c.Value) {
+				confirmed = 0
+			}
 		}
 		yield(held, confirmed)
 	}

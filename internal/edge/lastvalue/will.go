@@ -33,6 +33,7 @@ func (s *Sensor) Place(changes []Change) (placed []Placed, moved sample.Spans) {
 	}
 	own := placed
 	placed = make([]Placed, 0, len(changes)+len(wills))
+	var last *Placed // Of the gateway's own.
 	for i, will := range wills {
 		n := countThrough(own, will.At)
 		onTime := n
@@ -41,13 +42,16 @@ func (s *Sensor) Place(changes []Change) (placed []Placed, moved sample.Spans) {
 			moved = moved.Add(sample.Span{From: own[onTime].Dated - 1, To: will.At})
 			own[onTime].Dated, own[onTime].At = will.At+1, will.At+1
 		}
+		if onTime > 0 {
+			last = &own[onTime-1]
+		}
 		placed, own = append(append(placed, own[:onTime]...), will), own[onTime:]
 
 		next := sample.Forever
 		if i+1 < len(wills) {
 			next = wills[i+1].At
 		}
-		if again, isDue := s.revived(placed, next); isDue {
+		if again, isDue := s.revived(last, &will.Change); isDue && again.At < next {
 			moved = moved.Add(sample.Span{From: will.At, To: again.At})
 			if len(own) == 0 || own[0].At > again.At {
 				placed = append(placed, again)
@@ -79,20 +83,18 @@ func (c *Change) overtakes(will *Change) bool {
 	return c.follows(will) && c.Arrived-c.Dated <= records.OnTime && c.Traits&Replayed == 0
 }
 
-// revived takes changes that end with a will. If the sensor was reported again before some time, it returns the last value before the will, as of then.
-func (s *Sensor) revived(placed []Placed, before sample.Time) (again Placed, isDue bool) {
-	will := &placed[len(placed)-1].Change
-	for _, again = range slices.Backward(placed) {
-		if !again.isWill() {
-			break
-		}
+// revived takes the last change before a will, or nil. If the sensor was reported after the will, it returns that change as of then.
+func (s *Sensor) revived(last *Placed, will *Change) (again Placed, isDue bool) {
+	if last == nil {
+		return again, false
 	}
+	again = *last
 	at := s.affirms.first(will.ended() + 1)
-	if at >= before && again.follows(will) { // Its connection has no will.
-		at = again.Arrived
+	if last.follows(will) { // Its connection may have no will.
+		at = min(at, last.Arrived+1)
 	}
 	again.Dated, again.At, again.Arrived = at, at, at
-	return again, at < before && !again.isWill()
+	return again, at != sample.Forever
 }
 
 // closing returns the Doubt that came with a will, or nil if its connection had vouched for nothing.

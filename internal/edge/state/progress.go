@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -95,14 +97,24 @@ func (f *Finding) Alert(farm int, rule *records.Rule, dataFrom sample.Time) reco
 }
 
 func (f *Finding) reason() string {
+	text := f.standingReason()
+	if i := slices.IndexFunc(f.Without, func(skip records.Skip) bool { return skip.Unsure != "" }); i >= 0 && f.Standing != records.Withdrawn {
+		skip := &f.Without[i]
+		text += fmt.Sprintf(" It went by a value that may have changed since %s UTC. %s", skip.Span.From.UTC().Format(time.DateTime), records.UnsureWords(skip.Unsure))
+	}
+	return strings.TrimSpace(text)
+}
+
+func (f *Finding) standingReason() string {
+	lacks := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Unsure == "" })
 	switch {
 	case f.Standing == records.Withdrawn:
 		return "Judged again on all the samples that the farm now has, the rule raises no alert at this time."
-	case f.Standing == records.Provisional && len(f.Without) > 0:
+	case f.Standing == records.Provisional && lacks:
 		return "Some of the rule's input was missing, and may yet come."
 	case f.Standing == records.Provisional:
 		return "The farm has not yet made sure of all the rule's input."
-	case len(f.Without) > 0:
+	case lacks:
 		return "It was judged without some of the rule's input, which did not come."
 	}
 	return ""

@@ -154,8 +154,8 @@ func CaveatsIn(gaps []Gap) (list Caveats) {
 func (list Caveats) AddTimings(more Caveats) Caveats {
 	had := len(list)
 	for _, c := range more {
-		if c.Timing.IsDoubtful() {
-			list = append(list, Caveat{Span: c.Span, Timing: c.Timing, Lag: c.Lag})
+		if c.Timing.IsDoubtful() || c.Unsure != "" {
+			list = append(list, Caveat{Span: c.Span, Unsure: c.Unsure, Since: c.Since, Timing: c.Timing, Lag: c.Lag})
 		}
 	}
 	if len(list) == had {

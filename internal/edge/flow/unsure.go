@@ -1,0 +1,44 @@
+package flow
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// unsureOf names the values that an alert went by, and that may have been out of date. Nothing that a task could wait for would settle that.
+func (r *run) unsureOf(f *finding) (without []records.Skip) {
+	if stage.IsSilence(r.condition(), f.Severity, f.Value) && len(r.condition().While) == 0 {
+		return nil
+	}
+	causes := sample.Span{From: f.Time - r.condition().Leeway(f.Severity) - 1, To: f.Time}
+	for _, g := range slices.SortedFunc(maps.Keys(r.timings), compareGroups) {
+		for _, c := range r.timings[g].Within(causes) {
+			isNamed := slices.ContainsFunc(without, func(skip records.Skip) bool { return skip.Group == g && skip.Unsure == c.Unsure })
+			if c.Unsure != "" && !isNamed && r.restsOn(f.Key, g.Kind) {
+				without = append(without, records.Skip{Group: g, Span: sample.Span{From: c.Since, To: c.Span.To}, Unsure: c.Unsure})
+			}
+		}
+	}
+	return without
+}
+
+// unnamedUnsure leaves out those that an alert has taken over from the ledger.
+func (f *finding) unnamedUnsure() []records.Skip {
+	return slices.DeleteFunc(slices.Clone(f.unsure), func(skip records.Skip) bool { return slices.Contains(f.Without, skip) })
+}
+
+// unsureNow lists the run's inputs whose latest values may be out of date.
+func (r *run) unsureNow() (list []records.UnsureInput) {
+	for g, caveats := range r.timings {
+		for _, c := range caveats {
+			if c.Unsure != "" && c.Span.Has(r.done) {
+				list = append(list, records.UnsureInput{Kind: g.Kind, Why: c.Unsure, Since: c.Since, Turbines: []int{g.Turbine}})
+			}
+		}
+	}
+	return list
+}
