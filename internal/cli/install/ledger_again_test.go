@@ -61,6 +61,11 @@ func (s *site) alertOf(turbine int, after time.Time) (found api.Alert) {
 
 // Turbine 1's clock is an hour behind. Two of three disks are lost, and the runbook's steps are followed.
 func TestAFarmAlertsByItsOffsetsOnceItsLedgerIsBegunAgain(t *testing.T) {
+	t.Run("with a clear before that", func(t *testing.T) { beginLedgerAgainWithOffsets(t, true) })
+	t.Run("with a clear after it", func(t *testing.T) { beginLedgerAgainWithOffsets(t, false) })
+}
+
+func beginLedgerAgainWithOffsets(t *testing.T, clearsFirst bool) {
 	s := newSite(t)
 	ctx := t.Context()
 	edges := []*machine{s.add("e1", 1), s.add("e2", 1), s.add("e3", 1)}
@@ -90,7 +95,12 @@ func TestAFarmAlertsByItsOffsetsOnceItsLedgerIsBegunAgain(t *testing.T) {
 	oil[2].Store(0)
 	must.Do(os.RemoveAll(filepath.Join(edges[0].Data, "ledger")))
 	must.Do(os.Remove(filepath.Join(edges[0].Data, "credentials", "fellows.json")))
-	must.Get(answerTo(s, func() (api.Done, error) { return s.hq.api.Clear(ctx, api.Action{Alerts: []string{old.ID}}) }))
+	clearOld := func() {
+		must.Get(answerTo(s, func() (api.Done, error) { return s.hq.api.Clear(ctx, api.Action{Alerts: []string{old.ID}}) }))
+	}
+	if clearsFirst {
+		clearOld()
+	}
 	s.start(edges...)
 	s.ready(edges...)
 
@@ -98,6 +108,9 @@ func TestAFarmAlertsByItsOffsetsOnceItsLedgerIsBegunAgain(t *testing.T) {
 		offsets, _ := edges[0].api.Offsets(ctx, "1")
 		return len(offsets) == 1
 	})
+	if !clearsFirst {
+		clearOld()
+	}
 	hot := time.Now().Add(-time.Second)
 	oil[1].Store(120)
 	oil[2].Store(120)

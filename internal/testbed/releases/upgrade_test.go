@@ -52,15 +52,21 @@ func TestHeadquartersIsUpgradedOneMachineAtATime(t *testing.T) {
 			f.Errorf("%s, before the last machine's upgrade: %v", what, refusal)
 		}
 	}
+	f.alerts(last, 1, func(a api.Alert) bool { return a.Review == nil }) // What was refused has left no trace.
 	must.Get(first.AddJoinCode(ctx, api.JoinCode{HQ: true}))
 	must.Get(last.Review(ctx, alert.Snapshot, api.ReviewRequest{Hold: new(true)}))
-	must.Get(first.Acknowledge(ctx, api.Action{Alerts: []string{alert.ID}}))
+	for _, m := range []*machine{first, last} { // Each release rewrites the held alert's row.
+		must.Get(m.Acknowledge(ctx, api.Action{Alerts: []string{alert.ID}, Note: "seen at " + m.name}))
+	}
 
 	last.run(today)
 	f.ready(f.hq...)
 	held := func(a api.Alert) bool { return a.Review != nil && a.Review.Hold && a.Ack != nil }
 	for _, m := range f.hq {
 		f.alerts(m, 1, held)
+		if picture := must.Get(m.Picture(ctx, alert.ID, 0)); !complete(picture.Alert) {
+			f.Errorf("%s has the held snapshot as %s", m.name, picture.Alert.State)
+		}
 	}
 	for what, change := range changes {
 		if err := change(); err != nil {
