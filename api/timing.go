@@ -62,7 +62,7 @@ func TimingWords(timing string, lagNS int64) string {
 }
 
 // CheckedByTimingWords is the same for Contents.CheckedByTiming.
-const CheckedByTimingWords = "came with no sequence numbers, and are checked only by timing. Where times are irregular, a lost sample could hide"
+const CheckedByTimingWords = "are checked only by timing where no sequence number can show a loss. Where times are irregular, a lost sample could hide"
 
 // TimingsByTurbine returns the timings, with one for each word and stall of a turbine.
 func (c *Contents) TimingsByTurbine() (list []Timing) {

@@ -102,7 +102,7 @@ func timingsOf(c *api.Contents, timings []api.Timing, id api.Stream) (words, che
 	isOwn := func(k api.TurbineKinds) bool {
 		return k.Farm == id.Farm && k.Turbine == id.Turbine && slices.Contains(k.Kinds, id.Kind)
 	}
-	if slices.ContainsFunc(c.Numbered, isOwn) {
+	if slices.ContainsFunc(c.Numbered, isOwn) || slices.ContainsFunc(c.CheckedByTiming, isOwn) {
 		checkedBy = "timing"
 	}
 	return cmp.Or(strings.Join(own, " "), c.Timing), checkedBy

@@ -86,7 +86,8 @@ func (p *Picture) takeCaveats(part int, sheet *Sheet) {
 	}
 }
 
-// CheckedByTiming lists the periodic groups whose samples came with no numbers, so that only a pause can show a loss.
+// CheckedByTiming lists the periodic groups whose samples came with no numbers, so that only a pause can show a loss,
+// and those of which that is so at the end of a span.
 func (p *Picture) CheckedByTiming() (list []Kinds) {
 	for _, k := range p.Unnumbered {
 		k.Kinds = slices.DeleteFunc(slices.Clone(k.Kinds), func(kind sample.KindID) bool { return p.Catalog.Kinds[kind].OnChange })
@@ -94,5 +95,22 @@ func (p *Picture) CheckedByTiming() (list []Kinds) {
 			list = append(list, k)
 		}
 	}
-	return list
+	return addKinds(list, p.looseEnded)
+}
+
+// hasLooseEnd reports whether a sensor with numbers and irregular times has room for one more sample at an end of a span,
+// with none beyond whose number would show its loss.
+func (t *Track) hasLooseEnd(span sample.Span, want shape) bool {
+	return !want.onChange && slices.ContainsFunc(t.lanes, func(l lane) bool {
+		if len(l.Stretches) == 0 || unnumbered(l.Stretches[0].Incarnation) {
+			return false
+		}
+		own := hull(l.Stretches)
+		room := max(own.From-span.From, span.To-own.To)
+		if room <= 0 {
+			return false
+		}
+		c := newChecker(l.Stretches, want)
+		return !c.exact && room >= c.soonest
+	})
 }

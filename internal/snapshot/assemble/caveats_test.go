@@ -22,7 +22,7 @@ func TestAStreamWithNoNumbersSaysThatALossCouldHide(t *testing.T) {
 		for i := middle; i < len(rows); i++ {
 			rows[i].seq += lost - 1
 		}
-		numbered := assembled(t, l.Scope, store{l.place: {l.piece(l.Window, rows)}})
+		numbered := assembled(t, l.Scope, store{l.place: {l.piece(rel(-31*second, 31*second), rows)}})
 		if numbered.Complete() != (lost == 0) || numbered.CheckedByTiming() != nil {
 			t.Errorf("with numbers and %d lost: missing %q", lost, describe(numbered.Missing))
 		}

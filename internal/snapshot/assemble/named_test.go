@@ -88,3 +88,34 @@ func TestASlowSensorIsBlamedOnlyWhereItsDeclaredRateIsKnown(t *testing.T) {
 		}
 	}
 }
+
+// The sample after the last in the window comes just beyond its end in one world. In the other it
+// was taken just before, and lost. Only the number of the next, which no piece has, would tell.
+func TestIrregularNumberedTimesSayThatALossAtTheEndCouldHide(t *testing.T) {
+	l := newLone(t, false)
+	for world, c := range map[string]struct {
+		last, next sample.Time
+		lost       uint64
+		couldHide  bool
+	}{"late": {-100 * ms, ms, 0, true}, "lost": {-100 * ms, 99 * ms, 1, true}, "no room for one": {-30 * ms, 70 * ms, 0, false}} {
+		rows := jittered(regular(100*ms, rel(-40*second, 29*second)), 5*ms)
+		shift := l.Window.To + c.last - rows[len(rows)-1].time
+		rows = changed(rows, -sample.Hour, func(r *row) { r.time += shift })
+		next := rows[len(rows)-1]
+		next.time, next.seq = l.Window.To+c.next, next.seq+1+c.lost
+		p := assembled(t, l.Scope, store{l.place: {l.piece(rel(-31*second, 30*second), append(rows, next))}})
+		if !p.Complete() || (p.CheckedByTiming() != nil) != c.couldHide {
+			t.Errorf("%s: it lacks %q, and %v are checked by timing", world, describe(p.Missing), p.CheckedByTiming())
+		}
+	}
+}
+
+func TestASensorIsNotSilentWithItsKindBeforeItIsAdded(t *testing.T) {
+	l := newLone(t, false)
+	silence := records.Gap{Span: l.Window, Reason: records.SourceSilent}
+	piece := records.Piece{Group: l.place.Group, Span: l.Window, Gaps: []records.Gap{silence, records.CountNote(sample.Span{To: l.Window.To}, 5)}}
+	m := assembled(t, l.Scope, store{l.place: {piece}}).Missing
+	if len(m) != 2 || m[0].Reason != records.SourceSilent || m[0].Streams != 5 || m[1].Reason != records.NotInCatalogue || m[1].Key.Sensor != 6 {
+		t.Errorf("it lacks %q", describe(m))
+	}
+}

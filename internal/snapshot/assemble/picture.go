@@ -67,6 +67,7 @@ type Picture struct {
 	Caveats []Caveat
 	// Unnumbered lists the groups whose sequence numbers are the picture's own, since their samples came with none.
 	Unnumbered []Kinds
+	looseEnded []Kinds
 
 	source  Source
 	groups  []Group
@@ -163,11 +164,16 @@ func (p *Picture) takeRemarks(part int, sheet *Sheet) {
 		}
 	}
 	p.byRate = p.byRate || sheet.ByRate
-	for _, k := range sheet.Unnumbered {
+	p.Unnumbered, p.looseEnded = addKinds(p.Unnumbered, sheet.Unnumbered), addKinds(p.looseEnded, sheet.LooseEnded)
+}
+
+func addKinds(list, more []Kinds) []Kinds {
+	for _, k := range more {
 		for _, kind := range k.Kinds {
-			p.Unnumbered = addKind(p.Unnumbered, Place{k.Farm, sample.Group{Turbine: k.Turbine, Kind: kind}})
+			list = addKind(list, Place{k.Farm, sample.Group{Turbine: k.Turbine, Kind: kind}})
 		}
 	}
+	return list
 }
 
 // SameSamples reports whether two lists of a scope's sheets give the same raw samples, and the same reasons for the rest.

@@ -15,6 +15,7 @@ type Sheet struct {
 	Caveats    []Caveat      `cbor:",omitempty"`
 	Replaced   []Replacement `cbor:",omitempty"`
 	Unnumbered []Kinds       `cbor:",omitempty"` // The groups whose samples came with no sequence numbers.
+	LooseEnded []Kinds       `cbor:",omitempty"` // Those whose irregular times leave room for a lost first or last sample.
 	// ByRate says that a missing span takes no number from those groups unless a sample was due in it.
 	// Sheets from before 0.3.0 lack it, and their revisions keep their numbers.
 	ByRate bool `cbor:",omitempty"`
@@ -41,7 +42,7 @@ func addKind(list []Kinds, place Place) []Kinds {
 
 // HasRemarks reports whether the sheet says anything of a window that lacks nothing.
 func (s *Sheet) HasRemarks() bool {
-	return len(s.Clocks)+len(s.Caveats)+len(s.Replaced)+len(s.Unnumbered) > 0
+	return len(s.Clocks)+len(s.Caveats)+len(s.Replaced)+len(s.Unnumbered)+len(s.LooseEnded) > 0
 }
 
 // Fills reports whether the sheet was made with every sample of a span.

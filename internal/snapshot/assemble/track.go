@@ -256,6 +256,9 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 	}
 	sheet.Holes = append(sheet.Holes, t.quietHoles(place, span)...)
 	t.remark(sheet, place, span)
+	if t.hasLooseEnd(span, want) {
+		sheet.LooseEnded = addKind(sheet.LooseEnded, place)
+	}
 	if t.filled.Covers(span) {
 		return
 	}

@@ -41,3 +41,27 @@ func TestASensorThatARaisedCountAddsIsNotSilentBeforeThat(t *testing.T) {
 		})
 	}
 }
+
+// Headquarters has every piece of the second snapshot from before the import.
+func TestASensorThatIsAddedLaterIsNotSilentInAnEarlierTime(t *testing.T) {
+	const kind = "gearbox bearing temp"
+	s := small(everything)
+	s.turbines = 1
+	play(t, s, nil, func(r *run) {
+		request := api.SnapshotRequest{Sensors: kind, At: api.Time(r.origin + r.now()), BeforeSeconds: new(5.0), AfterSeconds: new(1.0)}
+		r.ask(0, request)
+		r.sleepUntil(r.now() + 10*second)
+		cat, err := r.groups[0].api.Catalog(r.ctx)
+		r.check(err)
+		cat.Kinds[cat.Names().Find(kind)[0].Kind].Count++
+		_, err = r.groups[0].api.SetCatalog(r.ctx, cat)
+		r.check(err)
+		r.sleepUntil(r.now() + 10*second)
+		request.BeforeSeconds = new(4.0)
+		asked := r.ask(0, request)
+		r.sleepUntil(r.now() + 30*second)
+		if reasons := r.reasonsOf(asked); len(reasons) != 1 || reasons["not_in_catalogue"] == nil {
+			r.Errorf("it lacks %v", reasons)
+		}
+	})
+}
