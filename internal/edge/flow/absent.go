@@ -21,6 +21,11 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 	if untold := back.Clip(sample.Span{From: through, To: sample.Forever}); f.origin != absent && !untold.Empty() {
 		span, left = span.Hull(untold), max(left, through)
 	}
+	for _, deaf := range farm.Deaf { // An edge's diary may yet show that the farm was listening.
+		if f.origin == absent && through < deaf.To && !deaf.Clip(back).Empty() {
+			span, left = span.Hull(deaf.Clip(back)), max(left, deaf.To)
+		}
+	}
 	if span.Empty() {
 		return nil, farm.LateAt > seen
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// This file has what a task makes of a silence while its farm has no leader. A gateway that is with an edge
+// This file has what a task makes of a source's silence while its farm has no leader. A gateway that is with an edge
 // out of reach seems just as silent, so such an alert is a guess. If the gateway was still heard here after the
 // edges had parted, it is shown at once. Otherwise it waits for a leader, but only for awayFor: promise 3 wants its record.
 
@@ -51,9 +51,18 @@ func (t *task) awaitsReview(f *finding, have *state.Alert) bool {
 	return t.isUnseenGuess(f, have) && (t.wasBlind(read) || t.outdated(read))
 }
 
-// mayBeOfTheParting reports whether a silence may only be that of a gateway which is with other edges, or has
+// ranOn reports whether the clock alone raised an alert, past its sensors' last samples, in a time when frontiers could not go on.
+func (f *finding) ranOn() bool {
+	isWhole := func(hole series.Hole) bool { return hole.Open && !hole.Some }
+	return f.Found > f.Time+state.Pause && f.hasHole(sample.Span{From: f.Time - 1, To: f.Time}, isWhole)
+}
+
+// mayBeOfTheParting reports whether an alert may only come of a gateway which is with other edges, or has
 // since come from them with its backlog. parted is when an edge last came or went, or the ledger last moved.
 func (t *task) mayBeOfTheParting(f *finding, led bool, parted sample.Time) bool {
+	if f.Key.Turbine != 0 && !t.isSilence(f) && f.ranOn() {
+		return true
+	}
 	if led {
 		return t.awaitsReview(f, nil)
 	}

@@ -19,11 +19,7 @@ import (
 type audit struct {
 	begun bool    // The entries from before this process have been looked at.
 	open  []*held // By rising stamp.
-	// heardBefore is of the entries from before this process that the ledger was not told of.
-	heard, heardBefore hearing
-	company            hearing      // Of other machines, and the time that it has run since.
-	told               sample.Spans // When those said that they heard gateways.
-	lone               loneStrays
+	lone  loneStrays
 }
 
 // Audit returns the strays that have come to light, and how far the log has no others. That holds as long as
@@ -94,21 +90,14 @@ func inOrder(table *route.Table, h *held) bool {
 }
 
 func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
-	var heard hearing
-	stops := k.log.Stops()
-	for stamp, e := range k.log.Since(reported - log.Stamp(state.Pause)) {
+	for stamp, e := range k.log.Since(reported) {
 		if stamp > k.openedAt {
 			break
-		}
-		heard.note(&e, stamp, stops)
-		if stamp <= reported {
-			continue
 		}
 		strays = AddLate(strays, strayOf(&e))
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.audit.heardBefore = heard
 	if reported < k.openedAt {
 		k.audit.lone.suspect(reported+1, k.openedAt)
 	}

@@ -36,3 +36,18 @@ func TestAQuietNodeInABlackoutAfterALostQuorum(t *testing.T) {
 	s.trip(savesSwitch, 1, 1, 35*second)
 	play(t, s, nil, standing(1))
 }
+
+// It hears gateways again a moment before it finds its leader. Its windows have run on past the last samples that it had.
+func TestAnEdgeThatReturnsRaisesNothingForTheTimeItWasAway(t *testing.T) {
+	mean := rule{"mean", "read nacelle temp | rolling mean 10s | alert if above 70 | snapshot only power",
+		sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 85, For: 25 * second}}
+	s := small(mean)
+	s.turbines = 6
+	s.trip(mean, 1, 0, 3300*milli)
+	s.add(away(pause, 2, 10_050, 25_000), away(mute, 2, 24_000, 29_000))
+	play(t, s, nil, func(r *run) {
+		if len(r.listed) != s.turbines {
+			r.Errorf("it has raised %s", r.describeListed())
+		}
+	})
+}
