@@ -67,6 +67,8 @@ type RuleRequest struct {
 	Confirm bool   `json:"confirm,omitempty"`
 	// Version, if set, refuses the change unless the rule is still at that version.
 	Version int `json:"version,omitempty"`
+	// DryRun gives the answer, and changes nothing.
+	DryRun bool `json:"dry_run,omitempty"`
 }
 
 // Rule is one version of a rule.
@@ -80,6 +82,8 @@ type Rule struct {
 	// Unchanged answers a request to add or change a rule that was so already.
 	Unchanged bool `json:"unchanged,omitempty"`
 	Removed   bool `json:"removed,omitempty"`
+	// EndsAlerts answers a change of the rule's condition or trial: so many are active, and it ends them. It counts to 10,000.
+	EndsAlerts int `json:"ends_alerts,omitempty"`
 	// WaitingFarms have not yet reported running this version or, if it is Removed, stopping.
 	// It is given when rules are fetched.
 	WaitingFarms []int `json:"waiting_farms,omitempty"`

@@ -165,3 +165,17 @@ func TestDoubtsAreSaidAloud(t *testing.T) {
 	sh.run("export,alerts,-o,-", "standing reason", ",withdrawn,", "Its latest alerts are not here")
 	sh.run("fleet", "unknown", "farm 1: There is no link")
 }
+
+func TestAChangeSaysWhichAlertsItEnds(t *testing.T) {
+	sh := newShell(t)
+	sh.run("rules,add,--name,Hot,"+hot, "Added")
+	sh.backend.Put(webtest.Storm(api.Rule{ID: 1, Version: 1}, "s1", 2)...)
+	const warning = "This ends the rule's 2 active alerts"
+	for _, change := range []string{"--name,Warm", hot + ` | message "Call"`} {
+		if out := sh.run("rules,change,1,"+change, "Changed"); strings.Contains(out, warning) {
+			t.Errorf("%s: %s", change, out)
+		}
+	}
+	sh.run("rules,change,1,"+hot+" for 5s", warning, "Changed rule 1, version 4")
+	sh.run("rules,change,1,--trial", warning, "Changed rule 1, version 5")
+}

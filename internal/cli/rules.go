@@ -50,7 +50,7 @@ func (f *ruleFlags) attach(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVarP(&f.file, "file", "f", "", "read the text from a `file`, or - for standard input")
 	cmd.Flags().StringVar(&f.Name, "name", "", "the `name` shown with the rule's alerts")
 	cmd.Flags().BoolVar(&f.trial, "trial", false, "count what it would raise, and raise nothing; --trial=false ends that")
-	cmd.Flags().BoolVarP(&f.Confirm, "yes", "y", false, "go ahead even if the rule looks doubtful")
+	cmd.Flags().BoolVarP(&f.Confirm, "yes", "y", false, "go ahead even if the rule looks doubtful, or the change ends alerts")
 	return cmd
 }
 
@@ -155,9 +155,28 @@ func rulesChange() *cobra.Command {
 		case req.Name == "" && req.Trial == nil:
 			return errors.New("give the new text, --name or --trial")
 		}
+		if err := s.warnOfEndedAlerts(id, requests[0], f.Confirm); err != nil {
+			return err
+		}
 		rule, err := s.ChangeRule(s.Ctx, id, requests[0])
 		return s.sent(s.show(rule, err, func() { s.savedRule("Changed", &rule, true) }))
 	}))
+}
+
+// warnOfEndedAlerts says so before a change ends active alerts, and at a terminal asks first.
+func (s *Session) warnOfEndedAlerts(id int, req api.RuleRequest, yes bool) error {
+	req.DryRun = true
+	rule, err := s.ChangeRule(s.Ctx, id, req)
+	if err != nil || rule.EndsAlerts == 0 {
+		return err
+	}
+	warning := fmt.Sprintf("This ends the rule's %s, acknowledged or not.", api.Count(rule.EndsAlerts, "active alert"))
+	if _, asks := s.terminal(); yes || !asks {
+		fmt.Fprintln(s.cmd.ErrOrStderr(), warning)
+	} else if !s.confirm(warning + " Go ahead?") {
+		return errors.New("nothing was changed")
+	}
+	return nil
 }
 
 func ruleTitle(r *api.Rule) string {

@@ -132,7 +132,9 @@ func (s *Server) AddRule(c *serve.Call) (any, error) {
 			addChange(e, c, model.RuleAdded, rule)
 		}
 		out = serve.RuleOf(&rule)
-		out.Check, out.Unchanged = check, e.Rules == nil
+		if out.Check, out.Unchanged = check, e.Rules == nil; req.DryRun {
+			e.Rules = nil
+		}
 		return nil
 	})
 	return out, err
@@ -168,10 +170,21 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 			addChange(e, c, model.RuleChanged, rule)
 		}
 		out = serve.RuleOf(&rule)
-		out.Check, out.Unchanged = check, e.Rules == nil
-		return nil
+		if out.Check, out.Unchanged = check, e.Rules == nil; req.DryRun {
+			e.Rules = nil
+		}
+		if rule.Trial != old.Trial || !old.HasCondition(&rule.Plan) {
+			out.EndsAlerts, err = s.activeAlerts(c, rule.ID)
+		}
+		return err
 	})
 	return out, err
+}
+
+// activeAlerts counts a rule's, up to the size of a large storm.
+func (s *Server) activeAlerts(c *serve.Call, rule int) (int, error) {
+	alerts, err := s.Backend.Alerts(c.Context(), model.Query{Rule: rule, Active: new(true), Limit: 10_000})
+	return len(alerts), err
 }
 
 func (s *Server) hasDefaultName(config *records.Config, rule *records.Rule) bool {
