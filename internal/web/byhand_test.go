@@ -22,6 +22,8 @@ func TestByHandRefusalsNameTheirCause(t *testing.T) {
 		`{"farm":3}`:                             "no farm 3",
 		`{"farm":1,"turbines":[91]}`:             "has no turbine 91",
 		`{"farm":1,"turbine_names":["HOT"]}`:     `has no turbine \"HOT\"`,
+		`{"farm":1,"turbine_names":["88-91"]}`:   `has no turbine \"88-91\"`,
+		`{"farm":1,"turbine_names":["1-3","7"]}`: "turbines 1-3, 7:",
 		`{"farm":1,"sensors":"gearbx temps"}`:    "Did you mean 'gearbox temps'",
 		`{"farm":1,"sensors":"power or rpm"}`:    "is not a sensor's name",
 		`{"farm":1,"sensors":"power,"}`:          `"sensors":90`,

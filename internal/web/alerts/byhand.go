@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -274,6 +275,10 @@ func namedTurbines(req *api.SnapshotRequest, cat *catalog.Catalog, farm int) (id
 	}
 	names := cat.Names()
 	for _, name := range req.TurbineNames {
+		if run := typedRun(cat, names, farm, name); run != nil {
+			ids = append(ids, run...)
+			continue
+		}
 		turbine, err := serve.TypedTurbine(names, farm, name)
 		if err != nil {
 			return nil, err
@@ -281,6 +286,26 @@ func namedTurbines(req *api.SnapshotRequest, cat *catalog.Catalog, farm int) (id
 		ids = append(ids, turbine.ID)
 	}
 	return ids, nil
+}
+
+var runOfNumbers = regexp.MustCompile(`^\s*(\d+) ?(?:-|–|to) ?(\d+)\s*$`)
+
+// typedRun reads "1-3", as turbines are printed, if the farm has both ends and no turbine of that name.
+func typedRun(cat *catalog.Catalog, names *catalog.Names, farm int, text string) (ids []int) {
+	ends := runOfNumbers.FindStringSubmatch(text)
+	if ends == nil || names.Typed(farm, strings.TrimSpace(text)) != nil {
+		return nil
+	}
+	first, last := names.Typed(farm, ends[1]), names.Typed(farm, ends[2])
+	if first == nil || last == nil {
+		return nil
+	}
+	for _, t := range cat.Farm(farm).Turbines {
+		if first.ID <= t.ID && t.ID <= last.ID {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
 }
 
 // tidyParts makes a scope that has each group of some parts once, after the empty part for causes. Turbines with the same kinds share a part.
