@@ -97,7 +97,7 @@ func (s *Sensor) judgePauses(v *Verdict, c *Change, held sample.Span, lives *Liv
 }
 
 // judgeOrder finds where the last report to have arrived has an earlier time than the change in force, and another value.
-// It was held up, or its clock has stepped back. Periodic samples on the same clock tell which.
+// It was held up, or its clock has stepped back. Periodic samples that are as late as it tell which.
 func (s *Sensor) judgeOrder(v *Verdict, c *Change, held sample.Span, lives *Lives) {
 	for i, end := max(s.arrivedBy(c.Arrived), s.arrivedBy(held.From)-1), s.arrivedBy(held.To); i < end; i++ {
 		r := &s.reports[i]
@@ -109,7 +109,7 @@ func (s *Sensor) judgeOrder(v *Verdict, c *Change, held sample.Span, lives *Live
 			span.To = s.reports[i+1].Arrived
 		}
 		var told sample.Spans
-		if r.Traits&Current == 0 {
+		if r.Traits&Current == 0 && r.Arrived-r.Time > records.OnTime {
 			told = lives.gatewayOf(c).followed(c, false)
 		}
 		for _, part := range told.Holes(span) {

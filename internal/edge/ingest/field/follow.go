@@ -5,8 +5,10 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // slowestSign is the lowest rate, in hertz, at which a kind's samples show that their gateway is alive.
@@ -24,6 +26,8 @@ type origin struct {
 	// signs is the kinds that have shown it to be alive, under any catalogue. beats says that heartbeats have.
 	signs sample.Kinds
 	beats bool
+	// live is the arrivals of its latest periodic samples that all came on time, with no pause.
+	live sample.Span
 }
 
 // noteSigns takes what it has sent at one go, and reports whether that shows it to be alive.
@@ -39,6 +43,19 @@ func (o *origin) noteSigns(cat *catalog.Catalog, t *catalog.Turbine, periodic []
 		}
 	}
 	return isAlive
+}
+
+// noteLive takes an entry of its periodic samples.
+func (o *origin) noteLive(e *log.Entry) {
+	if e.Arrived-e.Span.From > records.OnTime || e.Arrived-o.live.To > series.AliveGap {
+		o.live.From = e.Arrived
+	}
+	o.live.To = e.Arrived
+}
+
+// hasCaughtUp reports whether it has been live for so long that it has no backlog left, and nothing to resend.
+func (o *origin) hasCaughtUp(now sample.Time) bool {
+	return o.live.Len() >= 10*sample.Second && now-o.live.To <= records.OnTime
 }
 
 // tellsAll reports whether a sign of life is the first of its second, or lies elsewhere than the last.

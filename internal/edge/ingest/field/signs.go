@@ -146,7 +146,7 @@ func (s *signer) noteKept() {
 	}
 }
 
-// isLive reports whether the part has signs of life, and all are on time. It is then no backlog, and no resend of an old message.
+// isLive reports whether the part's signs of life are all on time, or else its gateway's. It is then no backlog, and no resend of an old message.
 func (s *signer) isLive() bool {
 	oldest := sample.Forever
 	for _, kind := range s.signs {
@@ -159,7 +159,10 @@ func (s *signer) isLive() bool {
 			oldest = min(oldest, t)
 		}
 	}
-	return oldest != sample.Forever && s.w.Arrived-oldest <= records.OnTime
+	if oldest == sample.Forever {
+		return s.origin(0).hasCaughtUp(s.w.Arrived)
+	}
+	return s.w.Arrived-oldest <= records.OnTime
 }
 
 // markCurrent marks the changes with old times that are no resends: they come beside live samples, or again and again.
@@ -181,6 +184,7 @@ func (s *signer) markCurrent() {
 // sign adds to the part's periodic entries whose signs of life they are. It takes the spans in which those have no long pause.
 func (s *signer) sign(entries []log.Entry, unbroken sample.Spans) {
 	for i := range entries {
+		s.origin(0).noteLive(&entries[i])
 		if e := &entries[i]; unbroken.Covers(e.Span) {
 			addSign(e, s.followers(s.origin(0), e, e.Span), series.Reading{Time: e.Span.To, Gateway: s.p.gateway, Mode: series.Alive})
 		}

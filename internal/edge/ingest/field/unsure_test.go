@@ -91,6 +91,20 @@ func TestChangesWhoseTimesAndArrivalsDisagreeLeaveTheValueUnsure(t *testing.T) {
 	}
 }
 
+// The switch has a clock of its own, or the step is too small to show in the periodic samples.
+func TestPeriodicSamplesThatAreOnTimeDoNotOrderChanges(t *testing.T) {
+	for _, back := range []sample.Time{1500 * ms, sample.Minute} {
+		withSite(t, func(s *site) {
+			s.steady(20*time.Second, 0)
+			s.keep(at(inlet, sample.Now(), 1))
+			s.steady(time.Second, 0)
+			s.keep(at(inlet, sample.Now()-back, 0))
+			s.steady(5*time.Second, 0)
+			s.expectValue(inlet, 25, "1 order_unknown")
+		})
+	}
+}
+
 func TestABacklogThatComesNewestFirstLeavesNoValueUnsure(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.steady(5*time.Second, 0)
