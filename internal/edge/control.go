@@ -146,6 +146,6 @@ func (e *Edge) proposeView() bool {
 		return false
 	}
 	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: newIncarnation()}
-	e.ledger.Propose(entryOf(state.Command{View: change}))
+	e.ledger.Propose(entryOf(state.Command{View: change, Woken: e.verdict().Woken}))
 	return true
 }

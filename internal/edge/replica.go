@@ -207,6 +207,7 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 		}
 		cancel()
 	}()
+	c.Woken = e.verdict().Woken
 	return e.ledger.Commit(ctx, entryOf(c))
 }
 

@@ -61,6 +61,8 @@ type Verdict struct {
 	Current bool
 	// SteadySince is when a peer last came or went, or this edge last woke from a freeze.
 	SteadySince time.Time
+	// Woken says that a long freeze has just ended.
+	Woken bool
 	// Calm is the last moment at which the farm was led and had settled, or zero if this edge was frozen since.
 	Calm sample.Time
 	// Listening says that a gateway which sent would be heard by the edges in reach, and ListenedUntil when that last held.
@@ -122,6 +124,7 @@ func (j *Judge) Verdict(now time.Time) Verdict {
 		Leader: j.lead.leader, Lead: j.lead.state(), InTouch: j.lead.inTouch, Current: now.Sub(j.lead.currentAt) < CurrentFor,
 		SteadySince: j.calm.steadySince, Calm: j.calm.at, Listening: j.calm.listening, ListenedUntil: j.calm.listenedUntil, MayGoOn: j.calm.mayGoOn,
 	}
+	v.Woken = sample.At(now)-j.freezes.WokeFromLong(now) < Roaming
 	if j.freezes.Last(now).To != j.woke {
 		v.SteadySince, v.Calm, v.MayGoOn = now, 0, false
 	}

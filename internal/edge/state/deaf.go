@@ -22,7 +22,8 @@ type Standstill struct {
 // noteTime takes for deaf the time since the last command, if that is long or no edge has run through it.
 func (a *applier) noteTime(c *Command) {
 	allRestarted := c.View != nil && c.View.Epoch == a.View.Epoch && !a.View.sharesAProcess(c.View.Edges)
-	if a.Now != 0 && (a.now-a.Now > Pause || allRestarted) {
+	allFrozen := c.Woken && a.now-a.Now >= presence.LongFreeze
+	if a.Now != 0 && (a.now-a.Now > Pause || allRestarted || allFrozen) {
 		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
 		deaf := sample.Span{From: a.Now, To: a.now}
 		a.Deaf = recent.Add(deaf)

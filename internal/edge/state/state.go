@@ -139,6 +139,8 @@ type Command struct {
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
+	// Woken says that the proposer has just woken from a long freeze.
+	Woken bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
 	TurnBack bool `cbor:",omitempty"`
 }
