@@ -123,12 +123,16 @@ type Course struct {
 	step sample.Time
 	// proved is the last piece that is live beyond doubt, or nil.
 	proved *piece
+	latest *piece // The last to come.
 }
 
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
 func date(pieces []piece, step sample.Time, clocks []records.Clock) Course {
 	chains := link(pieces, step)
 	c := Course{step: step, proved: dateLive(pieces, step, clocks)}
+	if len(pieces) > 0 {
+		c.latest = &pieces[len(pieces)-1]
+	}
 	var others []run
 	for _, ch := range chains {
 		led, rest := ch.spread()
@@ -153,11 +157,15 @@ func (c *Course) Clock() (_ records.Clock, found bool) {
 	return records.Clock{From: c.head()[0].first, Offset: c.head().offset()}, true
 }
 
-// IsSettled reports whether the newest samples have their offset for good.
-func (c *Course) IsSettled() bool {
-	if len(c.runs) == 0 {
-		return true
-	}
+// MayMove reports whether the newest samples are late, and may get another offset if more come as late. There must be a Clock.
+func (c *Course) MayMove() bool {
+	last := c.head()[len(c.head())-1]
+	isOverlaid := c.latest.arrived > last.arrived+Tolerance
+	return !c.isSettled() && !OnTime(last.lag(), last.offset) || isOverlaid
+}
+
+// isSettled reports whether the newest samples have their offset for good.
+func (c *Course) isSettled() bool {
 	head := c.head()
 	return slices.Contains(head, c.proved) && !mayBePutRight(head[len(head)-1])
 }

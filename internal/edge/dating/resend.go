@@ -27,6 +27,8 @@ func (f Fresh) Add(samples []Sample) {
 	}
 }
 
+func (f Fresh) has(s *Sample) bool { return f[s.Arrived].Has(s.Stamp) }
+
 type saying struct {
 	stamp sample.Time
 	says  uint64
@@ -53,14 +55,16 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		return nil
 	}
 	right := liveAsSent(samples, step)
+	isOfAnotherRun := func(s, first *Sample) bool {
+		putRight := InFuture(first.lag(), 0) && right.Meets(instant(s.Stamp))
+		return s.Arrived != first.Arrived && (putRight || fresh.has(s) && !fresh.has(first))
+	}
 	originals, seen := map[int]int{}, map[saying]int{}
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
 			continue
 		}
-		first, repeats := seen[s.saying()]
-		putRight := repeats && InFuture(samples[first].lag(), 0) && right.Meets(instant(s.Stamp))
-		if repeats && (samples[first].Arrived == s.Arrived || !fresh[s.Arrived].Has(s.Stamp) && !putRight) {
+		if first, repeats := seen[s.saying()]; repeats && !isOfAnotherRun(&s, &samples[first]) {
 			originals[i] = first
 		} else {
 			seen[s.saying()] = i

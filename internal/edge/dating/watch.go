@@ -229,7 +229,7 @@ func (d *doubt) isOver(c *Course) bool {
 	if head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head.under(0).Has(last.Last) && head[len(head)-1].lag() <= d.before.lag()+steadyWithin {
 		return true // So they were, and the sensor has caught up.
 	}
-	return c.IsSettled() && head.under(0).Has(last.Last)
+	return c.isSettled() && head.under(0).Has(last.Last)
 }
 
 // moveOn settles all that came up to a live piece, since some sensors are never without a gap. It reports whether that is anything.

@@ -28,7 +28,8 @@ type corrector struct {
 	Correction
 	terms   dating.Terms
 	now     sample.Time
-	entries []*log.Entry // In order of arrival, each once.
+	entries []*log.Entry // In order of arrival. One may be there several times, each with some of its kinds.
+	senders map[log.ID]uint32
 	fresh   dating.Fresh
 	guides  map[uint32][]dating.Guide // By gateway, or by zero if that is not known.
 	moved   map[log.ID]*log.Entry     // By the entry that each replaces.
@@ -36,14 +37,17 @@ type corrector struct {
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
-	c := &corrector{terms: terms, now: now, fresh: dating.Fresh{}, guides: map[uint32][]dating.Guide{}, moved: map[log.ID]*log.Entry{}}
+	c := &corrector{
+		terms: terms, now: now, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
+		guides: map[uint32][]dating.Guide{}, moved: map[log.ID]*log.Entry{},
+	}
 	for i := range entries {
 		if entries[i].Form == log.Field {
-			c.entries = append(c.entries, &entries[i])
+			e := &entries[i]
+			c.entries, c.senders[e.ID] = append(c.entries, e), cmp.Or(c.senders[e.ID], senderOf(e))
 		}
 	}
 	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
-	c.entries = slices.CompactFunc(c.entries, func(a, b *log.Entry) bool { return a.ID == b.ID })
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
 		for _, samples := range c.read(shape).samples {
@@ -85,7 +89,7 @@ func (c *corrector) read(shape Shape) *stamped {
 	var repeated []logged
 	for _, e := range c.entries {
 		switch {
-		case !e.Kinds.Has(shape.Kind):
+		case !e.Kinds.Has(shape.Kind), had[e.ID]:
 		case e.Flags&log.Void != 0:
 			for r := range readingsOf(e, shape.Kind) {
 				voided[r.voids()] = true
@@ -107,7 +111,7 @@ func (c *corrector) read(shape Shape) *stamped {
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(e *log.Entry) bool { return voided[e.ID] })
 	for _, e := range s.entries {
-		sender := senderOf(e)
+		sender := c.senders[e.ID]
 		for r := range readingsOf(e, shape.Kind) {
 			s.add(r, e.Arrived, sender)
 		}
@@ -156,7 +160,7 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 		}
 		if clock, found := course.Clock(); found && moves && samples[len(samples)-1].Arrived > c.terms.Settled {
 			c.post(sensor, clock)
-			c.Unsettled = c.Unsettled || !course.IsSettled()
+			c.Unsettled = c.Unsettled || course.MayMove()
 		}
 	}
 	if moves {

@@ -14,6 +14,8 @@ const (
 	alertsWait, longestHold = sample.Minute, 2 * sample.Minute
 	// signPeriod stands for the period of signs of life, which come about once a second.
 	signPeriod = 700 * sample.Millisecond
+	// A change can show that one which came up to changesReverseWithin earlier was only delayed.
+	changesReverseWithin = 30 * sample.Second
 	// For steppedLately after a turbine's offsets have changed, a late change may be from either side of the step.
 	steppedLately = 5 * sample.Minute
 )
@@ -33,7 +35,7 @@ type Watch struct {
 	shape    Shape
 	sensors  []dating.Watch
 	gateways []*gatewayWatch
-	changes  []Reading // Each sensor's latest.
+	changes  map[records.SensorID]Reading // Each sensor's latest.
 
 	heldFrom sample.Time // When snapshots began to wait.
 	// wantsLook says that a change has called for a Correction, and awaitsLook that the wait lasts until one is done.
@@ -51,9 +53,7 @@ func (f *Feed) Watch() *Watch {
 	f.readUnread()
 	g := &f.group
 	w := &Watch{shape: g.shape}
-	if g.shape.OnChange {
-		w.changes = make([]Reading, g.shape.Sensors)
-	} else {
+	if !g.shape.OnChange {
 		w.sensors = slices.Repeat([]dating.Watch{{Period: g.shape.Period}}, g.shape.Sensors)
 	}
 	for i := range g.sensors {
@@ -62,7 +62,7 @@ func (f *Feed) Watch() *Watch {
 			switch {
 			case !l.HasTime():
 			case g.shape.OnChange:
-				w.changes[i], w.gateway(l.Gateway).sendsChanges = l.Reading, true
+				w.noteChange(g.shape.Kind, &l.Reading)
 			default:
 				w.sensors[i].Recall(l.sent(l.arrived))
 			}
@@ -100,9 +100,9 @@ func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 	}
 }
 
-// AddUnread is Add for the periodic kinds that no rule reads, where shapeOf gives a shape. Snapshots have those too.
-// There are many, so one Watch has all of a turbine's, and goes by each kind's first sensor. The zero Watch is ready for that.
-func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool), now sample.Time) {
+// AddUnread is Add for the kinds that no rule reads, where shapeOf gives a shape. Snapshots have those too.
+// There are many, so one Watch has all of a turbine's, and goes by each periodic kind's first sensor. The zero Watch is ready for that.
+func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool), clocks []records.Clock, now sample.Time) {
 	if !isNews(e) {
 		return
 	}
@@ -110,11 +110,16 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 		if missing := int(kind) + 1 - len(w.sensors); missing > 0 {
 			w.sensors = append(w.sensors, make([]dating.Watch, missing)...)
 		}
-		if shape, isUnread := shapeOf(kind); isUnread && !shape.OnChange {
+		switch shape, isUnread := shapeOf(kind); {
+		case !isUnread:
+			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
+		case !shape.OnChange:
 			w.sensors[kind].Period = shape.Period
 			w.addSamples(w.sensors[kind:kind+1], section, e.Arrived, now)
-		} else {
-			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
+		case e.Flags&log.Changes != 0:
+			for in := openBody(log.SectionBody(section)); in.next(); {
+				w.addChange(kind, &in.Reading, e.Arrived, clocks, now)
+			}
 		}
 	}
 }
@@ -156,24 +161,36 @@ func (w *Watch) addSigns(e *log.Entry, clocks []records.Clock, now sample.Time) 
 			w.addSent(&w.gateway(r.Gateway).Watch, sign, now)
 		case r.Mode == Alive:
 			w.gateway(r.Gateway).Add(sign, now)
-		case r.HasTime() && int(r.Sensor) < len(w.changes):
-			w.addChange(r, e.Arrived, clocks, now)
+		default:
+			w.addChange(w.shape.Kind, r, e.Arrived, clocks, now)
 		}
 	}
 }
 
-func (w *Watch) addChange(r *Reading, arrived sample.Time, clocks []records.Clock, now sample.Time) {
-	last, g := w.changes[r.Sensor], w.gateway(r.Gateway)
-	g.sendsChanges = true
+// noteChange returns the sensor's latest before this one.
+func (w *Watch) noteChange(kind sample.KindID, r *Reading) (last Reading) {
+	if w.changes == nil {
+		w.changes = map[records.SensorID]Reading{}
+	}
+	sensor := records.SensorOf(kind, r.Sensor)
+	if last = w.changes[sensor]; r.Farm() >= last.Farm() || r.Time == last.Time {
+		w.changes[sensor] = *r
+	}
+	w.gateway(r.Gateway).sendsChanges = true
+	return last
+}
+
+func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, clocks []records.Clock, now sample.Time) {
+	if !r.HasTime() {
+		return
+	}
+	last, g := w.noteChange(kind, r), w.gateway(r.Gateway)
 	if r.Time == last.Time && r.Offset == last.Offset {
 		return
 	}
-	if r.Farm() >= last.Farm() || r.Time == last.Time {
-		w.changes[r.Sensor] = *r
-	}
 	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || len(clocks) > 0 && now-clocks[len(clocks)-1].At < steppedLately
 	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && !dating.OnTime(arrived-r.Time, r.Offset) {
-		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-1, now)
+		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, now)
 		w.hold(now, now+alertsWait)
 		w.wantsLook = true
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -71,7 +72,7 @@ func (m *misdated) callForLook(u unsettled, now sample.Time) {
 }
 
 func (m *misdated) lookAgain(now sample.Time) {
-	if now-m.recentFrom <= lookAgainFor {
+	if len(m.clocks) > 0 && now-m.recentFrom <= lookAgainFor {
 		m.callForLook(m.recent, now)
 	}
 }
@@ -134,7 +135,9 @@ func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 // takeOverLooks goes on with what an earlier primary has left unfinished. The caller holds s.mu.
 func (s *Stages) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
 	for _, u := range undated {
-		if u.Settled != 0 && (lanesMoved && now < u.Until || s.mustFinish(&u)) {
+		// After a gap, only what is still to come can call for a look.
+		wentBack := u.Hole.From < u.Settled-dating.Tolerance && now < u.Until
+		if lanesMoved && wentBack || s.mustFinish(&u) {
 			s.misdatedOf(u.Group.Turbine).callForLook(unsettled{u.Settled, min(now, u.Until)}, now)
 		}
 	}

@@ -73,7 +73,7 @@ func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
 		return c.shape, len(c.readers) == 0
 	}
 	now, was := sample.At(s.arrived), w.Wait
-	w.AddUnread(e, shapeOf, now)
+	w.AddUnread(e, shapeOf, s.misdated[e.Turbine].clocks, now)
 	s.noteEntrysWait(g, was, w.Wait, now)
 }
 

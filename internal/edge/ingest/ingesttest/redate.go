@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -25,10 +26,12 @@ func (l *Log) Redate(turbine int, since sample.Time) int {
 }
 
 func (l *Log) correction(turbine int, since sample.Time) *series.Correction {
-	entries := l.Entries(turbine)
-	slices.Reverse(entries) // Their order must not matter.
+	var entries []log.Entry
 	var kinds sample.Kinds
-	for _, e := range entries {
+	for _, e := range slices.Backward(l.Entries(turbine)) { // Their order must not matter.
+		for kind := range e.Kinds.All() { // Each log has only the kinds of its lanes.
+			entries = append(entries, e.Only(sample.KindsOf(kind)))
+		}
 		kinds = kinds.Or(e.Kinds)
 	}
 	var shapes []series.Shape
