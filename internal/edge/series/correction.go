@@ -139,7 +139,7 @@ func senderOf(e *log.Entry) uint32 {
 	var last []byte
 	for _, last = range e.FieldSections { //nolint:revive // Only the last is wanted.
 	}
-	if last != nil {
+	if last != nil && e.Flags == 0 {
 		if in := openBody(log.SectionBody(last)); in.next() && in.Mode == Alive {
 			return in.Gateway
 		}
