@@ -36,7 +36,7 @@ function SignIn() {
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
   if (section === "fleet") return <FleetPage />;
   if (section === "sensors") return <SensorsPage search={search} />;
-  if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage />;
+  if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage search={search} />;
   if (section === "snapshots") return id ? <FirstAlert snapshot={id} /> : <ByHandPage />;
   return id ? <SnapshotPage key={id} id={id} search={search} /> : <AlertsPage search={search} />;
 }

@@ -68,6 +68,22 @@ test("with the link down it waits at headquarters, and the farm's own is shown t
   await until("the farm's own to be saved", async () => (await alerts("by_hand=true&state=complete")).length === 4);
 });
 
+test("at a farm, a large one fills in as its samples come", async () => {
+  await site.command("link-down 1");
+  const atFarm = await newPage();
+  await signIn(atFarm, `${site.farm}/snapshots`, "bob");
+  await press("Take a snapshot", atFarm);
+  await atFarm.getByLabel("Turbines").fill("1-3");
+  await atFarm.getByLabel("Sensors").fill("cabinet temps");
+  await atFarm.getByLabel("Seconds before").fill("1");
+  await atFarm.getByLabel("Seconds after").fill("10");
+  await shows(estimate(atFarm), /turbines 1-3: 300 sensors .* for 11 s/);
+  const filled = atFarm.waitForResponse(async (r) => r.url().includes("/plot?") && (await r.json().catch(() => [])).some?.((series) => series.count > 0 && !series.gaps));
+  await press("Take it", atFarm);
+  await filled;
+  await atFarm.close();
+});
+
 test("on a phone the list fits, and the tabs share a line", async () => {
   await page.setViewportSize({ width: 360, height: 800 });
   await page.goto(`${site.hq}/snapshots`);

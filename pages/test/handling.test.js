@@ -48,6 +48,8 @@ test("two people acknowledge at once, and every note is shown", async () => {
   await press("Clear…", rowOf(hot));
   await dialog().getByLabel("Note").fill("fan replaced");
   await press("Clear", dialog());
+  await shows(rowOf(hot, bob), /Cleared by ann/);
+  await press("Details", rowOf(hot, bob));
   await shows(rowOf(hot, bob), /ann: fan replaced/);
   await bob.goto(`${site.hq}/alerts/${hot.id}`);
   await shows(bob.locator(".notes"), /^Acknowledged by ann.*crew sent\nNote by bob.*oil sample ordered\nNote by ann.*crew on site\nCleared by ann.*fan replaced$/);

@@ -66,3 +66,32 @@ test("plots are drawn again when the screen turns dark", async () => {
   await page.waitForFunction(() => window.written.size > 0);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("a change says first that it would end an alert", async () => {
+  const id = await add("latched", "read gearbox oil temp | only farm 2 | critical if above 96 | clear manually");
+  const rule = () => site.api("GET", `/rules/${id}`), dialog = page.getByRole("dialog");
+  await site.command("overheat 2 1");
+  await until("the alert", async () => (await alerts(`rule=${id}&active=true`)).length);
+  await page.goto(`${site.hq}/rules/${id}`);
+  await page.getByLabel("Name (optional)").fill("held");
+  await press("Save changes");
+  await shows(page.locator("h1"), "Rules / held");
+  await write((await rule()).text.replace("96", "97"));
+  for (const button of ["Save changes", "Remove…"]) {
+    await press(button);
+    await shows(dialog, /ends the rule's 1 active alert/);
+    await press("Cancel", dialog);
+  }
+  await press("Discard it");
+  await press("Put on trial");
+  await shows(dialog, /ends the rule's 1 active alert/);
+  assert.equal((await rule()).version, 2);
+  await press("Save and end it", dialog);
+  await until("the trial", async () => (await rule()).trial);
+});
+
+test("a rule on trial shows among what is not watched", async () => {
+  await page.goto(`${site.hq}/alerts`);
+  await page.getByRole("link", { name: "1 rule on trial, and not ringing" }).click();
+  await shows(page.locator(".rules .what > a").first(), "held");
+});

@@ -92,7 +92,6 @@ test("a dialog outlasts its row's clearing, and a flood is acknowledged at once"
   await see("Seen by ann");
   await soon(async () => assert.deepEqual((await alerts("acked=false")).map((a) => a.id), [hot.id]));
 
-  await press("Details", row);
   await press("Verdict…", row);
   await page.getByRole("dialog").getByText("Test", { exact: true }).click();
   await press("Save verdict");

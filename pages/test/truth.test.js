@@ -114,6 +114,36 @@ test("a new fault rings and shows as itself, however soon after a flood", async 
   await tab.close();
 });
 
+test("Back returns to the same place in a list, with its search and order", async () => {
+  const tab = await tabWith(lone(45, 10));
+  const link = row("lone", tab).nth(40).getByRole("link", { name: "lone" }), place = () => tab.evaluate(() => scrollY);
+  await link.scrollIntoViewIfNeeded();
+  await link.click();
+  await tab.locator(".alert-row").first().waitFor({ state: "detached" });
+  // The list takes longer to load than a browser would wait by itself.
+  await tab.route(/\/api\/v1\/alerts\?/, (route) => setTimeout(() => route.fallback(), 500));
+  await tab.goBack();
+  await soon(async () => assert.ok((await place()) > 900));
+
+  await tab.getByRole("link", { name: "Rules", exact: true }).click();
+  await tab.getByLabel("Find a rule").fill("oil");
+  await tab.getByLabel("Order").selectOption("Noisiest first");
+  const order = await tab.getByLabel("Order").inputValue();
+  await tab.getByRole("link", { name: "hot", exact: true }).click();
+  await editor(tab).waitFor();
+  await tab.goBack();
+  assert.deepEqual([await tab.getByLabel("Find a rule").inputValue(), await tab.getByLabel("Order").inputValue()], ["oil", order]);
+  await tab.close();
+});
+
+test("an opened row stays open as it clears", async () => {
+  const ended = madeUp(100, 1), tab = await tabWith([{ ...ended, active: true, cleared: undefined }]);
+  await press("Details", row("hot", tab));
+  await tab.evaluate((alert) => window.tell([{ type: "cleared", alert }]), ended);
+  await shows(row("hot", tab), /Cleared after.*Open the rule/s);
+  await tab.close();
+});
+
 test("a farm's alert is no turbine", async () => {
   const tab = await tabWith([hot, madeUp(1, 1, { turbine: 2 }), madeUp(1, 2, { turbine: undefined })], `/alerts/${hot.id}`);
   await shows(tab.locator(".lead", { hasText: "3 alerts" }), /^3 alerts on 2 turbines in/);

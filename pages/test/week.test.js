@@ -30,7 +30,7 @@ test("a turbine that has no alert is shelved by its name", async () => {
 test("an alert, its search and its snapshot have the turbine's name", async () => {
   const rules = {
     never: "read ambient temp | alert if above 55",
-    hot: "read gearbox oil temp | alert if above 95 | clear manually | snapshot gearbox oil temp from neighbours",
+    hot: "read gearbox oil temp | alert if above 95 | clear manually | snapshot gearbox temps from neighbours",
     dip: "read converter module voltages | critical if below 620 V | snapshot only power",
   };
   for (const [name, text] of Object.entries(rules)) await watching((await site.api("POST", "/rules", { name, text, confirm: true })).id);
@@ -43,6 +43,9 @@ test("an alert, its search and its snapshot have the turbine's name", async () =
   await page.locator("#streams").scrollIntoViewIfNeeded();
   await page.locator("#streams tr", { hasText: "earbox oil temp" }).getByRole("button", { name: "Neighbours" }).click();
   await page.locator(".plot", { hasText: "HOT_T10" }).waitFor();
+  await page.locator("#streams tr", { hasText: "earbox bearing temp" }).getByRole("button", { name: "Neighbours" }).first().click();
+  const legend = page.locator(".legend", { hasText: "HOT_T30·6" });
+  assert.ok(await legend.evaluate((list) => list.scrollHeight <= list.clientHeight), "the legend hides a turbine");
   await page.goto(`${site.hq}/rules/2`);
   await page.getByLabel("Turbine").selectOption("HOT_T10 (1)");
   await press("Show each step now");

@@ -1,4 +1,5 @@
 // The Alerts page: a search, the live list, and the shelves.
+import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, useMore } from "../lib/parts";
 import { useTitle } from "../lib/router";
@@ -8,22 +9,20 @@ import { clock, count, instant, numbered, sentence } from "../lib/words";
 import { Filters } from "./filters";
 import { isNews, type Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
-import { AlertRow } from "./row";
+import { AlertRow, type RowOptions } from "./row";
 import { ShelveAny } from "./shelve";
 import { Shelves } from "./shelves";
 
-interface ListProps {
+interface ListProps extends RowOptions {
   title: string;
   rows: Row[];
   /** Which of the rows' alerts the heading counts: a flood that is still active may have cleared in part. */
   counts?(alert: Alert): boolean;
   empty: string;
-  narrowed: boolean;
   older?(): void;
-  changed(): void;
 }
 
-function List({ title, rows, counts = () => true, empty, narrowed, older, changed }: ListProps) {
+function List({ title, rows, counts = () => true, empty, older, ...options }: ListProps) {
   const [shown, more] = useMore(rows, 200, 200);
   const total = rows.reduce((sum, row) => sum + row.filter(counts).length, 0);
   return (
@@ -31,7 +30,7 @@ function List({ title, rows, counts = () => true, empty, narrowed, older, change
       {rows.length === 0 ? <p class="empty">{empty}</p> : (
         <table class="alerts">
           <thead><tr><th>Severity</th><th>Time (UTC)</th><th>Where</th><th>What</th><th class="num">Value</th><th>Now</th><th>Snapshot</th><th /></tr></thead>
-          {shown.map((row) => <AlertRow key={row[0].id} row={row} narrowed={narrowed} changed={changed} />)}
+          {shown.map((row) => <AlertRow key={row[0].id} row={row} {...options} />)}
         </table>
       )}
       {more || (older && <button class="more" onClick={older}>Load older alerts</button>)}
@@ -61,8 +60,11 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const ringing = (row: Row): boolean => row.some(rings);
   const unseen = rows?.filter((row) => row.some(isNews));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
+  const onTrial = rules?.filter((r) => r.trial).length ?? 0;
   const searching = !!query(search);
   const narrowed = Object.keys(search).some((name) => name !== "farm" && name !== "rule");
+  const [opened, setOpened] = useState<string[]>([]);
+  const options = { narrowed, opened, setOpened, changed: shelves.reload };
   const searched = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0, rule: Number(search.rule) || 0 };
   const shelve = (): void => site.showDialog(<ShelveAny rules={rules!} from={searched} done={shelves.reload} />);
   useTitle(unseen?.length ? `(${unseen.length}) Alerts` : "Alerts", !!deadSince || !!problem);
@@ -72,6 +74,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         <h1>Alerts</h1>
         {rules?.length === 0 && <a class="tag warn" href="/rules/new">Nothing is being watched: write the first rule</a>}
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
+        {onTrial > 0 && <a class="tag warn" href="/rules">{count(onTrial, "rule")} on trial, and not ringing</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}
         {site.operates && <button class="small" disabled={!rules} onClick={shelve}>Shelve a turbine or rule…</button>}
@@ -82,9 +85,9 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
       <Problem error={error} />
       {rows && (
         <div class={deadSince ? "stale" : ""}>
-          <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} narrowed={narrowed} changed={shelves.reload} />
+          <List title="Active" rows={rows.filter(ringing)} counts={rings} empty={calmWords(search, site, !!problem || !!deadSince)} {...options} />
           <Shelves shelves={shelves} rules={everyRule ?? []} />
-          <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={older ? "None of those loaded." : searching ? "No other alert matches." : "None yet."} narrowed={narrowed} older={older} changed={shelves.reload} />
+          <List title="Cleared or shelved" rows={rows.filter((row) => !ringing(row))} empty={older ? "None of those loaded." : searching ? "No other alert matches." : "None yet."} older={older} {...options} />
         </div>
       )}
     </>

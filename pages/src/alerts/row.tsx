@@ -1,6 +1,5 @@
 // One row of the Alerts page: an alert, or a flood.
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
@@ -98,10 +97,19 @@ function wordsOf(row: Row, narrowed: boolean): Record<"size" | "first" | "seen",
   return { size, first: isPart ? `${first} of these` : first, seen: isPart ? `These were seen by ${seers}` : `Seen by ${seers}` };
 }
 
-/** narrowed says that the search may have left out some of a flood. */
-export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boolean; changed(): void }) {
+export interface RowOptions {
+  /** The search may have left out some of a flood. */
+  narrowed: boolean;
+  /** The first alerts of the rows that are open. The page keeps them, since a row moves to another list as it clears. */
+  opened: string[];
+  setOpened(ids: string[]): void;
+  changed(): void;
+}
+
+export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptions & { row: Row }) {
   const { operates } = useSite();
-  const [open, setOpen] = useState(false);
+  const open = opened.includes(row[0].id);
+  const toggle = (): void => setOpened(open ? opened.filter((id) => id !== row[0].id) : [...opened, row[0].id]);
   const { busy, error, run } = useAction();
   const standing = thatStand(row);
   const first = standing[0], flood = row.length > 1;
@@ -115,7 +123,7 @@ export function AlertRow({ row, narrowed, changed }: { row: Row; narrowed: boole
   return (
     <tbody class={`alert-row ${worst.severity} ${row.some(isNews) ? "new" : ""}`}>
       <tr>
-        <td class="nowrap"><Twisty open={open} label="Details" toggle={() => setOpen(!open)} /> <SeverityMark severity={worst.severity} /></td>
+        <td class="nowrap"><Twisty open={open} label="Details" toggle={toggle} /> <SeverityMark severity={worst.severity} /></td>
         <td>{when(first.time)}<div><Late alert={first} /></div></td>
         <td><a href={`/alerts/${first.id}`}>{flood ? floodPlace(row) : place(first)}</a></td>
         <td class="what">

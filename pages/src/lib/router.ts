@@ -4,6 +4,7 @@ import { useSite } from "./site";
 
 export function go(to: string, replace = false) {
   const moved = new URL(to, location.href).pathname !== location.pathname;
+  if (!replace) history.replaceState({ scrollY }, "");
   history[replace ? "replaceState" : "pushState"](null, "", to);
   dispatchEvent(new PopStateEvent("popstate"));
   if (moved) scrollTo(0, 0);
@@ -33,7 +34,19 @@ function remember(values: Values): void {
     if (value === undefined) address.searchParams.delete(name);
     else address.searchParams.set(name, String(value));
   }
-  history.replaceState(null, "", address);
+  history.replaceState(history.state, "", address);
+}
+
+/** Goes back to where a page was left, once it has loaded that far. A browser tries only at once. */
+function restorePlace(e: PopStateEvent): void {
+  const y = e.state?.scrollY;
+  if (!y) return;
+  const growth = new ResizeObserver(() => {
+    scrollTo(0, y);
+    if (scrollY >= y - 1) growth.disconnect();
+  });
+  growth.observe(document.body);
+  for (const event of ["wheel", "pointerdown", "keydown", "popstate"]) addEventListener(event, () => growth.disconnect(), { once: true });
 }
 
 function follow(e: MouseEvent) {
@@ -50,10 +63,12 @@ export function useAddress(): URL {
   useEffect(() => {
     const changed = () => setHref(location.href);
     addEventListener("popstate", changed);
+    addEventListener("popstate", restorePlace);
     addEventListener("click", follow);
     changed();
     return () => {
       removeEventListener("popstate", changed);
+      removeEventListener("popstate", restorePlace);
       removeEventListener("click", follow);
     };
   }, []);

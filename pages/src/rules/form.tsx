@@ -7,9 +7,10 @@ import { Conflict, Field, FormDialog, Problem, Unsaved, useAction } from "../lib
 import { go } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, RuleChange } from "../lib/types";
-import { when } from "../lib/words";
+import { count, when } from "../lib/words";
 import { ReadBack, Starters, useCheck } from "./check";
 import { Editor } from "./editor";
+import { EndsAlerts, EndsAnyAlerts } from "./ending";
 import { TryOnPast } from "./past";
 
 type Wording = Pick<Rule, "text" | "name" | "trial">;
@@ -25,6 +26,7 @@ function Remove({ rule }: { rule: Rule }): VNode {
   return (
     <FormDialog title="Remove this rule?" verb="Remove" act={remove}>
       <p>Each farm stops watching for it as soon as its link allows. Its alerts and snapshots stay, and you can bring it back.</p>
+      <EndsAnyAlerts rule={rule.id} />
     </FormDialog>
   );
 }
@@ -74,10 +76,20 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
   const ready = !busy && !conflict && current && current.outcome !== "stop" && (!asks || confirmed === text);
   const save = (trial: boolean) => () => run(async () => {
     const change = { name: newName ? name : undefined, text, trial, confirm: asks, version: rule?.version };
-    const next = await (rule ? call<Rule>("PATCH", `/rules/${rule.id}`, change) : call<Rule>("POST", "/rules", change));
-    if (!rule && next.unchanged) throw new Error(`Nothing was added: “${next.name}” has this text already. Change the text, or give this one another name`);
-    setDraft();
-    saved(next);
+    const send = (dry_run = false): Promise<Rule> => (rule ? call("PATCH", `/rules/${rule.id}`, { ...change, dry_run }) : call("POST", "/rules", change));
+    const commit = async (): Promise<void> => {
+      const next = await send();
+      if (!rule && next.unchanged) throw new Error(`Nothing was added: “${next.name}” has this text already. Change the text, or give this one another name`);
+      setDraft();
+      saved(next);
+    };
+    const ends = rule && (await send(true)).ends_alerts;
+    if (!ends) return commit();
+    showDialog(
+      <FormDialog title="Save this change?" verb={`Save and end ${ends > 1 ? "them" : "it"}`} act={() => run(commit)}>
+        <EndsAlerts alerts={count(ends, "active alert")} />
+      </FormDialog>,
+    );
   });
   const keepMine = (): void => {
     forget();

@@ -5,6 +5,7 @@ import { Card, Field, FormDialog, Tag, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { RuleChange } from "../lib/types";
 import { capital, when } from "../lib/words";
+import { EndsAnyAlerts } from "./ending";
 
 /** changes is oldest first. */
 interface Props { changes: RuleChange[]; undone(): void }
@@ -18,13 +19,14 @@ function Undo({ changes, undone }: Props): VNode {
   const undo = ({ name }: Record<string, string>): Promise<void> => call("POST", `/rules/${id}/undo${query({ version, name, remove: removes ? "true" : "" })}`).then(undone);
   const what = `${last.by} ${last.what} it at ${when(last.at)} UTC.`;
   if (removes) {
-    return <FormDialog title="Remove this rule?" verb="Remove" act={undo}><p>{what} Undoing that removes the rule, and the farms stop watching for it.</p></FormDialog>;
+    return <FormDialog title="Remove this rule?" verb="Remove" act={undo}><p>{what} Undoing that removes the rule, and the farms stop watching for it.</p><EndsAnyAlerts rule={id} /></FormDialog>;
   }
   const verb = last.what === "removed" ? "Bring back" : "Undo";
   return (
     <FormDialog title={`Go back to version ${before.version}?`} verb={verb} act={undo}>
       <p>{what} It will {before.trial ? "be on trial" : "run"}, and read:</p>
       <pre>{before.text}</pre>
+      {last.what !== "removed" && (before.text !== last.text || before.trial) && <EndsAnyAlerts rule={id} opening={before.trial ? "This" : "If it changes the condition, this"} />}
       <Field label="It will be named"><input name="name" defaultValue={before.name} maxLength={100} required /></Field>
     </FormDialog>
   );

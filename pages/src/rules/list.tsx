@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { useLoad } from "../lib/api";
 import { useDrafts } from "../lib/drafts";
 import { Card, Meter, Problem, Tag, useMore, Waiting } from "../lib/parts";
-import { useTitle } from "../lib/router";
+import { useRemembered, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Activity, Rule, Shelf } from "../lib/types";
 import { count, numbered } from "../lib/words";
@@ -13,6 +13,8 @@ import type { RuleDraft } from "./form";
 import { ShelvedTag, useShelves } from "./shelved";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
+/** A rule on trial rings for no turbine, so it comes first. */
+const unwatched = (rule: Rule): number => (rule.trial ? 3 : blind(rule) ? 2 : 0);
 
 const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
@@ -71,19 +73,20 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
   );
 }
 
-export function RulesPage() {
+export function RulesPage({ search: params }: { search: URLSearchParams }) {
   useTitle("Rules");
   const { operates, atHQ } = useSite();
   const { data: all, error } = useLoad<Rule[]>("/rules?removed=true", { every: 3000 });
   const data = all?.filter((r) => !r.removed);
-  const [search, setSearch] = useState("");
+  const [search, setSearch] = useState(params.get("find") ?? "");
   const words = search.toLowerCase().split(/\s+/);
   const found = (data ?? []).filter((r) => words.every((word) => `${r.name} ${r.text}`.toLowerCase().includes(word)));
   const { data: activity, error: countError } = useLoad<Activity>(atHQ ? "/rules/activity" : undefined, { every: 5000, version: data?.length });
   const counts = new Map(activity?.rules.map((of) => [of.rule, of]));
   const shelves = useShelves();
-  const [order, setOrder] = useState("");
-  const rank = (rule: Rule): number => (order ? orders[order].rank(counts.get(rule.id)) : Number(blind(rule)));
+  const [order, setOrder] = useState(Object.keys(orders).find((name) => name === params.get("order")) ?? "");
+  useRemembered({ find: search || undefined, order: order || undefined });
+  const rank = (rule: Rule): number => (order ? orders[order].rank(counts.get(rule.id)) : unwatched(rule));
   const [shown, more] = useMore(found.sort((a, b) => rank(b) - rank(a)), 100);
   return (
     <>

@@ -28,6 +28,11 @@ function useExact(spec: PlotSpec, { picture }: Timeline, at: number | undefined)
   return useLoad<Series[]>(resting ? plotPath(picture, streams, [at, at + microsecond], 1) : undefined, { version: arrival(picture) }).data;
 }
 
+export function legendColumns({ lines }: PlotSpec): number {
+  const longest = Math.max(...lines.map((line) => line.label.length));
+  return lines.length > 8 && longest <= 3 ? 3 : lines.length > 1 && longest <= 6 ? 2 : 1;
+}
+
 interface Props { spec: PlotSpec; drawn: Drawn[]; timeline: Timeline; inSight(): boolean; focus(stream?: string): void }
 
 export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode {
@@ -37,7 +42,7 @@ export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode 
     if (at === undefined) return series.at_alert === "NaN" ? undefined : Number(series.at_alert);
     return valueAt(exact?.find((s) => s.stream === series.stream) ?? series, at);
   };
-  const short = spec.lines.length > 1 && spec.lines.every((line) => line.label.length <= 6);
+  const short = legendColumns(spec) > 1;
   const crowded = short && spec.lines.length > 8;
   const digits = crowded ? 3 : short ? 5 : 6;
   const show = (value?: number): string => {
@@ -45,7 +50,7 @@ export function Legend({ spec, drawn, timeline, inSight, focus }: Props): VNode 
     if (isBand(spec)) return stateName(spec.lines[0].kind!, value);
     return number(value, digits);
   };
-  const columns = crowded && spec.lines.every((line) => line.label.length <= 3) ? "three" : short ? "two" : "";
+  const columns = ["", "two", "three"][legendColumns(spec) - 1];
   const rough = at !== undefined && !exact;
   return (
     <ul class={`legend ${columns} ${rough ? "rough" : ""}`} onMouseLeave={() => focus()}>

@@ -14,13 +14,14 @@ import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
 import { useChoices } from "./choices";
 import { CopyLink, Export } from "./export";
+import { legendColumns } from "./legend";
 import { Markers } from "./markers";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
 import { Provenance } from "./provenance";
 import { Sequence } from "./sequence";
 import { Status } from "./status";
-import { plotOf, triggerPlots } from "./streams";
+import { plotOf, triggerPlots, type Choice, type PlotSpec } from "./streams";
 import { useTimeline, ZoomBar } from "./timeline";
 
 const maxMembers = 20_000;
@@ -42,6 +43,13 @@ function LocalTime({ alert }: { alert: Alert }) {
   return <span>{at.toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3, timeZoneName: "short" })}</span>;
 }
 
+/** A plot with neighbours is tall enough for its whole legend, so that no turbine is out of sight. */
+function heightOf(c: Choice, spec: PlotSpec): number {
+  const headingPx = 48, rowPx = 17;
+  if (c.neighbours) return Math.max(124, headingPx + rowPx * Math.ceil(spec.lines.length / legendColumns(spec)));
+  return c.sensors.length > 6 ? 124 : 80;
+}
+
 function Plots({ picture, choices, choose }: Choosing) {
   const timeline = useTimeline(picture);
   return (
@@ -51,7 +59,7 @@ function Plots({ picture, choices, choose }: Choosing) {
       {choices.map((c) => (
         <Plot
           key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline}
-          height={c.sensors.length > 6 || c.neighbours ? 124 : 80} remove={() => choose(choices.filter((other) => other !== c))}
+          height={heightOf(c, plotOf(picture, c))} remove={() => choose(choices.filter((other) => other !== c))}
         />
       ))}
     </section>

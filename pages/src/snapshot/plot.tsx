@@ -11,6 +11,7 @@ import type { Timeline } from "./timeline";
 
 /** Plots that are out of sight wait this long, so that those in sight come first. */
 const offScreenMs = 600;
+const uncheckedMs = 3000;
 
 export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timeline: Timeline; height: number; remove?(): void }) {
   const { picture, view: wantedView, zoom, cursor, all } = timeline;
@@ -29,7 +30,9 @@ export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timel
     const timer = setTimeout(follow, offScreenMs);
     return () => clearTimeout(timer);
   }, [...wantedView, String(streams), picture.alert.revision, arrival(picture)]);
-  const { data, error, settled } = useLoad<Series[]>(shown?.path, { keep: true, version: shown?.version });
+  // A picture doesn't tell when streams arrive that it has not checked.
+  const every = (got: Series[]): number => (picture.unchecked && got.some((series) => series.gaps) ? uncheckedMs : 0);
+  const { data, error, settled } = useLoad<Series[]>(shown?.path, { keep: true, every, version: shown?.version });
 
   const [focus, setFocus] = useState<string>();
   const drawn = useMemo(() => spec.lines.flatMap((line) => data?.filter((s) => s.stream === line.stream).map((series) => ({ line, series })) ?? []), [data, String(streams)]);

@@ -11,7 +11,7 @@ import { UnsureValues } from "./unsure";
 function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
   const { alert: a, missing = [] } = p;
   const saved = a.saved ? `Saved at headquarters at ${when(a.saved)} UTC.` : "Saved at headquarters.";
-  const elsewhere = p.at_hq ? " The farm no longer holds the samples: open this page at headquarters' address." : "";
+  const elsewhere = p.at_hq ? " Only headquarters shows a saved snapshot: open this page at its address." : "";
   if (a.state === "complete") return ["good", "Complete", `${saved} Nothing is missing.${elsewhere}`];
   if (a.by_hand && a.waits_for_farm) return ["warn", "Not yet delivered", `Farm ${a.farm} has not confirmed this request. It is sent until it does.${a.saved ? " The record lists what is missing meanwhile." : ""}`];
   if (a.state === "partial") {
