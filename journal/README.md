@@ -16,6 +16,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
+| [unsure-values](unsure-values.md) | What should be shown of a last value that may be out of date? |
 
 ## The first engine
 

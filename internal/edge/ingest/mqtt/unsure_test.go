@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	v5 "github.com/eclipse/paho.golang/packets"
+
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -129,4 +131,22 @@ func TestAWillBehindAnUntimedValueIsUnsureBesideALaterConnection(t *testing.T) {
 		b.die(frozen)
 		b.expectValue("0 will_disputed")
 	})
+}
+
+// The edge that has a will is cut off. In one world its gateway dies meanwhile, and in the other it stays connected.
+func TestAWillOnAnEdgeThatIsAwayLeavesTheValueUnknown(t *testing.T) {
+	for dies, want := range map[bool]string{true: "0", false: "1"} {
+		withWills(t, func(b *bench) {
+			b.deliver(change(nowMillis(), 1))
+			time.Sleep(time.Second)
+			b.loseEdge()
+			if b.expectValue("?"); b.farm.IsHeard(stopCommand, sample.Now()) {
+				t.Error("it is not silent")
+			}
+			if b.send(b.session, packet{typ: v5.PINGREQ}); dies {
+				b.die(b.session)
+			}
+			b.expectValue(want)
+		})
+	}
 }
