@@ -15,7 +15,9 @@ So headquarters had samples that the farm had not, and the farm sealed again wit
 
 **Fix.** It had been mended meanwhile, for another bug: a piece leaves only once two disks have its samples (`HurrySync` in `edge/keep/secure.go`).
 
-**Left.** A piece does leave if no second disk has taken its samples in 20 s, or its edge's log has stalled. With the other two disks stalled for 27 s none left, so no story shows that.
-A step that differs while a silence in its input is open is still `cause_missing`, and the words say that this is only likely.
+**A second fix.** A piece still left if no second disk had taken its samples in 20 s, or its edge's log had stalled. It now waits for the census to copy them (`TestAnEntryOnOneDiskIsListedAgainOnceOthersCanReadIt`).
+
+**Left.** It leaves if no other disk has room, since headquarters is then the only place for a second copy. A new primary may also read such an entry from another edge before the census.
+If that one disk is then lost while a silence in the step's input is open, the record says `cause_missing`, in words that call this only likely. No story shows that.
 
 **Tests.** `TestSamplesThatOneDiskHadGoWithIt` gives the same untrue `cause_missing` if a piece waits for its own disk alone. And the seed.

@@ -6,6 +6,6 @@
 
 **Fix.** The farm adds a note to a piece in which some are in doubt, and headquarters lists each second of that in which a sensor is not restated (`assemble/restated.go`).
 
-**What stays.** A pause of 3 to 6 s in one of several JSON or line protocol gateways of a kind has no such note. A change that is dropped there is [K18](K18.md).
+**A second fix.** A pause of 3 to 6 s in one of several JSON or line protocol gateways had no such note. Every span in which a sensor's value is unknown is now [noted by name](../naming-silences.md).
 
 **Test.** `TestAShortDoubtOfSomeSensorsIsListed`.

@@ -12,6 +12,7 @@ A late sample beyond the window may close that silence and change no digest, so 
 **No fix is possible for the rest, without numbers.** With a spacing of 100 ms that varies by 30 each way, two samples 150 ms apart are neighbours in one history, and have lost one between them in another. One record must be complete, and the other must not.
 So a record lists such streams as `checked_by_timing`, and its page, command and exports say that a lost sample could hide.
 
-**Not done.** A batch gateway that skips a number at a window's edge, with irregular times, and declares no loss. A sensor that is slower than declared. And if several sensors are silent across one edge, only the first may be listed.
+Notes now [name their sensors](../naming-silences.md), so they also serve for one that is slower than declared, and for several across one edge.
+A batch gateway that skips a number just at a window's edge, with irregular times, shows that only in a sample which no piece has. Such a stream is `checked_by_timing` too, where its times leave room for it: `TestIrregularNumberedTimesSayThatALossAtTheEndCouldHide`.
 
 **Tests.** `TestOneSensorsLossAtTheEdgeOfAWindow` in the simulation, and `TestASilenceThatTheFarmNotesHoldsUntilItsSpanComesAgain`. `TestAStreamWithNoNumbersSaysThatALossCouldHide` plays both histories.

@@ -9,4 +9,4 @@ A silence that a batch gateway has itself declared keeps its reason. Other words
 
 **Left.** The ledger forgets a blackout at the first one over a day later.
 
-**Test.** `TestABlackoutIsNotTheSourcesSilence`. Five tries at a story that loses sent samples all kept them, so its gateway drops that moment, which leaves the same disks. The real power cuts were not run again.
+**Test.** `TestABlackoutIsNotTheSourcesSilence`. Five tries at a story that loses sent samples all kept them, so its gateway drops that moment, which leaves the same disks. `TestABlackoutHidesWhetherASourceHadSamples` plays a source that had samples, and one that had none. The real power cuts were not run again.

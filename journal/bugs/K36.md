@@ -15,4 +15,4 @@ If a lone edge has the only route and the others have a leader, the code is the 
 **No fix is possible for the others.** A dead gateway and one whose cable is cut send the farm the same nothing, until the second returns. So do an edge whose disk has burnt and one that is switched off.
 A farm whose edges are all off and one whose link is down look alike too, and both are `farm_unreachable`.
 
-**Test.** `TestARecordTellsALostQuorumFromALostLink`. On a real cluster with two edges of three killed for 5 minutes, the record said `no_quorum`, and was complete after their return.
+**Test.** `TestARecordTellsALostQuorumFromALostLink`. `TestASilenceIsOpenWhetherOrNotItsSamplesWillCome` plays both gateways. On a real cluster with two edges of three killed for 5 minutes, the record said `no_quorum`, and was complete after their return.

@@ -10,9 +10,6 @@
 
 A value can also come into doubt late, and a gap never displaced samples. A doubted gap of a higher edition now takes back restated rows, and leaves real ones. A doubt of only some sensors crosses as a note, so that even a short one is listed.
 
-One that holds no whole second takes no restatement away, so nothing shows whose it is. It is listed for all the kind's sensors, in words that say so.
-
-**Left.** That lists more sensors than it must, and stays if a replay later voids the doubt. Naming them needs the farm's holes to carry their sensors.
-Such a doubt within a longer one of another sensor is listed only for that one.
+That note at first named no sensors, so a doubt that held no whole second was listed for all of the kind, and stayed when a replay voided it. It now [names them](../naming-silences.md), and ends when its span comes again: `TestAShortDoubtIsListedForItsOwnSensorUntilItsSpanComesAgain`.
 
 **Tests.** `TestEditionsThatDisagreeOnAValueAreNotComplete`, `TestALateDoubtTakesBackWhatWasRestated`, `TestAShortDoubtOfSomeSensorsIsListed`, `TestADoubtOfSomeSensorsBetweenTwoRestatementsIsListed` and `TestALateChangeMixesNoRevision`. The simulation wants every revision to agree with itself.

@@ -14,6 +14,6 @@ Checking by the slower rate throughout was not taken, nor a margin around the im
 **At first that left** pieces from before the import, which had no note, times over a day before it, and farms with no rule, since the farm went by the catalogues that its rules kept.
 The ledger now keeps what each of the last 32 imports took away (`state/imports.go`), and every periodic piece says its rate. That is about 6 bytes on the link. Headquarters stores it as a note where samples have no numbers.
 
-**Left.** A piece that an earlier release sent has no note, and a ledger knows of no import from before 0.3.0 or from before it was begun again.
+**Earlier releases.** A piece from before 0.3.0 has no note, and a ledger knows of no import from then. Such silences are now `reason_unknown`: see `TestASlowSensorIsBlamedOnlyWhereItsDeclaredRateIsKnown` and `TestASilenceIsTheSourcesOnlyIfTheFarmKnowsNoOtherCause`.
 
 **Tests.** `TestHolesAreFoundByTheRateOfTheirTime`, `TestEachTimeIsCheckedByTheRateOfThatTime` and `TestAnOldTimeIsReadByTheCatalogueOfThatTime`. Both scripts that found it pass.

@@ -13,7 +13,12 @@
 **A second fix.** Once any disk had been replaced, damage in an older span was still named for a source's silence within it. It takes damage that hides which entries were lost, so that the log can only give their times.
 A census that meets no damage now records that it has made up for the disks that came or went (`Census.MadeUp`). Later damage to one log then explains no hole, but in spans that were damaged already, or too old to copy.
 
-**Left.** In the other order, damage and then a new disk, it is still named (seed 21000506). A log keeps the spans that it has lost, and not when it found each, so a census can't say which it has made up for.
-That needs a new field in the log's stored losses, and was not tried. Where both copies are damaged, the moment between two blocks of a field gateway's entries is listed as `source_silent`.
+**A third fix.** In the other order, damage and then a new disk, it was still named. After a clean census a log now notes from when its damage has been made up for, until it finds more (`edge/log/mend.go`).
+That leaves out each time in which another log had damage too, or a budget had dropped entries.
 
-**Tests.** `TestADamagedBlockIsReadFromTheOtherDisk`, `TestDamageThatNobodyReadsIsRepaired` and `TestSilenceBesideDamageAfterANewDisk`, in the simulation, and `TestDamageCostsNoLastCopyOnceACensusHasMadeUpForANewDisk`. `TestKnownSilenceBesideDamageBeforeANewDisk` is an expected failure.
+**Two worlds.** With no such census before the other disk went, samples that both held and a source's silence leave the same disks. The words of `disk_failed` now speak of "whatever the source sent".
+They also stand for damaged samples that a restarted edge finds anew, and for the time that the budgets no longer cover.
+
+**Left.** Where both copies are damaged, the moment between two blocks of a field gateway's entries is listed as `source_silent`. No sample was sent in it.
+
+**Tests.** `TestADamagedBlockIsReadFromTheOtherDisk`, `TestDamageThatNobodyReadsIsRepaired` and `TestSilenceBesideDamageAfterANewDisk`, in the simulation, and `TestDamageCostsNoLastCopyOnceACensusHasMadeUpForANewDisk`. `TestSilenceBesideDamageBeforeANewDisk` and `TestDamageStaysMendedUntilMoreIsFound`.

@@ -6,6 +6,6 @@
 
 **Fix.** An alert that lies in an earlier one's episode waits only for holes from that one's causes on (`edge/flow/repeats.go`). Earlier input can only make the episode begin sooner.
 
-**Left.** Where the hole is among those causes, as under a rolling mean, either alert may yet prove the true one. Both are then provisional until it is filled or given up.
+**Two worlds.** Where the hole is among those causes, as under a rolling mean, either alert may yet prove the true one. Both are then provisional until it is filled or given up. `TestTwoAlertsThatMayBeOneEpisodeAreProvisionalUntilThatIsKnown` plays both.
 
 **Tests.** `TestOneLateWriteIntoASilenceLeavesOneAlertAtOnce`, and `TestAnAlertIsNotTakenForARepeatOfOneThatAHoleMayOverturn`.

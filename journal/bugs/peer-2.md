@@ -8,6 +8,9 @@
 
 **Fix.** A step back is also taken at a jump or a `Resume` to the present time, or to one that lags it as the source did before, and at any time that the old clock never showed.
 
-**Left.** If the source is over 2 s behind after the pause, and by another lag than before, or an undeclared pause is as long as the step, its samples could as well be a backlog from before the step, so no fix is possible. They keep the old offset for up to the length of the step and that lag.
+**Two worlds.** If the source is over 2 s behind after the pause, and by another lag than before, or an undeclared pause is as long as the step, its samples could as well be a backlog from before the step. They keep the old offset for up to the length of the step and that lag.
+The client marks every batch whose times its clock has shown both before the step and since, and records and alerts call those `unverified`. `TestASampleThatEitherClockCouldHaveStampedIsUnverified` plays both worlds.
+
+**Not taken.** A `time.Time`'s monotonic reading would tell, but a source that lags gives times of its own, which have none.
 
 **Test.** `TestAClockIsPutRightInAPause`, `TestTheClockOfASourceThatAlwaysLagsIsPutRightInAPause` and `TestABacklogFromBeforeAStepBackKeepsItsOffset`.

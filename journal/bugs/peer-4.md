@@ -8,9 +8,9 @@
 
 **Fix.** A report-on-change sample with the time, value and quality of an earlier run's is the same change.
 
-**Left.** If the gateway's clock is over 2 s wrong, its new run measures a slightly different offset, and the two still count as two.
+**A second fix.** If the gateway's clock was over 2 s wrong, its new run measured a slightly different offset, and the two still counted as two. They are now compared by source time.
 
-**Tried, and taken out.** We compared the two by source time. They were then one change in a span that held both, but a span that began between them had the copy, so a window counted differently in parts than whole.
-The two can be up to 2 s apart, and a reader has no batch from before its span. **Not tried:** having the edge tell a new run its predecessor's offset, which changes the protocol.
+A first try at that counted differently in parts than whole, since a span that began between the two had only the copy. A read of such a kind now takes the batches of 4 s to each side.
+Telling a new run its predecessor's offset was not taken: that offset may have changed since the change, and an edge with no quorum may not know it.
 
-**Test.** `TestAChangeThatARestartedGatewayTellsAgainIsOneSample`.
+**Test.** `TestAChangeThatARestartedGatewayTellsAgainIsOneSample` and `TestAChangeIsToldAgainWithAnotherOffset`.

@@ -8,6 +8,6 @@
 
 **Fix.** HQ knows that a farm which once had a configuration, and now has none, has begun its ledger again. Its relay says so from then on, and the farm takes all before the ledger's start as possibly lost. HQ also relays cuts for that farm's open records.
 
-**Left.** No task seals the steps of such a record, so a rule with steps keeps a partial one. That is true: its markers went with the only disk, and without them no snapshot may be complete. A farm that began its ledger again under an earlier release is not known to have.
+**Limit.** No task seals the steps of such a record, so a rule with steps keeps a partial one. That is true: its markers went with the only disk, and without them no snapshot may be complete. A farm that began its ledger again under an earlier release is not known to have, so its silences from before 0.3.0 are `reason_unknown`.
 
 **Test.** `TestAFarmOfOneEdgeGetsANewDisk`, in the simulation.

@@ -9,6 +9,6 @@
 **Fix.** Such a sample has the declared spacing, if it comes just that long after the one before and the next comes no sooner (`assemble/rates.go`).
 Giving every single sample the declared spacing was not taken: it would hide the losses of a source that is faster than declared.
 
-**Left.** By the code, a pause can still be listed if the first slow sample is alone in its piece and comes at some other distance from the last fast one.
+The first slow sample may come at any distance up to that, if the next keeps the declared one: `TestTheFirstSlowSampleMayComeAtAnyDistance`.
 
 **Test.** `TestALoweredRateInShortPiecesIsNoSilence`, which also takes out each declared sample in turn. The script that found it passes.

@@ -9,6 +9,7 @@
 **Fix.** The ledger keeps the earlier count. A piece from before or across the import notes it (`edge/source/counts.go`), and headquarters gives the reason to the sensors beyond it.
 The note is of all time before the import, so it serves for pieces that had been sent by then, and no other piece needs one.
 
-**Left.** Where all of a kind's sensors were silent before the import, the new one is listed with them. So is it in a snapshot by hand that has only pieces which were sent before the import.
+A silence of the whole kind is split by that note too (`TestASensorIsNotSilentWithItsKindBeforeItIsAdded`). A snapshot by hand of a time before the import is compared with the farm's logs,
+which brings the note where headquarters has every piece already (`TestASensorThatIsAddedLaterIsNotSilentInAnEarlierTime`).
 
 **Test.** `TestASensorThatARaisedCountAddsIsNotSilentBeforeThat`, in the simulation. The script that found it passes.

@@ -9,6 +9,6 @@ But it began beyond what had been read, and for a kind that no rule reads, only 
 
 **Fix.** A field entry is also examined if it begins up to 1.25 steps beyond what was read (`bearsOnServed`, in `edge/source/arrive.go`).
 
-**Left.** If that very message is a stray, as in a failover, its late span is still only its own. That has not been seen.
+If that very message is a stray, as in a failover, its late span begins as much earlier (`TestAFieldStrayIsLateFromWhereASilenceMayHaveBegun`).
 
 **Tests.** `TestASampleBeyondWhatWasReadClosesASilenceInIt`, and the seed, in `TestSeedsOfFieldGateways`.

@@ -2,8 +2,8 @@
 
 **Found by** a sweep of new seeds.
 
-**It shows** thus. Two records list 16.7 s of a sensor as `disk_failed`, and no sample of that span was ever acknowledged. It may be what is left of [copies-5](copies-5.md). It fails at ed4d375 too.
+**It shows** thus. Two records list 16.7 s of a sensor as `disk_failed`, and no sample of that span was ever acknowledged.
 
-**State.** Open. It is not diagnosed, and no fix has been tried.
+**Cause.** That of [copies-5](copies-5.md). One log lost a second, which another still had. A new disk then made that loss final, and it lasted to the next carry.
 
-**Test.** The seed, an expected failure.
+**Test.** The seed, in `once_failed.txt`.
