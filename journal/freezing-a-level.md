@@ -7,7 +7,7 @@ Each further release would add its own, and a change that forgot one would alter
 |---|---|
 | More branches | Nothing is copied, but nothing can be deleted either, and no test shows a forgotten branch |
 | Rewrite each edge's ledger as it starts | Members have different parts, and entries that are not yet committed |
-| **A frozen copy, and one conversion** | Chosen. It keeps about 2,500 lines that nobody edits |
+| **A frozen copy, and one conversion** | Chosen. It keeps about 3,000 lines that nobody edits |
 
 An entry's first byte says whose it is. Those of 0.2.0 and 0.3.0 go to `edge/upgrade/level3`. The first of today's converts the state through its encoding, so a new field needs no code.
 Until then an edge shows a converted copy, and alerts without a leader. The ledger's and the mesh's protocols rise too, so no entry is ever applied by two releases.

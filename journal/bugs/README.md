@@ -1,26 +1,21 @@
 # Bugs
 
 One file for each: who found it, how it showed, its cause, its fix and its test. "Mended in part" means that the file names something that is left.
-Open ones come first. The README's [known issues](../../README.md#known-issues) says what users would see of those.
+"Two worlds" give the same input, and the product says what is true in both.
+With "No wrong answer", what is left concerns only tests, cost or reach. Open ones come first. The README's [known issues](../../README.md#known-issues) says what users would see of those.
 
 | Bug | What goes wrong | State |
 |---|---|---|
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
-| [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Open |
-| [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Open |
 | [K32](K32.md) | an offset is only the least that the samples prove | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [K82](K82.md) | no outside program had ever read a COMTRADE export | Open |
-| [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Open |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
 | [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Open |
-| [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Open |
-| [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Open |
 | [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
 | [third-2](third-2.md) | a cut-off edge turns a restart into silence | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
@@ -36,16 +31,11 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
-| [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended in part |
-| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended in part |
 | [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
-| [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | Mended in part |
 | [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
 | [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended in part |
 | [clock-7](clock-7.md) | a fast clock that is put right early in a backlog keeps its offset there | Mended in part |
 | [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
-| [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | Mended in part |
-| [copies-5](copies-5.md) | the standby's good copy was never read | Mended in part |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
 | [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended in part |
 | [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended in part |
@@ -54,45 +44,56 @@ Open ones come first. The README's [known issues](../../README.md#known-issues) 
 | [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
-| [jitter](jitter.md) | times that vary by 30% of a step make records partial, and hide losses | Mended in part |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
-| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | Mended in part |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
 | [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended in part |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
-| [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended in part |
-| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Mended in part |
 | [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
-| [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Mended in part |
-| [K36](K36.md) | K35, K36: reasons that name two causes | Mended in part |
 | [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
-| [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | Mended in part |
 | [keep-3](keep-3.md) | a will outranked the next connection's report | Mended in part |
 | [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended in part |
-| [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Mended in part |
-| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended in part |
-| [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
-| [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Mended in part |
-| [peer-4](peer-4.md) | a Go gateway's restart made an earlier record partial | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
-| [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | Mended in part |
-| [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended in part |
-| [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended in part |
-| [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Mended in part |
 | [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
 | [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
 | [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
 | [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
-| [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended in part |
+| [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
+| [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
+| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |
+| [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Two worlds |
+| [K36](K36.md) | K35, K36: reasons that name two causes | Two worlds |
+| [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Two worlds |
+| [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Two worlds |
+| [K82](K82.md) | no outside program had ever read a COMTRADE export | No wrong answer |
+| [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | No wrong answer |
+| [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | No wrong answer |
+| [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | No wrong answer |
+| [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | No wrong answer |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | No wrong answer |
+| [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | No wrong answer |
+| [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | No wrong answer |
+| [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Mended |
+| [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
+| [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Mended |
+| [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended |
+| [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended |
+| [copies-5](copies-5.md) | the standby's good copy was never read | Mended |
+| [jitter](jitter.md) | times that vary by 30% of a step make records partial, and hide losses | Mended |
+| [K19](K19.md) | a short gap in one of several Sparkplug devices of a kind was not listed | Mended |
+| [peer-4](peer-4.md) | a Go gateway's restart made an earlier record partial | Mended |
+| [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended |
+| [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended |
+| [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Mended |
+| [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended |
 | [admin-1](admin-1.md) | the advice for a lone machine's damaged log left it down | Mended |
 | [admin-2](admin-2.md) | `doctor` failed for good after a machine's address had changed | Mended |
 | [admin-3](admin-3.md) | a headquarters whose disk was full did not come back from a restart | Mended |
