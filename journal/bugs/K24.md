@@ -16,4 +16,4 @@ An edge now counts as listening from when it first hears another machine until i
 
 **Tests.** `TestSilenceWhileOnlyHeadquartersIsHeard` and `TestSilenceWhileNoEdgeHearsAnybody`.
 
-**A cost,** shown by an independent test of the fix. One running edge that is cut off from everything counts as listening. When the other two were away for 25 s, every turbine got a confirmed silence, since nothing had arrived.
+**A fault of that fix** was that one edge, cut off from everything, counted as listening ([third-2](third-2.md)). It now takes most of them.

@@ -14,6 +14,6 @@ Where a log has lost a span and only late copies are left, the times of arrival 
 
 **Cost.** For the first minute that any edge is away, `silent` alerts are provisional. They are raised no later. A report and the ledger's state each have one more field.
 
-**Not done.** When the edge returns, `without` stays on an alert that was confirmed meanwhile. Judging a day's absence again would read a day of samples.
+**On the edge's return,** each silence of the last hour that was confirmed without it is judged again, and loses that `without`. Older ones keep it, which is true: the logs may no longer have their samples.
 
-**Tests.** `TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway`, seed 14011, and every other seed.
+**Tests.** `TestSilenceIsNotVouchedForWhileAnEdgeMayHaveHeardTheGateway`, `TestASilenceNamesNothingOnceEveryEdgeHasAccountedForIt`, seed 14011, and every other seed.

@@ -4,7 +4,9 @@
 
 **Cause.** A sample that is dated after its arrival counts as heard at its own time.
 
-**State.** Open. A channel's frontier follows such a clock, so the time of arrival has been judged when the sample comes. To hear it then would make every sample late input,
+**Fix.** The alert's time stays its anchor, on the samples' own clock. `silent_since` gives the last arrival: a source stage says which entries came over 250 ms before their times (`series/early.go`).
+
+**Why the time stays.** A channel's frontier follows such a clock, so the time of arrival has been judged when the sample comes. To hear it then would make every sample late input,
 and to hold the frontier to the farm's clock would make that gateway's other alerts up to 2 s late. Hearings would need a frontier of their own, which has not been built.
 
 A third design was worked out on paper, and not built. Each hearing would stay at its sample's time, and say how early it came. A sample that ends a pause would also be heard at its arrival, or the count would run out before the sample's time.
@@ -14,4 +16,4 @@ That hearing lies ahead of the frontier only if the source is overdue. For a slo
 The live run heard none of them, and raised and confirmed a silence for a gateway that was sending. That is far worse than a late date, so it was undone.
 To move only the alert's date back was dropped on paper: a run speaks for the alerts whose times it has passed, so the run before it, or the last waiver, would already have vouched for that time.
 
-**Test.** `TestKnownSilenceOnASlightlyFastClock`, an expected failure.
+**Test.** `TestSilenceOnASlightlyFastClockSaysSinceWhen`.

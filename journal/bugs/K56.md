@@ -18,7 +18,8 @@ Channels go on while two edges hear each other, or gateways pause for under 4 s,
 
 **Cost.** If edges stay parted for over 3 minutes, each part that has gateways raises provisional silences for those of the other parts. They are withdrawn afterwards. A gateway that moves from one part to another during the outage can get one at once.
 
-**Left.** An edge that no gateway stayed with, or that is alone and hears none for 4 s, takes itself for cut off and finds no silence ([K24](K24.md)).
+**Two worlds.** An edge that no gateway stayed with, or that is alone and hears none for 4 s, gets the same input whether every gateway has stopped or they have all gone to the other edges.
+It raises nothing, and its rule's coverage lists that time as `unjudged` at once. The silence is raised, at its true time, when the quorum returns. `TestAnEdgeThatHearsNoGatewaySaysThatItJudgesNoSilence` plays both.
 
 On the last edge of three, a gateway's silence was shown 40 s late, and is now shown after 2.0 s. Seeds 310 and 321 of the audit's `no-quorum` have no late record.
 

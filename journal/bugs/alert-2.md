@@ -10,7 +10,7 @@ If the edges never return, it ends once the hole has left the rule's look-back.
 **What failed.** The first version also kept back the end of an alert that the ledger did not yet have. A notice had already shown some of those as cleared, and they came back to life when the quorum did.
 Holding the episode open in the detector was dropped on paper: it would hide a true second episode.
 
-**Left.** A hole that is the source's own doing does not keep an end back. Late input then takes the end back, and [listeners are told](alert-1.md).
+**Two worlds.** A hole that is the source's own doing may hide more excursions, or none. It does not keep an end back, but the alert says `end_unsure` until it is filled. Late input may then take the end back, and [listeners are told](alert-1.md).
 The end itself rests on a whole clear time of samples, so only a count or a window that reaches into the hole can be overturned. To wait a minute after every gap would delay most ends for the sake of those.
 
-**Test.** `TestAlertIsNotClearedForWantOfItsLookBack`.
+**Tests.** `TestAlertIsNotClearedForWantOfItsLookBack`, and `TestAnEndThatLateInputMayTakeBackSaysSo` for both worlds.

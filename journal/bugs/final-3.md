@@ -14,6 +14,8 @@ The report in which the edge accounts for itself again lists those times for eve
 To make a hole of those times would stop the silence's count there, and so misdate the alert.
 
 **Limits.** Strays are kept until their edge has worked for 3 minutes, by when a census has copied them, or has been away for an hour. After 60 s the farm judges on what is in reach.
-A silence that was confirmed before the edge left could then move, if a backlog has its time read again. Three stories with five edges tried to cause that on the old code, and none did.
 
-**Tests.** `TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns` and `TestASilenceIsNotWithdrawnWhileTheStraysBeforeItAreOutOfReach`.
+**A second fix.** A silence that was confirmed before the edge left could then move, if a backlog had its time read again. Three stories with five edges failed to cause that, and a test of the tasks alone did.
+The ledger now keeps the hearing from which a silence counts, and a review takes a confirmed one's as given.
+
+**Tests.** `TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns`, `TestAConfirmedSilenceStaysWhenItsLastSampleIsOutOfReach` and `TestASilenceIsNotWithdrawnWhileTheStraysBeforeItAreOutOfReach`.

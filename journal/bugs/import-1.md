@@ -8,6 +8,6 @@
 
 **Checked.** 300 random ledgers were applied by release 0.2.0's logic and by today's at the old level. The earlier one panicked in 234. In the 19,266 commands before those, the states were equal byte for byte.
 
-**Not done.** A panic while an alert's steps are recomputed for a seal still stops the process.
+**Seals.** A panic while an alert's steps were worked out for a seal still stopped the process. It now costs only that seal, and the record says that the step is not sealed.
 
-**Tests.** `TestNoCommandStopsTheLedgerWhateverIsImported`, `TestATurbineIsNotSilentBeforeItIsAdded`, `TestATaskThatPanicsStopsAloneAndSaysSo`.
+**Tests.** `TestNoCommandStopsTheLedgerWhateverIsImported`, `TestATurbineIsNotSilentBeforeItIsAdded`, `TestATaskThatPanicsStopsAloneAndSaysSo`, `TestAPanicInASealCostsOnlyThatSeal`.

@@ -8,6 +8,7 @@
 
 **Fix.** The ledger keeps when each of the last 64 processes last reported, which each does once a second (`state/lives.go`). The doubt begins a second before that.
 
-**Left.** With no quorum before the blackout, it goes by the last report or carry. `TestKnownAQuietNodeInABlackoutAfterALostQuorum` is an expected failure. No fix was tried: each edge would have to write down that it is alive.
+**A second fix.** With no quorum before the blackout, nothing was reported. Each edge now writes down that it is alive, twice a second while the ledger stands still ([listening](../listening.md)).
+If the node's edge was alone, and is not back when the farm decides, its last report still counts: nobody else knows better.
 
-**Test.** `TestAQuietNodeIsUnknownFromJustBeforeABlackout`. The script that found it passes.
+**Tests.** `TestAQuietNodeIsUnknownFromJustBeforeABlackout` and `TestAQuietNodeInABlackoutAfterALostQuorum`. The script that found it passes.

@@ -4,6 +4,9 @@
 
 **It shows** thus. Two confirmed `silent` alerts are of one episode. The seed has stalls and clears by hand, and fails in about one order of five. It fails at ed4d375 too.
 
-**State.** Open. It is not diagnosed, and no fix has been tried.
+**Cause.** The episodes were distinct, but the first never cleared. Its end waited for a dead edge that might have heard more. That hole is forgotten only when no key of the task is restless, and the second silence lasted.
 
-**Test.** The seed, an expected failure.
+**Fix** (`flow/ending.go`). What other edges have heard can only end a silence sooner, so a rule of silence alone doesn't wait. With a trial of just that, 30 of 30 orders passed, where 2 of 10 had failed.
+Any other end waits only while the hole is within the rule's look-back, and not once a later episode of its key is active or confirmed.
+
+**Tests.** The seed, `TestAnEndDoesNotWaitForEverForAnEdgeThatIsAway` and `TestAnAlertIsNotActiveBesideTheNextEpisodes`.

@@ -5,8 +5,8 @@
 **Cause.** [K34](K34.md)'s fix begins a blackout at the last entry in the log of the edge that runs the link, but at most 4 s before the ledger's last.
 That edge kept only the dead gateway's turbine, so its log was idle, and the whole 4 s were added.
 
-**Fix.** A log whose last entry is over 4 s older than the ledger's says nothing of when the farm stopped, so the ledger's counts (`source/annotate.go`).
+**A first fix** ignored a log whose last entry was over 4 s older than the ledger's. A gateway that stopped less than that before a blackout was still excused.
 
-**Left.** If the only gateway that the log hears stops under 4 s before a blackout, those seconds are `farm_down`. A disk that had synced nothing for that long leaves the same log.
+**Fix.** No log's entries count. The farm was down from a second before the ledger's last command, or the last that any diary shows ([listening](../listening.md)).
 
 **Tests.** `TestASilenceBeforeABlackoutIsTheSources`, and the seed.

@@ -9,6 +9,7 @@ One of them read that hole filled, and stopped short of the alert. It took the h
 
 **A wrong guess.** That only alerts from before the review's start were at fault. That mended one order of two. Adding prints changed the order, so the cause is inferred from a run that passed.
 
-**Left.** The provisional alert is still invented: when an end is taken as given in a hole, the last value before the hole can ring again at the next tick.
+**A second fix.** The alert was still invented: when an end was taken as given in a hole, the last value before the hole rang again at the next tick. In one order of seed 12003 the hole was final, and two such alerts were confirmed with a value that their records disproved.
+After such an end a key now raises nothing until the hole ends, or that value is stale.
 
-**Test.** Seed 5394, which then passed in eight orders of eight.
+**Tests.** Both seeds, and `TestAValueFromBeforeALostRecoveryDoesNotRingAgain`.

@@ -4,4 +4,8 @@
 
 **It shows** when one edge is cut off and runs on, and the other two are down for 25 s. On its return every turbine gets a back-dated silence, and true ones that were confirmed are withdrawn and raised again earlier.
 
-**State.** Open. No fix has been tried, and the project has no test of it.
+**Cause.** An edge counted as listening from when it first heard another machine until it stopped.
+
+**Fix.** Once nobody is heard, the farm listens only for as long as most of its edges run ([listening](../listening.md)). The rest is `unjudged` in the rule's coverage.
+
+**Tests.** `TestALoneEdgeThatIsCutOffMakesNoSilence`, which gave three confirmed silences before, and `presence/testdata/lone_survivor.txt`.
