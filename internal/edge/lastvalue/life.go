@@ -250,6 +250,15 @@ func (all *Lives) Bridge(span sample.Span) (lived []Notice) {
 	return lived
 }
 
+// DropSources drops those that had long been silent at a time, unless a value is theirs. A gateway may name ever new ones.
+func (all *Lives) DropSources(t sample.Time, hasValue func(Origin) bool) {
+	t -= 2 * FollowEvery
+	all.list = slices.DeleteFunc(all.list, func(l *life) bool {
+		isOld := l.beats.endedBefore(t) == len(l.beats) && l.words.endedBefore(t) == len(l.words) && l.follows.first(t) == sample.Forever
+		return l.Source != 0 && isOld && !hasValue(l.Origin)
+	})
+}
+
 // ForgetSigns drops what it can of the signs from before a time.
 func (all *Lives) ForgetSigns(t sample.Time) {
 	for _, l := range all.list {

@@ -26,6 +26,7 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 			body = appendCarried(body, l)
 		}
 	}
+	g.origins.DropSources(at, g.hasValueOf)
 	for _, n := range g.origins.InForce(at, notices) {
 		body = appendCarried(body, loggedOf(&n, 0))
 	}

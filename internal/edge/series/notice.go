@@ -2,6 +2,7 @@ package series
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
@@ -138,6 +139,17 @@ func (g *group) forgetNotices(t sample.Time) {
 		}
 	}
 	g.origins.Forget(t, oldestDoubt)
+	g.origins.DropSources(t, g.hasValueOf)
+	maps.DeleteFunc(g.clocks, func(o lastvalue.Origin, c *clock) bool { return o.Source != 0 && c.newest < t && !g.hasValueOf(o) })
+}
+
+func (g *group) hasValueOf(o lastvalue.Origin) bool {
+	for i := range g.sensors {
+		if slices.ContainsFunc(g.sensors[i].kept, func(l logged) bool { return l.origin() == o }) {
+			return true
+		}
+	}
+	return false
 }
 
 // SignsFrom returns from when a read of a report-on-change group needs the signs of life, since a pause in them

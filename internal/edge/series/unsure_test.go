@@ -132,3 +132,11 @@ func TestAFeedKeepsWhatIsUnsure(t *testing.T) {
 		}
 	})
 }
+
+func TestACarryLeavesOutOldSourcesThatHaveNoValue(t *testing.T) {
+	s, change := story{shape: switches}, Reading{Time: t0, Gateway: 7, Source: 1}
+	s.send(0, change, Reading{Time: t0, Gateway: 7, Source: 1, Mode: Follow})
+	want := len(Carry(s.entries, s.shape, t0+second))
+	s.send(0, Reading{Time: t0, Gateway: 7, Source: 2, Mode: Follow})
+	expect(t, len(Carry(s.entries, s.shape, t0+sample.Hour)), want)
+}
