@@ -5,11 +5,23 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // runBacklogs keeps the farm told of how far this edge is behind its gateways.
 func (e *Edge) runBacklogs(ctx context.Context) {
-	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
+	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.Tell(e.gate.Behind())
 	}
+}
+
+// farBehind counts the turbines whose samples the farm is reading so late that people must be told, and returns the worst delay.
+func (e *Edge) farBehind() (turbines int, worst sample.Time) {
+	const far = 5 * sample.Second
+	for _, backlog := range e.backlogs.Unread() {
+		if delay := sample.Now() - backlog.From; delay >= far {
+			turbines, worst = turbines+1, max(worst, delay)
+		}
+	}
+	return turbines, worst
 }

@@ -111,6 +111,11 @@ func (f uplinkFarm) Hearing() (sensors int) {
 	return sensors
 }
 
+func (f uplinkFarm) IsFarBehind() bool {
+	turbines, _ := f.farBehind()
+	return turbines > 0
+}
+
 func (f uplinkFarm) Reception(ctx context.Context, turbine int) (*records.Reception, error) {
 	return f.reception(ctx, turbine)
 }

@@ -119,6 +119,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 			out.Health.Edges = append(out.Health.Edges, health)
 		}
 	})
+	out.Health.Unread, out.Health.UnreadFor = e.farBehind()
 	link := bestLink(answers)
 	out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
 	out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest

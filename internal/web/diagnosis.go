@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
@@ -22,12 +23,15 @@ func sensorsOf(cat *catalog.Catalog, farm *catalog.Farm) (count int) {
 	return count
 }
 
+// longestRuleWait is, in seconds, a little more than any rule waits for a gateway.
+const longestRuleWait = 35
+
 // diagnose says whether a farm is alerting, and what is wrong with it. It says yes only on evidence.
-func (s *Server) diagnose(f *api.Farm, isBehind bool) {
-	live := 0
+func (s *Server) diagnose(f *api.Farm, health *records.Health, isBehind bool) {
+	live, ruleLag := 0, 0.0
 	for _, edge := range f.Edges {
 		if edge.State == "live" {
-			live++
+			live, ruleLag = live+1, max(ruleLag, edge.HorizonLag)
 			f.SensorsSeen += edge.SensorsSeen
 		}
 	}
@@ -40,6 +44,11 @@ func (s *Server) diagnose(f *api.Farm, isBehind bool) {
 		problem("The farm has not yet reported on its machines.")
 	case 2*live <= len(f.Edges):
 		problem("The farm has lost its quorum, with %d of %s in touch. Its alerts are provisional, and it may not hear every gateway.", live, api.Count(len(f.Edges), "edge machine"))
+	case health.Unread > 0:
+		problem("The farm is up to %.0f s behind what the gateways of %s are sending, so their alerts are that late. If that does not shrink, it needs more processors.",
+			health.UnreadFor.Seconds(), api.Count(health.Unread, "turbine"))
+	case ruleLag > longestRuleWait:
+		problem("The farm's slowest rule is %.0f s behind, so its alerts are that late.", ruleLag)
 	case isBehind:
 		problem("The link is up, but the farm may have alerts that have not crossed it yet, and so are not shown.")
 	case f.SensorsSeen == 0:

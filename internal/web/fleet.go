@@ -64,7 +64,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 		}
-		s.diagnose(&one, f.Behind)
+		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)
 	}
 	return out

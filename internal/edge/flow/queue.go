@@ -124,8 +124,11 @@ func (r *Runner) runQueue(q *queue) {
 	}
 }
 
-// AwaitPushes returns when the tasks have worked through all that has been pushed so far, or ctx ends.
+// AwaitPushes returns when the tasks have worked through all that has been pushed so far.
+// It waits only a moment, since a rule that can't keep up must not hold up what other rules need.
 func (r *Runner) AwaitPushes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+	defer cancel()
 	for _, worked := range [...]<-chan struct{}{r.light.whenWorked(), r.heavy.whenWorked()} {
 		select {
 		case <-worked:

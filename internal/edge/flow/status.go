@@ -74,10 +74,10 @@ func (t *task) coverage(now sample.Time, reasons map[int]string) {
 	}
 }
 
-// Lag returns how far the slowest task trails the clock.
+// Lag returns how far the slowest task trails the clock. The history with which one fills its windows doesn't count.
 func (r *Runner) Lag() (lag sample.Time) {
 	now := sample.Now()
-	r.eachRunning(func(t *task) { lag = max(lag, now-t.front.done) })
+	r.eachRunning(func(t *task) { lag = max(lag, now-max(t.front.done, t.front.since)) })
 	return lag
 }
 

@@ -3,7 +3,7 @@ package ingest
 import (
 	"time"
 
-	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 )
 
 const (
@@ -14,8 +14,8 @@ const (
 
 // delay is how far the farm has made one connection fall behind.
 type delay struct {
-	// reached has, for each turbine whose last samples were part of a backlog, the end of those.
-	reached              map[int]sample.Time
+	// unread has the turbines whose last samples were part of a backlog.
+	unread               mesh.Unread
 	waitingSince, heldAt time.Time
 }
 
@@ -53,10 +53,10 @@ func (p *Place) hold(wait func()) {
 
 // Behind returns the turbines whose gateways have more to send than this edge is taking, and how far it has taken their samples.
 // A gateway that is late by its own doing is not among them. Call it every few seconds, since it also forgets old connections.
-func (g *Gate) Behind() map[int]sample.Time {
+func (g *Gate) Behind() mesh.Unread {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	behind := map[int]sample.Time{}
+	behind := mesh.Unread{}
 	for p := range g.waited {
 		if !p.isHeld() && time.Since(p.heldAt) > heldFor {
 			if p.waitingSince.IsZero() {
@@ -64,11 +64,7 @@ func (g *Gate) Behind() map[int]sample.Time {
 			}
 			continue
 		}
-		for turbine, reached := range p.reached {
-			if other, ok := behind[turbine]; !ok || reached < other {
-				behind[turbine] = reached
-			}
-		}
+		behind.Add(p.unread)
 	}
 	return behind
 }

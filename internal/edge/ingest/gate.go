@@ -1,18 +1,21 @@
 package ingest
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
-	// An entry whose samples are all older than backlogAge is part of a backlog.
+	// An entry whose samples are all older than backlogAge is part of a backlog. So is one whose connection has waited that long for an answer.
 	backlogAge = 2 * sample.Second
 	// entryCost is counted for each entry besides its bytes, so that whatever is bounded in bytes is bounded in entries too.
 	entryCost = 512
@@ -20,11 +23,11 @@ const (
 	helpingCost = 128 << 10
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn.
 	turnCost = 16 << 10
-	// helpingPatience bounds the wait for a helping to be worked off, so that no machine or rule can stop all backlogs.
-	helpingPatience = 400 * time.Millisecond
+	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
+	readPatience, workPatience = 400 * time.Millisecond, 2 * time.Second
 )
 
-// Gate gives backlogs the capacity that live samples leave. Those never wait at it.
+// Gate gives backlogs the capacity that live samples leave. Those wait at it only if they are themselves more than the farm can take.
 //
 // It lets in one helping at a time, and the next when the farm has worked off that and all that was queued before it.
 // So a live sample finds at most one helping of each edge in front of it, however much the gateways have kept.
@@ -54,10 +57,11 @@ func NewGate(processors int, workedOff func(context.Context)) *Gate {
 // Run lets in helpings until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
 	for g.await(ctx, g.letIn) {
-		helping, cancel := context.WithTimeout(ctx, helpingPatience)
-		if g.await(helping, func() bool { return g.inside == 0 }) {
-			g.workedOff(helping)
-		}
+		reading, cancel := context.WithTimeout(ctx, readPatience)
+		g.await(reading, func() bool { return g.inside == 0 })
+		cancel()
+		working, cancel := context.WithTimeout(ctx, workPatience)
+		g.workedOff(working)
 		cancel()
 	}
 }
@@ -98,6 +102,8 @@ func (g *Gate) letIn() bool {
 type Place struct {
 	gate *Gate
 	turn chan struct{}
+	// unanswered is when its oldest message came that is not yet on two disks, or zero.
+	unanswered atomic.Int64
 
 	// The gate's mutex guards the rest.
 	owed         int // Since its last turn.
@@ -112,7 +118,7 @@ func (g *Gate) NewPlace() *Place {
 	if g == nil {
 		return nil
 	}
-	return &Place{gate: g, turn: make(chan struct{}, 1), delay: delay{reached: map[int]sample.Time{}}}
+	return &Place{gate: g, turn: make(chan struct{}, 1), delay: delay{unread: mesh.Unread{}}}
 }
 
 // Expect has a connection wait for a turn before its first message, which is of about some size. That is for gateways
@@ -124,6 +130,22 @@ func (p *Place) Expect(bytes int) {
 		defer p.gate.mu.Unlock()
 		p.owed = bytes
 	}
+}
+
+// SetUnanswered takes the time since which the connection's oldest message has waited for its disks, or zero if none does.
+func (p *Place) SetUnanswered(since sample.Time) {
+	if p != nil {
+		p.unanswered.Store(int64(since))
+	}
+}
+
+// isLive reports whether samples that end at some time are no backlog.
+func (p *Place) isLive(end sample.Time) bool {
+	if p == nil {
+		return true
+	}
+	since := sample.Time(p.unanswered.Load())
+	return min(end, cmp.Or(since, end)) > sample.Now()-backlogAge
 }
 
 // Enter returns when the connection may read a message into entries, or with an error if ctx ends first.
@@ -171,17 +193,18 @@ func (p *Place) Leave(entries ...log.Entry) {
 	if p == nil {
 		return
 	}
-	g, live := p.gate, sample.Now()-backlogAge
+	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for i := range entries {
 		e := &entries[i]
-		if e.Span.To > live {
-			delete(p.reached, e.Turbine)
+		if p.isLive(e.Span.To) {
+			delete(p.unread, e.Turbine)
 			continue
 		}
 		cost := len(e.Data) + entryCost
-		p.owed, p.rank, p.reached[e.Turbine] = p.owed+cost, max(p.rank, g.served)+cost, e.Span.To
+		p.owed, p.rank = p.owed+cost, max(p.rank, g.served)+cost
+		p.unread[e.Turbine] = mesh.Backlog{Kinds: p.unread[e.Turbine].Kinds.Or(e.Kinds), From: e.Span.To}
 	}
 	if p.isInside {
 		p.isInside, g.inside = false, g.inside-1

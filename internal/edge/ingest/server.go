@@ -278,7 +278,7 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return err
 	}
-	if b.Span.To <= sample.Now()-backlogAge {
+	if !g.window.place.isLive(b.Span.To) {
 		turn, cancel := context.WithTimeout(ctx, turnPatience)
 		_ = g.window.place.Enter(turn) // It then goes without one.
 		cancel()

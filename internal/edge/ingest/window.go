@@ -69,6 +69,7 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 	}
 	batch := &unacked{span: span, added: time.Now(), bytes: bytes}
 	w.waiting, w.bytes = append(w.waiting, batch), w.bytes+bytes
+	w.tellPlace()
 	return w.keepingFor(connection), func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -80,8 +81,17 @@ func (w *window) add(connection context.Context, span sample.Span, bytes int) (k
 			w.bytes -= w.waiting[0].bytes
 			w.waiting, w.moved = w.waiting[1:], time.Now()
 		}
+		w.tellPlace()
 		chans.Signal(w.room)
 	}
+}
+
+func (w *window) tellPlace() {
+	var since sample.Time
+	if len(w.waiting) > 0 {
+		since = sample.At(w.waiting[0].added)
+	}
+	w.place.SetUnanswered(since)
 }
 
 // cost is the size of the batches that wait, in which small ones count for more than their bytes.

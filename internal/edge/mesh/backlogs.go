@@ -9,12 +9,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-const (
-	kindWorkedOff = kindReply + 1 + iota
-	kindUnread
-	// unreadFor is how long an edge's word on what it has yet to read counts.
-	unreadFor = 5 * time.Second
-)
+// unreadFor is how long an edge's word on what it has yet to read counts.
+const unreadFor = 5 * time.Second
 
 // Backlogs is what edges tell one another while gateways have more to send than the farm is taking. It is safe for concurrent use.
 type Backlogs struct {
@@ -22,17 +18,44 @@ type Backlogs struct {
 	workedOff *Method[struct{}, struct{}]
 
 	mu   sync.Mutex
-	told map[string]unread // By edge.
+	told map[string]told // By edge.
 }
 
-type unread struct {
-	from map[int]sample.Time
-	at   time.Time
+type told struct {
+	unread Unread
+	at     time.Time
+}
+
+// Unread is, by turbine, what gateways are sending and the farm has yet to read.
+type Unread map[int]Backlog
+
+// Backlog is some kinds' samples from some time on.
+type Backlog struct {
+	Kinds sample.Kinds
+	From  sample.Time
+}
+
+// Add joins another's backlogs to these.
+func (u Unread) Add(other Unread) {
+	for turbine, more := range other {
+		if have, ok := u[turbine]; ok {
+			more = Backlog{Kinds: have.Kinds.Or(more.Kinds), From: min(have.From, more.From)}
+		}
+		u[turbine] = more
+	}
+}
+
+// From returns the time from which a group is unread, or sample.Forever.
+func (u Unread) From(g sample.Group) sample.Time {
+	if backlog := u[g.Turbine]; backlog.Kinds.Has(g.Kind) {
+		return backlog.From
+	}
+	return sample.Forever
 }
 
 // NewBacklogs registers with a mesh. workOff returns when this edge has done the work that its messages have so far queued.
 func NewBacklogs(m *Mesh, workOff func(context.Context)) *Backlogs {
-	b := &Backlogs{mesh: m, told: map[string]unread{}}
+	b := &Backlogs{mesh: m, told: map[string]told{}}
 	b.workedOff = NewMethod(m, kindWorkedOff, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		workOff(ctx)
 		return struct{}{}, nil
@@ -50,39 +73,36 @@ func (b *Backlogs) WorkedOff(ctx context.Context) {
 	}
 }
 
-// Tell gives every edge the turbines with whose gateways this one is behind, and the time from which it has yet to read each.
-// Call it every second.
-func (b *Backlogs) Tell(from map[int]sample.Time) {
+// Tell gives every edge what this one has yet to read. Call it at least every second.
+func (b *Backlogs) Tell(unread Unread) {
 	b.mu.Lock()
-	wasBehind := len(b.told[b.mesh.self].from) > 0
+	wasBehind := len(b.told[b.mesh.self].unread) > 0
 	b.mu.Unlock()
-	if len(from) == 0 && !wasBehind {
+	if len(unread) == 0 && !wasBehind {
 		return
 	}
 	for name := range b.mesh.Statuses() {
-		b.mesh.SendRecord(name, kindUnread, from)
+		b.mesh.SendRecord(name, kindUnread, unread)
 	}
 }
 
 func (b *Backlogs) receive(edge string, body []byte) {
-	told := unread{at: time.Now()}
-	if records.Unmarshal(body, &told.from) == nil {
+	word := told{at: time.Now()}
+	if records.Unmarshal(body, &word.unread) == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.told[edge] = told
+		b.told[edge] = word
 	}
 }
 
-// Unread returns the turbines with whose gateways any edge is behind, and the time from which the farm has yet to read each.
-func (b *Backlogs) Unread() map[int]sample.Time {
+// Unread returns what any edge has yet to read.
+func (b *Backlogs) Unread() Unread {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	all := map[int]sample.Time{}
-	for _, told := range b.told {
-		for turbine, from := range told.from {
-			if other, ok := all[turbine]; time.Since(told.at) < unreadFor && (!ok || from < other) {
-				all[turbine] = from
-			}
+	all := Unread{}
+	for _, word := range b.told {
+		if time.Since(word.at) < unreadFor {
+			all.Add(word.unread)
 		}
 	}
 	return all

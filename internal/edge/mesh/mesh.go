@@ -51,6 +51,8 @@ const (
 	kindStatus Kind = iota
 	kindRequest
 	kindReply
+	kindWorkedOff
+	kindUnread
 )
 
 // The kinds of the mesh's users, by the package that handles them.
@@ -99,6 +101,7 @@ type Mesh struct {
 	dispatching atomic.Int32 // Peers' frames.
 	ownDue      atomic.Bool  // This edge has sent itself something urgent.
 	lastCall    atomic.Uint64
+	messages    atomic.Uint64
 	work        sync.WaitGroup
 
 	mu      sync.Mutex
@@ -279,9 +282,13 @@ func (p *peer) reset() {
 // Send queues a message, which write appends to its argument. It never blocks.
 func (m *Mesh) Send(to string, kind Kind, pace Pace, write func(dst []byte) []byte) {
 	if p := (*m.peers.Load())[to]; p != nil {
+		m.messages.Add(1)
 		p.lanes[0].add(kind, pace, write)
 	}
 }
+
+// Messages counts those that Send has queued.
+func (m *Mesh) Messages() uint64 { return m.messages.Load() }
 
 // SendRecord is Send for a record.
 func (m *Mesh) SendRecord(to string, kind Kind, record any) {

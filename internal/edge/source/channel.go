@@ -154,6 +154,14 @@ func (s *Stages) outOfReach(holes []series.Hole, blind bool) {
 	}
 }
 
+// whenMoved returns a channel that is closed when this one next brings anything, or has taken in what is late.
+func (c *channel) whenMoved() <-chan struct{} {
+	if c.moved == nil {
+		c.moved = make(chan struct{})
+	}
+	return c.moved
+}
+
 func (c *channel) wake() {
 	if c.moved != nil {
 		close(c.moved)

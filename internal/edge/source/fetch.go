@@ -50,10 +50,10 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	if request.Patient {
 		ctx = turns.Patiently(ctx)
 	}
-	span := request.Span
+	span, hasSeen := request.Span, s.awaitSeen(ctx, request.Group, request.Seen)
 	s.mu.Lock()
 	c := s.channel(request.Group)
-	ready := c != nil && s.seen >= request.Seen && !s.stalled(c)
+	ready := c != nil && hasSeen && !s.stalled(c)
 	if ready {
 		s.hurry(c, span.To)
 		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))

@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -67,6 +68,43 @@ func (s *Stages) Seen() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.seen
+}
+
+// awaitSeen reports whether a group can be read here with all that the ledger lists as late up to an index, and waits a moment for that.
+// While backlogs come, the ledger lists more during each round of repairs, so the stages as a whole are never up to date.
+func (s *Stages) awaitSeen(ctx context.Context, g sample.Group, index uint64) bool {
+	const patience = 2 * time.Second
+	for ends := time.Now().Add(patience); ; {
+		s.mu.Lock()
+		c, seen := s.channel(g), s.seen
+		if c == nil || seen >= index {
+			s.mu.Unlock()
+			return c != nil
+		}
+		moved := c.whenMoved()
+		s.mu.Unlock()
+		if s.needsNoRepair(c, seen, index) {
+			return true
+		}
+		select {
+		case <-moved:
+		case <-time.After(time.Until(ends)):
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// needsNoRepair reports whether all that the ledger lists of a channel between two indexes is plain samples in this edge's own log.
+func (s *Stages) needsNoRepair(c *channel, after, through uint64) (plain bool) {
+	s.Ledger.Read(func(farm *state.State) {
+		plain = farm.LateAt >= through && !slices.ContainsFunc(farm.LateAfter(after), func(late state.Late) bool {
+			isOwn := late.Index <= through && late.Turbine == c.group.Turbine && late.Kinds.Has(c.group.Kind)
+			return isOwn && (late.Stray || late.Lost || c.shape.OnChange)
+		})
+	})
+	return plain
 }
 
 // repair is what some late spans call for in one channel.

@@ -9,10 +9,7 @@ import (
 func (s *Stages) blameFarm(piece *records.Piece) {
 	for i := range piece.Gaps {
 		gap := &piece.Gaps[i]
-		if !gap.Open || gap.Reason != records.SourceSilent {
-			continue
-		}
-		if from, isBehind := s.Backlogs.Unread()[piece.Group.Turbine]; isBehind && gap.Span.To > from {
+		if gap.Open && gap.Reason == records.SourceSilent && gap.Span.To > s.Backlogs.Unread().From(piece.Group) {
 			gap.Reason = notSent
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -19,7 +20,7 @@ func (f *farm) streamLate(from, to, late sample.Time) {
 
 // holdBack has an edge say that it has read the turbine's gateway only so far.
 func (f *farm) holdBack(from sample.Time) {
-	f.stages["b"].Backlogs.Tell(map[int]sample.Time{1: f.at(from)})
+	f.stages["b"].Backlogs.Tell(mesh.Unread{1: {Kinds: sample.KindsOf(nacelle.Kind), From: f.at(from)}})
 	time.Sleep(100 * time.Millisecond)
 }
 

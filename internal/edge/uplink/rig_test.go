@@ -184,6 +184,8 @@ func (r *rig) Fellows() []string { return nil }
 
 func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 
+func (r *rig) IsFarBehind() bool { return false }
+
 func (r *rig) Stranded() bool { return false }
 
 func (r *rig) LongUnled() bool { return false }

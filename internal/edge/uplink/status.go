@@ -28,15 +28,15 @@ func (s *session) sendStatus(ctx context.Context) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
-	began := sample.Now()
+	began, toldBehind := sample.Now(), false
 	for count := 0; ; count++ {
 		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
 			return errDeposed
 		}
 		var status records.Status
 		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
-		hearing := s.Farm.Hearing()
-		if count == healthDue || status.Config != toldConfig || hearing != toldHearing {
+		hearing, isBehind := s.Farm.Hearing(), s.Farm.IsFarBehind()
+		if count == healthDue || status.Config != toldConfig || hearing != toldHearing || isBehind != toldBehind {
 			switch {
 			case hearing != toldHearing:
 				healthDue = count + healthAgain
@@ -46,7 +46,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 			inspectCtx, cancel := context.WithTimeout(ctx, statusEvery)
 			health, rules := s.Farm.Inspect(inspectCtx)
 			cancel()
-			status.Health, toldConfig, toldHearing = &health, status.Config, hearing
+			status.Health, toldConfig, toldHearing, toldBehind = &health, status.Config, hearing, isBehind
 			for _, rule := range rules {
 				if !reflect.DeepEqual(told[rule.Rule], rule) {
 					told[rule.Rule], status.Rules = rule, append(status.Rules, rule)

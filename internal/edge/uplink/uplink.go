@@ -49,6 +49,8 @@ type Farm interface {
 	Inspect(ctx context.Context) (records.Health, []records.RuleStatus)
 	// Hearing counts the sensors that the edges in reach hear. It is far quicker than Inspect.
 	Hearing() int
+	// IsFarBehind reports, as quickly, whether the farm's health would have unread turbines.
+	IsFarBehind() bool
 	Probe(ctx context.Context, rule, turbine int) ([]records.Probe, error)
 	// Reception returns what the farm has lately had from a turbine's gateways.
 	Reception(ctx context.Context, turbine int) (*records.Reception, error)

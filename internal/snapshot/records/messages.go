@@ -95,6 +95,9 @@ type Health struct {
 	BacklogBytes int64       // An estimate of what is left to ship.
 	Oldest       sample.Time // The start of the oldest data that is left to ship.
 	LinkBits     float64     // The link's measured rate a second.
+	// Unread counts the turbines with whose gateways the farm is far behind, and UnreadFor is how far with the worst.
+	Unread    int         `cbor:",omitempty"`
+	UnreadFor sample.Time `cbor:",omitempty"`
 }
 
 // EdgeHealth is the state of one edge machine.

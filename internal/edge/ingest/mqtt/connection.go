@@ -13,6 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
@@ -64,6 +65,7 @@ type commit struct {
 	wait    func() error
 	answers []byte
 	size    int64
+	began   sample.Time
 }
 
 func newConnection(s *session) *connection {
@@ -218,7 +220,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 			return err
 		}
 		rest, err = c.handle(w, rest)
-		c.commits <- commit{w.Start(ctx), c.out, size}
+		c.commits <- commit{w.Start(ctx), c.out, size, w.Arrived}
 		if err != nil {
 			return err
 		}
@@ -231,7 +233,9 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 func (c *connection) answer() {
 	var failed, deaf error
 	for next := range c.commits {
+		c.place.SetUnanswered(next.began)
 		err := next.wait()
+		c.place.SetUnanswered(0)
 		c.room.Release(next.size)
 		switch {
 		case failed != nil:
