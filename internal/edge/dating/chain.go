@@ -48,6 +48,9 @@ func joints(pieces []piece, step sample.Time) []joint {
 			if !followsOn(end, pieces[to].first, step) {
 				break
 			}
+			if pieces[to].settled && (!pieces[from].settled || pieces[from].offset != pieces[to].offset) {
+				continue // What led up to it may have been left out.
+			}
 			all = append(all, joint{from, to, max(0, pieces[to].first-end-step/2) / step})
 		}
 	}

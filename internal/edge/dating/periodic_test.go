@@ -126,6 +126,17 @@ func TestStoriesEndAtTrueTimes(t *testing.T) {
 	}
 }
 
+// A look has only the end of what is settled. Its first piece follows on from the second run too.
+func TestASecondRunDoesNotLeadIntoTheSettledFirst(t *testing.T) {
+	samples := story(after100(0, -40), always(0), sample.Span{})[:1210]
+	Periodic(samples, period, nil, Terms{})
+	samples = slices.Concat(samples[790:800], samples[810:])
+	Periodic(samples, period, nil, Terms{Settled: epoch + 120*second + period})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
 func TestASecondSenderIsNoStepBack(t *testing.T) {
 	samples := story(always(0), always(20), sample.Span{})
 	for i := range samples {

@@ -241,7 +241,8 @@ func (s *Stages) mayLack(g sample.Group, span sample.Span) bool {
 func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Span, replaces bool) {
 	others = series.WithoutCarriesOf(others, e.ID, shape.Kind)
 	earlier := slices.DeleteFunc(slices.Clone(others), func(other log.Entry) bool {
-		return cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number)) > 0
+		isLater := cmp.Or(cmp.Compare(other.Arrived, e.Arrived), cmp.Compare(other.ID.Taker, e.ID.Taker), cmp.Compare(other.ID.Number, e.ID.Number)) > 0
+		return isLater && other.Flags&log.Void == 0
 	})
 	span, replaces = series.News(earlier, e, shape)
 	if span.Empty() || replaces || len(earlier) == len(others) {
