@@ -11,8 +11,8 @@ import (
 
 // lender finds offsets for the runs that were never live, such as the parts of a backlog between its gaps.
 type lender struct {
-	live   []*piece // In order of arrival.
-	base   sample.Time
+	Terms
+	live   []*piece     // In order of arrival.
 	runs   []run        // Those that have their offsets,
 	filled sample.Spans // and their farm times.
 	// proofs are the last few runs that no neighbour's offset would keep out of the future, and that so proved their own.
@@ -20,11 +20,11 @@ type lender struct {
 }
 
 // borrow gives offsets to some runs, beside those that live pieces lead, and returns them all.
-func borrow(runs, led []run, pieces []piece, clocks []records.Clock) []run {
+func borrow(runs, led []run, pieces []piece, terms Terms) []run {
 	if len(runs) == 0 {
 		return led
 	}
-	l := lender{base: records.LastAdminClock(clocks).Offset}
+	l := lender{Terms: terms}
 	for i := range pieces {
 		if pieces[i].live {
 			l.live = append(l.live, &pieces[i])
@@ -38,14 +38,14 @@ func borrow(runs, led []run, pieces []piece, clocks []records.Clock) []run {
 	var rest []run
 	for _, r := range runs {
 		if InFuture(r.leastLag(), l.usual(r)) {
-			l.place(r, clocks)
+			l.place(r)
 		} else {
 			rest = append(rest, r)
 		}
 	}
 	slices.SortStableFunc(rest, func(a, b run) int { return cmp.Compare(b.under(0).Len(), a.under(0).Len()) })
 	for _, r := range rest {
-		l.place(r, clocks)
+		l.place(r)
 	}
 	return l.runs
 }
@@ -67,18 +67,18 @@ func (l *lender) usual(r run) sample.Time {
 	if p := cmp.Or(l.neighbours(r)); p != nil {
 		return p.offset
 	}
-	return l.base
+	return l.offsetBy(l.Settled)
 }
 
 // place gives a run its offset. If none fits, it may be parts of two that share their stamps, joined where both were cut.
-func (l *lender) place(r run, clocks []records.Clock) {
+func (l *lender) place(r run) {
 	const mostProofs = 8
 	lag := r.leastLag()
 	offset, fits := l.fit(r)
 	if !fits {
 		if at := l.seam(r); at > 0 {
-			l.place(r[:at], clocks)
-			l.place(r[at:], clocks)
+			l.place(r[:at])
+			l.place(r[at:])
 			return
 		}
 	}
@@ -92,7 +92,7 @@ func (l *lender) place(r run, clocks []records.Clock) {
 	case !InFuture(lag, 0):
 		r.setOffset(0)
 	default:
-		r.setOffset(Shared(clocks, lag))
+		r.setOffset(Shared(l.Clocks, lag))
 		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
 	}
 	l.add(r)
@@ -147,7 +147,7 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 	}
 	slices.Sort(offsets)
 	slices.Reverse(offsets)
-	offsets = append(offsets, l.base, 0)
+	offsets = append(offsets, l.usual(r), records.LastAdminClock(l.Clocks).Offset, 0)
 	own := r.under(0)
 	for _, proof := range l.proofs {
 		if other := proof.under(0); other.From-own.To <= longestGap && own.From-other.To <= longestGap {

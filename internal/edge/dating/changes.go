@@ -11,15 +11,10 @@ import (
 // Changes are too rare to show a pace or a break, so they go by periodic samples. But a gateway may relay
 // several devices, each with its own clock. So a change follows only a sensor whose offset the change before it had.
 
-// Guide is a periodic sensor of the gateway that sends some changes.
-type Guide struct {
-	Course
-	Sensor records.SensorID
-}
-
 // Changes sets the offsets of a report-on-change sensor's samples, which are in the order in which they came.
+// Its guides are periodic sensors of its gateway.
 // It returns the offset for the next, and the first stamp that it is for. There must be a sample.
-func Changes(samples []Sample, guides []Guide, terms Terms) records.Clock {
+func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
 	admin := records.LastAdminClock(terms.Clocks)
 	settled := max(terms.Settled, admin.At)
 	f := follower{guides: guides, clocks: terms.Clocks, admin: admin}
@@ -54,7 +49,7 @@ func Changes(samples []Sample, guides []Guide, terms Terms) records.Clock {
 
 // follower dates one sensor's changes, each by the one before.
 type follower struct {
-	guides []Guide
+	guides []Course
 	clocks []records.Clock
 	admin  records.Clock
 	last   *Sample // Nil before the first.
@@ -143,19 +138,13 @@ func (r run) around(stamp sample.Time) run {
 }
 
 // shares reports whether a guide had the sensor's offset at its last change.
-func (f *follower) shares(g *Guide) bool {
+func (f *follower) shares(g *Course) bool {
 	if f.last == nil || len(g.runs) == 0 {
 		return true
 	}
 	at, own := f.last.farm(), f.own()
 	if !slices.ContainsFunc(g.runs, func(r run) bool { return r.span().From <= at+Tolerance }) {
-		var then sample.Time
-		for _, c := range f.clocks {
-			if c.At <= f.last.Arrived && c.Has(g.Sensor) {
-				then = c.Offset
-			}
-		}
-		return agree(then, own) || agree(g.runs[0].offset(), own)
+		return agree(g.terms.offsetBy(f.last.Arrived), own) || agree(g.runs[0].offset(), own)
 	}
 	for i, r := range g.runs {
 		lasts := i+1 == len(g.runs) || at-Tolerance <= max(r.span().To, g.runs[i+1].span().From)

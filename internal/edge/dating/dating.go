@@ -42,11 +42,22 @@ const (
 	doubtful = sample.Millisecond
 )
 
-// Terms are the farm's decisions that bear on a turbine's times.
+// Terms are the farm's decisions that bear on a sensor's times.
 type Terms struct {
-	Clocks []records.Clock
+	Sensor records.SensorID
+	Clocks []records.Clock // Its turbine's.
 	// What had arrived by Settled keeps the offset that it has.
 	Settled sample.Time
+}
+
+// offsetBy returns the offset that the ledger had for the sensor at some time.
+func (t Terms) offsetBy(at sample.Time) (offset sample.Time) {
+	for _, c := range t.Clocks {
+		if c.At <= at && c.Has(t.Sensor) {
+			offset = c.Offset
+		}
+	}
+	return offset
 }
 
 // Shared returns the offset to use for one that has been measured: an earlier measurement of the same error, if there is one.
@@ -119,17 +130,18 @@ func (r run) leastLag() sample.Time {
 
 // Course is how one periodic sensor's clock has run.
 type Course struct {
-	runs []run // By the end of their farm times.
-	step sample.Time
+	runs  []run // By the end of their farm times.
+	step  sample.Time
+	terms Terms
 	// proved is the last piece that is live beyond doubt, or nil.
 	proved *piece
 	latest *piece // The last to come.
 }
 
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
-func date(pieces []piece, step sample.Time, clocks []records.Clock) Course {
+func date(pieces []piece, step sample.Time, terms Terms) Course {
 	chains := link(pieces, step)
-	c := Course{step: step, proved: dateLive(pieces, step, clocks)}
+	c := Course{terms: terms, step: step, proved: dateLive(pieces, step, terms)}
 	if len(pieces) > 0 {
 		c.latest = &pieces[len(pieces)-1]
 	}
@@ -141,7 +153,7 @@ func date(pieces []piece, step sample.Time, clocks []records.Clock) Course {
 			others = append(others, rest)
 		}
 	}
-	c.runs = borrow(others, c.runs, pieces, clocks)
+	c.runs = borrow(others, c.runs, pieces, terms)
 	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
 	return c
 }

@@ -58,6 +58,7 @@ type era struct {
 	clocks []records.Clock
 	admin  records.Clock // The last word of one. Its offset takes the place of zero.
 	far    sample.Time
+	prior  sample.Time // The offset before all the pieces.
 
 	last    *piece // Nil before the first.
 	lag     sample.Time
@@ -65,8 +66,8 @@ type era struct {
 }
 
 // dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
-func dateLive(pieces []piece, step sample.Time, clocks []records.Clock) (proved *piece) {
-	e := era{clocks: clocks, admin: records.LastAdminClock(clocks), far: farBack + 2*step, settled: true}
+func dateLive(pieces []piece, step sample.Time, terms Terms) (proved *piece) {
+	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: farBack + 2*step, settled: true}
 	for i := range pieces {
 		p := &pieces[i]
 		p.live = p.settled
@@ -105,6 +106,9 @@ func (e *era) isBelieved() bool { return e.admin.At != 0 && e.admin.Offset == 0 
 
 // offsetOf returns the offset that a piece has if its lag holds for some time, and whether it then begins an era.
 func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, isNew bool) {
+	if e.last == nil && OnTime(lag, e.prior) {
+		return e.prior, liveAfter, true
+	}
 	if e.last == nil {
 		return e.afresh(p, lag), liveAfter, true
 	}

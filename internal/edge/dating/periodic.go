@@ -24,14 +24,15 @@ func (s *Sample) farm() sample.Time { return s.Stamp + s.Offset }
 func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Course {
 	// An admin's word is for what follows it, and what came before says nothing against it.
 	admin := records.LastAdminClock(terms.Clocks).At
-	settled, step := max(terms.Settled, admin), usualStep(samples, period)
+	terms.Settled = max(terms.Settled, admin)
+	settled, step := terms.Settled, usualStep(samples, period)
 	originals := resends(samples, step, fresh)
 	isNew := func(i int) bool {
 		_, resent := originals[i]
 		return !resent && samples[i].Arrived > admin
 	}
 	pieces, pieceOf := cut(samples, step, settled, isNew)
-	course := date(pieces, step, terms.Clocks)
+	course := date(pieces, step, terms)
 	for i := range samples {
 		if isNew(i) {
 			samples[i].Offset = pieces[pieceOf[i]].offset

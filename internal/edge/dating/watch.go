@@ -19,9 +19,15 @@ type Sent struct {
 
 func (s *Sent) lag() sample.Time { return s.Arrived - s.Last }
 
+// repeats reports whether it ends with the same sample as another.
+func (s *Sent) repeats(other *Sent) bool {
+	return s.Last == other.Last && s.Offset == other.Offset && s.Says == other.Says
+}
+
 // Watch follows one sensor's samples as they come, and tells while their times are in doubt, and when the logs need a look.
 // It keeps nothing but the last while the stamps follow on. After a break it dates an outline of them, as Periodic will.
 type Watch struct {
+	Sensor records.SensorID
 	Period sample.Time
 	newest Sent           // By farm time.
 	pauses [2]sample.Time // The last between its stamps, or zero.
@@ -76,7 +82,10 @@ func (w *Watch) Recall(s Sent) {
 func (w *Watch) Add(s Sent, now sample.Time) {
 	before, reached := w.newest, w.newest.Last+w.newest.Offset
 	isFirst, sameOffset := before.Arrived == 0, s.Offset == before.Offset
-	if sameOffset && s.Last == before.Last && s.Says == before.Says && w.doubt == nil {
+	if w.doubt != nil && now-w.doubt.heard > longestDoubt {
+		w.doubt = nil
+	}
+	if s.repeats(&before) && (w.doubt == nil || len(w.doubt.sent) > 0 && s.repeats(&w.doubt.sent[len(w.doubt.sent)-1])) {
 		return
 	}
 	follows := !isFirst && sameOffset && w.Continues(before.Last, s.First)
@@ -91,7 +100,10 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 			return
 		}
 		start := s.First + s.Offset - 1
-		w.doubt = &doubt{before: before, settled: cmp.Or(before.Arrived, now-sureAfter), began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		w.doubt = &doubt{before: before, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		if isFirst {
+			w.doubt.settled -= sureAfter // Some may have come before the watch began.
+		}
 		if w.doubt.hole.Empty() {
 			w.doubt.hole = sample.Span{From: start, To: s.Last + s.Offset}
 		}
@@ -159,11 +171,11 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		return 0, false
 	}
 	settled = w.Settled()
-	if admin := records.LastAdminClock(clocks); admin.At >= settled-Tolerance && w.newest.Offset == admin.Offset {
+	if admin := records.LastAdminClock(clocks); admin.At >= cmp.Or(d.before.Arrived, settled)-Tolerance && d.before.Offset != admin.Offset && w.newest.Offset == admin.Offset {
 		w.doubt = nil // An admin's word moves nothing.
 		return 0, false
 	}
-	course, differs := d.date(w.step(), clocks, now)
+	course, differs := d.date(w.Sensor, w.step(), clocks, now)
 	if differs {
 		d.stirred = now
 		w.newest = slices.MaxFunc(append(d.sent[:len(d.sent):len(d.sent)], d.before), func(a, b Sent) int { return cmp.Compare(a.Last+a.Offset, b.Last+b.Offset) })
@@ -191,7 +203,7 @@ func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
 // date reports whether some samples need other offsets than they were last found to.
-func (d *doubt) date(step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
+func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
 	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	kept := d.sent[:1]
 	for _, s := range d.sent[1:] {
@@ -211,7 +223,7 @@ func (d *doubt) date(step sample.Time, clocks []records.Clock, now sample.Time) 
 		}
 		pieces = append(pieces, p)
 	}
-	course = date(pieces, step, clocks)
+	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled})
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
 		if !agree(p.offset, d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true
@@ -223,7 +235,7 @@ func (d *doubt) date(step sample.Time, clocks []records.Clock, now sample.Time) 
 // isOver reports whether the last samples to come have shown that the clock runs on as it did.
 func (d *doubt) isOver(c *Course) bool {
 	last, head := d.sent[len(d.sent)-1], c.head()
-	if last.Last == d.before.Last && last.Says == d.before.Says && head.span().To == d.before.Last+d.before.Offset {
+	if last.repeats(&d.before) && head.span().To == d.before.Last+d.before.Offset {
 		return true // They were resends.
 	}
 	if head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head.under(0).Has(last.Last) && head[len(head)-1].lag() <= d.before.lag()+steadyWithin {

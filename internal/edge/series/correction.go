@@ -31,15 +31,15 @@ type corrector struct {
 	entries []*log.Entry // In order of arrival. One may be there several times, each with some of its kinds.
 	senders map[log.ID]uint32
 	fresh   dating.Fresh
-	guides  map[uint32][]dating.Guide // By gateway, or by zero if that is not known.
-	moved   map[log.ID]*log.Entry     // By the entry that each replaces.
+	guides  map[uint32][]dating.Course // By gateway, or by zero if that is not known.
+	moved   map[log.ID]*log.Entry      // By the entry that each replaces.
 }
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := &corrector{
 		terms: terms, now: now, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
-		guides: map[uint32][]dating.Guide{}, moved: map[log.ID]*log.Entry{},
+		guides: map[uint32][]dating.Course{}, moved: map[log.ID]*log.Entry{},
 	}
 	for i := range entries {
 		if entries[i].Form == log.Field {
@@ -154,12 +154,13 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 		if len(samples) == 0 {
 			continue
 		}
-		course, sensor := dating.Periodic(samples, shape.Period, c.fresh, c.terms), records.SensorOf(shape.Kind, uint16(i))
+		c.terms.Sensor = records.SensorOf(shape.Kind, uint16(i))
+		course := dating.Periodic(samples, shape.Period, c.fresh, c.terms)
 		if gateway := s.gateway[i]; !guided[gateway] {
-			c.guides[gateway], guided[gateway] = append(c.guides[gateway], dating.Guide{Course: course, Sensor: sensor}), true
+			c.guides[gateway], guided[gateway] = append(c.guides[gateway], course), true
 		}
 		if clock, found := course.Clock(); found && moves && samples[len(samples)-1].Arrived > c.terms.Settled {
-			c.post(sensor, clock)
+			c.post(c.terms.Sensor, clock)
 			c.Unsettled = c.Unsettled || course.MayMove()
 		}
 	}

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
@@ -14,6 +15,8 @@ const (
 	alertsWait, longestHold = sample.Minute, 2 * sample.Minute
 	// signPeriod stands for the period of signs of life, which come about once a second.
 	signPeriod = 700 * sample.Millisecond
+	// They are in farm time, so they are of noSensor that has an offset.
+	noSensor records.SensorID = math.MaxUint32
 	// A change can show that one which came up to changesReverseWithin earlier was only delayed.
 	changesReverseWithin = 30 * sample.Second
 	// For steppedLately after a turbine's offsets have changed, a late change may be from either side of the step.
@@ -54,7 +57,9 @@ func (f *Feed) Watch() *Watch {
 	g := &f.group
 	w := &Watch{shape: g.shape}
 	if !g.shape.OnChange {
-		w.sensors = slices.Repeat([]dating.Watch{{Period: g.shape.Period}}, g.shape.Sensors)
+		for i := range g.shape.Sensors {
+			w.sensors = append(w.sensors, dating.Watch{Sensor: records.SensorOf(g.shape.Kind, uint16(i)), Period: g.shape.Period})
+		}
 	}
 	for i := range g.sensors {
 		kept := g.sensors[i].kept
@@ -78,7 +83,7 @@ func (r *Reading) sent(arrived sample.Time) dating.Sent {
 func (w *Watch) gateway(id uint32) *gatewayWatch {
 	i := slices.IndexFunc(w.gateways, func(g *gatewayWatch) bool { return g.id == id })
 	if i < 0 {
-		i, w.gateways = len(w.gateways), append(w.gateways, &gatewayWatch{Watch: dating.Watch{Period: signPeriod}, id: id})
+		i, w.gateways = len(w.gateways), append(w.gateways, &gatewayWatch{Watch: dating.Watch{Sensor: noSensor, Period: signPeriod}, id: id})
 	}
 	return w.gateways[i]
 }
@@ -114,7 +119,7 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 		case !isUnread:
 			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
 		case !shape.OnChange:
-			w.sensors[kind].Period = shape.Period
+			w.sensors[kind].Sensor, w.sensors[kind].Period = records.SensorOf(kind, 0), shape.Period
 			w.addSamples(w.sensors[kind:kind+1], section, e.Arrived, now)
 		case e.Flags&log.Changes != 0:
 			for in := openBody(log.SectionBody(section)); in.next(); {
@@ -229,9 +234,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 		if wanted && counts {
 			settled = min(settled, from)
 		}
-		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts {
+		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts && now-source.Heard() < alertsWait {
 			left.HeldUntil, left.Settled = max(left.HeldUntil, heldUntil), min(left.Settled, source.Settled())
-			if hole.From < left.Hole.From && now-source.Heard() < alertsWait {
+			if hole.From < left.Hole.From {
 				left.Hole = hole
 			}
 		}

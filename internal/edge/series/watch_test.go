@@ -145,6 +145,24 @@ func TestASensorThatAlwaysJumpsKeepsOnlyItsLastSamplesInDoubt(t *testing.T) {
 	}
 }
 
+func TestALookGoesBackOnlyToWhatIsInDoubt(t *testing.T) {
+	shape := Shape{Sensors: 2, Period: sample.Second / 10}
+	w := watch(shape, 0, []sent{{from: 5, to: 6, arrived: 6}, {from: 3599, to: 3600, arrived: 3600}})
+	if w.Settled != watchBegins+sample.Hour-1 {
+		t.Errorf("after an hour's silence, the wait is %+v", w.Wait)
+	}
+}
+
+func TestAnOldSampleThatIsPolledHoldsUpNothing(t *testing.T) {
+	polls := []sent{{from: 4.9, to: 5, arrived: 10}}
+	for n := range 70 {
+		polls = append(polls, sent{from: 4.9, to: 5, arrived: float64(11 + n)})
+	}
+	if w := watch(Shape{Sensors: 2, Period: sample.Second / 10}, 0, polls); w.Until != 0 {
+		t.Errorf("the wait is %+v", w.Wait)
+	}
+}
+
 func TestSteadyTrafficCallsForNoLookAndKeepsNothing(t *testing.T) {
 	shape := Shape{Sensors: 2, Period: sample.Second / 10}
 	for _, c := range []struct{ lag, offset float64 }{{0, 0}, {20, 0}, {0, -8}} {

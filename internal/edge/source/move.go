@@ -24,7 +24,7 @@ const (
 // look dates a turbine's unsettled samples, and moves those of this edge's lanes that are elsewhere.
 type look struct {
 	*Stages
-	unsettled
+	since   sample.Time // All that had arrived by then is settled.
 	table   *route.Table
 	turbine int
 	// changed says that it has set an offset or moved a sample, and mayChange that later samples may have it do so.
@@ -39,7 +39,7 @@ type copyKey struct {
 
 // take reports whether it has done all that is needed for now.
 func (l *look) take(ctx context.Context) (done bool) {
-	through, isLast := l.began+longestLook, l.began+longestLook >= sample.Now()
+	through, isLast := l.since+longestLook, l.since+longestLook >= sample.Now()
 	c := l.correct(ctx, through)
 	// Offsets go first. Takers then misdate no more, and if another lane's primary has measured the same error, its figure stands.
 	if c != nil && len(c.Clocks) > 0 && isLast {
@@ -53,22 +53,16 @@ func (l *look) take(ctx context.Context) (done bool) {
 		return false
 	}
 	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, c.Unsettled
+	l.endMoves(l.turbine, l.table.PlacedAt, through-sample.Minute)
 	if !isLast {
-		l.unsettled = unsettled{through - sample.Minute, through - sample.Minute}
-		return false
+		l.since = through - sample.Minute
 	}
-	l.endMoves(l.turbine, l.table.PlacedAt)
-	return true
+	return isLast
 }
 
 // correct returns nil if ctx ends.
 func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Correction) {
-	var all, own sample.Kinds
-	for _, lane := range l.table.Lanes[l.turbine] {
-		if all = all.Or(lane.Kinds); lane.Primary == l.Self {
-			own = own.Or(lane.Kinds)
-		}
-	}
+	all, own := l.kindsOf(l.table, l.turbine)
 	if own == "" {
 		return new(series.Correction)
 	}
@@ -96,13 +90,13 @@ func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Sp
 	const mostSpans = 16
 	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true}
 	entries := l.Keeper.Gather(ctx, query).Entries
-	var earlier sample.Spans
+	var past sample.Spans
 	for i := range entries {
 		if e := &entries[i]; e.Form == log.Field && e.Flags&(log.Void|log.Carry) == 0 && e.Arrived > l.since && e.Span.From < arrived.From {
-			earlier = earlier.Add(sample.Span{From: e.Span.From - lookBefore, To: min(e.Span.To, arrived.From)})
+			past = past.Add(sample.Span{From: e.Span.From - lookBefore, To: min(e.Span.To, arrived.From)})
 		}
 	}
-	for _, query.Span = range earlier[max(0, len(earlier)-mostSpans):] {
+	for _, query.Span = range past[max(0, len(past)-mostSpans):] {
 		query.Arrived = false
 		entries = append(entries, l.Keeper.Gather(ctx, query).Entries...)
 	}

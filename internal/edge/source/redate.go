@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -32,21 +32,15 @@ const (
 	looksTogether = 8
 )
 
-// unsettled is a turbine's samples that have arrived since some time. Few or none did before began. It is zero if there are none.
-type unsettled struct{ since, began sample.Time }
-
-func (u unsettled) and(other unsettled) unsettled {
-	if u.since == 0 || other.since == 0 {
-		return unsettled{u.since + other.since, u.began + other.began}
-	}
-	return unsettled{min(u.since, other.since), min(u.began, other.began)}
-}
+// earlier returns the earlier of two times, where zero is none.
+func earlier(a, b sample.Time) sample.Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // misdated says when a turbine's samples need a look.
 type misdated struct {
 	clocks []records.Clock // As last seen.
-	// open is for the next look, and recent has been for those since recentFrom.
-	open, recent unsettled
+	own    sample.Kinds    // Those of this edge's lanes.
+	// The next look is at what has arrived since open, if that is set. Those since recentFrom have gone back to recent.
+	open, recent sample.Time
 	recentFrom   sample.Time
 	// called is when a look was last called for. The next comes no sooner than next.
 	called, next, rest sample.Time
@@ -63,11 +57,11 @@ func (s *Stages) misdatedOf(turbine int) *misdated {
 	return s.misdated[turbine]
 }
 
-func (m *misdated) callForLook(u unsettled, now sample.Time) {
+func (m *misdated) callForLook(since, now sample.Time) {
 	if now-m.recentFrom > lookAgainFor {
 		m.recent, m.recentFrom = m.open, now
 	}
-	m.open, m.recent, m.called, m.due = m.open.and(u), m.recent.and(u), now, true
+	m.open, m.recent, m.called, m.due = earlier(m.open, since), earlier(m.recent, since), now, true
 	m.next, m.rest = min(m.next, m.next-m.rest+leastRest), leastRest
 }
 
@@ -126,7 +120,7 @@ func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 	for _, c := range clocks {
 		isSame := func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) }
 		if !c.ForAll() && c.At > now-lookAgainFor && !slices.ContainsFunc(m.clocks, isSame) {
-			m.callForLook(unsettled{c.At - stepSeenWithin, c.At}, now)
+			m.callForLook(c.At-stepSeenWithin, now)
 		}
 	}
 	m.clocks = clocks
@@ -134,24 +128,37 @@ func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 
 // takeOverLooks goes on with what an earlier primary has left unfinished. The caller holds s.mu.
 func (s *Stages) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
-	for _, u := range undated {
-		// After a gap, only what is still to come can call for a look.
-		wentBack := u.Hole.From < u.Settled-dating.Tolerance && now < u.Until
-		if lanesMoved && wentBack || s.mustFinish(&u) {
-			s.misdatedOf(u.Group.Turbine).callForLook(unsettled{u.Settled, min(now, u.Until)}, now)
-		}
-	}
+	gained := map[int]bool{}
 	if lanesMoved {
-		for _, m := range s.misdated {
-			m.lookAgain(now)
+		for turbine := range s.table.Lanes {
+			m := s.misdatedOf(turbine)
+			_, own := s.kindsOf(s.table, turbine)
+			if gained[turbine], m.own = !own.Within(m.own), own; gained[turbine] {
+				m.lookAgain(now)
+			}
 		}
 	}
+	for _, u := range undated {
+		if gained[u.Group.Turbine] && now < u.Until && u.Settled != 0 || s.mustFinish(&u) {
+			s.misdatedOf(u.Group.Turbine).callForLook(u.Settled, now)
+		}
+	}
+}
+
+// kindsOf returns a turbine's kinds, and those for which this edge is primary.
+func (s *Stages) kindsOf(table *route.Table, turbine int) (all, own sample.Kinds) {
+	for _, lane := range table.Lanes[turbine] {
+		if all = all.Or(lane.Kinds); lane.Primary == s.Self {
+			own = own.Or(lane.Kinds)
+		}
+	}
+	return all, own
 }
 
 // dueForLook lists the turbines that are. The caller holds s.mu.
 func (s *Stages) dueForLook(now sample.Time) (turbines []int) {
 	for turbine, m := range s.misdated {
-		if m.open.since != 0 && now >= m.next {
+		if m.open != 0 && now >= m.next {
 			turbines = append(turbines, turbine)
 		}
 	}
@@ -164,15 +171,15 @@ func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, un
 	s.mu.Lock()
 	m := s.misdated[turbine]
 	open := m.open
-	m.open, m.due, m.looking = unsettled{}, false, m.due
+	m.open, m.due, m.looking = 0, false, m.due
 	s.mu.Unlock()
 	for _, u := range undated {
-		if u.Group.Turbine == turbine && u.Settled != 0 {
-			open.since = min(open.since, u.Settled)
+		if u.Group.Turbine == turbine && sample.Now() < u.Until {
+			open = earlier(open, u.Settled)
 		}
 	}
 
-	l := look{Stages: s, table: table, turbine: turbine, unsettled: open}
+	l := look{Stages: s, table: table, turbine: turbine, since: open}
 	done := l.take(ctx)
 
 	s.mu.Lock()
@@ -184,6 +191,6 @@ func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, un
 		m.rest = leastRest
 	}
 	if m.next = now + m.rest; m.due || l.changed || l.mayChange && now-m.called < followFor {
-		m.open = m.open.and(l.unsettled)
+		m.open = earlier(m.open, l.since)
 	}
 }

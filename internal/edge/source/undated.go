@@ -115,7 +115,7 @@ func (s *Stages) checkWatches() {
 		}
 		was, m := w.Wait, s.misdatedOf(g.Turbine)
 		if settled, look := w.Check(m.clocks, now, m.due || m.looking); look {
-			m.callForLook(unsettled{settled, now}, now)
+			m.callForLook(settled, now)
 		}
 		s.noteWait(g, was, w.Wait, now)
 	}
@@ -149,14 +149,14 @@ func (s *Stages) mustFinish(u *state.Undated) bool {
 	return cmp.Or(s.table.LaneOf(u.Group).Primary, s.Self) == s.Self // An import may have taken the kind out.
 }
 
-// endMoves ends those that a look has finished, unless lanes have moved since it began.
-func (s *Stages) endMoves(turbine int, placedAt uint64) {
+// endMoves ends those from before some arrival, which a look has finished, unless lanes have moved since it began.
+func (s *Stages) endMoves(turbine int, placedAt uint64, before sample.Time) {
 	var undated []state.Undated
 	s.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, u := range undated {
-		if u.Group.Turbine == turbine && s.table.PlacedAt == placedAt && s.mustFinish(&u) {
+		if u.Group.Turbine == turbine && u.Settled < before && s.table.PlacedAt == placedAt && s.mustFinish(&u) {
 			s.reportWait(u.Group, series.Wait{Hole: u.Hole})
 			s.oweReport(turbine)
 		}
