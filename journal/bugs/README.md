@@ -8,16 +8,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
-| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [K32](K32.md) | an offset is only the least that the samples prove | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
-| [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Open |
-| [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Open |
-| [third-2](third-2.md) | a cut-off edge turns a restart into silence | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
@@ -29,7 +25,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
-| [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended in part |
 | [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
 | [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
 | [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
@@ -38,31 +33,25 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
 | [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended in part |
-| [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended in part |
 | [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
-| [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended in part |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
 | [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended in part |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
 | [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
-| [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended in part |
 | [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
-| [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
 | [keep-3](keep-3.md) | a will outranked the next connection's report | Mended in part |
-| [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
-| [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended in part |
 | [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
 | [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
 | [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
@@ -81,7 +70,17 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | No wrong answer |
 | [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | No wrong answer |
 | [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | No wrong answer |
+| [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended |
+| [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended |
+| [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended |
+| [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended |
+| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Mended |
+| [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended |
+| [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended |
 | [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Mended |
+| [return-1](return-1.md) | an episode that was shown rings again, as an edge or its samples return | Mended |
+| [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended |
+| [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Mended |
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
 | [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Mended |
 | [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended |
@@ -93,6 +92,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [record-5](record-5.md) | a farm of one edge with a new disk blamed the source, and never sent what it had | Mended |
 | [relive-2](relive-2.md) | after an import lowers a rate, a record lists a silence between two samples that follow each other | Mended |
 | [relive-3](relive-3.md) | a sensor that a raised count has added is called silent before it was added | Mended |
+| [seed-43000251](seed-43000251.md) | a silence is missed across a lost disk and a blackout | Mended |
+| [third-2](third-2.md) | a cut-off edge turns a restart into silence | Mended |
 | [two-edges-down](two-edges-down.md) | with two edges down, no alert on a report-on-change sensor ended | Mended |
 | [admin-1](admin-1.md) | the advice for a lone machine's damaged log left it down | Mended |
 | [admin-2](admin-2.md) | `doctor` failed for good after a machine's address had changed | Mended |

@@ -84,9 +84,6 @@ const (
 	Scout
 )
 
-// Status is what an edge says of itself.
-type Status = presence.Status
-
 // Mesh is one edge's end. Register all handlers before Run.
 type Mesh struct {
 	self     string

@@ -37,3 +37,12 @@ func (list *Earlies) Take(span sample.Span) (parts Earlies) {
 	})
 	return parts
 }
+
+// EarlyIn returns the parts of a span in which some entries came early.
+func EarlyIn(entries []log.Entry, span sample.Span) Earlies {
+	var list Earlies
+	for i := range entries {
+		list = list.Note(&entries[i])
+	}
+	return list.Take(span)
+}

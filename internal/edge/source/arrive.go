@@ -90,6 +90,7 @@ func (t *turbine) share(e *log.Entry) {
 func (c *channel) add(e *log.Entry, behind *landing) {
 	part := *e
 	part.Data, c.data = c.data, nil
+	c.early = c.early.Note(e)
 	isBehind := c.feed.Add(&part)
 	if !isBehind && !c.bearsOnServed(e) {
 		return

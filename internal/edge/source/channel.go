@@ -38,7 +38,8 @@ type channel struct {
 	hearing hearing
 
 	// feed is nil unless a task or a cut reads the group as it happens.
-	feed *series.Feed
+	feed  *series.Feed
+	early series.Earlies // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.
@@ -133,6 +134,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
 			mistrust(&stretch)
 		}
+		stretch.Early = c.early.Take(stretch.Span)
 		s.push(c, stretch)
 		s.recordLive(c, &stretch)
 		s.markPassed(c)

@@ -114,6 +114,9 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	s.addSigns(ctx, c, had, span)
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
+	if heard {
+		stretch.Early = series.EarlyIn(had.Entries, span)
+	}
 	stretch.Emptied = stretch.Emptied.Union(series.Emptied(had.Entries, c.group.Kind))
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -48,6 +49,24 @@ func TestAnEdgeThatReturnsRaisesNothingForTheTimeItWasAway(t *testing.T) {
 	play(t, s, nil, func(r *run) {
 		if len(r.listed) != s.turbines {
 			r.Errorf("it has raised %s", r.describeListed())
+		}
+	})
+}
+
+// The restart has the second silence found from the logs.
+func TestSilenceOnASlightlyFastClockSaysSinceWhen(t *testing.T) {
+	s := small(silent)
+	s.turbines = 1
+	s.befall(0, sim.Clock, -10*minute, 0, 1.9)
+	s.trip(silent, 1, 1, 10*second)
+	s.trip(silent, 1, 1, 50*second)
+	s.add(away(kill, 1, 51_000, 52_000), away(kill, 2, 54_000, 55_000), away(kill, 3, 57_000, 58_000))
+	play(t, s, nil, func(r *run) {
+		standing(2)(r)
+		for _, a := range r.alerts {
+			if off := (sample.Time(a.SilentSince)-r.origin)%(40*second) - 10*second; max(off, -off) > beat {
+				r.Errorf("%s is silent since %.1f s after its last arrival", r.describe(a), off.Seconds())
+			}
 		}
 	})
 }
