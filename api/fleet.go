@@ -53,6 +53,8 @@ type Farm struct {
 	Problems    []string `json:"problems,omitempty"` // In plain words. Each machine has its own, too.
 	SensorsSeen int      `json:"sensors_seen"`
 	SensorsDue  int      `json:"sensors_due"` // All that the catalogue gives the farm.
+	// SilentTurbines have periodic sensors, and none of those has been heard lately.
+	SilentTurbines []int `json:"silent_turbines,omitempty"`
 	// LastContact is when a message last crossed the link. At headquarters, the
 	// fields below are as old as that.
 	LastContact  Time      `json:"last_contact,omitempty"`

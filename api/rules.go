@@ -98,6 +98,7 @@ type Coverage struct {
 	Summary   string         `json:"summary"` // "watching 1,251 of 1,260 turbines"
 	Turbines  int            `json:"turbines"`
 	Watched   int            `json:"watched"`
+	Partly    int            `json:"partly,omitempty"`     // How many of those have some sensors with no value.
 	WouldFire int            `json:"would_fire,omitempty"` // Alerts counted in trial.
 	Farms     []FarmCoverage `json:"farms"`
 }
@@ -111,6 +112,8 @@ type FarmCoverage struct {
 	Watched   int     `json:"watched"`
 	WouldFire int     `json:"would_fire,omitempty"`
 	Blind     []Blind `json:"blind,omitempty"`
+	// Partly lists those of the watched turbines on which some of the rule's sensors have no value.
+	Partly []Blind `json:"partly,omitempty"`
 	// Unsure lists those of the watched turbines for which a report-on-change value may be out of date.
 	Unsure []UnsureInput `json:"unsure,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.

@@ -112,7 +112,11 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if f.Oldest != 0 && f.BacklogBytes > 0 {
 			upload += fmt.Sprint(", oldest ", between(f.Oldest, fleet.Now))
 		}
-		return []any{name, f.Alerting, link, rules, outOf(live, len(f.Edges)), outOf(f.SensorsSeen, f.SensorsDue), upload, fmt.Sprintf("%.1f s", lag)}
+		sensors := outOf(f.SensorsSeen, f.SensorsDue)
+		if f.SilentTurbines != nil {
+			sensors += ", " + api.Numbered("turbine", f.SilentTurbines) + " silent"
+		}
+		return []any{name, f.Alerting, link, rules, outOf(live, len(f.Edges)), sensors, upload, fmt.Sprintf("%.1f s", lag)}
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")

@@ -237,6 +237,9 @@ func (s *Session) coverage(c *api.Coverage) {
 		for _, blind := range farm.Blind {
 			s.say("  Not farm %d, %s: %s", farm.Farm, api.Turbines(s.forNames(), farm.Farm, blind.Turbines...), blind.Reason)
 		}
+		for _, part := range farm.Partly {
+			s.say("  In part, farm %d, %s: %s", farm.Farm, api.Turbines(s.forNames(), farm.Farm, part.Turbines...), part.Reason)
+		}
 		for _, in := range farm.Unsure {
 			s.say("  Unsure of %s on farm %d, %s, since %s. %s", in.Sensor, farm.Farm, api.Turbines(s.forNames(), farm.Farm, in.Turbines...), when(in.Since), in.Detail)
 		}

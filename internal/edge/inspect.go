@@ -24,6 +24,7 @@ import (
 type inspection struct {
 	Health records.EdgeHealth
 	Rules  []records.RuleStatus
+	Heard  map[int]bool // By turbine, as source.Stages.Turbines gives it.
 	Link   *uplink.Link // From the leader, or any edge that has none.
 }
 
@@ -35,7 +36,7 @@ var problemWords = map[records.Reason]string{
 
 func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	usage, set := e.log.Usage(), e.opts.Settings
-	out := inspection{Rules: e.runner.Coverage(), Health: records.EdgeHealth{
+	out := inspection{Rules: e.runner.Coverage(), Heard: e.sources.Turbines(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB), HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
@@ -120,10 +121,23 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 		}
 	})
 	out.Health.Unread, out.Health.UnreadFor = e.farBehind()
+	out.Health.Silent = silentTurbines(answers)
 	link := bestLink(answers)
 	out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
 	out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest
 	return out
+}
+
+// silentTurbines lists those that some edge listens for, and none hears.
+func silentTurbines(answers map[string]inspection) []int {
+	heard := map[int]bool{}
+	for _, answer := range answers {
+		for turbine, here := range answer.Heard {
+			heard[turbine] = heard[turbine] || here
+		}
+	}
+	maps.DeleteFunc(heard, func(_ int, isHeard bool) bool { return isHeard })
+	return slices.Sorted(maps.Keys(heard))
 }
 
 // bestLink returns the leader's account of the link. With none, or two, the edge that last heard
@@ -159,12 +173,17 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 	for _, line := range s.Running() {
 		rule, cat := s.RuleOf(line.Latest())
 		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, Unjudged: unjudged[rule.ID]}
-		reasons := map[int]string{}
+		reasons, sensors := map[int]string{}, records.SensorCounts{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			for reason, turbines := range share.Blind {
 				for _, turbine := range turbines {
-					reasons[turbine] = reason
+					if other, known := reasons[turbine]; !known || reason < other { // It is watched if any edge watches it.
+						reasons[turbine] = reason
+					}
 				}
+			}
+			for turbine, count := range share.Sensors {
+				sensors.Add(turbine, count)
 			}
 		}
 		notRunning := cmp.Or(rule.Plan.Check(cat), errors.New("no edge machine in reach is running the rule"))
@@ -181,6 +200,10 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 				status.Blind = map[string][]int{}
 			}
 			status.Blind[reason] = append(status.Blind[reason], turbine)
+		}
+		maps.DeleteFunc(sensors, func(turbine int, count records.SensorCount) bool { return count.Unknown == 0 || reasons[turbine] != "" })
+		if len(sensors) > 0 {
+			status.Sensors = sensors
 		}
 		out = append(out, status)
 	}

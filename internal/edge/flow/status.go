@@ -26,19 +26,19 @@ func (r *Runner) eachRunning(f func(*task)) {
 }
 
 // Coverage returns what this edge's share of each rule watches. The turbines that it
-// does watch are listed in Blind too, under an empty reason.
+// does watch are listed in Blind too, under an empty reason, and Sensors has them all.
 func (r *Runner) Coverage() []records.RuleStatus {
 	now := sample.Now()
-	versions, reasons := map[int]int{}, map[int]map[int]string{}
+	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
 	r.eachRunning(func(t *task) {
 		if reasons[t.rule.ID] == nil {
-			versions[t.rule.ID], reasons[t.rule.ID] = t.version, map[int]string{}
+			versions[t.rule.ID], reasons[t.rule.ID], sensors[t.rule.ID] = t.version, map[int]string{}, records.SensorCounts{}
 		}
-		t.coverage(now, reasons[t.rule.ID])
+		t.coverage(now, reasons[t.rule.ID], sensors[t.rule.ID])
 	})
 	var out []records.RuleStatus
 	for _, id := range slices.Sorted(maps.Keys(reasons)) {
-		status := records.RuleStatus{Rule: id, Version: versions[id], Blind: map[string][]int{}}
+		status := records.RuleStatus{Rule: id, Version: versions[id], Blind: map[string][]int{}, Sensors: sensors[id]}
 		for turbine, reason := range reasons[id] {
 			status.Blind[reason] = append(status.Blind[reason], turbine)
 		}
@@ -49,7 +49,7 @@ func (r *Runner) Coverage() []records.RuleStatus {
 
 // coverage notes, for each of the task's turbines, why it isn't watched. A turbine that
 // any task watches has an empty reason.
-func (t *task) coverage(now sample.Time, reasons map[int]string) {
+func (t *task) coverage(now sample.Time, reasons map[int]string, sensors records.SensorCounts) {
 	const behindAfter = 35 * sample.Second
 	note := func(reason string, turbines []int) {
 		if now-t.front.done > behindAfter {
@@ -67,6 +67,7 @@ func (t *task) coverage(now sample.Time, reasons map[int]string) {
 		}
 		return
 	}
+	t.front.stages.CountSensors(sensors)
 	watched, blind := t.front.stages.Coverage()
 	note("", watched)
 	for reason, turbines := range blind {

@@ -88,3 +88,14 @@ func (s *Stages) Hearing() (sensors int) {
 	}
 	return sensors
 }
+
+// Turbines says, of each turbine that has periodic sensors on this edge, whether any of them is still arriving.
+func (s *Stages) Turbines() map[int]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, heard := time.Now(), map[int]bool{}
+	for _, c := range s.channels(func(c *channel) bool { return !c.shape.OnChange && inCatalog(s.table.Catalog, s.table.Farm, c.group) }) {
+		heard[c.group.Turbine] = heard[c.group.Turbine] || !c.hearing.last.IsZero() && !c.hasStopped(now)
+	}
+	return heard
+}

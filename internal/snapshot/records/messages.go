@@ -95,6 +95,7 @@ type Health struct {
 	BacklogBytes int64       // An estimate of what is left to ship.
 	Oldest       sample.Time // The start of the oldest data that is left to ship.
 	LinkBits     float64     // The link's measured rate a second.
+	Silent       []int       `cbor:",omitempty"` // The turbines of which no periodic sensor has been heard lately.
 	// Unread counts the turbines with whose gateways the farm is far behind, and UnreadFor is how far with the worst.
 	Unread    int         `cbor:",omitempty"`
 	UnreadFor sample.Time `cbor:",omitempty"`
@@ -141,6 +142,7 @@ type RuleStatus struct {
 	Watched       int              // Turbines whose value is being tested now.
 	Blind         map[string][]int `cbor:",omitempty"` // The other turbines, by reason in plain words.
 	Unsure        UnsureInputs     `cbor:",omitempty"`
+	Sensors       SensorCounts     `cbor:",omitempty"` // Of the watched turbines on which some have no value.
 	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
 	Since         sample.Time      // When the rule came into force.
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.

@@ -72,6 +72,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
 				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
 			}
+			one.Partly, out.Partly = partlyWatched(status.Sensors), out.Partly+len(status.Sensors)
 			if one.Unsure = cov.unsureInputs(status); one.Unsure != nil {
 				unsure = append(unsure, farm.ID)
 			}
@@ -93,6 +94,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Farms = append(out.Farms, one)
 	}
 	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, "turbine"))
+	if out.Partly > 0 {
+		out.Summary += fmt.Sprintf(", %s only in part", api.Count(out.Partly, ""))
+	}
 	if behind := cov.waiting(rule, false); behind != nil {
 		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
 	}
@@ -120,6 +124,22 @@ func (cov *coverage) unsureInputs(status *records.RuleStatus) (list []api.Unsure
 		list = append(list, one)
 	}
 	return list
+}
+
+func partlyWatched(counts records.SensorCounts) (partly []api.Blind) {
+	for _, turbine := range slices.Sorted(maps.Keys(counts)) {
+		count, verb := counts[turbine], "have"
+		if count.Unknown == 1 {
+			verb = "has"
+		}
+		reason := fmt.Sprintf("%d of its %d sensors %s no value", count.Unknown, count.All, verb)
+		if i := slices.IndexFunc(partly, func(b api.Blind) bool { return b.Reason == reason }); i >= 0 {
+			partly[i].Turbines = append(partly[i].Turbines, turbine)
+		} else {
+			partly = append(partly, api.Blind{Reason: reason, Turbines: []int{turbine}})
+		}
+	}
+	return partly
 }
 
 func (s *Server) ListRules(c *serve.Call) (any, error) {
