@@ -27,7 +27,7 @@ func offsetCommand() *cobra.Command {
 			})
 		})
 	})
-	cmd.Flags().DurationVar(&offset, "set", 0, "how far its clock is behind, from now on: 1h, -90s if it is ahead, or 0 to end an offset")
+	cmd.Flags().DurationVar(&offset, "set", 0, "how far its clock is behind, from now on: 1h, -90s if it is ahead, or 0 to have its times believed, however late they come")
 	return cmd
 }
 

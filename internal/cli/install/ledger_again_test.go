@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -106,7 +107,7 @@ func beginLedgerAgainWithOffsets(t *testing.T, clearsFirst bool) {
 
 	s.eventually("the offset is back", func() bool {
 		offsets, _ := edges[0].api.Offsets(ctx, "1")
-		return len(offsets) == 1
+		return slices.ContainsFunc(offsets, func(o api.Offset) bool { return o.By != "" }) // The farm may have measured one too.
 	})
 	if !clearsFirst {
 		clearOld()

@@ -11,7 +11,7 @@ import (
 // This file decides how far the times of field samples can be trusted. It goes only by their offsets and their first
 // arrivals, and not by how they were dated. So a mistake in dating can't hide itself.
 
-// StallOf returns the notice that an entry's samples with no times, which are dated at some time, may have come at any
+// StallOf returns the notice that an entry's samples, which are dated at some time, may have come at any
 // moment of a stall.
 func StallOf(at sample.Time, stall sample.Span) Reading {
 	return Reading{Time: stall.From, Offset: at - stall.From, Value: float64(stall.Len()), Mode: Stalled}
@@ -24,9 +24,10 @@ func (g *group) addStall(l logged) {
 	g.stalls[l.entry] = sample.Span{From: l.Time, To: l.Time + sample.Time(l.Value)}
 }
 
-func (l *logged) lag() sample.Time { return l.arrived - l.Farm() }
+// lag returns how long after its time a sample may have come.
+func (g *group) lag(l *logged) sample.Time { return max(l.arrived, g.stalls[l.entry].To) - l.Farm() }
 
-func (l *logged) cameOnTime() bool { return max(l.lag(), -l.lag()) <= records.OnTime }
+func (g *group) cameOnTime(l *logged) bool { return max(g.lag(l), -g.lag(l)) <= records.OnTime }
 
 // timings returns a caveat for all samples in a span but those that are records.AsSent.
 func (g *group) timings(span sample.Span) (list records.Caveats) {
@@ -42,13 +43,13 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 	s := g.sensors[sensor].served()
 	lo, hi := s.within(span)
 	last := hi - 1
-	for last >= 0 && !s.kept[last].cameOnTime() && s.leadsOn(last) {
+	for last >= 0 && !g.cameOnTime(&s.kept[last]) && s.leadsOn(last) {
 		last++
 	}
 	proved := false
 	for i := last; i >= max(0, lo-1); i-- {
 		l := &s.kept[i]
-		proved = l.cameOnTime() || proved && s.leadsOn(i)
+		proved = g.cameOnTime(l) || proved && s.leadsOn(i)
 		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
 			continue
 		}
@@ -60,8 +61,8 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 		}
 		if !proved {
 			late := c
-			late.Timing, late.Lag, late.LeastLag = records.Unverified, max(0, l.lag()), max(0, l.lag())
-			if g.shape.OnChange && l.lag() > 0 { // Whatever its true time, it was in force once it had come.
+			late.Timing, late.Lag, late.LeastLag = records.Unverified, max(0, g.lag(l)), max(0, g.lag(l))
+			if g.shape.OnChange && g.lag(l) > 0 { // Whatever its true time, it was in force once it had come.
 				late.Span.To = min(late.Span.To, l.arrived)
 			}
 			list, c.Span.From = list.Append(late), max(c.Span.From, late.Span.To)

@@ -85,6 +85,29 @@ func TestBacklogOfAFastClockStalls(t *testing.T) {
 	play(t, stalledBacklog(20*second), nil, standing(1))
 }
 
+// Until the stall ends, the farm has the same stamps and arrivals from a clock that has stepped, and from a right one that lost 8 s.
+func TestBacklogStallsForMinutesAfterAJump(t *testing.T) {
+	for name, isFast := range map[string]bool{"of a fast clock": true, "of a right one": false} {
+		t.Run(name, func(t *testing.T) {
+			s, hot := loneTurbine(line, oldestFirst), 45*second
+			s.gatewayBits = 2e5
+			s.befall(0, sim.Outage, 5*second, 150*second, 0)
+			s.befall(0, sim.Outage, 190*second, 2*minute, 0)
+			if isFast {
+				s.befall(0, sim.Clock, 10*second, 0, 8)
+			} else {
+				s.befall(0, sim.Silence, 10*second, 8*second, 0)
+				hot += 8 * second
+			}
+			s.trip(rawLimit, 1, 1, hot)
+			play(t, s, nil, func(r *run) {
+				oneAlertNear(hot)(r)
+				noneVouchedIsWithdrawn(r)
+			})
+		})
+	}
+}
+
 // The third turbine's return makes a revision, while the first one's backlog has passed the window and waits for its times to be proved.
 func TestRecordThatAwaitsDatesBlamesNoSource(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)

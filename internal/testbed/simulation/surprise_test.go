@@ -47,9 +47,16 @@ func (a *audit) alertWasSurprised(alert api.Alert) bool {
 // recordWasSurprised reports whether one of a record's streams had such a sample.
 func (a *audit) recordWasSurprised(p *api.Picture) bool {
 	for _, part := range p.Raw {
-		if slices.ContainsFunc(a.sensorsOf(part), func(s *sensor) bool { return s.wasSurprised(spanOf(part.Span), p.Alert) }) {
+		if slices.ContainsFunc(a.sensorsOf(part), func(s *sensor) bool { return s.wasSurprised(spanOf(part.Span), p.Alert) || s.wasUnverifiedIn(p) }) {
 			return true
 		}
 	}
 	return false
+}
+
+// wasUnverifiedIn reports whether a record said that it might have misdated a fast clock's backlog. That may then move.
+func (s *sensor) wasUnverifiedIn(p *api.Picture) bool {
+	return slices.ContainsFunc(p.Timings, func(t api.Timing) bool {
+		return t.Timing == api.Unverified && t.Covers(s.Stream) && s.misdated().Meets(spanOf(t.Span))
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -63,6 +64,17 @@ func (w *Write) wasGivenUp() bool {
 
 // isStale reports whether a write has lain unread for long, and is no sign that its gateway is still sending.
 func (w *Write) isStale() bool { return w.woke-w.Came >= ingest.LongStall && w.wasGivenUp() }
+
+// backdate has a stale write's periodic entry arrive at its own time. That is a guess, so it also says that it lay unread.
+func (w *Write) backdate(e *log.Entry) {
+	e.Arrived = w.CameAt(e.Span.To)
+	notice := series.AppendReadings(nil, []series.Reading{series.StallOf(e.Span.To, sample.Span{From: w.Came, To: w.woke})})
+	for kind := range e.Kinds.All() {
+		if !w.index.cat.Kinds[kind].OnChange {
+			e.Data = log.AppendSection(e.Data, kind, notice)
+		}
+	}
+}
 
 // CameAt returns when a message came, as near to its own time as is possible.
 func (w *Write) CameAt(sent sample.Time) sample.Time { return min(max(sent, w.Came), w.Arrived) }

@@ -94,7 +94,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 			entries = append(entries, signsForGone(&e, p.gateway, cat, gone)...)
 		}
 		if isStale {
-			e.Arrived = w.CameAt(e.Span.To)
+			w.backdate(&e)
 		}
 		entries = append(entries, e)
 	}
