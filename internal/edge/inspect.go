@@ -108,7 +108,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 
 	out, addresses := model.Farm{ID: e.opts.Settings.Farm}, e.addresses()
 	e.Read(func(s *state.State) {
-		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers)
+		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers, e.unheard(s))
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]
@@ -157,7 +157,7 @@ func bestLink(answers map[string]inspection) uplink.Link {
 }
 
 // ruleStatuses adds up the edges' coverage. A turbine that none of them accounts for is blind.
-func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleStatus {
+func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.Spans) []records.RuleStatus {
 	shares := map[[2]int][]records.RuleStatus{}
 	for _, answer := range answers {
 		for _, share := range answer.Rules {
@@ -167,7 +167,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection) []records.RuleS
 	}
 	unjudged := map[int]sample.Spans{}
 	for _, line := range s.Lines {
-		unjudged[line.Rule] = unjudged[line.Rule].Union(line.Unjudged)
+		unjudged[line.Rule] = unjudged[line.Rule].Union(line.Unjudged).Union(s.SilencesUnjudged(line, unheard))
 	}
 	var out []records.RuleStatus
 	for _, line := range s.Running() {

@@ -7,6 +7,8 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // This file shows the presence.Judge what the edge sees.
@@ -66,4 +68,14 @@ func (e *Edge) runProofs(ctx context.Context) {
 			cancel()
 		}
 	}
+}
+
+// unheard returns when this edge can't show that anybody listened for gateways. With no leader, it may be the one that is cut off.
+func (e *Edge) unheard(s *state.State) sample.Spans {
+	now := time.Now()
+	deaf, _ := s.Listening(e.presence.Diary(now), sample.At(now))
+	if v := e.verdict(); v.Lead >= presence.Stranded && !v.Listening {
+		deaf = deaf.Add(sample.Span{From: v.ListenedUntil, To: sample.At(now)})
+	}
+	return deaf
 }

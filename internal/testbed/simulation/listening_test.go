@@ -3,6 +3,7 @@ package simulation
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -12,6 +13,7 @@ func TestALoneEdgeThatIsCutOffMakesNoSilence(t *testing.T) {
 	s := small(silent)
 	s.add(away(pause, 1, 5_000, 30_000), away(kill, 2, 5_000, 30_000), away(kill, 3, 5_000, 30_000))
 	play(t, s, nil, func(r *run) {
+		r.wantUnjudged(r.groups[0].api, 10*second, 39*second)
 		if len(r.listed) > 0 {
 			r.Errorf("it has raised %s", r.describeListed())
 		}
@@ -69,4 +71,41 @@ func TestSilenceOnASlightlyFastClockSaysSinceWhen(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The gateways leave as the other edges do. They have stopped, or else they are with those edges, and all is well there.
+func TestAnEdgeThatHearsNoGatewaySaysThatItJudgesNoSilence(t *testing.T) {
+	for name, silences := range map[string]int{"stopped": 3, "elsewhere": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := small(silent)
+			if silences > 0 {
+				s.add(away(kill, 2, 5_000, 45_000), away(kill, 3, 5_000, 45_000))
+				s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 6 * second, For: 35 * second}}
+			} else {
+				s.add(away(isolate, 1, 5_000, 45_000))
+			}
+			play(t, s, func(r *run) {
+				r.at(30*second, func() { r.wantUnjudged(r.groups[1].machines[0].api, 10*second, 29*second) })
+			}, func(r *run) {
+				if standing(silences)(r); len(r.listed) != silences {
+					r.Errorf("it has raised %s", r.describeListed())
+				}
+			})
+		})
+	}
+}
+
+func (r *run) wantUnjudged(of *client.API, from, to sample.Time) {
+	rules, err := of.Rules(r.ctx)
+	if err != nil {
+		r.Error(err)
+		return
+	}
+	var unjudged sample.Spans
+	for _, span := range rules[0].Coverage.Farms[0].Unjudged {
+		unjudged = unjudged.Add(spanOf(span))
+	}
+	if !unjudged.Covers(sample.Span{From: r.origin + from, To: r.origin + to}) {
+		r.Errorf("the rule's coverage is %+v", rules[0].Coverage)
+	}
 }
