@@ -67,3 +67,15 @@ func TestARecordHasTheTimingOfThePieceThatCounts(t *testing.T) {
 		}
 	}
 }
+
+// A reboot that sets a clock back leaves no pause in its stamps, however many samples it has cost.
+func TestAPauseAcrossAFieldClocksStepIsListed(t *testing.T) {
+	l := newLone(t, false)
+	rows := changed(withoutNumbers(regular(100*ms, l.Window)), 0, func(r *row) { r.offset = 12 * second })
+	lost := rel(-second, 2*second)
+	rows = slices.DeleteFunc(rows, func(r row) bool { return lost.Has(r.time) })
+	p := assembled(t, l.Scope, store{l.place: {l.piece(l.Window, rows)}})
+	if len(p.Missing) != 1 || p.Missing[0].Reason != assemble.SourceRestarted || p.Missing[0].Span.Clip(lost) != lost {
+		t.Errorf("missing %q", describe(p.Missing))
+	}
+}

@@ -233,6 +233,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	case last != nil && next != nil && unnumbered(last.Incarnation) && !c.onChange && stillFast(last, next):
 		h.Reason, h.Detail, h.Test = SourceRestarted, redatedWords, meets(span)
 		return h, true
+	case last != nil && next != nil && c.pausesAtAStep(last, next):
+		h.Reason, h.Detail = SourceRestarted, "The source's clock stepped back here. It has no sequence numbers, so samples may be missing."
+		return h, true
 	case c.onChange:
 		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin
 		h.Detail = "The sensor's value is not known: it was neither reported nor restated."
@@ -260,6 +263,12 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 // Their source times then overlap, as they do while only some of a backlog has come again at its right times.
 func stillFast(last, next *stretch) bool {
 	return next.Offset < -sample.Second && next.Offset > last.Offset+sample.Second
+}
+
+// pausesAtAStep reports whether periodic field samples pause where their offset grows. Their stamps can't show what was lost there.
+func (c *checker) pausesAtAStep(last, next *stretch) bool {
+	steps := unnumbered(last.Incarnation) && !c.onChange && next.Offset > last.Offset+c.usual/4
+	return steps && next.Start-last.End > c.usual*3/2
 }
 
 // pause is the time between two stretches. A corrected clock loses nothing.

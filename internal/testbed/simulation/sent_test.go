@@ -101,8 +101,9 @@ func (s *sensor) through(t sample.Time) int {
 func (s *sensor) insert(x *reading) {
 	const apart = milli / 1000
 	i := s.through(x.at)
-	hasItsTime := i > 0 && s.readings[i-1].at == x.at
-	if hasItsTime || i < len(s.readings) && s.readings[i].at < x.at+beat {
+	hasItsTime := i > 0 && s.readings[i-1].at > x.at-apart
+	crowdsAtAStep := i > 0 && s.readings[i-1].at > x.at-beat/3 && s.readings[i-1].stamp > x.stamp
+	if hasItsTime || crowdsAtAStep || i < len(s.readings) && s.readings[i].at < x.at+beat {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - beat, To: x.at + beat})
 	}
 	if old := s.restatedThrough[x.boot-1]; x.at < old {

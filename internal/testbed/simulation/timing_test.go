@@ -140,6 +140,7 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 		due = max(due, change.To+second)
 	}
 	for _, s := range a.inputs(rule, alert.Key) {
+		due = max(due, s.gateway.provesStepBack(at))
 		if misdated := s.misdated(); misdated.Meets(instant(at)) { // Only the end of its backlog shows its time.
 			due = max(due, misdated[len(misdated)-1].To)
 		}
@@ -161,6 +162,23 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	if h.atFarm == 0 && due < sample.Now() || h.atFarm > due {
 		a.fail("promise 7, late: %s was shown at its farm at %s, and was due by %s", a.describe(alert), a.when(h.atFarm), a.when(due))
 	}
+}
+
+// provesStepBack returns when a field clock has been live for long enough, after its last step back before a time, to have its samples moved.
+func (g *gateway) provesStepBack(before sample.Time) (proved sample.Time) {
+	const live = 15 * second // As docs/gateways.md has it.
+	for _, e := range g.events {
+		if e.Type != sim.Clock || e.At > before+nearEnough || g.ahead(e.At) >= g.ahead(e.At-1) || !g.isDatedByFarm() {
+			continue
+		}
+		proved = max(e.At, g.run.origin-setUp) + live + 2*g.every
+		for _, away := range g.during(sim.Outage, sim.Reboot, sim.Silence, sim.Gap) {
+			if away.From < proved {
+				proved = max(proved, away.To+live+2*g.every)
+			}
+		}
+	}
+	return proved
 }
 
 // findingAnEdge is how long a farm may take a stopped source for one that is looking for another edge.

@@ -116,7 +116,7 @@ func (a *audit) dateReadings(s *sensor, stretch *series.Stretch) map[*reading]bo
 func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
 	switch {
-	case distance(at, x.taken) <= nearEnough:
+	case distance(at, x.taken) <= nearEnough, at == x.stamp && x.passesForRight():
 		return ""
 	case !marked:
 		return "unmarked: it is dated over 2 s from its true time"
@@ -126,6 +126,12 @@ func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 		return "misdated: others prove its clock faster"
 	}
 	return ""
+}
+
+// passesForRight reports whether a change was held up for just as long as its clock is fast, on a gateway
+// with no periodic samples. That is the input of a right clock that is heard in time, which may have no mark.
+func (x *reading) passesForRight() bool {
+	return x.sensor.kind.OnChange && len(x.sensor.gateway.kinds) == 1 && distance(x.sent, x.stamp) <= clockTolerance
 }
 
 // leastLateness is the shortest time that a sample from a reading's clock took to be acknowledged, of those that came before it
@@ -178,7 +184,7 @@ func (a *audit) checkTiming(rec *record, s *api.Sample, x *reading) {
 	isPrompt := g.protocol == batch || x.acked != 0 && x.acked <= x.taken+clockTolerance
 	hasRightClock := !g.untimed && !g.hasWrongClock()
 	switch {
-	case distance(sample.Time(s.Time), x.taken) > nearEnough && !marked, g.untimed != (word == api.Arrival),
+	case distance(sample.Time(s.Time), x.taken) > nearEnough && !marked && !x.passesForRight(), g.untimed != (word == api.Arrival),
 		word == api.AsSent && distance(sample.Time(s.Offset), 0) >= milli, word == api.NotRecorded:
 		a.failIn(rec, "promise 6, unmarked", "calls %s a sample at %s: %s", word, a.when(sample.Time(s.Time)), a.tell(x))
 	case marked && hasRightClock && isPrompt && depth > second: // docs/api.md lets a span be a second wider.
