@@ -80,7 +80,7 @@ func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
 	}
 	piece.Gaps = gaps
 	for _, span := range spans {
-		if len(piece.Data) > 0 { // Only headquarters finds the silences of single sensors.
+		if piece.Filled().Meets(span) { // Only headquarters finds the silences of single sensors.
 			piece.Gaps = append(piece.Gaps, records.Note(span, reason))
 		}
 	}

@@ -253,5 +253,5 @@ func (job *job) revisionAt(now sample.Time) sample.Time {
 		return last + giveUp
 	}
 	job.newsSince = cmp.Or(job.newsSince, now)
-	return max(last+job.pace.pause(job.substance()), job.newsSince+openGrace)
+	return max(last+job.pace.pause(job.substance(), job.standing), job.newsSince+openGrace)
 }

@@ -7,13 +7,18 @@ const firstPause, longestPause = 15 * sample.Second, 30 * sample.Minute
 // pace spaces out the revisions of a record that still waits for something. The pause doubles with each one,
 // but those that only change a reason are counted apart, so that they never hold back samples.
 type pace struct {
-	substance int // The job's, at its last revision.
+	// substance and standing are the job's, at its last revision.
+	substance int
+	standing  standing
 	// The revisions that changed it, and those since the last such that did not.
 	substantial, reworded int
 }
 
 // pause is the time from the last revision to the next.
-func (p *pace) pause(substance int) sample.Time {
+func (p *pace) pause(substance int, now standing) sample.Time {
+	if p.standing == unheard && now < unheard {
+		return firstPause // The record would go on saying that samples have not arrived.
+	}
 	doublings := p.reworded
 	if substance != p.substance {
 		doublings = p.substantial
@@ -22,7 +27,7 @@ func (p *pace) pause(substance int) sample.Time {
 }
 
 // note counts a revision. An alert's first record only sets the start.
-func (p *pace) note(substance int, isFirst bool) {
+func (p *pace) note(substance int, now standing, isFirst bool) {
 	switch {
 	case isFirst:
 	case substance == p.substance:
@@ -30,5 +35,5 @@ func (p *pace) note(substance int, isFirst bool) {
 	default:
 		p.substantial, p.reworded = p.substantial+1, 0
 	}
-	p.substance = substance
+	p.substance, p.standing = substance, now
 }

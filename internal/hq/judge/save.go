@@ -26,6 +26,7 @@ type record struct {
 	job       *job
 	version   int
 	substance int
+	standing  standing
 	row       index.Record[index.Row]
 	revision  index.Revision
 	scope     *assemble.Scope
@@ -51,7 +52,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 	size := 0
 	for i, job := range jobs {
 		job.busy = true
-		r := record{job: job, version: job.version(), substance: job.substance(), row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
+		r := record{job: job, version: job.version(), substance: job.substance(), standing: job.standing, row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
 		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil, Timed: true}
 		r.revision.Uncompared = job.row.Value.Alert.Checking
 		r.givenUp = job.row.Value.Recorded() && now >= job.lastSaved()+giveUp
@@ -137,7 +138,7 @@ func (j *judge) write(due []record) {
 	}, func(err error) {
 		for _, r := range due {
 			if err == nil && r.isNew {
-				r.job.pace.note(r.substance, !r.row.Value.Recorded())
+				r.job.pace.note(r.substance, r.standing, !r.row.Value.Recorded())
 			}
 			if err == nil {
 				r.job.saved, r.job.recordNext, r.job.newsSince = r.version, false, 0
