@@ -14,9 +14,11 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [markers](markers.md) | How do markers decide what is in a snapshot? |
 | [timings](timings.md) | Who says how far a time can be trusted, and how is that checked against the truth? |
 | [true-reasons](true-reasons.md) | Why did records give stale or false reasons, and how is each revision checked? |
+| [naming-silences](naming-silences.md) | How does headquarters know which sensor was silent? |
 | [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
+| [freezing-a-level](freezing-a-level.md) | How does the ledger's logic change, while old entries replay? |
 | [unsure-values](unsure-values.md) | What should be shown of a last value that may be out of date? |
 
 ## The first engine
