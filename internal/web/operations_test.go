@@ -161,7 +161,7 @@ var (
 var choices = map[string][]any{
 	"Alert.severity": append([]any{"none"}, severities...),
 	"Alert.timing":   {api.Estimated, api.Unverified, api.Arrival},
-	"Timing.timing":  {api.Measured, api.Estimated, api.Unverified, api.Arrival, api.NotRecorded},
+	"Timing.timing":  {api.Measured, api.Estimated, api.Unverified, api.Arrival, api.Stepped, api.NotRecorded},
 	"Alert.standing": {api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged},
 	"Alert.state":    states,
 	"Check.outcome":  {api.OK, api.Ask, api.Stop},
