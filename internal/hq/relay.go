@@ -95,12 +95,12 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 			return err
 		}
 	}
-	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded, Heard: s.steward.record.Heard, PutBack: s.steward.record.PutBack}
+	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded, Heard: s.steward.record.Heard, PutBack: s.steward.record.PutBack, Checked: s.steward.checked}
 	var listed []byte
 	if relay.Refounded { // A farm takes no relay until it has a configuration.
 		listed = index.Cuts.Key(uint64(s.steward.record.Config))
 	}
-	listed = append(listed, index.Cuts.Key(uint64(relay.PutBack.To))...)
+	listed = append(listed, index.Cuts.Key(uint64(relay.PutBack.To), uint64(relay.Checked))...)
 	for _, record := range rows {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}

@@ -31,6 +31,7 @@ const (
 
 // steward is what a session knows of its farm's needs.
 type steward struct {
+	checked  sample.Time // For records.Relay.
 	greeted  bool
 	agreed   bool       // The versions that headquarters gives out next mean nothing else at the farm.
 	found    index.Farm // As it was before this connection.
@@ -186,6 +187,10 @@ func (s *session) status(status *records.Status, durable bool) error {
 	if status.Health != nil && status.At >= t.healthAt {
 		t.healthAt, t.record.Health, durable = status.At, *status.Health, true
 		t.record.HealthAt = sample.Now()
+		if checked := restore.Checked(status.Health); checked > t.checked {
+			t.checked = checked
+			chans.Signal(s.wake)
+		}
 		if restore.NotePutBack(&t.record, status.Health) {
 			s.log.Warn("a farm has been put back from disk images", "farm", s.farm, "from", t.record.PutBack.From.UTC())
 			chans.Signal(s.wake)

@@ -30,7 +30,9 @@ func (r *Runner) eachRunning(f func(*task)) {
 func (r *Runner) Coverage() []records.RuleStatus {
 	now := sample.Now()
 	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
+	unsure := map[int]records.UnsureInputs{}
 	r.eachRunning(func(t *task) {
+		unsure[t.rule.ID] = unsure[t.rule.ID].Add(t.front.unsureNow()...)
 		if reasons[t.rule.ID] == nil {
 			versions[t.rule.ID], reasons[t.rule.ID], sensors[t.rule.ID] = t.version, map[int]string{}, records.SensorCounts{}
 		}
@@ -38,7 +40,7 @@ func (r *Runner) Coverage() []records.RuleStatus {
 	})
 	var out []records.RuleStatus
 	for _, id := range slices.Sorted(maps.Keys(reasons)) {
-		status := records.RuleStatus{Rule: id, Version: versions[id], Blind: map[string][]int{}, Sensors: sensors[id]}
+		status := records.RuleStatus{Rule: id, Version: versions[id], Unsure: unsure[id], Blind: map[string][]int{}, Sensors: sensors[id]}
 		for turbine, reason := range reasons[id] {
 			status.Blind[reason] = append(status.Blind[reason], turbine)
 		}

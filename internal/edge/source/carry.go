@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -66,7 +67,10 @@ func (s *Stages) runCarries(ctx context.Context) {
 		case <-seconds:
 		}
 		now := sample.Now()
+		var vouched sample.Time
+		s.Ledger.Read(func(farm *state.State) { vouched = farm.Vouched })
 		s.mu.Lock()
+		s.vouched = vouched
 		s.watchTakers(now)
 		due := s.channels(func(c *channel) bool { return s.isCarryDue(c, now) })
 		s.mu.Unlock()

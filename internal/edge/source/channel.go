@@ -135,6 +135,9 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 			mistrust(&stretch)
 		}
 		stretch.Early = c.early.Take(stretch.Span)
+		if stop, found := s.unvouchedStop(c); found {
+			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stop, stretch.Span)...).Joined()
+		}
 		s.push(c, stretch)
 		s.recordLive(c, &stretch)
 		s.markPassed(c)
@@ -254,7 +257,9 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 		return
 	}
 	began := sample.Now()
-	had := s.entries(ctx, c, sample.Span{From: began - habitFrom, To: sample.Forever}, true)
+	span := sample.Span{From: began - habitFrom, To: sample.Forever}
+	had := s.entries(ctx, c, span, true)
+	s.addSigns(ctx, c, had, span)
 	var feed *series.Feed
 	s.Background.Do(ctx, func() {
 		patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()

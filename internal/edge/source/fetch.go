@@ -117,6 +117,12 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	if heard {
 		stretch.Early = series.EarlyIn(had.Entries, span)
 	}
+	s.mu.Lock()
+	stop, isUnvouched := s.unvouchedStop(c)
+	s.mu.Unlock()
+	if isUnvouched {
+		stretch.Caveats = append(stretch.Caveats, series.Unreported(had.Entries, c.shape, stop, span)...).Joined()
+	}
 	stretch.Emptied = stretch.Emptied.Union(series.Emptied(had.Entries, c.group.Kind))
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale)

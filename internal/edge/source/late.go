@@ -172,7 +172,7 @@ func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	var hull sample.Span
 	for i, shape := range shapes {
 		span := series.Around(shape, e.Span)
-		if shape.OnChange && e.Form == log.Field && e.Flags != 0 {
+		if shape.OnChange && e.Form == log.Field {
 			span.To = sample.Forever
 		}
 		span.To = min(span.To, read[i])

@@ -90,6 +90,7 @@ type Stages struct {
 	uncalled    []log.Entry            // Those since the last roll call.
 	overdue     map[sample.Group][]int // The sensors that it found stopped. The map is replaced, never changed.
 	takers      takers
+	vouched     sample.Time // The ledger's, as of the last second.
 	suspects    []suspect
 	plainlyLate []state.Late      // It needs no sifting.
 	misdated    map[int]*misdated // By turbine.

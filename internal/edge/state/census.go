@@ -82,6 +82,9 @@ func (a *applier) countCopies(c *Command) {
 		a.Census.LostThrough = max(a.Census.LostThrough, min(a.PutBack.To, a.now))
 		a.Changes.Routing = true
 	}
+	if c.Relay != nil && c.Relay.Checked > max(a.Vouched, a.PutBack.To+sample.Minute) { // Edges are put back at about the same time.
+		a.Vouched = c.Relay.Checked
+	}
 	if c.Leave != nil {
 		a.giveLeave(c.Leave)
 	}

@@ -50,6 +50,8 @@ type State struct {
 	LostDisks sample.Spans    `cbor:",omitempty"`
 	Disks     map[string]Disk `cbor:",omitempty"`
 	Census    Census
+	// Vouched is the last restart of the edges of which headquarters says that it was no more than that.
+	Vouched sample.Time `cbor:",omitempty"`
 	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
 	PutBack sample.Span    `cbor:",omitzero"`
 	Leaving *Leaving       `cbor:",omitempty"`

@@ -28,10 +28,10 @@ func (m *Match) SaysTheSame(notes []records.Gap) bool {
 	return slices.Equal(m.unsure, now.Joined())
 }
 
-// addsUnsure reports whether a picture calls a value unsure that an earlier one doesn't.
+// addsUnsure reports whether a picture calls a value unsure that an earlier one doesn't. Headquarters has itself settled the doubt of a restart.
 func (p *Picture) addsUnsure(earlier *Picture) bool {
 	return slices.ContainsFunc(p.Caveats, func(c Caveat) bool {
-		return c.Unsure != "" && !slices.ContainsFunc(earlier.Caveats, func(had Caveat) bool {
+		return c.Unsure != "" && c.Unsure != records.FarmRestarted && !slices.ContainsFunc(earlier.Caveats, func(had Caveat) bool {
 			return had.Unsure != "" && had.Place == c.Place && had.Has(c.First) && had.Has(c.First+c.Count-1) && had.Span.Clip(c.Span) == c.Span
 		})
 	})
