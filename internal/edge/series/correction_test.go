@@ -1,6 +1,7 @@
 package series
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/dating"
@@ -26,4 +27,45 @@ func TestALateChangeGoesByTheOffsetOfOneThatOnlyACarryHas(t *testing.T) {
 	if len(c.Copies) != 1 || c.Copies[0].Span.To != watchBegins+seconds(60) {
 		t.Errorf("the copies are %+v", c.Copies)
 	}
+}
+
+// A minute of 100 sensors at 10 Hz, with a step back halfway.
+func BenchmarkCorrect(b *testing.B) {
+	shape := Shape{Sensors: 100, Period: sample.Second / 10}
+	entries := wideEntries(shape, slices.Concat(live(0, 30, 0, 0), live(10, 40, 20, 0)))
+	for b.Loop() {
+		if c := Correct(entries, []Shape{shape}, sample.KindsOf(0), dating.Terms{}, watchBegins+sample.Minute); len(c.Copies) != 30 {
+			b.Fatalf("%d copies", len(c.Copies))
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*60_000), "ns/sample")
+}
+
+func BenchmarkWatchOfSteadyTraffic(b *testing.B) {
+	shape := Shape{Sensors: 100, Period: sample.Second / 10}
+	entries := wideEntries(shape, live(0, 60, 0, 0))
+	for b.Loop() {
+		w := NewFeed(shape, nil, watchBegins).Watch()
+		for i := range entries {
+			w.Add(&entries[i], nil, entries[i].Arrived)
+			w.Check(nil, entries[i].Arrived, false)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*60_000), "ns/sample")
+}
+
+// wideEntries gives some messages to all of a kind's sensors.
+func wideEntries(shape Shape, messages []sent) (entries []log.Entry) {
+	for n, m := range messages {
+		e := m.entry(shape)
+		var readings []Reading
+		for r := range readingsOf(&e, 0) {
+			for sensor := range shape.Sensors {
+				readings = append(readings, Reading{Time: r.Time, Sensor: uint16(sensor), Value: float64(n)})
+			}
+		}
+		e.ID.Number, e.Data = uint64(n+1), log.AppendSection(nil, 0, AppendReadings(nil, readings))
+		entries = append(entries, e)
+	}
+	return entries
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -81,7 +82,8 @@ func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Corr
 	terms := dating.Terms{Settled: l.since}
 	entries := l.gather(ctx, all, sample.Span{From: l.since - lookBefore, To: through})
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
-	l.Background.Do(ctx, func() { c = series.Correct(entries, shapes, own, terms, sample.Now()) })
+	// Many clocks may step at once, and other turbines' alerts must not wait behind them all.
+	l.Background.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, own, terms, sample.Now()) })
 	return c
 }
 
