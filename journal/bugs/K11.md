@@ -21,7 +21,7 @@ A snapshot that waited first told headquarters nothing, so a revision went on bl
 
 **Cost.** After a field sensor's gap of over a second more than 1.5 steps, its kind's alerts are provisional for 10 to 15 s more than its backlog takes. That turbine's snapshots wait 5 s, or as long as the alerts after a backlog or a change of offset.
 
-**What stays.** A record waits for a minute of a stalled backlog, and 2 minutes in all. No wait would do: a right clock that lost 30 s and then died has sent the same as a fast one that will return tomorrow, and its record is due complete in 5 minutes.
-A kind that no rule reads goes by its first sensor. A change from a gateway with no periodic samples has nothing to watch, and is a late change like any other.
+**Two worlds.** A right clock that lost 30 s and then died has sent the same as a fast one that will return, and its record is due in 5 minutes. So a record waits for 2 minutes at most, and then calls those samples `unverified`. A revision contradicts nothing.
+The watch is now `series/watch.go` ([dating](../dating.md)).
 
-**Tests.** `redating_test.go` and `TestFastClockIsFirstSeenInABacklog` in the simulation, and `jump_test.go` in `internal/edge/series`. `TestKnownBacklogOfAFastClockStallsForMinutes` is an expected failure.
+**Tests.** `TestBacklogStallsForMinutesAfterAJump` plays both. Also `redating_test.go` in the simulation, and `series/watch_test.go`.

@@ -7,6 +7,6 @@
 **Fix.** Any copy or void begins the wait of [K11](K11.md), or prolongs it. The ledger hears of that in the same report as of the late span, so no snapshot asks for the half-moved edition.
 The 2 s of samples that move after a step back are held from their arrival.
 
-**What stays.** A move that stops for over 5 s half way, as when its edge dies, or one that comes when snapshots have already waited for 2 minutes. The next revision mends it.
+**Fix of the rest.** That wait ran out after 5 s, as when the moving edge died. A move is now announced in the ledger before its first copy, and snapshots wait until a primary has ended it. A record that falls due says `not_arrived`.
 
-**Tests.** `TestSnapshotsWaitWhileAnyMoveIsLogged`, and `TestFastClockIsPutRightInAnOutage` in the simulation. No test stops a move half way.
+**Test.** `TestSnapshotsWaitForAMoveThatStopsHalfWay`.

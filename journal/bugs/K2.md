@@ -18,7 +18,7 @@ Keeping both runs breaks promise 6 for the second, and dropping one breaks promi
 **Tried, and taken out.** We kept an equal sample if it came over a second after its first copy, and one step after the sample before it, as a second run does and most resends don't.
 That kept 199 of the test's 200. But what a reader kept then depended on how the entries were batched, and on entries outside a late sample's span, so `TestBatchingMakesNoDifference` and `TestNewsIsNeverTooNarrow` failed. It also answers the second history wrongly.
 
-**Not tried.** A message in which other samples differ from the first run is no resend, so its equal ones could be kept too. Those samples already declare the step.
-But a resend of that message may be split otherwise, and reading looks back only 8 s, so a long run of equal values would count differently in a part than in the whole.
+**Mended** too where the input tells. An equal sample is no resend if its message gives any sensor a new value for an old stamp, or if it came on time for a second run and fills a hole in it.
+The runs get different offsets, so reading needs no look back ([dating](../dating.md)). Where all is equal, the samples after the step are `unverified`.
 
-**Test.** `TestKnownEqualSamplesAfterAStepBackAreKept`, an expected failure.
+**Tests.** `TestASteadyValueFollowsAStepBackThatTheRestOfItsInputShows` and `TestATimeThatTheInputCannotSettleIsMarked`.

@@ -9,4 +9,6 @@ These protocols have no round trip by which to measure a clock, as the batch pro
 **Mended** for the last of these, where the farm has three edges or more: one whose clock is a second or more behind most others' measures sources by theirs (`edge/mesh/behind.go`). Before, an edge that was 2 to 5 s slow gave right clocks an offset.
 That is tested only in parts, since the simulation's machines share one clock. Records show every offset.
 
-**Tests.** `TestAnEdgesOwnSlowClockGivesNoSourceAnOffset` and `TestAnEdgeIsBehindOnlyIfMostAreAheadOfIt`. `TestKnownAFastClockBehindADelayIsDatedRightly` is an expected failure.
+**Two worlds.** Such samples are `estimated`: late by their gateway's delay, if it has any.
+
+**Tests.** `TestATimeThatTheInputCannotSettleIsMarked` and `TestAnEdgesOwnSlowClockGivesNoSourceAnOffset`.

@@ -8,12 +8,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
-| [K32](K32.md) | an offset is only the least that the samples prove | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
@@ -22,37 +20,23 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended in part |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
-| [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended in part |
-| [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Mended in part |
-| [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | Mended in part |
 | [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
 | [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
-| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Mended in part |
-| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Mended in part |
-| [clock-7](clock-7.md) | a fast clock that is put right early in a backlog keeps its offset there | Mended in part |
 | [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
 | [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
 | [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended in part |
-| [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
-| [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Mended in part |
 | [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
-| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
-| [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended in part |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
-| [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Mended in part |
 | [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
-| [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | Mended in part |
 | [keep-3](keep-3.md) | a will outranked the next connection's report | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
-| [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Mended in part |
 | [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
 | [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
@@ -62,6 +46,16 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K36](K36.md) | K35, K36: reasons that name two causes | Two worlds |
 | [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Two worlds |
 | [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Two worlds |
+| [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Two worlds |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Two worlds |
+| [K32](K32.md) | an offset is only the least that the samples prove | Two worlds |
+| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Two worlds |
+| [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Two worlds |
+| [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Two worlds |
+| [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Two worlds |
+| [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Two worlds |
+| [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Two worlds |
+| [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Two worlds |
 | [K82](K82.md) | no outside program had ever read a COMTRADE export | No wrong answer |
 | [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | No wrong answer |
 | [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | No wrong answer |
@@ -70,6 +64,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | No wrong answer |
 | [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | No wrong answer |
 | [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | No wrong answer |
+| [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | No wrong answer |
+| [K84](K84.md) | K84 and K86: the simulation excused any withdrawal or revision on a field switch or a wrong clock | No wrong answer |
 | [alert-2](alert-2.md) | a confirmed alert is cleared in mid-episode for want of its look-back | Mended |
 | [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended |
@@ -323,8 +319,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [restore-9](restore-9.md) | the steps for a stolen HQ disk left every farm unable to start | Mended |
 | [retry-4](retry-4.md) | one write across a fast clock's step back moves the past | Mended |
 | [retry-5](retry-5.md) | the first change after a fast clock is put right is provisional for a minute | Mended |
-| [second-1](second-1.md) | a step back inside a backlog withdrew a switch's true alerts | Mended |
-| [second-2](second-2.md) | a switch with a right clock took another device's fast one | Mended |
 | [seed-213050](seed-213050.md) | one silence gives two confirmed alerts | Mended |
 | [seed-241126](seed-241126.md) | a record stays `seal_mismatch`, though headquarters has every sample | Mended |
 | [seed-1200037](seed-1200037.md) | a sensor is called silent at a window's end, and lost nothing | Mended |
@@ -388,3 +382,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [safe-6](safe-6.md) | a program that was told of an alert was not told of its withdrawal | Mended |
 | [notify-1](notify-1.md) | a receiver that took no messages showed only in the log | Mended |
 | [notify-2](notify-2.md) | mail never reached a strict or slow relay | Mended |
+| [clock-7](clock-7.md) | a fast clock that is put right early in a backlog keeps its offset there | Mended |
+| [second-1](second-1.md) | a step back inside a backlog withdrew a switch's true alerts | Mended |
+| [second-2](second-2.md) | a switch with a right clock took another device's fast one | Mended |
+| [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended |
+| [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended |
+| [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended |
+| [time-1](time-1.md) | a clock that stepped back hid a fault | Mended |
+| [time-2](time-2.md) | a clock that was an hour slow hid a fault from a new rule | Mended |

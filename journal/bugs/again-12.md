@@ -8,6 +8,6 @@
 
 **Fix.** So does a late one whose time is beyond any that the fast clock can have given. My first try moved only the last change of a message.
 
-**Left.** A late change from within the clock's old error of the correction fits both clocks, and keeps the offset, as in [K32](K32.md).
+**Fix of the rest.** A late change from within the old error of the correction kept the offset. It now goes by the periodic samples that came with it ([dating](../dating.md)).
 
-**Test.** `TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset`.
+**Tests.** `TestALateChangeAfterItsGatewaysClockWasPutRightLosesTheOffset` and `TestAChangeInAFlushFollowsAClockThatWasPutRight`.

@@ -8,6 +8,6 @@
 
 **Fix.** If the times have run on with no step, they must be on time, with one delay, for 30 s.
 
-**Left.** A backlog that drains by under 2% still passes for it, as in [K32](K32.md).
+**Two worlds.** A backlog that drains by under 2% is the same input as a clock put right in a pause. An offset that ends with no break leaves the samples `estimated`.
 
-**Test.** `TestABacklogThatDrainsSlowlyIsNoClockPutRight`.
+**Tests.** `TestABacklogThatDrainsSlowlyIsNoClockPutRight` and `TestATimeThatTheInputCannotSettleIsMarked`.

@@ -10,6 +10,6 @@
 
 **Not chosen:** keeping the offset whenever the ledger has it for some periodic sensor. A rebooted gateway reports its values before its first periodic samples, and those would all be misdated.
 
-**What stays.** A lone delayed change with no periodic samples beside it is dated late by the error. It can't be told from one of a clock that was put right.
+**Two worlds.** A lone change that is delayed by the error is the same input as one of a clock put right. It keeps its stamp, and is `estimated` if the error was under a minute.
 
-**Tests.** `TestADelayedChangeKeepsItsGatewaysOffset` and `TestNoOffsetLeavesTwoChangesReversed`.
+**Tests.** `TestADelayedChangeKeepsItsGatewaysOffset`, `TestNoOffsetLeavesTwoChangesReversed` and `TestATimeThatTheInputCannotSettleIsMarked`.

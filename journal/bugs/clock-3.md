@@ -8,6 +8,6 @@
 
 **Fix.** Three messages over 2 s that keep pace with the farm's clock, and began behind the times that proved the offset, give the sensor the offset that they prove themselves. A backlog doesn't keep pace.
 
-**What stays.** A report-on-change sensor needs three such changes, or one that comes within 2 s of its time.
+**Two worlds.** A late lone change after a stray time is the same input as one of a clock that is as fast. It keeps the offset, and is `unverified`.
 
-**Tests.** `TestOneStrayTimeLeavesADelayedGatewayAsItIs`.
+**Tests.** `TestOneStrayTimeLeavesADelayedGatewayAsItIs` and `TestATimeThatTheInputCannotSettleIsMarked`.

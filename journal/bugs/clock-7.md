@@ -17,8 +17,6 @@ In 600 drawn backlogs it mended over a third of the misdated samples. In two, of
 
 A step part of the way is now seen after a backlog in order ([flush-1](flush-1.md)).
 
-**What stays.** The message that holds the step. Out of order: the samples whose source times the old run also has in the backlog, for as long as the step at most, and those before a later gap or resend.
-Not tried: chaining whole messages by their first and last times, which would tell the runs apart unless both have the same stamps.
-Their records show the offset, and are partial where the misdated samples begin and end.
+**Fix of the rest.** One function now chains whole messages by their stamps, in whatever order and at whichever edge they came ([dating](../dating.md)). Only shuffled messages with the very same stamps can still be swapped.
 
-**Tests.** `TestFastClockIsPutRightEarlyInABacklog` and `TestFastClockIsPutRightInABacklogThatComesNewestFirst` in the simulation, `field/leadup_test.go`, and the last two of `field/setback_test.go`. `TestKnownAStepBackInABacklogThatComesNewestFirstMovesItsOverlap` is an expected failure.
+**Tests.** `TestAStepBackInABacklogThatComesNewestFirstMovesItsOverlap`, `field/leadup_test.go`, `field/setback_test.go`, and `TestFastClockIsPutRightEarlyInABacklog` in the simulation.

@@ -14,7 +14,6 @@ In 800 drawn gateways, with steps, backlogs, resends and changes of edge, that h
 
 **Cost.** A gateway with a fast clock that sends over 2 s of samples again, and then stays exactly as far behind, now looks set back. Its samples are then dated late by that delay, as [K32](K32.md)'s are.
 
-**What stays.** A clock that is set back only part of the way, and is still over 2 s fast, keeps its old offset if its messages come out of order or at several edges. It can also where a split flush passes through being on time, since the offset then ends and comes back.
-That is listed with [clock-7](clock-7.md).
+**Fix of the rest.** That watch missed a step part of the way, out of order or at several edges. One function of all the logs has replaced it, and a resend is no longer taken for a step ([dating](../dating.md)).
 
-**Tests.** `level_test.go` in `internal/edge/ingest/field`, and `TestFastClockIsPutRightThoughEachFlushIsSeveralMessages` in the simulation.
+**Tests.** `field/level_test.go`, `TestAStepBackInABacklogThatComesNewestFirstMovesItsOverlap`, and `TestFastClockIsPutRightThoughEachFlushIsSeveralMessages` in the simulation.

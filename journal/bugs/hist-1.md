@@ -16,7 +16,7 @@ which has the time of its last change, then kept going to the wrong sensor after
 
 **Cost.** Those samples take twice the room. For 31 s after an import, and for a backlog from before it, a name takes a look-up in each catalogue.
 
-**Left.** A fast clock that is first seen in such a backlog can put samples on the wrong side of the import. That matters only where the unit or the name changed too.
+**Left.** A fast clock that is first seen in such a backlog can put samples on the wrong side of the import. That matters only where the unit or the name changed too. A move would have to give them another id. `TestKnownAFastClocksBacklogFromBeforeAnImportKeepsItsUnit` is an expected failure.
 
 **Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`, `TestAPolledSwitchGoesToTheSensorThatHasItsNameNow`
 and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both scripts that found it pass, for a new component, a new unit, a smaller count and a turbine that was taken out.

@@ -6,6 +6,6 @@
 
 **Fix.** That rule is gone. A change that still loses its offset, as at an edge that has none of its gateway's periodic samples, gets it back if those are still fast within the next 35 s (`series/delayed.go`).
 
-**What stays.** With no periodic samples, a delay of about the clock's error is the same input as a clock put right ([K32](K32.md)).
+**Since then** it goes by the periodic samples that span its stamp ([dating](../dating.md)). With none, it is [clock-2](clock-2.md)'s two worlds.
 
 **Test.** `TestAChangeThatIsOvertakenOnAFastClockKeepsItsPlace`.

@@ -8,4 +8,4 @@
 
 **Fix.** That change was undone before any release.
 
-**Test.** The finder's script. The project has no test of its own for this.
+**Test.** `TestChangesOnEachSideOfAStepBackInABacklogGoByTheirOwn`.

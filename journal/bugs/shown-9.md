@@ -8,6 +8,6 @@
 
 **A wrong first try** went by the later time alone. An independent test of it (again-5) found that a shelved test run was announced, if its backlog came after the shelf.
 
-**Left.** A slow clock can't be told from a backlog. So for as long after a shelf as the clock is behind, an alert that reaches headquarters already cleared is shelved.
+**Two worlds.** A clock that is under 10 minutes slow can't be told from a backlog. So for as long after a shelf as the clock is behind, an alert that reaches headquarters already cleared is shelved. The alert says that its time is `unverified`.
 
 **Test.** `TestAnAlertThatClearsUnderAShelfStaysShelved` and `TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater`. The script that found it passes.
