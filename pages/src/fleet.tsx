@@ -6,6 +6,7 @@ import { useTitle } from "./lib/router";
 import { useSite } from "./lib/site";
 import type { Farm, Fleet, Machine } from "./lib/types";
 import { between, bytes, capital, count, duration, number, sentence, when } from "./lib/words";
+import { SilentTurbines } from "./sensors";
 
 /** Rules that are this many seconds behind are worth telling everyone about. */
 const lagging = 10;
@@ -118,6 +119,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
         <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
+      {farm.silent_turbines && <tr class="sub"><td colSpan={10} class={old}><SilentTurbines farm={farm} /></td></tr>}
       {open && farm.edges.length > 0 && (
         <tr class="detail">
           <td colSpan={10}>

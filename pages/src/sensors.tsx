@@ -5,8 +5,8 @@ import { useState } from "preact/hooks";
 import { query, useLoad } from "./lib/api";
 import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
 import { go, useTitle } from "./lib/router";
-import type { Reception, Refusal, SensorState, Time } from "./lib/types";
-import { between, capital, count, duration, number, place, sentence, when } from "./lib/words";
+import type { Farm, Reception, Refusal, SensorState, Time } from "./lib/types";
+import { between, capital, count, duration, number, place, sentence, shortTurbine, when } from "./lib/words";
 
 /** An answer that is this many seconds old says so. */
 const oldSeconds = 6;
@@ -79,11 +79,24 @@ function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
   );
 }
 
+/** Links to each turbine that a farm has not heard lately. */
+export function SilentTurbines({ farm }: { farm: Farm }): VNode {
+  const silent = farm.silent_turbines ?? [], [shown, more] = useMore(silent, 12);
+  return (
+    <div class="buttons">
+      <Tag tone="warn">{count(silent.length, "turbine")} silent on farm {farm.id}</Tag>
+      {shown.map((turbine) => <a key={turbine} href={`/sensors${query({ farm: farm.id, turbine })}`}>{shortTurbine(farm.id, turbine)}</a>)}
+      {more}
+    </div>
+  );
+}
+
 export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
   const farm = search.get("farm") ?? "";
   const turbine = search.get("turbine") ?? "";
   const [asked, setAsked] = useState(0);
   const turbines = useSite().farms.filter((f) => !farm || f.id === Number(farm)).flatMap((f) => f.turbines);
+  const troubled = useSite().fleet?.farms.filter((f) => f.silent_turbines && (!farm || f.id === Number(farm)));
   useTitle("Sensors");
   const show = (e: SubmitEvent): void => {
     go(`/sensors${query({ farm, turbine: fieldsOf(e).turbine.trim() })}`);
@@ -96,6 +109,7 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
         <Field label="Turbine's number or name"><input key={turbine} name="turbine" defaultValue={turbine} list="turbines" autocomplete="off" required /></Field>
         <datalist id="turbines">{turbines.map((t) => <option value={t.name ?? t.id}>{t.name && `turbine ${t.id}`}</option>)}</datalist>
         <button class="primary">Show now</button>
+        {troubled?.map((f) => <SilentTurbines key={f.id} farm={f} />)}
       </form>
       {turbine && <Turbine key={`${farm} ${turbine} ${asked}`} farm={farm} turbine={turbine} />}
     </>

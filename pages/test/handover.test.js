@@ -1,6 +1,6 @@
 // What someone who takes over a shift must be told: what is not watched, what came late, and what a change would end.
 import assert from "node:assert/strict";
-import { alerts, drawn, page, press, see, setUp, shows, signIn, site, test, watching, write } from "./shift.js";
+import { alerts, amend, drawn, page, press, see, setUp, shows, signIn, site, test, watching, write } from "./shift.js";
 import { until } from "./site.js";
 
 setUp("farms = 2\nedges = 1\nturbines = 2\n");
@@ -94,4 +94,21 @@ test("a rule on trial shows among what is not watched", async () => {
   await page.goto(`${site.hq}/alerts`);
   await page.getByRole("link", { name: "1 rule on trial, and not ringing" }).click();
   await shows(page.locator(".rules .what > a").first(), "held");
+});
+
+test("so do a turbine with dead sensors, and a silent one", async () => {
+  await amend(/\/api\/v1\/rules(\?|\/2$)/, (got) => {
+    const { coverage } = [got].flat().find((rule) => rule.id === 2);
+    coverage.partly = 1;
+    coverage.farms[0].partly = [{ turbines: [2], reason: "6 of its 7 sensors have no value" }];
+  });
+  await amend("**/api/v1/fleet", ({ farms }) => (farms[1].silent_turbines = [2]));
+  await page.goto(`${site.hq}/alerts`);
+  await page.getByRole("link", { name: "1 rule lacking some sensors" }).click();
+  await page.locator(".rules tr", { hasText: "1 only in part" }).getByRole("link", { name: "second" }).click();
+  await see("Turbine 2: In part 6 of its 7 sensors have no value");
+  await page.getByRole("link", { name: "Fleet", exact: true }).click();
+  await page.locator("tr", { hasText: "1 turbine silent on farm 2" }).getByRole("link", { name: "T2" }).click();
+  await see("Farm 2, turbine 2, as it was");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

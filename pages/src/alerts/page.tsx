@@ -60,6 +60,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
   const ringing = (row: Row): boolean => row.some(rings);
   const unseen = rows?.filter((row) => row.some(isNews));
   const blind = rules?.filter((r) => r.coverage!.watched < r.coverage!.turbines).length ?? 0;
+  const partly = rules?.filter((r) => r.coverage!.partly).length ?? 0;
   const onTrial = rules?.filter((r) => r.trial).length ?? 0;
   const searching = !!query(search);
   const narrowed = Object.keys(search).some((name) => name !== "farm" && name !== "rule");
@@ -74,6 +75,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
         <h1>Alerts</h1>
         {rules?.length === 0 && <a class="tag warn" href="/rules/new">Nothing is being watched: write the first rule</a>}
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
+        {partly > 0 && <a class="tag warn" href="/rules">{count(partly, "rule")} lacking some sensors</a>}
         {onTrial > 0 && <a class="tag warn" href="/rules">{count(onTrial, "rule")} on trial, and not ringing</a>}
         {!!shelves.data?.length && <a class="tag plain" href="#shelves">{shelves.data.length} shelved</a>}
         {search.snapshot && <span class="tag plain">Snapshot {search.snapshot}</span>}

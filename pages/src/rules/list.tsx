@@ -14,12 +14,12 @@ import { ShelvedTag, useShelves } from "./shelved";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
 /** A rule on trial rings for no turbine, so it comes first. */
-const unwatched = (rule: Rule): number => (rule.trial ? 3 : blind(rule) ? 2 : 0);
+const unwatched = (rule: Rule): number => (rule.trial ? 3 : blind(rule) ? 2 : rule.coverage!.partly ? 1 : 0);
 
 const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
 function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; counts: VNode }) {
-  const { watched, turbines, would_fire = 0, farms } = rule.coverage!;
+  const { watched, turbines, would_fire = 0, partly = 0, farms } = rule.coverage!;
   const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
   return (
     <tr>
@@ -30,7 +30,8 @@ function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; coun
         <p><Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} /></p>
       </td>
       <td class="nowrap">
-        <Meter share={watched / (turbines || 1)} tone={blind(rule) || unheard.length ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
+        <Meter share={watched / (turbines || 1)} tone={blind(rule) || partly || unheard.length ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
+        {partly > 0 && <p><Tag tone="warn">{count(partly)} only in part</Tag></p>}
         {unheard.length > 0 && <p class="quiet">as last heard: no link to {numbered("farm", unheard)}</p>}
       </td>
       <td class="num version">{rule.version}</td>

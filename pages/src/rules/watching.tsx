@@ -25,6 +25,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
                 {rule.trial && `, would have raised ${count(f.would_fire ?? 0, "alert")}`}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
+                {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
                 {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} may have changed since {when(u.since)} UTC. {u.detail}</p>)}
               </td>
             </tr>
