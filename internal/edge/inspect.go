@@ -175,6 +175,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, Unjudged: unjudged[rule.ID]}
 		reasons, sensors := map[int]string{}, records.SensorCounts{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
+			status.Unsure = status.Unsure.Add(share.Unsure...)
 			for reason, turbines := range share.Blind {
 				for _, turbine := range turbines {
 					if other, known := reasons[turbine]; !known || reason < other { // It is watched if any edge watches it.

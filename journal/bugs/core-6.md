@@ -8,6 +8,6 @@
 
 **Fix.** Such a hearing is marked as presumed, and counts only for a key that has no periodic sensor.
 
-**What stays.** A key of nothing but such sensors is never silent: its gateway sends nothing when all is well.
+**Two worlds.** A key of nothing but such sensors is never silent: its gateway sends nothing when all is well. The rule's coverage lists those as `no_sign_of_life`, and a heartbeat ends that.
 
-**Tests.** `TestAValueThatRestsOnNoSignOfLifeIsOnlyPresumedToBeHeard` and `TestAPresumedHearingCountsOnlyForAKeyWithNoPeriodicSensor`.
+**Tests.** `TestCoverageSaysThatAGatewayWithNoSignOfLifeIsNeverSilent`, `TestAValueThatRestsOnNoSignOfLifeIsOnlyPresumedToBeHeard` and `TestAPresumedHearingCountsOnlyForAKeyWithNoPeriodicSensor`.

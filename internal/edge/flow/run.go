@@ -22,6 +22,7 @@ type run struct {
 	cursors            []sample.Time    // By input: how far it has been fed.
 	readings           []prefix.Reading // By input, for those that are derived.
 	holes              holes
+	presumed           map[sample.Group]sample.Span // The latest hearings of each group that were.
 	timings            map[sample.Group]records.Caveats
 	blind              sample.Spans
 	heardLate          sample.Time // The end of the last stretch whose samples did not all come on time.
@@ -195,6 +196,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 	if stretch.HeardApart {
 		r.heardLate = max(r.heardLate, span.To)
 	}
+	r.notePresumed(g, stretch)
 	eachRun(stretch.Hearings(), span, g.Turbine, r.stages.Hear)
 	for _, early := range stretch.Early {
 		r.stages.HearEarly(g, early.Span.Clip(span), early.Arrived)

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -31,8 +33,30 @@ func (f *finding) unnamedUnsure() []records.Skip {
 	return slices.DeleteFunc(slices.Clone(f.unsure), func(skip records.Skip) bool { return slices.Contains(f.Without, skip) })
 }
 
+// notePresumed takes a stretch whose silences are tested.
+func (r *run) notePresumed(g sample.Group, stretch *series.Stretch) {
+	for heard := range sample.Runs(stretch.Heard) {
+		if len(heard.Quality) == 0 || sample.Quality(heard.Quality[0]) != sample.Presumed {
+			continue
+		}
+		if r.presumed == nil {
+			r.presumed = map[sample.Group]sample.Span{}
+		}
+		span := sample.Span{From: heard.Start - column.RestateEvery, To: heard.Time(heard.Count-1) + column.RestateEvery}
+		if r.presumed[g].To >= span.From {
+			span = span.Hull(r.presumed[g])
+		}
+		r.presumed[g] = span
+	}
+}
+
 // unsureNow lists the run's inputs whose latest values may be out of date.
 func (r *run) unsureNow() (list []records.UnsureInput) {
+	for g, span := range r.presumed {
+		if span.Has(r.done) {
+			list = append(list, records.UnsureInput{Kind: g.Kind, Why: records.NoSignOfLife, Since: span.From, Turbines: []int{g.Turbine}})
+		}
+	}
 	for g, caveats := range r.timings {
 		for _, c := range caveats {
 			if c.Unsure != "" && c.Span.Has(r.done) {

@@ -14,6 +14,8 @@ const (
 	OrderUnknown  Reason = "order_unknown"
 	WillDisputed  Reason = "will_disputed"
 	FarmRestarted Reason = "farm_restarted"
+	// NoSignOfLife is only in the coverage of a rule that tests for silence.
+	NoSignOfLife Reason = "no_sign_of_life"
 )
 
 var unsureWords = map[Reason]string{
@@ -22,6 +24,7 @@ var unsureWords = map[Reason]string{
 	OrderUnknown:  "The times and the arrivals of the latest changes don't show which was the last.",
 	WillDisputed:  "It is the will of one connection, and the gateway may have gone on with another.",
 	FarmRestarted: "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
+	NoSignOfLife:  "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 
 // UnsureWords says in a sentence why a value may be out of date.
