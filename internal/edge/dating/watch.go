@@ -171,8 +171,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		return 0, false
 	}
 	settled = w.Settled()
-	if admin := records.LastAdminClock(clocks); admin.At >= cmp.Or(d.before.Arrived, settled)-Tolerance && d.before.Offset != admin.Offset && w.newest.Offset == admin.Offset {
-		w.doubt = nil // An admin's word moves nothing.
+	admin, last := records.LastAdminClock(clocks), d.sent[len(d.sent)-1]
+	if admin.At >= cmp.Or(d.before.Arrived, settled)-Tolerance && d.before.Offset != admin.Offset && last.Offset == admin.Offset {
+		w.doubt, w.newest = nil, last // An admin's word moves nothing.
 		return 0, false
 	}
 	course, differs := d.date(w.Sensor, w.step(), clocks, now)

@@ -35,8 +35,13 @@ func LastAdminClock(clocks []Clock) Clock {
 
 // AdminClock returns the clock that gives an admin's offset to all that a turbine sends from now on.
 func AdminClock(clocks []Clock, turbine int, offset sample.Time, by string, now sample.Time) Clock {
-	// It must reach back to the source's present time, which this offset or the last admin's may tell.
-	behind := max(offset, LastAdminClock(clocks).Offset, 0)
+	// It must reach back to the source's present time, which this offset may tell, or any from the last admin's on.
+	behind := max(offset, 0)
+	for _, c := range slices.Backward(clocks) {
+		if behind = max(behind, c.Offset); c.ForAll() {
+			break
+		}
+	}
 	return Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
 }
 

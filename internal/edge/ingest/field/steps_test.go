@@ -53,6 +53,18 @@ func TestAClockThatIsFarBehindIsPlacedByArrival(t *testing.T) {
 	})
 }
 
+func TestAnAdminsZeroEndsTheOffsetThatAHistorianWasGiven(t *testing.T) {
+	withClocks(t, func(s *site) {
+		s.steady(12*time.Second, -sample.Hour)
+		s.redate()
+		if err := s.farm.SetClock(s.Context(), records.AdminClock(s.farm.Clocks(1), 1, 0, "admin", sample.Now())); err != nil {
+			s.Fatal(err)
+		}
+		s.expectOffset(-sample.Hour, 0)
+		s.steady(time.Minute, -sample.Hour)
+	})
+}
+
 func TestAStepBackInABacklogThatComesNewestFirstMovesItsOverlap(t *testing.T) {
 	for _, after := range []sample.Time{0, 3 * second} {
 		withSite(t, func(s *site) {
