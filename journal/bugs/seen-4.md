@@ -2,9 +2,9 @@
 
 **Found by** a trial of the pages and checks, as an operator would use them.
 
-**It showed** on the last edge of three, 30 s after the others stop.
+**It showed** on the last edge of three.
 
-**Cause.** That edge connects only to carry alerts. The connection counted as the link, though it brings no changes.
+**Cause.** That edge keeps a connection, or makes one, to carry alerts. It counted as the link, though with no quorum no change can be taken from it.
 
 **Fix.** Only a leader's connection is the link.
 

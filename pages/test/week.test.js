@@ -1,7 +1,7 @@
 // An operator's week on a site that has its own names for its turbines.
 import assert from "node:assert/strict";
 import { alerts, amend, drawn, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
-import { until } from "./site.js";
+import { apiOf, until } from "./site.js";
 
 const row = (text) => page.locator(".alert-row", { hasText: text });
 const dialog = () => page.getByRole("dialog");
@@ -114,10 +114,14 @@ test("an alert whose rule was removed says so", async () => {
 });
 
 test("with two of three edges dead, headquarters doesn't blame the link", async () => {
-  // Turbine 2 may still be hot. An alert of its own, sent by the last edge, would end the first words before they are seen.
-  await watching((await site.api("POST", "/rules", { name: "oil", text: "read gearbox oil temp | only turbine 1 | alert if above 95" })).id);
-  await site.command("kill f1-edge-2");
-  await site.command("kill f1-edge-3");
+  await watching((await site.api("POST", "/rules", { name: "oil", text: "read gearbox oil temp | alert if above 95" })).id);
+  // An edge that has led may keep its link, and tell of the lost quorum itself. So the leader dies, and last, which leaves no time to elect the third.
+  const edges = await until("a leader", async () => {
+    const [farm] = (await apiOf(site.farm, site.token)("GET", "/fleet")).farms;
+    return farm.edges.filter((edge) => edge.leader).length === 1 && farm.edges;
+  });
+  await site.command(`kill ${edges.findLast((edge) => !edge.leader).name}`);
+  await site.command(`kill ${edges.find((edge) => edge.leader).name}`);
   await see("either that is down, or half or more of its edge machines are");
   await site.command("overheat 1 1");
   await shows(page.locator(".top .banner"), /edge machines seem to be down, and not its link/);
