@@ -84,6 +84,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [simulation](simulation.md), [replaying-seeds](replaying-seeds.md) | How does the whole system run in virtual time, the same each time? |
 | [strict-checks](strict-checks.md), [audit](audit.md) | What did the checks excuse, and who checked them? |
 | [standing](standing.md) | Do the manual's waits and withdrawals keep the promises? |
+| [ci](ci.md) | Why did CI take 24 minutes? |
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
 | [measurements](measurements.md) | Which runs are behind the figures of 0.2.0 and 0.3.0, and which gave none? |
 | [baseline](baseline.md) | What are the figures compared with? |

@@ -390,3 +390,13 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended |
 | [time-1](time-1.md) | a clock that stepped back hid a fault | Mended |
 | [time-2](time-2.md) | a clock that was an hour slow hid a fault from a new rule | Mended |
+| [seen-1](seen-1.md) | a farm that fell silent a second time looked well | Mended |
+| [seen-2](seen-2.md) | a new fault was folded into an earlier flood, with no tone | Mended |
+| [seen-3](seen-3.md) | a silence's page had unbroken plots, and no word of why | Mended |
+| [seen-4](seen-4.md) | a farm with no quorum said that its link was up and its rules current | Mended |
+| [seen-5](seen-5.md) | a turbine with most of a rule's sensors dead counted as watched | Mended |
+| [seen-6](seen-6.md) | a limit in Fahrenheit started with no question, and an offer invented a number | Mended |
+| [seen-7](seen-7.md) | a change to a rule ended its alerts with no warning | Mended |
+| [seen-8](seen-8.md) | a rule that could not be tried showed "0 alerts" | Mended |
+| [seen-9](seen-9.md) | an OPC UA node id became two sensors | Mended |
+| [seen-10](seen-10.md) | three untrue wordings | Mended |
