@@ -102,7 +102,7 @@ func (s *sensor) insert(x *reading) {
 	const apart = milli / 1000
 	i := s.through(x.at)
 	hasItsTime := i > 0 && s.readings[i-1].at > x.at-apart
-	crowdsAtAStep := i > 0 && s.readings[i-1].at > x.at-beat/3 && s.readings[i-1].stamp > x.stamp
+	crowdsAtAStep := i > 0 && s.readings[i-1].at > x.at-beat/3 && s.gateway.isDatedByFarm() && s.readings[i-1].stamp-s.readings[i-1].taken != x.stamp-x.taken
 	if hasItsTime || crowdsAtAStep || i < len(s.readings) && s.readings[i].at < x.at+beat {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - beat, To: x.at + beat})
 	}
@@ -121,7 +121,7 @@ func (s *sensor) keptOverlaps() sample.Spans {
 	if len(s.overlaps) == 0 {
 		return nil
 	}
-	var kept sensor
+	kept := sensor{gateway: s.gateway}
 	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(a, b *reading) int { return cmp.Compare(a.taken, b.taken) }) {
 		if x.kept() {
 			kept.insert(new(*x))
