@@ -138,6 +138,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 		if stop, found := s.unvouchedStop(c); found {
 			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stop, stretch.Span)...).Joined()
 		}
+		s.creditAdmins(c, &stretch)
 		s.push(c, stretch)
 		s.recordLive(c, &stretch)
 		s.markPassed(c)

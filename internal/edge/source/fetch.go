@@ -114,6 +114,11 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 	s.addSigns(ctx, c, had, span)
 	var stretch series.Stretch
 	s.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
+	if len(stretch.Caveats) > 0 {
+		s.mu.Lock()
+		s.creditAdmins(c, &stretch)
+		s.mu.Unlock()
+	}
 	if heard {
 		stretch.Early = series.EarlyIn(had.Entries, span)
 	}

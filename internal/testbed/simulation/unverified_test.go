@@ -61,3 +61,21 @@ func TestAnAlertAcrossTurbinesHasItsSamplesTiming(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAdminsOffsetIsMeasured(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.befall(0, sim.Clock, -10*minute, 0, -40)
+	s.trip(rawLimit, 1, 1, 50*second)
+	set := func(r *run) {
+		r.at(5*second, func() {
+			_, err := r.groups[1].api.SetOffset(r.ctx, "1", 40*time.Second)
+			r.check(err)
+		})
+	}
+	play(t, s, set, func(r *run) {
+		completeAlerts(1)(r)
+		if p := r.picture(r.alerts[0]); p.Alert.Timing != "" || len(p.TimingsByTurbine()) != 1 || p.Timings[0].Timing != api.Measured {
+			r.Errorf("the alert's timing is %q, and its record's are %+v", p.Alert.Timing, p.Timings)
+		}
+	})
+}
