@@ -15,11 +15,11 @@ type Early struct {
 	Arrived sample.Time
 }
 
-// Earlies is a list of those, by rising start.
-type Earlies []Early
+// EarlySpans is a list of those, by rising start.
+type EarlySpans []Early
 
 // Note adds an entry, if it came over Timely before its time.
-func (list Earlies) Note(e *log.Entry) Earlies {
+func (list EarlySpans) Note(e *log.Entry) EarlySpans {
 	if e.Flags&(log.Carry|log.Void) != 0 || e.Span.To-Timely <= e.Arrived {
 		return list
 	}
@@ -28,7 +28,7 @@ func (list Earlies) Note(e *log.Entry) Earlies {
 }
 
 // Take returns the parts that lie in a span, and drops all that end by its end.
-func (list *Earlies) Take(span sample.Span) (parts Earlies) {
+func (list *EarlySpans) Take(span sample.Span) (parts EarlySpans) {
 	*list = slices.DeleteFunc(*list, func(early Early) bool {
 		if part := early.Span.Clip(span); !part.Empty() {
 			parts = append(parts, Early{Span: part, Arrived: early.Arrived})
@@ -39,8 +39,8 @@ func (list *Earlies) Take(span sample.Span) (parts Earlies) {
 }
 
 // EarlyIn returns the parts of a span in which some entries came early.
-func EarlyIn(entries []log.Entry, span sample.Span) Earlies {
-	var list Earlies
+func EarlyIn(entries []log.Entry, span sample.Span) EarlySpans {
+	var list EarlySpans
 	for i := range entries {
 		list = list.Note(&entries[i])
 	}

@@ -39,7 +39,7 @@ type Stretch struct {
 	Heard      []byte
 	HeardApart bool
 	// Early is where samples count as heard later than they arrived. A source stage sets it.
-	Early Earlies `cbor:",omitempty"`
+	Early EarlySpans `cbor:",omitempty"`
 	// Derived is set if the stretch is of a derived channel. Its holes are then there.
 	Derived *Derivation `cbor:",omitempty"`
 }

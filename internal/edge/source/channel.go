@@ -39,7 +39,7 @@ type channel struct {
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed  *series.Feed
-	early series.Earlies // Of the entries that the feed has yet to pass.
+	early series.EarlySpans // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.

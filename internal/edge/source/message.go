@@ -26,7 +26,7 @@ type pushExtra struct {
 	Heard      []byte
 	HeardApart bool
 	Caveats    records.Caveats
-	Early      series.Earlies
+	Early      series.EarlySpans
 }
 
 var le = binary.LittleEndian
