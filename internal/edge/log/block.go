@@ -43,7 +43,7 @@ type place struct {
 func appendBlob(dst, content []byte) ([]byte, place) {
 	at := len(dst)
 	dst = slices.Grow(dst, 4+s2.MaxEncodedLen(len(content)))
-	packed := s2.Encode(dst[at+4:cap(dst)], content)
+	packed := s2.Encode(dst[at+4:cap(dst)], content) //nolint:staticcheck // Stored logs are in S2.
 	dst = le.AppendUint32(dst, crc32.Checksum(packed, castagnoli))
 	return dst[:at+4+len(packed)], place{At: int64(at), Size: int64(4 + len(packed))}
 }
