@@ -1,8 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"testing"
 
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -11,4 +17,60 @@ func (a *audit) checkLostDisk(farm int, span sample.Span) {
 	if !slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == farm && f.is(wipe, oldDisk, retire) && a.origin+f.at <= span.To }) {
 		a.fail("promise 8, unjudged: farm %d lists a lost disk from %s, and had lost none", farm, a.relative(span))
 	}
+}
+
+// listsLostDisk wants headquarters and the farm to say that alerts from about one time to another may be lost.
+func listsLostDisk(r *run, from, to sample.Time) {
+	for _, g := range r.groups {
+		got := must.Get(g.api.Rule(r.ctx, 1)).Coverage.Farms[0]
+		if len(got.LostDisks) != 1 || !slices.Contains(got.Unjudged, got.LostDisks[0]) {
+			r.Fatalf("group %d has the coverage %+v", g.farm, got)
+		}
+		span := spanOf(got.LostDisks[0])
+		if early, late := r.origin+from-span.From, span.To-r.origin-to; min(early, late) < 0 || max(early, late) > 20*second {
+			r.Errorf("group %d lists %s", g.farm, r.relative(span))
+		}
+	}
+}
+
+// inBothWorlds runs a test on a story with an alert at 30 s, and on one without.
+func inBothWorlds(t *testing.T, test func(t *testing.T, s *script, alerts int)) {
+	t.Parallel()
+	for alerts := range 2 {
+		t.Run(fmt.Sprint(alerts), func(t *testing.T) {
+			s := small(rawLimit)
+			if alerts > 0 {
+				s.trip(rawLimit, 1, 1, 30*second)
+			}
+			test(t, s, alerts)
+		})
+	}
+}
+
+// The first edge is left alone with no link.
+func TestALoneEdgesLostDiskIsListedWhetherOrNotItHadAnAlert(t *testing.T) {
+	inBothWorlds(t, func(t *testing.T, s *script, alerts int) {
+		s.add(away(kill, 2, 20_000, 52_000), away(kill, 3, 20_000, 52_000), away(linkDown, 0, 20_000, 52_000), away(wipe, 1, 50_000, 52_000))
+		var shown []api.Alert
+		playUnchecked(t, s, func(r *run) {
+			r.at(49*second, func() { shown = must.Get(r.groups[1].machines[0].api.Alerts(r.ctx, client.AlertSearch{})) })
+		}, func(r *run) {
+			if len(shown) != alerts || alerts > 0 && !strings.Contains(shown[0].StandingReason, "on one machine only") {
+				r.Errorf("the lone edge showed %+v", shown)
+			}
+			listsLostDisk(r, 20*second, 52*second)
+		})
+	})
+}
+
+func TestALostLedgerIsListedWhetherOrNotItHadAnAlert(t *testing.T) {
+	inBothWorlds(t, func(t *testing.T, s *script, alerts int) {
+		s.add(away(kill, 1, 20_000, 51_000), away(linkDown, 0, 20_000, 52_000))
+		loseLedger(t, s, func(r *run, before []api.Alert) {
+			if left := must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{})); len(before) != alerts || len(left) != 0 {
+				r.Errorf("the farm had %+v, and %+v are left", before, left)
+			}
+			listsLostDisk(r, 20*second, 52*second)
+		})
+	})
 }

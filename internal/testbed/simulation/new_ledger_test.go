@@ -16,17 +16,26 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// loseLedger plays a farm whose second and third edges lose their disks at 50 s. The runbook's steps follow.
-// Promise 8 can't hold in all such stories, so it checks only what the test does.
-func loseLedger(t *testing.T, s *script, check func(r *run, before []api.Alert)) {
+// playUnchecked is play for a story that loses every copy of something. It checks only what after does.
+func playUnchecked(t *testing.T, s *script, before, after func(*run)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		r, finish := newRun(t, s)
 		defer finish()
 		r.build()
 		r.configure()
+		before(r)
+		r.perform()
+		r.sleepUntil(3 * minute)
+		after(r)
+	})
+}
+
+// loseLedger plays a farm whose second and third edges lose their disks at 50 s. The runbook's steps follow.
+func loseLedger(t *testing.T, s *script, check func(r *run, before []api.Alert)) {
+	var before []api.Alert
+	playUnchecked(t, s, func(r *run) {
 		edges := r.groups[1].machines
-		var before []api.Alert
 		r.at(49*second, func() { before = must.Get(edges[1].api.Alerts(r.ctx, client.AlertSearch{})) })
 		r.at(50*second, func() {
 			starts := []func(){r.stop(edges[0], kill), r.stop(edges[1], wipe), r.stop(edges[2], wipe)}
@@ -35,10 +44,7 @@ func loseLedger(t *testing.T, s *script, check func(r *run, before []api.Alert))
 				start()
 			}
 		})
-		r.perform()
-		r.sleepUntil(3 * minute)
-		check(r, before)
-	})
+	}, func(r *run) { check(r, before) })
 }
 
 // sameAlerts wants headquarters and the farm to list just some alerts, under the snapshot ids that they had.
