@@ -18,7 +18,7 @@ All on 32 cores of an AMD EPYC virtual machine that had other work too, so each 
 | The race detector's step starts at once, and its two slowest packages are dealt out | Before, it began at 130 s and took 513 s: `edge/flow` 433 s, `hq` 410 s and `web` 339 s |
 
 Tests in real time are not pinned. They find the free cores by themselves, and may take others in a burst.
-Under 24 cores there are two lanes, of which the computing one has the lowest priority.
+Under 24 cores there are two lanes, of which the computing one has the lowest priority, and then the rest in turn.
 
 Go's suites still link their own copy of the program. That takes seconds from a warm cache, and keeps `go test ./...` free of settings.
 
