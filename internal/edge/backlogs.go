@@ -9,9 +9,11 @@ import (
 )
 
 // runBacklogs keeps the farm told of how far this edge is behind its gateways.
+// Alerts wait for those samples, so snapshots' work gives way to them.
 func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.Tell(e.gate.Behind())
+		e.background.Ration(len(e.backlogs.Unread()) > 0)
 	}
 }
 

@@ -4,10 +4,14 @@ package turns
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // patientEvery is how often patient work gets a turn while other work waits too.
 const patientEvery = 8
+
+// While it is rationed, patient work rests for restFactor times as long as it has worked.
+const restFactor = 4
 
 type patientKey struct{}
 
@@ -26,6 +30,8 @@ type Turns struct {
 	urgentAtWork    int
 	overtakers      int             // Since patient work last got a turn.
 	urgent, patient []chan struct{} // Those that wait, each in the order in which they came.
+	rationed        bool
+	resting         int // The pieces of patient work whose rests are not over.
 }
 
 // New returns turns of which some number can be taken at once.
@@ -35,8 +41,15 @@ func New(atOnce int) *Turns { return &Turns{free: atOnce} }
 func (t *Turns) Do(ctx context.Context, work func()) {
 	patient := IsPatient(ctx)
 	<-t.ask(patient)
-	defer t.leave(patient)
+	defer t.leave(patient, time.Now())
 	work()
+}
+
+// Ration says whether patient work must leave the processors, most of the time, to work that takes no turns.
+func (t *Turns) Ration(rationed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rationed = rationed
 }
 
 func (t *Turns) ask(patient bool) <-chan struct{} {
@@ -52,19 +65,29 @@ func (t *Turns) ask(patient bool) <-chan struct{} {
 	return turn
 }
 
-func (t *Turns) leave(patient bool) {
+func (t *Turns) leave(patient bool, began time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.free++
 	if !patient {
 		t.urgentAtWork--
+	} else if t.rationed {
+		t.resting++
+		time.AfterFunc(restFactor*time.Since(began), t.endRest)
 	}
+	t.grant()
+}
+
+func (t *Turns) endRest() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.resting--
 	t.grant()
 }
 
 func (t *Turns) grant() {
 	for {
-		patientsTurn := len(t.patient) > 0 && (len(t.urgent) == 0 || t.overtakers >= patientEvery-1)
+		patientsTurn := len(t.patient) > 0 && t.resting == 0 && (len(t.urgent) == 0 || t.overtakers >= patientEvery-1)
 		switch {
 		case patientsTurn && t.free > 0:
 			t.overtakers = 0

@@ -48,8 +48,8 @@ func (t *Table) placePrefix(c *plan.Condition, prefix *stage.Prefix, reader stri
 			placed.Readers = append(placed.Readers, reader)
 		}
 		raw := plan.Part{Farm: t.Farm, Turbines: []int{turbine}, Kinds: prefix.RawKinds(c, len(c.Steps))}
-		t.addReader(raw.Groups(prefix.Catalog), reader)
-		t.addReader(placed.Inputs, placed.Edge)
+		t.addReader(raw.Groups(prefix.Catalog), reader, true)
+		t.addReader(placed.Inputs, placed.Edge, true)
 	}
 }
 
@@ -71,10 +71,16 @@ func (t *Table) newStage(prefix *stage.Prefix, turbine int) *Stage {
 }
 
 // addReader has an edge read those of some groups whose source stages are here.
-func (t *Table) addReader(groups []sample.Group, edge string) {
+func (t *Table) addReader(groups []sample.Group, edge string, onTheClock bool) {
 	for _, g := range groups {
-		if t.LaneOf(g).Primary == t.Self && !slices.Contains(t.Readers[g], edge) {
+		if t.LaneOf(g).Primary != t.Self {
+			continue
+		}
+		if !slices.Contains(t.Readers[g], edge) {
 			t.Readers[g] = append(t.Readers[g], edge)
+		}
+		if onTheClock {
+			t.OnTheClock[g] = true
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Table struct {
 	Owners  map[state.Slot]string
 	// Readers lists, for each group whose source stage is on this edge, the edges whose tasks read it.
 	Readers map[sample.Group][]string
+	// OnTheClock has those of them that a rule reads which must not wait for one gateway: it tests for silence, or works across turbines.
+	OnTheClock map[sample.Group]bool
 	// Stages is where the prefixes of the rules that are split run.
 	Stages map[StageID]*Stage
 }
@@ -139,6 +141,7 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 
 // subscribe lists the readers of this edge's groups. A task that has ended reads on until it has judged all its time.
 func (t *Table) subscribe(s *state.State) {
+	t.OnTheClock = map[sample.Group]bool{}
 	own := func(lane Lane) bool { return lane.Primary == t.Self }
 	for slot, task := range s.Tasks {
 		if slot.Turbine != 0 && !slices.ContainsFunc(t.Lanes[slot.Turbine], own) {
@@ -153,7 +156,7 @@ func (t *Table) subscribe(s *state.State) {
 			t.placePrefix(&rule.Plan.Condition, prefix, reader)
 		} else if reader != "" {
 			causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, task.Span, 0)
-			t.addReader(causes.Groups(cat), reader)
+			t.addReader(causes.Groups(cat), reader, slot.Turbine == 0 || rule.Plan.LongestSilence() > 0)
 		}
 	}
 }

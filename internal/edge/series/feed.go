@@ -37,6 +37,7 @@ type Feed struct {
 	pauses         habit // Between arrivals.
 	clock          clock
 	confined       sample.Span
+	waiting
 }
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
@@ -194,7 +195,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 		if f.isOverdue(now) {
 			patience = leastPatience
 		}
-		to = max(to, now+f.clock.ahead-patience)
+		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()))
 	}
 	if to <= f.through {
 		return Stretch{}, false
@@ -228,18 +229,19 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 
 func (f *Feed) read(span sample.Span) Stretch {
 	if f.steady.covers(span) {
-		return f.steady.read(span, true)
+		return f.steady.read(span, !f.hasWaited)
 	}
 	f.readUnread()
-	return f.group.read(span, true)
+	return f.group.read(span, !f.hasWaited)
 }
 
 // forget drops what no longer bears on the time after the frontier.
 func (f *Feed) forget() {
 	f.group.forget(f.through)
-	f.steady.forget(f.through)
+	heard := f.forgetArrivals()
+	f.steady.forget(f.through, heard)
 	old := f.through - f.group.shape.memory()
-	for len(f.unread) > 0 && f.unread[0].Span.To < old && f.unread[0].Arrived <= f.through {
+	for len(f.unread) > 0 && f.unread[0].Span.To < old && f.unread[0].Arrived <= heard {
 		f.unread = f.unread[1:]
 	}
 }
@@ -294,5 +296,5 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 	}
 	lately := slices.Max(reached) - f.Patience() - giveUpAfter
 	reached = slices.DeleteFunc(reached, func(t sample.Time) bool { return t < lately })
-	return max(slices.Min(reached), changed)
+	return max(min(slices.Min(reached), max(f.furthestHole(), f.spanned)), changed)
 }

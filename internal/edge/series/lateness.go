@@ -6,3 +6,41 @@ import "github.com/windsnap/windsnap/internal/sample"
 func (f *Feed) Lateness() sample.Time {
 	return min(f.Lag(), max(0, f.pauses.last-f.clock.newest)+f.pauses.lag)
 }
+
+// waiting is a feed's wait for samples that the farm has yet to read.
+type waiting struct {
+	unreadFrom sample.Time // Zero if there are none.
+	hasWaited  bool
+}
+
+// WaitFor keeps the frontier from going on by the clock past a time from which the farm has yet to read the source.
+// Those samples then go the way of live ones, and are not judged twice. sample.Forever ends the wait.
+//
+// A feed that has waited gives no hearing times. To keep them, its memory and its work would grow with the delay.
+func (f *Feed) WaitFor(unreadFrom sample.Time) {
+	if f.unreadFrom = 0; unreadFrom != sample.Forever {
+		f.unreadFrom, f.hasWaited = unreadFrom, true
+	}
+}
+
+// HasWaited reports whether it ever has.
+func (f *Feed) HasWaited() bool { return f.hasWaited }
+
+// IsWaiting reports whether it does now.
+func (f *Feed) IsWaiting() bool { return f.unreadFrom != 0 }
+
+func (f *Feed) furthestHole() sample.Time {
+	if !f.IsWaiting() {
+		return sample.Forever
+	}
+	return f.unreadFrom - leastPatience
+}
+
+// forgetArrivals returns the time up to which arrivals no longer matter.
+func (f *Feed) forgetArrivals() sample.Time {
+	if !f.hasWaited {
+		return f.through
+	}
+	f.group.late = nil
+	return sample.Forever
+}

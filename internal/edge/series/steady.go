@@ -165,9 +165,9 @@ func (s *steady) whole(limit sample.Time) sample.Time {
 }
 
 // forget drops the entries that have nothing to say of the time after t, but for the last.
-func (s *steady) forget(t sample.Time) {
+func (s *steady) forget(t, heard sample.Time) {
 	old := 0
-	for old < len(s.entries)-1 && max(s.entries[old].Span.To+s.shape.margin(), s.entries[old].Arrived) <= t {
+	for old < len(s.entries)-1 && s.entries[old].Span.To+s.shape.margin() <= t && s.entries[old].Arrived <= heard {
 		old++
 	}
 	s.entries = slices.Delete(s.entries, 0, old)

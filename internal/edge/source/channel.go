@@ -105,6 +105,7 @@ func (s *Stages) hurry(c *channel, through sample.Time) {
 
 // goOn moves on the frontiers whose sources have fallen behind.
 func (s *Stages) goOn(beat int) {
+	unread := s.Backlogs.Unread()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
@@ -113,6 +114,7 @@ func (s *Stages) goOn(beat int) {
 	for id, t := range s.turbines {
 		hasTurn := (beat+id)%beatsASecond == 0
 		for _, c := range t.fed {
+			s.waitForUnread(c, unread)
 			if !hasTurn && !c.isAwaited() {
 				continue
 			}
@@ -125,7 +127,7 @@ func (s *Stages) goOn(beat int) {
 
 // advance sends what a channel's feed has ready.
 func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
-	for {
+	for !s.needsFreshFeed(c) {
 		stretch, ok := c.feed.Take(now, goOn)
 		if !ok {
 			return
@@ -186,7 +188,7 @@ func (s *Stages) runFeeds(ctx context.Context) {
 		}
 		now := sample.Now()
 		s.mu.Lock()
-		for _, c := range s.channels(func(c *channel) bool { return c.feed != nil && !c.needsFeed(now) }) {
+		for _, c := range s.channels(func(c *channel) bool { return c.feed != nil && (!c.needsFeed(now) || s.needsFreshFeed(c)) }) {
 			s.stopFeed(c)
 		}
 		read := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) > 0 })

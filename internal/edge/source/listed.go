@@ -17,6 +17,9 @@ import (
 // repairsTogether bounds the channels that take in late spans at once. Most of that is waiting for other edges and disks.
 const repairsTogether = 16
 
+// longestRepairRest bounds the pause between two rounds of that.
+const longestRepairRest = 3 * time.Second
+
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
 
@@ -27,7 +30,12 @@ func (s *Stages) runListed(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.listed:
-			s.takeListed(ctx)
+		}
+		began := time.Now()
+		s.takeListed(ctx)
+		// A carry reads from a late span up to the frontier, however short that span is. So while backlogs come, more of them share one.
+		if len(s.Backlogs.Unread()) > 0 {
+			chans.Sleep(ctx, min(3*time.Since(began), longestRepairRest))
 		}
 	}
 }

@@ -54,8 +54,8 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 		return records.Piece{}, records.Mark{}, ErrNotYet
 	}
 	if mayMove { // Headquarters may have been told that the source is silent, and must not go on saying so.
-		gap := records.Gap{Span: span, Reason: notSent, Open: true}
-		return records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, records.Mark{By: s.Self, Edition: edition}, nil
+		reply := s.notYetSent(g, span, edition)
+		return reply.Piece, reply.Mark, nil
 	}
 	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
 	if err == nil {
@@ -67,7 +67,11 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 }
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
-	ctx = turns.Patiently(ctx)
+	part := s.readPart(request.Group, request.Span)
+	if part.Empty() {
+		return s.notYetSent(request.Group, request.Span, request.Edition), nil
+	}
+	ctx, request.Span = turns.Patiently(ctx), part
 	c, err := s.awaitSpan(ctx, request)
 	if err != nil {
 		return pullReply{}, err
@@ -162,10 +166,7 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}
-	if c.moved == nil {
-		c.moved = make(chan struct{})
-	}
-	return c, c.moved
+	return c, c.whenMoved()
 }
 
 // awaitTurn lets large pulls go one at a time, so that they leave a core for alerts. Call done after the work.

@@ -1,8 +1,59 @@
 package source
 
 import (
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
+
+// A sample that lands behind a frontier costs about twice as much as one that doesn't. A farm that went on without
+// what it has itself not read would lose half its capacity just when it has too little. So frontiers wait for that.
+
+// waitForUnread needs s.mu held.
+func (s *Stages) waitForUnread(c *channel, unread mesh.Unread) {
+	from := unread.From(c.group)
+	if from != sample.Forever && (s.table.OnTheClock[c.group] || c.shape.OnChange && !s.isLaneUnread(c.group, unread)) {
+		from = sample.Forever
+	}
+	c.feed.WaitFor(from)
+}
+
+// isLaneUnread goes by a lane's periodic kinds, since a gateway's signs of life also name the other lanes' switches.
+func (s *Stages) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
+	for kind := range s.table.LaneOf(g).Kinds.And(unread[g.Turbine].Kinds).All() {
+		if !s.table.Catalog.Kinds[kind].OnChange {
+			return true
+		}
+	}
+	return false
+}
+
+// needsFreshFeed reports whether a new rule may need the hearing times that a channel's feed has given up. The caller holds s.mu.
+func (s *Stages) needsFreshFeed(c *channel) bool {
+	return c.feed.HasWaited() && s.table.OnTheClock[c.group]
+}
+
+// readPart returns the start of a span that is worth a piece now, if its channel is waiting for the rest, and else all of it.
+// Pulls that waited for such spans would take the places of those that can be answered.
+func (s *Stages) readPart(g sample.Group, span sample.Span) sample.Span {
+	const shortest = 10 * sample.Second
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.channel(g)
+	switch {
+	case c == nil || c.feed == nil || !c.feed.IsWaiting() || c.feed.Through() >= min(span.To, sample.Now()-unfedLag):
+		return span
+	case c.feed.Through() < span.From+shortest:
+		return sample.Span{}
+	}
+	return sample.Span{From: span.From, To: c.feed.Through()}
+}
+
+// notYetSent stands in for a span that the farm can't yet speak for.
+func (s *Stages) notYetSent(g sample.Group, span sample.Span, edition uint64) pullReply {
+	gap := records.Gap{Span: span, Reason: notSent, Open: true}
+	return pullReply{Piece: records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, Mark: records.Mark{By: s.Self, Edition: edition}}
+}
 
 // blameFarm takes back a piece's open silences where the farm has yet to read what the turbine's gateways are sending.
 // An open gap is pulled again and again, so it is a silence once more if the farm catches up and it is still there.
