@@ -33,9 +33,11 @@ func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
 		}
 		originals[s.saying()], changes = s, append(changes, s)
 	}
-	// No offset may put a change after one that both its stamp and its arrival precede.
+	// No offset may put a change after one that both its stamp and its arrival precede. Nor does a clock step within a burst.
 	for i := len(changes) - 2; i >= 0 && changes[i].Arrived > settled; i-- {
-		if s, next := changes[i], changes[i+1]; s.Stamp <= next.Stamp && s.farm() > next.farm() {
+		s, next := changes[i], changes[i+1]
+		provesMore := next.Offset < s.Offset && s.Offset < next.Offset/2 && next.Arrived-s.Arrived <= Tolerance
+		if s.Stamp <= next.Stamp && (s.farm() > next.farm() || provesMore) {
 			s.Offset = next.Offset
 		}
 	}

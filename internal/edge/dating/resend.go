@@ -55,9 +55,18 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		return nil
 	}
 	right := liveAsSent(samples, step)
+	// Where a stamp has two values, each run has its own.
+	values, differs := map[sample.Time]uint64{}, map[sample.Time]bool{}
+	for _, s := range samples {
+		if said, had := values[s.Stamp]; had && said != s.Says {
+			differs[s.Stamp] = true
+		} else if twice.Has(s.Stamp) {
+			values[s.Stamp] = s.Says
+		}
+	}
 	isOfAnotherRun := func(s, first *Sample) bool {
 		putRight := InFuture(first.lag(), 0) && right.Meets(instant(s.Stamp))
-		return s.Arrived != first.Arrived && (putRight || fresh.has(s) && !fresh.has(first))
+		return s.Arrived != first.Arrived && !differs[s.Stamp] && (putRight || fresh.has(s) && !fresh.has(first))
 	}
 	originals, seen := map[int]int{}, map[saying]int{}
 	for i, s := range samples {

@@ -200,6 +200,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 // Settled returns the arrival up to which nothing is in doubt. There must be a doubt.
 func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 
+// Reached returns the farm time that a sensor had got to before its doubt, or zero.
+func (w *Watch) Reached() sample.Time { return w.doubt.before.Last + w.doubt.before.Offset }
+
 // Heard returns when a sensor that is in doubt last sent.
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
@@ -239,10 +242,15 @@ func (d *doubt) isOver(c *Course) bool {
 	if last.repeats(&d.before) && head.span().To == d.before.Last+d.before.Offset {
 		return true // They were resends.
 	}
-	if head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head.under(0).Has(last.Last) && head[len(head)-1].lag() <= d.before.lag()+steadyWithin {
-		return true // So they were, and the sensor has caught up.
+	// One flush may hold both sides of a step, in either order.
+	mayFollowStep := func(r run) bool {
+		return !r.under(0).Has(d.before.Last) && slices.ContainsFunc(r, func(p *piece) bool { return last.Arrived-p.arrived < steadyWithin })
 	}
-	return c.isSettled() && head.under(0).Has(last.Last)
+	if !slices.Contains(head, c.latest) || slices.ContainsFunc(c.runs[:len(c.runs)-1], mayFollowStep) {
+		return false
+	}
+	hasCaughtUp := head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head[len(head)-1].lag() <= d.before.lag()+steadyWithin
+	return hasCaughtUp || c.isSettled()
 }
 
 // moveOn settles all that came up to a live piece, since some sensors are never without a gap. It reports whether that is anything.

@@ -29,6 +29,7 @@ type Wait struct {
 	Hole             sample.Span
 	Until, HeldUntil sample.Time
 	Settled          sample.Time // Nothing that had arrived by then is in doubt.
+	Reached          sample.Time // The farm time that its sources had got to.
 }
 
 // Watch follows a group's field entries as they arrive, for samples that a Correction may move.
@@ -152,7 +153,7 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 	}
 	source.Add(sent, now)
 	if hole, heldUntil := source.Doubt(); !hole.Empty() {
-		w.wait(hole, source.Settled(), now)
+		w.wait(hole, source.Settled(), source.Reached(), now)
 		w.hold(now, heldUntil)
 	}
 }
@@ -195,22 +196,23 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 	}
 	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || len(clocks) > 0 && now-clocks[len(clocks)-1].At < steppedLately
 	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && !dating.OnTime(arrived-r.Time, r.Offset) {
-		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, now)
+		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, now)
 		w.hold(now, now+alertsWait)
 		w.wantsLook = true
 	}
 	if hole, _ := g.Doubt(); !hole.Empty() {
-		w.wait(hole, g.Settled(), now)
+		w.wait(hole, g.Settled(), g.Reached(), now)
 	}
 }
 
 // wait begins or prolongs the wait, for a doubt about some span. One that has run out stays in the
 // ledger, so that its alerts go on naming the hole. It begins again if a doubted source sends more.
-func (w *Watch) wait(span sample.Span, settled, now sample.Time) {
+func (w *Watch) wait(span sample.Span, settled, reached, now sample.Time) {
 	if now >= w.Until {
-		w.Wait = Wait{Hole: span, Settled: settled}
+		w.Wait = Wait{Hole: span, Settled: settled, Reached: reached}
 	}
-	w.Hole.From, w.Settled, w.Until = min(w.Hole.From, span.From), min(w.Settled, settled), now+alertsWait
+	w.Hole.From, w.Until = min(w.Hole.From, span.From), now+alertsWait
+	w.Settled, w.Reached = min(w.Settled, settled), min(w.Reached, reached)
 }
 
 // hold has snapshots wait until a time, if they have not waited too long.

@@ -37,8 +37,9 @@ func earlier(a, b sample.Time) sample.Time { return min(cmp.Or(a, b), cmp.Or(b, 
 
 // misdated says when a turbine's samples need a look.
 type misdated struct {
-	clocks []records.Clock // As last seen.
-	own    sample.Kinds    // Those of this edge's lanes.
+	clocks  []records.Clock // As last seen.
+	own     sample.Kinds    // Those of this edge's lanes.
+	batched sample.Kinds    // Those that have come in batches.
 	// The next look is at what has arrived since open, if that is set. Those since recentFrom have gone back to recent.
 	open, recent sample.Time
 	recentFrom   sample.Time

@@ -56,7 +56,11 @@ func (s *Stages) watchJump(c *channel, e *log.Entry) {
 
 // watchUnread is watchJump for the rest of a turbine's channels.
 func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
-	if e.Form != log.Field || s.misdatedOf(e.Turbine).copies[copyKey{e.Arrived, e.Span}] {
+	m := s.misdatedOf(e.Turbine)
+	if e.Form == log.Batch && !e.Kinds.Within(m.batched) {
+		m.batched = m.batched.Or(e.Kinds)
+	}
+	if e.Form != log.Field || m.copies[copyKey{e.Arrived, e.Span}] {
 		return
 	}
 	g := sample.Group{Turbine: e.Turbine, Kind: unreadKinds}
@@ -73,7 +77,7 @@ func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
 		return c.shape, len(c.readers) == 0
 	}
 	now, was := sample.At(s.arrived), w.Wait
-	w.AddUnread(e, shapeOf, s.misdated[e.Turbine].clocks, now)
+	w.AddUnread(e, shapeOf, m.clocks, now)
 	s.noteEntrysWait(g, was, w.Wait, now)
 }
 
@@ -125,7 +129,7 @@ func (s *Stages) checkWatches() {
 func (s *Stages) beginMove(turbine int, c *series.Correction, settled sample.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wait, copies := series.Wait{Until: sample.Now() + followFor, HeldUntil: sample.Forever, Settled: settled}, map[copyKey]bool{}
+	wait, copies := series.Wait{Until: sample.Now() + followFor, HeldUntil: sample.Forever, Settled: settled, Reached: sample.Forever}, map[copyKey]bool{}
 	for _, e := range slices.Concat(c.Copies, c.Voids) {
 		wait.Hole, copies[copyKey{e.Arrived, e.Span}] = wait.Hole.Hull(e.Span), true
 	}
@@ -172,7 +176,7 @@ func (s *Stages) undated() (list []state.Undated) {
 		if w.Until == 0 && len(s.suspects)+len(s.plainlyLate) > 0 && w.report > s.reports {
 			continue // The report has missed what came late since it began, which may be the end of a move.
 		}
-		list = append(list, state.Undated{Group: hole.Group, Hole: hole.Span, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled})
+		list = append(list, state.Undated{Group: hole.Group, Hole: hole.Span, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached})
 	}
 	slices.SortFunc(list, func(a, b state.Undated) int {
 		return cmp.Or(a.Group.Turbine-b.Group.Turbine, cmp.Compare(a.Group.Kind, b.Group.Kind), cmp.Compare(a.Hole.From, b.Hole.From), cmp.Compare(a.Hole.To, b.Hole.To))

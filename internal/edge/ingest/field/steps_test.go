@@ -185,6 +185,27 @@ func TestASteadyValueFollowsAStepBackThatTheRestOfItsInputShows(t *testing.T) {
 	}
 }
 
+func TestAResendAmongASecondRunsSamplesCountsOnce(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.steady(30*time.Second, 0)
+		unanswered := s.relay(2*time.Second, 0)
+		s.keep(unanswered...)
+		s.keep(append(unanswered, s.relay(20*time.Second, -12*second)...)...)
+		s.steady(12*time.Second, -12*second)
+		s.redate()
+		s.expectTrueTimes(oil, 640)
+	})
+}
+
+func TestChangesThatComeTogetherShareTheErrorThatTheLastProves(t *testing.T) {
+	withClocks(t, func(s *site) {
+		first := s.change(sample.Hour)
+		time.Sleep(40 * time.Second)
+		s.keep(first, s.change(sample.Hour))
+		s.expectTrueTimes(inlet, 2)
+	})
+}
+
 // Each case is one input, and the true times that its last sample has in two worlds. The record must be true of both.
 func TestATimeThatTheInputCannotSettleIsMarked(t *testing.T) {
 	for name, c := range map[string]struct {
