@@ -2,9 +2,9 @@
 
 **Found by** the simulation.
 
-**No fix is possible.** A gateway is silent for 10 s, and then sends periodic samples and no change. If it dropped a change, the old value is wrong. If there was none, the old value is right, promise 8 wants the alerts that it gates, and promise 4 wants later records complete.
+**Two worlds.** A gateway is silent for 10 s, and then sends periodic samples and no change. If it dropped a change, the old value is wrong. If there was none, the old value is right, promise 8 wants the alerts that it gates, and promise 4 wants later records complete.
 The input is the same. Release 0.1.0 chose "unknown", and so blinded a gated rule after any gap, until the switch next moved. We list the gap itself, and the manual asks such a gateway to report each value again.
 
-We looked again for a way to show the doubt. Records across the gap are partial already. To mark later ones would make every record after any gap partial until the switch next moves, and nearly all of them falsely.
+**Ended.** The value is [unsure](../unsure-values.md) from such a gap until it is reported, which is true in both worlds. We had thought that a mark must make records partial. It need not.
 
-**Test.** `TestKnownADroppedChangeIsNoticed`, an expected failure.
+**Tests.** `TestAValueIsUnsureAfterAGapUntilItIsReported`, and `TestAGapLeavesAGateUnsureInBothWorlds` in the simulation.

@@ -7,7 +7,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
-| [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
@@ -20,25 +19,15 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended in part |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
-| [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended in part |
-| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended in part |
-| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended in part |
-| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended in part |
-| [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
-| [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
-| [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
-| [keep-3](keep-3.md) | a will outranked the next connection's report | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
-| [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended in part |
-| [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended in part |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |
@@ -387,7 +376,16 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [second-2](second-2.md) | a switch with a right clock took another device's fast one | Mended |
 | [K12](K12.md) | a record that is saved while a backlog is dated again has samples twice | Mended |
 | [again-12](again-12.md) | a late change keeps the offset of a clock that has been put right | Mended |
+| [change-5](change-5.md) | a Sparkplug node's death is ignored | Mended |
+| [check-12](check-12.md) | for 2 s after a stall, a new change was put before an earlier one with the same second | Mended |
+| [conn-5](conn-5.md) | a woken edge's copy of a resent change reopens a door | Mended |
+| [core-6](core-6.md) | a turbine that has gone dark is never `silent`, if it has a report-on-change value | Mended |
+| [final-2](final-2.md) | a held-up ping let an old will outrank the next report | Mended |
 | [flush-1](flush-1.md) | a fast clock that was put right kept its offset for good, if each flush was several messages | Mended |
+| [hist-6](hist-6.md) | an import that makes a gateway slower than 0.5 Hz blinds its switches | Mended |
+| [K18](K18.md) | a change that a JSON or line protocol gateway drops is never noticed | Mended |
+| [K31](K31.md) | after a clock steps back, an earlier change stays in force, and a hold can be broken | Mended |
+| [keep-3](keep-3.md) | a will outranked the next connection's report | Mended |
 | [time-1](time-1.md) | a clock that stepped back hid a fault | Mended |
 | [time-2](time-2.md) | a clock that was an hour slow hid a fault from a new rule | Mended |
 | [seen-1](seen-1.md) | a farm that fell silent a second time looked well | Mended |
@@ -400,3 +398,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seen-8](seen-8.md) | a rule that could not be tried showed "0 alerts" | Mended |
 | [seen-9](seen-9.md) | an OPC UA node id became two sensors | Mended |
 | [seen-10](seen-10.md) | three untrue wordings | Mended |
+| [small-1](small-1.md) | OPC UA's good quality was read as bad, and one controller could stop Telegraf | Mended |
+| [tools-2](tools-2.md) | a switch keeps its old value across an import that left it out | Mended |
+| [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended |
+| [value-1](value-1.md) | a dead OPC UA server gave a complete record of flat lines | Mended |
+| [value-2](value-2.md) | changes that an OPC UA queue had dropped passed as complete | Mended |

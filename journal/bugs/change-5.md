@@ -12,6 +12,6 @@ An edge that the farm has dropped and taken back asks its nodes for rebirths.
 **Cost.** When an edge dies, the report-on-change values of its nodes are unknown for the second or so until their next births, and records of that time are partial. They were complete before, by luck: a change at QoS 0 in that time is lost.
 The simulation's check of reasons now allows that gap around an edge's fault.
 
-**Not mended.** A JSON will dies with its edge, since no other has it.
+**Two worlds.** A JSON will goes with its edge, and its gateway may have died or stayed connected. The value is unknown and silent from then, as a birth's is.
 
-**Tests.** `TestHistoryFromBeforeADeathDoesNotUndoIt`, `TestABirthEndsWithTheEdgeThatTookIt` and `TestAnEdgeThatWasDroppedAsksForNewBirths`.
+**Tests.** `TestAWillOnAnEdgeThatIsAwayLeavesTheValueUnknown`, `TestHistoryFromBeforeADeathDoesNotUndoIt`, `TestABirthEndsWithTheEdgeThatTookIt` and `TestAnEdgeThatWasDroppedAsksForNewBirths`.

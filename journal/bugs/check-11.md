@@ -6,6 +6,6 @@
 
 **Cause.** The will was dated at the stall's start, and an untimed value that was read on waking got a later time. A will was moved only behind changes that came with times.
 
-**Fix.** It follows untimed ones too. So if such a value waited at a frozen edge, the will again outranks what the gateway sent elsewhere during the stall, until it next reports.
+**Fix.** It follows untimed ones too. So if such a value waited at a frozen edge, the will again outranks what the gateway sent elsewhere during the stall, until it next reports. It is [unsure](../unsure-values.md) if that connection has a will too.
 
-**Test.** `TestAWillFollowsAnUntimedChangeThatIsReadOnWaking`, in `internal/edge/ingest/mqtt`.
+**Tests.** `TestAWillBehindAnUntimedValueIsUnsureBesideALaterConnection` and `TestAWillFollowsAnUntimedChangeThatIsReadOnWaking`, in `internal/edge/ingest/mqtt`.

@@ -12,7 +12,7 @@
 
 **Not tried,** for the stale copy that is read late: deciding by whether its gateway has broken off the connection, as [K23](K23.md) does, in place of the 250 ms. That needs to know which bytes were waiting at the waking.
 
-**No fix is possible for all of it.** With whole-second times, "shut" that is read on waking, after "open" at another edge, may have been sent before that or after it. Nothing in the two writes tells which.
-`TestKnownAChangeThatComesAsAnEdgeWakesKeepsItsPlace` is an expected failure.
+**Two worlds.** With whole-second times, "shut" that is read on waking, after "open" at another edge, may have been sent before that or after it. Nothing in the two writes tells which.
+So different values with one time, from different edges, leave the value [unsure](../unsure-values.md).
 
-**Test.** `TestAChangeThatCameAfterAStallKeepsItsPlace`, in `internal/edge/ingest/mqtt`.
+**Tests.** `TestChangesWithOneTimeAtTwoEdgesLeaveTheValueUnsure` and `TestAChangeThatCameAfterAStallKeepsItsPlace`, in `internal/edge/ingest/mqtt`.

@@ -10,6 +10,6 @@
 
 **Not chosen:** taking such a change for a resend of any earlier one with its time, which would drop a true second pulse.
 
-**What stays.** A copy that the network delays, with no stall, still comes last.
+**Two worlds.** A copy that the network delays to another edge, with no stall, comes last, as a second pulse would. The value is then [unsure](../unsure-values.md).
 
-**Tests.** `TestAChangeThatIsReadOnWakingIsFromBeforeItsResend`.
+**Tests.** `TestAChangeThatMayBeAHeldUpCopyLeavesTheValueUnsure` and `TestAChangeThatIsReadOnWakingIsFromBeforeItsResend`.

@@ -11,7 +11,9 @@ The notice ends only the `Follow` notices from before the import, so a gateway t
 
 I first meant the source stage to log it at the import. But that can't tell which kinds a gateway sends, so a dead gateway's values would have come back as good.
 
-**Left.** An edge that has never heard the gateway's fast samples, and has no former catalogue that makes this message's fast, logs nothing. The value is then unknown until it is reported, 2 minutes or more after the last `Follow`.
-`TestKnownAValueHoldsAtANewEdgeOnceAnImportHasTakenOutThePeriodicSensors` is an expected failure. No fix was tried: that edge can't tell whether the gateway has a fast sensor left.
+**At a new edge,** which has never heard the gateway's periodic samples, the value stayed unknown. That edge now takes it to have sent any kind that an import has made too slow, or taken out.
+If that is wrong, the next fast sample follows it again. If its samples had stopped before the import, the value is [unsure](../unsure-values.md).
 
-**Tests.** `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The script that found it passes.
+**Not taken.** Counting slow samples as signs of life, in place of `Unfollow`. A gateway may be left with no periodic samples at all.
+
+**Tests.** `TestAValueHoldsAtANewEdgeOnceAnImportHasTakenOutThePeriodicSensors` and `follow_test.go` in `internal/edge/ingest/field`, and the properties of `internal/edge/series` now draw such notices. The script that found it passes.

@@ -16,17 +16,8 @@ That mended this case, but a lag can't tell a slow clock from a buffer, so it ga
 | Those, confirmed by a second message or by other sensors | Buffered changes withdrew a true alert ([relive-1](relive-1.md)) |
 | Whole seconds | A will came before its gateway's last change ([relive-5](relive-5.md)) |
 
-**Fix.** No will moves. The fact to go by is that a later connection has reported the sensor, so that connection acts (`ingest/field/afterwill.go`). If its first report has a time that a will could follow, it asks the logs whether one is in force.
-A new change that is within 2 s of its arrival is then dated on arrival, with an offset. An older one keeps its time, and the will's value is unknown from its arrival until a change that is dated after the will.
+**A second attempt** moved no will. The next connection looked for it in the logs, and an older report made the value unknown. With a clock over 2 s slow that lasted until the next change, and the test came to accept it.
 
-| Also weighed, for an older report | Why not |
-|---|---|
-| Void the will | A resend would withdraw the true alert of an hour's absence |
-| Give it the least offset that follows the will | That erases the absence too, and misdates a right clock's backlog |
-| State its value again on arrival | A backlog would play its pulses twice |
+**Fix.** A will holds until the next report arrives. The gateway's latest value then holds again, whatever its time (`lastvalue/will.go`). [unsure-values](../unsure-values.md#wills) has the options.
 
-**No more is possible for the older one.** A clock that is 12 s slow, and a right one's backlog whose later changes are still to come, send the same. So do a resend and a new report with the same time.
-
-**Cost.** Such a first report waits for a look in the logs: up to 0.5 s while an edge hangs. A right clock's new report doesn't. A will that is only on edges which are away is missed, and holds.
-
-**Tests.** `afterwill_test.go` in `internal/edge/ingest/mqtt`, and the same on real processes. `TestNoStampsMoveAWill` and `TestMeansThatAreStampedWithTheirStartDoNotBackdateAWill` keep the guess out.
+**Tests.** `afterwill_test.go` and `TestAReportFromASlowClockEndsAWill`, in `internal/edge/ingest/mqtt`, want a known value. `TestNoStampsMoveAWill` and `TestMeansThatAreStampedWithTheirStartDoNotBackdateAWill` keep the guess out.

@@ -11,6 +11,6 @@ The ledger also keeps the names and tags that imports have taken away. What is s
 
 **What failed.** The first fix made a value unknown at any import that took away a name or tag. That was [again-3](again-3.md).
 
-**Left.** A report with the same time and value as before is a resend, and does not end the doubt.
+**A poll** with the same time and value as before passed for a resend, and did not end the doubt. It does now if it comes beside live samples, or again and again.
 
-**Test.** `TestASwitchIsUnknownAfterAnImportThatLeftItOut` and `TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown`.
+**Tests.** `TestAPollWithTheOldTimeEndsTheDoubtOfAnImport`, `TestASwitchIsUnknownAfterAnImportThatLeftItOut` and `TestAChangeThatIsRefusedForADroppedNameMakesTheValueUnknown`.

@@ -11,8 +11,8 @@
 **Disk images.** A one-edge farm that is put back from an image has no new ledger, and nothing on its disk tells that from a restart. Nor can a larger one whose edges are put back together.
 Each edge's health now has its log's last synced stamp and its last four stops. If a stamp that headquarters was told lies in a stop, that log is an old copy (`hq/putback.go`). If as many are as there are copies, the relay says so, and values from before the images are doubted.
 
-**Left, with no fix possible.** If nothing has crossed the link since the images were taken, no disk anywhere differs from after a plain restart. Until the link is up, the farm alone can't tell either.
-To doubt every value at each restart would blind gated rules after every power cut.
+**Two worlds.** If nothing has crossed the link since the images were taken, no disk anywhere differs from after a plain restart. Until the link is up, the farm alone can't tell either.
+To make every value unknown at each restart would blind gated rules after every power cut. So it is [unsure](../unsure-values.md) after all edges restart, until it is reported or headquarters has compared the logs.
 An alert that is raised on the old value meanwhile names the lost time in `without`. Once the link is up, its record says `copies_lost`, and the value is unknown. The alert stands: the same disks would be left had the door stayed open, and then it is true.
 
-**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages` and `TestAFarmCountsAsPutBackOnlyIfEveryCopyWas`. The script that found it passes. `known/cases/disk_image_revives_a_switch.py` now has headquarters down, and is expected to fail.
+**Test.** `TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown`. `TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages` and `TestAFarmCountsAsPutBackOnlyIfEveryCopyWas`. `TestAGateIsUnsureAfterAllEdgesRestartUntilHeadquartersVouches` plays both worlds.
