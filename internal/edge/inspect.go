@@ -97,7 +97,11 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 	answers := map[string]inspection{}
 	for name := range statuses {
 		work.Go(func() {
-			if answer, err := e.inspect.Call(ctx, name, struct{}{}); err == nil {
+			answer, err := e.inspect.Call(ctx, name, struct{}{})
+			if errors.Is(err, context.DeadlineExceeded) && e.mesh.Reachable(name) {
+				answer.Health.Problems, err = []string{"It is in reach, but too busy to report in time, so its figures and rules are not counted."}, nil
+			}
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[name] = answer

@@ -136,6 +136,9 @@ func (h *HQ) explain(farm int) (records.Reason, string) {
 	if record.Clash != "" && record.Release < records.OldestPeer {
 		text.WriteString(" They wait there until it is upgraded.")
 	}
+	if record.Health.Unread > 0 {
+		fmt.Fprintf(&text, " It is up to %.0f s behind what its gateways are sending.", record.Health.UnreadFor.Seconds())
+	}
 	if backlog := record.Health.BacklogBytes; backlog >= 1e6 {
 		fmt.Fprintf(&text, " About %d MB are waiting for its link.", backlog/1e6)
 	}

@@ -115,6 +115,7 @@ func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 			blind += len(turbines)
 		}
 	}
+	gauge("ingest_lag_seconds", "How far a farm is behind what its gateways are sending, or 0 if under 5 s.", h.UnreadFor.Seconds())
 	gauge("unwatched_rule_turbines", "Pairs of a rule and a turbine that it is not watching now.", float64(blind))
 	if s.HQ != nil {
 		m.Counter("link_received_bytes_total", "Payload that this machine has had from a farm.", float64(f.ReceivedBytes), "farm", farm)
