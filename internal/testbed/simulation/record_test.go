@@ -284,22 +284,25 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		ends = []sample.Span{{From: span.From, To: sample.Time(samples[0].Time)}, {From: sample.Time(samples[len(samples)-1].Time), To: span.To}}
 	}
 	for _, end := range ends {
-		if end.Len() > margin && !listed.Meets(end) && !s.offsetLeaps(end) {
+		if end.Len() > margin && !listed.Meets(end) && !rec.leaps(s, end) {
 			a.failIn(rec, "promise 4, unlisted", "has nothing of %v from %s, and doesn't say so", s, a.relative(end))
 		}
 	}
 }
 
-// offsetLeaps reports whether a span lies between two samples that were taken in a row, and
-// that the Go client has dated with different offsets. Nothing is missing there.
-func (s *sensor) offsetLeaps(span sample.Span) bool {
+// leaps reports whether a span lies between two samples that were taken in a row, and
+// that the Go client has dated with different offsets, or whose clock's step the record notes. Nothing is missing there.
+func (rec *record) leaps(s *sensor, span sample.Span) bool {
 	i := s.through(span.From)
 	if s.gateway.protocol != batch || i == 0 || i == len(s.readings) {
 		return false
 	}
 	before, after := s.readings[i-1], s.readings[i]
 	inARow := before.kept() && after.kept() && after.boot == before.boot && after.seq == before.seq+1
-	return inARow && after.at >= span.To && after.at-after.stamp != before.at-before.stamp
+	isNoted := slices.ContainsFunc(rec.Timings, func(t api.Timing) bool {
+		return t.Timing == api.Stepped && t.Covers(s.Stream) && !spanOf(t.Span).Clip(span).Empty()
+	})
+	return inARow && after.at >= span.To && (isNoted || after.at-after.stamp != before.at-before.stamp)
 }
 
 // checkDerived wants each derived sample's causes, and the value that the samples kept give (promise 5).
