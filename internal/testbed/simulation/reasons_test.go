@@ -150,6 +150,9 @@ func (s *sensor) keptIn(m api.Missing, by sample.Time) *reading {
 func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) string {
 	g := s.gateway
 	if s.kind.OnChange {
+		if g.leapt().Covers(span) {
+			return ""
+		}
 		if g.wasInDoubt(span) {
 			return ""
 		}
@@ -186,6 +189,18 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 		return unless(dropped, "its gateway dropped nothing there")
 	}
 	return ""
+}
+
+// leapt returns the pauses that a step of its clock has left in a field gateway's periodic samples. A silence would leave the same.
+func (g *gateway) leapt() (spans sample.Spans) {
+	for _, s := range slices.Concat(g.kinds...) {
+		for i := 1; i < len(s.readings) && g.isDatedByFarm() && !s.kind.OnChange; i++ {
+			if last, x := s.readings[i-1], s.readings[i]; x.stamp-x.taken > last.stamp-last.taken {
+				spans = spans.Add(sample.Span{From: last.at, To: x.at})
+			}
+		}
+	}
+	return spans
 }
 
 // lacksAnEdge reports whether one of a farm's edges has stopped for good.
