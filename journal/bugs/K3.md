@@ -2,6 +2,15 @@
 
 **Found by** the authors' measurements, on a host that was short of processors.
 
-**Cause,** as far as is known. That build's test bed ended the run before the record's last revision, and has since been changed. The record said `not_arrived`, which is open, and not that the samples were lost.
+**A wrong guess** was that the test bed had ended the run too soon. The same seed, 118274422, passed at the small size.
 
-**What was tried.** The same seed, 118274422, was played again at the small size, on a host with several times more work than processors. It compared 4,543,574 saved samples with those sent, and had no violation. Another seed had none at full size. This seed has not been played again at full size, so the cause is likely and not proved.
+**Cause.** At full size it showed again. The whole farm's record took ten minutes to cross the link, and the pause between its revisions had doubled to 4 minutes.
+The blackout's gaps were still open, so its last piece did not end that pause. The snapshot had every sample for over two minutes while the record still said `not_arrived`.
+
+**Fix.** The pause is 15 s again once nothing is `not_arrived` (`hq/judge/pace.go`).
+
+That record also had 3,269 spans as `source_silent`, most of them some milliseconds at the blackout's start. By the code, those lay in pieces with no samples, which had no note of the blackout. They have one now.
+
+**Left.** The run was not played again with these fixes. Its checker was stopped after 15 minutes and 38 GB, with no verdict.
+
+**Tests.** `TestARecordSoonStopsSayingThatSamplesHaveNotArrived` and `TestAPieceWithNoSamplesStillSaysWhySomeSensorsAreSilent`.

@@ -6,7 +6,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
@@ -20,6 +19,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
+| [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
