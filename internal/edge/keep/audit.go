@@ -19,7 +19,20 @@ import (
 type audit struct {
 	begun bool    // The entries from before this process have been looked at.
 	open  []*held // By rising stamp.
-	lone  loneStrays
+	// unaudited is the entries for which open had no room. They count as strays.
+	unaudited []state.Late
+	lone      loneStrays
+}
+
+// mostOpen bounds the entries that wait for an audit. There is none while the farm has no leader, which can be for hours.
+const mostOpen = 200_000
+
+func (a *audit) add(h *held) {
+	a.open = append(a.open, h)
+	for len(a.open) > mostOpen && (a.open[0].safe || a.open[0].abandoned) {
+		a.unaudited, a.open[0] = AddLate(a.unaudited, a.open[0].asStray()), nil
+		a.open = a.open[1:]
+	}
 }
 
 // Audit returns the strays that have come to light, and how far the log has no others. That holds as long as
@@ -40,6 +53,7 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 	audited.Own = int64(k.log.Synced())
 	audited.All = k.audit.lone.holdBack(audited.Own)
 	strays = k.audit.lone.listAgain(strays, table.Member)
+	strays, k.audit.unaudited = append(strays, k.audit.unaudited...), nil
 	k.audit.open = slices.DeleteFunc(k.audit.open, func(h *held) bool {
 		own, before := h.origin.edge == k.Self, int64(h.stamp)-1
 		switch {

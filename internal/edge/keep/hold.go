@@ -150,7 +150,7 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 	}
 	k.enter(h)
 	k.repeats.add(h.content, stamp)
-	k.audit.open = append(k.audit.open, h)
+	k.audit.add(h)
 	return true
 }
 
