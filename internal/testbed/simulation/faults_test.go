@@ -97,6 +97,7 @@ func (r *run) strike(f *fault) (undo []func()) {
 		m.joins = true
 		r.shapeLink(g)
 		r.boot(m)
+		r.follow(m)
 	case linkDown, linkDeaf, linkMute, linkFade, linkLoss:
 		g.link = append(g.link, f)
 		r.shapeLink(g)
