@@ -181,6 +181,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		d.stirred = now
 		w.newest = slices.MaxFunc(append(d.sent[:len(d.sent):len(d.sent)], d.before), func(a, b Sent) int { return cmp.Compare(a.Last+a.Offset, b.Last+b.Offset) })
 	}
+	if d.stirred == 0 && d.hole.From < w.Reached()-Tolerance && SteppedLately(clocks, now) {
+		d.stirred = now // Only the logs can tell a resend from before the step.
+	}
 	look = d.stirred > d.dated
 	d.dated, d.isStale = now, false
 	switch {
@@ -195,6 +198,11 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	}
 	look, d.stirred = d.stirred != 0, 0
 	return settled, look
+}
+
+// SteppedLately reports whether a turbine's offsets have changed so lately that a late sample may be from either side of that.
+func SteppedLately(clocks []records.Clock, now sample.Time) bool {
+	return len(clocks) > 0 && now-clocks[len(clocks)-1].At < longestDoubt
 }
 
 // Settled returns the arrival up to which nothing is in doubt. There must be a doubt.

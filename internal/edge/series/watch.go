@@ -19,8 +19,6 @@ const (
 	noSensor records.SensorID = math.MaxUint32
 	// A change can show that one which came up to changesReverseWithin earlier was only delayed.
 	changesReverseWithin = 30 * sample.Second
-	// For steppedLately after a turbine's offsets have changed, a late change may be from either side of the step.
-	steppedLately = 5 * sample.Minute
 )
 
 // Wait says that a group's samples from some time on may yet be dated again.
@@ -194,7 +192,7 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 	if r.Time == last.Time && r.Offset == last.Offset {
 		return
 	}
-	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || len(clocks) > 0 && now-clocks[len(clocks)-1].At < steppedLately
+	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || dating.SteppedLately(clocks, now)
 	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && !dating.OnTime(arrived-r.Time, r.Offset) {
 		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, now)
 		w.hold(now, now+alertsWait)

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -80,22 +81,29 @@ func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Corr
 		shapes = slices.DeleteFunc(shapes, func(shape series.Shape) bool { return !own.Has(shape.Kind) })
 	}
 	terms := dating.Terms{Settled: l.since}
-	entries := l.gather(ctx, all, sample.Span{From: l.since - lookBefore, To: through})
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
+	entries := l.gather(ctx, all, sample.Span{From: l.since - lookBefore, To: through}, terms.Clocks)
 	// Many clocks may step at once, and other turbines' alerts must not wait behind them all.
 	l.Background.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, own, terms, sample.Now()) })
 	return c
 }
 
 // gather returns what arrived in a span, and what lies among its samples: their voids, and the originals of its resends.
-func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Span) []log.Entry {
+func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Span, clocks []records.Clock) []log.Entry {
 	const mostSpans = 16
 	query := log.Query{Turbine: l.turbine, Kinds: kinds, Span: arrived, Arrived: true}
 	entries := l.Keeper.Gather(ctx, query).Entries
 	var past sample.Spans
-	for i := range entries {
-		if e := &entries[i]; e.Form == log.Field && e.Flags&(log.Void|log.Carry) == 0 && e.Arrived > l.since && e.Span.From < arrived.From {
-			past = past.Add(sample.Span{From: e.Span.From - lookBefore, To: min(e.Span.To, arrived.From)})
+	shifts := lastSteps(clocks)
+	for _, e := range entries {
+		if e.Form != log.Field || e.Flags&(log.Void|log.Carry) != 0 || e.Arrived <= l.since {
+			continue
+		}
+		for _, shift := range shifts {
+			isLate := !dating.OnTime(e.Arrived, e.Span.From)
+			if e.Span.From+shift < arrived.From && isLate {
+				past = past.Add(sample.Span{From: e.Span.From + shift - lookBefore, To: min(e.Span.To+shift, arrived.From)})
+			}
 		}
 	}
 	for _, query.Span = range past[max(0, len(past)-mostSpans):] {
@@ -103,6 +111,19 @@ func (l *look) gather(ctx context.Context, kinds sample.Kinds, arrived sample.Sp
 		entries = append(entries, l.Keeper.Gather(ctx, query).Entries...)
 	}
 	return slices.DeleteFunc(entries, func(e log.Entry) bool { return e.Arrived > arrived.To && e.Flags&log.Void == 0 })
+}
+
+// lastSteps returns zero, and how far from a resend its original lies if one of a turbine's last clocks was set in between.
+func lastSteps(clocks []records.Clock) []sample.Time {
+	const most = 4
+	shifts := []sample.Time{0}
+	for i := max(0, len(clocks)-most); i < len(clocks); i++ {
+		if c := &clocks[i]; !c.ForAll() {
+			before := cmp.Or(records.LastClock(clocks[:i], c.Sensors[0], sample.Forever), &records.Clock{})
+			shifts = append(shifts, before.Offset-c.Offset)
+		}
+	}
+	return shifts
 }
 
 func (l *look) post(ctx context.Context, clocks []records.Clock) bool {

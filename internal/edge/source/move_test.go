@@ -17,22 +17,26 @@ import (
 func (f *farm) streamField(from, to, ahead sample.Time) {
 	for s := from; s < to; s++ {
 		f.runUntil(s + 1)
-		var offset sample.Time
-		f.Read(func(farm *state.State) {
-			if c := records.LastClock(farm.Clocks[1], records.SensorOf(nacelle.Kind, 0), f.at(s+ahead)); c != nil {
-				offset = c.Offset
-			}
-		})
-		var readings []series.Reading
-		for t := f.at(s) + edgetest.Period; t <= f.at(s+1); t += edgetest.Period {
-			readings = append(readings, series.Reading{Time: t + ahead*second, Offset: offset, Value: (t - f.t0).Seconds()})
-		}
-		f.keep("c", log.Entry{
-			Turbine: 1, Form: log.Field, Arrived: sample.Now(), Kinds: sample.KindsOf(nacelle.Kind),
-			Span: sample.Span{From: readings[0].Farm() - 1, To: readings[len(readings)-1].Farm()},
-			Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
-		})
+		f.sendField(s, ahead)
 	}
+}
+
+func (f *farm) sendField(s, ahead sample.Time) {
+	var offset sample.Time
+	f.Read(func(farm *state.State) {
+		if c := records.LastClock(farm.Clocks[1], records.SensorOf(nacelle.Kind, 0), f.at(s+ahead)); c != nil {
+			offset = c.Offset
+		}
+	})
+	var readings []series.Reading
+	for t := f.at(s) + edgetest.Period; t <= f.at(s+1); t += edgetest.Period {
+		readings = append(readings, series.Reading{Time: t + ahead*second, Offset: offset, Value: (t - f.t0).Seconds()})
+	}
+	f.keep("c", log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Kinds: sample.KindsOf(nacelle.Kind),
+		Span: sample.Span{From: readings[0].Farm() - 1, To: readings[len(readings)-1].Farm()},
+		Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
+	})
 }
 
 // wantTrueTimes checks that the farm has each sample up to some time once, where it was taken.
@@ -49,7 +53,7 @@ func (f *farm) wantTrueTimes(to sample.Time) {
 }
 
 func (f *farm) snapshotsWait() (waits bool) {
-	f.Read(func(farm *state.State) { waits = farm.AwaitsDates(1, f.span(0, 1000), sample.Now()) })
+	f.Read(func(farm *state.State) { waits = farm.AwaitsDates(nacelle, f.span(0, 1000), sample.Now()).Waits })
 	return waits
 }
 
@@ -102,5 +106,41 @@ func TestSnapshotsWaitForAMoveThatStopsHalfWay(t *testing.T) {
 		if f.snapshotsWait() {
 			t.Error("snapshots still wait")
 		}
+	})
+}
+
+// doubt has the ledger doubt a group's times from 20 s on, whose source had got to 72 s.
+func (f *farm) doubt(g sample.Group) {
+	f.stream(0, 40)
+	f.raise()
+	f.stream(40, 75)
+	u := state.Undated{Group: g, Hole: f.span(20, 21), Until: f.at(130), HeldUntil: f.at(130), Reached: f.at(72)}
+	f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+	if !f.snapshotsWait() {
+		f.t.Fatal("the ledger has no doubt")
+	}
+}
+
+func TestABatchGatewaysStreamsWaitForNoOthersClock(t *testing.T) {
+	story(t, func(f *farm) {
+		f.doubt(sample.Group{Turbine: 1, Kind: nacelle.Kind + 1})
+		f.wantPiece(f.span(10, 70), 0, f.span(10, 70))
+	})
+}
+
+func TestADoubtTakesBackNothingThatHeadquartersMayHave(t *testing.T) {
+	story(t, func(f *farm) {
+		f.doubt(nacelle)
+		f.wantNotYet(f.span(10, 70))
+	})
+}
+
+func TestAResendFromLongBeforeAStepBackCountsOnce(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 100, 0)
+		f.streamField(100, 190, -60)
+		f.sendField(98, 0)
+		f.streamField(190, 200, -60)
+		f.wantTrueTimes(198)
 	})
 }

@@ -36,6 +36,8 @@ type pullRequest struct {
 	Group   sample.Group
 	Span    sample.Span
 	Edition uint64
+	// OnlyBatched says that the turbine's field samples may be about to move.
+	OnlyBatched bool
 }
 
 type pullReply struct {
@@ -48,16 +50,19 @@ type pullReply struct {
 // The piece is of only the start of a span that has too many samples.
 func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
 	primary := s.primary(g)
-	var mayMove bool
-	s.Ledger.Read(func(farm *state.State) { mayMove = farm.AwaitsDates(g.Turbine, span, sample.Now()) })
+	var dates state.DatesWait
+	s.Ledger.Read(func(farm *state.State) { dates = farm.AwaitsDates(g, span, sample.Now()) })
 	if primary == "" {
 		return records.Piece{}, records.Mark{}, ErrNotYet
 	}
-	if mayMove { // Headquarters may have been told that the source is silent, and must not go on saying so.
+	reply, err := pullReply{}, ErrNotYet
+	if !dates.IsOwn {
+		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits})
+	}
+	if err != nil && dates.IsNew { // Headquarters may have been told that the source is silent, and must not go on saying so.
 		reply := s.notYetSent(g, span, edition)
 		return reply.Piece, reply.Mark, nil
 	}
-	reply, err := s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition})
 	if err == nil {
 		s.blameFarm(&reply.Piece)
 		s.annotate(&reply.Piece)
@@ -67,6 +72,9 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 }
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
+	if request.OnlyBatched && !s.isBatched(request.Group) {
+		return pullReply{}, ErrNotYet
+	}
 	part := s.readPart(request.Group, request.Span)
 	if part.Empty() {
 		return s.notYetSent(request.Group, request.Span, request.Edition), nil

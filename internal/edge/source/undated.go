@@ -167,6 +167,13 @@ func (s *Stages) endMoves(turbine int, placedAt uint64, before sample.Time) {
 	}
 }
 
+// isBatched reports whether a batch gateway sends a group. That measures its own clock.
+func (s *Stages) isBatched(g sample.Group) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.misdatedOf(g.Turbine).batched.Has(g.Kind)
+}
+
 // undated returns what the next report is to say.
 func (s *Stages) undated() (list []state.Undated) {
 	s.mu.Lock()

@@ -28,11 +28,23 @@ func (u *Undated) IsMove() bool { return u.HeldUntil == sample.Forever }
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
 
-// AwaitsDates reports whether a snapshot should wait before it takes a span of a turbine, whose samples may be about to move.
-func (s *State) AwaitsDates(turbine int, span sample.Span, now sample.Time) bool {
-	return slices.ContainsFunc(s.Undated, func(u Undated) bool {
-		return u.Group.Turbine == turbine && span.To > u.Hole.From && now < u.HeldUntil
-	})
+// DatesWait says whether a snapshot should wait before it takes a span, whose samples may be about to move.
+type DatesWait struct {
+	Waits bool
+	// IsOwn says that the group itself is in doubt. Else it is another of its turbine, which matters only to a field gateway's samples.
+	IsOwn bool
+	// IsNew says that the source had not sent all of the span before the doubt.
+	IsNew bool
+}
+
+// AwaitsDates returns that of a group's span.
+func (s *State) AwaitsDates(g sample.Group, span sample.Span, now sample.Time) (w DatesWait) {
+	for _, u := range s.Undated {
+		if u.Group.Turbine == g.Turbine && span.To > u.Hole.From && now < u.HeldUntil {
+			w = DatesWait{Waits: true, IsOwn: w.IsOwn || u.Group == g, IsNew: w.IsNew || span.To > u.Reached}
+		}
+	}
+	return w
 }
 
 func (a *applier) noteUndated(reported []Undated) {
