@@ -2,6 +2,7 @@ package field_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -23,13 +24,19 @@ func TestAClockThatIsAheadGetsAnOffsetAndLosesIt(t *testing.T) {
 							s.redate()
 						}
 					}
+					for _, p := range s.samples(oil) {
+						if math.Abs((p.Time-s.start).Seconds()-p.Value) > 0.001 && (quorum || s.timingOf(oil, p) == records.AsSent) {
+							s.Fatalf("the sample of %v s has the offset %v", p.Value, p.Offset)
+						}
+					}
 					s.farm.NoQuorum.Store(false)
 					s.steady(100*time.Millisecond, 0)
 					s.redate()
 					s.steady(100*time.Millisecond, 0)
 					s.expectTrueTimes(oil, 602)
 					s.expectTrueTimes(pressure, 600)
-					if clocks := s.farm.Clocks(1); len(clocks) > 4 {
+					// With no quorum, the ledger misses the two changes in between.
+					if clocks := s.farm.Clocks(1); len(clocks) != map[bool]int{true: 4, false: 2}[quorum] {
 						s.Errorf("the ledger has %+v", clocks)
 					}
 				})
