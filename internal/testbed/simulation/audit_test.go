@@ -129,8 +129,10 @@ func (a *audit) checkRecords(records []*record) {
 	}
 	for _, rec := range records {
 		a.checkReasons(rec)
+		a.checkUnsure(rec)
 		if rec.samples != nil {
 			a.checkRaw(rec)
+			a.checkOutdated(rec)
 			a.checkDerived(rec)
 			a.checkValue(rec)
 			a.checkRevisions(rec)

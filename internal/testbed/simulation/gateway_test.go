@@ -50,8 +50,10 @@ type habit struct {
 	most    int         // Samples in a message, which may split a moment. Zero is 1,000.
 	backlog order
 	quiet   bool // A Sparkplug node that has nothing to send sends no pings either.
-	roams   bool // Each message goes to the next edge.
-	untimed bool // It sends no times, by line protocol or JSON.
+	// forgetful doesn't report its switch again after a silence.
+	forgetful bool
+	roams     bool // Each message goes to the next edge.
+	untimed   bool // It sends no times, by line protocol or JSON.
 }
 
 func (h habit) String() string {

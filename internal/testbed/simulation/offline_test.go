@@ -107,8 +107,10 @@ func (g *gateway) restated(changes []oracle.Point, end sample.Time) (points []or
 			until = changes[i+1].Time
 		}
 		points = append(points, p)
-		for t := p.Time + second - p.Time%second; t < until && !stopped.Meets(sample.Span{From: p.Time, To: t}); t += second {
-			points = append(points, oracle.Point{Time: t, Value: p.Value})
+		for t := p.Time + second - p.Time%second; t < until; t += second {
+			if !stopped.Meets(sample.Span{From: p.Time, To: t}) || g.forgetful && !stopped.Meets(instant(t)) {
+				points = append(points, oracle.Point{Time: t, Value: p.Value})
+			}
 		}
 	}
 	return points

@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Promise 6: a value that may be out of date says so. And no other does, so a mark on everything fails.
+
+// checkUnsure wants a cause for each value that a record or its alert calls unsure.
+func (a *audit) checkUnsure(rec *record) {
+	marks := slices.Clone(rec.Unsure)
+	for _, skip := range rec.Alert.Without {
+		if skip.Unsure != "" {
+			marks = append(marks, api.Unsure{
+				Farm: rec.Alert.Farm, Turbine: skip.Turbine, Sensors: []api.Sensors{{Kind: skip.Kind, First: 1}},
+				Span: api.Span{After: skip.Through - 1, Through: skip.Through}, Since: skip.After, Reason: skip.Unsure,
+			})
+		}
+	}
+	for _, u := range marks {
+		for _, run := range u.Sensors {
+			s := a.sent.sensors[api.Stream{Farm: u.Farm, Key: api.Key{Turbine: u.Turbine, Kind: run.Kind, Sensor: run.First}}]
+			if s != nil && !a.mayBeUnsure(s, &u) {
+				a.failIn(rec, "promise 6, marked", "calls turbine %d's %s unsure as %s, since %s and from %s to %s, with no such cause", u.Turbine, s.kind.Name,
+					u.Reason, a.when(sample.Time(u.Since)), a.when(sample.Time(u.After)), a.when(sample.Time(u.Through)))
+			}
+		}
+	}
+}
+
+func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
+	g, since, span := s.gateway, sample.Time(u.Since), spanOf(u.Span)
+	reportedSince := slices.ContainsFunc(s.readings, func(x *reading) bool {
+		return x.acked != 0 && min(x.taken, x.at) > since+clockTolerance && max(x.acked, x.at) < span.To-clockTolerance
+	})
+	if g.protocol == batch || !s.kind.OnChange || reportedSince && !g.hasWrongClock() {
+		return false
+	}
+	switch records.Reason(u.Reason) {
+	case records.GatewayPaused:
+		return g.hasWrongClock() || g.hadPaused(since, span.From)
+	case records.OrderUnknown:
+		return s.mayHaveComeOutOfOrder()
+	case records.FarmRestarted:
+		return slices.ContainsFunc(a.faults, func(f fault) bool {
+			return f.farm == g.farm && a.origin+f.at <= span.To && a.origin+f.at+f.length >= since
+		})
+	}
+	return false
+}
+
+// hadPaused reports whether the farm lacked the gateway's periodic samples of just after one time, at another. An edge may see only one in each second.
+func (g *gateway) hadPaused(after, at sample.Time) bool {
+	pause, hasSigns := sample.Span{From: after + second + beat, To: after + 2*second}, false
+	for _, s := range slices.Concat(g.kinds...) {
+		hasSigns = hasSigns || !s.kind.OnChange
+		if !s.kind.OnChange && slices.ContainsFunc(s.in(pause), func(x *reading) bool { return x.acked != 0 && x.acked < at-clockTolerance }) {
+			return false
+		}
+	}
+	return hasSigns
+}
+
+// mayHaveComeOutOfOrder reports whether an edge may have read one of its changes after another value that is dated no earlier.
+func (s *sensor) mayHaveComeOutOfOrder() bool {
+	return slices.ContainsFunc(s.readings, func(x *reading) bool {
+		read := slices.Max(append([]sample.Time{x.lastSent, x.acked}, x.readOnWaking...))
+		return slices.ContainsFunc(s.readings, func(y *reading) bool {
+			return y.sent != 0 && y.sent <= read && y.value != x.value && (y.stamp >= x.stamp || y.at >= x.at)
+		})
+	})
+}
+
+// checkOutdated wants a mark on each restated value that has long been wrong. With no periodic samples, nothing could show that.
+func (a *audit) checkOutdated(rec *record) {
+	const unseen = 5 * second // A pause that is too short to count, and a clock's error.
+	for stream, samples := range rec.samples {
+		s := a.sent.sensors[stream]
+		if s == nil || !s.kind.OnChange || s.gateway.protocol == batch || len(s.gateway.kinds) == 1 {
+			continue
+		}
+		for _, x := range samples {
+			at := sample.Time(x.Time) - a.origin - sample.Time(stream.Turbine-1)*a.tapsApart
+			isNear := slices.ContainsFunc(a.taps, func(t tap) bool { return distance(t.at, at) < unseen })
+			isMarked := slices.ContainsFunc(rec.Unsure, func(u api.Unsure) bool { return u.Covers(stream) && spanOf(u.Span).Has(sample.Time(x.Time)) })
+			if float64(x.Value) != a.tapAt(at) && !isNear && !isMarked && !s.gateway.hasWrongClock() {
+				a.failIn(rec, "promise 6, outdated", "has turbine %d's switch as %v at %s with no mark, and it was %v", stream.Turbine, x.Value, a.when(sample.Time(x.Time)), a.tapAt(at))
+			}
+		}
+	}
+}
