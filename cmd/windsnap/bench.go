@@ -99,7 +99,7 @@ func (f *benchFlags) prepareHosts(cmd *cobra.Command, rec *record.Run) error {
 	if err != nil {
 		return err
 	}
-	if err := scenario.Prepare(rec, f.dir, fleet, time.Now().Add(f.startIn)); err != nil {
+	if err := scenario.Prepare(rec, f.dir, fleet, f.startIn); err != nil {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Prepared %s. The story begins at %s, and %s has the faults to inject.\n", f.dir, rec.Origin.Format(time.RFC3339), scenario.FaultsFile)

@@ -15,9 +15,9 @@ import (
 // FaultsFile, in a prepared folder, lists the faults that must be injected from outside.
 const FaultsFile = "faults.json"
 
-// Prepare writes the cluster for a story that begins at origin, on the hosts that a fleet
+// Prepare writes the cluster for a story that begins some time afterwards, on the hosts that a fleet
 // file names. The story sets the fleet's shape, and the file all else.
-func Prepare(rec *record.Run, dir string, fleet launch.Fleet, origin time.Time) error {
+func Prepare(rec *record.Run, dir string, fleet launch.Fleet, startIn time.Duration) error {
 	if len(fleet.Place) == 0 {
 		return errors.New("the fleet file places no node on a host")
 	}
@@ -25,6 +25,7 @@ func Prepare(rec *record.Run, dir string, fleet launch.Fleet, origin time.Time) 
 	if err != nil {
 		return err
 	}
+	origin := time.Now().Add(startIn) // On a busy disk, writing the nodes' folders takes long.
 	rec.Schedule(origin.Add(-time.Duration(story.Lead)), origin)
 	outside := []record.Fault{}
 	for _, f := range rec.Story.Faults {
