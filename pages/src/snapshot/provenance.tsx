@@ -78,7 +78,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dd>
               {flawed ? `${count(flawed)} of ${count(progress.streams, "stream")} lack samples, as listed at the top.` : `Passed. Sequence numbers rise by one in all ${count(progress.streams, "stream")}${p.unchecked ? " that were checked here" : ""}.`}
               {ownNumbers.length > 0 && ` Some streams of ${turbinesAmong(ownNumbers, a.farm)} came without numbers. Theirs are windsnap's, and hold only within this revision.`}
-              {!!p.checked_by_timing?.length && " They are checked only by timing: where times are irregular, a lost sample could hide."}
+              {!!p.checked_by_timing?.length && " Some streams are checked only by timing: where times are irregular, a lost sample could hide."}
             </dd>
             <dt>Cause check</dt>
             <dd>
