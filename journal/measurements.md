@@ -150,3 +150,19 @@ The docs quote the last full-size run of `peak-failure`, `chaos`, `rules`, `mid-
 | `mid-upload` | 90 turbines | 206 | b63ac68 | Shared | 3 of promise 7 | 2.40, 10.79 | 3.29, 3.60 | 11.1 | 1.15 | 383 | The load reached 185, and gateways were 3.9 s behind |
 | `alert-rate` | 90 turbines | 207 | b63ac68 | Own | 0 | 15.94, 19.73 | 0.22, 0.59 | 11.3 | 0.50 | 334 | The pictures' median was 1.55 s, and the link was full |
 | `wide-faults` | 30 turbines | 208 | b63ac68 | Own | 0 | 71.06, 71.06 | 0.05, 0.37 | 10.3 | 0.65 | 401 | 30 turbines a farm, for lack of disk |
+
+## What the fixes of 0.4.0 cost
+
+Build a8be2d11, with the new dating, values, presence and admission of backlogs, took turns with 0.3.0 (20b30393) on seeds 880101 to 880103.
+The three scenarios ran side by side on 10, 11 and 11 cores of a machine that ran nothing else. No run had a violation. The first run of 0.3.0 waited 68 s for its host's processors, and the others under 19 s.
+[earlier-figures.md](earlier-figures.md) has the tables of the releases before.
+
+| | 0.3.0 | a8be2d11 |
+|---|---|---|
+| `storm`: slowest picture, s | 1.05, 0.96, 0.90 | 0.97, 0.95, 0.96 |
+| `storm`: slowest alert, s | 0.18, 0.21, 0.15 | 0.21, 0.16, 0.31 |
+| `storm`: M samples a CPU-second | 0.87, 0.89, 0.95 | 0.93, 0.96, 0.92 |
+| `ingest`: the same | 4.9, 5.6, 5.9 | 5.7, 5.9, 5.7 |
+| `field influx`: the same | 0.59, 0.62, 0.69 | 0.66, 0.66, 0.67 |
+
+Every median lies inside 0.3.0's range, so these runs show no cost on steady traffic.
