@@ -48,10 +48,10 @@ func readIndex(t *testing.T) (bugs []bug) {
 }
 
 func TestEveryCaseIsAKnownIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../README.md"))), "\n## Known issues\n")
+	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../docs/known-issues.md"))), "\n## Known issues\n")
 	for _, b := range readIndex(t) {
 		if !strings.Contains(issues, "`"+b.id+"`") {
-			t.Errorf("the README's known issues lack %s", b.id)
+			t.Errorf("the known issues lack %s", b.id)
 		}
 		if _, err := os.Stat("../journal/bugs/" + b.id + ".md"); err != nil {
 			t.Error(err)
