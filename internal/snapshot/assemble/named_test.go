@@ -2,6 +2,7 @@ package assemble_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -117,5 +118,21 @@ func TestASensorIsNotSilentWithItsKindBeforeItIsAdded(t *testing.T) {
 	m := assembled(t, l.Scope, store{l.place: {piece}}).Missing
 	if len(m) != 2 || m[0].Reason != records.SourceSilent || m[0].Streams != 5 || m[1].Reason != records.NotInCatalogue || m[1].Key.Sensor != 6 {
 		t.Errorf("it lacks %q", describe(m))
+	}
+}
+
+// The clock is set back by a minute. A sample is lost there in one world, and in the other the offset is estimated 100 ms too high.
+func TestAPauseAtAClocksStepSaysThatNothingMayBeLost(t *testing.T) {
+	l := newLone(t, false)
+	rows := changed(withoutNumbers(regular(100*ms, l.Window)), 0, func(r *row) { r.time, r.offset = r.time+100*ms, sample.Minute })
+	first := rows[slices.IndexFunc(rows, func(r row) bool { return r.offset != 0 })].time
+	piece := l.piece(l.Window, without(rows, rel(10*second, 11*second)))
+	piece.Gaps = []records.Gap{{Span: sample.Span{From: first - 150*ms, To: first - 50*ms}, Reason: records.SourceSilent, Open: true}}
+	missing := assembled(t, l.Scope, store{l.place: {piece}}).Missing
+	isWrong := func(m assemble.Missing) bool {
+		return strings.Contains(m.Detail, "clock stepped") != (m.Span.To < first)
+	}
+	if len(missing) != 2 || slices.ContainsFunc(missing, isWrong) {
+		t.Errorf("it lacks %+v", missing)
 	}
 }
