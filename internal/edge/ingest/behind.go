@@ -4,10 +4,13 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
-	// A backlog that has had to wait for leastHold goes at the farm's pace, and not at its gateway's. That counts for heldFor.
+	// A backlog that has had to wait for leastHold goes at the farm's pace, and not at its gateway's. That counts for heldFor,
+	// and then for as long as it gains leastGain on the clock in each such time.
+	leastGain = 500 * sample.Millisecond
 	leastHold = 50 * time.Millisecond
 	heldFor   = 5 * time.Second
 )
@@ -17,7 +20,17 @@ type delay struct {
 	// unread has the turbines whose last samples were part of a backlog.
 	unread               mesh.Unread
 	waitingSince, heldAt time.Time
+	lag                  sample.Time // As it was at heldAt.
 }
+
+func (d *delay) lagNow() (lag sample.Time) {
+	for _, backlog := range d.unread {
+		lag = max(lag, sample.Now()-backlog.From)
+	}
+	return lag
+}
+
+func (d *delay) noteHeld() { d.heldAt, d.lag = time.Now(), d.lagNow() }
 
 func (d *delay) isHeld() bool {
 	return !d.waitingSince.IsZero() && time.Since(d.waitingSince) >= leastHold
@@ -28,7 +41,7 @@ func (p *Place) beginWait() { p.waitingSince, p.gate.waited[p] = time.Now(), tru
 
 func (p *Place) endWait() {
 	if p.isHeld() {
-		p.heldAt = time.Now()
+		p.noteHeld()
 	}
 	p.waitingSince = time.Time{}
 	if time.Since(p.heldAt) > heldFor {
@@ -58,6 +71,9 @@ func (g *Gate) Behind() mesh.Unread {
 	defer g.mu.Unlock()
 	behind := mesh.Unread{}
 	for p := range g.waited {
+		if p.lagNow() <= p.lag-leastGain {
+			p.noteHeld()
+		}
 		if !p.isHeld() && time.Since(p.heldAt) > heldFor {
 			if p.waitingSince.IsZero() {
 				delete(g.waited, p)
