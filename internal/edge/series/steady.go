@@ -26,7 +26,8 @@ type steady struct {
 	known sample.Span
 	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
 	others     func() *group
-	hadCaveats bool // In the last span that was read.
+	around     []log.Entry // Those entries.
+	hadCaveats bool        // In the last span that was read.
 }
 
 // progress is one sensor's first and last time in a chain, and its last step.
@@ -43,7 +44,7 @@ func chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (c
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 		return touches || heard && span.Has(e.Arrived)
 	})
-	current := steady{shape: shape, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
+	current := steady{shape: shape, around: entries, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
 	for _, e := range near {
 		before := current
 		if _, extends := current.add(e); !extends && !before.known.Empty() {

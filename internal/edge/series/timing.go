@@ -111,6 +111,10 @@ func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
 		s.hadCaveats = false
 		return nil
 	}
+	if late, ok := s.allLate(span); ok {
+		s.hadCaveats = true
+		return records.Caveats{late}
+	}
 	var g *group
 	if s.others != nil {
 		g = s.others()
@@ -121,4 +125,38 @@ func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
 	list := g.timings(span)
 	s.hadCaveats = len(list) > 0
 	return list
+}
+
+// allLate is timings for the middle of a backlog, where no sample has come on time that could speak for the others.
+// A farm that is behind has only those, and must not pay more for them than for live ones.
+func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
+	mayProve := func(e log.Entry) bool {
+		return e.Span.To > span.From-s.shape.margin() && e.Span.To >= e.Arrived-records.OnTime
+	}
+	if span.Empty() || slices.ContainsFunc(s.entries, mayProve) || slices.ContainsFunc(s.around, mayProve) {
+		return late, false
+	}
+	late = records.Caveat{Count: s.shape.Sensors, Span: span, Timing: records.Unverified, LeastLag: sample.Forever}
+	count := func(lag sample.Time) { late.LeastLag, late.Lag = min(late.LeastLag, lag), max(late.Lag, lag) }
+	atStart := make([]sample.Time, s.shape.Sensors) // The lag of each sensor's sample that holds there.
+	for i := range s.entries {
+		e := &s.entries[i]
+		if e.Span.From >= span.To || e.Span.To <= span.From-s.shape.margin() {
+			continue
+		}
+		for r := range readingsOf(e, s.shape.Kind) {
+			switch {
+			case r.Offset != 0:
+				return late, false
+			case r.Farm() <= span.From+1:
+				atStart[r.Sensor] = e.Arrived - r.Farm()
+			case r.Farm() <= span.To:
+				count(e.Arrived - r.Farm())
+			}
+		}
+	}
+	for _, lag := range atStart {
+		count(lag)
+	}
+	return late, late.LeastLag > 0
 }

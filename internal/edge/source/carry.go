@@ -92,7 +92,7 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 		return
 	}
 	// A change that lands behind the carry from now on is reported as late, which brings another carry.
-	at := max(c.frontier(now), c.carriedThrough)
+	at := max(s.furthestCarry(c, now), c.carriedThrough)
 	s.serve(c, at)
 	since, noted, under := c.carryFrom, c.othersNoted, s.setting()
 	if c.hasValues && !c.lateSigns.Empty() {

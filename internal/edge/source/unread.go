@@ -18,6 +18,14 @@ func (s *Stages) waitForUnread(c *channel, unread mesh.Unread) {
 	c.feed.WaitFor(from)
 }
 
+// furthestCarry keeps the carries of a channel that has no feed well behind what is unread. The caller holds s.mu.
+func (s *Stages) furthestCarry(c *channel, now sample.Time) sample.Time {
+	if c.feed != nil {
+		return c.frontier(now)
+	}
+	return min(c.frontier(now), s.Backlogs.Unread().From(c.group)-carryEvery)
+}
+
 // isLaneUnread goes by a lane's periodic kinds, since a gateway's signs of life also name the other lanes' switches.
 func (s *Stages) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
 	for kind := range s.table.LaneOf(g).Kinds.And(unread[g.Turbine].Kinds).All() {
