@@ -1,4 +1,4 @@
-# How CI went from 24 minutes to under ten
+# How CI went from 24 minutes to ten
 
 **The problem.** `.ci/run` took 24 minutes on 32 cores, so changes landed without it. It is about 9,000 processor seconds, which 32 cores could do in under five minutes.
 The rest was waiting: seven phases ran in a row, and the browser's files ran one at a time, in up to 848 s.
@@ -21,6 +21,25 @@ Tests in real time are not pinned. They find the free cores by themselves, and m
 Under 24 cores there are two lanes, of which the computing one has the lowest priority, and then the rest in turn.
 
 Go's suites still link their own copy of the program. That takes seconds from a warm cache, and keeps `go test ./...` free of settings.
+
+## Where the time goes now
+
+One run from a fresh clone, with empty caches of builds and tools, beside other work: 625 s. With warm caches and a load average of 400, another took 599 s. None has been timed on an idle machine, or a small one.
+
+| Step | Began, s | Wall, s | Processor, s |
+|---|---|---|---|
+| tools, bundle and build | 0 | 101 | 1,508 |
+| units | 101 | 109 | 476 |
+| releases | 101 | 137 | 286 |
+| browser | 101 | 171 | 221, beside Chromium's |
+| packages | 101 | 228 | 117 |
+| clusters, then known | 101 | 257 | 1,109 |
+| seeds, then replay | 101 | 331 | 1,084 |
+| simulation | 101 | 413 | 1,687 |
+| races | 101 | 523 | 2,823 |
+
+Lint stopped early in both, at a fault. Whole, it has taken 967 processor seconds.
+The race detector's step ends last. A share of `edge/flow` takes 362 s, and `web` 325 s. To go lower, deal out subtests too.
 
 ## A browser test that failed under load
 
