@@ -141,7 +141,7 @@ type Course struct {
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
 func date(pieces []piece, step sample.Time, terms Terms) Course {
 	chains := link(pieces, step)
-	c := Course{terms: terms, step: step, proved: dateLive(pieces, step, terms)}
+	c := Course{terms: terms, step: step, proved: dateLive(pieces, chains, step, terms)}
 	if len(pieces) > 0 {
 		c.latest = &pieces[len(pieces)-1]
 	}

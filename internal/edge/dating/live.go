@@ -55,6 +55,7 @@ func steadyFrom(beats []*piece) steadiness {
 
 // era is a sensor's latest live pieces that have had one lag and offset.
 type era struct {
+	chains []*chain
 	clocks []records.Clock
 	admin  records.Clock // The last word of one. Its offset takes the place of zero.
 	far    sample.Time
@@ -66,8 +67,9 @@ type era struct {
 }
 
 // dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
-func dateLive(pieces []piece, step sample.Time, terms Terms) (proved *piece) {
+func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece) {
 	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: farBack + 2*step, settled: true}
+	e.chains = chains
 	for i := range pieces {
 		p := &pieces[i]
 		p.live = p.settled
@@ -122,6 +124,8 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 		return Shared(e.clocks, lag), sureAfter, true
 	case (OnTime(lag, e.lag) || OnTime(lag, was)) && !putRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
+	case e.hasSecondRun(p, lag) && !e.goesBack(p, was):
+		return e.afresh(p, lag), liveAfter, true
 	case unbroken && was < 0 && OnTime(lag, 0):
 		return doubtful, sureAfter, true
 	case unbroken: // Its delay has changed.
@@ -140,6 +144,23 @@ func (e *era) goesBack(p *piece, offset sample.Time) bool {
 	before := e.last.chain
 	end := before.pieces[before.reach(e.last, len(before.pieces))-1].last + e.last.offset
 	return p.chain.pieces[0].first+offset < end-Tolerance
+}
+
+// hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.
+func (e *era) hasSecondRun(p *piece, lag sample.Time) bool {
+	if e.last == nil {
+		return false
+	}
+	var twice sample.Time
+	filled := sample.Span{From: -sample.Forever, To: e.last.chain.pieces.under(0).To} // Its start may have been left out.
+	for _, c := range e.chains {
+		first := c.pieces[0]
+		cameBetween := first.arrived > e.last.arrived && first.arrived <= p.arrived+liveAfter
+		if c.lastLive == nil && cameBetween && first.first+lag >= e.last.last+e.last.offset-Tolerance {
+			twice += c.pieces.under(0).Clip(filled).Len()
+		}
+	}
+	return twice > Tolerance
 }
 
 // afresh returns the offset of a live piece whose clock may have stepped.
@@ -163,7 +184,7 @@ func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 			lag -= delay // It is as late as it was before.
 		}
 		return Shared(e.clocks, lag)
-	case e.isFarBack(lag, base):
+	case e.isFarBack(lag, base), e.hasSecondRun(p, lag) && e.last.offset >= base:
 		return Shared(e.clocks, lag)
 	}
 	return base

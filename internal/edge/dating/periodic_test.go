@@ -137,6 +137,33 @@ func TestASecondRunDoesNotLeadIntoTheSettledFirst(t *testing.T) {
 	}
 }
 
+// In a shuffled backlog the first run may be joined to the second's later part. What is left over shows the step.
+func TestAStepBackIsFoundInAShuffledBacklog(t *testing.T) {
+	for seed := range uint64(30) {
+		samples := story(after100(0, -12), always(0), sample.Span{})
+		backlog := slices.Collect(slices.Chunk(slices.Clone(samples[950:1300]), 10))
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
+		for i, message := range backlog {
+			copy(samples[950+10*i:], arriving(message, 130*second+sample.Time(10+i)*ms))
+		}
+		Periodic(samples, period, nil, Terms{})
+		bad := slices.DeleteFunc(misdated(samples), func(s Sample) bool { return s.Stamp > epoch+95*second && s.Stamp <= epoch+100*second }) // Both runs have those.
+		if len(bad) > 0 {
+			t.Errorf("seed %d: %d misdated, from %+v", seed, len(bad), bad[0])
+		}
+	}
+}
+
+func TestAnEqualValueInASecondRunOfOneMessageIsKept(t *testing.T) {
+	samples := story(after100(0, -3), always(0), sample.Span{})
+	copy(samples[950:], arriving(samples[950:1050], 105*second+10*ms))
+	samples[1010].Says = samples[980].Says
+	Periodic(samples, period, nil, Terms{})
+	if samples[1010].Offset != samples[1011].Offset {
+		t.Errorf("got %+v", samples[1010])
+	}
+}
+
 func TestASecondSenderIsNoStepBack(t *testing.T) {
 	samples := story(always(0), always(20), sample.Span{})
 	for i := range samples {

@@ -69,11 +69,24 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		return s.Arrived != first.Arrived && !differs[s.Stamp] && (putRight || fresh.has(s) && !fresh.has(first))
 	}
 	originals, seen := map[int]int{}, map[saying]int{}
+	leadsOn := func(i int) bool {
+		return i+1 < len(samples) && samples[i].Arrived == samples[i+1].Arrived && followsOn(samples[i].Stamp+1, samples[i+1].Stamp, step)
+	}
+	isNewValue := func(s *Sample) bool {
+		_, repeats := seen[s.saying()]
+		return !repeats && values[s.Stamp] != s.Says && differs[s.Stamp]
+	}
+	inSecondRun := false
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
+			inSecondRun = false
 			continue
 		}
-		if first, repeats := seen[s.saying()]; repeats && !isOfAnotherRun(&s, &samples[first]) {
+		first, repeats := seen[s.saying()]
+		// One message may hold both runs. A sample is of the same as those beside it.
+		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
+		inSecondRun = repeats && carriesOn || isNewValue(&s)
+		if repeats && !carriesOn && !isOfAnotherRun(&s, &samples[first]) {
 			originals[i] = first
 		} else {
 			seen[s.saying()] = i

@@ -251,8 +251,10 @@ func (d *doubt) isOver(c *Course) bool {
 		return true // They were resends.
 	}
 	// One flush may hold both sides of a step, in either order.
+	isLater := !OnTime(head[len(head)-1].lag(), head.offset()) && (c.proved == nil || c.proved.settled)
 	mayFollowStep := func(r run) bool {
-		return !r.under(0).Has(d.before.Last) && slices.ContainsFunc(r, func(p *piece) bool { return last.Arrived-p.arrived < steadyWithin })
+		justCame := slices.ContainsFunc(r, func(p *piece) bool { return last.Arrived-p.arrived < steadyWithin })
+		return !r[0].settled && r.under(0).To != d.before.Last && (justCame || isLater)
 	}
 	if !slices.Contains(head, c.latest) || slices.ContainsFunc(c.runs[:len(c.runs)-1], mayFollowStep) {
 		return false

@@ -83,6 +83,7 @@ func TestOnlyWhatMayMoveAwaitsLiveSamples(t *testing.T) {
 		"a whole backlog":                      {0, []sent{at(0, 20, 70), at(20, 40, 71)}, false},
 		"a backlog with a jump":                {0, []sent{at(30, 35, 70), at(35, 40, 71), at(40, 45, 72), at(45, 50, 73), at(50, 55, 74)}, true},
 		"a step back in a flush, newest first": {0, []sent{at(-11, -7, 5), at(0, 1, 5)}, true},
+		"a step back as long as a flush":       {0, []sent{at(0, 0.3, 5), at(-4.7, 0.2, 5), at(0.3, 5, 10)}, true},
 		"a short jump":                         {0, []sent{at(0, 1, 70), at(3.2, 10, 70)}, true},
 		"one that passes through time":         {0, []sent{at(30, 60, 70), at(60, 70, 71), at(70, 73, 72)}, true},
 		"one that stalls":                      {0, []sent{at(30, 35, 70), at(35, 36, 80), at(36, 45, 81)}, true},
