@@ -31,7 +31,9 @@ type Watch struct {
 	Period sample.Time
 	newest Sent           // By farm time.
 	pauses [2]sample.Time // The last between its stamps, or zero.
-	doubt  *doubt
+	// promptest has had the least lag of late. The newest may be only the start of a flush.
+	promptest struct{ lag, arrived sample.Time }
+	doubt     *doubt
 }
 
 type doubt struct {
@@ -97,7 +99,13 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	}
 	if w.doubt == nil {
 		if isFirst && OnTime(s.lag(), s.Offset) || follows && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
+			if s.lag() <= w.promptest.lag || s.Arrived-w.promptest.arrived > sureAfter {
+				w.promptest.lag, w.promptest.arrived = s.lag(), s.Arrived
+			}
 			return
+		}
+		if w.promptest.arrived != 0 {
+			before.Arrived, w.promptest.arrived = min(before.Arrived, before.Last+w.promptest.lag), 0
 		}
 		start := s.First + s.Offset - 1
 		w.doubt = &doubt{before: before, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}

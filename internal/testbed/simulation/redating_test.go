@@ -200,3 +200,12 @@ func TestNewRuleOnAClockThatIsAnHourSlow(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 40*second)
 	play(t, s, nil, oneAlertNear(40*second))
 }
+
+// The second run's next flush follows on from the first run too, and the first's last samples came just as late.
+func TestClockStepsBackByTheLengthOfAFlush(t *testing.T) {
+	s := loneTurbine(mqttJSON, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.befall(0, sim.Clock, 35*second+300*milli, 0, -5)
+	s.trip(rawLimit, 1, 1, 45*second)
+	play(t, s, nil, oneAlertNear(45*second))
+}
