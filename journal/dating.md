@@ -65,10 +65,13 @@ A look reads 20 s before the first sample in doubt, and 12 minutes of arrivals a
 - **Letting a new piece lead into a settled one.** A look cuts the first run off, and the second run fitted its loose end.
 - **Comparing a late entry only with earlier arrivals.** A sample that was moved back passed for a resend of its voided first copy, and its alert was missed.
 - **Looking back to a sensor's last sample before the doubt.** That can be a day ago. Its earlier offset now comes from the ledger.
+- **Seeing a step back only in a chain that begins too early.** The first run's end can join the second's middle, and all then looks like a delay. The stamps that are left over now count too.
+- **Measuring a change of lag from the last message.** That may be only the start of a flush.
+- **Telling headquarters `not_arrived` of all that is in doubt.** A complete record turned partial for a few seconds.
 
 ## What stays
 
-- In a shuffled backlog, messages from both sides of a step back can have the very same stamps. Nothing tells them apart, and they may be swapped.
+- In a shuffled backlog, messages from both sides of a step back can have the very same stamps. Nothing tells them apart, and they may be swapped ([clock-8](bugs/clock-8.md)).
 - A shuffled backlog can still seem live by chance: 1 of 3,616 fast gateways. Its samples were 4 s late, and `estimated`.
 - A gateway with only changes shows no pace, so its slow clock is never corrected. Its changes are `unverified`.
 - Without a quorum nothing moves. It is done when the quorum returns.

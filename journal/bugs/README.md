@@ -11,6 +11,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
+| [time-4](time-4.md) | a new rule misses a fault on a clock that is a little slow | Open |
+| [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
+| [seed-71000283](seed-71000283.md) | a switch's alert ends early when its fast clock is put right in an outage | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
@@ -404,3 +407,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [tools-9](tools-9.md) | after a ledger is begun again, a switch has a value that was changed on the lost disks | Mended |
 | [value-1](value-1.md) | a dead OPC UA server gave a complete record of flat lines | Mended |
 | [value-2](value-2.md) | changes that an OPC UA queue had dropped passed as complete | Mended |
+| [clock-9](clock-9.md) | samples that were moved back to their first times were never judged | Mended |
