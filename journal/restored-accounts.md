@@ -11,8 +11,8 @@ A token that was revoked after a backup worked again after the restore, at headq
 | **Mark them unconfirmed, and let farms only take away** | Chosen |
 
 HQ refuses an unconfirmed account, and farms accept it. Before a farm with a later list gets a configuration, HQ removes each unconfirmed account that the list lacks, or has with another secret. So no farm revives what it knew to have ended, and its gateways go on.
-Once every farm has been compared, and one had a later list, the rest are confirmed. Otherwise an admin does it. A farm that has just the backup's list confirms nothing: it looks the same if its link was down at the revocation.
+Only an admin confirms the rest.
 
 The first design overlooked two things. The set-up token's hash is a file beside the archive, so losing its revocation revived it, and it is also the admin's way in. Revoking it now deletes the file. And join codes came back with their uses, so a restore ends them all.
 
-A revocation that reached no farm is still lost, if an earlier change since the backup did reach one.
+It also let farms confirm, once all had been compared and one had a later list than the backup. But a later list need not be the last. An independent test made one change, stopped the farm, and then revoked a token, removed a person, changed a password and demoted an admin. After the restore all were admins again. Confirming only if that farm was connected until the old HQ ended would need the time of that end, which no backup has. So that was deleted, and every restore costs one command.

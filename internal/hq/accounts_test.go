@@ -63,26 +63,35 @@ func (r *rig) revokeAndRestore() (configs []*records.Config) {
 func TestARestoreRevivesNoRevokedToken(t *testing.T) {
 	inBubble(t, 1, 2, func(r *rig) {
 		configs := r.revokeAndRestore()
-		for i, want := range []string{"", "kept"} {
-			f, ran := r.farm(i+1), configs[i+1]
+		for i, ran := range configs[1:] {
+			f := r.farm(i + 1)
 			f.running(ran)
 			had, got := must.Get(access.Decode(ran.Access)), must.Get(access.Decode(f.awaitDown("the configuration", isConfig).Config.Access))
 			if len(got.Accounts) != len(had.Accounts) {
 				r.Errorf("farm %d had %+v, and gets %+v", i+1, had.Accounts, got.Accounts)
 			}
-			r.admits(fmt.Sprint("after farm ", i+1), want)
+			r.admits(fmt.Sprint("after farm ", i+1), "")
 		}
+		state := must.Get(access.Decode(r.any().Config().Access))
+		state.Confirm()
+		r.edit(model.Edit{Access: state.Encode()})
+		r.admits("once an admin has confirmed the rest", "kept")
 	})
 }
 
-func TestAFarmThatKnowsNoMoreThanTheBackupConfirmsNothing(t *testing.T) {
-	inBubble(t, 1, 1, func(r *rig) {
-		r.farm(1).running(r.revokeAndRestore()[0])
-		r.admits("after the farm", "")
-		if said := r.problems(); !strings.Contains(said, "windsnap users confirm") {
-			r.Errorf("health says %q", said)
-		}
-	})
+// The farm's link failed before the first revocation, or between the two.
+func TestAFarmThatMissedARevocationConfirmsNothing(t *testing.T) {
+	for heard := range 2 {
+		t.Run(fmt.Sprint(heard), func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				r.farm(1).running(r.revokeAndRestore()[heard])
+				r.admits("after the farm", "")
+				if said := r.problems(); !strings.Contains(said, "windsnap users confirm") {
+					r.Errorf("health says %q", said)
+				}
+			})
+		})
+	}
 }
 
 func TestAFarmThatCannotSayWhomItAdmitsKeepsItsOwnAccounts(t *testing.T) {

@@ -11,8 +11,6 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/access"
-	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // noticeRestore renumbers if the archive has been restored since a machine last looked.
@@ -50,18 +48,4 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *res
 func (h *HQ) restoredLately() bool {
 	v := h.view()
 	return v != nil && v.lineage.Lately(sample.Now())
-}
-
-// confirmAccounts makes a backup's accounts work again, once the farms' later lists have shown which have ended.
-func (h *HQ) confirmAccounts(ctx context.Context) error {
-	v := h.view()
-	if v == nil || !v.lineage.Lately(sample.Now()) || !v.lineage.FarmsConfirm(v.config, v.farms) {
-		return nil
-	}
-	state, err := access.Decode(v.config.Access)
-	if err != nil || state.Unconfirmed() == nil {
-		return err
-	}
-	state.Confirm()
-	return h.Edit(ctx, model.Edit{Base: v.config.Version, Access: state.Encode()})
 }

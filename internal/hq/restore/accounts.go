@@ -14,7 +14,7 @@ import (
 )
 
 // A backup lacks the revocations that came after it. So headquarters refuses its accounts until
-// somebody who knows better has confirmed them: an admin, or the farms, if they had a later list.
+// an admin has confirmed them. A farm's later list only takes away, since it may not be the last.
 
 // recitesAccess is the first release whose farms say whom they let in.
 const recitesAccess = 4
@@ -65,18 +65,6 @@ func NarrowAccess(b *archive.Batch, config *records.Config, farm, release int, s
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
 	return "", nil
-}
-
-// FarmsConfirm reports whether every farm has been compared since the restore, and one had a later list than the backup.
-func (l Lineage) FarmsConfirm(config *records.Config, farms map[int]*index.Farm) (confirm bool) {
-	for _, known := range config.Catalog.Farms {
-		farm := farms[known.ID]
-		if farm == nil || farm.Compared != l.Floor {
-			return false
-		}
-		confirm = confirm || farm.Lost != 0 && farm.LostAt >= l.At && farm.Release >= recitesAccess
-	}
-	return confirm
 }
 
 // unconfirmed tells, in plain words, of the accounts that wait.
