@@ -3,7 +3,6 @@ package hq_test
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -34,9 +33,7 @@ func (r *rig) admits(when, want string) {
 	time.Sleep(10 * time.Second)
 	var got []string
 	for _, token := range []string{"kept", "early", "late"} {
-		request, answer := httptest.NewRequest(http.MethodGet, api.Prefix+"/tokens", nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+token)
-		if r.any().Handler().ServeHTTP(answer, request); answer.Code == http.StatusOK {
+		if r.any().get(token, api.Prefix+"/tokens").Code == http.StatusOK {
 			got = append(got, token)
 		}
 	}

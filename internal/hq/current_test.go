@@ -13,11 +13,13 @@ import (
 )
 
 // status asks a machine with a token that nobody has, so 401 says that it trusts its own list.
-func (m *machine) status(path string) int {
+func (m *machine) status(path string) int { return m.get("unknown", path).Code }
+
+func (m *machine) get(token, path string) *httptest.ResponseRecorder {
 	answer, req := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
-	req.Header.Set("Authorization", "Bearer unknown")
+	req.Header.Set("Authorization", "Bearer "+token)
 	m.Handler().ServeHTTP(answer, req)
-	return answer.Code
+	return answer
 }
 
 func TestAMachineThatFallsBehindRefusesUntilItHasCaughtUp(t *testing.T) {

@@ -59,6 +59,7 @@ var operations = []operation{
 	{id: "clear", route: "POST /alerts/clear", summary: "Clear alerts by hand", takes: api.Action{}, gives: api.Done{}, body: `{"snapshot":"s1"}`},
 	{id: "reviewAlerts", route: "PATCH /alerts/review", summary: "Give alerts a verdict, note or hold", where: atHQ, takes: api.AlertsReview{}, gives: api.Done{}, body: `{"alerts":["$alert"],"hold":true}`},
 	{id: "showAlert", route: "GET /alerts/{alert}", summary: "One alert", gives: api.Alert{}, path: "/alerts/$alert"},
+	{id: "alertCatalog", route: "GET /alerts/{alert}/catalog", summary: "The catalogue of an alert's record", gives: api.Catalog{}, path: "/alerts/$alert/catalog"},
 	{id: "feed", route: "GET /feed", summary: "Changes to alerts as they happen. Each event's data is a Batch", query: filters + "cursor", media: "text/event-stream"},
 	{id: "shelve", route: "POST /shelves", summary: "Shelve alerts", takes: api.Shelf{}, gives: api.Shelf{}, body: `{"farm":1,"turbine":1,"reason":"service","until":"$tomorrow"}`},
 	{id: "listShelves", route: "GET /shelves", summary: "The shelves", gives: []api.Shelf{}},

@@ -55,6 +55,7 @@ func (s *Server) routes() []Route {
 
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.Stream(s.alerts.ListAlerts)},
 		s.v1("GET /alerts/{alert}", api.Viewer, s.alerts.ShowAlert),
+		s.v1("GET /alerts/{alert}/catalog", api.Viewer, s.Costly(s.alerts.ShowCatalog)),
 		s.v1("POST /alerts/ack", api.Operator, s.alerts.Acknowledge),
 		s.v1("POST /alerts/clear", api.Operator, s.alerts.Clear),
 		{"GET " + api.Prefix + "/feed", api.Viewer, s.Stream(s.alerts.Feed)},

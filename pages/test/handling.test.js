@@ -168,7 +168,7 @@ for (const reason of ["sequence_gap", "source_silent"]) test(`600 gaps in a stre
       reason, detail: `The sensor's sequence numbers jump from ${3 * i} to ${3 * i + 3}.`,
     }));
   });
-  await amend(/\/catalog\?/, (catalog) => catalog.farms[0].turbines.forEach((turbine) => (turbine.hz = 300)));
+  await amend(/\/alerts\/\w+\/catalog/, (catalog) => catalog.farms[0].turbines.forEach((turbine) => (turbine.hz = 300)));
   await page.goto(`${site.hq}/alerts/${hot.id}`);
   await see(/Gearbox oil temp arrives at \d+ Hz, declared 300\./);
   await page.locator(".reason summary", { hasText: "600 gaps" }).click();

@@ -89,8 +89,8 @@ export function placesOf(p: Picture): Place[] {
   return p.models.flatMap((m) => m.turbines.map((turbine) => ({ farm: m.farm, turbine }))).sort((a, b) => a.farm - b.farm || a.turbine - b.turbine);
 }
 
-/** Asks for the catalogue as it was when the alert was raised or, for a snapshot by hand, as it is. */
-export const catalogPath = ({ alert }: Picture): string => `/catalog${alert.by_hand ? "" : query({ rule: alert.rule, rule_version: alert.rule_version })}`;
+/** Asks for the catalogue as it was when the alert was raised, or the snapshot was asked for. */
+export const catalogPath = ({ alert }: Picture): string => `/alerts/${alert.id}/catalog`;
 
 /** What a picture's times are counted from. */
 export const zeroName = (p: Picture): string => (p.alert.by_hand ? "chosen time" : "alert");
