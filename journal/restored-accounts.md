@@ -16,3 +16,5 @@ Only an admin confirms the rest.
 The first design overlooked two things. The set-up token's hash is a file beside the archive, so losing its revocation revived it, and it is also the admin's way in. Revoking it now deletes the file. And join codes came back with their uses, so a restore ends them all.
 
 It also let farms confirm, once all had been compared and one had a later list than the backup. But a later list need not be the last. An independent test made one change, stopped the farm, and then revoked a token, removed a person, changed a password and demoted an admin. After the restore all were admins again. Confirming only if that farm was connected until the old HQ ended would need the time of that end, which no backup has. So that was deleted, and every restore costs one command.
+
+A disk image is still open. HQ could doubt its accounts as soon as a farm turns out to be ahead. But that is only the farm's word, so any one edge could then lock everybody out of HQ, and delete every account with an empty list. HQ should first sign each list, so that a farm can prove that it has a later one.

@@ -8,8 +8,10 @@
 
 **Fix.** On the link, an alert carries a sum of its rule's name, text and sensors. If HQ's version has another, HQ asks the farm for the rule, as for [tools-10](tools-10.md). Until the answer, the alert has no rule's name.
 
+The snapshot page still asked for its catalogue by the rule's numbers. It now asks by the alert.
+
 **Not taken.** A new HQ could take its ids from the clock, as a restored one does, which would give every new fleet nine-digit ids. A digest of the whole rule would differ wherever an earlier release had dropped a field.
 
-**Left.** A farm on 0.3.0 sends no sum. A search by the rule's number finds the alerts of both rules.
+**Left.** A farm on 0.3.0 sends no sum, which is the expected failure `manual-5`. A search by the rule's number finds the alerts of both rules.
 
-**Test.** `TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers`, in `internal/hq`.
+**Tests.** `TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers` and `TestAnAlertHasItsOwnCatalogueThoughAnotherRuleHasItsNumbers`, in `internal/hq`.

@@ -13,6 +13,6 @@
 That left a record which fell due before the farm had answered: it said complete of what headquarters had. Such a revision is now marked, stays open, and lists each group as `not_checked`.
 The span is empty, since no sample is known to be missing, and all that headquarters has is served.
 
-**Left.** The earlier snapshot is revised only when a new one covers its time.
+**Limit.** The earlier snapshot is revised only when a new one covers its time, and keeps its state until then. The README's limits say so.
 
 **Tests.** `TestAnOldTimeIsCheckedAgainstTheLogs`, `TestWhatHeadquartersHoldsOfADoubtedTimeIsCheckedFirst`, `TestAnOldTimeByHandWaitsForTheFarmsCheck` and `TestAnOldTimeByHandIsPartialUntilTheFarmHasCheckedIt`.
