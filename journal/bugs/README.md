@@ -18,6 +18,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
+| [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended in part |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
@@ -31,7 +32,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
-| [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Mended in part |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |
