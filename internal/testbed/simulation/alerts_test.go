@@ -185,13 +185,10 @@ func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert)
 		}
 	}
 	for _, e := range want {
-		// A slow clock can date an episode's start before its rule. Its alert may then come when the clock is put right.
-		if e.Time <= a.origin {
-			for _, s := range a.inputs(o.Rule, e.Key) {
-				for _, leap := range s.gateway.leapt().Clip(sample.Span{From: e.Time, To: e.Until}) {
-					e.latest, e.Value = max(e.latest, leap.To+o.Leeway(e.Severity)), math.NaN()
-				}
-			}
+		// A slow clock can date an episode's start before its rule. Its alert may then come after the clock is put right.
+		leapt := func(s *sensor) bool { return s.gateway.leapt().Meets(sample.Span{From: e.Time, To: e.Until}) }
+		if e.Time <= a.origin && slices.ContainsFunc(a.inputs(o.Rule, e.Key), leapt) {
+			e.latest, e.Value = e.Until, math.NaN()
 		}
 		i := slices.IndexFunc(byKey[e.Key], func(x *api.Alert) bool {
 			return e.earliest <= sample.Time(x.Time) && sample.Time(x.Time) <= e.latest && severityOf(*x) == e.Severity && !paired[x]

@@ -120,6 +120,8 @@ func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 		return ""
 	case !marked:
 		return "unmarked: it is dated over 2 s from its true time"
+	case x.sensor.hasOnlyChanges() && at < x.taken && max(x.sent, x.acked)-x.stamp > clockTolerance:
+		return "" // A clock that was put right gives the same late change as one that is still fast, behind a longer delay.
 	case at < min(x.stamp, x.taken) || x.acked != 0 && at > x.acked+fromTheFuture:
 		return "shifted: it is moved away from its true time"
 	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second:
@@ -131,8 +133,11 @@ func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 // passesForRight reports whether a change was held up for just as long as its clock is fast, on a gateway
 // with no periodic samples. That is the input of a right clock that is heard in time, which may have no mark.
 func (x *reading) passesForRight() bool {
-	return x.sensor.kind.OnChange && len(x.sensor.gateway.kinds) == 1 && distance(x.sent, x.stamp) <= clockTolerance
+	return x.sensor.hasOnlyChanges() && x.sent-clockTolerance <= x.stamp && x.stamp <= max(x.sent, x.acked)+clockTolerance
 }
+
+// hasOnlyChanges reports whether its gateway sends no periodic samples.
+func (s *sensor) hasOnlyChanges() bool { return s.kind.OnChange && len(s.gateway.kinds) == 1 }
 
 // leastLateness is the shortest time that a sample from a reading's clock took to be acknowledged, of those that came before it
 // or just after it. By that much, nothing proves the clock fast: a delay that shrinks later looks like a clock that drifts.
