@@ -12,9 +12,8 @@
 It is known again when the gateway reports it elsewhere, or at its next packet if the edge was only away. We did not log the will and play it, since a frozen edge's connections often live on.
 A goodbye cancels that ([again-11](again-11.md)).
 
-**A close that the network delays** came after the next connection's report, and outranked it. A connection's first report of its will's sensors is now logged with its client, in the notice that names a QoS 2 message, which readers skip.
-A client has one connection at a time, so if the logs have such a report from a later one, the will is dated just before it (`field/willtime.go`).
-That can put a will off by 0.5 s while an edge hangs, and misses a report that is only on edges which are away, that an earlier release took, or that came under another client id. Dating every will at its connection's last packet would have shown a quiet gateway offline from long before it was.
+**A close that the network delays** came after the next connection's report, and outranked it. A connection's first report of its will's sensors is now logged with its client.
+A client has one connection at a time, so while that later one lasts, the old will is left out (`lastvalue/will.go`). Dating every will at its connection's last packet would have shown a quiet gateway offline from long before it was.
 
 **A regression** (retry-1, found by an independent test of this fix). At first any report with the gateway's token counted, so a will was put before what a second connection had reported, and never held. Asking for a will on that connection too was still a guess ([relive-5](relive-5.md)).
 

@@ -6,7 +6,7 @@
 
 **Cause.** Two changes with the same lag were taken for a slow clock, and the will was dated by that.
 
-**Fix.** No lag is measured. A will has the farm's time of its connection's end, unless the same client has already reported on a later connection (`ingest/field/willtime.go`).
+**Fix.** No lag is measured. A will has the farm's time of its connection's end, unless the same client has already reported on a later connection (`lastvalue/will.go`).
 
 **Cost.** keep-3 is open again.
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -45,9 +46,9 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
-	case records.FarmRestarted:
+	case records.FarmRestarted: // A power cut may take the last second with it.
 		return slices.ContainsFunc(a.faults, func(f fault) bool {
-			return f.farm == g.farm && a.origin+f.at <= span.To && a.origin+f.at+f.length >= since
+			return f.farm == g.farm && a.origin+f.at <= span.To+second && a.origin+f.at+f.length >= since
 		})
 	}
 	return false
@@ -75,20 +76,22 @@ func (s *sensor) mayHaveComeOutOfOrder() bool {
 	})
 }
 
-// checkOutdated wants a mark on each restated value that has long been wrong. With no periodic samples, nothing could show that.
+// checkOutdated wants a mark on each value that has long been wrong. With no periodic samples, nothing could show that.
 func (a *audit) checkOutdated(rec *record) {
 	const unseen = 5 * second // A pause that is too short to count, and a clock's error.
 	for stream, samples := range rec.samples {
 		s := a.sent.sensors[stream]
-		if s == nil || !s.kind.OnChange || s.gateway.protocol == batch || len(s.gateway.kinds) == 1 {
+		if s == nil || !s.kind.OnChange || s.gateway.protocol == batch || len(s.gateway.kinds) == 1 || s.gateway.hasWrongClock() {
 			continue
 		}
-		for _, x := range samples {
-			at := sample.Time(x.Time) - a.origin - sample.Time(stream.Turbine-1)*a.tapsApart
-			isNear := slices.ContainsFunc(a.taps, func(t tap) bool { return distance(t.at, at) < unseen })
-			isMarked := slices.ContainsFunc(rec.Unsure, func(u api.Unsure) bool { return u.Covers(stream) && spanOf(u.Span).Has(sample.Time(x.Time)) })
-			if float64(x.Value) != a.tapAt(at) && !isNear && !isMarked && !s.gateway.hasWrongClock() {
-				a.failIn(rec, "promise 6, outdated", "has turbine %d's switch as %v at %s with no mark, and it was %v", stream.Turbine, x.Value, a.when(sample.Time(x.Time)), a.tapAt(at))
+		unknown, whole := rec.listed(stream), window(rec.Alert)
+		for t := whole.From + second; t <= whole.To; t += second {
+			n := sort.Search(len(samples), func(i int) bool { return sample.Time(samples[i].Time) > t })
+			at := t - a.origin - sample.Time(stream.Turbine-1)*a.tapsApart
+			isNear := slices.ContainsFunc(a.taps, func(change tap) bool { return distance(change.at, at) < unseen })
+			isMarked := unknown.Meets(instant(t)) || slices.ContainsFunc(rec.Unsure, func(u api.Unsure) bool { return u.Covers(stream) && spanOf(u.Span).Has(t) })
+			if n > 0 && float64(samples[n-1].Value) != a.tapAt(at) && !isNear && !isMarked {
+				a.failIn(rec, "promise 6, outdated", "has turbine %d's switch as %v at %s with no mark, and it was %v", stream.Turbine, samples[n-1].Value, a.when(t), a.tapAt(at))
 			}
 		}
 	}
