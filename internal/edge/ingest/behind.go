@@ -21,6 +21,9 @@ type delay struct {
 	unread               mesh.Unread
 	waitingSince, heldAt time.Time
 	lag                  sample.Time // As it was at heldAt.
+	// paced says that its last wait began before pacedUntil, which each wait puts off.
+	paced      bool
+	pacedUntil time.Time
 }
 
 func (d *delay) lagNow() (lag sample.Time) {
@@ -40,13 +43,27 @@ func (d *delay) isHeld() bool {
 func (p *Place) beginWait() { p.waitingSince, p.gate.waited[p] = time.Now(), true }
 
 func (p *Place) endWait() {
+	p.paced = p.waitingSince.Before(p.pacedUntil)
 	if p.isHeld() {
 		p.noteHeld()
+		earned := max(0, p.pacedUntil.Sub(p.waitingSince)) + 3*time.Since(p.waitingSince)
+		p.pacedUntil = time.Now().Add(min(earned, 2*heldFor))
 	}
 	p.waitingSince = time.Time{}
 	if time.Since(p.heldAt) > heldFor {
 		delete(p.gate.waited, p)
 	}
+}
+
+// IsPaced reports whether the connection has lately spent over a quarter of its time waiting for the farm.
+// A gateway that only seems late, by a slow clock, does not.
+func (p *Place) IsPaced() bool {
+	if p == nil {
+		return false
+	}
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	return p.paced && time.Now().Before(p.pacedUntil)
 }
 
 // hold runs some other wait that is the farm's doing.

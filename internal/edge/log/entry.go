@@ -52,7 +52,9 @@ type Entry struct {
 	Form    Form
 	Flags   Flags
 	// Copied says that this log was given it afterwards, and so may lack what came beside it.
-	Copied  bool
+	Copied bool
+	// Paced says that its gateway was being read at the farm's pace, so its arrival shows nothing of when it was sent.
+	Paced   bool
 	Arrived sample.Time // By the clock of the edge that took it.
 	// Span holds the farm time of every sample in Data.
 	Span sample.Span
@@ -118,7 +120,7 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before + 16 × timing u8, copied u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
@@ -133,6 +135,9 @@ func (e *Entry) Append(dst []byte) []byte {
 	var before, copied byte
 	if e.Copied {
 		copied = 1
+	}
+	if e.Paced {
+		copied |= 2
 	}
 	for code, reason := range beforeCodes {
 		if reason == e.Before {
@@ -176,7 +181,8 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Flags:   Flags(encoded[45]),
 		Before:  beforeCodes[encoded[46]&15],
 		Timing:  timingCodes[encoded[46]>>4],
-		Copied:  encoded[47] != 0,
+		Copied:  encoded[47]&1 != 0,
+		Paced:   encoded[47]&2 != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],
 	}, encoded[end:], nil

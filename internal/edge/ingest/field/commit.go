@@ -65,9 +65,10 @@ func (w *Write) ProblemAt(place int) (Problem, bool) {
 func (w *Write) Start(ctx context.Context) (wait func() error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, commitPatience, errNotKept)
 	entries, afterwards := w.prepare(ctx)
-	kept := make(chan struct{}, len(entries))
+	kept, paced := make(chan struct{}, len(entries)), w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
+		entries[i].Paced = paced
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
 	w.place.Leave(entries...)

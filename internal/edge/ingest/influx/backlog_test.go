@@ -53,6 +53,9 @@ func TestBacklogsWaitTheirTurnAndAreServedWhateverTheirGatewaysPatience(t *testi
 			if t.Logf("%v: %+v, %v of it acknowledged", patience, tally, useful); tally.Queued > time.Second || useful < length*3/4 {
 				t.Errorf("with a patience of %v, up to %v of work waited, and %v in %v was acknowledged", patience, tally.Queued, useful, length)
 			}
+			if patience > length && tally.Paced < tally.Entries-3*gateways {
+				t.Errorf("%d of %d entries say that the farm set their pace", tally.Paced, tally.Entries)
+			}
 			sending.Wait()
 		})
 	}

@@ -28,7 +28,7 @@ type Busy struct {
 
 // Tally is what some processors have been given.
 type Tally struct {
-	Entries int
+	Entries, Paced int
 	// Work is the time that those take. Queued is the most that was waiting at once, and LiveWait the most in front of a live entry.
 	Work, Queued, LiveWait time.Duration
 }
@@ -60,6 +60,9 @@ func (b *Busy) add(e *log.Entry, kept func()) error {
 	wait, work := max(0, time.Until(b.until)), b.perEntry+b.perByte*time.Duration(len(e.Data))
 	b.until = time.Now().Add(wait + work)
 	b.tally.Entries++
+	if e.Paced {
+		b.tally.Paced++
+	}
 	b.tally.Work += work
 	b.tally.Queued = max(b.tally.Queued, wait+work)
 	if e.Span.To > sample.Now()-sample.Second {
