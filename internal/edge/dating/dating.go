@@ -91,6 +91,7 @@ type piece struct {
 	first, last, arrived sample.Time
 	offset               sample.Time // It is given if the piece is settled, and else worked out.
 	settled              bool
+	paced                bool // The farm decided when it came.
 
 	live  bool // Its offset is its own, and not its chain's or borrowed.
 	chain *chain

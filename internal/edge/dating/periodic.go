@@ -14,6 +14,8 @@ type Sample struct {
 	Offset sample.Time
 	// Says stands for its value and quality. It serves only to tell a resend.
 	Says uint64
+	// Paced says that the farm was reading its gateway more slowly than that could send.
+	Paced bool
 }
 
 func (s *Sample) lag() sample.Time  { return s.Arrived - s.Stamp }
@@ -70,7 +72,7 @@ func cut(samples []Sample, step, settled sample.Time, counts func(int) bool) (pi
 			continue
 		}
 		if p == nil || s.Arrived != p.arrived || !followsOn(p.last, s.Stamp, step) || s.Stamp-p.last > step*3/2 || p.settled && s.Offset != p.offset {
-			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled})
+			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled, paced: s.Paced})
 			p = &pieces[len(pieces)-1]
 		}
 		if p.settled {

@@ -15,6 +15,7 @@ const longestDoubt, mostPieces = 10 * sample.Minute, 1024
 type Sent struct {
 	First, Last, Arrived, Offset sample.Time
 	Says                         uint64 // Of the last.
+	Paced                        bool
 }
 
 func (s *Sent) lag() sample.Time { return s.Arrived - s.Last }
@@ -151,6 +152,7 @@ func (s *Sent) absorb(next Sent, step sample.Time) bool {
 		return false
 	}
 	lag := min(s.lag(), next.lag())
+	s.Paced = s.Paced || next.Paced
 	if next.Last > s.Last {
 		s.Last, s.Says = next.Last, next.Says
 	}
@@ -237,7 +239,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), offset: b.Offset, settled: true})
 	}
 	for _, s := range d.sent {
-		p := piece{first: s.First, last: s.Last, arrived: s.Arrived}
+		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, paced: s.Paced}
 		if len(pieces) > 0 && s.Offset == d.before.Offset && s.First <= d.before.Last && s.Last > d.before.Last && OnTime(s.lag(), d.before.lag()) {
 			p.first = d.before.Last // It begins with a resend.
 		}

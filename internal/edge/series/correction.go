@@ -113,7 +113,9 @@ func (c *corrector) read(shape Shape) *stamped {
 	for _, e := range s.entries {
 		sender := c.senders[e.ID]
 		for r := range readingsOf(e, shape.Kind) {
-			s.add(r, e.Arrived, sender)
+			if s.add(r, e.Arrived, sender) {
+				s.samples[r.Sensor][len(s.samples[r.Sensor])-1].Paced = e.Paced
+			}
 		}
 	}
 	return s

@@ -98,7 +98,7 @@ func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 	default:
 		for kind, section := range e.FieldSections {
 			if kind == w.shape.Kind {
-				w.addSamples(w.sensors, section, e.Arrived, now)
+				w.addSamples(w.sensors, section, e, now)
 			}
 		}
 	}
@@ -119,7 +119,7 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
 		case !shape.OnChange:
 			w.sensors[kind].Sensor, w.sensors[kind].Period = records.SensorOf(kind, 0), shape.Period
-			w.addSamples(w.sensors[kind:kind+1], section, e.Arrived, now)
+			w.addSamples(w.sensors[kind:kind+1], section, e, now)
 		case e.Flags&log.Changes != 0:
 			for in := openBody(log.SectionBody(section)); in.next(); {
 				w.addChange(kind, &in.Reading, e.Arrived, clocks, now)
@@ -129,7 +129,7 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 }
 
 // addSamples gives each of some sensors, from the first on, its samples of a section.
-func (w *Watch) addSamples(sensors []dating.Watch, section []byte, arrived, now sample.Time) {
+func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
 	var of *dating.Watch
 	var sent dating.Sent
 	for in := openBody(log.SectionBody(section)); in.next() && int(in.Sensor) < len(sensors); {
@@ -139,7 +139,8 @@ func (w *Watch) addSamples(sensors []dating.Watch, section []byte, arrived, now 
 			sent.Last, sent.Says = in.Time, in.says()
 		default:
 			w.addSent(of, sent, now)
-			of, sent = &sensors[in.Sensor], in.sent(arrived)
+			of, sent = &sensors[in.Sensor], in.sent(e.Arrived)
+			sent.Paced = e.Paced
 		}
 	}
 	w.addSent(of, sent, now)
@@ -158,7 +159,7 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 
 func (w *Watch) addSigns(e *log.Entry, clocks []records.Clock, now sample.Time) {
 	for r := range readingsOf(e, w.shape.Kind) {
-		sign := dating.Sent{First: e.Span.From + 1, Last: e.Span.To, Arrived: e.Arrived}
+		sign := dating.Sent{First: e.Span.From + 1, Last: e.Span.To, Arrived: e.Arrived, Paced: e.Paced}
 		switch {
 		case r.Mode == Alive && r.Value != 0: // A heartbeat, or one source's share of the entry.
 		case r.Mode == Alive && w.gateway(r.Gateway).sendsChanges:
