@@ -55,6 +55,16 @@ func (p *Place) endWait() {
 	}
 }
 
+// HasBacklog reports whether the connection's last samples of some turbine were part of one.
+func (p *Place) HasBacklog() bool {
+	if p == nil {
+		return false
+	}
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	return len(p.unread) > 0
+}
+
 // IsPaced reports whether the connection has lately spent over a quarter of its time waiting for the farm.
 // A gateway that only seems late, by a slow clock, does not.
 func (p *Place) IsPaced() bool {

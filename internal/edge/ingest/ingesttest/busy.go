@@ -29,6 +29,7 @@ type Busy struct {
 // Tally is what some processors have been given.
 type Tally struct {
 	Entries, Paced int
+	Through        sample.Time // The latest end of their periodic samples.
 	// Work is the time that those take. Queued is the most that was waiting at once, and LiveWait the most in front of a live entry.
 	Work, Queued, LiveWait time.Duration
 }
@@ -60,6 +61,9 @@ func (b *Busy) add(e *log.Entry, kept func()) error {
 	wait, work := max(0, time.Until(b.until)), b.perEntry+b.perByte*time.Duration(len(e.Data))
 	b.until = time.Now().Add(wait + work)
 	b.tally.Entries++
+	if e.Flags == 0 {
+		b.tally.Through = max(b.tally.Through, e.Span.To)
+	}
 	if e.Paced {
 		b.tally.Paced++
 	}

@@ -1,39 +1,110 @@
 package mqtt
 
 import (
+	"context"
+	"crypto/tls"
 	"fmt"
+	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
 )
+
+// sendBacklog publishes messages of 500 old samples at QoS 0, and returns the last one's time.
+func (c client5) sendBacklog(messages int) sample.Time {
+	at := time.Now().Add(-2 * time.Minute).UnixMilli()
+	for range messages {
+		var payload []byte
+		for i := range 500 {
+			at++
+			payload = fmt.Appendf(payload, "{\"time\":%d,\"power\":%d.1}\n", at, i)
+		}
+		if _, err := c.Publish(c.Context(), &paho.Publish{Topic: "windsnap/1", Payload: payload}); err != nil {
+			c.Error(err)
+		}
+	}
+	return sample.Time(at) * sample.Millisecond
+}
+
+// slowSink takes a moment over each entry, as a busy machine would.
+type slowSink struct{ field.Sink }
+
+func (s slowSink) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {
+	time.Sleep(50 * time.Millisecond)
+	return s.Sink.Add(ctx, gateway, e, kept)
+}
+
+// strictListener's connections fail a read after their deadline even if they have data, as real sockets do.
+type strictListener struct{ net.Listener }
+
+func (l strictListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &strictConn{Conn: conn}, err
+}
+
+type strictConn struct {
+	net.Conn
+	deadline atomic.Pointer[time.Time]
+}
+
+func (c *strictConn) SetReadDeadline(t time.Time) error {
+	c.deadline.Store(&t)
+	return c.Conn.SetReadDeadline(t)
+}
+
+func (c *strictConn) Read(p []byte) (int, error) {
+	if t := c.deadline.Load(); t != nil && !t.IsZero() && time.Now().After(*t) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Read(p)
+}
+
+func TestATakeoverLosesNoBacklogThatLayUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy := ingesttest.NewBusy(t, 0, 0)
+		port := newFarm(t).ServeField(busy.Serving(func(ctx context.Context, l net.Listener, config *tls.Config, in *field.Inputs) {
+			in.Sink = slowSink{in.Sink}
+			Serve(ctx, strictListener{l}, config, in)
+		}))
+		connectAgain := func() client5 {
+			c := client5{TB: t, Client: paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connect(t, port))})}
+			_, err := c.Connect(t.Context(), &paho.Connect{ClientID: "one", CleanStart: true, Password: []byte(ingesttest.Token), PasswordFlag: true})
+			must(t, err)
+			t.Cleanup(func() { _ = c.Disconnect(&paho.Disconnect{}) })
+			return c
+		}
+		last := connectAgain().sendBacklog(100)
+		connectAgain()
+		time.Sleep(5 * time.Second)
+		if got := busy.Tally().Through; got != last {
+			t.Errorf("the last %v s of the backlog are lost", (last - got).Seconds())
+		}
+	})
+}
 
 // At QoS 0, as on Sparkplug, nothing but the edge's reading holds a gateway back.
 func TestBacklogsThatWaitForNoAnswerLeaveRoomForLiveMessages(t *testing.T) {
-	const gateways, messages, samples = 6, 200, 500
+	const gateways = 6
 	synctest.Test(t, func(t *testing.T) {
 		busy := ingesttest.NewBusy(t, 0, 2*time.Microsecond)
 		port := newFarm(t).ServeField(busy.Serving(Serve))
-		live, old := connect5(t, port, errorsTopic), time.Now().Add(-2*time.Minute).UnixMilli()
+		live := connect5(t, port, errorsTopic)
 		var sending sync.WaitGroup
 		defer sending.Wait()
 		for range gateways {
 			c := connect5(t, port, errorsTopic)
-			sending.Go(func() {
-				for message := range int64(messages) {
-					var payload []byte
-					for i := range int64(samples) {
-						payload = fmt.Appendf(payload, "{\"time\":%d,\"power\":%d.1}\n", old+message*samples+i, i)
-					}
-					if _, err := c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1", Payload: payload}); err != nil {
-						t.Error(err)
-					}
-				}
-			})
+			sending.Go(func() { c.sendBacklog(200) })
 		}
 		saidBehind := false
 		for range 100 {

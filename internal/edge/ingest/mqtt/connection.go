@@ -28,6 +28,8 @@ const (
 	answerBytes = 256
 	// lastWords is how long a connection that is taken over is still read, for what its client sent before it left.
 	lastWords = 100 * time.Millisecond
+	// The gate may have left much of a backlog unread. That is read until it pauses for backlogPause, for up to longestHandOver.
+	backlogPause, longestHandOver = time.Second, time.Minute
 	// quietAfter is how often a Sparkplug connection that brings nothing is checked for births that are needed.
 	quietAfter = 250 * time.Millisecond
 )
@@ -43,13 +45,13 @@ type connection struct {
 	commits chan commit
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
-	// inUse ends at a takeover. What is left to read then waits for no turn, since it has only lastWords.
+	// inUse ends at a takeover. What is left to read then waits for no turn, since the next connection waits for it.
 	inUse  context.Context
 	endUse context.CancelFunc
 	handed chan struct{} // Closed once the last commit has begun.
 
-	mu    sync.Mutex
-	endBy time.Time // Set by a takeover.
+	mu             sync.Mutex
+	takenAt, endBy time.Time // Set by a takeover.
 }
 
 // group is packets that share a commit.
@@ -144,6 +146,9 @@ func (c *connection) read() error {
 func (c *connection) setReadDeadline() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.endBy.IsZero() && time.Since(c.takenAt) < longestHandOver && c.place.HasBacklog() {
+		c.endBy = time.Now().Add(backlogPause)
+	}
 	deadline := c.endBy
 	if deadline.IsZero() && c.hello.keepAlive > 0 {
 		deadline = time.Now().Add(time.Duration(c.hello.keepAlive) * 1500 * time.Millisecond)
@@ -160,7 +165,7 @@ func (c *connection) takenOver() bool {
 // takeOver ends the connection, and returns once its last commit has begun.
 func (c *connection) takeOver() {
 	c.mu.Lock()
-	c.endBy = time.Now().Add(lastWords)
+	c.takenAt, c.endBy = time.Now(), time.Now().Add(lastWords)
 	c.mu.Unlock()
 	c.setReadDeadline()
 	c.endUse()
