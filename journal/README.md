@@ -95,3 +95,4 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
+| [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |

@@ -1,0 +1,12 @@
+# backlog-3: a backlog that the farm paced passed for a slow clock
+
+**Found by** an independent test of the [gate](../backlogs.md), before any release had that.
+
+**It showed** when 180 field gateways with right clocks sent 25-minute-old backlogs to three edges on one core. 52 alerts stood 25 minutes from their true times.
+
+**Cause.** A backlog whose share is about the clock's own pace keeps one lag, as a live source does.
+
+**Fix.** An entry says if its connection has spent over a quarter of its time waiting for the farm. One that is also over ten minutes late is never taken for live. The same run then had no wrong alert.
+A slow clock that is first seen while the farm paces it is placed once that ends.
+
+**Test.** `TestABacklogThatTheFarmReadsAtTheClocksPaceIsNoSlowClock` in `internal/edge/dating`.
