@@ -78,7 +78,7 @@ Neither changed its view, and both said that they were behind within 10 s. At ab
 
 `windsnap bench backlog --small --seed 8801` had no violation: the outage's alerts showed in 1.8 s, and the gateways caught up in 2.9 s.
 At full size, with seed 8802 and far more work on the machine than it had cores, no edge left the view or passed 2.3 GiB, and all records ended complete.
-But most turbines took about 105 s to catch up, and the slowest about 160 s. An alert was up to 156 s late. The goal is 11 s. 0.3.0 has not played it.
+But most turbines took about 105 s to catch up, and the slowest about 160 s. An alert was up to 156 s late. The goal is 11 s. The run had 101 violations: 96 late alerts, and five of [backlog-5](bugs/backlog-5.md). 0.3.0 has not played it.
 
 The gate also made two faults of its own: [backlog-3](bugs/backlog-3.md) and [backlog-4](bugs/backlog-4.md).
 

@@ -7,6 +7,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Open |
+| [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
