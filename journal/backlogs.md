@@ -42,6 +42,7 @@ In virtual time, with processors of a fixed pace, 20 of 30 Go clients send a bac
 Sixty line protocol clients that give up after a second had 21% of the capacity acknowledged without the gate, and 99% with it. For that a new connection goes to the front: in order of asking, each would get its turn just as it left.
 
 The first gate never held a live batch. The test above 100% showed the hole at once: a gateway that waits for no answer stays live at its edge, while the queue to its holder grows. So a connection whose answers are 2 s late counts as behind too.
+One run in 15 then showed all gateways bringing their last 2 s at once, so one that is being held now counts as live only within 0.5 s.
 
 ## Being behind must not cost more
 

@@ -48,6 +48,7 @@ func (p *Place) endWait() {
 		p.noteHeld()
 		earned := max(0, p.pacedUntil.Sub(p.waitingSince)) + 3*time.Since(p.waitingSince)
 		p.pacedUntil = time.Now().Add(min(earned, 2*heldFor))
+		p.heldUntil.Store(p.pacedUntil.UnixNano())
 	}
 	p.waitingSince = time.Time{}
 	if time.Since(p.heldAt) > heldFor {

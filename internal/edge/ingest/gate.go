@@ -17,6 +17,8 @@ import (
 const (
 	// An entry whose samples are all older than backlogAge is part of a backlog. So is one whose connection has waited that long for an answer.
 	backlogAge = 2 * sample.Second
+	// A connection that is being held is live again only at caughtUpAge. Else all would bring their last 2 s at once.
+	caughtUpAge = 500 * sample.Millisecond
 	// entryCost is counted for each entry besides its bytes, so that whatever is bounded in bytes is bounded in entries too.
 	entryCost = 512
 	// helpingCost is how much of all backlogs is let in at once, for each processor.
@@ -104,6 +106,7 @@ type Place struct {
 	turn chan struct{}
 	// unanswered is when its oldest message came that is not yet on two disks, or zero.
 	unanswered atomic.Int64
+	heldUntil  atomic.Int64 // It is pacedUntil, for use without the lock.
 
 	// The gate's mutex guards the rest.
 	owed         int // Since its last turn.
@@ -144,8 +147,9 @@ func (p *Place) isLive(end sample.Time) bool {
 	if p == nil {
 		return true
 	}
-	since := sample.Time(p.unanswered.Load())
-	return min(end, cmp.Or(since, end)) > sample.Now()-backlogAge
+	now, since := sample.Now(), sample.Time(p.unanswered.Load())
+	isCatchingUp := now < sample.Time(p.heldUntil.Load()) && end <= now-caughtUpAge
+	return !isCatchingUp && min(end, cmp.Or(since, end)) > now-backlogAge
 }
 
 // Enter returns when the connection may read a message into entries, or with an error if ctx ends first.
