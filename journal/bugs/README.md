@@ -15,6 +15,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [time-4](time-4.md) | a new rule misses a fault on a clock that is a little slow | Open |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
 | [seed-71000283](seed-71000283.md) | a switch's alert ends early when its fast clock is put right in an outage | Open |
+| [seed-71004249](seed-71004249.md) | a rule that a switch gates misses an alert, on a gateway with a wrong clock | Open |
+| [time-5](time-5.md) | a fast clock behind an equal delay passes for a right one | Open |
+| [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
@@ -344,6 +347,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [story-6](story-6.md) | a refill on a slow path delays alerts by over a second | Mended |
 | [thousands](thousands.md) | the editor offered `2 kW` for `2k` | Mended |
 | [time-3](time-3.md) | a slow clock put a complete record's streams 40 s apart, with no mark | Mended |
+| [time-7](time-7.md) | a complete record lacked what a reboot had lost, if it set the clock back | Mended |
 | [tools-4](tools-4.md) | undoing an import brings back a switch's old value | Mended |
 | [tools-5](tools-5.md) | an alert that was raised with no quorum stayed active with no id, if a new ledger lacked its rule's version | Mended |
 | [tools-6](tools-6.md) | a new ledger took a saved record's derived samples away | Mended |
