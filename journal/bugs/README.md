@@ -34,6 +34,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
+| [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended in part |
 | [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended in part |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
@@ -251,7 +252,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [load-1](load-1.md) | sealing a storm stalled unrelated alerts | Mended |
 | [load-2](load-2.md) | a storm of comparisons had no records at 5 minutes, and then partial ones | Mended |
 | [backlog-1](backlog-1.md) | a farm never caught up after all its gateways were cut off | Mended |
-| [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
 | [load-3](load-3.md) | a farm stayed down after a short lack of processor time | Mended |
 | [load-4](load-4.md) | an edge that took over delayed its own turbines' alerts | Mended |
 | [load-6](load-6.md) | with several gateways a turbine, a failed edge's load landed on one neighbour | Mended |
