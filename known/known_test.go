@@ -48,7 +48,7 @@ func readIndex(t *testing.T) (bugs []bug) {
 }
 
 func TestEveryCaseIsAKnownIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../docs/known-issues.md"))), "\n## Known issues\n")
+	issues := string(must.Get(os.ReadFile("../docs/known-issues.md")))
 	for _, b := range readIndex(t) {
 		if !strings.Contains(issues, "`"+b.id+"`") {
 			t.Errorf("the known issues lack %s", b.id)
