@@ -221,11 +221,11 @@ func (l *lane) write(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
+func (m *Mesh) serve(ctx context.Context, listener net.Listener, bringsReplies bool) {
 	mtls.Serve(ctx, listener, func(conn net.Conn) {
 		name, in := mtls.Peer(conn).Name, bufio.NewReaderSize(conn, 512)
 		var header [frameHeader]byte
-		for {
+		for first := true; ; first = false {
 			if _, err := io.ReadFull(in, header[:]); err != nil {
 				return
 			}
@@ -240,6 +240,9 @@ func (m *Mesh) serve(ctx context.Context, listener net.Listener) {
 				return
 			}
 			p.missed.Store(0)
+			if first && bringsReplies {
+				p.failCalls() // The peer may have dropped their replies with its last connection, and nothing else shows that.
+			}
 		}
 	})
 }

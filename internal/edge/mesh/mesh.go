@@ -155,7 +155,7 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 	defer m.work.Wait()
 	for _, service := range services {
 		listener := m.net.Listen(service)
-		m.work.Go(func() { m.serve(ctx, listener) })
+		m.work.Go(func() { m.serve(ctx, listener, service == services[1]) })
 	}
 	beats := chans.Every(ctx, Beat)
 	last := time.Now()
