@@ -165,4 +165,14 @@ The three scenarios ran side by side on 10, 11 and 11 cores of a machine that ra
 | `ingest`: the same | 4.9, 5.6, 5.9 | 5.7, 5.9, 5.7 |
 | `field influx`: the same | 0.59, 0.62, 0.69 | 0.66, 0.66, 0.67 |
 
-Every median lies inside 0.3.0's range, so these runs show no cost on steady traffic.
+Every median there lies inside 0.3.0's range. Build 77020f4b then took turns on seeds 880201 to 880203, with `single` on 12 cores beside `alert-rate` on 20, and no violation.
+Its first run waited 130 s for the host, and the others under 27 s.
+
+| | 0.3.0 | 77020f4b |
+|---|---|---|
+| `single`: pictures' p99, s | 0.42, 0.42, 0.42 | 0.42, 0.43, 0.43 |
+| `single`: M samples a CPU-second | 1.23, 1.27, 1.26 | 1.16, 1.18, 1.09 |
+| `alert-rate`: pictures' p99, s | 25.3, 17.3, 19.6 | 24.4, 17.5, 17.5 |
+| `alert-rate`: M samples a CPU-second | 0.54, 0.58, 0.56 | 0.51, 0.54, 0.49 |
+
+So in these two an edge takes about 9% more processor time, by the medians. It has not been profiled.

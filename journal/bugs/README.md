@@ -8,6 +8,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
+| [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
+| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
+| [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Open |
+| [loose-checks](loose-checks.md) | the simulation excuses more on wrong clocks than the promises do | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
