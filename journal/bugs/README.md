@@ -421,3 +421,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [value-1](value-1.md) | a dead OPC UA server gave a complete record of flat lines | Mended |
 | [value-2](value-2.md) | changes that an OPC UA queue had dropped passed as complete | Mended |
 | [clock-9](clock-9.md) | samples that were moved back to their first times were never judged | Mended |
+| [seed-211396](seed-211396.md) | a call whose reply was dropped made an alert seconds late | Mended |
