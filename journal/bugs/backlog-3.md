@@ -11,5 +11,5 @@ A slow clock that is first seen while the farm paces it is placed once that ends
 
 **Test.** `TestABacklogThatTheFarmReadsAtTheClocksPaceIsNoSlowClock` in `internal/edge/dating`.
 
-**Left.** With a new connection for each write of line protocol, 76 gateways on one core still had 6 alerts at wrong times. They had 37 before new connections were marked. The guess is that a write which goes straight to the front is still unmarked.
+**Left.** With a new connection for each write of line protocol, 76 gateways on one core still had 6 alerts at wrong times. They had 37 before new connections were marked. An independent run of the same test after that change had 67, so it may gain nothing. The guess is that a write which goes straight to the front is still unmarked.
 `TestKnownEveryWriteOfAGatewayThatReconnectsIsPaced` shows such writes, but not the wrong times.
