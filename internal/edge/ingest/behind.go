@@ -24,8 +24,6 @@ type delay struct {
 	// paced says that its last wait began before pacedUntil, which each wait puts off.
 	paced      bool
 	pacedUntil time.Time
-	// isNew says that it has no earlier wait to go by. It is then paced if any connection has just been held.
-	isNew bool
 }
 
 func (d *delay) lagNow() (lag sample.Time) {
@@ -51,12 +49,7 @@ func (p *Place) endWait() {
 		earned := max(0, p.pacedUntil.Sub(p.waitingSince)) + 3*time.Since(p.waitingSince)
 		p.pacedUntil = time.Now().Add(min(earned, 2*heldFor))
 		p.heldUntil.Store(p.pacedUntil.UnixNano())
-		p.gate.heldAt = time.Now()
 	}
-	if p.isNew && time.Since(p.gate.heldAt) < time.Second {
-		p.paced, p.pacedUntil = true, time.Now().Add(time.Second)
-	}
-	p.isNew = false
 	p.waitingSince = time.Time{}
 	if time.Since(p.heldAt) > heldFor {
 		delete(p.gate.waited, p)

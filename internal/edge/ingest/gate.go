@@ -48,7 +48,6 @@ type Gate struct {
 	asked  int
 	inside int             // The connections that have a turn.
 	waited map[*Place]bool // Those that wait, or have lately been held.
-	heldAt time.Time       // When one last was.
 }
 
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
@@ -132,7 +131,7 @@ func (p *Place) Expect(bytes int) {
 	if p != nil {
 		p.gate.mu.Lock()
 		defer p.gate.mu.Unlock()
-		p.owed, p.isNew = bytes, true
+		p.owed = bytes
 	}
 }
 

@@ -65,7 +65,7 @@ func (w *Write) ProblemAt(place int) (Problem, bool) {
 func (w *Write) Start(ctx context.Context) (wait func() error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, commitPatience, errNotKept)
 	entries, afterwards := w.prepare(ctx)
-	kept, paced := make(chan struct{}, len(entries)), w.place.IsPaced()
+	kept, paced := make(chan struct{}, len(entries)), w.Paced || w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
 		entries[i].Paced = paced

@@ -37,6 +37,8 @@ type Write struct {
 	Arrived, Came sample.Time
 	// SaidGoodbye, if set, tells whether a connection that has ended was ended properly.
 	SaidGoodbye *atomic.Bool
+	// Paced says that the answers to earlier writes decided when it was sent.
+	Paced bool
 
 	in        *Inputs
 	protocol  string

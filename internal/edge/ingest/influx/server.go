@@ -74,10 +74,11 @@ type handler struct {
 	routes http.ServeMux
 	sizes  []sizeClass
 	rooms  sync.Pool
+	paces  paces
 }
 
 func newHandler(inputs *field.Inputs) *handler {
-	h := &handler{inputs: inputs, sizes: newSizeClasses()}
+	h := &handler{inputs: inputs, sizes: newSizeClasses(), paces: paces{until: map[sender]sample.Time{}}}
 	h.rooms.New = func() any { return new(room) }
 	h.routes.HandleFunc("POST "+version1Path, h.write)
 	h.routes.HandleFunc("POST "+version2Path, h.write)
@@ -124,6 +125,7 @@ func (h *handler) identify(w http.ResponseWriter, r *http.Request) (who trust.Id
 }
 
 func (h *handler) write(w http.ResponseWriter, r *http.Request) {
+	began := sample.Now()
 	who, ok := h.identify(w, r)
 	if !ok {
 		return
@@ -142,11 +144,16 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	conn := r.Context().Value(connectionKey{}).(*connection)
 	place := conn.place.Swap(nil)
 	if place == nil {
-		place = h.inputs.Gate.NewPlace()
+		place, began = h.inputs.Gate.NewPlace(), conn.made
 		place.Expect(room.body.Len() / textPerByte)
 	}
 	defer conn.place.Store(place)
-	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place)
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	from := sender{who.Name, host}
+	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.isPaced(from))
+	if err != nil || place.HasBacklog() {
+		h.paces.noteWait(from, began)
+	}
 	switch {
 	case err != nil:
 		answerError(w, http.StatusServiceUnavailable, err.Error())
@@ -163,7 +170,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 }
 
 // commit returns when two disks have all of a body that was not refused.
-func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, connected sample.Time, place *ingest.Place) (problems []field.Problem, refused int, err error) {
+func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
 	turn, cancel := context.WithTimeoutCause(ctx, turnPatience, errBusy)
 	defer cancel()
 	var waits []func() error
@@ -176,6 +183,7 @@ func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, c
 			break
 		}
 		write.ReadOn(connected, ctx.Done())
+		write.Paced = paced
 		more = body.decode(write)
 		found, n := write.Problems()
 		problems = append(problems, found...)
