@@ -18,9 +18,10 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -114,9 +115,37 @@ func show(ctx context.Context, p *player, args ...string) error {
 	return nil
 }
 
+// tally counts how a sweep's runs have ended.
+type tally struct {
+	mu          sync.Mutex
+	passed      int
+	late, wrong []uint64
+}
+
+func (t *tally) add(seed uint64, played outcome) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case played.lateOnly:
+		t.late = append(t.late, seed)
+	case played.failed:
+		t.wrong = append(t.wrong, seed)
+	default:
+		t.passed++
+	}
+}
+
+func (t *tally) failed() int { return len(t.late) + len(t.wrong) }
+
+func (t *tally) String() string {
+	slices.Sort(t.late)
+	slices.Sort(t.wrong)
+	return fmt.Sprintf("%d passed, %d failed\n%d late only: %v\n%d wrong or lost: %v", t.passed, t.failed(), len(t.late), t.late, len(t.wrong), t.wrong)
+}
+
 // sweep prints each seed that fails.
 func sweep(ctx context.Context, p *player, spans []span) error {
-	var passed, failed atomic.Int64
+	var ends tally
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(*jobs)
 	try := func(seed uint64) error {
@@ -124,11 +153,10 @@ func sweep(ctx context.Context, p *player, spans []span) error {
 		if err != nil {
 			return err
 		}
+		ends.add(seed, played)
 		if !played.failed {
-			passed.Add(1)
 			return nil
 		}
-		failed.Add(1)
 		fmt.Println(seed)
 		return keep(seed, played.trace)
 	}
@@ -138,8 +166,8 @@ func sweep(ctx context.Context, p *player, spans []span) error {
 		}
 	}
 	err := cmp.Or(all.Wait(), ctx.Err())
-	fmt.Fprintf(os.Stderr, "%d passed, %d failed\n", passed.Load(), failed.Load())
-	if err == nil && failed.Load() > 0 {
+	fmt.Fprintln(os.Stderr, &ends)
+	if err == nil && ends.failed() > 0 {
 		return errors.New("to see why a seed failed, play it alone")
 	}
 	return err

@@ -27,6 +27,8 @@ type player struct {
 type outcome struct {
 	trace  []byte
 	failed bool
+	// lateOnly says that it failed only because alerts were shown late.
+	lateOnly bool
 }
 
 // realTime matches the only part of a test's output that isn't in virtual time.
@@ -99,5 +101,6 @@ func (p *player) play(ctx context.Context, order uint64, args ...string) (outcom
 	case failed && limited.Err() != nil:
 		output = fmt.Appendf(output, "stopped at the limit of %v\n", p.limit)
 	}
-	return outcome{trace: realTime.ReplaceAll(output, []byte("$1")), failed: failed}, nil
+	lateOnly := failed && exit.ExitCode() == 1 && bytes.Contains(output, []byte("verdict: late only")) // A panic's status is 2.
+	return outcome{trace: realTime.ReplaceAll(output, []byte("$1")), failed: failed, lateOnly: lateOnly}, nil
 }

@@ -66,10 +66,10 @@ func play(t *testing.T, s *script, before, after func(*run)) {
 		}
 		r.perform()
 		r.violated(r.settle())
-		if after != nil && len(r.failures) == 0 {
+		if after != nil && r.isRight() {
 			after(r)
 		}
-		if len(r.failures) == 0 {
+		if r.isRight() {
 			r.violated(r.checkCopies())
 		}
 	})

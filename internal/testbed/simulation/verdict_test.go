@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -31,9 +32,19 @@ func sortOf(failure string) string {
 	return words
 }
 
+// isRight reports whether nothing has failed, apart from alerts that were shown late.
+func (v *verdict) isRight() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return !v.Failed() && !slices.ContainsFunc(v.failures, func(f string) bool { return sortOf(f) != "promise 7, late" })
+}
+
 // conclude reports the first three failures of each sort, and counts the rest.
 func (v *verdict) conclude() {
 	const shown = 3
+	if len(v.failures) > 0 && v.isRight() {
+		v.Log("verdict: late only") // The seeds command counts these.
+	}
 	counts := map[string]int{}
 	var sorts []string
 	for _, f := range v.failures {
