@@ -17,4 +17,15 @@ The first design overlooked two things. The set-up token's hash is a file beside
 
 It also let farms confirm, once all had been compared and one had a later list than the backup. But a later list need not be the last. An independent test made one change, stopped the farm, and then revoked a token, removed a person, changed a password and demoted an admin. After the restore all were admins again. Confirming only if that farm was connected until the old HQ ended would need the time of that end, which no backup has. So that was deleted, and every restore costs one command.
 
-A disk image is still open. HQ could doubt its accounts as soon as a farm turns out to be ahead. But that is only the farm's word, so any one edge could then lock everybody out of HQ, and delete every account with an empty list. HQ should first sign each list, so that a farm can prove that it has a later one.
+## Disk images
+
+An image looks like a restart, so only a farm can show that changes were lost.
+
+| Option, on paper | Outcome |
+|---|---|
+| Doubt the accounts as soon as a farm is ahead | Any one edge could lock everybody out of HQ, and delete every account with an empty list |
+| Sign each list with the machine's certificate | Certificates expire and are revoked, and each list would carry one over the link |
+| Compare the times of the two last changes | An edit between the image's start and the farm's return hides the loss |
+| **Seal each change's time with a key in the archive, and keep a row for it** | Chosen |
+
+A true seal with no row proves a lost change. HQ acts only on one that is later than its last doubt, so a second farm with the same list locks nobody out again.

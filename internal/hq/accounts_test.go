@@ -104,3 +104,58 @@ func TestAFarmThatCannotSayWhomItAdmitsKeepsItsOwnAccounts(t *testing.T) {
 		f.awaitDown("the configuration", isConfig)
 	})
 }
+
+// revokeAndPutBack revokes a token after a disk image, starts on that, and returns the lost configuration.
+func (r *rig) revokeAndPutBack() *records.Config {
+	r.changeAccess([]string{"kept", "late"})
+	image := r.any().disk.Crash(nil)
+	time.Sleep(time.Minute)
+	r.changeAccess(nil, "late")
+	ran := r.any().Config()
+	time.Sleep(time.Minute)
+	r.startOn(image)
+	return ran
+}
+
+func TestADiskImageRevivesNoTokenThatAFarmKnowsToBeRevoked(t *testing.T) {
+	for edits := range 3 { // Headquarters' version is then behind the farm's, equal to it, or ahead.
+		t.Run(fmt.Sprint(edits), func(t *testing.T) {
+			inBubble(t, 1, 2, func(r *rig) {
+				ran := r.revokeAndPutBack()
+				for i := range edits {
+					r.changeAccess([]string{fmt.Sprint("new", i)})
+				}
+				f := r.farm(1)
+				f.running(ran)
+				if sent := must.Get(access.Decode(f.awaitDown("the configuration", isConfig).Config.Access)); sent.Find("late") != nil || sent.Find("kept") == nil {
+					r.Errorf("the farm gets %+v", sent.Accounts)
+				}
+				r.admits("after the farm", "")
+				state := must.Get(access.Decode(r.any().Config().Access))
+				state.Confirm()
+				r.edit(model.Edit{Access: state.Encode()})
+				r.farm(2).running(ran)
+				r.admits("once confirmed, and after another farm has shown the same change", "kept")
+			})
+		})
+	}
+}
+
+func TestAFarmsWordAloneEndsNoAccount(t *testing.T) {
+	for name, forge := range map[string]func(*access.Seal){
+		"a seal that headquarters has": func(*access.Seal) {},
+		"another time":                 func(s *access.Seal) { s.At++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				r.changeAccess([]string{"kept"})
+				said := *r.any().Config()
+				emptied := access.State{Seal: must.Get(access.Decode(said.Access)).Seal}
+				forge(&emptied.Seal)
+				said.Version, said.Access = said.Version+1, emptied.Encode()
+				r.farm(1).running(&said)
+				r.admits("after the farm", "kept")
+			})
+		})
+	}
+}

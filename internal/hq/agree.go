@@ -80,9 +80,7 @@ func (s *session) compare(before index.Farm) error {
 // narrowAccess keeps the next configuration from reviving an account that the farm knows to have ended.
 func (s *session) narrowAccess(said *records.Recital) (clash string, err error) {
 	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
-		if life != nil && life.Lost(config, said.Config.Version) {
-			clash, err = restore.NarrowAccess(b, config, s.farm, s.hello.Release, said)
-		}
+		clash, err = restore.NarrowAccess(s.hq.archive, b, life, config, s.farm, s.hello.Release, said)
 		return err
 	})
 	return clash, err

@@ -171,6 +171,13 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 		e.Rules[i].Rule.StandIns = nil
 	}
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
+	if e.Access != nil {
+		sealed, err := restore.Seal(h.archive, &b, e.Access)
+		if err != nil {
+			return err
+		}
+		e.Access = sealed
+	}
 	index.PutEdit(&b, config, e, config.Version+1)
 	err := h.write(ctx, &b)
 	if errors.Is(err, archive.ErrConflict) {

@@ -82,6 +82,9 @@ func (s *session) changeRows(ids []records.AlertID,
 }
 
 func (s *session) storeAlerts(alerts []records.Alert) error {
+	if err := s.doubtRules(alerts); err != nil {
+		return err
+	}
 	latest := map[records.AlertID]*records.Alert{}
 	var ids []records.AlertID
 	for i := range alerts {
@@ -110,6 +113,9 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 				a := latest[ids[i]]
 				stillPending := row.Value != nil && a.Snapshot == ""
 				if row.Value.Committed() || stillPending {
+					if a.RuleSum == 0 || a.RuleSum == noRuleSum {
+						a.RuleSum = row.Value.Alert.RuleSum
+					}
 					return s.revisedRow(row.Value, a)
 				}
 				if expired, err := s.hq.hasExpired(a); row.Value == nil && expired || err != nil {

@@ -21,6 +21,9 @@ func (h *HQ) noticeRestore() error {
 		self.Revoked = h.opts.Creds.Revocations()
 	}
 	return h.changeLineage(h.ctx, func(b *archive.Batch, old *restore.Lineage, config *records.Config) error {
+		if _, err := restore.SealKey(h.archive, b); err != nil { // Any disk image then has it.
+			return err
+		}
 		return restore.Notice(b, old, h.lifeNow(), config, self)
 	})
 }

@@ -509,6 +509,7 @@ func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
 		r.judge(scope, 1, run)
 		pending := *scope.Alert
 		pending.Snapshot, pending.Seals, pending.Standing, pending.DataFrom = "", nil, records.Provisional, pending.Time-sample.Second
+		pending.RuleSum = r.any().Config().Rules[0].Sum()
 		messengers := []*farm{r.farm(1), r.farm(1)}
 		for _, m := range messengers {
 			m.dial(r.any())

@@ -28,8 +28,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
-| [safe-3](safe-3.md) | a restore revived a revoked token | Mended in part |
-| [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended in part |
+| [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
+| [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |

@@ -12,6 +12,8 @@ The snapshot page still asked for its catalogue by the rule's numbers. It now as
 
 **Not taken.** A new HQ could take its ids from the clock, as a restored one does, which would give every new fleet nine-digit ids. A digest of the whole rule would differ wherever an earlier release had dropped a field.
 
-**Left.** A farm on 0.3.0 sends no sum, which is the expected failure `manual-5`. A search by the rule's number finds the alerts of both rules.
+A farm on 0.3.0 sends no sum. If this archive has never heard what it runs, or it ran a lost configuration, HQ asks it for each such alert's rule.
 
-**Tests.** `TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers` and `TestAnAlertHasItsOwnCatalogueThoughAnotherRuleHasItsNumbers`, in `internal/hq`.
+**Limit.** A search by the rule's number finds the alerts of both rules.
+
+**Tests.** `TestAnOldFarmsAlertIsNotShownUnderANewRuleWithItsNumbers`, `TestAnEmptyHeadquartersShowsNoAlertUnderANewRuleWithItsNumbers` and `TestAnAlertHasItsOwnCatalogueThoughAnotherRuleHasItsNumbers`, in `internal/hq`.

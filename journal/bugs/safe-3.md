@@ -6,7 +6,8 @@
 
 **Fix.** Headquarters refuses them until an admin confirms them. [restored-accounts](../restored-accounts.md) has the design.
 
-**Left.** A lone machine that is put back from a disk image knows of no restore, and accepts the image's accounts. Health says to revoke again once a farm has shown the loss.
-Before that, an image looks the same as a restart. After it, headquarters could know better, and yet it sends the farm the image's accounts. That is the expected failure `safe-3`.
+A lone machine that is put back from a disk image knows of no restore. So headquarters seals each change of the accounts, and does the same once a farm shows a seal of its own that it has no record of.
 
-**Tests.** `TestARestoreRevivesNoRevokedToken` and its neighbours in `internal/hq`, and `TestWhatWasRevokedAfterABackupStaysSo` in `internal/cli/install`.
+**Limit.** Until a farm does, the machine has no copy of the revocation, and its disk is that of a restart.
+
+**Tests.** `TestARestoreRevivesNoRevokedToken`, `TestADiskImageRevivesNoTokenThatAFarmKnowsToBeRevoked` and their neighbours in `internal/hq`, and `TestWhatWasRevokedAfterABackupStaysSo` in `internal/cli/install`.

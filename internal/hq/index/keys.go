@@ -31,6 +31,7 @@ const (
 
 	ConfigVersion Table = 'n' // The version of the next three together.
 	Access        Table = 'u' // report.Config.Access.
+	Seals         Table = 'S' // The key that seals changes of Access. With a time, that headquarters has that change.
 	Rules         Table = 'r' // id, version: model.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
 	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.

@@ -3,11 +3,13 @@ package restore
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -32,7 +34,7 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 	if err != nil {
 		return err
 	}
-	state.Doubt()
+	state.Doubt(sample.Forever)
 	for _, r := range self.Revoked {
 		state.KeepRevoked(r)
 	}
@@ -43,15 +45,16 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 	return nil
 }
 
-// NarrowAccess is for a farm that runs a lost configuration. It adds to a batch the removal of what that has revoked.
+// NarrowAccess adds to a batch the removal of what a farm knows to have been revoked in changes that headquarters has lost.
 // If the farm's release can't tell, it says in plain words why the farm must keep its own.
-func NarrowAccess(b *archive.Batch, config *records.Config, farm, release int, said *records.Recital) (clash string, err error) {
+func NarrowAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, farm, release int, said *records.Recital) (clash string, err error) {
 	ours, err := access.Decode(config.Access)
 	if err != nil {
 		return "", err
 	}
+	ranLost := life != nil && life.Lost(config, said.Config.Version)
 	if release < recitesAccess {
-		if ours.Unconfirmed() != nil {
+		if ranLost && ours.Unconfirmed() != nil {
 			clash = fmt.Sprintf("farm %d gets no change of rules, catalogue or users until it is upgraded, or the backup's accounts are confirmed", farm)
 		}
 		return clash, nil
@@ -60,7 +63,17 @@ func NarrowAccess(b *archive.Batch, config *records.Config, farm, release int, s
 	if err != nil {
 		return "", fmt.Errorf("the farm's accounts: %w", err)
 	}
+	isProven, err := isLostChange(from, theirs.Seal)
+	if !isProven && !ranLost || err != nil {
+		return "", err
+	}
 	before := ours.Encode()
+	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image, with the set-up token's file of its time.
+		ours.Doubt(theirs.Seal.At)
+		ours.RevokedSetup = append(ours.RevokedSetup, theirs.RevokedSetup...)
+		slices.SortFunc(ours.RevokedSetup, bytes.Compare)
+		ours.RevokedSetup = slices.CompactFunc(ours.RevokedSetup, bytes.Equal)
+	}
 	if ours.Narrow(farm, theirs); !bytes.Equal(before, ours.Encode()) {
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}

@@ -4,13 +4,17 @@ import (
 	"bytes"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Doubt is for a state from a backup, which lacks all later revocations. It ends the join codes, and leaves every account unconfirmed.
-func (s *State) Doubt() {
-	s.Codes = nil
+// Doubt is for a state from a backup or a disk image, which lacks all later revocations.
+// It ends the join codes, and leaves unconfirmed every account that was made by some time.
+func (s *State) Doubt(madeBy sample.Time) {
+	s.Codes, s.Doubted = nil, sample.Now()
 	for i := range s.Accounts {
-		s.Accounts[i].Unconfirmed = true
+		if a := &s.Accounts[i]; a.Created <= madeBy {
+			a.Unconfirmed = true
+		}
 	}
 }
 

@@ -30,6 +30,16 @@ type State struct {
 	Codes   []Code             `cbor:",omitempty"`
 	Holders []Holder           `cbor:",omitempty"`
 	Revoked []trust.Revocation `cbor:",omitempty"`
+	// Seal is that of the latest change.
+	Seal Seal `cbor:",omitzero"`
+	// Doubted is when headquarters last found that it may have lost changes.
+	Doubted sample.Time `cbor:",omitempty"`
+}
+
+// Seal proves to headquarters that it changed the state at some time.
+type Seal struct {
+	At    sample.Time
+	Proof []byte
 }
 
 // Account is a person or a token. They share one set of names, so that a name in
