@@ -79,6 +79,8 @@ type Verdict struct {
 	Doubted sample.Spans
 	// Unsure names no sensor. It lies outside Unknown.
 	Unsure records.Caveats
+	// Regained is the first instant after each time in which it was unknown, also if that lies just before the span.
+	Regained []sample.Time
 }
 
 func (v *Verdict) addUnsure(span sample.Span, why records.Reason, since sample.Time) {
@@ -92,8 +94,18 @@ func (v *Verdict) addUnsure(span sample.Span, why records.Reason, since sample.T
 
 // Judge takes a span in which a change is the sensor's last. Before it are those that share its time.
 func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Lives) (v Verdict) {
-	v.Doubted = s.doubted(c, held, lives)
-	v.Unknown = lives.unseen(c, held, false).Union(v.Doubted)
+	wider := held
+	if held.From > c.At {
+		wider.From--
+	}
+	doubted := s.doubted(c, wider, lives)
+	unknown := lives.unseen(c, wider, false).Union(doubted)
+	for _, span := range unknown {
+		if held.Has(span.To + 1) {
+			v.Regained = append(v.Regained, span.To+1)
+		}
+	}
+	v.Doubted, v.Unknown = doubted.Clip(held), unknown.Clip(held)
 	lives.judgeQuiet(&v, c, held)
 	s.judgePauses(&v, c, held, lives)
 	s.judgeOrder(&v, c, held, lives)

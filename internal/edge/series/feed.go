@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // These say only when a Feed goes on. What comes after it has is judged again.
@@ -109,7 +110,8 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))
 	closesGap := f.settle(e)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
-	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten)
+	mayBelie := e.Flags&log.Changes != 0 && min(earliest, e.Arrived) <= f.holed+1+column.RestateEvery
+	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten || mayBelie)
 }
 
 // Confined returns a span outside which the last entry has changed nothing, if that is plain to see: as when

@@ -114,7 +114,8 @@ func restatements(spans sample.Spans) iter.Seq[sample.Time] {
 	}
 }
 
-// appendChanges appends a report-on-change sensor's samples in a span, with its value restated on each whole second at which it is not unknown.
+// appendChanges appends a report-on-change sensor's samples in a span. Its value is restated on each whole second at which
+// it is not unknown, and as soon as it ceases to be: a gate must be open for the very samples that show its gateway to be back.
 func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Span) (_ []sample.Point, all lastvalue.Verdict) {
 	s, moved := g.sensors[sensor].placed()
 	g.moved = g.moved.Union(moved.Clip(span))
@@ -128,8 +129,14 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 			points = append(points, change)
 		}
 		v := s.judge(i, held, &g.origins)
-		for t := range restatements(v.Unknown.Holes(held)) {
-			points = append(points, column.Restate(change, t))
+		for _, known := range v.Unknown.Holes(held) {
+			if slices.Contains(v.Regained, known.From+1) && !s.isSoonBelied(i, known.From+1) {
+				known.From++
+				points = append(points, column.Restate(change, known.From))
+			}
+			for t := range restatements(sample.Spans{known}) {
+				points = append(points, column.Restate(change, t))
+			}
 		}
 		all.Unknown, all.Doubted = append(all.Unknown, v.Unknown...), append(all.Doubted, v.Doubted...)
 		for _, c := range v.Unsure {
@@ -137,6 +144,16 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 		}
 	}
 	return points, all
+}
+
+// isSoonBelied reports whether a change gives way to another value within a second of a time. A gateway that is just back
+// reads its switches a moment after other sensors, and may stamp a birth a moment after its arrival.
+func (s *sensor) isSoonBelied(i int, t sample.Time) bool {
+	if i+1 == len(s.kept) {
+		return false
+	}
+	next := &s.kept[i+1]
+	return min(next.Farm(), next.arrived) <= t+column.RestateEvery && next.says() != s.kept[i].says()
 }
 
 // appendUnsure leaves out where a batch source speaks for the kind.
