@@ -58,6 +58,7 @@ func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dati
 		c.datePeriodic(shape, moves.Has(shape.Kind))
 	}
 	c.moveSigns()
+	c.voidSigns()
 	for _, shape := range shapes {
 		if shape.OnChange && moves.Has(shape.Kind) {
 			c.dateChanges(shape)
@@ -211,20 +212,15 @@ func (c *corrector) move(s *stamped) {
 	if len(changed) == 0 {
 		return
 	}
-	void := log.Entry{Form: log.Field, Flags: log.Void, Arrived: c.now, Kinds: sample.KindsOf(kind)}
+	var span sample.Span
 	var voids []Reading
 	s.redated(func(e *log.Entry, samples []Reading, _ bool) {
 		if changed[e.Arrived] && len(samples) > 0 {
 			c.copyTo(e, kind, samples)
-			voids, void.Turbine, void.Span = append(voids, voidOf(e.ID)), e.Turbine, void.Span.Hull(e.Span)
+			voids, span = append(voids, voidOf(e.ID)), span.Hull(e.Span)
 		}
 	})
-	if s.shape.OnChange {
-		// It must outlast every Carry that repeats one of the samples.
-		void.Flags, void.Span.To = log.Void|log.Changes, max(void.Span.To, c.now+2*mostAhead)
-	}
-	void.Data = log.AppendSection(nil, kind, AppendReadings(nil, voids))
-	c.Voids = append(c.Voids, void)
+	c.Voids = append(c.Voids, c.void(s.shape, span, voids))
 }
 
 // redated calls f with each entry's samples under their new offsets, and whether any is another than it was.
@@ -260,22 +256,4 @@ func (c *corrector) copyTo(old *log.Entry, kind sample.KindID, readings []Readin
 	}
 	e.Kinds = e.Kinds.Or(sample.KindsOf(kind))
 	e.Data = log.AppendSection(e.Data, kind, AppendReadings(nil, readings))
-}
-
-// moveSigns has each new copy say whose it is, to the kinds that the first one told.
-func (c *corrector) moveSigns() {
-	for _, old := range c.entries {
-		e := c.moved[old.ID]
-		if e == nil {
-			continue
-		}
-		for kind := range old.Kinds.Minus(e.Kinds).All() {
-			for r := range readingsOf(old, kind) {
-				if sign := *r; sign.Mode == Alive {
-					sign.Time, sign.Value = e.Span.To, min(sign.Value, float64(e.Span.Len()))
-					c.copyTo(old, kind, []Reading{sign})
-				}
-			}
-		}
-	}
 }

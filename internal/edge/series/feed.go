@@ -38,16 +38,23 @@ type Feed struct {
 	pauses         habit // Between arrivals.
 	clock          clock
 	confined       sample.Span
+	firstVoided    int // How many entries had been voided when it began.
 	waiting
 }
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
 func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
 	f := &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
-	for _, e := range distinct(had, shape.Kind, func(*log.Entry) bool { return true }) {
+	for _, e := range voidsFirst(distinct(had, shape.Kind, func(*log.Entry) bool { return true })) {
 		f.Add(e)
 	}
+	f.firstVoided = len(f.group.voided)
 	return f
+}
+
+// IsOutdated reports whether signs of life have been voided that it may have counted. Only a new feed can leave those out.
+func (f *Feed) IsOutdated() bool {
+	return f.group.shape.OnChange && len(f.group.voided) > f.firstVoided
 }
 
 // AddMissed takes entries that went to other edges, and leaves out those that bear only on what it has passed.

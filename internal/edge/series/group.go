@@ -87,14 +87,15 @@ func Latest(had []log.Entry, shape Shape) []sample.Point {
 
 // group is what some entries say of one kind on one turbine. It doesn't depend on the order in which they were added.
 type group struct {
-	shape   Shape
-	batches batches
-	sensors []sensor // Nil until there is a field reading.
-	origins lastvalue.Lives
-	clocks  map[lastvalue.Origin]*clock
-	voided  map[log.ID]bool
-	stalls  map[log.ID]sample.Span
-	emptied sample.Spans // Of the Void entries.
+	shape     Shape
+	batches   batches
+	sensors   []sensor // Nil until there is a field reading.
+	origins   lastvalue.Lives
+	clocks    map[lastvalue.Origin]*clock
+	voided    map[log.ID]bool
+	stalls    map[log.ID]sample.Span
+	emptied   sample.Spans // Of the Void entries.
+	vacancies []vacancy
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
@@ -118,7 +119,7 @@ func (g *group) addAll(entries []log.Entry) {
 	if len(all) > 0 && all[0].Form == log.Batch {
 		g.batches = slices.Grow(g.batches, len(all))
 	}
-	for _, e := range all {
+	for _, e := range voidsFirst(all) {
 		g.add(e)
 	}
 	g.settle()
@@ -167,7 +168,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 		}
 		if e.Flags&log.Carry != 0 {
 			for l := range carried(log.SectionBody(section)) {
-				g.addReading(l)
+				g.addCarried(e, l)
 			}
 			continue
 		}

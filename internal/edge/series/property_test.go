@@ -165,6 +165,9 @@ func TestFeedEqualsRead(t *testing.T) {
 			if feed == nil {
 				continue
 			}
+			if feed.IsOutdated() {
+				feed = NewFeed(d.shape, found(sofar.entries, Around(d.shape, sample.Span{From: feed.Through(), To: sample.Forever})), feed.Through())
+			}
 			from, goOn := feed.Through(), !d.oneIn(4)
 			if stretch, ok := feed.Take(now, goOn); ok {
 				if stretch.Span != (sample.Span{From: from, To: feed.Through()}) {

@@ -146,6 +146,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 		s.markPassed(c)
 		c.wake()
 	}
+	chans.Signal(s.starting)
 }
 
 // outOfReach says of open holes that their samples may be on edges that this one can't reach: if it has no

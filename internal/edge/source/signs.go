@@ -16,25 +16,34 @@ func (s *Stages) addSigns(ctx context.Context, c *channel, had *found, span samp
 	if !c.shape.OnChange || had.unsure {
 		return
 	}
-	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind)}
-	query.Span.To = series.Around(c.shape, span).From
-	from, matter := series.SignsFrom(had.Entries, c.group.Kind, query.Span.To)
+	begins := series.Around(c.shape, span).From
+	from, matter := series.SignsFrom(had.Entries, c.group.Kind, begins)
+	if !matter {
+		return
+	}
 	s.mu.Lock()
 	if late := c.lateSigns.Hull(c.summing); !late.Empty() {
 		from = min(from, late.From)
 	}
-	query.Span.From = from
-	elsewhere := c.elsewhere.Meets(query.Span)
 	s.mu.Unlock()
-	if !matter || query.Span.Empty() {
-		return
+	needed := series.Vacated(had.Entries, c.group.Kind).Add(sample.Span{From: from, To: begins})
+	for _, part := range needed.Clip(sample.Span{To: begins}) {
+		s.addSignsIn(ctx, c, had, part)
 	}
+}
+
+// addSignsIn adds those of a span, with their voids.
+func (s *Stages) addSignsIn(ctx context.Context, c *channel, had *found, span sample.Span) {
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}
+	s.mu.Lock()
+	elsewhere := c.elsewhere.Meets(span)
+	s.mu.Unlock()
 	more := s.Keeper.Local(query)
 	if elsewhere || len(more.Lost) > 0 {
 		more = s.Keeper.Gather(ctx, query)
 	}
 	for _, e := range more.Entries {
-		if e.Form == log.Field && e.Flags == 0 {
+		if e.Form == log.Field && (e.Flags == 0 || e.Flags&log.Void != 0) {
 			had.Entries = append(had.Entries, e)
 		}
 	}

@@ -36,9 +36,10 @@ func (s *Stages) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
 	return false
 }
 
-// needsFreshFeed reports whether a new rule may need the hearing times that a channel's feed has given up. The caller holds s.mu.
+// needsFreshFeed reports whether a new rule may need the hearing times that a channel's feed has given up,
+// or that feed is outdated. The caller holds s.mu.
 func (s *Stages) needsFreshFeed(c *channel) bool {
-	return c.feed.HasWaited() && s.table.OnTheClock[c.group]
+	return c.feed.HasWaited() && s.table.OnTheClock[c.group] || c.feed.IsOutdated()
 }
 
 // readPart returns the start of a span that is worth a piece now, if its channel is waiting for the rest, and else all of it.
