@@ -15,7 +15,8 @@ import (
 func init() {
 	var (
 		c                    = link.Standard()
-		mbps, lossPercent    float64
+		mbps, topMbps        float64
+		lossPercent          float64
 		udp, tcp, namespaces []string
 		control              string
 		seed                 uint64
@@ -29,7 +30,7 @@ func init() {
 			if len(udp)+len(tcp)+len(namespaces) == 0 {
 				return errors.New("give --udp, --tcp or --namespaces, so that the link has something to carry")
 			}
-			c.Bits, c.Loss = mbps*1e6, lossPercent/100
+			c.Bits, c.Handovers.TopBits, c.Loss = mbps*1e6, topMbps*1e6, lossPercent/100
 			l, err := link.New(c, seed)
 			if err != nil {
 				return err
@@ -63,7 +64,12 @@ func init() {
 	flags.DurationVar(&c.RoundTrip, "round-trip", c.RoundTrip, "delay there and back")
 	flags.Float64Var(&lossPercent, "loss-percent", c.Loss*100, "packets lost at random in each direction")
 	flags.IntVar(&c.QueueBytes, "queue-bytes", c.QueueBytes, "size of the modem's queue")
-	flags.Uint64Var(&seed, "seed", 1, "fixes which packets are lost")
+	flags.DurationVar(&c.Jitter, "reorder", 0, "delay each packet by up to this much more, at random")
+	flags.DurationVar(&c.Handovers.Every, "handover-every", 0, "move to another satellite this often")
+	flags.DurationVar(&c.Handovers.For, "handover", 0, "how long each handover loses everything")
+	flags.Float64Var(&topMbps, "top-mbps", 0, "each handover draws a rate from --mbps up to this")
+	flags.DurationVar(&c.Handovers.TopRoundTrip, "top-round-trip", 0, "each handover draws a delay from --round-trip up to this")
+	flags.Uint64Var(&seed, "seed", 1, "fixes which packets are lost, and what handovers draw")
 	root.AddCommand(cmd)
 }
 

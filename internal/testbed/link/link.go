@@ -29,6 +29,8 @@ type Conditions struct {
 	Duplicate float64 `json:"duplicate"`
 	// Jitter is the most that a packet is delayed further, at random. It reorders packets.
 	Jitter time.Duration `json:"jitter_ns"`
+	// Handovers, if set, make it the link to satellites that pass overhead.
+	Handovers Handovers `json:"handovers"`
 	// CutUp loses all that the farm sends, and CutDown all that it is sent. Both make an outage.
 	CutUp   bool `json:"cut_up"`
 	CutDown bool `json:"cut_down"`
@@ -39,8 +41,10 @@ func Standard() Conditions {
 	return Conditions{Bits: 4e6, RoundTrip: 600 * time.Millisecond, QueueBytes: 250_000, Loss: 0.005}
 }
 
+// within is false for NaN.
+func within(v, low, high float64) bool { return v >= low && v <= high }
+
 func (c Conditions) check() error {
-	within := func(v, low, high float64) bool { return v >= low && v <= high } // False for NaN.
 	switch {
 	case !within(c.Bits, 1e3, 1e10):
 		return errors.New("the rate must be from 1 kbps to 10 Gbps")
@@ -51,7 +55,7 @@ func (c Conditions) check() error {
 	case !within(c.Loss, 0, 1) || !within(c.Duplicate, 0, 1):
 		return errors.New("the share of lost or doubled packets must be from 0 to 100%")
 	}
-	return nil
+	return c.checkHandovers()
 }
 
 // Stats count what has crossed since the start. Up is from the farm to headquarters.
@@ -92,7 +96,7 @@ type Link struct {
 	closed     bool
 }
 
-// New starts a link. The seed fixes which packets are lost.
+// New starts a link. The seed fixes which packets are lost, and what each handover brings.
 func New(c Conditions, seed uint64) (*Link, error) {
 	l := &Link{Up: newShaper(seed, 0), Down: newShaper(seed, 1)}
 	if err := l.Set(c); err != nil {

@@ -22,6 +22,7 @@ const (
 type Shaper struct {
 	wake chan struct{}
 	stop chan struct{}
+	seed uint64
 
 	mu     sync.Mutex
 	c      Conditions
@@ -41,7 +42,7 @@ type packet struct {
 }
 
 func newShaper(seed, stream uint64) *Shaper {
-	return &Shaper{wake: make(chan struct{}, 1), stop: make(chan struct{}), random: rand.New(rand.NewPCG(seed, stream))}
+	return &Shaper{wake: make(chan struct{}, 1), stop: make(chan struct{}), seed: seed, random: rand.New(rand.NewPCG(seed, stream))}
 }
 
 // Send offers a packet whose size includes all headers. Each time that it arrives,
@@ -49,14 +50,14 @@ func newShaper(seed, stream uint64) *Shaper {
 func (s *Shaper) Send(size int, deliver func()) { s.offer(packet{size: size, deliver: deliver}) }
 
 // offer reports whether the queue took p. A byte-level packet is refused during a
-// cut, and is never lost once taken.
+// cut or a handover, and is never lost once taken.
 func (s *Shaper) offer(p packet) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	s.transmit(now)
 	full := p.size > mtu || s.counts.QueueBytes+p.size > s.c.QueueBytes
-	if p.byteLevel && (full || s.cut) {
+	if p.byteLevel && (full || s.cut || s.c.at(s.seed, now).handingOver) {
 		return false
 	}
 	if full {
@@ -95,7 +96,7 @@ func (s *Shaper) signal() {
 
 // airtime is how long the head of the queue takes on the line.
 func (s *Shaper) airtime() time.Duration {
-	return time.Duration(float64(s.queue[0].size) * 8e9 / s.c.Bits)
+	return time.Duration(float64(s.queue[0].size) * 8e9 / s.c.at(s.seed, s.free).bits)
 }
 
 // transmit moves every packet that has left the line by now into flight.
@@ -117,7 +118,7 @@ func (s *Shaper) transmit(now time.Time) {
 		case p.byteLevel:
 			s.counts.ByteLevelBytes += int64(p.size)
 			s.launch(p, 0)
-		case s.cut || s.random.Float64() < s.c.Loss:
+		case s.cut || s.c.at(s.seed, s.free).handingOver || s.random.Float64() < s.c.Loss:
 			s.counts.LostPackets++
 			s.counts.LostBytes += int64(p.size)
 		default:
@@ -130,7 +131,7 @@ func (s *Shaper) transmit(now time.Time) {
 }
 
 func (s *Shaper) launch(p packet, jitter time.Duration) {
-	p.due = s.free.Add(s.c.RoundTrip/2 + time.Duration(s.random.Float64()*float64(jitter)))
+	p.due = s.free.Add(s.c.at(s.seed, s.free).roundTrip/2 + time.Duration(s.random.Float64()*float64(jitter)))
 	i := len(s.flight)
 	for i > 0 && s.flight[i-1].due.After(p.due) {
 		if p.byteLevel && s.flight[i-1].byteLevel { // A stream keeps its order when the delay shrinks.
