@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 
 type simFlags struct {
 	data, only, script, start, recording, wiring string
+	sensors                                      string
 	edges, influx, mqtt                          []string
 	seed                                         uint64
 	farm, turbines                               int
@@ -39,6 +41,7 @@ func init() {
 	flags.StringVar(&f.data, "data", "", "folder with gateway credentials")
 	flags.StringSliceVar(&f.edges, "edges", nil, "ingest addresses of the farm's edge machines")
 	flags.StringVar(&f.wiring, "wiring", "", "three gateways a turbine: split, on the batch protocol, or site, on three protocols")
+	flags.StringVar(&f.sensors, "sensors", "", "other sensors than the reference turbine's: dense, with 20 at 1 kHz, or few")
 	flags.StringSliceVar(&f.influx, "influx", nil, "the edges' line protocol addresses, for --wiring site")
 	flags.StringSliceVar(&f.mqtt, "mqtt", nil, "the edges' MQTT addresses, for --wiring site")
 	flags.Uint64Var(&f.seed, "seed", 1, "picks the signals, and which turbines are fast and slow")
@@ -151,15 +154,17 @@ func (f *simFlags) model(start sample.Time) (*sim.Model, error) {
 	if f.farm < 1 || f.turbines < 1 {
 		return nil, errors.New("--farm and --turbines count from 1")
 	}
-	wiring := sim.Wiring(f.wiring)
-	if err := wiring.Check(); err != nil {
+	shape := sim.Shape{
+		Seed: f.seed, Turbines: slices.Repeat([]int{f.turbines}, f.farm), AllFast: f.allFast, Sensors: sim.Sensors(f.sensors), Wiring: sim.Wiring(f.wiring),
+	}
+	if err := errors.Join(shape.Wiring.Check(), shape.Sensors.Check()); err != nil {
 		return nil, err
 	}
-	model, err := sim.New(f.seed, wiring.Declare(sim.Fleet(f.seed, f.farm, f.turbines, f.allFast)))
+	model, err := sim.New(f.seed, shape.Catalog())
 	if err != nil {
 		return nil, err
 	}
-	model.Wire(wiring, start)
+	model.Wire(shape.Wiring, start)
 	if f.script == "" {
 		return model, nil
 	}

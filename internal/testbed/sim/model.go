@@ -7,7 +7,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -20,34 +19,6 @@ import (
 
 // BatchEvery is how often a gateway sends.
 const BatchEvery = 100 * sample.Millisecond
-
-// Fleet returns a fleet of reference turbines with uneven traffic. Of every 90
-// turbines in a farm, 2 report everything at 100 Hz and 16 at 10 Hz; the seed picks
-// which. With allFast, every turbine reports everything at 100 Hz.
-func Fleet(seed uint64, farms, turbines int, allFast bool) *catalog.Catalog {
-	cat := catalog.Reference(farms, turbines)
-	fast, slow := (2*turbines+45)/90, (16*turbines+45)/90
-	if allFast {
-		fast = turbines
-	}
-	for _, farm := range cat.Farms {
-		order := make([]int, turbines)
-		for i := range order {
-			order[i] = i
-		}
-		key := derive(derive(seed, saltRates), farm.ID)
-		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(derive(key, a), derive(key, b)) })
-		for rank, i := range order {
-			switch {
-			case rank < fast:
-				farm.Turbines[i].Hz = 100
-			case rank < fast+slow:
-				farm.Turbines[i].Hz = 10
-			}
-		}
-	}
-	return cat
-}
 
 // Model is the signals of a whole fleet. It is safe for concurrent use.
 type Model struct {
