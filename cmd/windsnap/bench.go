@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -27,10 +28,10 @@ var bench = &cobra.Command{
 
 type benchFlags struct {
 	story.Options
-	dir, prepare    string
-	profiles        string
-	length, startIn time.Duration
-	json            bool
+	dir, prepare     string
+	profiles, engine string
+	length, startIn  time.Duration
+	json             bool
 }
 
 func init() {
@@ -39,12 +40,14 @@ func init() {
 	flags := bench.Flags()
 	flags.Uint64Var(&f.Seed, "seed", 1, "picks the signals, the alerts and the faults")
 	flags.BoolVar(&f.Small, "small", false, "a size for two cores, whose figures are not results")
-	flags.IntVar(&f.Farms, "farms", 0, "how many farms the fleet scenario has (14)")
+	flags.IntVar(&f.Farms, "farms", 0, "how many farms there are in fleet (14) or many-farms (200)")
 	flags.IntVar(&f.Turbines, "turbines", 0, "how many turbines a farm has (90), for a machine that can't carry them all")
 	flags.DurationVar(&f.length, "length", 0, "how long the soak scenario lasts (1h)")
+	flags.StringVar(&f.engine, "engine", "", "run the edges and headquarters from this `program`, such as an earlier release")
 	flags.StringVar(&f.dir, "dir", "", "keep the cluster and the run's record in this `folder`")
 	flags.StringVar(&f.prepare, "prepare", "", "start nothing, and write the cluster into --dir for the hosts of this fleet `file`")
 	flags.DurationVar(&f.startIn, "start-in", 5*time.Minute, "with --prepare, the time until the story begins")
+	bench.MarkFlagsMutuallyExclusive("engine", "prepare")
 
 	attach := &cobra.Command{
 		Use: "attach FOLDER", Short: "Play a prepared scenario on the hosts that run its nodes", Args: cobra.ExactArgs(1),
@@ -76,6 +79,11 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
+	}
+	if f.engine != "" {
+		if rec.Engine, err = filepath.Abs(f.engine); err != nil {
+			return err
+		}
 	}
 	return inFolder(cmd, f.dir, func(dir string) error {
 		run, err := scenario.Start(cmd.Context(), rec, dir, program)

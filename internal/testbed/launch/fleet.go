@@ -31,7 +31,12 @@ type Fleet struct {
 	Generators int    `toml:"generators"`
 	AllFast    bool   `toml:"all_100hz"`
 	// Wiring says which gateways each turbine has.
-	Wiring sim.Wiring `toml:"wiring"`
+	Wiring  sim.Wiring  `toml:"wiring"`
+	Sensors sim.Sensors `toml:"sensors"`
+	// Sites, which only scenarios set, gives each farm its own Edges, Turbines and Link.
+	Sites []Site `toml:"-" json:",omitzero"`
+	// EdgeCores, if set, keeps each edge to that many of the machine's cores.
+	EdgeCores int `toml:"edge_cores"`
 	// Script is a file of anomalies for the generators.
 	Script string `toml:"script"`
 	HoldMB *int64 `toml:"hold_mb"`
@@ -46,6 +51,23 @@ type Fleet struct {
 	Place     []Place `toml:"place"`
 	FirstPort int     `toml:"first_port"`
 }
+
+// Site is one farm's size and link.
+type Site struct {
+	Edges, Turbines int
+	Link            link.Conditions
+}
+
+// Site returns a farm, counted from 1. Its link is as when no fault is in force.
+func (f *Fleet) Site(farm int) Site {
+	if f.Sites != nil {
+		return f.Sites[farm-1]
+	}
+	return Site{Edges: f.Edges, Turbines: f.Turbines, Link: f.Link.conditions()}
+}
+
+// LinkSeed returns the seed of a farm's link.
+func (f *Fleet) LinkSeed(farm int) uint64 { return f.Seed + uint64(farm) }
 
 // Link is the stand-in for each farm's satellite link.
 type Link struct {
@@ -88,7 +110,11 @@ func LoadFleet(file string) (Fleet, error) {
 
 // Catalog returns the fleet's catalogue, which its generators follow too.
 func (f *Fleet) Catalog() *catalog.Catalog {
-	return f.Wiring.Declare(sim.Fleet(f.Seed, f.Farms, f.Turbines, f.AllFast))
+	turbines := make([]int, f.Farms)
+	for i := range turbines {
+		turbines[i] = f.Site(i + 1).Turbines
+	}
+	return sim.Shape{Seed: f.Seed, Turbines: turbines, AllFast: f.AllFast, Sensors: f.Sensors, Wiring: f.Wiring}.Catalog()
 }
 
 func (f *Fleet) validate() error {
@@ -96,8 +122,8 @@ func (f *Fleet) validate() error {
 		name          string
 		n, least, top int
 	}{
-		{"hq", f.HQ, 1, 7}, {"farms", f.Farms, 1, 100}, {"edges", f.Edges, 1, 30}, {"turbines", f.Turbines, 1, 1000},
-		{"generators", f.Generators, 0, f.Turbines}, {"first_port", f.FirstPort, 1, 50000},
+		{"hq", f.HQ, 1, 7}, {"farms", f.Farms, 1, catalog.MaxFarms}, {"edges", f.Edges, 1, 30}, {"turbines", f.Turbines, 1, 1000},
+		{"generators", f.Generators, 0, f.Turbines}, {"first_port", f.FirstPort, 1, 50000}, {"edge_cores", f.EdgeCores, 0, 1024},
 	} {
 		if c.n < c.least || c.n > c.top {
 			return fmt.Errorf("%s must be from %d to %d, and is %d", c.name, c.least, c.top, c.n)
@@ -111,7 +137,7 @@ func (f *Fleet) validate() error {
 			return fmt.Errorf(`the place for %q needs a pattern and hosts, such as nodes = "f*-edge-*" and hosts = ["node{1..10}"]`, p.Nodes)
 		}
 	}
-	return f.Wiring.Check()
+	return errors.Join(f.Wiring.Check(), f.Sensors.Check())
 }
 
 var hostRange = regexp.MustCompile(`^(.*)\{(\d{1,4})\.\.(\d{1,4})\}(.*)$`)
@@ -133,7 +159,6 @@ func (p *Place) hosts() []string {
 	return out
 }
 
-// Conditions returns the link's conditions when no fault is in force.
-func (l Link) Conditions() link.Conditions {
+func (l Link) conditions() link.Conditions {
 	return link.Conditions{Bits: l.Mbps * 1e6, RoundTrip: time.Duration(l.RoundTripMS) * time.Millisecond, Loss: l.LossPercent / 100, QueueBytes: 1000 * l.QueueKB}
 }

@@ -78,6 +78,8 @@ type Layout struct {
 	Nodes   []*Node `json:"nodes"`
 	Blocks  []int   `json:"port_blocks,omitempty"` // The first port of each block on loopback.
 	Dir     string  `json:"-"`
+	// Engine, if set, is the path of another build of windsnap, which runs the edges and headquarters.
+	Engine string `json:"-"`
 
 	ports ports
 }
@@ -137,7 +139,7 @@ func (l *Layout) arrange() error {
 		if !f.Link.Off {
 			add(Satellite, farm, 1)
 		}
-		add(Edge, farm, f.Edges)
+		add(Edge, farm, f.Site(farm).Edges)
 		add(Generator, farm, f.Generators)
 	}
 	if err := l.place(); err != nil {

@@ -136,8 +136,8 @@ func (l *Layout) settings(n *Node) any {
 
 // turbines returns the first and last turbine of a generator.
 func (l *Layout) turbines(n *Node) (first, last int) {
-	f := &l.Fleet
-	return (n.Number-1)*f.Turbines/f.Generators + 1, n.Number * f.Turbines / f.Generators
+	turbines, generators := l.Fleet.Site(n.Farm).Turbines, l.Fleet.Generators
+	return (n.Number-1)*turbines/generators + 1, n.Number * turbines / generators
 }
 
 // SetScript says when the generators' data starts, and what happens in it. It comes
@@ -162,16 +162,19 @@ func (l *Layout) arguments(n *Node) []string {
 	case HQ, Edge:
 		args = append(args, "--settings", settingsFile)
 	case Satellite:
-		args = append(args, "--control", n.Web.Bind, "--seed", fmt.Sprint(f.Seed+uint64(n.Farm)),
-			"--mbps", fmt.Sprint(f.Link.Mbps), "--round-trip", fmt.Sprintf("%dms", f.Link.RoundTripMS),
-			"--loss-percent", fmt.Sprint(f.Link.LossPercent), "--queue-bytes", strconv.Itoa(1000*f.Link.QueueKB))
+		c := f.Site(n.Farm).Link
+		args = append(args, "--control", n.Web.Bind, "--seed", fmt.Sprint(f.LinkSeed(n.Farm)),
+			"--mbps", fmt.Sprint(c.Bits/1e6), "--round-trip", c.RoundTrip.String(), "--reorder", c.Jitter.String(),
+			"--loss-percent", fmt.Sprint(100*c.Loss), "--queue-bytes", strconv.Itoa(c.QueueBytes),
+			"--handover-every", c.Handovers.Every.String(), "--handover", c.Handovers.For.String(),
+			"--top-mbps", fmt.Sprint(c.Handovers.TopBits/1e6), "--top-round-trip", c.Handovers.TopRoundTrip.String())
 		for i, hq := range l.Find(HQ, 0) {
 			args = append(args, "--udp", n.ToHQ[i].Bind+"="+hq.Peer.Dial)
 		}
 	case Generator:
 		first, last := l.turbines(n)
 		args = append(args, "--data", dataDir, "--seed", fmt.Sprint(f.Seed), "--farm", strconv.Itoa(n.Farm),
-			"--turbines", strconv.Itoa(f.Turbines), "--only", fmt.Sprintf("%d-%d", first, last),
+			"--turbines", strconv.Itoa(f.Site(n.Farm).Turbines), "--sensors="+string(f.Sensors), "--only", fmt.Sprintf("%d-%d", first, last),
 			fmt.Sprintf("--all-100hz=%t", f.AllFast), "--script", filepath.Join("..", scriptFile), "--stdin")
 		for _, edge := range l.Find(Edge, n.Farm) {
 			args = append(args, "--edges", edge.Ingest.Dial)

@@ -2,11 +2,13 @@ package launch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync/atomic"
 )
 
@@ -56,11 +58,15 @@ func (c *Cluster) spawn(n *Node) (*process, error) {
 	}
 	defer output.Close()
 
-	cmd := exec.Command(c.program, c.arguments(n)...)
+	program := c.program
+	if n.Role == Edge || n.Role == HQ {
+		program = cmp.Or(c.Engine, program)
+	}
+	cmd := exec.Command(program, c.arguments(n)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = c.Path(n, ""), output, log
 	cmd.Env, cmd.ExtraFiles = append(os.Environ(), lifelineVariable+"=3"), []*os.File{c.lifeline[0]}
 	if n.Role == Edge {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS=2")
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", c.Fleet.EdgeThreads()))
 	}
 	if c.Fleet.PowerSwitches && (n.Role == Edge || n.Role == HQ) {
 		cmd.Env = append(cmd.Env, powerVariable+"=1")
@@ -68,7 +74,7 @@ func (c *Cluster) spawn(n *Node) (*process, error) {
 	ownGroup(cmd)
 	stdin, err := cmd.StdinPipe()
 	if err == nil {
-		err = cmd.Start()
+		err = c.startOnItsCores(n, cmd)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", n.Name, err)
@@ -82,6 +88,19 @@ func (c *Cluster) spawn(n *Node) (*process, error) {
 		close(p.done)
 	}()
 	return p, nil
+}
+
+// EdgeThreads returns how many threads of an edge may compute at once.
+func (f *Fleet) EdgeThreads() int { return cmp.Or(f.EdgeCores, 2) }
+
+// startOnItsCores deals the launcher's cores to the edges in turn. Edges share only if there are too few.
+func (c *Cluster) startOnItsCores(n *Node, cmd *exec.Cmd) error {
+	cores := c.Fleet.EdgeCores
+	if n.Role != Edge || cores == 0 {
+		return cmd.Start()
+	}
+	edges := slices.DeleteFunc(c.Find(Edge, 0), func(edge *Node) bool { return edge.Host != n.Host })
+	return startOnCores(cmd, slices.Index(edges, n)*cores, cores)
 }
 
 // end asks the process to stop, and kills it when ctx ends.

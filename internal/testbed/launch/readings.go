@@ -32,7 +32,7 @@ const (
 )
 
 // Reading is what the operating system says of a node, and what the node says of its goroutines or traffic.
-// CPU and memory are read on Linux only.
+// CPU, memory and writes are read on Linux only.
 type Reading struct {
 	At   time.Time `json:"at"`
 	Node string    `json:"node"`
@@ -41,6 +41,8 @@ type Reading struct {
 	// RSS and PeakRSS are of its present life, and zero while it is down.
 	RSS     uint64 `json:"rss_bytes"`
 	PeakRSS uint64 `json:"peak_rss_bytes"`
+	// Written is what its present life has sent to the disk.
+	Written uint64 `json:"written_bytes,omitempty"`
 	// LedgerBytes is the ledger's part of DiskBytes.
 	DiskBytes   int64       `json:"disk_bytes,omitempty"`
 	LedgerBytes int64       `json:"ledger_bytes,omitempty"`
@@ -116,6 +118,8 @@ func (c *Cluster) read(n *Node, full bool) Reading {
 			stat, _ := proc.Stat()
 			status, _ := proc.NewStatus()
 			r.CPU, r.RSS, r.PeakRSS = r.CPU+stat.CPUTime(), status.VmRSS, status.VmHWM
+			traffic, _ := proc.IO()
+			r.Written = traffic.WriteBytes
 		}
 	}
 	if n.Role == Satellite {

@@ -31,6 +31,9 @@ type Run struct {
 	// Story follows from Name and Options.
 	Story *story.Story `json:"-"`
 
+	// Engine is the path of the build that ran the edges and headquarters, if not the one that played the story.
+	Engine string `json:"engine,omitempty"`
+
 	// The generators send every sample after Start. The story's times count from Origin.
 	Start  time.Time   `json:"start"`
 	Origin time.Time   `json:"origin"`

@@ -112,6 +112,7 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 	}
 	fmt.Fprintf(out, "Edges: %.0f samples/s, %.0f a CPU-second; %.0f MB at most; hold %d bytes; gateways %.2f s behind at worst.\n",
 		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
+	fmt.Fprintf(out, "They used %.2f cores, and wrote %.1f bytes for each copy of a sample. Adding the rules took %.1f s.\n", f.EdgeCores, f.DiskBytesPerCopy, f.AddRules)
 	for _, name := range []launch.Role{launch.Edge, launch.HQ} {
 		role := f.Roles[name]
 		fmt.Fprintf(out, "Largest %s, by quarter: memory %.0f MB, disk %.0f MB, ledger %.1f MB, goroutines %d.\n",

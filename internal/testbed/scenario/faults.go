@@ -114,7 +114,7 @@ func (r *Run) actions(ctx context.Context, f story.Fault) (begin, end func(name 
 	case story.StallRule, story.StallChannels, story.SlowDisk:
 		return func(name string) error { return r.askFor(ctx, f, name) }, func(string) error { return nil }
 	}
-	control, normal := r.Layout.Control(f.Farm), r.Layout.Fleet.Link.Conditions()
+	control, normal := r.Layout.Control(f.Farm), linkOf(r.Record, r.Layout, f.Farm)
 	faulty := normal
 	faulty.CutUp, faulty.CutDown = f.Type == story.LinkDown, f.Type == story.LinkDown || f.Type == story.LinkOneWay
 	switch f.Type {

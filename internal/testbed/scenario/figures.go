@@ -23,7 +23,7 @@ type Figures struct {
 	Scenario   string `json:"scenario"`
 	Seed       uint64 `json:"seed"`
 	Small      bool   `json:"small"`
-	Turbines   int    `json:"turbines"` // In each farm.
+	Turbines   int    `json:"turbines"` // In the largest farm.
 	Farms      int    `json:"farms"`
 	Violations int    `json:"violations"`
 	// Late counts the violations that are only late alerts, which an overloaded machine causes too.
@@ -38,11 +38,16 @@ type Figures struct {
 	Headline story.Class `json:"headline_class"`
 	Times
 	Classes map[story.Class]*ClassFigures `json:"classes"`
+	// These two are over all classes.
+	SlowestPicture float64 `json:"slowest_picture_s"`
+	SlowestAtHQ    float64 `json:"slowest_hq_alert_s"`
+	AddRules       float64 `json:"add_rules_s"`
 
 	SamplesSaved int64 `json:"samples_saved"`
 	LinkFigures
 	MachineFigures
 	OutageFigures
+	ReturnFigures
 
 	// These are of a story's readers, and of all their loads of the alert list.
 	ListLoads  int     `json:"list_loads,omitempty"`
@@ -114,10 +119,15 @@ func (r *Run) Figures() (*Figures, error) {
 	f.LinkFigures = linkFigures(rec, r.Layout, readings, alerts, f.SamplesSaved)
 	f.MachineFigures = machineFigures(rec, r.Layout, readings)
 	f.OutageFigures = outageFigures(rec, alerts)
+	f.ReturnFigures = returnFigures(rec, r.Layout, alerts)
+	if len(rec.Rules) > 0 {
+		f.AddRules = round(rec.Rules[0].InForce.Sub(rec.Rules[0].Added).Seconds()) // All that come before the story come into force together.
+	}
 
 	sent := sendTimes(rec, model)
 	all := classFigures(alerts, sent)
 	f.Alerts, f.Snapshots, f.CompleteShare = all.Alerts, all.Snapshots, all.CompleteShare
+	f.SlowestPicture, f.SlowestAtHQ = all.PictureMax, all.AtHQMax
 	byClass := map[story.Class][]*record.Alert{}
 	for _, a := range alerts {
 		byClass[a.Class] = append(byClass[a.Class], a)
@@ -125,9 +135,10 @@ func (r *Run) Figures() (*Figures, error) {
 	for class, members := range byClass {
 		c := classFigures(members, sent)
 		c.PictureBytes = math.Round(medianSamples(rec, model.Catalog(), members) * f.BitsPerSample / 8)
-		link := r.Layout.Fleet.Link.Conditions()
-		sending, oneWay := 8*c.PictureBytes/link.Bits, link.RoundTrip.Seconds()/2
-		c.Floor, c.CopyFloor = round(max(0, sending-plan.After.Seconds())+oneWay), round(sending+oneWay)
+		for farm := 1; farm <= s.Farms; farm++ { // Where links differ, the floors are those of the worst.
+			sending, delay := 8*c.PictureBytes/lineRate(rec, r.Layout, farm, storySpan(rec)), oneWay(r.Layout, farm).Seconds()
+			c.Floor, c.CopyFloor = max(c.Floor, round(max(0, sending-plan.After.Seconds())+delay)), max(c.CopyFloor, round(sending+delay))
+		}
 		f.Classes[class] = c
 	}
 	if byClass[story.Single] != nil {
@@ -154,12 +165,6 @@ func (f *Figures) addListLoads(loads []record.ListLoad) {
 
 func classFigures(alerts []*record.Alert, sent func(*record.Alert) time.Time) *ClassFigures {
 	c := &ClassFigures{Alerts: len(alerts)}
-	since := func(from, to time.Time) float64 {
-		if to.IsZero() {
-			return Never
-		}
-		return to.Sub(from).Seconds()
-	}
 	var pictures, atFarm, atHQ []float64
 	snapshots, complete := map[string]bool{}, 0
 	for _, a := range alerts {
@@ -180,6 +185,14 @@ func classFigures(alerts []*record.Alert, sent func(*record.Alert) time.Time) *C
 	c.LatencyP50, c.LatencyP99, c.LatencyMax = spread(atFarm)
 	c.AtHQP50, c.AtHQP99, c.AtHQMax = spread(atHQ)
 	return c
+}
+
+// since returns the seconds until something that may never have happened.
+func since(from, to time.Time) float64 {
+	if to.IsZero() {
+		return Never
+	}
+	return to.Sub(from).Seconds()
 }
 
 func windowEnd(a *record.Alert) time.Time { return a.Time.UTC().Add(time.Duration(plan.After)) }

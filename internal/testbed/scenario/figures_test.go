@@ -7,29 +7,18 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
 func TestTimesAreByClassAndAPartialIsInfinite(t *testing.T) {
-	rec, err := record.New("busy", story.Options{Seed: 1, Small: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	layout, err := launch.Prepare(t.TempDir(), fleetOf(rec.Story, launch.Default()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer layout.Release()
-	origin := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
-	rec.Schedule(origin, origin)
+	rec, layout := unplayed(t, "busy")
 	model, err := rec.Model()
 	if err != nil {
 		t.Fatal(err)
 	}
 	rec.Rules = []record.Rule{{Rule: api.Rule{ID: 1}, Class: story.Single}, {Rule: api.Rule{ID: 2}, Class: story.WholeFarm}}
-	sent := model.Turbine(1, 1).BatchEnd(sample.At(origin)).UTC()
+	sent := model.Turbine(1, 1).BatchEnd(sample.At(rec.Origin)).UTC()
 	trigger := sent.Add(-70 * time.Millisecond)
 	see := func(n, rule, farm int, state string, at time.Time) {
 		a := api.Alert{ID: fmt.Sprint(n), Farm: 1, Key: api.Key{Turbine: 1}, Rule: rule, Time: api.At(trigger), State: state, Snapshot: fmt.Sprint(n)}

@@ -15,6 +15,7 @@ import (
 
 // withJob returns the machine that now has the job which a fault names, or the first if none is known to.
 func (r *Run) withJob(ctx context.Context, f story.Fault, machines []*launch.Node) *launch.Node {
+	r.note(func(rec *record.Run) { machines = survivors(rec, machines) })
 	if f.Machine == story.InUse {
 		return r.inUse(machines)
 	}
@@ -28,6 +29,15 @@ func (r *Run) withJob(ctx context.Context, f story.Fault, machines []*launch.Nod
 		return plain[int(f.At/sample.Millisecond)%len(plain)]
 	}
 	return r.Layout.Node(name) // The leader also holds the link.
+}
+
+func diesForGood(f record.Fault) bool { return f.Type == story.Kill && f.For == 0 }
+
+// survivors returns those of some machines that have not died for good.
+func survivors(rec *record.Run, machines []*launch.Node) []*launch.Node {
+	return slices.DeleteFunc(slices.Clone(machines), func(n *launch.Node) bool {
+		return slices.ContainsFunc(rec.Faults, func(f record.Fault) bool { return diesForGood(f) && slices.Contains(f.Nodes, n.Name) })
+	})
 }
 
 func (r *Run) leaderName(ctx context.Context, edges []*launch.Node) (string, error) {

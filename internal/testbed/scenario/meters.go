@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/record"
@@ -26,6 +27,9 @@ type MachineFigures struct {
 	EdgePeakRSS       float64 `json:"edge_peak_rss_mb"`
 	GatewayLag        float64 `json:"gateway_lag_max_s"`
 	HoldBytes         int64   `json:"hold_bytes"`
+	EdgeCores         float64 `json:"edge_cores"`
+	DiskBytesPerCopy  float64 `json:"disk_bytes_per_copy"`
+	SurvivorsShare    float64 `json:"survivors_core_share,omitempty"`
 
 	Roles map[launch.Role]*RoleFigures `json:"roles"`
 }
@@ -80,22 +84,48 @@ func linkBytes(l *launch.Layout, readings []launch.Reading) map[int]counter {
 	return sent
 }
 
-func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, alerts []*record.Alert, samples int64) LinkFigures {
-	type path struct {
-		farm int
-		hq   string
-	}
-	sent, received := linkBytes(l, readings), map[path]counter{}
+// payloads counts what each headquarters machine has had, by farm and then by machine.
+type payloads map[int]map[string]counter
+
+func payloadsOf(rec *record.Run) payloads {
+	received := payloads{}
 	for _, h := range rec.Health {
 		for farm, total := range h.Received {
-			received[path{farm, h.Node}] = append(received[path{farm, h.Node}], point{sample.At(h.At), float64(total)})
+			if received[farm] == nil {
+				received[farm] = map[string]counter{}
+			}
+			received[farm][h.Node] = append(received[farm][h.Node], point{sample.At(h.At), float64(total)})
 		}
 	}
+	return received
+}
+
+func (p payloads) during(farm int, span sample.Span) (bytes float64) {
+	for _, c := range p[farm] {
+		bytes += c.during(span)
+	}
+	return bytes
+}
+
+// lineRate returns the mean rate of a farm's link over a span, in bits a second.
+func lineRate(rec *record.Run, l *launch.Layout, farm int, span sample.Span) float64 {
+	return linkOf(rec, l, farm).Capacity(l.Fleet.LinkSeed(farm), span.From.UTC(), span.To.UTC()) / span.Len().Seconds()
+}
+
+func oneWay(l *launch.Layout, farm int) sample.Time {
+	return sample.Time(l.Fleet.Site(farm).Link.RoundTrip / 2)
+}
+
+// storySpan runs from the story's origin to its end.
+func storySpan(rec *record.Run) sample.Span {
+	return sample.Span{From: sample.At(rec.Origin), To: sample.At(rec.Time(rec.Story.Length))}
+}
+
+func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, alerts []*record.Alert, samples int64) LinkFigures {
+	sent, received := linkBytes(l, readings), payloadsOf(rec)
 
 	// From outside, data is known to wait from the end of a window until its picture is
 	// complete. What is sent then arrives half a round trip later.
-	conditions := l.Fleet.Link.Conditions()
-	oneWay := sample.Time(conditions.RoundTrip / 2)
 	waiting, last := map[int]sample.Spans{}, rec.Origin
 	for _, a := range alerts {
 		last = slices.MaxFunc([]time.Time{last, a.Complete, a.Partial}, time.Time.Compare)
@@ -103,36 +133,35 @@ func linkFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading, a
 			continue
 		}
 		for _, part := range rec.Snapshots[a.Snapshot] {
-			waiting[part.Farm] = waiting[part.Farm].Add(sample.Span{From: sample.At(windowEnd(a)), To: sample.At(a.Complete) - oneWay})
+			waiting[part.Farm] = waiting[part.Farm].Add(sample.Span{From: sample.At(windowEnd(a)), To: sample.At(a.Complete) - oneWay(l, part.Farm)})
 		}
 	}
 
 	var f LinkFigures
-	var payload, busy float64
+	var payload, busy, capacity float64
 	for farm, spans := range waiting {
 		for _, span := range spans {
 			f.Waiting += span.Len().Seconds()
 			busy += sent[farm].during(span)
-			for _, hq := range l.Find(launch.HQ, 0) {
-				payload += received[path{farm, hq.Name}].during(sample.Span{From: span.From + oneWay, To: span.To + oneWay})
-			}
+			capacity += lineRate(rec, l, farm, span) * span.Len().Seconds()
+			payload += received.during(farm, sample.Span{From: span.From + oneWay(l, farm), To: span.To + oneWay(l, farm)})
 		}
 	}
 	for _, c := range sent {
 		f.LinkBytes += float64(int64(c.during(sample.Span{From: sample.At(rec.Origin), To: sample.At(last)})))
 	}
 	f.BitsPerSample = ratio(8*f.LinkBytes, float64(samples))
-	f.Use, f.Busy, f.Waiting = ratio(8*payload, conditions.Bits*f.Waiting), ratio(8*busy, conditions.Bits*f.Waiting), round(f.Waiting)
+	f.Use, f.Busy, f.Waiting = ratio(8*payload, capacity), ratio(8*busy, capacity), round(f.Waiting)
 	return f
 }
 
 // machineFigures covers the story, from its origin to its end.
 func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading) MachineFigures {
-	span := sample.Span{From: sample.At(rec.Origin), To: sample.At(rec.Time(rec.Story.Length))}
+	span := storySpan(rec)
 	f := MachineFigures{Roles: map[launch.Role]*RoleFigures{}}
 	megabytes := func(bytes uint64) float64 { return float64(bytes >> 20) }
 
-	roles, cpu := map[string]*RoleFigures{}, map[string]counter{}
+	roles, cpu, written := map[string]*RoleFigures{}, map[string]counter{}, map[string]counter{}
 	for _, n := range l.Nodes {
 		if f.Roles[n.Role] == nil {
 			f.Roles[n.Role] = &RoleFigures{}
@@ -142,6 +171,7 @@ func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading
 	for _, r := range readings {
 		at, role := sample.At(r.At), roles[r.Node]
 		cpu[r.Node] = append(cpu[r.Node], point{at, r.CPU})
+		written[r.Node] = append(written[r.Node], point{at, float64(r.Written)})
 		if r.At.Before(rec.Ended) {
 			role.PeakRSS = max(role.PeakRSS, megabytes(r.PeakRSS))
 		}
@@ -158,8 +188,11 @@ func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading
 		roles[name].Cores, roles[name].BusiestCores = round(roles[name].Cores+cores), max(roles[name].BusiestCores, cores)
 	}
 
-	var samples float64
-	for _, log := range rec.Generators {
+	var samples, copies, toDisk float64
+	for _, n := range l.Find(launch.Edge, 0) {
+		toDisk += written[n.Name].during(span)
+	}
+	for name, log := range rec.Generators {
 		var sent counter
 		for _, line := range log {
 			if line.Type == sim.Progress && line.At.Before(rec.Ended) {
@@ -168,6 +201,7 @@ func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading
 			}
 		}
 		samples += sent.during(span)
+		copies += sent.during(span) * float64(min(2, l.Fleet.Site(l.Node(name).Farm).Edges))
 	}
 	for _, h := range rec.Health {
 		f.HoldBytes = max(f.HoldBytes, h.HoldBytes)
@@ -175,5 +209,30 @@ func machineFigures(rec *record.Run, l *launch.Layout, readings []launch.Reading
 	edges := f.Roles[launch.Edge]
 	f.SamplesPerS = float64(int64(samples / span.Len().Seconds()))
 	f.EdgeSamplesPerCPU, f.EdgePeakRSS = float64(int64(ratio(f.SamplesPerS, edges.Cores))), edges.PeakRSS
+	f.EdgeCores, f.DiskBytesPerCopy, f.SurvivorsShare = edges.Cores, ratio(toDisk, copies), survivorsShare(rec, l, cpu)
 	return f
+}
+
+// survivorsShare returns the share of their cores that a farm's other edges use once one has died
+// for good. It leaves out each storm, until 5 s after its window.
+func survivorsShare(rec *record.Run, l *launch.Layout, cpu map[string]counter) float64 {
+	i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return diesForGood(f) && f.Farm != 0 })
+	if i < 0 {
+		return 0
+	}
+	death := rec.Faults[i]
+	var storms sample.Spans
+	for _, e := range rec.Script {
+		if e.Type == sim.GridFault && e.Farm == death.Farm {
+			storms = storms.Add(sample.Span{From: e.At, To: e.At + plan.After + 5*sample.Second})
+		}
+	}
+	var used, had float64
+	for _, span := range storms.Holes(sample.Span{From: sample.At(death.From), To: storySpan(rec).To}) {
+		for _, n := range survivors(rec, l.Find(launch.Edge, death.Farm)) {
+			used += cpu[n.Name].during(span)
+			had += span.Len().Seconds() * float64(l.Fleet.EdgeThreads())
+		}
+	}
+	return ratio(used, had)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
+	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
@@ -47,7 +48,10 @@ type Run struct {
 // fleetOf gives a fleet the shape that a story needs.
 func fleetOf(s *story.Story, f launch.Fleet) launch.Fleet {
 	f.Seed, f.HQ, f.Farms, f.Edges, f.Turbines, f.AllFast, f.HoldMB = s.Seed, s.HQ, s.Farms, s.Edges, s.Turbines, s.AllFast, s.HoldMB
-	f.Wiring = s.Wiring
+	f.Wiring, f.Sensors, f.EdgeCores = s.Wiring, s.Sensors, s.EdgeCores
+	for _, site := range s.Sites {
+		f.Sites = append(f.Sites, launch.Site(site))
+	}
 	for _, fault := range s.Faults {
 		f.PowerSwitches = f.PowerSwitches || fault.Unsynced
 		f.Faults = f.Faults || throughAPI(fault.Type)
@@ -63,6 +67,7 @@ func Start(ctx context.Context, rec *record.Run, dir, program string) (*Run, err
 	if err != nil {
 		return nil, err
 	}
+	layout.Engine = rec.Engine
 	r, err := newRun(rec, layout)
 	if err != nil {
 		layout.Release()
@@ -107,6 +112,9 @@ func (r *Run) Play(ctx context.Context) error {
 	ctx = r.Context(ctx)
 	err := r.setUp(ctx)
 	if err == nil {
+		err = r.timeHandovers(ctx)
+	}
+	if err == nil {
 		err = r.play(ctx)
 	}
 	if err == nil {
@@ -143,6 +151,27 @@ func (r *Run) setUp(ctx context.Context) error {
 	}
 	r.Record.Schedule(now, now.Add(lead))
 	return r.generate(now, r.Record.Script)
+}
+
+// linkOf returns a farm's link, when no fault is in force. Its handovers count from the story's
+// origin, so that a seed meets the same rates in every run. A link on another host can't be told of that.
+func linkOf(rec *record.Run, l *launch.Layout, farm int) link.Conditions {
+	c := l.Fleet.Site(farm).Link
+	if c.Handovers.Every > 0 && !rec.OnHosts {
+		c.Handovers.Epoch = rec.Origin.UnixNano()
+	}
+	return c
+}
+
+func (r *Run) timeHandovers(ctx context.Context) error {
+	for _, n := range r.Layout.Find(launch.Satellite, 0) {
+		if c := linkOf(r.Record, r.Layout, n.Farm); c.Handovers.Epoch != 0 {
+			if err := r.Layout.Control(n.Farm).Set(ctx, c); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (r *Run) generate(start time.Time, script []sim.Event) error {

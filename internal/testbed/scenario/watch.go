@@ -148,8 +148,8 @@ func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 			partial[a.Snapshot] = a.ID
 		}
 	}
-	// Data that only a machine which is gone for good could have had stays open for ever.
-	if slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 }) {
+	// Data that only an edge which is gone for good could have had stays open for ever.
+	if slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool { return f.For == 0 && f.Farm != 0 }) {
 		return true
 	}
 	for snapshot, alert := range partial {

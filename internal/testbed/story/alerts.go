@@ -98,7 +98,7 @@ type alertKey struct {
 func (t *teller) lone(dice *rand.Rand, troubles []trouble, count int, from, length sample.Time, crowd crowding) {
 	turbines := make([][]int, t.Farms)
 	for i := range turbines {
-		turbines[i] = t.sound(dice)
+		turbines[i] = t.soundIn(i+1, dice)
 	}
 	for _, tr := range troubles {
 		t.rule(tr.rule)
@@ -116,7 +116,7 @@ func (t *teller) lone(dice *rand.Rand, troubles []trouble, count int, from, leng
 		}
 		turbine, sensor := pick(dice, among...), 0
 		if tr.sensors > 0 {
-			sensor = 1 + dice.IntN(tr.sensors)
+			sensor = 1 + dice.IntN(t.sensorsOf(tr.sensors))
 		}
 		key, at := alertKey{tr.rule.Name, farm, turbine, sensor}, times[0]-tr.after
 		episode := sample.Span{From: at, To: at + tr.rest()}
@@ -144,11 +144,11 @@ func (t *teller) storm(class Class, farm int, at sample.Time) {
 	for i, kind := range []string{"grid voltage", "converter module voltage"} {
 		name := "low " + kind
 		t.rule(Rule{Name: name, Class: class, Text: fmt.Sprintf("read %ss | critical if below 620 V | snapshot only %s from %s", kind, saved, from)})
-		for turbine := 1; turbine <= t.Turbines; turbine++ {
+		for turbine := 1; turbine <= t.Site(farm).Turbines; turbine++ {
 			if slices.Contains(t.spared, turbine) {
 				continue
 			}
-			for sensor := range []int{3, 64}[i] {
+			for sensor := range t.sensorsOf([]int{3, 64}[i]) {
 				t.Alerts = append(t.Alerts, Alert{name, farm, turbine, kind, sensor + 1, at, 300 * milli, Complete})
 			}
 		}

@@ -1,6 +1,7 @@
 package story
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,11 +18,13 @@ func backlog(t *teller) {
 	t.Events = append(t.Events, sim.Event{Type: sim.Outage, Farm: 1, At: at, For: size(t, sample.Minute, 10*second)})
 }
 
-// confined is loaded, on edges that may take 4 GiB, and with a tenth of the quiet rules close to their signals.
+const usualEdgeMB = 4 << 10
+
+// confined is loaded, on edges that may take 4 GiB unless the story says more, and with a tenth of the quiet rules close to their signals.
 func confined(tell func(*teller)) func(*teller) {
 	return loaded(func(t *teller) {
 		tell(t)
-		t.EdgeMB = 4096
+		t.EdgeMB = max(t.EdgeMB, usualEdgeMB)
 		t.closeRules(size(t, 50, 3))
 	})
 }
@@ -34,20 +37,39 @@ func (t *teller) closeRules(count int) {
 	if err != nil {
 		panic(err) // Only a script can be wrong, and there is none.
 	}
-	kinds, dice := analogKinds(math.MaxInt), t.dice(drawClose)
+	kinds, dice := t.analogKinds(math.MaxInt), t.dice(drawClose)
 	for range count {
-		kind, turbines := pick(dice, kinds...), t.fewTurbines(dice)
-		limit := model.Turbine(1, turbines[0]).Value(kind.ID, 0, someDay+between(dice, 0, 24*sample.Hour))
-		t.quiet("read %s | only turbines %s | %swarn if above %.2f for 20 min", kind.Name, list(turbines), pick(dice, "", "rolling mean 10s | "), limit)
+		kind, few := pick(dice, kinds...), t.fewTurbines(dice)
+		limit := model.Turbine(max(1, few.farm), few.turbines[0]).Value(kind.ID, 0, someDay+between(dice, 0, 24*sample.Hour))
+		t.quiet("read %s | %s | %swarn if above %.2f for 20 min", kind.Name, few, pick(dice, "", "rolling mean 10s | "), limit)
 	}
 }
 
-// fewTurbines draws from two to five, in order.
-func (t *teller) fewTurbines(dice *rand.Rand) []int {
-	turbines := dice.Perm(t.Turbines)[:2+dice.IntN(4)]
+// selection is some turbines of one farm or, with farm zero, of each.
+type selection struct {
+	farm     int
+	turbines []int
+}
+
+// String returns the steps of a rule that select them.
+func (s selection) String() string {
+	if s.farm == 0 {
+		return "only turbines " + list(s.turbines)
+	}
+	return fmt.Sprintf("only farm %d | only turbines %s", s.farm, list(s.turbines))
+}
+
+// fewTurbines draws from two to five, in order. Where farms differ, they are of one farm.
+func (t *teller) fewTurbines(dice *rand.Rand) selection {
+	farm := 0
+	if len(t.Sites) > 1 {
+		farm = 1 + dice.IntN(t.Farms)
+	}
+	turbines := dice.Perm(t.Site(max(1, farm)).Turbines)
+	turbines = turbines[:min(len(turbines), 2+dice.IntN(4))]
 	for i := range turbines {
 		turbines[i]++
 	}
 	slices.Sort(turbines)
-	return turbines
+	return selection{farm, turbines}
 }

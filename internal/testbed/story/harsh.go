@@ -44,13 +44,31 @@ func blackout(t *teller) {
 }
 
 // peakFailure is busy, while each sort of machine is killed, frozen and cut off in turn.
-// Just after each fault, more alerts fire and more windows end.
 func peakFailure(t *teller) {
+	t.failAtPeaks(size(t, 18*second, 12*second), Plain, LinkHolder, Leader)
+}
+
+// siteFailure is peakFailure on site's wiring. Its small size is shorter, since it can't begin with the past.
+func siteFailure(t *teller) {
+	t.Wiring = sim.Site
+	if t.Small {
+		t.failAtPeaks(9*second, Plain, Leader)
+	} else {
+		peakFailure(t)
+	}
+}
+
+// failAtPeaks is busy, while the edges with some jobs and the headquarters machine in use fail, one
+// in each slot. Just after each fault, more alerts fire and more windows end.
+func (t *teller) failAtPeaks(slot sample.Time, jobs ...int) {
 	busy(t)
 	t.HQ = 3
 	dice := t.dice(drawFaults)
-	var faults []Fault
-	for _, f := range []Fault{{Farm: 1, Machine: Plain}, {Farm: 1, Machine: LinkHolder}, {Farm: 1, Machine: Leader}, {Machine: InUse}} {
+	var machines, faults []Fault
+	for _, job := range jobs {
+		machines = append(machines, Fault{Farm: 1, Machine: job})
+	}
+	for _, f := range append(machines, Fault{Machine: InUse}) {
 		types := []FaultType{Kill, Pause, CutOff}
 		if t.Small {
 			types = []FaultType{pick(dice, types...)}
@@ -61,7 +79,6 @@ func peakFailure(t *teller) {
 	}
 	dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	const peak = 500 * milli
-	slot := size(t, 18*second, 12*second)
 	for i, f := range faults {
 		f.At = plan.After + second + sample.Time(i)*slot + between(dice, 0, second)
 		f.For = slot / 3

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 //go:embed reference_rules.txt
@@ -36,8 +37,9 @@ func (t *teller) quiet(format string, args ...any) {
 }
 
 // analogKinds lists the analog kinds of which a turbine has at most so many sensors.
-func analogKinds(most int) []catalog.Kind {
-	return slices.DeleteFunc(catalog.Reference(0, 0).Kinds, func(k catalog.Kind) bool { return k.Class != catalog.Analog || k.Count > most })
+func (t *teller) analogKinds(most int) []catalog.Kind {
+	cat := sim.Shape{Sensors: t.Sensors}.Catalog()
+	return slices.DeleteFunc(cat.Kinds[:len(cat.Models[0].Kinds)], func(k catalog.Kind) bool { return k.Class != catalog.Analog || k.Count > most })
 }
 
 // highLimit draws a limit near the top of a kind's range.
@@ -63,11 +65,11 @@ func (t *teller) wholeKindRules() {
 
 // fewTurbineRules brings the rules in force to a number, with quiet ones over a few turbines each.
 func (t *teller) fewTurbineRules(total int) {
-	kinds := analogKinds(math.MaxInt)
+	kinds := t.analogKinds(math.MaxInt)
 	dice := t.dice(drawQuiet)
 	for len(t.Rules) < total {
-		kind, turbines := pick(dice, kinds...), t.fewTurbines(dice)
-		t.quiet("read %s | only turbines %s | %s", kind.Name, list(turbines), turbineSteps(dice, kind))
+		kind, few := pick(dice, kinds...), t.fewTurbines(dice)
+		t.quiet("read %s | %s | %s", kind.Name, few, turbineSteps(dice, kind))
 	}
 }
 
@@ -77,7 +79,7 @@ func manyRules(t *teller) {
 	single(t)
 	t.wholeKindRules()
 	dice := t.dice(drawEverywhere)
-	few := analogKinds(3)
+	few := t.analogKinds(3)
 	for range size(t, 49, 4) { // One of the whole-kind rules is across turbines too.
 		kind := pick(dice, few...)
 		steps := pick(dice, "group by farm | take average", "group by feeder | take highest", "group by feeder | rolling mean 10s", "compare with farm")
@@ -87,7 +89,7 @@ func manyRules(t *teller) {
 		kind := pick(dice, few...)
 		t.quiet("read %s | rolling %s 1 hour | warn if above %g", kind.Name, pick(dice, "mean", "max"), highLimit(dice, kind))
 	}
-	kinds := analogKinds(math.MaxInt)
+	kinds := t.analogKinds(math.MaxInt)
 	for len(t.Rules) < size(t, 500, 40) {
 		kind := pick(dice, kinds...)
 		t.quiet("read %s | %s", kind.Name, turbineSteps(dice, kind))

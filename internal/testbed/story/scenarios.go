@@ -32,6 +32,12 @@ var stories = map[string]func(*teller){
 	"rules":               manyRules,
 	"flood":               loaded(flood),
 	"backlog":             confined(backlog),
+	"site-failure":        confined(onCores(siteFailure)),
+	"dips":                confined(onCores(dips)),
+	"three-edges":         confined(onCores(threeEdges)),
+	"dense":               confined(onCores(dense)),
+	"low-orbit":           confined(onCores(lowOrbit)),
+	"many-farms":          onCores(manyFarms),
 }
 
 // loaded tells a story among the quiet rules of a working farm.

@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -32,7 +33,7 @@ type Options struct {
 	Seed uint64 `json:"seed"`
 	// Small gives a size that fits two cores. Its figures are not results.
 	Small bool `json:"small"`
-	// Farms sets the size of "fleet", Turbines that of each farm, and Length the length of "soak". Zero is the default.
+	// Farms sets the size of a fleet, Turbines that of each farm, and Length the length of "soak". Zero is the default.
 	Farms    int         `json:"farms,omitempty"`
 	Turbines int         `json:"turbines,omitempty"`
 	Length   sample.Time `json:"length,omitempty"`
@@ -50,9 +51,13 @@ type Story struct {
 	Turbines int  // In each farm.
 	AllFast  bool // Every sensor reports at 100 Hz.
 	HoldMB   *int64
-	Wiring   sim.Wiring `json:",omitzero"`
-	// EdgeMB, if set, is the most memory that an edge may take.
-	EdgeMB float64 `json:",omitzero"`
+	Wiring   sim.Wiring  `json:",omitzero"`
+	Sensors  sim.Sensors `json:",omitzero"`
+	// Sites, if set, describes each farm. Edges and Turbines are then those of the largest.
+	Sites []Site `json:",omitzero"`
+	// EdgeMB, if set, is the most memory that an edge may take, and EdgeCores how many cores it may run on.
+	EdgeMB    float64 `json:",omitzero"`
+	EdgeCores int     `json:",omitzero"`
 	// Readers is how many people load the alert list, again and again, from the origin until ReadFor.
 	Readers int         `json:",omitzero"`
 	ReadFor sample.Time `json:",omitzero"`
@@ -65,6 +70,20 @@ type Story struct {
 	// Alerts must all be raised. Unless Open is set, no other may be, but for a rule that Repeats.
 	Alerts []Alert
 	Open   bool
+}
+
+// Site is one farm's size and link.
+type Site struct {
+	Edges, Turbines int
+	Link            link.Conditions
+}
+
+// Site returns a farm, counted from 1.
+func (s *Story) Site(farm int) Site {
+	if s.Sites != nil {
+		return s.Sites[farm-1]
+	}
+	return Site{Edges: s.Edges, Turbines: s.Turbines, Link: link.Standard()}
 }
 
 // Class groups the alerts whose times are reported together.
@@ -175,10 +194,12 @@ func New(name string, o Options) (*Story, error) {
 	switch {
 	case !ok:
 		return nil, fmt.Errorf("there is no scenario called %q: choose one of %s", name, strings.Join(Names(), ", "))
-	case o.Farms != 0 && !strings.HasPrefix(name, "fleet"), o.Length != 0 && name != "soak":
-		return nil, fmt.Errorf("%s has a fixed size: only the fleet scenarios take a number of farms, and only soak a length", name)
-	case o.Farms < 0, o.Farms > 100:
-		return nil, fmt.Errorf("a fleet has from 1 to 100 farms, not %d", o.Farms)
+	case o.Farms != 0 && !strings.HasPrefix(name, "fleet") && name != "many-farms", o.Length != 0 && name != "soak":
+		return nil, fmt.Errorf("%s has a fixed size: only the fleet scenarios and many-farms take a number of farms, and only soak a length", name)
+	case o.Farms < 0, o.Farms > catalog.MaxFarms:
+		return nil, fmt.Errorf("a fleet has from 1 to %d farms, not %d", catalog.MaxFarms, o.Farms)
+	case name == "many-farms" && (o.Turbines != 0 || o.Farms != 0 && o.Farms < fewestOfMany):
+		return nil, fmt.Errorf("many-farms draws each farm's turbines itself, and needs at least %d farms", fewestOfMany)
 	case o.Turbines != 0 && (o.Turbines < 12 || o.Turbines > 90):
 		return nil, fmt.Errorf("a scenario's farm has from 12 to 90 turbines, not %d", o.Turbines)
 	case o.Length != 0 && (o.Length < 10*second || o.Length > 24*sample.Hour):
@@ -205,7 +226,11 @@ func New(name string, o Options) (*Story, error) {
 
 // Catalog returns the story's fleet.
 func (s *Story) Catalog() *catalog.Catalog {
-	return s.Wiring.Declare(sim.Fleet(s.Seed, s.Farms, s.Turbines, s.AllFast))
+	shape := sim.Shape{Seed: s.Seed, AllFast: s.AllFast, Sensors: s.Sensors, Wiring: s.Wiring}
+	for farm := range s.Farms {
+		shape.Turbines = append(shape.Turbines, s.Site(farm+1).Turbines)
+	}
+	return shape.Catalog()
 }
 
 // Script returns the generators' events, for a run with that origin.
@@ -236,6 +261,8 @@ const (
 	drawSources
 	drawEverywhere
 	drawClose
+	drawStorms
+	drawSites
 )
 
 func (t *teller) dice(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(t.Seed, stream)) }
@@ -261,13 +288,23 @@ func (t *teller) rule(r Rule) {
 	}
 }
 
-// sound returns the turbines whose sources never fail, in random order.
-func (t *teller) sound(dice *rand.Rand) []int {
+// sound returns the turbines of farm 1 whose sources never fail, in random order.
+func (t *teller) sound(dice *rand.Rand) []int { return t.soundIn(1, dice) }
+
+func (t *teller) soundIn(farm int, dice *rand.Rand) []int {
 	var out []int
-	for _, i := range dice.Perm(t.Turbines) {
+	for _, i := range dice.Perm(t.Site(farm).Turbines) {
 		if !slices.Contains(t.spared, i+1) {
 			out = append(out, i+1)
 		}
 	}
 	return out
+}
+
+// sensorsOf returns how many sensors a turbine has, of a kind of which the reference turbine has so many.
+func (t *teller) sensorsOf(reference int) int {
+	if t.Sensors == sim.Few {
+		return 1
+	}
+	return reference
 }

@@ -1,0 +1,33 @@
+package launch
+
+import (
+	"errors"
+	"os/exec"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// startOnCores starts a process that may run on only some of this one's cores, which are counted round and round.
+func startOnCores(cmd *exec.Cmd, first, count int) error {
+	// A process inherits the cores of the thread that starts it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var ours, its unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &ours); err != nil {
+		return err
+	}
+	var cores []int
+	for core := 0; len(cores) < ours.Count(); core++ {
+		if ours.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	for i := range count {
+		its.Set(cores[(first+i)%len(cores)])
+	}
+	if err := unix.SchedSetaffinity(0, &its); err != nil {
+		return err
+	}
+	return errors.Join(cmd.Start(), unix.SchedSetaffinity(0, &ours))
+}

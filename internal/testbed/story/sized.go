@@ -1,0 +1,82 @@
+package story
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/link"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// onCores keeps each edge to two cores, unless the story says more.
+func onCores(tell func(*teller)) func(*teller) {
+	return func(t *teller) {
+		t.EdgeCores = 2
+		tell(t)
+	}
+}
+
+// stormRest is the least time between two grid faults of a farm. It lets the first one's episodes end.
+const stormRest = 13 * second
+
+// stormTimes draws rising times in a span, at least stormRest apart.
+func stormTimes(dice *rand.Rand, count int, from, to sample.Time) []sample.Time {
+	times := make([]sample.Time, count)
+	for i := range times {
+		times[i] = between(dice, from, to-sample.Time(count-1)*stormRest)
+	}
+	slices.Sort(times)
+	for i := range times {
+		times[i] += sample.Time(i) * stormRest
+	}
+	return times
+}
+
+// dips has one grid fault after another on site's farm, among lone alerts. The leader dies
+// for good while one trips its detectors, and another edge freezes in a later one.
+func dips(t *teller) {
+	t.Wiring, t.Edges = sim.Site, size(t, 10, 5) // With two of three away, there would be no quorum.
+	length := size(t, 2*sample.Minute, 34*second)
+	t.singles(size(t, 100, 10), length)
+	dice := t.dice(drawStorms)
+	times := stormTimes(dice, size(t, 5+dice.IntN(4), 3), second, length)
+	for _, at := range times {
+		t.storm(Storm, 1, at)
+	}
+	dice = t.dice(drawFaults)
+	struck := dice.Perm(len(times))[:2]
+	t.Faults = []Fault{
+		{Type: Kill, Farm: 1, Machine: Leader, At: times[slices.Min(struck)] + between(dice, 0, 300*milli)},
+		{Type: Pause, Farm: 1, Machine: Plain, At: times[slices.Max(struck)] + between(dice, 0, 300*milli), For: 6 * second},
+	}
+}
+
+func threeEdges(t *teller) {
+	single(t)
+	t.loseOneOfThree()
+}
+
+// dense is threeEdges with twice the turbines, fast vibration and larger edges. More alerts would not fit the link.
+func dense(t *teller) {
+	t.Sensors, t.Turbines = sim.Dense, cmp.Or(t.options.Turbines, size(t, 180, 6))
+	if !t.Small {
+		t.EdgeCores, t.EdgeMB = 8, 16<<10
+	}
+	t.singles(size(t, 40, 4), size(t, 240*second, 15*second))
+	t.loseOneOfThree()
+}
+
+// loseOneOfThree puts site's farm on three edges. One dies for good, and the two others then meet a grid fault.
+// It is the leader: a drawn edge would lead in some runs of a seed and not in others.
+func (t *teller) loseOneOfThree() {
+	t.Wiring, t.Edges = sim.Site, 3
+	t.Faults = []Fault{{Type: Kill, Farm: 1, Machine: Leader, At: size(t, 80*second, 5*second) + between(t.dice(drawFaults), 0, second)}}
+	t.storm(Storm, 1, size(t, 160*second, 20*second)+t.onset())
+}
+
+func lowOrbit(t *teller) {
+	t.Sites = []Site{{Edges: t.Edges, Turbines: t.Turbines, Link: link.LowOrbit()}}
+	busy(t)
+}
