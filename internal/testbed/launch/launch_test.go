@@ -36,7 +36,7 @@ func prepareText(t *testing.T, text string) (*Layout, error) {
 func TestWrongFleetFilesAreRefusedInPlainWords(t *testing.T) {
 	for text, want := range map[string]string{
 		"edge = 3":                                 `line 1: there is no setting called "edge"`,
-		"farms = 0":                                "farms must be from 1 to 100",
+		"farms = 0":                                "farms must be from 1 to 200",
 		"turbines = 2\ngenerators = 3":             "generators must be from 0 to 2",
 		"[[place]]\nnodes = 'hq-*'":                "needs a pattern and hosts",
 		"[[place]]\nnodes = 'hq-*'\nhosts = ['a']": "no place matches the node f1-link-1",

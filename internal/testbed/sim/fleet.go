@@ -104,17 +104,12 @@ func makeDense(cat *catalog.Catalog) {
 	}
 	rates := []float64{0, 100, 10} // By model.
 	for _, hz := range rates[1:] {
-		model := catalog.Model{Name: fmt.Sprintf("reference at %g Hz", hz)}
-		for _, id := range cat.Models[0].Kinds {
-			kind := cat.Kinds[id]
-			if kind.Hz != denseHz && kind.Hz != hz {
-				kind.ID, kind.Hz = sample.KindID(len(cat.Kinds)), hz
-				cat.Kinds = append(cat.Kinds, kind)
+		cat.Models = append(cat.Models, variant(cat, fmt.Sprintf("reference at %g Hz", hz), func(k *catalog.Kind) bool {
+			if k.Hz != denseHz {
+				k.Hz = hz
 			}
-			model.Kinds = append(model.Kinds, kind.ID)
-		}
-		slices.Sort(model.Kinds)
-		cat.Models = append(cat.Models, model)
+			return true
+		}))
 	}
 	for _, farm := range cat.Farms {
 		for i, t := range farm.Turbines {
@@ -123,10 +118,30 @@ func makeDense(cat *catalog.Catalog) {
 	}
 }
 
+// keepFew leaves the reference turbine's other kinds in no model. Headquarters starts with
+// them, and a kind's id keeps its meaning for ever.
 func keepFew(cat *catalog.Catalog) {
-	cat.Kinds = slices.DeleteFunc(cat.Kinds, func(k catalog.Kind) bool { return !slices.Contains(fewKinds, k.Name) })
-	cat.Models[0].Kinds = cat.Models[0].Kinds[:len(cat.Kinds)]
-	for i := range cat.Kinds {
-		cat.Kinds[i].ID, cat.Kinds[i].Count = sample.KindID(i), 1
+	cat.Models[0] = variant(cat, "few", func(k *catalog.Kind) bool {
+		k.Count = 1
+		return slices.Contains(fewKinds, k.Name)
+	})
+}
+
+// variant returns a model with those of the first model's kinds that edit keeps. One whose
+// rate or count it changes is added to the catalogue as a new kind.
+func variant(cat *catalog.Catalog, name string, edit func(*catalog.Kind) (keep bool)) catalog.Model {
+	model := catalog.Model{Name: name}
+	for _, id := range cat.Models[0].Kinds {
+		kind := cat.Kinds[id]
+		if !edit(&kind) {
+			continue
+		}
+		if kind.Hz != cat.Kinds[id].Hz || kind.Count != cat.Kinds[id].Count {
+			kind.ID = sample.KindID(len(cat.Kinds))
+			cat.Kinds = append(cat.Kinds, kind)
+		}
+		model.Kinds = append(model.Kinds, kind.ID)
 	}
+	slices.Sort(model.Kinds)
+	return model
 }

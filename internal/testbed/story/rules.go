@@ -39,7 +39,9 @@ func (t *teller) quiet(format string, args ...any) {
 // analogKinds lists the analog kinds of which a turbine has at most so many sensors.
 func (t *teller) analogKinds(most int) []catalog.Kind {
 	cat := sim.Shape{Sensors: t.Sensors}.Catalog()
-	return slices.DeleteFunc(cat.Kinds[:len(cat.Models[0].Kinds)], func(k catalog.Kind) bool { return k.Class != catalog.Analog || k.Count > most })
+	return slices.DeleteFunc(cat.Kinds, func(k catalog.Kind) bool {
+		return k.Class != catalog.Analog || k.Count > most || !slices.Contains(cat.Models[0].Kinds, k.ID)
+	})
 }
 
 // highLimit draws a limit near the top of a kind's range.

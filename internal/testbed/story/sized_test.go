@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -23,6 +24,9 @@ func TestSizedStoriesConfineTheirEdgesAndHaveCloseRules(t *testing.T) {
 	for name, cores := range map[string]int{"site-failure": 2, "dips": 2, "three-edges": 2, "dense": 8, "low-orbit": 2, "many-farms": 2} {
 		s := tell(t, name, Options{Seed: 3})
 		cat, near := s.Catalog(), 0
+		if err := cat.Follows(catalog.Reference(0, 0)); err != nil {
+			t.Errorf("a new headquarters would refuse the catalogue of %s: %v", name, err)
+		}
 		for _, r := range s.Rules {
 			planOf(t, r, cat)
 			if strings.HasSuffix(r.Text, "for 20 min") {
