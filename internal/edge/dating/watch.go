@@ -35,6 +35,9 @@ type Watch struct {
 	// promptest has had the least lag of late. The newest may be only the start of a flush.
 	promptest struct{ lag, arrived sample.Time }
 	doubt     *doubt
+	// allLate says that nothing has come on time since the watch began. The clock may have stepped back
+	// before that, which only the logs can show. askedLogs says that it has called for that look.
+	allLate, askedLogs bool
 }
 
 type doubt struct {
@@ -75,9 +78,9 @@ func (w *Watch) learn(pause sample.Time) {
 
 // Recall takes samples from before the watch began, unless they may be of a slow clock.
 func (w *Watch) Recall(s Sent) {
-	if s.lag()-s.Offset <= farBack {
+	if late := s.lag() - s.Offset; late <= Tolerance || late <= farBack && s.Offset != 0 {
 		w.learn(s.First - cmp.Or(w.newest.Last, s.First))
-		w.newest = s
+		w.newest, w.allLate = s, late > Tolerance
 	}
 }
 
@@ -91,6 +94,12 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	if s.repeats(&before) && (w.doubt == nil || len(w.doubt.sent) > 0 && s.repeats(&w.doubt.sent[len(w.doubt.sent)-1])) {
 		return
 	}
+	wasAllLate := w.allLate
+	w.allLate = (isFirst || wasAllLate) && !OnTime(s.lag(), s.Offset)
+	if wasAllLate && !w.allLate && s.Offset > before.Offset+Tolerance {
+		w.doubt, w.newest = nil, s // A look has found a step that the outline lacks.
+		return
+	}
 	follows := !isFirst && sameOffset && w.Continues(before.Last, s.First)
 	if !follows && !isFirst {
 		w.learn(s.First - before.Last)
@@ -99,7 +108,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 		w.newest = s
 	}
 	if w.doubt == nil {
-		if isFirst && OnTime(s.lag(), s.Offset) || follows && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
+		if isFirst && OnTime(s.lag(), s.Offset) || follows && !w.needsLogs() && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
 			if s.lag() <= w.promptest.lag || s.Arrived-w.promptest.arrived > sureAfter {
 				w.promptest.lag, w.promptest.arrived = s.lag(), s.Arrived
 			}
@@ -110,7 +119,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 		}
 		start := s.First + s.Offset - 1
 		w.doubt = &doubt{before: before, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
-		if isFirst {
+		if isFirst || w.needsLogs() {
 			w.doubt.settled -= sureAfter // Some may have come before the watch began.
 		}
 		if w.doubt.hole.Empty() {
@@ -123,6 +132,8 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	}
 	d.add(s, w.step(), now)
 }
+
+func (w *Watch) needsLogs() bool { return w.allLate && !w.askedLogs }
 
 func (d *doubt) add(s Sent, step, now sample.Time) {
 	// Snapshots wait a little for a backlog's next message, and long if more is plainly to come.
@@ -194,7 +205,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	if d.stirred == 0 && d.hole.From < w.Reached()-Tolerance && SteppedLately(clocks, now) {
 		d.stirred = now // Only the logs can tell a resend from before the step.
 	}
-	look = d.stirred > d.dated
+	look = d.stirred > d.dated || w.needsLogs() && d.keepsOneLag()
 	d.dated, d.isStale = now, false
 	switch {
 	case now-d.began > longestDoubt || len(d.sent) > mostPieces:
@@ -206,7 +217,8 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	case !d.moveOn(course.proved):
 		return settled, look
 	}
-	look, d.stirred = d.stirred != 0, 0
+	look, d.stirred = d.stirred != 0 || w.needsLogs(), 0
+	w.askedLogs = true
 	return settled, look
 }
 
@@ -252,6 +264,14 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		}
 	}
 	return course, differs
+}
+
+// keepsOneLag reports whether the last samples are as late as some that came a while before, which a backlog's are not.
+func (d *doubt) keepsOneLag() bool {
+	last := &d.sent[len(d.sent)-1]
+	return slices.ContainsFunc(d.sent, func(s Sent) bool {
+		return last.Arrived-s.Arrived >= likelyAfter && distance(last.lag(), s.lag()) <= steadyWithin
+	})
 }
 
 // isOver reports whether the last samples to come have shown that the clock runs on as it did.

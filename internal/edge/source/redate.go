@@ -90,7 +90,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 		}
 		var clocks map[int][]records.Clock
 		var undated []state.Undated
-		s.Ledger.Read(func(farm *state.State) { clocks, undated = maps.Clone(farm.Clocks), farm.Undated })
+		s.Ledger.Read(func(farm *state.State) { clocks, undated = maps.Clone(farm.Clocks), farm.Unproved(sample.Now()) })
 		led := s.Ledger.Led()
 		s.mu.Lock()
 		table, now := s.table, sample.Now()
@@ -140,7 +140,7 @@ func (s *Stages) takeOverLooks(undated []state.Undated, lanesMoved bool, now sam
 		}
 	}
 	for _, u := range undated {
-		if gained[u.Group.Turbine] && now < u.Until && u.Settled != 0 || s.mustFinish(&u) {
+		if gained[u.Group.Turbine] && u.Settled != 0 || s.mustFinish(&u) {
 			s.misdatedOf(u.Group.Turbine).callForLook(u.Settled, now)
 		}
 	}
@@ -175,7 +175,7 @@ func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, un
 	m.open, m.due, m.looking = 0, false, m.due
 	s.mu.Unlock()
 	for _, u := range undated {
-		if u.Group.Turbine == turbine && sample.Now() < u.Until {
+		if u.Group.Turbine == turbine {
 			open = earlier(open, u.Settled)
 		}
 	}

@@ -28,6 +28,13 @@ func (u *Undated) IsMove() bool { return u.HeldUntil == sample.Forever }
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
 
+// Unproved returns those whose sources may still show their times. They have no chance to while the farm is deaf.
+func (s *State) Unproved(now sample.Time) []Undated {
+	return slices.DeleteFunc(slices.Clone(s.Undated), func(u Undated) bool {
+		return !u.IsMove() && now >= u.Until+s.Deaf.Clip(sample.Span{From: u.Settled, To: now}).Len()
+	})
+}
+
 // DatesWait says whether a snapshot should wait before it takes a span, whose samples may be about to move.
 type DatesWait struct {
 	Waits bool

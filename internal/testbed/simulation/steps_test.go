@@ -1,0 +1,27 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Stories of field clocks that step back, and of what their records then list.
+
+// The edges that return have seen nothing of the clock's first run. Only their logs show that the backlog lies over it.
+func TestClockStepsBackAroundABlackout(t *testing.T) {
+	for name, steps := range map[string]sample.Time{"just before": 29 * second, "during": 33 * second} {
+		t.Run(name, func(t *testing.T) {
+			onEach(t, []kind{kind(line), kind(sparkplug)}, func(t *testing.T, s *script) {
+				s.rules, s.turbines = []rule{rawLimit}, 1
+				s.befall(0, sim.Clock, steps, 0, -60)
+				s.befall(0, sim.Reboot, steps, 2*second, 0)
+				s.add(fault{kind: blackout, at: 32 * second, length: 70 * second, farm: 1})
+				s.trip(rawLimit, 1, 1, 40*second)
+				s.trip(rawLimit, 1, 1, 125*second)
+				play(t, s, nil, standing(2))
+			})
+		})
+	}
+}
