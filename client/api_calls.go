@@ -117,6 +117,11 @@ func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, e
 	return all, nil
 }
 
+// ApplyRules puts rules in force by name, with all of the changes or none.
+func (a *API) ApplyRules(ctx context.Context, req api.ApplyRequest) (api.Applied, error) {
+	return apiSet[api.Applied](ctx, a, http.MethodPost, "/rules/apply", req)
+}
+
 // AddRule adds a rule. If the same one is in force, it returns that.
 func (a *API) AddRule(ctx context.Context, req api.RuleRequest) (api.Rule, error) {
 	return apiSet[api.Rule](ctx, a, http.MethodPost, "/rules", req)

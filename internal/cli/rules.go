@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +18,7 @@ import (
 
 func rulesCommand() *cobra.Command {
 	return group("rules", "Add, list and change the rules in force",
-		rulesAdd(), rulesTry(), rulesChange(), rulesWhy(), rulesUndo(),
+		rulesAdd(), rulesTry(), rulesChange(), rulesWhy(), rulesUndo(), rulesApply(), rulesExport(),
 		Command("list", "List the rules, and what each is watching", cobra.NoArgs, listRules),
 		Command("show RULE", "Say a rule back in plain words, with what it is not watching", cobra.ExactArgs(1), showRule),
 		Command("remove RULE", "Take a rule out of force", cobra.ExactArgs(1), removeRule),
@@ -78,7 +79,11 @@ func (f *ruleFlags) requests(s *Session, words []string) (requests []api.RuleReq
 		return nil, nil, err
 	}
 	for _, source := range lang.Split(text) {
-		req.Text = source.Text
+		req := req
+		req.Text, req.Name = source.Text, cmp.Or(req.Name, source.Name)
+		if source.Trial && req.Trial == nil {
+			req.Trial = &source.Trial
+		}
 		requests, lines = append(requests, req), append(lines, source.Line)
 	}
 	if len(requests) == 0 {

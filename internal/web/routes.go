@@ -45,6 +45,7 @@ func (s *Server) routes() []Route {
 		s.v1("POST /rules/try", api.Operator, s.rules.TryRule),
 		s.withQuery("GET /rules", api.Viewer, s.rules.ListRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.rules.AddRule)),
+		s.v1("POST /rules/apply", api.Operator, s.atHQ(s.rules.ApplyRules)),
 		s.withQuery("GET /rules/history", api.Viewer, s.atHQ(s.Costly(s.rules.RuleHistory))),
 		s.v1("GET /rules/activity", api.Viewer, s.atHQ(s.alerts.RuleActivity)),
 		s.v1("GET /rules/{rule}", api.Viewer, s.rules.ShowRule),

@@ -15,6 +15,8 @@ type Source struct {
 	Text    string
 	Line    int    // Where Text begins, from 1.
 	Comment string // The comment lines just above it, without their #.
+	Name    string
+	Trial   bool
 
 	unreadable error
 }
@@ -42,10 +44,12 @@ func (s Source) Check(cat *catalog.Catalog, live Live) Result {
 }
 
 // Split cuts a file into rules. A rule begins at each line that begins with "read",
-// and may go on over further lines. A # begins a comment.
+// and may go on over further lines. A # begins a comment. A heading
+// with no rule below it gives one with no text.
 func Split(file string) []Source {
 	var out []Source
 	var comment, held []string
+	var heading Source
 	hasRead := false
 	file = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(file, "\ufeff"))
 	for i, line := range strings.Split(file, "\n") {
@@ -56,6 +60,10 @@ func Split(file string) []Source {
 			}
 			continue
 		}
+		if heading.takeHeading(bare) {
+			heading.Line = i + 1
+			continue
+		}
 		first := strings.ToLower(strings.TrimLeftFunc(bare, isQuote))
 		if end := strings.IndexFunc(first, blank); end >= 0 {
 			first = first[:end]
@@ -63,12 +71,16 @@ func Split(file string) []Source {
 		begins := stepWords.meanings[first] == "read"
 		// After a gap, a misspelt "read" must not make its rule part of the one before.
 		stray := len(held) > 0 && nearest(first, []string{"read"}) != ""
-		if len(out) == 0 || hasRead && begins || stray {
-			out, hasRead = append(out, Source{Text: line, Line: i + 1, Comment: strings.Join(comment, " ")}), false
+		if len(out) == 0 || heading.Line != 0 || hasRead && begins || stray {
+			heading.Text, heading.Line, heading.Comment = line, i+1, strings.Join(comment, " ")
+			out, heading, hasRead = append(out, heading), Source{}, false
 		} else if last := &out[len(out)-1]; len(last.Text) <= 4*MaxLength {
 			last.Text += strings.Repeat("\n", len(held)+1) + line
 		}
 		comment, held, hasRead = nil, nil, hasRead || begins || stray
+	}
+	if heading.Line != 0 {
+		out = append(out, heading)
 	}
 	return out
 }

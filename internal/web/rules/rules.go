@@ -173,12 +173,16 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 		if out.Check, out.Unchanged = check, e.Rules == nil; req.DryRun {
 			e.Rules = nil
 		}
-		if rule.Trial != old.Trial || !old.HasCondition(&rule.Plan) {
+		if endsAlerts(old, &rule) {
 			out.EndsAlerts, err = s.activeAlerts(c, rule.ID)
 		}
 		return err
 	})
 	return out, err
+}
+
+func endsAlerts(old, next *records.Rule) bool {
+	return next.Trial != old.Trial || !old.HasCondition(&next.Plan)
 }
 
 // activeAlerts counts a rule's, up to the size of a large storm.
@@ -223,11 +227,11 @@ func (s *Server) RemoveRule(c *serve.Call) (any, error) {
 }
 
 // UndoRule brings back the rule as it was before the last change that a person made
-// to it. That is a change too, so a second undo takes the first back.
+// to it. That is a change too, so a second undo takes the first back. With "restore", it brings back that version.
 func (s *Server) UndoRule(c *serve.Call) (any, error) {
 	p := c.Params()
 	seen, remove := p.Number("version", math.MaxInt32), p.Flag("remove")
-	name := p.Text("name")
+	name, to := p.Text("name"), p.Number("restore", math.MaxInt32)
 	if err := p.Done(); err != nil {
 		return nil, err
 	}
@@ -246,15 +250,18 @@ func (s *Server) UndoRule(c *serve.Call) (any, error) {
 		if err := stillAt(&latest, seen); err != nil {
 			return err
 		}
-		history = slices.DeleteFunc(slices.Clone(history), func(change model.RuleChange) bool { return change.What == model.RuleRechecked })
+		earlier := earlierVersion(history, to)
+		if earlier == nil && to != 0 {
+			return serve.NotFound("rule %d was never in force at version %d", id, to)
+		}
 		rule, what := latest, model.RuleRemoved
-		if n := len(history); n > 1 && history[n-2].What != model.RuleRemoved {
-			rule, what = history[n-2].Rule, model.RuleRestored
+		if earlier != nil {
+			rule, what = *earlier, model.RuleRestored
 			rule.Name = cmp.Or(name, rule.Name)
 			if _, err := compile(&rule, s.Names.Of(config.Catalog), true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", model.ErrRefused, err.Error())
 			}
-			if err := s.keepsMeaning(&history[n-2].Rule, config.Catalog); err != nil {
+			if err := s.keepsMeaning(earlier, config.Catalog); err != nil {
 				return err
 			}
 		}
@@ -267,6 +274,19 @@ func (s *Server) UndoRule(c *serve.Call) (any, error) {
 		return nil
 	})
 	return out, err
+}
+
+// earlierVersion returns a version that was in force, or nil. Zero means the one before a person's last change.
+func earlierVersion(history []model.RuleChange, version int) *records.Rule {
+	i := slices.IndexFunc(history, func(change model.RuleChange) bool { return change.Rule.Version == version })
+	if version == 0 {
+		history = slices.DeleteFunc(slices.Clone(history), func(change model.RuleChange) bool { return change.What == model.RuleRechecked })
+		i = len(history) - 2
+	}
+	if i < 0 || history[i].What == model.RuleRemoved {
+		return nil
+	}
+	return &history[i].Rule
 }
 
 func changeOf(change *model.RuleChange) api.RuleChange {

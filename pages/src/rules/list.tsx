@@ -10,6 +10,7 @@ import type { Activity, Rule, Shelf } from "../lib/types";
 import { count, numbered } from "../lib/words";
 import { AlertCounts, countedOver, orders } from "./activity";
 import type { RuleDraft } from "./form";
+import { ChangeLimit } from "./limits";
 import { ShelvedTag, useShelves } from "./shelved";
 
 const blind = ({ coverage }: Rule) => coverage!.watched < coverage!.turbines;
@@ -76,7 +77,7 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
 
 export function RulesPage({ search: params }: { search: URLSearchParams }) {
   useTitle("Rules");
-  const { operates, atHQ } = useSite();
+  const { operates, atHQ, showDialog } = useSite();
   const { data: all, error } = useLoad<Rule[]>("/rules?removed=true", { every: 3000 });
   const data = all?.filter((r) => !r.removed);
   const [search, setSearch] = useState(params.get("find") ?? "");
@@ -102,6 +103,7 @@ export function RulesPage({ search: params }: { search: URLSearchParams }) {
               {Object.entries(orders).map(([name, { label }]) => <option value={name}>{label}</option>)}
             </select>
           )}
+          {operates && atHQ && found.length > 1 && <button onClick={() => showDialog(<ChangeLimit rules={found} />)}>Change a limit…</button>}
           {operates && atHQ && <a class="button primary" href="/rules/new">New rule</a>}
         </div>
       </div>
