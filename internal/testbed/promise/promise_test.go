@@ -196,6 +196,12 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		}},
 		{"an alert late on the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) { f.delayAlert("lone", 1100*time.Millisecond, 0) }},
 
+		{"an alert late on a short link", promise.AlertingComesFirst, "the limit is 1.020 s", func(f forgery) {
+			site := f.Run.Story.Site(1)
+			site.Link.RoundTrip = 40 * time.Millisecond
+			f.Run.Story.Sites = []story.Site{site}
+			f.delayAlert("lone", 800*time.Millisecond, 0)
+		}},
 		{"an alert held up by an edge with no part in the link", promise.AlertingComesFirst, "from its farm to headquarters", func(f forgery) {
 			f.fault(story.Kill, 1, second, 0)
 			f.Run.Faults[0].Machine, f.Run.Faults[0].Nodes = story.Plain, []string{"f1-edge-9"}

@@ -19,7 +19,6 @@ const (
 
 // What the link and the faults themselves cost, which is not snapshot work.
 const (
-	oneWay     = 300 * sample.Millisecond
 	queueBits  = 250_000 * 8
 	laggardFor = 2 * second  // A rule that runs on the clock waits for late data.
 	catchUp    = 2 * second  // After a stall.
@@ -114,7 +113,7 @@ func (c *checker) checkLatency(a *alert) {
 		c.broken(AlertsAreRight, a, "was never shown at its farm")
 	}
 
-	leaves := shown
+	leaves, oneWay := shown, sample.Time(c.rec.Story.Site(a.Farm).Link.RoundTrip/2)
 	for _, f := range c.rec.Faults {
 		span := lasted(f)
 		if f.Farm != a.Farm && f.Farm != 0 || span.From > leaves+oneWay+alertWithin {
