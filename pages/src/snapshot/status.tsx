@@ -23,7 +23,7 @@ function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
   if (farm && !farm.link_up && sentByOneEdge) return ["warn", "Waiting for the farm's machines", "Not saved yet: that needs more than half of the farm's edge machines."];
   if (farm && !farm.link_up) {
     const since = farm.last_contact ? ` since ${when(farm.last_contact)} UTC` : "";
-    return ["warn", "Waiting for the link", `Not saved yet: the link has been down${since}.${atHQ ? "" : " This is the farm's own copy."}`];
+    return ["warn", "Waiting for the link", `Not saved yet: the link has been down${since}${atHQ ? ", or half or more of the farm's edge machines have." : ". This is the farm's own copy."}`];
   }
   const recording = fleet ? between(fleet.now, p.window.through) : 0;
   if (recording > 0) return ["busy", "Collecting", `Not saved yet. The farm records for another ${Math.ceil(recording)} s.`];
