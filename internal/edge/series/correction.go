@@ -26,19 +26,20 @@ type Correction struct {
 // corrector works out a Correction.
 type corrector struct {
 	Correction
-	terms   dating.Terms
-	now     sample.Time
-	entries []*log.Entry // In order of arrival. One may be there several times, each with some of its kinds.
-	senders map[log.ID]uint32
-	fresh   dating.Fresh
-	guides  map[uint32][]dating.Course // By gateway, or by zero if that is not known.
-	moved   map[log.ID]*log.Entry      // By the entry that each replaces.
+	terms    dating.Terms
+	now      sample.Time
+	lineages Lineages
+	entries  []*log.Entry // In order of arrival. One may be there several times, each with some of its kinds.
+	senders  map[log.ID]uint32
+	fresh    dating.Fresh
+	guides   map[uint32][]dating.Course // By gateway, or by zero if that is not known.
+	moved    map[log.ID]*log.Entry      // By the entry that each replaces.
 }
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
-func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
+func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := &corrector{
-		terms: terms, now: now, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
+		terms: terms, now: now, lineages: lineages, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
 		guides: map[uint32][]dating.Course{}, moved: map[log.ID]*log.Entry{},
 	}
 	for i := range entries {
@@ -48,6 +49,7 @@ func Correct(entries []log.Entry, shapes []Shape, moves sample.Kinds, terms dati
 		}
 	}
 	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
+	shapes = lineages.newest(shapes)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
 		for _, samples := range c.read(shape).samples {
@@ -82,6 +84,7 @@ type stamped struct {
 	carried []int
 	entries []*log.Entry
 	gateway []uint32 // Each sensor's last, or zero.
+	filing  *filing  // Nil unless the kind has had other ids.
 }
 
 func (c *corrector) read(shape Shape) *stamped {
@@ -111,6 +114,7 @@ func (c *corrector) read(shape Shape) *stamped {
 		}
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(e *log.Entry) bool { return voided[e.ID] })
+	s.entries, s.filing = c.withFormer(shape, s.entries)
 	for _, e := range s.entries {
 		sender := c.senders[e.ID]
 		for r := range readingsOf(e, shape.Kind) {
@@ -163,7 +167,9 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 			c.guides[gateway], guided[gateway] = append(c.guides[gateway], course), true
 		}
 		if clock, found := course.Clock(); found && moves && samples[len(samples)-1].Arrived > c.terms.Settled {
-			c.post(c.terms.Sensor, clock)
+			for id := range c.lineages.idsOf(shape.Kind).All() {
+				c.post(records.SensorOf(id, uint16(i)), clock)
+			}
 			c.Unsettled = c.Unsettled || course.MayMove()
 		}
 	}
@@ -203,9 +209,9 @@ func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
 // move notes a new copy and a void for each entry that has a sample whose offset has changed.
 // Those that arrived with it are copied too, since only their ids keep them in order.
 func (c *corrector) move(s *stamped) {
-	kind, changed := s.shape.Kind, map[sample.Time]bool{}
-	s.redated(func(e *log.Entry, _ []Reading, differs bool) {
-		if differs {
+	changed := map[sample.Time]bool{}
+	s.redated(func(e *log.Entry, samples []Reading, differs bool) {
+		if differs || s.filing.changes(e, samples) {
 			changed[e.Arrived] = true
 		}
 	})
@@ -216,11 +222,13 @@ func (c *corrector) move(s *stamped) {
 	var voids []Reading
 	s.redated(func(e *log.Entry, samples []Reading, _ bool) {
 		if changed[e.Arrived] && len(samples) > 0 {
-			c.copyTo(e, kind, samples)
+			c.refile(s, e, samples)
 			voids, span = append(voids, voidOf(e.ID)), span.Hull(e.Span)
 		}
 	})
-	c.Voids = append(c.Voids, c.void(s.shape, span, voids))
+	for id := range c.lineages.idsOf(s.shape.Kind).All() {
+		c.Voids = append(c.Voids, c.void(Shape{Kind: id, OnChange: s.shape.OnChange}, span, voids))
+	}
 }
 
 // redated calls f with each entry's samples under their new offsets, and whether any is another than it was.

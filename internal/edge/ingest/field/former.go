@@ -8,16 +8,12 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // A name means what the catalogue of its sample's time says, since that is what the rules and snapshots of that time read.
 // If an import has only given the sensor a new id, the sample is kept under both: the new tasks look back,
 // and the old alerts' windows reach forward.
-
-// outlasts is how long after an import the window of an earlier alert can end.
-const outlasts = plan.After + sample.Second
 
 // era is a catalogue, and the last time at which it is in force.
 type era struct {
@@ -64,7 +60,7 @@ func (w *Write) sensorsFor(dst []catalog.Sensor, p *Part, name []byte, r Reading
 	if r.Time == NoTime {
 		r.Time = w.untimed
 	}
-	if n := len(eras); n == 1 || len(p.clocks) == 0 && min(r.Time, w.Arrived) > eras[n-2].through+outlasts {
+	if n := len(eras); n == 1 || len(p.clocks) == 0 && min(r.Time, w.Arrived) > eras[n-2].through+series.Outlasts {
 		if s, known := p.index.find(p, name); known && p.index == w.index {
 			return append(dst, s)
 		}
@@ -113,7 +109,7 @@ func (w *Write) meanings(p *Part, name []byte, t sample.Time, isFarmTime bool) (
 			m.time += offsetAt(p.clocks, idOf(m.sensor), t)
 		}
 		m.time = min(m.time, w.Arrived)
-		if m.time-outlasts <= m.through {
+		if m.time-series.Outlasts <= m.through {
 			list = append(list, m)
 		}
 	}

@@ -188,3 +188,53 @@ func TestAGatewayGoesOnWhenAnImportAddsASecondSensor(t *testing.T) {
 		}
 	})
 }
+
+// redateAcrossImport is redate, by the edges' former catalogues too.
+func (s *site) redateAcrossImport() {
+	s.farm.Redate(1, 0, s.edges[0].Former()...)
+	if n := s.farm.Redate(1, 0, s.edges[0].Former()...); n > 0 {
+		s.Errorf("a second look logged %d entries", n)
+	}
+}
+
+func TestAWrongClocksBacklogAcrossAnImportGetsTheIDsOfItsTrueTimes(t *testing.T) {
+	unit, component := func(k *catalog.Kind) { k.Unit = "°F" }, func(k *catalog.Kind) { k.Component = "lubrication" }
+	for name, c := range map[string]struct {
+		change        func(*catalog.Kind)
+		ahead         sample.Time
+		inOne         bool
+		before, after int
+	}{
+		"fast":                  {unit, 20 * second, false, 300, 750},
+		"fast, in one message":  {unit, 20 * second, true, 300, 750},
+		"slow":                  {unit, -sample.Hour, false, 300, 750},
+		"fast, in another part": {component, sample.Hour, false, 300 + 310, 1050},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSite(t, func(s *site) {
+				backlog := s.buffer(30*time.Second, c.ahead)
+				id := s.giveNewID(oil, c.change)
+				if backlog = append(backlog, s.buffer(time.Minute, c.ahead)...); c.inOne {
+					backlog = [][]reading{slices.Concat(backlog...)}
+				}
+				s.drain(backlog)
+				s.steady(15*time.Second, c.ahead)
+				s.redateAcrossImport()
+				s.expectTrueTimes(oil, c.before)
+				s.expectTrueTimes(id, c.after)
+			})
+		})
+	}
+}
+
+func TestAFastClocksChangeFromBeforeAnImportGetsTheOldIDToo(t *testing.T) {
+	withSite(t, func(s *site) {
+		backlog := s.buffer(30*time.Second, 20*second)
+		backlog[25] = append(backlog[25], at(inlet, backlog[25][0].Time, backlog[25][0].Value))
+		id := s.giveNewID(inlet, func(k *catalog.Kind) { k.Unit = "°F" })
+		s.drain(append(backlog, s.buffer(30*time.Second, 20*second)...))
+		s.redateAcrossImport()
+		s.expectTrueTimes(inlet, 1)
+		s.expectTrueTimes(id, 1)
+	})
+}

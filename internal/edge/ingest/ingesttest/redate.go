@@ -3,6 +3,7 @@ package ingesttest
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -10,8 +11,8 @@ import (
 )
 
 // Redate does what a source stage would for a turbine's samples that have arrived since some time, and returns how many entries it logged.
-func (l *Log) Redate(turbine int, since sample.Time) int {
-	c := l.correction(turbine, since)
+func (l *Log) Redate(turbine int, since sample.Time, formers ...catalog.Former) int {
+	c := l.correction(turbine, since, formers)
 	for _, clock := range c.Clocks {
 		if err := l.SetClock(l.t.Context(), clock); err != nil {
 			l.t.Fatal(err)
@@ -25,7 +26,7 @@ func (l *Log) Redate(turbine int, since sample.Time) int {
 	return len(c.Copies) + len(c.Voids)
 }
 
-func (l *Log) correction(turbine int, since sample.Time) *series.Correction {
+func (l *Log) correction(turbine int, since sample.Time, formers []catalog.Former) *series.Correction {
 	var entries []log.Entry
 	var kinds sample.Kinds
 	for _, e := range slices.Backward(l.Entries(turbine)) { // Their order must not matter.
@@ -34,9 +35,13 @@ func (l *Log) correction(turbine int, since sample.Time) *series.Correction {
 		}
 		kinds = kinds.Or(e.Kinds)
 	}
+	lineages := series.LineagesOf(formers, l.Catalog(), 1, turbine)
+	for kind := range lineages {
+		kinds = kinds.Or(sample.KindsOf(kind))
+	}
 	var shapes []series.Shape
 	for kind := range kinds.All() {
 		shapes = append(shapes, l.shape(turbine, kind))
 	}
-	return series.Correct(entries, shapes, kinds, dating.Terms{Clocks: l.Clocks(turbine), Settled: since}, sample.Now())
+	return series.Correct(entries, shapes, lineages, kinds, dating.Terms{Clocks: l.Clocks(turbine), Settled: since}, sample.Now())
 }
