@@ -39,7 +39,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended in part |
-| [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended in part |
+| [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |

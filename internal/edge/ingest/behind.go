@@ -92,6 +92,18 @@ func (p *Place) hold(wait func()) {
 	p.endWait()
 }
 
+// WasHeld takes the time since which the farm has kept a backlog's next message waiting, somewhere other than at the gate.
+func (p *Place) WasHeld(since time.Time) {
+	if !p.HasBacklog() {
+		return
+	}
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.beginWait()
+	p.waitingSince = since
+	p.endWait()
+}
+
 // Behind returns the turbines whose gateways have more to send than this edge is taking, and how far it has taken their samples.
 // A gateway that is late by its own doing is not among them. Call it every few seconds, since it also forgets old connections.
 func (g *Gate) Behind() mesh.Unread {

@@ -19,6 +19,7 @@ type quietConn struct {
 	in, out           transfer
 	tryRead, tryWrite func(fd uintptr) bool
 	borrowed          *buffer
+	most              int // Of that, for the read.
 }
 
 type transfer struct {
@@ -40,7 +41,7 @@ func quiet(conn net.Conn) mover {
 	c.tryWrite = func(fd uintptr) bool { return c.out.try(syscall.SYS_WRITE, fd) }
 	c.tryRead = func(fd uintptr) bool {
 		b := borrow()
-		if c.in.p = b[:]; !c.in.try(syscall.SYS_READ, fd) {
+		if c.in.p = b[:c.most]; !c.in.try(syscall.SYS_READ, fd) {
 			b.giveBack()
 			return false
 		}
@@ -70,7 +71,8 @@ func (t *transfer) result(name string, err error) (int, error) {
 	return t.n, nil
 }
 
-func (c *quietConn) fill() (*buffer, int, error) {
+func (c *quietConn) fill(most int) (*buffer, int, error) {
+	c.most = most
 	n, err := c.in.result("read", c.raw.Read(c.tryRead))
 	b := c.borrowed
 	if c.borrowed = nil; n == 0 && err == nil {

@@ -19,15 +19,15 @@ func (b *buffer) giveBack() { buffers.Put(b) }
 // mover makes a connection's system calls, one read and one write at a time.
 type mover interface {
 	io.Writer
-	// fill waits for input, and reads it into a buffer that it borrows, which may be nil after an error.
-	fill() (*buffer, int, error)
+	// fill waits for input, and reads up to most of it into a buffer that it borrows, which may be nil after an error.
+	fill(most int) (*buffer, int, error)
 }
 
 type plainConn struct{ net.Conn }
 
-func (c plainConn) fill() (*buffer, int, error) {
+func (c plainConn) fill(most int) (*buffer, int, error) {
 	b := borrow()
-	n, err := c.Read(b[:])
+	n, err := c.Read(b[:most])
 	return b, n, err
 }
 
@@ -36,7 +36,8 @@ func (c plainConn) fill() (*buffer, int, error) {
 // one reader at a time.
 type Socket struct {
 	net.Conn
-	mover mover
+	mover    mover
+	readSize int
 
 	in     *buffer
 	unread []byte
@@ -48,7 +49,9 @@ type Socket struct {
 }
 
 // NewSocket wraps a connection.
-func NewSocket(conn net.Conn) *Socket { return &Socket{Conn: conn, mover: quiet(conn)} }
+func NewSocket(conn net.Conn) *Socket {
+	return &Socket{Conn: conn, mover: quiet(conn), readSize: len(buffer{})}
+}
 
 // Sockets makes a Socket of each of a listener's connections.
 func Sockets(l net.Listener) net.Listener { return sockets{l} }
@@ -63,9 +66,33 @@ func (l sockets) Accept() (net.Conn, error) {
 	return NewSocket(conn), nil
 }
 
+// SmallSockets is Sockets for a server that must bound what has arrived and is unread.
+// The kernel takes no more than holds for a connection, and the Socket no more than readSize besides.
+func SmallSockets(l net.Listener, holds, readSize int) net.Listener {
+	return smallSockets{l, holds, readSize}
+}
+
+type smallSockets struct {
+	net.Listener
+	holds, readSize int
+}
+
+func (l smallSockets) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := conn.(interface{ SetReadBuffer(int) error }); ok {
+		_ = tcp.SetReadBuffer(l.holds / 2) // Linux doubles it. If this fails, so does the first read.
+	}
+	s := NewSocket(conn)
+	s.readSize = l.readSize
+	return s, nil
+}
+
 func (s *Socket) Read(p []byte) (int, error) {
 	if s.in == nil {
-		b, n, err := s.mover.fill()
+		b, n, err := s.mover.fill(s.readSize)
 		if n == 0 {
 			if b != nil {
 				b.giveBack()

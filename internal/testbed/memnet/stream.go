@@ -2,6 +2,7 @@ package memnet
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"syscall"
@@ -28,6 +29,7 @@ type conn struct {
 
 	inbox           []segment
 	unread          int
+	holds           int // If not zero, it takes the place of window.
 	closed          bool
 	reset           bool // The other end knows that this one is closed.
 	readBy, writeBy time.Time
@@ -39,6 +41,14 @@ type conn struct {
 func (c *conn) Peer() trust.Identity { return c.other.host.id }
 func (c *conn) LocalAddr() net.Addr  { return Addr(c.host.addr) }
 func (c *conn) RemoteAddr() net.Addr { return Addr(c.other.host.addr) }
+
+// SetReadBuffer bounds what may be unread at twice some size, as Linux does.
+func (c *conn) SetReadBuffer(size int) error {
+	c.host.world.mu.Lock()
+	defer c.host.world.mu.Unlock()
+	c.holds = 2 * size
+	return nil
+}
 
 func (c *conn) Read(p []byte) (int, error) {
 	w := c.host.world
@@ -95,12 +105,15 @@ func (c *conn) Write(p []byte) (done int, err error) {
 			return done, net.ErrClosed
 		case c.refused():
 			return done, syscall.ECONNRESET
-		case c.host.paused || c.other.unread >= window:
+		case c.host.paused || c.other.unread >= cmp.Or(c.other.holds, window):
 			if err := w.await(&c.room, time.Time{}, c.writeBy); err != nil {
 				return done, err
 			}
 		default:
 			size := window / 4
+			if c.other.holds > 0 {
+				size = c.other.holds - c.other.unread
+			}
 			if l := c.out.lane; l != nil && l.Bits > 0 { // On a slow path, a large write trickles in.
 				size = min(size, max(1500, int(l.Bits/8/100)))
 			}

@@ -25,16 +25,21 @@ import (
 func (c client5) sendBacklog(messages int) sample.Time {
 	at := time.Now().Add(-2 * time.Minute).UnixMilli()
 	for range messages {
-		var payload []byte
-		for i := range 500 {
-			at++
-			payload = fmt.Appendf(payload, "{\"time\":%d,\"power\":%d.1}\n", at, i)
-		}
+		payload := samplesAfter(at, 500)
+		at += 500
 		if _, err := c.Publish(c.Context(), &paho.Publish{Topic: "windsnap/1", Payload: payload}); err != nil {
 			c.Error(err)
 		}
 	}
 	return sample.Time(at) * sample.Millisecond
+}
+
+// samplesAfter returns a payload with a sample for each of some milliseconds.
+func samplesAfter(millis int64, count int) (payload []byte) {
+	for i := range count {
+		payload = fmt.Appendf(payload, "{\"time\":%d,\"power\":%d.1}\n", millis+1+int64(i), i)
+	}
+	return payload
 }
 
 // slowSink takes a moment over each entry, as a busy machine would.

@@ -24,6 +24,8 @@ const (
 	smallGroupBytes, gatherFor = 16 << 10, 10 * time.Millisecond
 	// Limits on the commits that wait for their disks. Past them, the client waits too.
 	maxCommits, maxCommitBytes = 1024, 8 << 20
+	// maxReadAhead is more than most clients send before they wait for an answer. A QoS 0 message behind that is then seen at once.
+	maxReadAhead = 2 << 20
 	// answerBytes is counted for each packet, besides its own size.
 	answerBytes = 256
 	// lastWords is how long a connection that is taken over is still read, for what its client sent before it left.
@@ -41,26 +43,21 @@ var errTakenOver = errors.New("another connection has come with this client id: 
 // a client's throughput nor the judging of its samples is tied to the disks' syncs.
 type connection struct {
 	*session
-	groups  chan group
+	waiting *undecoded
 	commits chan commit
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
 	// inUse ends at a takeover. What is left to read then waits for no turn, since the next connection waits for it.
 	inUse  context.Context
 	endUse context.CancelFunc
-	handed chan struct{} // Closed once the last commit has begun.
+	// patient ends, with inUse at the latest, once a message at QoS 0 may have arrived. No group then waits past longestUnread.
+	patient     context.Context
+	endPatience context.CancelFunc
+	handed      chan struct{} // Closed once the last commit has begun.
 
 	mu             sync.Mutex
 	takenAt, endBy time.Time // Set by a takeover.
 }
-
-// group is packets that share a commit.
-type group struct {
-	packets []packet
-	size    int
-}
-
-func (g *group) full() bool { return len(g.packets) >= maxGroup || g.size >= maxGroupBytes }
 
 // commit is samples on their way to two disks, and what to tell the client then.
 type commit struct {
@@ -73,7 +70,7 @@ type commit struct {
 func newConnection(s *session) *connection {
 	s.hungUp = make(chan struct{})
 	return &connection{
-		session: s, groups: make(chan group, 1), commits: make(chan commit, maxCommits),
+		session: s, waiting: newUndecoded(), commits: make(chan commit, maxCommits),
 		room: semaphore.NewWeighted(maxCommitBytes), handed: make(chan struct{}), place: s.inputs.Gate.NewPlace(),
 	}
 }
@@ -82,6 +79,7 @@ func newConnection(s *session) *connection {
 func (c *connection) serve(ctx context.Context, connected *clients, accepted packet) error {
 	c.inUse, c.endUse = context.WithCancel(ctx)
 	defer c.endUse()
+	c.patient, c.endPatience = context.WithCancel(c.inUse)
 	id := clientID{c.who.Name, c.hello.clientID}
 	connected.enter(id, c)
 	defer connected.leave(id, c)
@@ -90,7 +88,6 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	var readErr error
 	var others sync.WaitGroup
 	others.Go(func() {
-		defer close(c.groups)
 		defer close(c.hungUp)
 		readErr = c.read()
 	})
@@ -108,17 +105,22 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	}
 	close(c.commits)
 	close(c.handed)
-	for range c.groups {
-		// The reader goes on until answer has closed the socket.
+	for more := true; more; {
+		_, more = c.awaitGroup(nil) // The reader goes on until answer has closed the socket.
 	}
 	others.Wait()
 	return err
 }
 
-// read keeps at most one group waiting, and adds to it while nobody has taken it.
 func (c *connection) read() error {
+	var came arrivals
 	for {
+		for c.hasReadEnough() {
+			c.endPatience() // Anything may lie behind what it has read.
+			<-c.waiting.room
+		}
 		c.setReadDeadline()
+		began := time.Now()
 		p, err := c.codec.read()
 		if errors.Is(err, os.ErrDeadlineExceeded) && c.takenOver() {
 			return errors.Join(errTakenOver, os.ErrDeadlineExceeded)
@@ -126,21 +128,24 @@ func (c *connection) read() error {
 		if err != nil {
 			return err
 		}
-		var g group
-		select {
-		case g = <-c.groups:
-		default:
+		if p.typ == v5.PUBLISH && p.qos == 0 {
+			c.endPatience()
 		}
-		if g.full() {
-			c.groups <- g
-			g = group{}
-		}
-		c.groups <- group{append(g.packets, p), g.size + p.size + answerBytes}
+		c.waiting.add(p, came.earliest(p.size, began))
 		if p.typ == v5.DISCONNECT {
 			c.saidGoodbye.Store(true)
 			return nil
 		}
 	}
+}
+
+// hasReadEnough keeps little in hand of a backlog that can't wait, since all that may have to go without a turn.
+func (c *connection) hasReadEnough() bool {
+	size, read := c.waiting.sizes()
+	if c.patient.Err() == nil {
+		return size >= maxReadAhead
+	}
+	return size >= maxGroupBytes || read >= smallGroupBytes && c.place.HasBacklog()
 }
 
 func (c *connection) setReadDeadline() {
@@ -195,13 +200,27 @@ func (c *connection) nextGroup() (g group, ok bool) {
 		if len(c.sparkplug.nodes) > 0 {
 			quiet = time.After(quietAfter)
 		}
-		select {
-		case g, ok = <-c.groups:
+		if g, ok = c.awaitGroup(quiet); !ok || len(g.packets) > 0 {
 			return g, ok
-		case <-quiet:
 		}
 		if requests := c.handleQuiet(); len(requests) > 0 {
 			c.tell(requests)
+		}
+	}
+}
+
+// awaitGroup returns an empty group if quiet comes first. It reports false when there will be no more.
+func (c *connection) awaitGroup(quiet <-chan time.Time) (group, bool) {
+	for {
+		if g, ok := c.waiting.take(); ok {
+			return g, true
+		}
+		select {
+		case <-c.waiting.more:
+		case <-c.hungUp:
+			return c.waiting.take()
+		case <-quiet:
+			return group{}, true
 		}
 	}
 }
@@ -217,10 +236,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		if err := c.room.Acquire(ctx, size); err != nil {
 			return err
 		}
-		w, err := field.InTurn(c.inUse, c.place, c.begin)
-		if errors.Is(err, context.Canceled) {
-			w, err = c.begin()
-		}
+		w, err := c.beginInTime(&g)
 		if err != nil {
 			return err
 		}
@@ -231,6 +247,20 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		}
 	}
 	return nil
+}
+
+// beginInTime starts a write in the connection's turn, or when a group can wait no longer.
+func (c *connection) beginInTime(g *group) (*field.Write, error) {
+	if c.patient.Err() == nil {
+		return field.InTurnOrWithout(c.patient, c.place, c.begin)
+	}
+	due := g.came.Add(longestUnread)
+	if time.Now().After(due) {
+		c.place.WasHeld(g.read)
+	}
+	inTime, cancel := context.WithDeadline(c.inUse, due)
+	defer cancel()
+	return field.InTurnOrWithout(inTime, c.place, c.begin)
 }
 
 // answer closes the socket at the first commit that fails, so that the client sends again all

@@ -28,7 +28,7 @@ const (
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	connected := &clients{byID: map[clientID]*connection{}}
 	defer inputs.Watch(ctx)()
-	mtls.Serve(ctx, netutil.LimitListener(mtls.Sockets(l), maxConnections), func(raw net.Conn) {
+	mtls.Serve(ctx, netutil.LimitListener(mtls.SmallSockets(l, socketHolds, readSize), maxConnections), func(raw net.Conn) {
 		conn := tls.Server(raw, config)
 		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
 		accepted, err := s.connect()
