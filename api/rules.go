@@ -120,8 +120,17 @@ type FarmCoverage struct {
 	Unjudged []Span `json:"unjudged,omitempty"`
 	// LostDisks is those of Unjudged in which alerts may have been raised, and lost with every disk that had them.
 	LostDisks []Span `json:"lost_disks,omitempty"`
+	// Predated is set if samples came after the rule's condition began that are dated before it, and so were not judged.
+	Predated *Predated `json:"predated,omitempty"`
 	// Stale says that the link is down, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`
+}
+
+// Predated gives the times and turbines of samples that a rule has not judged, since they are dated before it.
+// They were delayed, or their clocks are slow: then they may have been taken while it ran.
+type Predated struct {
+	Span
+	Turbines []int `json:"turbines"`
 }
 
 // Blind lists turbines that a rule is not watching, and why.

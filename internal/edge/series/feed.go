@@ -39,6 +39,7 @@ type Feed struct {
 	clock          clock
 	confined       sample.Span
 	firstVoided    int // How many entries had been voided when it began.
+	lagging        lagging
 	waiting
 }
 
@@ -80,6 +81,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
 		f.clock.note(e)
 	}
+	f.lagging.note(e, g.shape)
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if sign && e.Span.To > f.spanned {
@@ -116,6 +118,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	earliest := g.addField(e)
 	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))
 	closesGap := f.settle(e)
+	f.lagging.noteChanges(e, g.sensors)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	mayBelie := e.Flags&log.Changes != 0 && min(earliest, e.Arrived) <= f.holed+1+column.RestateEvery
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten || mayBelie)

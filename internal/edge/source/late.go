@@ -38,6 +38,7 @@ type suspect struct {
 func (s *Stages) runReports(ctx context.Context) {
 	seconds := chans.Every(ctx, time.Second)
 	var late []state.Late
+	var lagging untoldLagging
 	for {
 		select {
 		case <-ctx.Done():
@@ -63,7 +64,7 @@ func (s *Stages) runReports(ctx context.Context) {
 		}
 		late = s.sift(ctx, late)
 		report := &state.Report{Born: s.Keeper.Born(), Edge: s.Self, As: table.Member, Late: late, Through: through, Audited: audited, PlacedAt: table.PlacedAt}
-		report.Undated = s.undated()
+		report.Undated, report.Lagging = s.undated(), lagging.forReport(s, number)
 		now := time.Now()
 		diary := s.Presence.Diary(now)
 		s.Ledger.Read(func(farm *state.State) { _, report.Heard = farm.Listening(diary, sample.At(now)) })

@@ -37,6 +37,7 @@ type Report struct {
 	Late []Late `cbor:",omitempty"`
 	// Undated is what has changed of that since its last report.
 	Undated []Undated `cbor:",omitempty"`
+	Lagging []Lagging `cbor:",omitempty"`
 	// Heard is when its diary shows that the farm listened, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
 	// Born is when its log was begun.
@@ -72,6 +73,7 @@ func (a *applier) report(r *Report) {
 	if a.Config == nil {
 		return
 	}
+	a.noteLagging(r.Lagging)
 	for _, late := range r.Late {
 		if a.missesSomeRule(&late) {
 			a.Unjudged, a.UnjudgedAt = new(late), a.now

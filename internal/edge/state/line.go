@@ -27,6 +27,7 @@ type Line struct {
 	WouldFire int                     // The alerts that it has counted, in a trial.
 	Spells    map[stage.Partition]int `cbor:",omitempty"` // The latest Slot.Spell, where that is not zero.
 	Unjudged  sample.Spans            `cbor:",omitempty"`
+	Predated  *records.Predated       `cbor:",omitempty"`
 }
 
 // declareUnjudged adds a span. Beyond a few, the oldest become one.

@@ -49,7 +49,8 @@ type habit struct {
 	every   sample.Time // Between messages. Zero is 100 ms.
 	most    int         // Samples in a message, which may split a moment. Zero is 1,000.
 	backlog order
-	quiet   bool // A Sparkplug node that has nothing to send sends no pings either.
+	holds   sample.Time // How long it keeps each sample back, until twice that after the origin.
+	quiet   bool        // A Sparkplug node that has nothing to send sends no pings either.
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.

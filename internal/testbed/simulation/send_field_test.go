@@ -94,17 +94,21 @@ func (f *fieldSender) enqueue(readings []*reading) {
 func (f *fieldSender) dequeue() (message []*reading, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	size := min(len(f.queue), cmp.Or(f.most, 1000))
+	ready := len(f.queue)
+	for f.holds > 0 && f.run.now() < 2*f.holds && ready > 0 && f.queue[ready-1].taken > sample.Now()-f.holds {
+		ready--
+	}
+	size := min(ready, cmp.Or(f.most, 1000))
 	var first int
 	switch f.backlog {
 	case newestFirst:
-		first = len(f.queue) - size
+		first = ready - size
 	case anyOrder:
-		first = f.rng.IntN(len(f.queue) - size + 1)
+		first = f.rng.IntN(ready - size + 1)
 	}
 	message = slices.Clone(f.queue[first : first+size])
 	f.queue = slices.Delete(f.queue, first, first+size)
-	return message, len(f.queue) > 0
+	return message, ready > size
 }
 
 func (f *fieldSender) work(ctx context.Context, w wire) {

@@ -57,7 +57,8 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard, unsure, unjudged []int
+	var unheard, unsure, unjudged, predated []int
+	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
 		if len(turbines) == 0 {
@@ -83,8 +84,14 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 				one.LostDisks = append(one.LostDisks, serve.SpanOf(span))
 			}
 			one.Unjudged = append(one.Unjudged, one.LostDisks...)
-			if status.Unjudged.Union(status.LostDisks).Meets(sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}) {
+			if status.Unjudged.Union(status.LostDisks).Meets(lastDay) {
 				unjudged = append(unjudged, farm.ID)
+			}
+			if p := status.Predated; p != nil {
+				one.Predated = &api.Predated{Span: serve.SpanOf(p.Span), Turbines: p.Turbines}
+				if lastDay.Has(p.Span.To + p.Span.Len()) { // They may have been taken until then.
+					predated = append(predated, farm.ID)
+				}
 			}
 		}
 		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
@@ -108,6 +115,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	}
 	if unjudged != nil {
 		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
+	}
+	if predated != nil {
+		out.Summary += "; late samples dated before it began were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")

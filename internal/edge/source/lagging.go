@@ -1,0 +1,46 @@
+package source
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// untoldLagging is the samples that a slow clock may have hidden from a new rule, until the ledger knows of them.
+type untoldLagging struct {
+	list   []state.Lagging
+	report int // The last that had them.
+}
+
+// forReport returns what a report is to say.
+func (u *untoldLagging) forReport(s *Stages, number int) []state.Lagging {
+	s.mu.Lock()
+	if s.lastReported >= u.report {
+		u.list = nil
+	}
+	u.list, u.report = s.appendLagging(u.list), number
+	s.mu.Unlock()
+	s.Ledger.Read(func(farm *state.State) {
+		u.list = slices.DeleteFunc(u.list, func(l state.Lagging) bool { return !farm.SomeLineBeganIn(l.Span) })
+	})
+	return slices.Clone(u.list)
+}
+
+// appendLagging adds what the feeds have found. A turbine's spans that meet become one, so that the list stays short without a quorum.
+// The caller holds s.mu.
+func (s *Stages) appendLagging(list []state.Lagging) []state.Lagging {
+	now := sample.Now()
+	for id, t := range s.turbines {
+		for _, c := range t.fed {
+			for _, span := range c.feed.TakeLagging(now) {
+				i := slices.IndexFunc(list, func(l state.Lagging) bool { return l.Turbine == id && !l.Span.Clip(span).Empty() })
+				if i < 0 {
+					i, list = len(list), append(list, state.Lagging{Turbine: id})
+				}
+				list[i].Kinds, list[i].Span = list[i].Kinds.Or(sample.KindsOf(c.group.Kind)), list[i].Span.Hull(span)
+			}
+		}
+	}
+	return list
+}

@@ -1,0 +1,52 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Lagging says that samples which are dated at the start of a span came at its end, and may be of a slow clock.
+// A rule that began in between doesn't judge them, though it may have been running when they were taken.
+type Lagging struct {
+	Turbine int
+	Kinds   sample.Kinds
+	Span    sample.Span
+}
+
+// SomeLineBeganIn reports whether one did.
+func (s *State) SomeLineBeganIn(span sample.Span) bool {
+	for _, line := range s.Lines {
+		if span.Has(line.Span.From) {
+			return true
+		}
+	}
+	return false
+}
+
+func (a *applier) noteLagging(list []Lagging) {
+	if len(list) == 0 {
+		return
+	}
+	for _, line := range a.Running() {
+		rule, cat := a.RuleOf(line.Latest())
+		reads, turbines := sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.Watched(cat, a.Farm)
+		for _, l := range list {
+			if l.Span.Has(line.Span.From) && l.Kinds.Meets(reads) && slices.Contains(turbines, l.Turbine) {
+				line.Predated = withPredated(line.Predated, l.Turbine, sample.Span{From: l.Span.From, To: line.Span.From})
+			}
+		}
+	}
+}
+
+// withPredated leaves the old one, which may be nil, as it is.
+func withPredated(old *records.Predated, turbine int, span sample.Span) *records.Predated {
+	turbines := []int{turbine}
+	if old != nil {
+		turbines, span = append(turbines, old.Turbines...), span.Hull(old.Span)
+	}
+	slices.Sort(turbines)
+	return &records.Predated{Span: span, Turbines: slices.Compact(turbines)}
+}
