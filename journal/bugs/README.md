@@ -16,10 +16,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [time-4](time-4.md) | a new rule misses a fault on a clock that is a little slow | Open |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
-| [seed-71000283](seed-71000283.md) | a switch's alert ends early when its fast clock is put right in an outage | Open |
-| [seed-71004249](seed-71004249.md) | a rule that a switch gates misses an alert, on a gateway with a wrong clock | Open |
 | [time-5](time-5.md) | a fast clock behind an equal delay passes for a right one | Open |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
@@ -60,6 +57,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hist-2](hist-2.md) | on a fast clock, a change that is overtaken by the next is dated after it | Two worlds |
 | [K25](K25.md) | a frozen edge counted what it read on waking as heard then, and a silence was missed | Two worlds |
 | [shown-9](shown-9.md) | with a slow clock, an alert loses its shelf as it clears | Two worlds |
+| [time-4](time-4.md) | a new rule misses a fault on a clock that is a little slow | Two worlds |
 | [K82](K82.md) | no outside program had ever read a COMTRADE export | No wrong answer |
 | [check-33](check-33.md) | a step after a highest turns a quiet sensor into an alert | No wrong answer |
 | [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | No wrong answer |
@@ -334,6 +332,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-32000585](seed-32000585.md) | a record says `farm_down` untruly | Mended |
 | [seed-41000428](seed-41000428.md) | a switch's alert ends early across a reboot | Mended |
 | [seed-57000098](seed-57000098.md) | a switch's alert seemed to end 5 s early | Mended |
+| [seed-71000283](seed-71000283.md) | a switch's alert ends early when its fast clock is put right in an outage | Mended |
+| [seed-71004249](seed-71004249.md) | a gate stays shut for up to a second after its gateway's pause | Mended |
 | [shown-1](shown-1.md) | `except turbine 3 farm 1` leaves out all of farm 1 | Mended |
 | [shown-2](shown-2.md) | `alerts watch` misses a withdrawal during its failover | Mended |
 | [shown-3](shown-3.md) | a flood is led by a withdrawn alert | Mended |

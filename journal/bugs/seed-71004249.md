@@ -1,10 +1,14 @@
-# seed-71004249: a rule that a switch gates misses an alert, on a gateway with a wrong clock
+# seed-71004249: a gate stays shut for up to a second after its gateway's pause
 
-**Found by** a sweep of the seeds that draw wrong clocks.
+**Found by** a sweep of the seeds that draw wrong clocks. Seed 71004042 has the same cause.
 
-**It shows** thus. An MQTT gateway is steadily 12 s fast, and sends both a temperature and the switch of `only while`. The switch has passed the gate for a minute, no machine fails, and the overheat raises nothing.
-The offline run raises it from the farm's own times. Seed 71004042 has the like, 3.6 s after a line protocol gateway's reboot, while its clock is still right.
+**It showed** as an alert with `only while` that came 0.4 s or 0.7 s after the offline run's. A shorter fault raises nothing.
 
-**State.** Open, and not diagnosed. The farm may take the switch for unknown there, or the checker may restate it wrongly.
+**Cause.** The clocks had no part in it, though both seeds have a wrong one, and that was the first guess. In both, the gateway had lost all its periodic samples for over 3 s, so its switch was unknown.
+They came back during a fault. From then the value counted again, but rules see only restatements, and the next was on the whole second.
 
-**Test.** The seed, an expected failure.
+**Fix.** A value is also restated at the first instant at which it is no longer unknown, whatever made it so.
+Alone, that would bring back the old value after every reboot, for the moment until the switch is read, and so invent alerts. It is therefore left out if another value is dated or arrives within a second.
+Making the checker wait for the whole second too would have excused a missed fault that the record shows with its gate known.
+
+**Tests.** `TestAGateOpensWithItsGatewaysFirstSampleAfterAGap`, `TestAValueIsRestatedAsSoonAsItsGatewayIsBack` and `TestAValueIsNotRestatedForAGatewayThatComesBackWithAnother`.
