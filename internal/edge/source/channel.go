@@ -36,6 +36,7 @@ type channel struct {
 	began   time.Time
 	readers []string
 	hearing hearing
+	reached sample.Time // The latest end of its gateways' entries.
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed  *series.Feed

@@ -67,6 +67,7 @@ func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
 	for kind := range e.Kinds.All() {
 		if c := t.channel(kind); c != nil {
 			c.hearing.heard(s.arrived)
+			c.reached = max(c.reached, min(e.Span.To, sample.At(s.arrived)))
 		}
 	}
 }

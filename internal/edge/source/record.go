@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -185,20 +186,21 @@ func (s *Stages) runRecording(ctx context.Context) {
 			return
 		case <-s.recording:
 		}
+		unread := s.Backlogs.Unread()
 		s.mu.Lock()
-		behind := s.channels(func(c *channel) bool { return len(c.unmarked(sample.Now())) > 0 })
+		behind := s.channels(func(c *channel) bool { return len(c.unmarked(sample.Now(), unread)) > 0 })
 		s.mu.Unlock()
 		for _, c := range behind {
 			if s.recorder.Full() || ctx.Err() != nil {
 				break
 			}
-			s.recordPast(ctx, c, func() sample.Spans { return c.unmarked(sample.Now()) })
+			s.recordPast(ctx, c, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
 		}
 	}
 }
 
-func (c *channel) unmarked(now sample.Time) sample.Spans {
-	recent := sample.Span{From: now - eagerFor, To: c.frontier(now)}
+func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
+	recent := sample.Span{From: now - eagerFor, To: min(c.frontier(now), c.readThrough(unread))}
 	if len(c.wanted) == 0 || c.feed == nil && c.needsFeed(now) {
 		return nil
 	}

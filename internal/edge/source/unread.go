@@ -49,13 +49,31 @@ func (s *Stages) readPart(g sample.Group, span sample.Span) sample.Span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := s.channel(g)
-	switch {
-	case c == nil || c.feed == nil || !c.feed.IsWaiting() || c.feed.Through() >= min(span.To, sample.Now()-unfedLag):
+	if c == nil {
 		return span
-	case c.feed.Through() < span.From+shortest:
+	}
+	through := c.readThrough(s.Backlogs.Unread())
+	switch {
+	case through >= min(span.To, sample.Now()-unfedLag):
+		return span
+	case through < span.From+shortest:
 		return sample.Span{}
 	}
-	return sample.Span{From: span.From, To: c.feed.Through()}
+	return sample.Span{From: span.From, To: through}
+}
+
+// readThrough returns how far the farm has read all of a channel's sensors, or sample.Forever if it is not behind with them.
+// A message may end between two sensors, and headquarters would take the second for silent.
+func (c *channel) readThrough(unread mesh.Unread) sample.Time {
+	through, from := sample.Forever, unread.From(c.group)
+	if c.feed != nil && c.feed.IsWaiting() {
+		through = c.feed.Through()
+	}
+	isLive := c.reached > sample.Now()-unfedLag // The backlog is then on another connection.
+	if from == sample.Forever || c.shape.OnChange || c.shape.Sensors == 1 && c.feed != nil || isLive {
+		return through
+	}
+	return min(through, max(from, c.reached)-unfedLag)
 }
 
 // notYetSent stands in for a span that the farm can't yet speak for.

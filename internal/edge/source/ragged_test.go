@@ -1,0 +1,55 @@
+package source_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A gateway's write ends after any line, so the farm has read further of some sensors than of others.
+func TestAPieceEndsShortOfWhereTheFarmHasStoppedReading(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 40)
+		f.raise()
+		var g sample.Group
+		var shape series.Shape
+		table := f.Table("a")
+		f.Read(func(s *state.State) {
+			for wanted := range s.Wanted() {
+				if other := table.Shape(wanted); other.Sensors > 1 && !other.OnChange && wanted.Kind >= g.Kind {
+					g, shape = wanted, other
+				}
+			}
+		})
+		for s := sample.Time(40); s < 60; s++ {
+			f.runUntil(s + 1)
+			var readings []series.Reading
+			for at := f.at(s) + shape.Period; at <= f.at(s+1); at += shape.Period {
+				for sensor := range shape.Sensors {
+					readings = append(readings, series.Reading{Time: at, Sensor: uint16(sensor)})
+				}
+			}
+			if s == 59 {
+				readings = readings[:len(readings)-1]
+			}
+			f.keep("c", log.Entry{
+				Turbine: 1, Form: log.Field, Arrived: sample.Now(), Kinds: sample.KindsOf(g.Kind), Span: f.span(s, s+1),
+				Data: log.AppendSection(nil, g.Kind, series.AppendReadings(nil, readings)),
+			})
+		}
+		f.runUntil(80)
+		f.stages["b"].Backlogs.Tell(mesh.Unread{1: {Kinds: sample.KindsOf(g.Kind), From: f.at(60)}})
+		f.runUntil(81)
+
+		var edition uint64
+		f.Read(func(s *state.State) { edition = s.LateAt })
+		piece, _, err := f.stages["c"].Pull(f.t.Context(), g, f.span(41, 70), edition)
+		if filled := piece.Filled(); err != nil || !filled.Covers(f.span(41, 55)) || filled.Meets(sample.Span{From: f.at(60) - 1, To: f.at(70)}) {
+			t.Errorf("it claims to have all of %v, though a sample at %v is unread: %+v (%v)", filled, f.at(60), piece.Gaps, err)
+		}
+	})
+}
