@@ -93,6 +93,7 @@ func (a *applier) reopen(late *Late) {
 			again.Edition, again.Replaces = a.Index, late.Replaces
 			c := a.change(past.ID)
 			c.Wants = cut.AddWant(c.Wants, again)
+			a.noteChanges(past.ID, again)
 			causes = causes || want.Cause
 		}
 		if causes {

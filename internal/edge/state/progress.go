@@ -213,7 +213,7 @@ func (a *applier) count(line *Line, alert *Alert, n int) {
 
 // raise commits a new alert, gives it a snapshot and widens that one's cut.
 func (a *applier) raise(alert *Alert, f *Finding) {
-	rule, cat := a.RuleOf(alert.Watch)
+	rule := a.Rules[alert.Watch]
 	id := alert.ID()
 	alert.Slot, alert.Trial = f.Slot, rule.Trial
 	alert.take(f, a.now)
@@ -237,16 +237,18 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	}
 	a.Unsent[id] = true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
-	window := plan.Window(f.Time)
 	lead := plan.Lead
 	if f.Sampled != 0 {
-		lead = plan.LeadTo(f.Sampled, window)
+		lead = plan.LeadTo(f.Sampled, plan.Window(f.Time))
 	}
-	parts, onChange := plan.ReachBack(cat, rule.Plan.Scope(cat, a.Farm, f.Key, window, alert.DataFrom), window, lead)
+	parts, onChange := a.partsOf(alert, lead)
 	if onChange || f.Sampled != 0 {
 		alert.Lead = lead
 	}
-	past := a.want(alert.Snapshot, cut.Want{Rule: rule.ID}, slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != a.Farm }))
+	if alert.Checking = a.owesLate(parts); alert.Checking {
+		a.outdate(id, parts)
+	}
+	past := a.want(alert.Snapshot, cut.Want{Rule: rule.ID}, parts)
 	if len(rule.Plan.Steps) > 0 {
 		past.Stepped = append(past.Stepped, id)
 		a.Unsealed[id] = 0

@@ -94,6 +94,8 @@ type State struct {
 	Unsent map[records.AlertID]bool // Headquarters lacks the latest Rev.
 	// Unsealed has the alerts whose stages await markers, with the least edition that their seals must have.
 	Unsealed map[records.AlertID]uint64
+	// Outdated has the alerts that wait for late samples to reach headquarters.
+	Outdated map[records.AlertID]Outdated `cbor:",omitempty"`
 	// Forgotten has the alerts that were dropped while some edge was away. It may return with one of them.
 	// Each has the index at which it was. ForgotThrough is the latest end of any alert that was ever dropped.
 	Forgotten     map[records.AlertID]uint64
@@ -137,6 +139,7 @@ type Command struct {
 	Sent     []Sent            `cbor:",omitempty"`
 	Verdicts []records.Verdict `cbor:",omitempty"`
 	Settled  []Settled         `cbor:",omitempty"`
+	Updated  []Updated         `cbor:",omitempty"`
 	Relay    *records.Relay    `cbor:",omitempty"`
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
@@ -164,6 +167,8 @@ type applier struct {
 	*State
 	Changes Changes
 	now     sample.Time
+	// lateChanges is, by snapshot, what it has made wanted again of report-on-change kinds.
+	lateChanges map[string][]cut.Want
 }
 
 // Apply applies the command at a ledger index.
@@ -196,6 +201,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	for i := range c.Notices {
 		a.notice(&c.Notices[i])
 	}
+	a.outdateUnfinished()
 	a.hearFromHQ(c)
 	a.prune()
 	if a.Changes.Routing {
@@ -249,6 +255,9 @@ func (a *applier) hearFromHQ(c *Command) {
 	}
 	for _, settled := range c.Settled {
 		a.settle(settled)
+	}
+	for _, u := range c.Updated {
+		a.updated(u)
 	}
 	for _, action := range c.Actions {
 		a.act(action)

@@ -66,7 +66,7 @@ func (s *session) take(down *records.Down) {
 		s.scheduler.learn(down.Holdings)
 		chans.Signal(s.pump)
 	}
-	if len(s.unsaved) >= maxUnsaved {
+	if len(s.unsaved) >= maxUnsaved || s.scheduler != nil && len(s.scheduler.updates) > 0 {
 		chans.Signal(s.pump)
 	}
 	learnt := &s.learnt

@@ -47,6 +47,7 @@ type scheduler struct {
 	// again is, by group, the open cuts' wants that late samples have made. Those up to edition have been taken in.
 	again   map[sample.Group][]*job
 	edition uint64
+	updates map[records.AlertID]*update
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
 	// costs has shipped.cost by kind, from the last piece of any turbine.

@@ -152,13 +152,17 @@ func (s *session) sendPieces(ctx context.Context) error {
 			continue
 		}
 		if newCuts {
+			var outdated map[records.AlertID]state.Outdated
+			s.Farm.Read(func(farm *state.State) { outdated = maps.Clone(farm.Outdated) })
 			cuts, groups := s.cuts()
 			s.mu.Lock()
 			s.scheduler.setCuts(sample.Now(), cuts, groups)
+			s.scheduler.setOutdated(outdated, groups)
 			s.mu.Unlock()
 		}
 		now := sample.Now()
 		s.mu.Lock()
+		s.tellUpdated()
 		s.scheduler.setLink(now, s.conn.Rate())
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
 		inquiry := s.scheduler.inquiry()

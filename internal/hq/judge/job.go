@@ -37,6 +37,7 @@ type job struct {
 	standing  standing    // As decide last found it.
 	gapsSince sample.Time // When nothing but gaps was first left.
 	newsSince sample.Time // When something first changed that no revision has.
+	heldSince sample.Time // Since when it has waited only for its farm's check, or zero.
 	pace      pace
 	saved     int // The version at the last attempt that saved, or found nothing new.
 	derived   *derived
@@ -55,7 +56,7 @@ func (j *judge) row(row index.Record[index.Row]) {
 		j.unrecorded.Add(1)
 	}
 	if old != nil && row.Value.Open && old.row.Value.Committed() == row.Value.Committed() {
-		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) || old.row.Value.Alert.Checking != row.Value.Alert.Checking {
+		if !index.SameVerdict(&old.row.Value.Alert, &row.Value.Alert) || checksAll(&old.row.Value.Alert) != checksAll(&row.Value.Alert) {
 			old.restated++
 		}
 		old.row, j.touched[old] = row, struct{}{}
@@ -131,9 +132,9 @@ func (job *job) derivedVersion() int { return job.restated + job.blocks[0].versi
 // wholeVersion changes with all that could alter steps that lack nothing.
 func (job *job) wholeVersion() int { return job.restated + job.blocks[0].reads }
 
-// sealed reports whether every step has had its last marker, and the farm is checking nothing.
+// sealed reports whether every step has had its last marker, and the farm is not checking the whole picture.
 func (job *job) sealed() bool {
-	if job.row.Value.Alert.Checking {
+	if checksAll(&job.row.Value.Alert) {
 		return false
 	}
 	seals := job.row.Value.Alert.Seals
@@ -175,9 +176,10 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 			causes = job.standing
 		}
 	}
-	if d := job.derived; d != nil && d.awaits && !job.needsDeriving() || job.row.Value.Alert.Checking {
+	if d := job.derived; d != nil && d.awaits && !job.needsDeriving() || checksAll(&job.row.Value.Alert) {
 		job.standing = max(job.standing, mayCome)
 	}
+	job.awaitLateSamples(now)
 	sealed := job.sealed()
 	at := job.recordAt(now, sealed, waiting)
 	// Causes that keep arriving would outdate every result, and the record would never come.
@@ -253,5 +255,5 @@ func (job *job) revisionAt(now sample.Time) sample.Time {
 		return last + giveUp
 	}
 	job.newsSince = cmp.Or(job.newsSince, now)
-	return max(last+job.pace.pause(job.substance(), job.standing), job.newsSince+openGrace)
+	return max(last+job.pace.pause(job.substance(), job.standing), job.newsSince+openGrace, job.heldSince+heldFor)
 }

@@ -54,7 +54,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 		job.busy = true
 		r := record{job: job, version: job.version(), substance: job.substance(), standing: job.standing, row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
 		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil, Timed: true}
-		r.revision.Uncompared = job.row.Value.Alert.Checking
+		r.revision.Uncompared = checksAll(&job.row.Value.Alert) || job.heldSince != 0
 		r.givenUp = job.row.Value.Recorded() && now >= job.lastSaved()+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
 			r.revision.State = records.Complete

@@ -28,7 +28,7 @@ func unchecked(scope *Scope) *Derived {
 	return &out
 }
 
-const uncomparedWords = "The farm may have samples of this time that came over a day late. It has not yet compared its logs with what headquarters has."
+const uncomparedWords = "The farm may have samples of this time that came late. It has not yet compared its logs with what headquarters has."
 
 // uncompared lists each group that has samples from before the request. None is known to be missing, so the span is empty.
 func (p *Picture) uncompared() (list []Missing) {

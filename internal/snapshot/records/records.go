@@ -79,8 +79,8 @@ type Alert struct {
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
 	// EndUnsure says that it has cleared while input that could take that back was missing, and may yet come.
 	EndUnsure bool `cbor:",omitempty"`
-	// Checking says that a snapshot by hand is of a time so old that late samples may not have reached headquarters.
-	// Its first record waits until the farm has compared what headquarters has with its logs.
+	// Checking says that late samples may have outdated what headquarters has of its picture, as they may any old time
+	// that is asked for by hand. Its record can't be complete until the farm has compared what headquarters has with its logs.
 	Checking bool     `cbor:",omitempty"`
 	Standing Standing `cbor:",omitempty"`
 	// StandingReason says in plain words what input was missing, or what the late input showed.

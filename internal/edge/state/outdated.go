@@ -1,0 +1,107 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Headquarters can't see that late samples have outdated what it has, and would call a record complete without them.
+// So an alert that may need such samples is Checking until they have crossed.
+
+// Outdated is the parts of an alert's picture, of which headquarters may lack the late samples that were listed up to Edition.
+type Outdated struct {
+	Edition uint64
+	Parts   []plan.Part
+}
+
+// Updated says that headquarters has those.
+type Updated struct {
+	_       struct{} `cbor:",toarray"`
+	Alert   records.AlertID
+	Edition uint64
+}
+
+// partsOf returns this farm's share of an alert's picture, causes first, and whether that has report-on-change kinds.
+func (s *State) partsOf(alert *Alert, lead sample.Time) (parts []plan.Part, onChange bool) {
+	rule, cat := s.RuleOf(alert.Watch)
+	window := plan.Window(alert.Time)
+	parts, onChange = plan.ReachBack(cat, rule.Plan.Scope(cat, s.Farm, alert.Key, window, alert.DataFrom), window, lead)
+	return slices.DeleteFunc(parts, func(p plan.Part) bool { return p.Farm != s.Farm }), onChange
+}
+
+// owesLate reports whether some cut wants any of some parts again.
+func (s *State) owesLate(parts []plan.Part) bool {
+	for _, c := range s.Cuts {
+		for i := range c.Wants {
+			if want := &c.Wants[i]; want.Edition != 0 && meetsAny(want, parts) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func meetsAny(want *cut.Want, parts []plan.Part) bool {
+	return slices.ContainsFunc(parts, func(p plan.Part) bool {
+		return !p.Span.Clip(want.Span).Empty() && share(want.Turbines, p.Turbines) && share(want.Kinds, p.Kinds)
+	})
+}
+
+func share[T comparable](a, b []T) bool {
+	return slices.ContainsFunc(a, func(x T) bool { return slices.Contains(b, x) })
+}
+
+func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
+	if a.Outdated == nil {
+		a.Outdated = map[records.AlertID]Outdated{}
+	}
+	a.Outdated[id] = Outdated{Edition: a.Index, Parts: parts}
+}
+
+// noteChanges keeps the report-on-change kinds of a want that late samples have made. The lack of any other sample shows as a gap.
+func (a *applier) noteChanges(snapshot string, again cut.Want) {
+	kinds := a.Catalog().Kinds
+	again.Kinds = slices.DeleteFunc(slices.Clone(again.Kinds), func(kind sample.KindID) bool { return int(kind) < len(kinds) && !kinds[kind].OnChange })
+	if len(again.Kinds) == 0 {
+		return
+	}
+	if a.lateChanges == nil {
+		a.lateChanges = map[string][]cut.Want{}
+	}
+	a.lateChanges[snapshot] = append(a.lateChanges[snapshot], again)
+}
+
+// outdateUnfinished holds back the records that may lack this command's late changes, and are not yet complete.
+func (a *applier) outdateUnfinished() {
+	if len(a.lateChanges) == 0 {
+		return
+	}
+	for _, id := range a.Order {
+		alert := a.Alerts[id]
+		wants := a.lateChanges[alert.Snapshot]
+		if len(wants) == 0 || alert.State == records.Complete || alert.ByHand != nil {
+			continue
+		}
+		parts := a.Outdated[id].Parts
+		if parts == nil {
+			parts, _ = a.partsOf(alert, alert.Lead)
+		}
+		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return meetsAny(&want, parts) }) {
+			continue
+		}
+		if a.outdate(id, parts); !alert.Checking {
+			a.revise(id, func(alert *Alert) { alert.Checking = true })
+		}
+	}
+}
+
+func (a *applier) updated(u Updated) {
+	if have, ok := a.Outdated[u.Alert]; ok && have.Edition == u.Edition {
+		delete(a.Outdated, u.Alert)
+		a.revise(u.Alert, func(alert *Alert) { alert.Checking = false })
+	}
+}

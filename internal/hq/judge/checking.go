@@ -1,0 +1,24 @@
+package judge
+
+import (
+	"cmp"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// heldFor is how long a later revision waits for its farm's check, before it says that this is not done.
+const heldFor = 2 * sample.Minute
+
+// checksAll reports whether a farm is comparing all of a snapshot by hand with its logs.
+func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
+
+// awaitLateSamples keeps a record from being final while its farm has late samples to send.
+// One that is complete already gets its next revision when they come.
+func (job *job) awaitLateSamples(now sample.Time) {
+	if row := job.row.Value; !row.Alert.Checking || job.standing > lost || row.Latest().State == records.Complete {
+		job.heldSince = 0
+		return
+	}
+	job.standing, job.heldSince = unheard, cmp.Or(job.heldSince, now)
+}

@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Stories in which headquarters has a switch as it seemed during its gateway's outage, and the farm knows better.
+
+func lateChangeAt15() *script {
+	s := small(savesSwitch, tapIsHigh)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {15 * second, 0}}
+	s.gateways = []habit{{protocol: batch, components: components, steady: true}, {protocol: line, components: []string{tapComponent}}}
+	s.befall(0, sim.Outage, 10*second, 70*second, 0)
+	s.trip(savesSwitch, 1, 1, 2*second)
+	return s
+}
+
+// hasTheChangeWhenComplete checks each revision of a rule's only alert.
+func hasTheChangeWhenComplete(rule int) func(*run) {
+	return func(r *run) {
+		isChange := func(x api.Sample) bool {
+			return x.Stream.Kind == len(r.whole.Kinds)-1 && x.Value == 0 && sample.Time(x.Time) == r.origin+15*second
+		}
+		r.at(130*second, func() {
+			alerts := slices.DeleteFunc(r.list(r.groups[0]), func(a api.Alert) bool { return a.Rule != rule })
+			if len(alerts) != 1 || alerts[0].State != api.Complete {
+				r.Errorf("its alerts are %+v", alerts)
+				return
+			}
+			rec, err := r.fetchAll(alerts[0])
+			r.check(err)
+			for _, earlier := range rec.before {
+				has := false
+				for _, samples := range earlier.samples {
+					has = has || slices.ContainsFunc(samples, isChange)
+				}
+				if earlier.Alert.State == api.Complete && !has {
+					r.Errorf("revision %d is complete without the change at 15 s", earlier.Alert.Revision)
+				}
+			}
+		})
+	}
+}
+
+func TestAnAlertOfABacklogHasTheBacklogsOtherChanges(t *testing.T) {
+	s := lateChangeAt15()
+	s.taps = append(s.taps, tap{32500 * milli, 2}, tap{35 * second, 3}, tap{36 * second, 1})
+	play(t, s, hasTheChangeWhenComplete(2), nil)
+}
+
+// Both gateways' backlogs come while the link is down. What fills a gap then crosses sooner than what replaces samples.
+func TestAFilledGapDoesNotCompleteARecordBeforeItsLateChanges(t *testing.T) {
+	s := lateChangeAt15()
+	s.gateways[0].steady = false
+	s.add(fault{kind: linkDown, at: 70 * second, length: 30 * second, farm: 1})
+	play(t, s, hasTheChangeWhenComplete(1), nil)
+}
