@@ -58,6 +58,7 @@ func widened(spans sample.Spans, shape series.Shape) (wider sample.Spans) {
 }
 
 // excuse gives another reason to a piece's silences in some spans, but for those that the source has itself declared.
+// A doubt has a known cause, and keeps that unless the farm was down.
 func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
 	if spans = spans.Clip(piece.Span); len(spans) == 0 {
 		return
@@ -65,7 +66,7 @@ func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
 	var gaps []records.Gap
 	for _, gap := range piece.Gaps {
 		isDeclared := !gap.Open && sample.Now()-gap.Span.To < silentLimit
-		if gap.Reason != records.SourceSilent || gap.Doubted || isDeclared {
+		if gap.Reason != records.SourceSilent || gap.Doubted && reason != records.FarmDown || isDeclared {
 			gaps = append(gaps, gap)
 			continue
 		}

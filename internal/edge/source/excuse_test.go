@@ -16,3 +16,13 @@ func TestAPieceWithNoSamplesStillSaysWhySomeSensorsAreSilent(t *testing.T) {
 		t.Errorf("it says %+v", piece.Gaps)
 	}
 }
+
+// A blackout ends the connection that vouched for a value.
+func TestADoubtedValueIsTheFarmsGapWhileItWasDown(t *testing.T) {
+	down := sample.Span{From: 20, To: 50}
+	piece := records.Piece{Span: sample.Span{From: 10, To: 90}, Gaps: []records.Gap{{Span: down, Reason: records.SourceSilent, Open: true, Doubted: true}}}
+	excuse(&piece, sample.Spans{down}, records.FarmDown)
+	if want := []records.Gap{{Span: down, Reason: records.FarmDown, Open: true, Doubted: true}}; !slices.Equal(piece.Gaps, want) {
+		t.Errorf("it says %+v", piece.Gaps)
+	}
+}
