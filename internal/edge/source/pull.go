@@ -59,7 +59,8 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 	if !dates.IsOwn {
 		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits})
 	}
-	if err != nil && dates.IsNew { // Headquarters may have been told that the source is silent, and must not go on saying so.
+	// Headquarters may have been told that the source is silent, and must not go on saying so once samples have come.
+	if hasLateSamples := edition != 0; err != nil && dates.Waits && (dates.IsNew || hasLateSamples) {
 		reply := s.notYetSent(g, span, edition)
 		return reply.Piece, reply.Mark, nil
 	}
