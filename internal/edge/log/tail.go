@@ -3,6 +3,8 @@ package log
 import (
 	"hash/crc32"
 	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // A tail file is frames, each of one entry:
@@ -46,6 +48,7 @@ type frame struct {
 	synced Stamp
 	size   int
 	whole  bool // Its data is good too.
+	short  bool // The file ends within its data.
 }
 
 func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
@@ -64,6 +67,7 @@ func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
 		return f, false
 	}
 	f.size = min(head+int(le.Uint32(data[8:])), len(data))
+	f.short = f.size < head+int(le.Uint32(data[8:]))
 	e.Data = data[head:f.size:f.size]
 	f.record = &record{stamp: Stamp(le.Uint64(data[16:])), Entry: e}
 	f.synced = Stamp(le.Uint64(data[24:]))
@@ -72,7 +76,10 @@ func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
 }
 
 // gap is a stretch of a tail file in which no frame could be read, between two stamps.
-type gap struct{ after, before Stamp }
+type gap struct {
+	after, before Stamp
+	isTorn        bool
+}
 
 // tailContent is what a tail file holds. What a power loss has torn was never acknowledged, and is left out.
 type tailContent struct {
@@ -82,32 +89,37 @@ type tailContent struct {
 }
 
 // parseTail reads a tail file. All before the stamp next had been synced.
-// A bad frame is damage if that, or a later frame, shows that it had been synced.
+// A bad frame is damage if that or a later frame shows that it had been synced, or if it is not torn.
 func parseTail(data []byte, first, next Stamp) (content tailContent) {
 	last, synced := first-1, next-1
-	lost := false
-	for len(data) > 0 {
-		f, ok := parseFrame(data, first)
+	end := 0 // Of the last frame.
+	for at := 0; at < len(data); {
+		f, ok := parseFrame(data[at:], first)
 		if !ok {
-			lost = true
-			data = data[1:]
+			at++
 			continue
 		}
-		if lost {
-			content.gaps = append(content.gaps, gap{after: last, before: f.stamp})
+		if at > end {
+			content.gaps = append(content.gaps, gap{after: last, before: f.stamp, isTorn: isTorn(data, end, at)})
 		}
 		if f.whole {
 			content.records = append(content.records, f.record)
 		} else {
 			content.damaged = append(content.damaged, f.record)
+			if !f.short && !isTorn(data, at, at+f.size) {
+				synced = max(synced, f.stamp)
+			}
 		}
-		lost, last, synced = false, f.stamp, max(synced, f.synced)
-		data = data[f.size:]
+		at += f.size
+		end, last, synced = at, f.stamp, max(synced, f.synced)
 	}
-	if lost {
-		content.gaps = append(content.gaps, gap{after: last, before: next})
+	if end < len(data) {
+		if next <= last+1 { // Nothing says when the log stopped.
+			next = Stamp(sample.Now())
+		}
+		content.gaps = append(content.gaps, gap{after: last, before: next, isTorn: isTorn(data, end, len(data))})
 	}
 	content.damaged = slices.DeleteFunc(content.damaged, func(r *record) bool { return r.stamp > synced })
-	content.gaps = slices.DeleteFunc(content.gaps, func(g gap) bool { return g.after >= synced })
+	content.gaps = slices.DeleteFunc(content.gaps, func(g gap) bool { return g.isTorn && g.after >= synced })
 	return content
 }
