@@ -138,25 +138,19 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 
 const (
 	causeWords   = "Samples that this step is calculated from are missing. "
-	awaitedWords = "Recalculating this step does not give what the farm calculated. The farm may have had samples that are listed as missing here, and not yet sent them."
+	awaitedWords = " The farm may have samples that are listed as missing here, or may have lost some that are here."
 )
 
-// differing explains a step that doesn't match its seal. If a silent source has come back,
-// the farm may have sealed the step with samples that are still on their way here.
+// differing lists a step that doesn't match its seal. A checksum can't show which side lacks samples, or where.
+// A farm that judges late input seals again, and sends that input, in either order.
 func (d *deriver) differing(sealed sample.Span) []Missing {
-	awaited := Missing{Span: sample.Span{From: sealed.To, To: sealed.To}, Reason: CauseMissing, Detail: awaitedWords, Open: true}
+	missing := Missing{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch), Open: checksValue(d.Alert)}
 	for _, holes := range d.holes {
-		for _, h := range holes {
-			if h.Open && h.Reason.IsSilence() {
-				awaited.Span.From = min(awaited.Span.From, max(h.Span.From, sealed.From))
-			}
+		if slices.ContainsFunc(holes, func(h *Hole) bool { return h.Open && h.Reason.IsSilence() && h.Span.From < sealed.To }) {
+			missing.Detail, missing.Open = Words(SealMismatch)+awaitedWords, true
 		}
 	}
-	if awaited.Span.Empty() {
-		// A farm that judges late input seals again, and sends that input, in either order.
-		return []Missing{{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch), Open: checksValue(d.Alert)}}
-	}
-	return []Missing{awaited}
+	return []Missing{missing}
 }
 
 func (d *deriver) unsealed(seal records.Seal, consumed []stage.Input, span sample.Span) Missing {

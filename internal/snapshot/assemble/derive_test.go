@@ -159,8 +159,8 @@ func TestStepsWithSomethingWrong(t *testing.T) {
 			func(scope *assemble.Scope, s store) {
 				s[oil(scope, 3)][0].Gaps = []records.Gap{{Span: rel(29*second, 30*second), Reason: records.SourceSilent, Open: true}}
 			},
-			"cause_missing step1/t1 29000..30000; cause_missing step1/t2 29000..30000; cause_missing step1/t3 29000..30000; " +
-				"cause_missing step2/t2 29000..30000; source_silent 1+1 29000..30000",
+			"cause_missing step2/t2 -30000..30000; seal_mismatch step1/t1 -33100..30000; seal_mismatch step1/t2 -33100..30000; " +
+				"seal_mismatch step1/t3 -33100..30000; source_silent 1+1 29000..30000",
 		},
 		"every source falls silent, and the steps go on": {
 			func(scope *assemble.Scope, s store) {

@@ -52,11 +52,16 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 	if m.Stream.Step > 0 {
 		causes := inputKinds(c.on(a.rule, a.Farm), a.Key)
+		lacked := slices.DeleteFunc(slices.Clone(p.Missing), func(raw api.Missing) bool {
+			return raw.Stream.Step != 0 || raw.Stream.Farm != farm || !slices.Contains(causes, raw.Stream.Kind) || raw.After >= m.Through
+		})
+		isSilence := func(raw api.Missing) bool { return raw.Reason == "source_silent" || raw.Reason == "farm_down" }
 		switch m.Reason {
-		case "cause_missing":
-			return slices.ContainsFunc(p.Missing, func(raw api.Missing) bool {
-				return raw.Stream.Step == 0 && raw.Stream.Farm == farm && slices.Contains(causes, raw.Stream.Kind) && raw.After < m.Through
-			})
+		case "cause_missing": // The rule saw a silence too, so that alone takes no cause away.
+			followsAStep := slices.ContainsFunc(p.Missing, func(step api.Missing) bool { return 0 < step.Stream.Step && step.Stream.Step < m.Stream.Step })
+			return slices.ContainsFunc(lacked, func(raw api.Missing) bool { return followsAStep || !isSilence(raw) })
+		case "seal_mismatch": // The seal has overtaken the samples of a source that is back.
+			return onItsWay && slices.ContainsFunc(lacked, func(raw api.Missing) bool { return raw.Open && isSilence(raw) })
 		case "source_silent":
 			// A rule that waits for its source calculates nothing after that source's last sample.
 			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
