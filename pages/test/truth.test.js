@@ -58,6 +58,17 @@ test("a typed address finds what the API finds, and a farm gives no all-clear fo
   await farm.close();
 });
 
+test("an alert says since when it was silent, and that its end is unsure", async () => {
+  const quiet = madeUp(10, 1e6, { rule: 100, rule_name: "quiet", silent_since: "2020-01-07T09:00:05.000000000Z" });
+  const unsure = madeUp(100, 2e6, { rule: 101, rule_name: "doubtful", end_unsure: true });
+  const tab = await tabWith([quiet, unsure, ...flood(40, 300).map((a, i) => ({ ...a, rule: 8, end_unsure: i < 3 }))]);
+  await shows(row("quiet", tab), /Silent from .*09:00:05.* UTC/);
+  await shows(row("doubtful", tab), /it may be active again/);
+  await shows(row("Flood", tab), /3 may not be over/);
+  assert.doesNotMatch(await row("quiet", tab).innerText(), /not be over/);
+  await tab.close();
+});
+
 test("a flood that goes on past the first page is shown whole", async () => {
   const tab = await tabWith([...lone(55, 1), ...flood(402, 300)]);
   await shows(row("Flood", tab), /Flood of 402 alerts.*irst: turbine 1.*Acknowledge 402/s);

@@ -6,6 +6,7 @@ import type { Alert, Note, State } from "../lib/types";
 import { between, capital, count, duration, sentence, when } from "../lib/words";
 
 const lateSeconds = 15;
+const unsureEnd = "It cleared while some of the rule's input was missing. If those samples come, it may be active again.";
 
 export function Late({ alert: a }: { alert: Alert }): VNode | null {
   const arrived = a.received ?? a.raised, late = between(a.time, arrived);
@@ -45,22 +46,26 @@ function FloodEpisodes({ alerts }: { alerts: Alert[] }): VNode {
 export function Condition({ alerts }: { alerts: Alert[] }): VNode {
   const [first] = alerts, flood = alerts.length > 1;
   const provisional = alerts.filter((a) => a.standing === "provisional").length;
+  const unsureEnds = alerts.filter((a) => a.end_unsure).length;
   return (
     <span class="tags">
       {flood ? <FloodEpisodes alerts={alerts} /> : <Episode alert={first} />}
       {provisional > 0 && <Tag tone="warn" title="Raised while some input was missing. It will be confirmed or withdrawn.">{flood ? `${count(provisional)} provisional` : "Provisional"}</Tag>}
+      {unsureEnds > 0 && <Tag tone="warn" title={unsureEnd}>{flood ? `${count(unsureEnds)} may not be over` : "May not be over"}</Tag>}
       {first.shelved && <Tag>Shelved</Tag>}
       {alerts.some((a) => a.waits_for_farm) && <Tag tone="warn" title="An acknowledgement or a clear that was made here waits for the farm's link.">Farm not yet told</Tag>}
     </span>
   );
 }
 
-/** Why an alert is provisional, or was confirmed or withdrawn, and why its time may be wrong. One that never was in doubt has no reason. */
+/** Why an alert is provisional, or was confirmed or withdrawn, why its time or its end may be wrong, and since when a silence counts. */
 export function StandingReason({ alert: a }: { alert: Alert }): VNode {
   return (
     <>
       {a.standing_reason && <p class="standing"><b>{capital(a.standing ?? "confirmed")}:</b> {sentence(a.standing_reason)}</p>}
       {a.timing && <p class="standing"><b>Time {a.timing === "arrival" ? "of arrival" : a.timing}:</b> {a.timing_reason}</p>}
+      {a.silent_since && a.standing !== "withdrawn" && <p class="standing"><b>Silent from {when(a.silent_since)} UTC:</b> The last sample arrived then, or the farm began to count.</p>}
+      {a.end_unsure && <p class="standing"><b>May not be over:</b> {unsureEnd}</p>}
     </>
   );
 }
