@@ -8,6 +8,10 @@
 
 **Fix.** A clean stop notes how far it had synced. The log also keeps a roll of its blocks, so one whose file has gone is a known loss, at its samples' own times.
 
-**What can't be mended.** After a power cut, take a last commit that fails its checksum. It may have been synced and then damaged, or never have been written whole, and the disk has the same bytes in both cases. Only a later write can tell them apart, and that write is then the last. So there is always one such commit, unless each acknowledgement waits for a second sync. Its samples are gone from this disk either way, and the census restores them from the other. On a farm of one edge only the reason in a record can differ, and the ledger's stamp shows the loss if the edge had reported it, which it does every second.
+**After a power cut** there is no such note, and we first held that a damaged last commit and a torn one have the same bytes. Mostly they don't. A disk writes whole sectors, and the file only grows, so a cut leaves it short, or with sectors of zeros.
+Any other bad bytes are now damage, and a known loss. On a file system that shows old bytes after a cut, a torn write counts so too, and the words of `disk_failed` are true of it.
 
-**Test.** `TestDamageToTheLastCommitBeforeAStopIsNoTornWrite` and `TestABlockThatHasGoneIsMissed`, in `internal/edge/log`.
+**Limit.** A disk that shortens a synced file, or zeroes a sector of its last commit, has the same bytes as one that never synced it. So has damage to an entry whose own values fill a sector with zeros.
+The other edge has its samples. On a farm of one edge every copy is gone: a record says `farm_down` of periodic ones, but a change of that moment goes unnoticed unless the edge had reported its stamp.
+
+**Test.** `TestDamageToTheLastCommitBeforeAStopIsNoTornWrite`, `TestDamageToTheLastCommitBeforeAPowerCutIsNoTornWrite`, `TestALastCommitIsTornOnlyIfSectorsOfItAreUnwritten` and `TestABlockThatHasGoneIsMissed`, in `internal/edge/log`.

@@ -2,11 +2,23 @@
 
 **Found by** the simulation, seed 73502008 with `-draw field,gateways,switches,backlogs,sources,power,stamps`. Release 0.3.0 shows it too, in 2 of 18 runs.
 
-**It shows** when a gateway with no signs of life is cut off, an alert saves its switch as it then seems, and its backlog raises another alert whose window overlaps that.
-The new alert's first revision is complete, and has the old value. The next is right. In that seed it came 1 ms later, and on a slow link it may take much longer.
+**It showed** when a gateway with no signs of life was cut off, an alert saved its switch as it then seemed, and its backlog raised another alert whose window overlapped that.
+The new alert's first revision was complete, and had the old value. So was a partial record's next revision, if its gap was filled at the same time.
 
-**Likely cause,** from reading. The farm knows that what it sent is out of date, and headquarters doesn't. That span takes a round trip more than the rest, since the uplink asks before it sends anything again. Headquarters has judged the record by then.
+**Cause.** The farm knew that what it had sent was out of date, and headquarters (HQ) didn't. That span takes a round trip more than the rest, since the uplink asks before it sends anything again.
 
-**Not tried.** An alert could carry the edition that its window needs, and headquarters could wait for pieces or checks of that edition. Holding back the rest of the window at the farm would not help where headquarters has all of it.
+| Option | Verdict |
+|---|---|
+| The farm holds back the rest of the window | No help where HQ has all of it |
+| The alert carries the edition that it needs | HQ would have to store each check that finds nothing new, and be told the spans. One edition for the whole picture would have every span checked. Not built |
+| **The ledger marks the alert as `Checking` until the uplink has had those spans acknowledged** | Chosen. Old snapshots by hand had that field already, so the link's messages stay as they are |
 
-**Test.** `TestKnownAnAlertOfABacklogHasTheBacklogsOtherChanges`, an expected failure.
+**Fix.** A new alert is marked if any cut wants part of its picture again. One that is not yet complete is marked by late input of a report-on-change kind.
+Other kinds don't mark it, since their lack shows as a gap, and every failover lists some as late: that would put a round trip on the pictures of that moment.
+HQ makes no such record final. At its deadline it is partial, with `not_checked`.
+
+The first version took a gap that HQ had once acknowledged for an answer, while the piece that filled it was still on its way. The uplink's test found that.
+
+**Not covered.** Another farm's share of a picture, and a snapshot by hand of the last day, can still be complete a round trip before a late change. That is from reading.
+
+**Tests.** `TestAnAlertOfABacklogHasTheBacklogsOtherChanges`, `TestAFilledGapDoesNotCompleteARecordBeforeItsLateChanges`, `TestAnAlertIsOutdatedUntilItsLateSamplesAreSaved` and `TestARecordIsPartialAtItsDeadlineIfItsFarmStillOwesLateSamples`.
