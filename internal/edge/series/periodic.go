@@ -53,20 +53,28 @@ func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period 
 	return points
 }
 
-// stepped reports whether a sample came over a time that earlier arrivals had filled.
+// stepped reports whether a sample came over a time that earlier arrivals had filled, other than at a seam.
 func (s *sensor) stepped(i int, period sample.Time) bool {
+	under := s.overlaid(i, period)
+	return under != nil && (isOfOneClock(under, &s.kept[i]) || !s.isSeam(s.kept[i].Farm(), period))
+}
+
+// overlaid returns one of the earlier arrivals that had filled a sample's time, or nil.
+func (s *sensor) overlaid(i int, period sample.Time) *logged {
 	if i == 0 || s.kept[i].isUntimed() {
-		return false
+		return nil
 	}
 	if s.kept[i-1].Farm() == s.kept[i].Farm() {
-		return true
+		return &s.kept[i-1]
 	}
 	after := s.earlierArrival(i, 1)
 	if after == nil {
-		return false
+		return nil
 	}
-	before := s.earlierArrival(i, -1)
-	return before != nil && after.Farm()-before.Farm() <= longestStep(period)
+	if before := s.earlierArrival(i, -1); before == nil || after.Farm()-before.Farm() > longestStep(period) {
+		return nil
+	}
+	return after
 }
 
 // earlierArrival looks in one direction for a near neighbour that arrived before a sample.

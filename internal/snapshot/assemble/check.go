@@ -227,6 +227,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	if next != nil {
 		h.Test.Before = max(next.Start-due(next), span.From)
 	}
+	if last != nil && next != nil && isSeam(last, next, span) {
+		h.Detail = seamWords
+	}
 	switch {
 	case last != nil && next != nil && !last.followedBy(next):
 		return c.broken(last, next, h), true
@@ -234,7 +237,7 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 		h.Reason, h.Detail, h.Test = SourceRestarted, redatedWords, meets(span)
 		return h, true
 	case last != nil && next != nil && c.pausesAtAStep(last, next):
-		h.Reason, h.Detail = SourceRestarted, "The source's clock stepped back here. It has no sequence numbers, so samples may be missing."
+		h.Reason, h.Detail = SourceRestarted, seamWords
 		return h, true
 	case c.onChange:
 		h.Test.After, h.Test.Before = span.From+RestateWithin, span.To-RestateWithin

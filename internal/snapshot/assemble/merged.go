@@ -12,7 +12,8 @@ import (
 
 const (
 	overlapWords = "The source restarted with its clock set back. The samples of both its runs are here, in order of time."
-	steppedWords = "The sensor sent other samples for times that it had already filled, as it does when its clock steps back or is corrected. All are here, in order of time."
+	steppedWords = "The sensor sent other samples for times that it had already filled, as it does when its clock steps back or is corrected. " +
+		"They are here, in order of time. One with the time and value of another is here once, since it may be a resend."
 )
 
 // byIncarnation divides stretches that are sorted by start. The incarnation that starts first comes first.

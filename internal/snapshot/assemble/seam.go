@@ -13,11 +13,11 @@ const seamWords = "The source's clock stepped here, and its new offset is not ex
 func (t *Track) isSeam(span sample.Span) bool {
 	return slices.ContainsFunc(t.lanes, func(l lane) bool {
 		i := sort.Search(len(l.Stretches), func(i int) bool { return l.Stretches[i].Start > span.To })
-		if i == 0 || i == len(l.Stretches) {
-			return false
-		}
-		last, next := &l.Stretches[i-1], &l.Stretches[i]
-		step := max(next.Offset-last.Offset, last.Offset-next.Offset)
-		return unnumbered(next.Incarnation) && step > sample.Second && next.Start-last.End <= span.Len()+longestLeap && span.Len() <= longestLeap
+		return i > 0 && i < len(l.Stretches) && isSeam(&l.Stretches[i-1], &l.Stretches[i], span)
 	})
+}
+
+func isSeam(last, next *stretch, span sample.Span) bool {
+	step := max(next.Offset-last.Offset, last.Offset-next.Offset)
+	return unnumbered(next.Incarnation) && step > sample.Second && next.Start-last.End <= span.Len()+longestLeap && span.Len() <= longestLeap
 }

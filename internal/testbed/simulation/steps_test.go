@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -22,6 +23,20 @@ func TestClockStepsBackAroundABlackout(t *testing.T) {
 				s.trip(rawLimit, 1, 1, 125*second)
 				play(t, s, nil, standing(2))
 			})
+		})
+	}
+}
+
+// The clock is set back to a little behind, so its second run begins among the last samples of its first.
+func TestRecordIsCompleteThoughAClocksRunsOverlapALittle(t *testing.T) {
+	for _, behind := range []float64{0.2, 0.87} {
+		t.Run(fmt.Sprint(behind), func(t *testing.T) {
+			s := loneTurbine(line, oldestFirst)
+			s.rules = []rule{rolling}
+			s.befall(0, sim.Clock, -10*minute, 0, 30)
+			s.befall(0, sim.Clock, 40*second, 0, -behind)
+			s.trip(rolling, 1, 1, 50*second)
+			play(t, s, nil, completeAlerts(1))
 		})
 	}
 }
