@@ -10,10 +10,10 @@ import (
 
 // How far the times of samples can be trusted.
 const (
-	AsSent      = "as_sent"      // Their own stamps, from a clock that agreed with the farm's within 2 s.
+	AsSent      = "as_sent"      // Their own stamps, from a clock that seemed right within 2 s.
 	Measured    = "measured"     // With an offset that their gateway measured, or that an admin set.
 	Estimated   = "estimated"    // With an offset that their arrivals gave.
-	Unverified  = "unverified"   // They came over 2 s after the times shown.
+	Unverified  = "unverified"   // They came over 2 s after the times shown, or fit both sides of a clock's step.
 	Arrival     = "arrival"      // They had no stamps.
 	Stepped     = "stepped"      // Their gateway saw its clock step forward among them, by up to 2 s.
 	NotRecorded = "not_recorded" // They were sent or saved by a release before 0.4.0.
@@ -58,7 +58,7 @@ func TimingWords(timing string, lagNS int64) string {
 	case NotRecorded:
 		return "come from a release that did not record how far times can be trusted"
 	}
-	return "have their own times, from a clock that agreed with the farm's within 2 s"
+	return "have their own times, from a clock that seemed right within 2 s. On MQTT and line protocol, so does one that is fast by as long as its gateway held them"
 }
 
 // CheckedByTimingWords is the same for Contents.CheckedByTiming.

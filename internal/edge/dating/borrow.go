@@ -12,6 +12,7 @@ import (
 // lender finds offsets for the runs that were never live, such as the parts of a backlog between its gaps.
 type lender struct {
 	Terms
+	step   sample.Time
 	live   []*piece     // In order of arrival.
 	runs   []run        // Those that have their offsets,
 	filled sample.Spans // and their farm times.
@@ -20,11 +21,11 @@ type lender struct {
 }
 
 // borrow gives offsets to some runs, beside those that live pieces lead, and returns them all.
-func borrow(runs, led []run, pieces []piece, terms Terms) []run {
+func borrow(runs, led []run, pieces []piece, step sample.Time, terms Terms) []run {
 	if len(runs) == 0 {
 		return led
 	}
-	l := lender{Terms: terms}
+	l := lender{Terms: terms, step: step}
 	for i := range pieces {
 		if pieces[i].live {
 			l.live = append(l.live, &pieces[i])
@@ -83,19 +84,37 @@ func (l *lender) place(r run) {
 		}
 	}
 	switch {
-	case fits && offset == 0 && l.onlySeemsOnTime(r):
-		r.setOffset(doubtful)
 	case fits:
 		r.setOffset(offset)
 	case !InFuture(lag, l.usual(r)):
 		r.setOffset(l.usual(r))
+		l.layBefore(r)
 	case !InFuture(lag, 0):
 		r.setOffset(0)
+		l.layBefore(r)
 	default:
 		r.setOffset(Shared(l.Clocks, lag))
 		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
 	}
 	l.add(r)
+}
+
+// layBefore is for a run that ends on a later one. Its clock was set back, so it was fast by that much, or more.
+func (l *lender) layBefore(r run) {
+	own := r.span()
+	i := slices.IndexFunc(l.runs, func(other run) bool {
+		isLater := other.span().From > own.From || other[0].arrived >= r[len(r)-1].arrived
+		return isLater && other.span().Has(own.To) && own.To-other.span().From > Tolerance
+	})
+	if i < 0 {
+		return
+	}
+	if offset := Shared(l.Clocks, l.runs[i].span().From-l.step-r[len(r)-1].last); hasRoom(l.filled, r.under(offset)) {
+		r.setOffset(offset)
+	}
+	for _, p := range r {
+		p.unverified = true
+	}
 }
 
 func (l *lender) add(r run) { l.runs, l.filled = append(l.runs, r), l.filled.Add(r.span()) }
@@ -105,7 +124,7 @@ func (l *lender) fit(r run) (_ sample.Time, found bool) {
 	lag := r.leastLag()
 	offsets, floor := l.offers(r)
 	for _, offset := range offsets {
-		if !InFuture(lag, offset) && r.under(offset).From >= floor && l.hasRoom(r.under(offset)) {
+		if !InFuture(lag, offset) && r.under(offset).From >= floor && hasRoom(l.filled, r.under(offset)) {
 			return offset, true
 		}
 	}
@@ -125,13 +144,6 @@ func (l *lender) seam(r run) int {
 		tries--
 	}
 	return 0
-}
-
-// onlySeemsOnTime reports whether a run is a backlog that ends in the present, beside a wrong clock. A fast clock's may do so by chance.
-func (l *lender) onlySeemsOnTime(r run) bool {
-	before, after := l.neighbours(r)
-	besideWrong := after != nil && (after.offset != 0 || before != nil && before.offset != 0)
-	return besideWrong && OnTime(r.leastLag(), 0) && !OnTime(r[0].lag(), 0)
 }
 
 // offers returns the offsets that a run may have, the likeliest first, and a farm time that it can't have begun before.
@@ -157,9 +169,9 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 	return offsets, floor
 }
 
-func (l *lender) hasRoom(span sample.Span) bool {
+func hasRoom(filled sample.Spans, span sample.Span) bool {
 	var overlap sample.Time
-	for _, part := range l.filled.Clip(span) {
+	for _, part := range filled.Clip(span) {
 		overlap += part.Len()
 	}
 	return overlap <= min(Tolerance, span.Len()/2)

@@ -26,11 +26,12 @@ func followsOn(last, next, step sample.Time) bool {
 type joint struct {
 	from, to int
 	missing  sample.Time // How many samples would lie between them.
+	against  int         // How many of the two have a step on that side of them, in their own message.
 }
 
 func (j joint) apart() int { return max(j.from-j.to, j.to-j.from) }
 
-// joints lists them, the best first. After a step back two pieces may fit equally, and the one that came nearer wins.
+// joints lists them, the best first. After a step back two pieces may fit equally. The order within messages then decides, or else which came nearer.
 func joints(pieces []piece, step sample.Time) []joint {
 	const mostRivals = 8
 	byStamp := make([]int, len(pieces))
@@ -40,6 +41,7 @@ func joints(pieces []piece, step sample.Time) []joint {
 	slices.SortFunc(byStamp, func(a, b int) int {
 		return cmp.Or(cmp.Compare(pieces[a].first, pieces[b].first), cmp.Compare(pieces[a].last, pieces[b].last), a-b)
 	})
+	steps := stepsInMessages(pieces)
 	all := make([]joint, 0, len(pieces))
 	for n, from := range byStamp {
 		end, later := pieces[from].last, byStamp[n+1:]
@@ -51,13 +53,28 @@ func joints(pieces []piece, step sample.Time) []joint {
 			if pieces[to].settled && (!pieces[from].settled || pieces[from].offset != pieces[to].offset) {
 				continue // What led up to it may have been left out.
 			}
-			all = append(all, joint{from, to, max(0, pieces[to].first-end-step/2) / step})
+			all = append(all, joint{from, to, max(0, pieces[to].first-end-step/2) / step, steps[from+1] + steps[to]})
 		}
 	}
 	slices.SortFunc(all, func(a, b joint) int {
-		return cmp.Or(cmp.Compare(a.missing, b.missing), a.apart()-b.apart(), a.from-b.from, b.to-a.to)
+		return cmp.Or(cmp.Compare(a.missing, b.missing), a.against-b.against, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
 	})
 	return all
+}
+
+// stepsInMessages has 1 for each piece at which the stamps of one arrival go back. If they do so again, they are merely in no order.
+func stepsInMessages(pieces []piece) []int {
+	steps, last := make([]int, len(pieces)+1), 0
+	for i := 1; i < len(pieces); i++ {
+		switch p := &pieces[i]; {
+		case p.arrived != pieces[i-1].arrived || p.first >= pieces[i-1].last:
+		case last > 0 && pieces[last].arrived == p.arrived:
+			steps[last] = 0
+		default:
+			steps[i], last = 1, i
+		}
+	}
+	return steps
 }
 
 // link puts each piece in a chain.
@@ -66,12 +83,13 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 	taken, all := make([]ends, len(pieces)), joints(pieces, step)
 	for i := range all {
 		j := &all[i]
-		out, in := taken[j.from].out, taken[j.to].in
-		if out == nil && in == nil {
+		if taken[j.from].out == nil && taken[j.to].in == nil {
 			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0
 		}
-		for _, rival := range []*joint{out, in} {
-			if rival != nil && rival.missing == j.missing {
+	}
+	for _, j := range all {
+		for _, rival := range []*joint{taken[j.from].out, taken[j.to].in} {
+			if rival != nil && *rival != j && rival.missing == j.missing {
 				pieces[rival.to].weak = true
 			}
 		}
@@ -88,24 +106,26 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 				break
 			}
 		}
-		c.markOvertaken()
+		c.markOutOfTurn()
 		chains = append(chains, c)
 	}
 	return chains
 }
 
-func (c *chain) markOvertaken() {
+func (c *chain) markOutOfTurn() {
 	earliest := c.pieces[len(c.pieces)-1]
-	for _, p := range slices.Backward(c.pieces) {
+	for i, p := range slices.Backward(c.pieces) {
 		if p.arrived < earliest.arrived {
 			earliest = p
 		}
-		p.overtaken = earliest.lag() < p.lag()-steadyWithin
+		overtakes := i > 0 && c.pieces[i-1].arrived > p.arrived
+		leads := i+1 < len(c.pieces) && c.pieces[i+1].arrived >= p.arrived && distance(c.pieces[i+1].lag(), p.lag()) <= steadyWithin/2
+		p.outOfTurn = earliest.lag() < p.lag()-steadyWithin || overtakes && !leads
 	}
 }
 
-// spread gives the offsets of a chain's live pieces to the others. The rest are those at its end that no such offset fits.
-func (c *chain) spread() (runs []run, rest run) {
+// spread gives the offsets of a chain's live pieces to the others. The rest are those at its ends that no such offset fits.
+func (c *chain) spread() (runs, rest []run) {
 	var last *piece
 	start := 0
 	cutAt := func(end int) {
@@ -116,7 +136,10 @@ func (c *chain) spread() (runs []run, rest run) {
 		if !p.live {
 			continue
 		}
-		if last != nil && p.offset != last.offset {
+		if last == nil {
+			start = c.reachBack(p)
+			rest = append(rest, c.pieces[:start])
+		} else if p.offset != last.offset {
 			cutAt(c.stepBetween(last, p))
 		}
 		last = p
@@ -128,7 +151,21 @@ func (c *chain) spread() (runs []run, rest run) {
 		}
 		cutAt(end)
 	}
-	return runs, c.pieces[start:]
+	return runs, slices.DeleteFunc(append(rest, c.pieces[start:]), func(r run) bool { return len(r) == 0 })
+}
+
+// reachBack returns where the run of a chain's first live piece begins: after all that its offset would put in the future.
+func (c *chain) reachBack(p *piece) int {
+	i := p.place
+	for i > 0 && !InFuture(c.pieces[i-1].lag(), p.offset) {
+		i--
+	}
+	if i == 0 {
+		return 0
+	}
+	i = cmp.Or(c.lastWeak(i-1, p.place), i)
+	p.weak = true // The step may lie anywhere before it.
+	return i
 }
 
 // reach returns the first place after a piece that its offset would put in the future, or else a limit.

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -12,12 +13,12 @@ import (
 // several devices, each with its own clock. So a change follows only a sensor whose offset the change before it had.
 
 // Changes sets the offsets of a report-on-change sensor's samples, which are in the order in which they came.
-// Its guides are periodic sensors of its gateway.
+// Its guides are periodic sensors of its gateway, and its kin the rest.
 // It returns the offset for the next, and the first stamp that it is for. There must be a sample.
-func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
+func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Terms) records.Clock {
 	admin := records.LastAdminClock(terms.Clocks)
 	settled := max(terms.Settled, admin.At)
-	f := follower{guides: guides, clocks: terms.Clocks, admin: admin}
+	f := follower{guides: guides, kin: kin, clocks: terms.Clocks, admin: admin}
 	var changes []*Sample
 	originals := map[saying]*Sample{}
 	for i := range samples {
@@ -26,7 +27,7 @@ func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
 			continue
 		}
 		if s.Arrived > settled {
-			s.Offset = f.offsetOf(s)
+			s.Offset, s.Unverified = f.date(s)
 		}
 		if f.last == nil || s.farm() >= f.last.farm() {
 			f.last = s
@@ -43,7 +44,8 @@ func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
 	}
 	for i := range samples {
 		if s := &samples[i]; s.Arrived > settled {
-			s.Offset = originals[s.saying()].Offset
+			first := originals[s.saying()]
+			s.Offset, s.Unverified = first.Offset, s == first && s.Unverified
 		}
 	}
 	return f.next()
@@ -52,6 +54,7 @@ func Changes(samples []Sample, guides []Course, terms Terms) records.Clock {
 // follower dates one sensor's changes, each by the one before.
 type follower struct {
 	guides []Course
+	kin    []records.SensorID
 	clocks []records.Clock
 	admin  records.Clock
 	last   *Sample // Nil before the first.
@@ -59,25 +62,33 @@ type follower struct {
 
 // own returns the offset that the sensor has had.
 func (f *follower) own() sample.Time {
-	switch {
-	case f.last == nil || f.last.Arrived <= f.admin.At:
+	if f.last == nil || f.last.Arrived <= f.admin.At {
 		return f.admin.Offset
-	case f.last.Offset == doubtful:
-		return 0
 	}
 	return f.last.Offset
 }
 
-func (f *follower) offsetOf(s *Sample) sample.Time {
-	own, lag := f.own(), s.lag()
-	beside := f.beside(s)
-	switch {
+func (f *follower) date(s *Sample) (offset sample.Time, unverified bool) {
+	switch own, beside := f.own(), f.beside(s); {
 	case beside == nil:
-	case !OnTime(lag, own), beside.arrived == s.Arrived, agree(beside.offset, own):
-		return beside.offset
+	case !OnTime(s.lag(), own), beside.arrived == s.Arrived, agree(beside.offset, own):
+		return beside.offset, beside.unverified
 	case own == 0 && distance(beside.arrived, s.Arrived) <= sample.Second:
-		return doubtful // A fast clock's backlog passes through the present.
+		return 0, true // A fast clock's backlog passes through the present.
 	}
+	offset = f.alone(s)
+	return offset, offset == 0 && f.kinFoundFast(s)
+}
+
+// kinFoundFast reports whether the clock of another of the gateway's switches has proved fast since the change before one.
+func (f *follower) kinFoundFast(s *Sample) bool {
+	since := sample.Span{From: max(f.admin.At, cmp.Or(f.last, &Sample{}).Arrived-1), To: s.Arrived}
+	return slices.ContainsFunc(f.clocks, func(c records.Clock) bool { return c.IsFast() && since.Has(c.At) && slices.ContainsFunc(f.kin, c.Has) })
+}
+
+// alone returns the offset of a change that no periodic sample speaks for.
+func (f *follower) alone(s *Sample) sample.Time {
+	own, lag := f.own(), s.lag()
 	if OnTime(lag, own) {
 		return own
 	}

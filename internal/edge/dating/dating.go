@@ -9,6 +9,7 @@
 //     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go).
 //  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go).
 //  4. A change goes by the periodic samples whose clock it has shared (changes.go).
+//  5. What another offset would fit as well is marked (unverified.go).
 //
 // Here a clock steps back 60 s in an outage. The backlog's second part leads up to live samples, and goes with them:
 //
@@ -38,7 +39,7 @@ const (
 	likelyAfter, sureAfter = 2 * sample.Second, 30 * sample.Second
 	// A live source that is later than farBack, and two of its steps, has a slow clock.
 	farBack = 10 * sample.Minute
-	// doubtful is the offset of stamps that are kept, though a clock's error would explain them as well. It has them shown as estimated.
+	// doubtful is the offset of stamps that are kept, though the error that their clock had would explain them as well. It has them shown as estimated.
 	doubtful = sample.Millisecond
 )
 
@@ -97,8 +98,9 @@ type piece struct {
 	chain *chain
 	place int  // In its chain.
 	weak  bool // Its link to the piece before is not the only one possible, or spans a gap.
-	// overtaken says that one which lies well after it in its chain came before it.
-	overtaken bool
+	// outOfTurn says that it came after one which lies well after it, or alone before the one that it follows.
+	outOfTurn  bool
+	unverified bool // Another offset fits it too.
 }
 
 func (p *piece) lag() sample.Time { return p.arrived - p.last }
@@ -150,12 +152,11 @@ func date(pieces []piece, step sample.Time, terms Terms) Course {
 	for _, ch := range chains {
 		led, rest := ch.spread()
 		c.runs = append(c.runs, led...)
-		if len(rest) > 0 {
-			others = append(others, rest)
-		}
+		others = append(others, rest...)
 	}
-	c.runs = borrow(others, c.runs, pieces, terms)
+	c.runs = borrow(others, c.runs, pieces, step, terms)
 	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
+	c.markUnverified()
 	return c
 }
 

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -138,4 +139,32 @@ func (g *gateway) kind() string {
 // misdated returns the samples that are over 2.5 s from their true times.
 func misdated(samples []Sample) []Sample {
 	return slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool { return distance(s.farm(), epoch+sample.Time(s.Says)) <= 2500*ms })
+}
+
+// vouchedFor returns the samples that a record may call as_sent or estimated: those that came on time, and what leads up to them.
+func vouchedFor(samples []Sample) (list []Sample) {
+	var next *Sample
+	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.farm(), b.farm()) })) {
+		leadsOn := next != nil && next.Offset == s.Offset && next.Arrived >= s.Arrived-Tolerance && next.Stamp-s.Stamp <= period+Tolerance
+		if next = nil; !s.Unverified && (leadsOn || OnTime(s.lag(), s.Offset)) {
+			list, next = append(list, s), &s
+		}
+	}
+	return list
+}
+
+// hidesAStep reports whether its clock steps back in a gap that is as long, which is the input of a delay, or in one of two gaps.
+func (g *gateway) hidesAStep() bool {
+	return slices.ContainsFunc(g.gaps, func(gap sample.Span) bool {
+		back := g.aheadAt(gap.From-1) - g.aheadAt(gap.To)
+		return back > 0 && (len(g.gaps) > 1 || followsOn(back, gap.Len()+period, period))
+	})
+}
+
+// passesForRight reports whether nothing shows the error of a sample's clock: no stamp with that error came early, and the next did not go back.
+func (g *gateway) passesForRight(s Sample) bool {
+	ahead := func(s Sample) sample.Time { return s.Stamp - epoch - sample.Time(s.Says) }
+	return s.Offset == 0 && !slices.ContainsFunc(g.samples, func(other Sample) bool {
+		return ahead(other) == ahead(s) && InFuture(other.lag(), 0) || other.Says > s.Says && other.farm() < s.Stamp-Tolerance
+	})
 }

@@ -32,15 +32,15 @@ type steadiness struct {
 // steadyFrom returns that of the first of some beats. A backlog may pass through one lag twice, so it must be met in between too.
 func steadyFrom(beats []*piece) steadiness {
 	const furthest = 256
-	from := beats[0]
+	from, wentBack := beats[0], false
 	s, met, longestWait := steadiness{leastLag: from.lag()}, from.arrived, sample.Time(0)
 	for _, p := range beats[1:min(len(beats), furthest)] {
 		if p.lag() < from.lag()-steadyWithin || s.held >= sureAfter {
 			s.lasts = false
 			break
 		}
-		wentBack := p.chain != from.chain && p.chain.pieces[0].first < from.last
-		if p.lag() > from.lag()+steadyWithin || wentBack || p.overtaken {
+		wentBack = p.chain != from.chain && (wentBack || p.chain.pieces[0].first < from.last)
+		if p.lag() > from.lag()+steadyWithin || wentBack || p.outOfTurn {
 			continue
 		}
 		if s.held < liveAfter {
@@ -83,7 +83,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 	}
 	for all := beats(pieces); len(all) > 0; all = all[1:] {
 		p, s := all[0], steadyFrom(all)
-		if s.held < likelyAfter || p.overtaken {
+		if s.held < likelyAfter || p.outOfTurn {
 			continue
 		}
 		offset, needs, isNew := e.offsetOf(p, s.leastLag)
@@ -127,7 +127,7 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 		return was, likelyAfter, !OnTime(lag, e.lag)
 	case e.hasSecondRun(p, lag) && !e.goesBack(p, was):
 		return e.afresh(p, lag), liveAfter, true
-	case unbroken && was < 0 && OnTime(lag, 0):
+	case unbroken && was < 0 && OnTime(lag, 0) && p.chain.pieces.under(0).To-p.last >= liveAfter:
 		return doubtful, sureAfter, true
 	case unbroken: // Its delay has changed.
 		return was, liveAfter, true
@@ -144,7 +144,7 @@ func (e *era) goesBack(p *piece, offset sample.Time) bool {
 	}
 	before := e.last.chain
 	end := before.pieces[before.reach(e.last, len(before.pieces))-1].last + e.last.offset
-	return p.chain.pieces[0].first+offset < end-Tolerance
+	return p.chain.pieces[0].first+offset < end-min(Tolerance, distance(offset, e.last.offset)) // Only another offset can be inexact.
 }
 
 // hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.

@@ -12,6 +12,8 @@ type Sample struct {
 	Stamp, Arrived sample.Time
 	// Offset is read only if the sample is settled. Otherwise it is set.
 	Offset sample.Time
+	// Unverified says that another offset fits it too. It is read and set as Offset is.
+	Unverified bool
 	// Says stands for its value and quality. It serves only to tell a resend.
 	Says uint64
 	// Paced says that the farm was reading its gateway more slowly than that could send.
@@ -36,8 +38,8 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	pieces, pieceOf := cut(samples, step, settled, isNew)
 	course := date(pieces, step, terms)
 	for i := range samples {
-		if isNew(i) {
-			samples[i].Offset = pieces[pieceOf[i]].offset
+		if isNew(i) && samples[i].Arrived > settled {
+			samples[i].Offset, samples[i].Unverified = pieces[pieceOf[i]].offset, pieces[pieceOf[i]].unverified
 		}
 	}
 	course.dateResends(samples, originals, settled)

@@ -18,7 +18,11 @@ var (
 )
 
 func eachDrawn(check func(seed uint64, g *gateway)) {
-	for seed := *firstSeed; seed < *firstSeed+*gateways; seed++ {
+	seeds := []uint64{3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 500147} // Each once failed.
+	for n := range *gateways {
+		seeds = append(seeds, *firstSeed+n)
+	}
+	for _, seed := range seeds {
 		g := drawGateway(seed)
 		Periodic(g.samples, period, nil, Terms{})
 		check(seed, g)
@@ -32,9 +36,14 @@ func TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate(t *testing.T) {
 		bad := misdated(g.samples)
 		drawn[g.kind()]++
 		wrong[g.kind()] += min(1, len(bad))
-		seemsRight := func(s Sample) bool { return s.Offset == 0 && OnTime(s.lag(), 0) }
-		isKnowable := g.kind() == "right" || g.kind() == "fast" && len(g.steps) < 3
-		if len(bad) > 0 && isKnowable || slices.ContainsFunc(bad, seemsRight) {
+		if g.kind() == "right" && slices.ContainsFunc(g.samples, func(s Sample) bool { return s.Unverified }) {
+			t.Errorf("seed %d: a right clock is marked", seed)
+		}
+		if isKnowable := g.kind() == "right" || g.kind() == "fast" && len(g.steps) < 3 && !g.hidesAStep(); !isKnowable {
+			mayBeLate := func(s Sample) bool { return s.Offset != 0 && s.farm() > epoch+sample.Time(s.Says) }
+			bad = slices.DeleteFunc(misdated(vouchedFor(g.samples)), func(s Sample) bool { return mayBeLate(s) || g.passesForRight(s) })
+		}
+		if len(bad) > 0 {
 			t.Errorf("seed %d: %d misdated, from %+v, with %+v %v %v %v %v", seed, len(bad), bad[0], g.steps, g.gaps, g.outage, g.every, g.order)
 		}
 	})
@@ -111,6 +120,7 @@ func TestStoriesEndAtTrueTimes(t *testing.T) {
 		"a year fast, and then 3 s":              {ahead: after100(365*86400, 3), delay: always(0)},
 		"set back part of the way":               {ahead: after100(20, 8), delay: always(0)},
 		"put right in a gap as long":             {after100(8, 0), always(0), sample.Span{From: 100 * second, To: 108 * second}},
+		"a step back in a gap nearly as long":    {after100(0, -5), always(0), sample.Span{From: 100 * second, To: 104 * second}},
 		"a steady delay":                         {ahead: always(0), delay: always(20)},
 		"a delay that grows":                     {ahead: always(0), delay: after100(0, 20)},
 		"a delay that grows to an hour":          {ahead: always(0), delay: after100(0, 3600)},
@@ -192,4 +202,16 @@ func BenchmarkPeriodic(b *testing.B) {
 		Periodic(samples, period, nil, Terms{})
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(samples)), "ns/sample")
+}
+
+// The clock steps back by one flush, just after that began. So what was taken before the step has the lag of what follows.
+func TestTheStartOfAFlushStaysBeforeItsStepBack(t *testing.T) {
+	samples := story(func(t float64) float64 { return after100(0, -5)(t - 0.25) }, always(0), sample.Span{From: 115 * second, To: 117 * second})
+	for i := range samples {
+		samples[i].Arrived = epoch + (sample.Time(samples[i].Says)+5*second-1)/(5*second)*5*second
+	}
+	Periodic(samples, period, nil, Terms{Settled: epoch + 100*second})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
 }

@@ -65,7 +65,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 	}
 	isOfAnotherRun := func(s, first *Sample) bool {
-		putRight := InFuture(first.lag(), 0) && right.Meets(instant(s.Stamp))
+		putRight := InFuture(first.lag(), 0) && !InFuture(s.lag(), 0) && right.Meets(instant(s.Stamp))
 		return s.Arrived != first.Arrived && !differs[s.Stamp] && (putRight || fresh.has(s) && !fresh.has(first))
 	}
 	originals, seen := map[int]int{}, map[saying]int{}
@@ -131,11 +131,11 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, settled sa
 			continue
 		}
 		s, first := &samples[i], &samples[originals[i]]
-		s.Offset = first.Offset
+		s.Offset, s.Unverified = first.Offset, first.Unverified
 		for _, pace := range paces {
 			steppedBack := pace.arrived > first.Arrived && pace.offset > first.Offset+Tolerance && !filled.Meets(instant(s.Stamp+pace.offset))
 			if steppedBack && s.Arrived != first.Arrived && distance(pieces[pieceOf[i]].lag(), pace.lag()) <= steadyWithin {
-				s.Offset = pace.offset
+				s.Offset, s.Unverified = pace.offset, s.Arrived < pace.arrived-liveAfter
 			}
 		}
 	}

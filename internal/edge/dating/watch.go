@@ -16,6 +16,7 @@ type Sent struct {
 	First, Last, Arrived, Offset sample.Time
 	Says                         uint64 // Of the last.
 	Paced                        bool
+	unverified                   bool
 }
 
 func (s *Sent) lag() sample.Time { return s.Arrived - s.Last }
@@ -236,7 +237,7 @@ func (w *Watch) Reached() sample.Time { return w.doubt.before.Last + w.doubt.bef
 // Heard returns when a sensor that is in doubt last sent.
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 
-// date reports whether some samples need other offsets than they were last found to.
+// date reports whether some samples need other offsets or marks than they were last found to.
 func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records.Clock, now sample.Time) (course Course, differs bool) {
 	slices.SortStableFunc(d.sent, func(a, b Sent) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	kept := d.sent[:1]
@@ -261,6 +262,10 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
 		if !agree(p.offset, d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true
+		}
+		// What came late has that word with no look.
+		if p.unverified != d.sent[i].unverified && OnTime(p.lag(), p.offset) {
+			d.sent[i].unverified, differs = p.unverified, true
 		}
 	}
 	return course, differs

@@ -60,7 +60,7 @@ type Entry struct {
 	Span sample.Span
 	// Before is a Batch source's reason for having nothing just before Span, if it gave one.
 	Before records.Reason
-	// Timing is a Batch source's word on its clock in Span, if it gave one.
+	// Timing is a Batch source's word on its clock in Span, if it gave one, or that of dating on a Field entry.
 	Timing records.Timing
 	// Kinds are those that the entry speaks for, whether or not it has samples of them.
 	Kinds sample.Kinds

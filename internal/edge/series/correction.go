@@ -2,7 +2,6 @@ package series
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -33,14 +32,20 @@ type corrector struct {
 	senders  map[log.ID]uint32
 	fresh    dating.Fresh
 	guides   map[uint32][]dating.Course // By gateway, or by zero if that is not known.
-	moved    map[log.ID]*log.Entry      // By the entry that each replaces.
+	moved    map[copyOf]*log.Entry
+}
+
+// copyOf names what replaces an entry. That is two entries if only some of its kinds are unverified.
+type copyOf struct {
+	old        log.ID
+	unverified bool
 }
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := &corrector{
 		terms: terms, now: now, lineages: lineages, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
-		guides: map[uint32][]dating.Course{}, moved: map[log.ID]*log.Entry{},
+		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{},
 	}
 	for i := range entries {
 		if entries[i].Form == log.Field {
@@ -61,15 +66,18 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 	}
 	c.moveSigns()
 	c.voidSigns()
-	for _, shape := range shapes {
-		if shape.OnChange && moves.Has(shape.Kind) {
-			c.dateChanges(shape)
+	c.dateChanges(slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return !shape.OnChange }), moves)
+	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return byID(a.ID, b.ID) })
+	for _, old := range slices.CompactFunc(c.entries, func(a, b *log.Entry) bool { return a.ID == b.ID }) {
+		for _, which := range c.copiesOf(old) {
+			c.Copies = append(c.Copies, *c.moved[which])
 		}
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(c.moved), byID) {
-		c.Copies = append(c.Copies, *c.moved[id])
-	}
 	return &c.Correction
+}
+
+func (c *corrector) copiesOf(old *log.Entry) []copyOf {
+	return slices.DeleteFunc([]copyOf{{old.ID, false}, {old.ID, true}}, func(which copyOf) bool { return c.moved[which] == nil })
 }
 
 func byID(a, b log.ID) int {
@@ -119,7 +127,8 @@ func (c *corrector) read(shape Shape) *stamped {
 		sender := c.senders[e.ID]
 		for r := range readingsOf(e, shape.Kind) {
 			if s.add(r, e.Arrived, sender) {
-				s.samples[r.Sensor][len(s.samples[r.Sensor])-1].Paced = e.Paced
+				added := &s.samples[r.Sensor][len(s.samples[r.Sensor])-1]
+				added.Paced, added.Unverified = e.Paced, e.Timing != ""
 			}
 		}
 	}
@@ -178,15 +187,27 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 	}
 }
 
-func (c *corrector) dateChanges(shape Shape) {
-	s := c.read(shape)
-	for i, samples := range s.samples {
-		if len(samples) > 0 {
-			guides := slices.Concat(c.guides[s.gateway[i]], c.guides[0])
-			c.post(records.SensorOf(shape.Kind, uint16(i)), dating.Changes(samples, guides, c.terms))
+func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
+	var own []*stamped
+	kin := map[uint32][]records.SensorID{}
+	for _, shape := range shapes {
+		s := c.read(shape)
+		for i, gateway := range s.gateway {
+			kin[gateway] = append(kin[gateway], records.SensorOf(shape.Kind, uint16(i)))
+		}
+		if moves.Has(shape.Kind) {
+			own = append(own, s)
 		}
 	}
-	c.move(s)
+	for _, s := range own {
+		for i, samples := range s.samples {
+			if gateway := s.gateway[i]; len(samples) > 0 {
+				guides := slices.Concat(c.guides[gateway], c.guides[0])
+				c.post(records.SensorOf(s.shape.Kind, uint16(i)), dating.Changes(samples, guides, kin[gateway], c.terms))
+			}
+		}
+		c.move(s)
+	}
 }
 
 // post notes a sensor's clock, unless the ledger's last agrees with it. The sensors that are dated next can then share its offset.
@@ -206,11 +227,11 @@ func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
 	c.Clocks = append(c.Clocks, clock)
 }
 
-// move notes a new copy and a void for each entry that has a sample whose offset has changed.
+// move notes a new copy and a void for each entry that has a sample whose offset or mark has changed.
 // Those that arrived with it are copied too, since only their ids keep them in order.
 func (c *corrector) move(s *stamped) {
 	changed := map[sample.Time]bool{}
-	s.redated(func(e *log.Entry, samples []Reading, differs bool) {
+	s.redated(func(e *log.Entry, samples []Reading, _, differs bool) {
 		if differs || s.filing.changes(e, samples) {
 			changed[e.Arrived] = true
 		}
@@ -220,9 +241,9 @@ func (c *corrector) move(s *stamped) {
 	}
 	var span sample.Span
 	var voids []Reading
-	s.redated(func(e *log.Entry, samples []Reading, _ bool) {
+	s.redated(func(e *log.Entry, samples []Reading, unverified, _ bool) {
 		if changed[e.Arrived] && len(samples) > 0 {
-			c.refile(s, e, samples)
+			c.refile(s, copyOf{e.ID, unverified}, e, samples)
 			voids, span = append(voids, voidOf(e.ID)), span.Hull(e.Span)
 		}
 	})
@@ -231,13 +252,13 @@ func (c *corrector) move(s *stamped) {
 	}
 }
 
-// redated calls f with each entry's samples under their new offsets, and whether any is another than it was.
-func (s *stamped) redated(f func(e *log.Entry, samples []Reading, differs bool)) {
+// redated calls f with each entry's samples under their new offsets, whether any is unverified, and whether the entry says otherwise.
+func (s *stamped) redated(f func(e *log.Entry, samples []Reading, unverified, differs bool)) {
 	next := slices.Clone(s.carried)
 	var samples []Reading
 	for _, e := range s.entries {
 		samples = samples[:0]
-		differs := false
+		var unverified, differs bool
 		for r := range readingsOf(e, s.shape.Kind) {
 			if r.IsSample() {
 				samples = append(samples, *r)
@@ -245,19 +266,22 @@ func (s *stamped) redated(f func(e *log.Entry, samples []Reading, differs bool))
 			if s.takes(r) {
 				right := s.samples[r.Sensor][next[r.Sensor]].Offset
 				samples[len(samples)-1].Offset, differs = right, differs || right != r.Offset
+				unverified = unverified || s.samples[r.Sensor][next[r.Sensor]].Unverified
 				next[r.Sensor]++
 			}
 		}
-		f(e, samples, differs)
+		f(e, samples, unverified, differs || len(samples) > 0 && unverified != (e.Timing != ""))
 	}
 }
 
 // copyTo adds some readings to the entry that replaces one.
-func (c *corrector) copyTo(old *log.Entry, kind sample.KindID, readings []Reading) {
-	e := c.moved[old.ID]
+func (c *corrector) copyTo(which copyOf, old *log.Entry, kind sample.KindID, readings []Reading) {
+	e := c.moved[which]
 	if e == nil {
-		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: old.Flags, Arrived: old.Arrived}
-		c.moved[old.ID] = e
+		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: old.Flags, Arrived: old.Arrived, Paced: old.Paced}
+		if c.moved[which] = e; which.unverified {
+			e.Timing = records.Unverified
+		}
 	}
 	for _, r := range readings {
 		e.Span = e.Span.Hull(sample.Span{From: r.Farm() - 1, To: r.Farm()})

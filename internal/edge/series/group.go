@@ -96,6 +96,8 @@ type group struct {
 	stalls    map[log.ID]sample.Span
 	emptied   sample.Spans // Of the Void entries.
 	vacancies []vacancy
+	// unverified has the end of each entry that dating has marked so.
+	unverified map[log.ID]sample.Time
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
 	late [][]sample.Time
 
@@ -161,6 +163,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 	if g.shape.OnChange && e.Flags == 0 {
 		g.addSign(e, &Reading{Mode: Alive})
 	}
+	g.noteTiming(e)
 	var place int32
 	for kind, section := range e.FieldSections {
 		if kind != g.shape.Kind {
@@ -378,6 +381,7 @@ func (g *group) forget(t sample.Time) {
 	}
 	g.forgot = t
 	t -= g.shape.memory()
+	maps.DeleteFunc(g.unverified, func(_ log.ID, end sample.Time) bool { return end < t })
 	maps.DeleteFunc(g.stalls, func(_ log.ID, stall sample.Span) bool { return stall.To < t })
 	if g.shape.OnChange {
 		g.forgetNotices(t)

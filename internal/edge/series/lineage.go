@@ -182,14 +182,14 @@ func (f *filing) changes(e *log.Entry, samples []Reading) bool {
 }
 
 // refile notes the copies of an entry's samples, under each id that they are to have.
-func (c *corrector) refile(s *stamped, e *log.Entry, samples []Reading) {
+func (c *corrector) refile(s *stamped, which copyOf, e *log.Entry, samples []Reading) {
 	for id := range c.lineages.idsOf(s.shape.Kind).All() {
 		own := samples
 		if s.filing != nil {
 			own = slices.DeleteFunc(slices.Clone(samples), func(r Reading) bool { return !s.filing.idsFor(e, &r).Has(id) })
 		}
 		if len(own) > 0 {
-			c.copyTo(e, id, own)
+			c.copyTo(which, e, id, own)
 		}
 	}
 }

@@ -13,15 +13,14 @@ import (
 // moveSigns has each new copy say whose it is, to the kinds that the first one told.
 func (c *corrector) moveSigns() {
 	for _, old := range c.entries {
-		e := c.moved[old.ID]
-		if e == nil {
-			continue
-		}
-		runs := unbrokenIn(e)
-		for kind := range old.Kinds.Minus(e.Kinds).All() {
-			for r := range readingsOf(old, kind) {
-				if r.Mode == Alive {
-					c.copyTo(old, kind, movedSign(*r, runs))
+		for _, which := range c.copiesOf(old) {
+			e := c.moved[which]
+			runs := unbrokenIn(e)
+			for kind := range old.Kinds.Minus(e.Kinds).All() {
+				for r := range readingsOf(old, kind) {
+					if r.Mode == Alive {
+						c.copyTo(which, old, kind, movedSign(*r, runs))
+					}
 				}
 			}
 		}

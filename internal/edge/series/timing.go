@@ -8,8 +8,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// This file decides how far the times of field samples can be trusted. It goes only by their offsets and their first
-// arrivals, and not by how they were dated. So a mistake in dating can't hide itself.
+// This file decides how far the times of field samples can be trusted. It goes by their offsets and their first
+// arrivals. Dating can only make a word worse, so a mistake there can't hide itself.
 
 // StallOf returns the notice that an entry's samples, which are dated at some time, may have come at any
 // moment of a stall.
@@ -22,6 +22,17 @@ func (g *group) addStall(l logged) {
 		g.stalls = map[log.ID]sample.Span{}
 	}
 	g.stalls[l.entry] = sample.Span{From: l.Time, To: l.Time + sample.Time(l.Value)}
+}
+
+// noteTiming takes what dating has said of an entry's samples.
+func (g *group) noteTiming(e *log.Entry) {
+	if e.Timing != records.Unverified {
+		return
+	}
+	if g.unverified == nil {
+		g.unverified = map[log.ID]sample.Time{}
+	}
+	g.unverified[e.ID] = e.Span.To
 }
 
 // lag returns how long after its time a sample may have come.
@@ -49,7 +60,7 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 	proved := false
 	for i := last; i >= max(0, lo-1); i-- {
 		l := &s.kept[i]
-		proved = g.cameOnTime(l) || proved && s.leadsOn(i)
+		proved = (g.cameOnTime(l) || proved && s.leadsOn(i)) && g.unverified[l.entry] == 0
 		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
 			continue
 		}
@@ -101,7 +112,7 @@ func (s *sensor) heldBy(i int, shape Shape) sample.Span {
 func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
 	plain := !slices.ContainsFunc(s.entries, func(e log.Entry) bool {
 		part := e.Span.Clip(span)
-		return !part.Empty() && (part.From < e.Arrived-records.OnTime || part.To > e.Arrived+records.OnTime)
+		return !part.Empty() && (e.Timing != "" || part.From < e.Arrived-records.OnTime || part.To > e.Arrived+records.OnTime)
 	})
 	var columns int
 	for r := range sample.Runs(runs) {

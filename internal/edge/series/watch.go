@@ -194,7 +194,9 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 		return
 	}
 	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || dating.SteppedLately(clocks, now)
-	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && !dating.OnTime(arrived-r.Time, r.Offset) {
+	// A fast clock's change that was held for as long seems to come on time.
+	mayBeFast := r.Offset == 0 && slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.IsFast() && c.At >= last.Farm() })
+	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && (mayBeFast || !dating.OnTime(arrived-r.Time, r.Offset)) {
 		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, now)
 		w.hold(now, now+alertsWait)
 		w.wantsLook = true

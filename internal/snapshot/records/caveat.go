@@ -12,10 +12,10 @@ type Timing string
 
 // The timings.
 const (
-	AsSent     Timing = "as_sent"    // Their own stamps, from a clock that agreed with the farm's within OnTime.
+	AsSent     Timing = "as_sent"    // Their own stamps, from a clock that seemed right within OnTime.
 	Measured   Timing = "measured"   // With an offset that their gateway measured, or that an admin set.
 	Estimated  Timing = "estimated"  // With an offset that their arrivals gave. They are late by their gateway's delay, if any.
-	Unverified Timing = "unverified" // They came over OnTime after the times shown: a delay, or a slow clock.
+	Unverified Timing = "unverified" // They came over OnTime after the times shown, or fit both sides of a clock's step.
 	Arrival    Timing = "arrival"    // They had no stamps, and have the times at which they were read. Some may be resends.
 	Stepped    Timing = "stepped"    // Their gateway saw its clock step forward among them, by no more than OnTime.
 )

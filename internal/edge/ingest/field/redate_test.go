@@ -29,7 +29,12 @@ func withClocks(t *testing.T, story func(*site)) {
 		}
 		before := all()
 		s.redate()
-		if !slices.Equal(all(), before) {
+		// A field sample's number is only its place in the run that is read, and a look that marks it can change those runs.
+		isSame := func(a, b sample.Point) bool {
+			a.Seq = b.Seq
+			return a == b
+		}
+		if !slices.EqualFunc(all(), before, isSame) {
 			s.Error("a look has moved samples")
 		}
 	})

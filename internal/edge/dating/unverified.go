@@ -1,0 +1,74 @@
+package dating
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Near a step, a piece that is not live may fit under two offsets. Dating chooses one, and says that it is a choice.
+// Its arrival must not vouch for it: a fast clock's sample that was held for as long seems to come on time.
+
+// markUnverified marks those pieces.
+func (c *Course) markUnverified() {
+	var before *piece
+	var loose run
+	for _, r := range c.runs {
+		from, to := r.tied()
+		if loose = append(loose, r[:from]...); from < to {
+			c.markBetween(before, loose, r[from])
+			before, loose = r[to-1], nil
+		}
+		loose = append(loose, r[to:]...)
+	}
+	c.markBetween(before, loose, nil)
+}
+
+// tied returns the part of a run that is live, or has no weak link to what is. A backlog's last piece can seem live by chance, so that takes two arrivals.
+func (r run) tied() (from, to int) {
+	from, to = slices.IndexFunc(r, func(p *piece) bool { return p.live }), len(r)
+	if from < 0 || !r[from].settled && r[to-1].arrived-r[from].arrived < likelyAfter {
+		return 0, 0
+	}
+	for !r[to-1].live {
+		to--
+	}
+	for from > 0 && !r[from].weak {
+		from--
+	}
+	for to < len(r) && !r[to].weak {
+		to++
+	}
+	return from, to
+}
+
+// markBetween takes the pieces that lie between two that are tied. Either of those may be nil.
+func (c *Course) markBetween(before *piece, loose run, after *piece) {
+	under := func(p *piece, offset sample.Time) sample.Span {
+		return sample.Span{From: p.first + offset - c.step, To: p.last + offset}
+	}
+	offsets := []sample.Time{c.terms.offsetBy(c.terms.Settled)}
+	var taken sample.Spans
+	if before != nil {
+		offsets[0], taken = before.offset, taken.Add(sample.Span{From: -sample.Forever, To: before.last + before.offset})
+	}
+	if after != nil {
+		offsets, taken = append(offsets, after.offset), taken.Add(sample.Span{From: under(after, after.offset).From, To: sample.Forever})
+	}
+	for _, p := range loose {
+		offsets = append(offsets, p.offset)
+	}
+	slices.Sort(offsets)
+	offsets = slices.Compact(offsets)
+	mayHave := func(p *piece, offset sample.Time) bool {
+		return !OnTime(offset, p.offset) && !InFuture(p.lag(), offset)
+	}
+	for _, p := range loose {
+		if !slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) }) {
+			taken = taken.Add(under(p, p.offset))
+		}
+	}
+	for _, p := range loose {
+		p.unverified = p.unverified || slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) && hasRoom(taken, under(p, offset)) })
+	}
+}
