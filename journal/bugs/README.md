@@ -6,11 +6,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Open |
 | [loose-checks](loose-checks.md) | the simulation excuses more on wrong clocks than the promises do | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
@@ -31,7 +29,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
-| [K17](K17.md) | a revision gives an untrue `cause_missing` | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
@@ -40,6 +37,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
+| [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Mended in part |
+| [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
+| [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
+| [seed-71003208](seed-71003208.md) | a source stays silent in a record while its backlog waits for its dates | Mended |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |
