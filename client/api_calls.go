@@ -388,6 +388,12 @@ func (a *API) AddWebhook(ctx context.Context, hook api.Webhook) (api.Webhook, er
 	return apiOnce[api.Webhook](ctx, a, http.MethodPost, "/webhooks", hook)
 }
 
+// TestWebhook sends a webhook a test message, and returns why it was not accepted.
+func (a *API) TestWebhook(ctx context.Context, id string) error {
+	_, err := apiOnce[struct{}](ctx, a, http.MethodPost, "/webhooks/"+url.PathEscape(id)+"/test", nil)
+	return err
+}
+
 // RemoveWebhook removes a webhook.
 func (a *API) RemoveWebhook(ctx context.Context, id string) error {
 	return a.remove(ctx, "/webhooks/", id)

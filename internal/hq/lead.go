@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -54,16 +55,23 @@ func (h *HQ) lead() (resign func()) {
 	work.Go(func() { h.tendConfig(ctx) })
 	work.Go(func() { h.followLinks(ctx) })
 	work.Go(func() { h.followShelves(ctx) })
-	work.Go(func() {
-		hook.Deliver(ctx, hook.Config{
-			Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,
-			FarmName: h.farmName, Site: h.server.Site(), Transport: h.opts.Hooks, Log: h.log,
-		})
-	})
+	work.Go(func() { hook.Deliver(ctx, h.hookConfig()) })
 	return func() {
 		cancel()
 		work.Wait()
 	}
+}
+
+func (h *HQ) hookConfig() hook.Config {
+	return hook.Config{
+		Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,
+		FarmName: h.farmName, Site: h.server.Site(), Transport: h.opts.Hooks, Log: h.log,
+	}
+}
+
+// TestWebhook implements model.Headquarters.
+func (h *HQ) TestWebhook(ctx context.Context, w model.Webhook) error {
+	return hook.SendTest(ctx, h.hookConfig(), w)
 }
 
 // tendConfig makes the changes of the configuration that no person does, until ctx ends.

@@ -2,12 +2,15 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"fmt"
 	"net/mail"
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -18,14 +21,16 @@ import (
 )
 
 const (
-	maxWebhooks = 32
+	maxWebhooks      = 32
+	alertmanagerPath = "/api/v2/alerts"
+	testLimit        = 15 * time.Second
 	// standardPrefix marks a secret of Standard Webhooks, whose key is the Base64 after it.
 	standardPrefix = "whsec_"
 )
 
 // webhookOf leaves out all of the address that could be a secret.
 func webhookOf(w model.Webhook) api.Webhook {
-	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Hears(), From: w.From, To: w.To}
+	out := api.Webhook{ID: w.ID, Format: cmp.Or(w.Format, api.FormatJSON), Events: w.Hears(), From: w.From, To: w.To, Paging: pagingOf(&w)}
 	out.Farms, out.Rules = w.Farms, w.Rules
 	if w.Severity != 0 {
 		out.Severity = w.Severity.String()
@@ -79,7 +84,7 @@ func (s *Server) addWebhook(c *serve.Call) (any, error) {
 	if err := setAddress(&hook, &req); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(setEvents(&hook, req.Events), setFilter(&hook, req.HookFilter, config), setSecret(&hook, req.Secret)); err != nil {
+	if err := cmp.Or(setPaging(&hook, req.Paging), setEvents(&hook, req.Events), setFilter(&hook, req.HookFilter, config), setSecret(&hook, req.Secret)); err != nil {
 		return nil, err
 	}
 	err = s.EditPolicy(c, func(p *model.Policy) error {
@@ -94,7 +99,9 @@ func (s *Server) addWebhook(c *serve.Call) (any, error) {
 	}
 	out := webhookOf(hook)
 	s.Audit(c, "added webhook %s to %s", out.ID, out.URL)
-	out.Secret = hook.Secret
+	if hook.Format == api.FormatJSON {
+		out.Secret = hook.Secret
+	}
 	return out, nil
 }
 
@@ -111,8 +118,10 @@ func setAddress(w *model.Webhook, req *api.Webhook) error {
 	switch {
 	case w.Format == api.FormatMail || req.From != "" || len(req.To) > 0:
 		return serve.BadRequest("mail needs a mail server's address, which starts with smtp:// or smtps://")
-	case !slices.Contains([]string{api.FormatJSON, api.FormatSlack, api.FormatTeams}, w.Format):
-		return serve.BadRequest("%q is not a format: choose from json, slack, teams and mail", req.Format)
+	case !slices.Contains([]string{api.FormatJSON, api.FormatSlack, api.FormatTeams, api.FormatPagerDuty, api.FormatAlertmanager}, w.Format):
+		return serve.BadRequest("%q is not a format: choose from json, slack, teams, mail, pagerduty and alertmanager", req.Format)
+	case w.Format == api.FormatAlertmanager && !strings.HasSuffix(u.Path, alertmanagerPath):
+		w.URL = u.JoinPath(alertmanagerPath).String()
 	}
 	return nil
 }
@@ -141,6 +150,8 @@ func setEvents(w *model.Webhook, events []string) error {
 		}
 	}
 	switch {
+	case w.Pages():
+		return setPagedEvents(w, events)
 	case len(events) > 0:
 		w.Events = events
 	case w.Format == api.FormatJSON:
@@ -172,6 +183,11 @@ func setFilter(w *model.Webhook, filter api.HookFilter, config *records.Config) 
 
 func setSecret(w *model.Webhook, secret string) error {
 	switch {
+	case w.Format == api.FormatPagerDuty:
+		if w.Secret = strings.TrimSpace(secret); len(w.Secret) != 32 {
+			return serve.BadRequest("PagerDuty needs its integration key, which has 32 characters, as the secret")
+		}
+		return nil
 	case w.Format != api.FormatJSON && secret != "":
 		return serve.BadRequest("only the format json is signed with a secret")
 	case w.Format != api.FormatJSON:
@@ -194,12 +210,35 @@ func setSecret(w *model.Webhook, secret string) error {
 	return nil
 }
 
+func findWebhook(p *model.Policy, id string) (int, error) {
+	if i := slices.IndexFunc(p.Webhooks, func(w model.Webhook) bool { return w.ID == id }); i >= 0 {
+		return i, nil
+	}
+	return 0, serve.NotFound("there is no webhook %q", id)
+}
+
+func (s *Server) testWebhook(c *serve.Call) (any, error) {
+	policy := s.HQ.Policy()
+	i, err := findWebhook(&policy, c.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	hook := policy.Webhooks[i]
+	s.Audit(c, "tested webhook %s", hook.ID)
+	ctx, cancel := context.WithTimeout(c.Context(), testLimit)
+	defer cancel()
+	if err := s.HQ.TestWebhook(ctx, hook); err != nil {
+		return nil, fmt.Errorf("%w: the test message was not accepted: %.500s", model.ErrRefused, err.Error())
+	}
+	return nil, nil
+}
+
 func (s *Server) removeWebhook(c *serve.Call) (any, error) {
 	id := c.PathValue("id")
 	err := s.EditPolicy(c, func(p *model.Policy) error {
-		i := slices.IndexFunc(p.Webhooks, func(w model.Webhook) bool { return w.ID == id })
-		if i < 0 {
-			return serve.NotFound("there is no webhook %q", id)
+		i, err := findWebhook(p, id)
+		if err != nil {
+			return err
 		}
 		p.Webhooks = slices.Delete(p.Webhooks, i, i+1)
 		return nil

@@ -43,14 +43,19 @@ type Config struct {
 	mailServers *sync.Map // By address.
 }
 
-// Deliver posts every webhook's messages until ctx ends. A slow one delays no other.
-func Deliver(ctx context.Context, c Config) {
+func (c *Config) prepare() {
 	if c.Transport == nil {
 		c.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
 	}
 	c.mailServers = &sync.Map{}
+}
+
+// Deliver posts every webhook's messages until ctx ends. A slow one delays no other.
+func Deliver(ctx context.Context, c Config) {
+	c.prepare()
 	var work sync.WaitGroup
 	defer work.Wait()
+	work.Go(func() { c.page(ctx) })
 	again := map[string]bool{} // By webhook that is being served: whether events have come since.
 	idle := make(chan string)
 	start := func(id string) {
@@ -161,7 +166,7 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 		}
 		overtakes := slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
 		switch {
-		case e.Type == first.Type && e.Repeat == first.Repeat && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
+		case e.Type == first.Type && e.Repeat == first.Repeat && e.IsReminder == first.IsReminder && e.Incident == first.Incident && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
 			last, ids, turns = e, append(ids, e.Alerts...), turns+e.Turns
 			b.Delete = append(b.Delete, slices.Clone(key))
 		default:

@@ -27,7 +27,7 @@ type post struct {
 // compose makes one message of an event. It returns nil if its alerts have all been deleted.
 // The id follows from what the message tells, so one that is made again after a restore keeps it.
 func (c *Config) compose(hookID string, e event) (*post, error) {
-	message := api.Delivery{Event: e.Type, Farm: e.Farm, MayBeRepeat: e.Repeat, Alerts: []api.Alert{}}
+	message := api.Delivery{Event: e.Type, Farm: e.Farm, MayBeRepeat: e.Repeat, Reminder: e.IsReminder, Incident: e.Incident, Alerts: []api.Alert{}}
 	identity := sha256.New()
 	fmt.Fprintln(identity, hookID, e.Type, e.Farm, int64(e.Since))
 	if e.Turns != 0 {
@@ -57,10 +57,15 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	switch {
 	case e.Farm != 0:
 		message.Link, message.Text = c.Site+"/fleet", c.linkText(e)
+	case message.Count == 0 && e.Incident.ID != "" && e.Type == api.HookAlertCleared:
+		message.Link = c.Site + "/"
 	case message.Count == 0:
 		return nil, nil
 	default:
 		message.Link, message.Text = c.Site+"/alerts/"+message.Alerts[0].ID, c.alertsText(&message)
+	}
+	if e.IsReminder {
+		message.Text = "Reminder. " + message.Text
 	}
 	if e.Repeat {
 		message.Text += " This may be a repeat, since headquarters was restored."

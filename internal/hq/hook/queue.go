@@ -26,7 +26,9 @@ type event struct {
 	Farm  int         `cbor:",omitempty"`
 	Since sample.Time `cbor:",omitempty"` // When the link went down.
 	// Repeat says that it may have been delivered before a restore, which has lost the word of that.
-	Repeat bool `cbor:",omitempty"`
+	Repeat     bool         `cbor:",omitempty"`
+	IsReminder bool         `cbor:",omitempty"`
+	Incident   api.Incident `cbor:",omitzero"`
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
@@ -38,6 +40,15 @@ type Audience []model.Webhook
 func (e event) store(b *archive.Batch, hook model.Webhook, number uint64) {
 	for _, lane := range lanesOf(hook) {
 		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
+	}
+}
+
+// offer stores the event, or has it wait if the webhook pages.
+func (e event) offer(b *archive.Batch, hook model.Webhook, number uint64) {
+	if !hook.Pages() {
+		e.store(b, hook, number)
+	} else if e.Type == api.HookAlertRaised || e.Type == api.HookLinkLost {
+		e.wait(b, hook.ID, e.At+hook.IfUnacked, number)
 	}
 }
 
@@ -83,6 +94,7 @@ func (n News) Note(before, after *index.Row) {
 	add(isNew || revived || reopened, api.HookAlertRaised)
 	undecided := was.Standing == records.Provisional || was.Standing == records.Unjudged
 	add(undecided && is.Stands() == records.Confirmed, api.HookAlertConfirmed)
+	add(was.Ack == nil && is.Ack != nil && !justRecovered, api.HookAlertAcked)
 	add(was.Standing != records.Withdrawn && is.Standing == records.Withdrawn, api.HookAlertWithdrawn)
 	add((was.Cleared == 0 || revived) && is.Cleared != 0, api.HookAlertCleared)
 	add(isNew && after.Committed() && after.Recorded(), api.HookSnapshotSaved) // It was saved under a shelf.
@@ -125,7 +137,7 @@ func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 			}
 		}
 		if len(e.Alerts) > 0 {
-			e.store(b, hook, uint64(e.Alerts[0]))
+			e.offer(b, hook, uint64(e.Alerts[0]))
 		}
 	}
 }
@@ -135,7 +147,7 @@ func QueueLink(b *archive.Batch, to Audience, kind string, farm int, since sampl
 	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
 	for _, hook := range to {
 		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
-			e.store(b, hook, uint64(farm))
+			e.offer(b, hook, uint64(farm))
 		}
 	}
 }
@@ -147,7 +159,7 @@ func Forget(b *archive.Batch, before, after model.Policy) {
 	kept := queuesOf(after.Webhooks...)
 	for _, hook := range queuesOf(before.Webhooks...) {
 		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
-			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)))
+			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)), archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)))
 			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID), failureKey(hook.ID))
 		}
 	}

@@ -34,6 +34,10 @@ func (c *Config) send(ctx context.Context, hook model.Webhook, message *post) er
 		return sendMail(ctx, server.(*mailServer), hook, &m, c.lines(&m))
 	case api.FormatSlack:
 		return c.post(ctx, hook.URL, http.Header{}, slackBody(c.lines(&m), m.Link))
+	case api.FormatPagerDuty:
+		return c.post(ctx, hook.URL, http.Header{}, pagerDutyBody(hook.Secret, &m, c.lines(&m)))
+	case api.FormatAlertmanager:
+		return c.post(ctx, hook.URL, http.Header{}, alertmanagerBody(&m, c.lines(&m)))
 	case api.FormatTeams:
 		return c.post(ctx, hook.URL, http.Header{}, teamsBody(c.lines(&m), m.Link))
 	}

@@ -50,6 +50,8 @@ func (c *Config) alertsText(m *api.Delivery) string {
 		}
 	case api.HookAlertConfirmed:
 		one, many = "Confirmed on", "%d alerts confirmed"
+	case api.HookAlertAcked:
+		one, many = "Acknowledged on", "%d alerts acknowledged"
 	case api.HookAlertWithdrawn:
 		one, many = "Withdrawn on", "%d alerts withdrawn"
 	case api.HookAlertCleared:
@@ -70,6 +72,10 @@ func detail(event string, a *api.Alert) string {
 	switch event {
 	case api.HookAlertRaised, api.HookAlertConfirmed:
 		return strings.TrimSpace(a.Message + " " + a.TimingReason)
+	case api.HookAlertAcked:
+		if a.Ack != nil {
+			return strings.TrimSpace(fmt.Sprintf("By %s. %s", a.Ack.By, a.Ack.Note))
+		}
 	case api.HookAlertWithdrawn:
 		return a.StandingReason
 	case api.HookAlertCleared:

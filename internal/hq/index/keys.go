@@ -47,9 +47,11 @@ const (
 	Machines Table = 'm' // name: a headquarters machine's own report.
 	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided.
 
-	HookEvents Table = 'e' // webhook, time, alert id, event: alert ids.
-	HookLinks  Table = 'i' // farm: when its link went down, while webhooks believe that it is.
-	HookPosts  Table = 'o' // webhook: the message being delivered. With "/aside", those that were refused.
+	HookEvents    Table = 'e' // webhook, time, alert id, event: alert ids.
+	HookLinks     Table = 'i' // farm: when its link went down, while webhooks believe that it is.
+	HookWaits     Table = 'W' // webhook, time, alert id: an event that it is paged for at that time.
+	HookIncidents Table = 'I' // webhook, id: what it has been paged for.
+	HookPosts     Table = 'o' // webhook: the message being delivered. With "/aside", those that were refused.
 )
 
 // Key builds a key whose numbers sort by value.

@@ -120,6 +120,8 @@ type Headquarters interface {
 	Policy() Policy
 	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one.
 	SetPolicy(ctx context.Context, p Policy) error
+	// TestWebhook sends a test message, and returns why it was not accepted.
+	TestWebhook(ctx context.Context, w Webhook) error
 }
 
 // Gauges is implemented by a Backend that can tell what sensors read now.

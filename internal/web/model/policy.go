@@ -27,10 +27,32 @@ type Webhook struct {
 	Severity plan.Severity `cbor:",omitempty"`
 	From     string        `cbor:",omitempty"`
 	To       []string      `cbor:",omitempty"`
+
+	IfUnacked, Repeat sample.Time `cbor:",omitempty"`
+	Hours             Hours       `cbor:",omitzero"`
+}
+
+// IsPager reports whether its receiver keeps incidents.
+func (w *Webhook) IsPager() bool {
+	return w.Format == api.FormatPagerDuty || w.Format == api.FormatAlertmanager
+}
+
+// Pages reports whether it is told only of what still needs somebody.
+func (w *Webhook) Pages() bool {
+	return w.IsPager() || w.IfUnacked > 0 || w.Repeat > 0 || w.Hours != Hours{}
 }
 
 // Hears lists the events that are sent. Whoever is told of an alert is told of its withdrawal.
-func (w *Webhook) Hears() []string {
+func (w *Webhook) Hears() (events []string) {
+	if w.Pages() {
+		if slices.Contains(w.Events, api.HookAlertRaised) {
+			events = []string{api.HookAlertRaised, api.HookAlertAcked, api.HookAlertWithdrawn, api.HookAlertCleared}
+		}
+		if slices.Contains(w.Events, api.HookLinkLost) {
+			events = append(events, api.HookLinkLost, api.HookLinkRestored)
+		}
+		return events
+	}
 	tellsOfAlert := func(event string) bool {
 		return event == api.HookAlertRaised || event == api.HookAlertConfirmed || event == api.HookSnapshotSaved
 	}

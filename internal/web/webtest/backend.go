@@ -259,6 +259,8 @@ func (b *Backend) Policy() model.Policy {
 	return read(b, func(s *State) model.Policy { return s.Policy })
 }
 
+func (b *Backend) TestWebhook(context.Context, model.Webhook) error { return nil }
+
 func (b *Backend) SetPolicy(_ context.Context, p model.Policy) error {
 	return read(b, func(s *State) error {
 		if p.Version != s.Policy.Version+1 {

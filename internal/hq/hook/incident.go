@@ -1,0 +1,218 @@
+package hook
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+const (
+	// leastRing is how long a pager's incident stays open for an alert that has ended unseen.
+	leastRing = 10 * sample.Minute
+	// refreshEvery is for Alertmanager, which forgets an alert as it restarts, or after 5 minutes.
+	refreshEvery = sample.Minute
+)
+
+// incident is some alerts of one farm, or the loss of its link, that a webhook has been told of.
+type incident struct {
+	ID           string
+	Farm         int
+	Severity     plan.Severity
+	Alerts       []records.AlertID `cbor:",omitempty"`
+	Since        sample.Time       `cbor:",omitempty"` // When the link went down.
+	Opened, Told sample.Time
+	IsAcked      bool `cbor:",omitempty"`
+	// Witness is an alert that showed how the incident stands. While it does, no other needs to be read.
+	Witness records.AlertID `cbor:",omitempty"`
+}
+
+func incidentsOf(hookID string) []byte { return index.HookIncidents.Named(hookID + "/") }
+
+// need is what an alert wants of people.
+type need int
+
+const (
+	unanswered  need = iota // It is active, and nobody has acknowledged it.
+	endedUnseen             // It has ended, and nobody has acknowledged it.
+	shelved
+	acked // And active.
+	ended
+	withdrawn
+	deleted
+)
+
+func needOf(row *index.Row) need {
+	if row == nil {
+		return deleted
+	}
+	switch a := row.View(); {
+	case a.Standing == records.Withdrawn:
+		return withdrawn
+	case a.Cleared != 0 && (a.Ack != nil || a.Shelved):
+		return ended
+	case a.Cleared != 0:
+		return endedUnseen
+	case a.Ack != nil:
+		return acked
+	case a.Shelved:
+		return shelved
+	}
+	return unanswered
+}
+
+// sorted is some alerts, by what they need.
+type sorted struct {
+	ids  [deleted + 1][]records.AlertID
+	rows map[records.AlertID]*index.Row
+}
+
+func (c *Config) sort(ids []records.AlertID) (sorted, error) {
+	s := sorted{rows: map[records.AlertID]*index.Row{}}
+	for _, id := range ids {
+		row, err := index.GetRow(c.Archive, id)
+		if err != nil {
+			return s, err
+		}
+		n := needOf(row.Value)
+		s.ids[n], s.rows[id] = append(s.ids[n], id), row.Value
+	}
+	return s, nil
+}
+
+func (s *sorted) putOffShelved(b *archive.Batch, hookID string, now sample.Time) {
+	if ids := s.ids[shelved]; ids != nil {
+		event{Type: api.HookAlertRaised, Alerts: ids}.wait(b, hookID, now+shelvedWait, uint64(ids[0]))
+	}
+}
+
+func (c *Config) isDown(link *incident) (bool, error) {
+	since, err := index.Get[sample.Time](c.Archive, index.HookLinks.Key(uint64(link.Farm)))
+	return since.Value != nil && *since.Value == link.Since, err
+}
+
+func (in *incident) open(b *archive.Batch, hook model.Webhook, now sample.Time) {
+	in.Opened, in.Told = now, now
+	in.ring(b, hook, in.Alerts)
+	index.Set(b, append(incidentsOf(hook.ID), in.ID...), in)
+}
+
+// ring tells that the incident needs somebody.
+func (in *incident) ring(b *archive.Batch, hook model.Webhook, ids []records.AlertID) {
+	if in.Alerts == nil {
+		in.tell(b, hook, api.HookLinkLost, nil)
+		return
+	}
+	in.tell(b, hook, api.HookAlertRaised, ids)
+}
+
+// tell queues an event of the time Told. Only a pager's are kept apart from those of other incidents.
+func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids []records.AlertID) {
+	e := event{Type: kind, At: in.Told, Alerts: ids, Turns: int(in.Told / sample.Second)}
+	if hook.IsPager() {
+		e.Incident = api.Incident{ID: in.ID, Farm: in.Farm, Severity: in.Severity.String()}
+	} else {
+		e.IsReminder = in.Told != in.Opened && (kind == api.HookAlertRaised || kind == api.HookLinkLost)
+	}
+	if in.Alerts == nil {
+		e.Farm, e.Since = in.Farm, in.Since
+		e.store(b, hook, uint64(in.Farm))
+	} else if len(ids) > 0 {
+		e.store(b, hook, uint64(ids[0]))
+	}
+}
+
+// tendIncidents tells of those that have been acknowledged or have ended, and reminds of the rest.
+func (c *Config) tendIncidents(b *archive.Batch, hook model.Webhook) error {
+	all, err := index.All[incident](c.Archive, archive.Prefix(incidentsOf(hook.ID)))
+	if err != nil {
+		return err
+	}
+	now, every := sample.Now(), hook.Repeat
+	if hook.Format == api.FormatAlertmanager {
+		every = refreshEvery
+	}
+	// A reminder takes along those that are half due, so that many incidents come to share one message.
+	someAreDue := every > 0 && hook.Hours.Has(now) && slices.ContainsFunc(all, func(r index.Record[incident]) bool {
+		return !r.Value.IsAcked && now-r.Value.Told >= every
+	})
+	for _, stored := range all {
+		in, tend := stored.Value, c.tendAlerts
+		if in.Alerts == nil {
+			tend = c.tendLink
+		}
+		before := *in
+		isOver, err := tend(b, hook, in, someAreDue && now-in.Told >= every/2)
+		switch {
+		case err != nil:
+			return err
+		case isOver:
+			b.If, b.Delete = append(b.If, stored.Unchanged()), append(b.Delete, stored.Key)
+		case in.Told != before.Told || in.Witness != before.Witness:
+			b.If = append(b.If, stored.Unchanged())
+			index.Set(b, stored.Key, in)
+		}
+	}
+	return nil
+}
+
+func (c *Config) tendLink(b *archive.Batch, hook model.Webhook, in *incident, reminds bool) (isOver bool, err error) {
+	isDown, err := c.isDown(in)
+	if err != nil || isDown && !reminds {
+		return false, err
+	}
+	if in.Told = sample.Now(); isDown {
+		in.ring(b, hook, nil)
+	} else {
+		in.tell(b, hook, api.HookLinkRestored, nil)
+	}
+	return !isDown, nil
+}
+
+func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, reminds bool) (isOver bool, err error) {
+	now := sample.Now()
+	stillRings := hook.IsPager() && now-in.Opened < leastRing
+	witness, err := index.GetRow(c.Archive, in.Witness)
+	n := needOf(witness.Value)
+	if err != nil || in.IsAcked && n == acked || !in.IsAcked && !reminds && (n == unanswered || n == endedUnseen && stillRings) {
+		return false, err
+	}
+	alerts, err := c.sort(in.Alerts)
+	if err != nil {
+		return false, err
+	}
+	ringing := alerts.ids[unanswered]
+	if stillRings {
+		ringing = slices.Concat(ringing, alerts.ids[endedUnseen])
+	}
+	if len(ringing) > 0 && !in.IsAcked { // An alert that is raised again has a new incident.
+		if in.Witness = ringing[0]; reminds {
+			in.Told = now
+			in.ring(b, hook, ringing)
+		}
+		return false, nil
+	}
+	in.Told = now
+	if !in.IsAcked {
+		alerts.putOffShelved(b, hook.ID, now)
+	}
+	if active := alerts.ids[acked]; active != nil {
+		if !in.IsAcked {
+			in.tell(b, hook, api.HookAlertAcked, active)
+		}
+		in.IsAcked, in.Witness = true, active[0]
+		return false, nil
+	}
+	if hook.IsPager() {
+		in.tell(b, hook, api.HookAlertCleared, in.Alerts[:1])
+		return true, nil
+	}
+	in.tell(b, hook, api.HookAlertWithdrawn, alerts.ids[withdrawn])
+	in.tell(b, hook, api.HookAlertCleared, slices.Concat(alerts.ids[ended], alerts.ids[endedUnseen]))
+	return true, nil
+}

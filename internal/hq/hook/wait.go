@@ -1,0 +1,118 @@
+package hook
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// A webhook that pages is not sent events as they come. New alerts and lost links wait until they are due,
+// and those that still need somebody then make an incident.
+
+const (
+	pageEvery = 500 * time.Millisecond
+	// shelvedWait is how long a shelved alert waits to be looked at again.
+	shelvedWait = sample.Minute
+)
+
+func waitKey(hookID string, numbers ...uint64) []byte {
+	return append(index.HookWaits.Named(hookID+"/"), index.HookWaits.Key(numbers...)...)
+}
+
+func (e event) wait(b *archive.Batch, hookID string, due sample.Time, number uint64) {
+	e.At = due
+	index.Set(b, waitKey(hookID, uint64(due), number), e)
+}
+
+// page queues the events of webhooks that page, until ctx ends.
+func (c *Config) page(ctx context.Context) {
+	for chans.Sleep(ctx, pageEvery) {
+		for _, hook := range c.Policy().Webhooks {
+			if !hook.Pages() {
+				continue
+			}
+			for _, step := range []func(*archive.Batch, model.Webhook) error{c.openIncidents, c.tendIncidents} {
+				b := archive.Batch{Vital: true}
+				err := step(&b, hook)
+				if err == nil && len(b.If) > 0 {
+					_, err = c.Archive.Write(ctx, &b)
+				}
+				if err != nil && ctx.Err() == nil {
+					c.Log.Warn("could not page", "webhook", hook.ID, "error", err)
+				}
+			}
+		}
+	}
+}
+
+// takeDue removes the events that have waited long enough, unless a flood's next ones are about to join them.
+func (c *Config) takeDue(b *archive.Batch, hookID string, now sample.Time) (due []event, failed error) {
+	var taken []archive.Condition
+	err := c.Archive.Scan(archive.Range{From: waitKey(hookID), To: waitKey(hookID, uint64(now))}, func(key, value []byte) bool {
+		var e event
+		failed = records.Unmarshal(value, &e)
+		due, taken = append(due, e), append(taken, archive.Condition{Key: slices.Clone(key), Value: slices.Clone(value)})
+		return failed == nil && len(due) < eventsPerMessage
+	})
+	if err = errors.Join(err, failed); err != nil || due == nil || now < min(due[len(due)-1].At+quiet, due[0].At+gatherLimit) {
+		return nil, err
+	}
+	for _, was := range taken {
+		b.If, b.Delete = append(b.If, was), append(b.Delete, was.Key)
+	}
+	return due, nil
+}
+
+// openIncidents makes one of each farm's alerts that are due, and one of each link.
+func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
+	now := sample.Now()
+	if !hook.Hours.Has(now) {
+		return nil
+	}
+	due, err := c.takeDue(b, hook.ID, now)
+	if err != nil {
+		return err
+	}
+	var ids []records.AlertID
+	for _, e := range due {
+		if ids = append(ids, e.Alerts...); e.Farm == 0 {
+			continue
+		}
+		lost := incident{ID: fmt.Sprintf("link-%d-%d", e.Farm, int64(now)), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
+		if isDown, err := c.isDown(&lost); err != nil {
+			return err
+		} else if isDown {
+			lost.open(b, hook, now)
+		}
+	}
+	slices.Sort(ids)
+	alerts, err := c.sort(slices.Compact(ids))
+	if err != nil {
+		return err
+	}
+	alerts.putOffShelved(b, hook.ID, now)
+	byFarm := map[int]*incident{}
+	for _, id := range slices.Concat(alerts.ids[unanswered], alerts.ids[endedUnseen]) {
+		a := &alerts.rows[id].Alert
+		if byFarm[a.Farm] == nil {
+			byFarm[a.Farm] = &incident{ID: fmt.Sprintf("%s-%d", id, int64(now)), Farm: a.Farm}
+		}
+		in := byFarm[a.Farm]
+		in.Alerts, in.Severity = append(in.Alerts, id), max(in.Severity, a.Severity)
+	}
+	for _, farm := range slices.Sorted(maps.Keys(byFarm)) {
+		byFarm[farm].open(b, hook, now)
+	}
+	return nil
+}
