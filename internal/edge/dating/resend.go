@@ -64,13 +64,17 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 			values[s.Stamp] = s.Says
 		}
 	}
-	isOfAnotherRun := func(s, first *Sample) bool {
-		putRight := InFuture(first.lag(), 0) && !InFuture(s.lag(), 0) && right.Meets(instant(s.Stamp))
-		return s.Arrived != first.Arrived && !differs[s.Stamp] && (putRight || fresh.has(s) && !fresh.has(first))
-	}
 	originals, seen := map[int]int{}, map[saying]int{}
 	leadsOn := func(i int) bool {
 		return i+1 < len(samples) && samples[i].Arrived == samples[i+1].Arrived && followsOn(samples[i].Stamp+1, samples[i+1].Stamp, step)
+	}
+	isOfAnotherRun := func(i int, first *Sample) bool {
+		s := &samples[i]
+		if _, followsResend := originals[i-1]; s.Arrived == first.Arrived {
+			return fresh.has(s) || leadsOn(i-1) && !followsResend
+		}
+		putRight := InFuture(first.lag(), 0) && !InFuture(s.lag(), 0) && right.Meets(instant(s.Stamp))
+		return putRight || fresh.has(s) && !fresh.has(first)
 	}
 	isNewValue := func(s *Sample) bool {
 		_, repeats := seen[s.saying()]
@@ -86,7 +90,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		// One message may hold both runs. A sample is of the same as those beside it.
 		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
 		inSecondRun = repeats && carriesOn || isNewValue(&s)
-		if repeats && !carriesOn && !isOfAnotherRun(&s, &samples[first]) {
+		if repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])) {
 			originals[i] = first
 		} else {
 			seen[s.saying()] = i
