@@ -71,7 +71,7 @@ export function Provenance({ picture: p }: { picture: Picture }) {
             <dt>Clocks</dt>
             <dd>
               <Clocks picture={p} />
-              {p.timing === "not_recorded" ? "How far the times can be trusted was not recorded. " : "Unless marked at the top, times agreed with the farm's clock within 2 s. "}
+              {p.timing === "not_recorded" ? "How far the times can be trusted was not recorded. " : "Unless marked at the top, clocks seemed right within 2 s. On MQTT and line protocol, so does one that is fast by as long as its gateway held the samples. "}
               Times are each turbine's own. The order between turbines is only as good as their clocks.
             </dd>
             <dt>Gap check</dt>
