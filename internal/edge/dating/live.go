@@ -29,7 +29,7 @@ type steadiness struct {
 	lasts    bool        // It holds up to the last arrival.
 }
 
-// steadyFrom returns that of the first of some beats. A backlog may pass through one lag twice, so it must be met in between too.
+// steadyFrom returns that of the first of some beats. A backlog may pass through one lag twice, so beyond a first answer it must be met in between too.
 func steadyFrom(beats []*piece) steadiness {
 	const furthest = 256
 	from, wentBack := beats[0], false
@@ -47,9 +47,11 @@ func steadyFrom(beats []*piece) steadiness {
 			s.leastLag = min(s.leastLag, p.lag())
 		}
 		met, longestWait = p.arrived, max(longestWait, p.arrived-met)
-		if held := met - from.arrived; longestWait <= held*2/3 {
-			s.held, s.lasts = held, beats[len(beats)-1].arrived-met <= steadyWithin
+		held := met - from.arrived
+		if longestWait > held*2/3 {
+			held = min(held, likelyAfter)
 		}
+		s.held, s.lasts = max(s.held, held), beats[len(beats)-1].arrived-met <= steadyWithin
 	}
 	return s
 }

@@ -207,11 +207,23 @@ func BenchmarkPeriodic(b *testing.B) {
 // The clock steps back by one flush, just after that began. So what was taken before the step has the lag of what follows.
 func TestTheStartOfAFlushStaysBeforeItsStepBack(t *testing.T) {
 	samples := story(func(t float64) float64 { return after100(0, -5)(t - 0.25) }, always(0), sample.Span{From: 115 * second, To: 117 * second})
-	for i := range samples {
-		samples[i].Arrived = epoch + (sample.Time(samples[i].Says)+5*second-1)/(5*second)*5*second
-	}
-	Periodic(samples, period, nil, Terms{Settled: epoch + 100*second})
+	Periodic(inFlushesOf5(samples), period, nil, Terms{Settled: epoch + 100*second})
 	if bad := misdated(samples); len(bad) > 0 {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
+}
+
+func TestAStepBackHasAFirstAnswerAtItsSecondFlush(t *testing.T) {
+	samples := inFlushesOf5(story(after100(0, -40), always(0), sample.Span{})[:1100])
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+func inFlushesOf5(samples []Sample) []Sample {
+	for i := range samples {
+		samples[i].Arrived = epoch + (sample.Time(samples[i].Says)+5*second-1)/(5*second)*5*second
+	}
+	return samples
 }
