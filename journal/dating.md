@@ -41,7 +41,9 @@ Nearly all that stay wrong are under 10 minutes slow with no step back, which is
 - **Each lane's primary moves its own kinds,** where the first lane's did all. The watch and the mover then share a lock, and no verdict races with a new doubt. The price is a second read of the turbine, by an edge whose lanes have changes.
 - **The watch runs the same function,** on an outline of the messages since a break. Reading the logs after every gap was the alternative, and a network blip would have every edge read every turbine. Steady traffic allocates nothing, and causes no look.
 - **A move is announced in the ledger,** and snapshots wait for its end with no time limit ([K12](bugs/K12.md)). That costs a commit for each move.
-- **The word for a time is decided elsewhere** (`series/timing.go`), from offsets and arrivals alone, so a mistake here can't hide itself. Where stamps are kept though an error would explain them as well, they get an offset of 1 ms, and so read `estimated`.
+- **The word for a time is decided elsewhere** (`series/timing.go`), from offsets and arrivals, so a mistake here can't hide itself. Dating can only make it worse.
+  A clock that was fast, and may still be, keeps an offset of 1 ms, which takers apply too. Samples that two offsets fit are copied into an entry that says `unverified`.
+  Adding 1 ms to those was the alternative. It would have declared steps that never were, and a later look could have passed it on to live samples.
 
 ## Cost
 
@@ -71,7 +73,6 @@ A look reads 20 s before the first sample in doubt, and 12 minutes of arrivals a
 
 ## What stays
 
-- In a shuffled backlog, messages from both sides of a step back can have the very same stamps. Nothing tells them apart, and they may be swapped ([clock-8](bugs/clock-8.md)).
-- A shuffled backlog can still seem live by chance: 1 of 3,616 fast gateways. Its samples were 4 s late, and `estimated`.
+- In a shuffled backlog, messages from both sides of a step back can have the very same stamps. Nothing tells them apart, so they may be swapped, and are `unverified` ([clock-8](bugs/clock-8.md)).
 - A gateway with only changes shows no pace, so its slow clock is never corrected. Its changes are `unverified`.
 - Without a quorum nothing moves. It is done when the quorum returns.

@@ -6,10 +6,10 @@
 
 **Cause.** A backlog whose share is about the clock's own pace keeps one lag, as a live source does.
 
-**Fix.** An entry says if its connection has spent over a quarter of its time waiting for the farm, or is new and some connection has just been held. One that is also over ten minutes late is never taken for live. The same run then had no wrong alert.
-A slow clock that is first seen while the farm paces it is placed once that ends.
+**Fix.** An entry says if its gateway has spent over a quarter of its time waiting for the farm. One that is also over ten minutes late is never taken for live. A slow clock that is first seen while the farm paces it is placed once that ends.
+On MQTT the waits are a connection's at the gate. On line protocol they are also all waits for a backlog's answers, of any connection with the same credentials and host. One of over 0.5 s counts for 10 s, since the next writes may go to other edges.
 
-**Test.** `TestABacklogThatTheFarmReadsAtTheClocksPaceIsNoSlowClock` in `internal/edge/dating`.
+**What failed.** Marking a new connection if another had just been held. A small write never waits at the gate, so it was never marked, and slow answers paced it all the same.
+With 76 gateways that connect for each write, and one core, that had 6, 67 and 109 alerts at wrong times in three runs. Going by the sender had none, in one run.
 
-**Left.** With a new connection for each write of line protocol, 76 gateways on one core still had 6 alerts at wrong times. They had 37 before new connections were marked. An independent run of the same test after that change had 67, so it may gain nothing. The guess is that a write which goes straight to the front is still unmarked.
-`TestKnownEveryWriteOfAGatewayThatReconnectsIsPaced` shows such writes, but not the wrong times.
+**Tests.** `TestABacklogThatTheFarmReadsAtTheClocksPaceIsNoSlowClock` in `edge/dating`, and `TestABacklogThatTheFarmsAnswersPaceIsNoSlowClock` in `edge/ingest/influx`.

@@ -2,9 +2,11 @@
 
 **Found by** the simulation, in seeds 71001122, 71002008 and 71002142.
 
-**Cause.** After a step back two runs have the same stamps. Where two pieces fit equally, the one that came nearer wins. In a shuffled backlog that is chance.
-In the third seed it was the last sample before the step, in one flush. That case was not diagnosed.
+**In one flush.** A clock stepped back by the length of a flush, just after that began. The samples before the step so had the lag of all later ones. Those that followed a later gap did not seem to go back, and showed them to be live.
+Nothing that comes after a step back now speaks for what came before it. Where two links fit equally, the order within a message decides.
 
-**State.** The samples were marked in all three. But `estimated` promises too much for them: they should all be `unverified`.
+**In a shuffled backlog.** Two messages with the same stamps can change places, and leave the same stamps and arrivals. The one that came nearer wins, which is chance. They were `estimated`, or `as_sent` if the step put the clock right. Both are now `unverified`.
 
-**Test.** `TestKnownShuffledMessagesKeepTheirSidesOfAStepBack`, an expected failure.
+**Tests.** `TestTheStartOfAFlushStaysBeforeItsStepBack` in `edge/dating`. `TestSamplesThatFitBothSidesOfAStepBackAreUnverified` in `edge/ingest/field` plays both worlds.
+
+**Left.** If the wrong choice breaks up a fault, an alert with `for` is missed, and there is no alert to mark. `TestKnownAFaultThatAShuffledBacklogBreaksUpIsRaised` is an expected failure. Only the values could tell, and dating doesn't judge those.

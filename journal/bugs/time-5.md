@@ -1,12 +1,19 @@
-# time-5: a fast clock behind an equal delay passes for a right one
+# time-5: a fast clock behind an equal delay passed for a right one
 
 **Found by** a sweep of the seeds that draw wrong clocks: 71003221, 71003214 and 71004370.
 
-**It shows** thus. A gateway that flushes every 5 s is 5 s fast. A sample that waits for the whole flush arrives at its own stamp. It is dated 5 s late, and it and its alert are `as_sent`.
-That happens to a change from a gateway with no periodic samples, and to the last periodic samples before the clock is put right.
+**It showed** thus. A gateway that flushes every 5 s is 5 s fast. A sample that waits for the whole flush arrives at its own stamp. It was dated 5 s late, and it and its alert were `as_sent`.
 
-**Cause.** A timing goes by a sample's own offset and arrival. With no earlier evidence, as in 71004370, this is the input of a right clock, which must have no mark. In the other two the farm had measured the error before.
+**Cause.** A timing went only by a sample's own offset and arrival.
 
-**State.** Open. Dating could give such samples its doubtful offset while the last evidence says that the clock is fast. That has not been tried.
+**Fix.** Where the farm had measured the error, the sample is marked.
 
-**Test.** Seed 71003221, an expected failure.
+| What had shown the error | The word |
+|---|---|
+| The sensor's periodic samples, and this one is not tied to any that are live | `unverified` |
+| An earlier change of the switch | `estimated`, until periodic samples or an admin say otherwise. It used to last for one change |
+| Another switch of its gateway, since this one's last change | `unverified` |
+
+With no such evidence, as in the last two seeds, the input is a right clock's. `as_sent` said that the clock agreed with the farm's. It now says that it seemed to, and that so does one that is fast by its gateway's delay.
+
+**Test.** `TestAFastClockBehindAnEqualDelayHasATrueWord` in `edge/ingest/field` plays both worlds.

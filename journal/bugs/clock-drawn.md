@@ -1,0 +1,14 @@
+# clock-drawn: one drawn gateway in a thousand was misdated
+
+**Found by** `TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate`, in 18 of 20,000 seeds. Most had wrong times with no mark. It now also checks all that a sample on time speaks for.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 3634, 11840 | A message of a shuffled backlog had, by chance, the lag of two later ones | One that comes alone before its turn is not live |
+| 13422 | A fast clock's resend passed for a sample of the clock once put right, and was kept twice | Not if it came before its stamp |
+| 13860 | A lone sample after a step was joined to the run before | The order within its message decides |
+| 15793 | A chain's first live piece gave its offset to earlier ones, and put them after their arrivals | The chain is cut there |
+| 18612 | A clock was fast only in a backlog, whose end lay on the next run | It is laid before that run, and marked |
+| 19912 | The end of a fast clock's backlog, just before a gap, passed for a clock put right | Its own stamps must go on for 10 s |
+| 9275, 11968 | Two offsets fit | `unverified`, as in [clock-8](clock-8.md) |
+| 10799, 12430 | The input is that of a delay, or of a right clock | The test asked too much. See [time-5](time-5.md) |
