@@ -15,7 +15,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
-| [time-5](time-5.md) | a fast clock behind an equal delay passes for a right one | Open |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
@@ -23,6 +22,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
+| [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
+| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
@@ -32,13 +33,13 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
-| [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended in part |
 | [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended |
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Mended in part |
 | [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
+| [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
 | [seed-71003208](seed-71003208.md) | a source stays silent in a record while its backlog waits for its dates | Mended |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
