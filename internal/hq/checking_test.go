@@ -22,3 +22,16 @@ func TestARecordIsPartialAtItsDeadlineIfItsFarmStillOwesLateSamples(t *testing.T
 		f.awaitVerdict(scope, records.Complete, 2, time.Second)
 	})
 }
+
+func TestASnapshotByHandOfASavedTimeWaitsForItsFarmsWord(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, saved := r.connected(1), r.alert(r.rule(oilRule), 1, 1, sample.Now()-sample.Hour)
+		f.send(records.Up{Pieces: r.pieces(saved, 1, always)})
+		asked := byHand(1, saved)
+		r.check(r.any().TakeSnapshot(r.Context(), *asked.Alert))
+		f.wait(10 * time.Second)
+		f.noVerdict(asked)
+		f.raise(asked)
+		f.awaitVerdict(asked, records.Complete, 1, time.Second)
+	})
+}

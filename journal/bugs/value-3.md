@@ -13,12 +13,13 @@ The new alert's first revision was complete, and had the old value. So was a par
 | The alert carries the edition that it needs | HQ would have to store each check that finds nothing new, and be told the spans. One edition for the whole picture would have every span checked. Not built |
 | **The ledger marks the alert as `Checking` until the uplink has had those spans acknowledged** | Chosen. Old snapshots by hand had that field already, so the link's messages stay as they are |
 
-**Fix.** A new alert is marked if any cut wants part of its picture again. One that is not yet complete is marked by late input of a report-on-change kind.
+**Fix.** A new alert or snapshot by hand is marked if any cut wants part of its picture again. One that is not yet complete is marked by late input of a report-on-change kind.
 Other kinds don't mark it, since their lack shows as a gap, and every failover lists some as late: that would put a round trip on the pictures of that moment.
-HQ makes no such record final. At its deadline it is partial, with `not_checked`.
+HQ makes no such record final, nor that of a request which its farm has yet to confirm. At its deadline it is partial, with `not_checked`.
 
 The first version took a gap that HQ had once acknowledged for an answer, while the piece that filled it was still on its way. The uplink's test found that.
 
-**Not covered.** Another farm's share of a picture, and a snapshot by hand of the last day, can still be complete a round trip before a late change. That is from reading.
+**Left,** from reading. A picture's share of another farm can still count as whole before that farm's late change has crossed. Only an alert's own farm can mark it, so the other would have to answer the cut that HQ relays.
 
 **Tests.** `TestAnAlertOfABacklogHasTheBacklogsOtherChanges`, `TestAFilledGapDoesNotCompleteARecordBeforeItsLateChanges`, `TestAnAlertIsOutdatedUntilItsLateSamplesAreSaved` and `TestARecordIsPartialAtItsDeadlineIfItsFarmStillOwesLateSamples`.
+By hand: `TestASnapshotByHandWaitsForLateSamplesThatAnotherCutOwes` and `TestASnapshotByHandOfASavedTimeWaitsForItsFarmsWord`.

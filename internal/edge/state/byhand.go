@@ -33,6 +33,10 @@ func (a *applier) takeByHand(asked records.Alert) {
 	for i := range parts {
 		parts[i].Exact = true // They name only groups of their own catalogue, which the farm may never have had.
 	}
+	if !alert.Checking && a.owesLate(parts) {
+		alert.Checking = true
+		a.outdate(id, parts)
+	}
 	a.want(asked.Snapshot, want, parts)
 }
 

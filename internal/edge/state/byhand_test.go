@@ -26,3 +26,21 @@ func TestAnOldTimeIsCheckedAgainstTheLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestASnapshotByHandWaitsForLateSamplesThatAnotherCutOwes(t *testing.T) {
+	l := newLedger(t, hot, "a")
+	l.tell(40*second, found(1, 40*second))
+	l.ship(80 * second)
+	l.late(90*second, 1, between(0, 20*second))
+	window := plan.Window(t0 + 40*second)
+	parts := []plan.Part{{Farm: 1}, {Farm: 1, Turbines: []int{1}, Kinds: []sample.KindID{nacelle(1).Kind}, Span: window}}
+	asked := (&records.ByHand{Number: 1, Window: window, Parts: parts}).Alert(1, 1, t0+91*second, t0+40*second)
+	l.apply(91*second, state.Command{ByHand: []records.Alert{asked}})
+	edition := l.Outdated[asked.ID()].Edition
+	for _, crossed := range []uint64{edition - 1, edition} {
+		l.apply(92*second, state.Command{Updated: []state.Updated{{Alert: asked.ID(), Edition: crossed}}})
+		if got := l.Alerts[asked.ID()].Checking; got != (crossed != edition) {
+			t.Errorf("it needs edition %d. After %d, Checking is %t", edition, crossed, got)
+		}
+	}
+}

@@ -13,10 +13,11 @@ const heldFor = 2 * sample.Minute
 // checksAll reports whether a farm is comparing all of a snapshot by hand with its logs.
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 
-// awaitLateSamples keeps a record from being final while its farm has late samples to send.
+// awaitLateSamples keeps a record from being final while its farm has late samples to send, or has yet to say.
 // One that is complete already gets its next revision when they come.
 func (job *job) awaitLateSamples(now sample.Time) {
-	if row := job.row.Value; !row.Alert.Checking || job.standing > lost || row.Latest().State == records.Complete {
+	row := job.row.Value
+	if mayOwe := row.Alert.Checking || row.Undelivered; !mayOwe || job.standing > lost || row.Latest().State == records.Complete {
 		job.heldSince = 0
 		return
 	}
