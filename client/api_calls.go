@@ -191,11 +191,15 @@ type AlertSearch struct {
 	Since, Until           api.Time
 	State, Standing        string
 	Active, Acked, Shelved *bool
+	NoVerdict              bool
 	ByHand                 bool // Snapshots by hand, in place of alerts.
 	Limit                  int  // Zero for all.
 }
 
 func (s AlertSearch) search(more ...any) url.Values {
+	if s.NoVerdict {
+		more = append(more, "verdict", "none")
+	}
 	if s.ByHand {
 		more = append(more, "by_hand", true)
 	}

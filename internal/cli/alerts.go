@@ -177,7 +177,7 @@ func status(a *api.Alert) string {
 type searchFlags struct {
 	filterFlags
 	since, until, state, standing string
-	active, unacked               bool
+	active, unacked, noVerdict    bool
 }
 
 func (f *searchFlags) attach(cmd *cobra.Command) {
@@ -188,10 +188,11 @@ func (f *searchFlags) attach(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.standing, "standing", "", "only those that are provisional, confirmed, withdrawn or unjudged")
 	cmd.Flags().BoolVar(&f.active, "active", false, "only those that have not cleared")
 	cmd.Flags().BoolVar(&f.unacked, "unacked", false, "only those that nobody has acknowledged")
+	cmd.Flags().BoolVar(&f.noVerdict, "no-verdict", false, "only those that have no verdict")
 }
 
 func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) {
-	search.State, search.Standing = f.state, f.standing
+	search.State, search.Standing, search.NoVerdict = f.state, f.standing, f.noVerdict
 	if search.AlertFilter, err = f.filter(s); err != nil {
 		return search, err
 	}

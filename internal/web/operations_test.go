@@ -27,7 +27,7 @@ const (
 
 const (
 	filters  = "farm turbine rule snapshot severity "
-	searches = filters + "since until standing state active acked shelved by_hand "
+	searches = filters + "since until standing state active acked shelved verdict by_hand "
 	narrows  = "format stream farm turbine kind component only "
 )
 
@@ -67,6 +67,8 @@ var operations = []operation{
 	{id: "unshelve", route: "DELETE /shelves/{id}", summary: "End a shelf", path: "/shelves/$shelve"},
 
 	{id: "showPicture", route: "GET /alerts/{alert}/snapshot", summary: "The status of what one alert needs", query: "revision quick", gives: api.Picture{}, path: "/alerts/$alert/snapshot"},
+	{id: "spectra", route: "GET /alerts/{alert}/spectra", summary: "The frequencies in streams", query: "revision from to stream", gives: []api.Spectrum{}, path: "/alerts/$alert/spectra?stream=farm1.turbine1.kind0.sensor2"},
+	{id: "median", route: "GET /alerts/{alert}/median", summary: "The median of streams", query: "revision buckets from to stream", gives: api.Series{}, path: "/alerts/$alert/median?stream=farm1.turbine1.kind0.sensor2"},
 	{id: "plot", route: "GET /alerts/{alert}/plot", summary: "Streams thinned for drawing", query: "revision buckets from to stream", gives: []api.Series{}, path: "/alerts/$alert/plot?stream=farm1.turbine1.kind0.sensor2"},
 	{id: "extremes", route: "GET /alerts/{alert}/extremes", summary: "The range of each of a turbine's streams", query: "revision farm turbine", gives: []api.Series{}, path: "/alerts/$alert/extremes?farm=1&turbine=1"},
 	{id: "alertSamples", route: "GET /alerts/{alert}/samples", summary: "An alert's raw and derived samples", query: narrows + "revision", media: downloads, path: "/alerts/$alert/samples?kind=0"},
@@ -147,6 +149,7 @@ var parameters = map[string]parameter{
 	"shelved":      {"boolean", "A shelf covers it."},
 	"since":        {"string", "An instant, or a day in UTC."},
 	"snapshot":     {"string", "A snapshot's id."},
+	"verdict":      {"string", "none, for those that have no verdict."},
 	"standing":     {"string", "provisional, confirmed, withdrawn or unjudged."},
 	"state":        {"string", "pending, collecting, partial or complete."},
 	"stream":       {"string", "A stream's name. It may be repeated."},

@@ -67,6 +67,8 @@ func (s *Server) routes() []Route {
 		s.withQuery("GET /alerts/{alert}/snapshot", api.Viewer, s.Costly(s.samples.ShowPicture)),
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.Stream(s.samples.AlertSamples)},
 		s.withQuery("GET /alerts/{alert}/plot", api.Viewer, s.Costly(s.samples.Plot)),
+		s.withQuery("GET /alerts/{alert}/spectra", api.Viewer, s.Costly(s.samples.Spectra)),
+		s.withQuery("GET /alerts/{alert}/median", api.Viewer, s.Costly(s.samples.Median)),
 		s.withQuery("GET /alerts/{alert}/extremes", api.Viewer, s.Costly(s.samples.Extremes)),
 		s.v1("POST /snapshots", api.Operator, s.alerts.TakeSnapshot),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.Costly(s.samples.ShowSnapshot)),

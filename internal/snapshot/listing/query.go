@@ -46,6 +46,7 @@ type Query struct {
 	State                  string        // api.Pending, Collecting, Partial or Complete.
 	Standing               records.Standing
 	Active, Acked, Shelved *bool
+	NoVerdict              bool
 	// ByHand selects snapshots by hand, in place of alerts. A search for one snapshot finds either.
 	ByHand bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
@@ -73,7 +74,7 @@ func (q *Query) Match(a *Alert) bool {
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
 		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&
-		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) &&
+		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) && (!q.NoVerdict || a.Review.Verdict == "") &&
 		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
 }
 

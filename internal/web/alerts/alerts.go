@@ -181,6 +181,7 @@ func SearchOf(p *serve.Params) model.Query {
 	_, q.Until = p.Period("until")
 	q.Standing = records.Standing(p.Choice("standing", api.Provisional, api.Confirmed, api.Withdrawn, api.Unjudged))
 	q.State = p.Choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
+	q.NoVerdict = p.Choice("verdict", "none") != ""
 	q.Active, q.Acked, q.Shelved = p.Flag("active"), p.Flag("acked"), p.Flag("shelved")
 	byHand := p.Flag("by_hand")
 	q.ByHand = byHand != nil && *byHand

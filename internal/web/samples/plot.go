@@ -18,6 +18,7 @@ import (
 const (
 	maxPlotStreams = 64
 	maxBuckets     = 4096
+	usualBuckets   = 1000
 	maxPlotSeconds = 24 * 60 * 60
 	// quickStreams is a few times what an alert saves by default.
 	quickStreams = 200
@@ -39,27 +40,38 @@ func offsetOf(p *serve.Params, name string, otherwise sample.Time) sample.Time {
 
 func (s *Server) Plot(c *serve.Call) (any, error) {
 	p := c.Params()
-	revision, buckets := p.Number("revision", math.MaxInt32), cmp.Or(p.Number("buckets", maxBuckets), 1000)
+	revision, pick, err := readSelection(p, maxPlotStreams, cmp.Or(p.Number("buckets", maxBuckets), usualBuckets))
+	if err != nil {
+		return nil, err
+	}
+	return s.series(c, revision, pick)
+}
+
+// selection chooses streams of a snapshot, and a span of them.
+type selection func(*assemble.Scope) ([]assemble.StreamID, view)
+
+func readSelection(p *serve.Params, mostStreams, buckets int) (revision int, pick selection, err error) {
+	revision = p.Number("revision", math.MaxInt32)
 	from, to := offsetOf(p, "from", -sample.Forever), offsetOf(p, "to", sample.Forever)
 	names := p.List("stream")
 	if err := p.Done(); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
-	if len(names) == 0 || len(names) > maxPlotStreams {
-		return nil, serve.BadRequest("a plot has from 1 to %d streams", maxPlotStreams)
+	if len(names) == 0 || len(names) > mostStreams {
+		return 0, nil, serve.BadRequest("a plot has from 1 to %d streams", mostStreams)
 	}
 	ids := make([]assemble.StreamID, len(names))
 	for i, name := range names {
 		var stream api.Stream
 		if err := stream.UnmarshalText([]byte(name)); err != nil {
-			return nil, serve.BadRequest("%s", err)
+			return 0, nil, serve.BadRequest("%s", err)
 		}
 		key := plan.Key{Feeder: stream.Feeder, Turbine: stream.Turbine, Kind: sample.KindID(stream.Kind), Sensor: stream.Sensor}
 		if ids[i] = (assemble.StreamID{Farm: stream.Farm, Step: stream.Step, Key: key}); streamOf(ids[i]) != stream || stream.Step < 0 {
-			return nil, serve.NotFound("the snapshot has no stream %s", name)
+			return 0, nil, serve.NotFound("the snapshot has no stream %s", name)
 		}
 	}
-	return s.series(c, revision, func(scope *assemble.Scope) ([]assemble.StreamID, view) {
+	return revision, func(scope *assemble.Scope) ([]assemble.StreamID, view) {
 		at, span := scope.Alert.Time, scope.Window
 		if from != -sample.Forever {
 			span.From = at + from - 1
@@ -68,7 +80,7 @@ func (s *Server) Plot(c *serve.Call) (any, error) {
 			span.To = at + to
 		}
 		return ids, view{at, span, buckets}
-	})
+	}, nil
 }
 
 // Extremes gives the count, lowest and highest of each of one turbine's streams.
@@ -93,19 +105,41 @@ func (s *Server) Extremes(c *serve.Call) (any, error) {
 	})
 }
 
-// series reads some streams of the alert in the path, and nothing else of it.
-func (s *Server) series(c *serve.Call, revision int, pick func(*assemble.Scope) ([]assemble.StreamID, view)) ([]api.Series, error) {
+func (s *Server) series(c *serve.Call, revision int, pick selection) ([]api.Series, error) {
+	out := []api.Series{}
+	err := s.eachStream(c, revision, pick, func(v view, read stream) {
+		thin := v.thin
+		if read.isHeld {
+			thin = v.thinHeld
+		}
+		series := thin(read.points, read.gaps)
+		series.Stream = streamOf(read.id)
+		out = append(out, series)
+	})
+	return out, err
+}
+
+// stream is all that a snapshot has of one. Its points last until the next is read.
+type stream struct {
+	id     assemble.StreamID
+	points []sample.Point
+	gaps   sample.Spans
+	isHeld bool // It reports only its changes.
+}
+
+// eachStream reads some streams of the alert in the path, and nothing else of it.
+func (s *Server) eachStream(c *serve.Call, revision int, pick selection, visit func(view, stream)) error {
 	a, err := s.alerts.FindAlert(c, c.PathValue("alert"))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	scope, err := s.Scope(&a)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	ids, v := pick(scope)
 	if v.span.Len() <= 1 {
-		return nil, serve.BadRequest("from must be less than to")
+		return serve.BadRequest("from must be less than to")
 	}
 	var pic *assemble.Picture
 	switch {
@@ -115,25 +149,25 @@ func (s *Server) series(c *serve.Call, revision int, pick func(*assemble.Scope) 
 		err = s.NotHQ()
 	default:
 		if scope = narrow(scope, ids); scope.Parts == nil {
-			return nil, serve.NotFound("the snapshot has no stream of those that were asked for")
+			return serve.NotFound("the snapshot has no stream of those that were asked for")
 		}
 		pic, err = s.Backend.Survey(c.Context(), scope)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 
-	out, reader := make([]api.Series, len(ids)), pic.Reader()
+	reader := pic.Reader()
 	var points []sample.Point
-	for i, id := range ids {
+	for _, id := range ids {
 		if err := c.Context().Err(); err != nil {
-			return nil, err
+			return err
 		}
 		points, err = reader.Points(points[:0], id)
 		if errors.Is(err, assemble.ErrNoStream) {
-			return nil, serve.NotFound("the snapshot has no stream %s", streamOf(id))
+			return serve.NotFound("the snapshot has no stream %s", streamOf(id))
 		} else if err != nil {
-			return nil, err
+			return err
 		}
 		var gaps sample.Spans
 		for j := range pic.Missing {
@@ -141,14 +175,9 @@ func (s *Server) series(c *serve.Call, revision int, pick func(*assemble.Scope) 
 				gaps = gaps.Add(m.Span)
 			}
 		}
-		if id.Step == 0 && pic.Catalog.Kinds[id.Key.Kind].OnChange {
-			out[i] = v.thinHeld(points, gaps)
-		} else {
-			out[i] = v.thin(points, gaps)
-		}
-		out[i].Stream = streamOf(id)
+		visit(v, stream{id, points, gaps, id.Step == 0 && pic.Catalog.Kinds[id.Key.Kind].OnChange})
 	}
-	return out, nil
+	return nil
 }
 
 // narrow returns as much of a scope as some streams need, so that checking what has

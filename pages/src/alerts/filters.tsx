@@ -14,7 +14,7 @@ import type { Search } from "./live";
 
 const statuses = {
   "active=true": "Active", "acked=false": "Not acknowledged", "active=false": "Cleared", "shelved=true": "Shelved",
-  "standing=provisional": "Provisional", "standing=withdrawn": "Withdrawn",
+  "standing=provisional": "Provisional", "standing=withdrawn": "Withdrawn", "verdict=none": "No verdict",
   "state=collecting": "Snapshot collecting", "state=partial": "Snapshot partial", "state=complete": "Snapshot complete",
 };
 
@@ -73,7 +73,7 @@ export function Filters({ search, rules, rows = [], unseen }: { search: Search; 
   const at = { farm: Number(search.farm) || 0, turbine: Number(search.turbine) || 0 };
   const setTurbine = (to: Place): void => set({ ...(farms.length > 1 && to.farm > 0 && { farm: String(to.farm) }), turbine: String(to.turbine || "") });
   const status = Object.keys(statuses).find((s) => search[s.split("=")[0]] === s.split("=")[1]) ?? "";
-  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", ...Object.fromEntries(new URLSearchParams(s)) });
+  const setStatus = (s: string) => set({ active: "", acked: "", shelved: "", standing: "", state: "", verdict: "", ...Object.fromEntries(new URLSearchParams(s)) });
   return (
     <div class="filters" role="search">
       {atHQ && <Field label="Farm"><select {...bind("farm")}><option value="">All</option>{fleet?.farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
@@ -88,7 +88,7 @@ export function Filters({ search, rules, rows = [], unseen }: { search: Search; 
       <Field label="Severity"><select {...bind("severity")}><option value="">All</option><option value="alert">Alert and critical</option><option value="critical">Critical</option></select></Field>
       <Field label="Status">
         <select value={status} onInput={(e) => setStatus(e.currentTarget.value)}>
-          <option value="">All</option>{Object.entries(statuses).map(([value, label]) => <option value={value}>{label}</option>)}
+          <option value="">All</option>{Object.entries(statuses).filter(([value]) => atHQ || value !== "verdict=none").map(([value, label]) => <option value={value}>{label}</option>)}
         </select>
       </Field>
       <Moment end="since" value={search.since} set={set} />

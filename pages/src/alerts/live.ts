@@ -21,6 +21,7 @@ const tests: Record<string, (a: Alert, want: string) => boolean> = {
   state: (a, want) => a.state === want,
   standing: (a, want) => (a.standing ?? "confirmed") === want,
   active: (a, want) => String(a.active) === want,
+  verdict: (a) => !a.review?.verdict,
   acked: (a, want) => String(!!a.ack) === want,
   shelved: (a, want) => String(!!a.shelved) === want,
 };

@@ -57,6 +57,11 @@ function Detail({ row, changed }: { row: Row; changed(): void }) {
   );
 }
 
+function Verdicts({ row }: { row: Row }): VNode {
+  const judged = Map.groupBy(row.filter((a) => a.review?.verdict), (a) => a.review!.verdict);
+  return <>{[...judged].map(([verdict, some]) => <p key={verdict} class="quiet nowrap">{verdict}{some.length < row.length && `: ${count(some.length)}`}</p>)}</>;
+}
+
 const worstState = (row: Row) => (["pending", "collecting", "partial", "complete"] as State[]).find((state) => row.some((a) => a.state === state))!;
 
 function floodPlace(row: Row): string {
@@ -138,7 +143,7 @@ export function AlertRow({ row, narrowed, opened, setOpened, changed }: RowOptio
         </td>
         <td class="num" title={flood ? `Of the first of its gravest alerts, on ${within(worst)}` : undefined}><Value alert={worst} /></td>
         <td><Condition alerts={row} /></td>
-        <td><SnapshotState state={worstState(row)} /></td>
+        <td><SnapshotState state={worstState(row)} /><Verdicts row={row} /></td>
         <td class="num">
           {!unacked.length ? <span class="quiet">{words.seen}</span>
             : operates ? <button class="small" disabled={busy} onClick={() => run(() => changeAlerts("POST", "ack", unacked))}>Acknowledge{flood && ` ${count(unacked.length)}`}</button>

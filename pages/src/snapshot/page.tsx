@@ -16,6 +16,8 @@ import { useChoices } from "./choices";
 import { CopyLink, Export } from "./export";
 import { legendColumns } from "./legend";
 import { Markers } from "./markers";
+import { NextUnjudged } from "./next";
+import { useOverlays } from "./overlays";
 import { Picker, type Choosing } from "./picker";
 import { Plot } from "./plot";
 import { Provenance } from "./provenance";
@@ -51,17 +53,18 @@ function heightOf(c: Choice, spec: PlotSpec): number {
 }
 
 function Plots({ picture, choices, choose }: Choosing) {
-  const timeline = useTimeline(picture);
+  const timeline = useTimeline(picture), overlays = useOverlays(picture, useSite().atHQ);
   return (
     <section class="card plots" aria-label="Plots">
       <ZoomBar timeline={timeline} />
-      {triggerPlots(picture).map((spec, i) => <Plot key={`${spec.title} ${spec.unit}`} spec={spec} timeline={timeline} height={i ? 120 : 210} />)}
+      {triggerPlots(picture).map((spec, i) => <Plot key={`${spec.title} ${spec.unit}`} spec={spec} timeline={timeline} overlays={overlays} height={i ? 120 : 210} />)}
       {choices.map((c) => (
         <Plot
-          key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline}
+          key={[c.farm, c.turbine, c.kind].join()} spec={plotOf(picture, c)} timeline={timeline} overlays={overlays}
           height={heightOf(c, plotOf(picture, c))} remove={() => choose(choices.filter((other) => other !== c))}
         />
       ))}
+      {overlays.controls}
     </section>
   );
 }
@@ -112,7 +115,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       <Markers picture={picture} />
       <div class="columns">
         {!picture.at_hq && <Export picture={picture} shared={(few.data?.alerts.length ?? 0) > 1} />}
-        {atHQ && <Card title="Verdict"><ReviewForm alert={alert} saved={reload} /></Card>}
+        {atHQ && <Card title="Verdict" aside={!alert.by_hand && <NextUnjudged alert={alert} before={picture.window.after} />}><ReviewForm alert={alert} saved={reload} /></Card>}
       </div>
     </article>
   );

@@ -105,6 +105,12 @@ function band(sheet: Sheet, { line, series: { times = [], values = [] } }: Drawn
   }
 }
 
+/** Marks the times of other alerts along the top. */
+export function paintMarks({ ctx, x, top, colour }: Sheet, marks: number[]): void {
+  ctx.fillStyle = colour("var(--bad)");
+  for (const at of new Set(marks.map((seconds) => Math.round(x(seconds))))) ctx.fill(new Path2D(`M${at - 4} ${top} h8 l-4 6 z`));
+}
+
 /** end is where the snapshot ends, in seconds from the alert. */
 export function paintPlot(sheet: Sheet, spec: PlotSpec, drawn: Drawn[], end: number, focus?: string) {
   const { ctx, x, y, left, top, width, height } = sheet;

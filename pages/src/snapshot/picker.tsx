@@ -5,7 +5,7 @@ import { Card, Problem, Twisty } from "../lib/parts";
 import type { Place } from "../lib/turbines";
 import type { Catalog, Kind, Picture, Series, Turbine } from "../lib/types";
 import { capital, count, number, place, turbinesOf } from "../lib/words";
-import { arrival, catalogPath, choiceOf, home, kindsOn, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice } from "./streams";
+import { arrival, catalogPath, choiceOf, home, kindsOn, peersOf, placesOf, sameGroup, sensorName, streamName, turbineIn, upTo, type Choice } from "./streams";
 
 export interface Choosing { picture: Picture; choices: Choice[]; choose(choices: Choice[]): void }
 
@@ -30,6 +30,7 @@ function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Choo
   const sensors = chosen?.sensors ?? [];
   const toggle = (sensor: number) => set({ ...(chosen ?? fresh), sensors: upTo(kind.count).filter((s) => sensors.includes(s) !== (s === sensor)) });
   const neighbours = (turbine?.neighbours ?? []).filter((id) => kindsOn(picture, at.farm, id).includes(kind));
+  const peers = peersOf(picture, at, kind), hasPeers = peers.length > neighbours.length && chosen?.neighbours?.length === peers.length;
   const series = (sensor: number) => figures.get(streamName(fresh, sensor));
   return (
     <tbody>
@@ -47,6 +48,11 @@ function KindRows({ picture, choices, choose, at, kind, turbine, figures }: Choo
           {neighbours.length > 0 && (
             <button class="small" aria-pressed={!!chosen?.neighbours} title={`Overlay ${turbinesOf(at.farm, neighbours)}`} onClick={() => set({ ...(chosen ?? fresh), neighbours: chosen?.neighbours ? undefined : neighbours })}>
               Neighbours
+            </button>
+          )}
+          {peers.length > neighbours.length && (
+            <button class="small" aria-pressed={hasPeers} title="Overlay one sensor of every saved turbine, and their median" onClick={() => set({ ...fresh, sensors: [sensors[0] ?? 1], neighbours: hasPeers ? undefined : peers })}>
+              Peers
             </button>
           )}
         </td>

@@ -5,7 +5,9 @@ import { Problem } from "../lib/parts";
 import type { Series } from "../lib/types";
 import { Chart, type Sheet } from "./chart";
 import { Legend } from "./legend";
-import { isBand, paintPlot, valueRange } from "./paint";
+import { useOverlaid, type Overlays } from "./overlays";
+import { isBand, paintMarks, paintPlot, valueRange } from "./paint";
+import { SpectrumPlot } from "./spectrum";
 import { arrival, offsetNote, plotPath, type PlotSpec } from "./streams";
 import type { Timeline } from "./timeline";
 
@@ -13,7 +15,7 @@ import type { Timeline } from "./timeline";
 const offScreenMs = 600;
 const uncheckedMs = 3000;
 
-export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timeline: Timeline; height: number; remove?(): void }) {
+export function Plot({ spec, timeline, overlays, height, remove }: { spec: PlotSpec; timeline: Timeline; overlays: Overlays; height: number; remove?(): void }) {
   const { picture, view: wantedView, zoom, cursor, all } = timeline;
   const box = useRef<HTMLDivElement>(null);
   const streams = spec.lines.map((line) => line.stream);
@@ -37,19 +39,28 @@ export function Plot({ spec, timeline, height, remove }: { spec: PlotSpec; timel
   const [focus, setFocus] = useState<string>();
   const drawn = useMemo(() => spec.lines.flatMap((line) => data?.filter((s) => s.stream === line.stream).map((series) => ({ line, series })) ?? []), [data, String(streams)]);
   const view = shown?.view ?? wantedView;
-  const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, drawn, view)), [drawn, view]);
-  const paint = useCallback((sheet: Sheet) => paintPlot(sheet, spec, drawn, all[1], focus), [drawn, focus]);
+  const over = useOverlaid(spec, picture, view, overlays.earlier);
+  const [hasSpectrum, setHasSpectrum] = useState(false);
+  const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, [...drawn, ...over.drawn], view)), [drawn, over.drawn, view]);
+  const paint = useCallback((sheet: Sheet) => {
+    paintPlot(sheet, spec, [...over.drawn, ...drawn], all[1], focus);
+    paintMarks(sheet, overlays.marks);
+  }, [drawn, over.drawn, overlays.marks, focus]);
   const shifted = offsetNote(picture, spec);
   const tall = isBand(spec) ? 34 : height;
-  return (
+  const plot = (
     <div class={`plot ${isBand(spec) ? "band" : ""}`} ref={box} aria-busy={!data || !settled || view !== wantedView} style={{ "--height": `${tall}px` }}>
       <div class="about">
         <h3>{spec.title} <span class="quiet">{spec.unit}</span>{remove && <button class="remove" aria-label={`Remove ${spec.title}`} onClick={remove}>×</button>}</h3>
         {spec.note && <p class="quiet">{spec.note}</p>}
         {shifted && <p><b>{shifted}</b></p>}
+        {over.note && <p class="quiet">{over.note}</p>}
+        <Problem error={over.error} />
         <Legend spec={spec} drawn={drawn} timeline={timeline} inSight={() => !!box.current && inSight()} focus={setFocus} />
       </div>
       {error ? <Problem error={error} /> : data && <Chart x={view} y={y} ticks={false} height={tall} label={`Plot of ${spec.title}`} paint={paint} zoom={zoom} hover={cursor.move} />}
+      {!isBand(spec) && <button class="small show-spectrum" aria-pressed={hasSpectrum} onClick={() => setHasSpectrum(!hasSpectrum)}>Spectrum</button>}
     </div>
   );
+  return <>{plot}{hasSpectrum && <SpectrumPlot spec={spec} timeline={timeline} />}</>;
 }

@@ -22,6 +22,8 @@ export interface PlotSpec {
   unit?: string;
   lines: Line[];
   note?: string;
+  /** The same sensor on other turbines, whose median is drawn. */
+  peers?: string[];
   limits?: Limit[];
   /** A span that ends at the alert, in seconds, and what happened in it. */
   marked?: { seconds: number; words: string };
@@ -30,7 +32,7 @@ export interface PlotSpec {
 /** Some sensors of one kind on one turbine, which share a plot. */
 export interface Choice { farm: number; turbine: number; kind: number; sensors: number[]; neighbours?: number[] }
 
-const maxLines = 64;
+const maxLines = 64, maxPeers = 256;
 const sensorsAtFirst = 16;
 const plotsAtFirst = 24;
 
@@ -71,8 +73,10 @@ export function offsetNote(p: Picture, spec: PlotSpec): string {
 export const arrival = (p: Picture): string => [p.progress?.share, p.missing?.length, p.missing?.at(-1)?.after].join();
 
 /** Asks for some streams over a span of seconds from the alert, thinned to that many buckets. */
-export function plotPath({ alert }: Picture, streams: string[], [from, to]: [number, number], buckets: number): string {
-  return `/alerts/${alert.id}/plot${query({ stream: streams, from, to, buckets, revision: alert.revision })}`;
+export const plotPath = (p: Picture, streams: string[], span: [number, number], buckets: number): string => streamsPath("plot", p, streams, span, buckets);
+
+export function streamsPath(as: "plot" | "median" | "spectra", { alert }: Picture, streams: string[], [from, to]: [number, number], buckets?: number): string {
+  return `/alerts/${alert.id}/${as}${query({ stream: streams, from, to, buckets, revision: alert.revision })}`;
 }
 
 /** "−2 s to +30 s", from the alert. */
@@ -112,7 +116,16 @@ export function firstChoices(p: Picture): Choice[] {
   const atFault = p.trigger.inputs.map((name) => kindOf(p, parse(name).kind).component);
   const order = (k: Kind) => [k.class === "state", ...context.map((name) => k.name === name), atFault.includes(k.component), k.component === "vibration", true].indexOf(true);
   const rest = context.length + 3;
-  return kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).slice(0, plotsAtFirst).map((k) => choiceOf(at, k));
+  const compared = p.trigger.inputs.map(parse).find((s) => s.turbine === at.turbine && p.raw[0].turbines.length > 1 && p.alert.turbine);
+  const first = (k: Kind): Choice => (k.id === compared?.kind ? { ...choiceOf(at, k), sensors: [compared.sensor!], neighbours: peersOf(p, at, k) } : choiceOf(at, k));
+  return kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).slice(0, plotsAtFirst).map(first);
+}
+
+/** The farm's other turbines of which a kind was saved. */
+export function peersOf(p: Picture, at: Place, kind: Kind): number[] {
+  const having = (lists: { farm: number; kinds: number[]; turbines: number[] }[]): number[] => lists.flatMap((l) => (l.farm === at.farm && l.kinds.includes(kind.id) ? l.turbines : []));
+  const saved = new Set(having(p.raw));
+  return having(p.models).filter((id) => id !== at.turbine && saved.has(id)).sort((a, b) => a - b);
 }
 
 export function plotOf(p: Picture, c: Choice): PlotSpec {
@@ -124,9 +137,10 @@ export function plotOf(p: Picture, c: Choice): PlotSpec {
     weight: t ? "dashed" : undefined,
     kind,
   })));
+  const peers = c.sensors.length === 1 && turbines.length > 2 ? lines.slice(1, 1 + maxPeers).map((line) => line.stream) : undefined;
   const away = c.farm !== at.farm || c.turbine !== p.alert.turbine;
   const notes = [away && place(c), c.sensors.length < kind.count && `${c.sensors.length} of ${kind.count} sensors`, lines.length > maxLines && `the first ${maxLines} lines`];
-  return { title: capital(kind.name), unit: kind.unit, lines: lines.slice(0, maxLines), note: notes.filter(Boolean).join(" · ") };
+  return { title: capital(kind.name), unit: kind.unit, lines: lines.slice(0, maxLines), peers, note: notes.filter(Boolean).join(" · ") };
 }
 
 /** The tested value against its limits, with the raw input in the same plot if it has the same scale, or else below. */

@@ -1,0 +1,79 @@
+// What is laid over a snapshot's plots: an earlier snapshot, the peers' median, and the other alerts of its time.
+import type { VNode } from "preact";
+import { useMemo, useState } from "preact/hooks";
+import { query, useLoad } from "../lib/api";
+import { Problem, useMore } from "../lib/parts";
+import { useRemembered } from "../lib/router";
+import type { Alert, AlertPage, Picture, Series } from "../lib/types";
+import { between, count, offset, place, ruleName, when } from "../lib/words";
+import type { Range } from "./chart";
+import { isBand, type Drawn } from "./paint";
+import { arrival, home, kindsOn, parse, plotPath, streamName, streamsPath, type Line, type PlotSpec } from "./streams";
+
+const mostMarks = 500, buckets = 1000;
+
+export interface Overlays {
+  earlier?: Picture;
+  /** The times of the farm's other alerts in the window, in seconds from the alert. */
+  marks: number[];
+  controls: VNode;
+}
+
+function OtherAlerts({ alert, others, isCut }: { alert: Alert; others: Alert[]; isCut: boolean }): VNode | null {
+  const [shown, more] = useMore(others.filter((a) => a.snapshot !== alert.snapshot), 5);
+  if (!others.length) return null;
+  return (
+    <div id="other-alerts">
+      <p class="quiet">▾ marks {isCut ? "the last " : ""}{count(others.length, "other alert")} of this farm.{shown.length > 0 && " These have other snapshots:"}</p>
+      {shown.map((a) => <p key={a.id}>{offset(between(alert.time, a.time))} <a href={`/alerts/${a.id}`}>{place(a)}: {ruleName(a)}</a></p>)}
+      {more}
+    </div>
+  );
+}
+
+export function useOverlays({ alert, window }: Picture, atHQ: boolean): Overlays {
+  const [chosen, choose] = useState(() => new URLSearchParams(location.search).get("over") ?? "");
+  useRemembered({ over: chosen || undefined });
+  const before = useLoad<AlertPage>(atHQ && !alert.by_hand ? `/alerts${query({ rule: alert.rule, until: window.after, limit: 50 })}` : undefined).data?.alerts.filter((a) => a.saved) ?? [];
+  const earlier = useLoad<Picture>(chosen ? `/alerts/${encodeURIComponent(chosen)}/snapshot?quick=true` : undefined);
+  const during = useLoad<AlertPage>(`/alerts${query({ farm: alert.farm, since: window.after, until: window.through, limit: mostMarks })}`, { every: alert.saved ? 60_000 : 5000, version: alert.saved });
+  const others = useMemo(() => during.data?.alerts.filter((a) => a.id !== alert.id && a.standing !== "withdrawn").reverse() ?? [], [during.data]);
+  const marks = useMemo(() => others.map((a) => between(alert.time, a.time)), [others]);
+  const controls = (
+    <div class="overlays">
+      {before.length > 0 && (
+        <select aria-label="Lay over" value={chosen} onInput={(e) => choose(e.currentTarget.value)}>
+          <option value="">{chosen ? "No earlier alert" : "Lay an earlier alert over these…"}</option>
+          {before.map((a) => <option key={a.id} value={a.id}>{[`${when(a.time)} UTC`, place(a), a.review?.verdict].filter(Boolean).join(" · ")}</option>)}
+        </select>
+      )}
+      <Problem error={earlier.error ?? during.error} />
+      <OtherAlerts alert={alert} others={others} isCut={!!during.data?.next} />
+    </div>
+  );
+  return { earlier: earlier.data, marks, controls };
+}
+
+/** A plot's sensors of the alert's turbine, as another snapshot has them of its own. */
+function linesIn(earlier: Picture, picture: Picture, spec: PlotSpec): Line[] {
+  const here = home(picture), there = home(earlier), kinds = kindsOn(earlier, there.farm, there.turbine);
+  return spec.lines.flatMap((line): Line[] => {
+    const s = parse(line.stream), kind = kinds.find((k) => k.id === s.kind);
+    if (s.step || s.farm !== here.farm || s.turbine !== here.turbine || !kind || s.sensor! > kind.count) return [];
+    return [{ ...line, stream: streamName({ ...there, kind: kind.id }, s.sensor!), weight: "dashed", colour: spec.lines.length > 1 ? line.colour : "var(--quiet)" }];
+  });
+}
+
+/** Fetches the lines that are laid over one plot, and says what they are. Their gaps show only as breaks. */
+export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, earlier?: Picture): { drawn: Drawn[]; note: string; error?: Error } {
+  const lines = earlier && !isBand(spec) ? linesIn(earlier, picture, spec) : [];
+  const then = useLoad<Series[]>(lines.length ? plotPath(earlier!, lines.map((line) => line.stream), view, buckets) : undefined);
+  const middle = useLoad<Series>(spec.peers && streamsPath("median", picture, spec.peers, view, buckets), { version: arrival(picture) });
+  const drawn = useMemo(() => {
+    const all = then.data?.map((series, i): Drawn => ({ line: lines[i], series })) ?? [];
+    if (middle.data) all.push({ line: { stream: "median", label: "", colour: "var(--ink)", weight: "strong" }, series: middle.data });
+    return all.map(({ line, series }) => ({ line, series: { ...series, gaps: undefined, flagged: undefined } }));
+  }, [then.data, middle.data]);
+  const notes = [then.data && "Dashed: the earlier alert", middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`];
+  return { drawn, note: notes.filter(Boolean).join(". "), error: then.error ?? middle.error };
+}
