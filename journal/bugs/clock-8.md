@@ -9,4 +9,4 @@ Nothing that comes after a step back now speaks for what came before it. Where t
 
 **Tests.** `TestTheStartOfAFlushStaysBeforeItsStepBack` in `edge/dating`. `TestSamplesThatFitBothSidesOfAStepBackAreUnverified` in `edge/ingest/field` plays both worlds.
 
-**Left.** If the wrong choice breaks up a fault, an alert with `for` is missed, and there is no alert to mark. `TestKnownAFaultThatAShuffledBacklogBreaksUpIsRaised` is an expected failure. Only the values could tell, and dating doesn't judge those.
+**Left.** After a wrong choice an alert is a step early or late, and `unverified`. If it breaks up a fault, as in seed 71002008, an alert with `for` is missed, and there is no alert to mark. `TestKnownShuffledMessagesKeepTheirSidesOfAStepBack` is an expected failure. Only the values could tell, and dating doesn't judge those.

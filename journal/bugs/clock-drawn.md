@@ -12,3 +12,6 @@
 | 19912 | The end of a fast clock's backlog, just before a gap, passed for a clock put right | Its own stamps must go on for 10 s |
 | 9275, 11968 | Two offsets fit | `unverified`, as in [clock-8](clock-8.md) |
 | 10799, 12430 | The input is that of a delay, or of a right clock | The test asked too much. See [time-5](time-5.md) |
+
+The simulation's seed 71200103 also kept a sample twice. A Sparkplug birth stated it just after a step back, and its stamp followed on from the old run. The next message had it in the new one.
+A sample that comes alone, just ahead of a message that has it, now goes with that message (`TestASampleThatIsSentAheadOfItsSecondRunCountsOnce`).

@@ -227,3 +227,14 @@ func inFlushesOf5(samples []Sample) []Sample {
 	}
 	return samples
 }
+
+// A Sparkplug birth states the latest value, and the next message has it again. Its stamp follows on from the first run too.
+func TestASampleThatIsSentAheadOfItsSecondRunCountsOnce(t *testing.T) {
+	samples := story(after100(0, -5), always(0), sample.Span{From: 100 * second, To: 104 * second})
+	copy(samples[1000:], arriving(samples[1000:1011], 105*second+600*ms))
+	samples = slices.Insert(samples, 1000, arriving(samples[1010:1011], 105*second+110*ms)...)
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}

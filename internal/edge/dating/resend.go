@@ -90,13 +90,22 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		// One message may hold both runs. A sample is of the same as those beside it.
 		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
 		inSecondRun = repeats && carriesOn || isNewValue(&s)
-		if repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])) {
+		switch {
+		case repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
-		} else {
+		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived):
+			originals[first], seen[s.saying()] = i, i
+		default:
 			seen[s.saying()] = i
 		}
 	}
 	return originals
+}
+
+// wasSentAhead reports whether a sample came alone after a pause, just before a later message. A gateway states its latest value so on connecting.
+func wasSentAhead(samples []Sample, i int, message sample.Time) bool {
+	came := samples[i].Arrived
+	return message-came <= Tolerance && samples[i+1].Arrived > came && (i == 0 || came-samples[i-1].Arrived > steadyWithin)
 }
 
 // liveAsSent returns the stamps with which a sensor was live and on time, if all its samples count.

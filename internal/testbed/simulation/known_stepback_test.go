@@ -21,14 +21,3 @@ func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
 		}
 	})
 }
-
-// So is this. The fault's messages have the stamps of calm ones from before the step.
-func TestKnownAFaultThatAShuffledBacklogBreaksUpIsRaised(t *testing.T) {
-	s := loneTurbine(mqttJSON, anyOrder)
-	s.gateways[0].most = 137
-	s.rules = []rule{brieflyHeld}
-	s.befall(0, sim.Outage, 5*second, 90*second, 0)
-	s.befall(0, sim.Clock, 50*second, 0, -40)
-	s.trip(brieflyHeld, 1, 1, 55*second)
-	play(t, s, nil, oneAlertNear(60*second))
-}
