@@ -27,6 +27,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
                 {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} may have changed since {when(u.since)} UTC. {u.detail}</p>)}
+                {f.predated && <p>{capital(turbinesOf(f.farm, f.predated.turbines))}: samples dated before {when(f.predated.through)} UTC, when the rule began, came later and were not judged. Their clock may be slow.</p>}
               </td>
             </tr>
           ))}
