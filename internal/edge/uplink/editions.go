@@ -11,7 +11,7 @@ import (
 
 // reopen makes the spans wanted again in which late samples have come since it last looked.
 func (s *scheduler) reopen() {
-	s.again = map[sample.Group][]*job{}
+	s.again, s.late = map[sample.Group][]*job{}, map[sample.Group]sample.Spans{}
 	latest := s.edition
 	for _, j := range s.jobs {
 		if j.Edition == 0 {
@@ -19,6 +19,9 @@ func (s *scheduler) reopen() {
 		}
 		for _, g := range j.groups {
 			s.again[g] = append(s.again[g], j)
+			if !j.ByHand {
+				s.late[g] = s.late[g].Add(j.Span)
+			}
 			if j.Edition > s.edition {
 				s.reopenGroup(g, j)
 			}
@@ -39,6 +42,8 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 			spans = spans.Minus(sample.Spans{p.span}) // Its edition will show whether it has the late samples.
 		}
 	}
+	// While a backlog is read, the ledger lists more of it many times a second. What is still to come is left to its retry.
+	spans = spans.Minus(sh.promised())
 	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)
 	sh.open = sh.open.Minus(spans)
 	sh.doubt(spans)
@@ -96,6 +101,18 @@ func (sh *shipped) wanting(span sample.Span) (parts []sample.Span) {
 		}
 	}
 	return parts
+}
+
+// due returns what a job may ship of a group now. Late spans that follow each other go together, since a backlog is listed in slivers.
+func (s *scheduler) due(j *job, g sample.Group, now sample.Time) sample.Span {
+	due := sample.Span{From: j.Span.From, To: j.stop}
+	if j.Edition == 0 || j.ByHand || j.stop < j.Span.To {
+		return due
+	}
+	if following := s.late[g].Clip(sample.Span{From: due.To - 1, To: now}); len(following) > 0 {
+		due.To = max(due.To, following[0].To)
+	}
+	return due
 }
 
 // editionOf returns the least edition in which a span has all the late samples that the ledger lists.

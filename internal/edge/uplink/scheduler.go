@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
@@ -47,6 +48,7 @@ type scheduler struct {
 	// again is, by group, the open cuts' wants that late samples have made. Those up to edition have been taken in.
 	again   map[sample.Group][]*job
 	edition uint64
+	late    map[sample.Group]sample.Spans // All that those want, but for snapshots by hand.
 	updates map[records.AlertID]*update
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
@@ -91,7 +93,8 @@ type shipped struct {
 	gapped  sample.Spans  // Where a piece of those last had gaps.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
-	retries []retry       // Parts of taken that will be asked for again.
+	seams   []seam
+	retries []retry // Parts of taken that will be asked for again.
 }
 
 type retry struct {
@@ -265,7 +268,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int, pulls *[]*pull) bool {
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
-		sh, due := s.group(g), sample.Span{From: j.Span.From, To: j.stop}
+		sh, due := s.group(g), s.due(j, g, now)
 		if !j.ByHand {
 			sh.reclaim(due)
 		}
@@ -311,6 +314,9 @@ func (s *scheduler) failed(p *pull, now sample.Time) {
 // pulled notes a piece, and reports whether it says anything that has not been sent.
 func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
+	if s.putOffForSeam(p, piece, now) {
+		return false
+	}
 	sh, settled := s.group(p.group), piece.Settled()
 	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled())
 	outdated := s.outdated(piece, edition)
@@ -332,6 +338,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	}
 	if news {
 		sh.unanswered = append(sh.unanswered, sentPiece{piece.Span, edition})
+		sh.noteSeams(piece, edition)
 	}
 	return news
 }
@@ -363,6 +370,7 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	}
 	outdated := s.outdated(piece, edition)
 	sh.forgetByHand(sample.Spans{piece.Span})
+	sh.closeSeams(piece.Filled(), edition)
 	settled := piece.Settled().Minus(outdated)
 	sh.taken, sh.saved = sh.taken.Union(settled), sh.saved.Union(settled) // An alert may have reclaimed it, and not yet pulled it.
 	for _, gap := range piece.Gaps {
@@ -381,6 +389,7 @@ func (s *scheduler) forget(wanted sample.Spans) {
 		sh.filled, sh.doubted = sh.filled.Minus(unwanted), sh.doubted.Minus(unwanted)
 		sh.gapped = sh.gapped.Minus(unwanted)
 		sh.forgetByHand(unwanted)
+		sh.closeSeams(unwanted, math.MaxUint64)
 		sh.retries = slices.DeleteFunc(sh.retries, func(r retry) bool { return len(r.spans.Minus(unwanted)) == 0 })
 		sh.forgetTold(unwanted)
 		if len(sh.taken)+len(sh.open)+len(sh.told)+len(sh.doubted) == 0 {

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -16,6 +17,16 @@ func (sh *shipped) hasTold(gap records.Gap) bool {
 		}
 	}
 	return same.Covers(gap.Span)
+}
+
+// promised returns the spans of which headquarters has last been told that the farm has yet to send them.
+func (sh *shipped) promised() (spans sample.Spans) {
+	for _, told := range sh.told {
+		if told.Reason == assemble.NotArrived {
+			spans = spans.Add(told.Span)
+		}
+	}
+	return spans
 }
 
 // tell notes that an open gap is being sent. Headquarters keeps only the last word, so a reason that comes back is news again.
