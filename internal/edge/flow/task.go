@@ -77,6 +77,7 @@ type task struct {
 	reviewing sample.Span
 	reviewed  *review     // It has finished, and its findings have not been taken in.
 	reviewAt  sample.Time // The next review waits until then.
+	restUntil sample.Time // Further late spans put it off, until then at most.
 	failure   error       // Of a review. Its spans then stay in doubt.
 	// blind is the spans that were judged while their samples may have been out of reach.
 	blind sample.Spans
@@ -215,6 +216,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		}
 		t.mu.Lock()
 		t.dirty = t.dirty.Add(late.Span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
+		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()
 		some = true
 	}
