@@ -25,13 +25,20 @@ function peakOf({ amplitudes = [], step_hz }: Spectrum, [from, to]: Range): [num
   return amplitudes.reduce<[number, number]>((best, a, i) => (i && i * step_hz >= from && i * step_hz <= to && a > best[1] ? [i * step_hz, a] : best), [0, 0]);
 }
 
+/** The highest frequency whose amplitude shows beside the strongest. */
+function lastPeakOf(s: Spectrum): number {
+  const [, strongest] = peakOf(s, [0, Infinity]);
+  return s.step_hz * s.amplitudes!.findLastIndex((a) => a >= strongest / 20);
+}
+
 export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: PlotSpec; timeline: Timeline }): VNode {
   const lines = spec.lines.slice(0, mostLines);
   const { data, error } = useLoad<Spectrum[]>(streamsPath("spectra", picture, lines.map((line) => line.stream), view), { version: arrival(picture) });
   const rotor = useRotor(picture, lines[0].stream, view);
   const [zoomed, zoom] = useState<Range>();
   const found = data?.filter((s) => s.amplitudes) ?? [];
-  const range = zoomed ?? [0, Math.max(0, ...found.map((s) => s.step_hz * (s.amplitudes!.length - 1)))];
+  const all: Range = [0, Math.max(0, ...found.map((s) => s.step_hz * (s.amplitudes!.length - 1)))];
+  const range = zoomed ?? [0, Math.min(all[1], 2 * Math.max(3 * (rotor?.[1] ?? 0), ...found.map(lastPeakOf))) || all[1]];
   const [hz, highest] = found.map((s) => peakOf(s, range)).reduce((a, b) => (b[1] > a[1] ? b : a), [0, 0]);
   const shortest = found.toSorted((a, b) => a.to - a.from - (b.to - b.from))[0];
   const problems = [...new Set(data?.flatMap((s) => s.problem ?? []))];
@@ -62,7 +69,7 @@ export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: Plot
         {problems.map((problem) => <p key={problem}>{found.length ? "A line has none" : "It has none"}: {problem}.</p>)}
       </div>
       <Problem error={error} />
-      {shortest && <Chart x={range} y={[0, highest * 1.15 || 1]} ticks xUnit="Hz" height={170} label={`Spectrum of ${spec.title}`} paint={paint} zoom={zoom} />}
+      {shortest && <Chart x={range} y={[0, highest * 1.15 || 1]} ticks xUnit="Hz" height={170} label={`Spectrum of ${spec.title}`} paint={paint} zoom={(to) => zoom(to ?? all)} />}
     </div>
   );
 }
