@@ -80,6 +80,11 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 			e.last, e.lag, p.chain.lastLive = p, p.lag(), p
 		}
 	}
+	for i := range pieces { // The last may be only the start of a flush.
+		if p := &pieces[i]; p.settled && p.offset == e.last.offset && p.arrived >= e.last.arrived-sureAfter {
+			e.lag = min(e.lag, p.lag())
+		}
+	}
 	if e.last != nil && !e.isFarBack(e.lag, e.last.offset) {
 		proved = e.last
 	}
