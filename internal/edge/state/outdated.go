@@ -62,10 +62,13 @@ func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
 	a.Outdated[id] = Outdated{Edition: a.Index, Parts: parts}
 }
 
-// noteChanges keeps the report-on-change kinds of a want that late samples have made. The lack of any other sample shows as a gap.
+// noteChanges keeps the report-on-change kinds of a want that late samples have made. The lack of any other sample shows as a gap,
+// unless it has been moved to its right time. So it keeps all kinds where that may be so.
 func (a *applier) noteChanges(snapshot string, again cut.Want) {
 	kinds := a.Catalog().Kinds
-	again.Kinds = slices.DeleteFunc(slices.Clone(again.Kinds), func(kind sample.KindID) bool { return int(kind) < len(kinds) && !kinds[kind].OnChange })
+	if mayBeMoved := again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0; !mayBeMoved {
+		again.Kinds = slices.DeleteFunc(slices.Clone(again.Kinds), func(kind sample.KindID) bool { return int(kind) < len(kinds) && !kinds[kind].OnChange })
+	}
 	if len(again.Kinds) == 0 {
 		return
 	}
