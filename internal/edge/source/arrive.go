@@ -40,7 +40,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
-		s.watchJump(c, e)
+		s.watchJump(c, e, sample.At(s.arrived))
 		c.add(e, &behind)
 		if c.isAwaited() {
 			s.advance(c, sample.At(s.arrived), false)

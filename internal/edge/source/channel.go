@@ -286,12 +286,14 @@ func (s *Stages) startFeed(ctx context.Context, c *channel) {
 	}
 	// What arrived meanwhile is in memory, so this read doesn't wait for the disk.
 	since := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: began - unfedLag, To: sample.Forever}, Arrived: true}
-	for _, e := range s.Keeper.Local(since).Entries {
+	latest := s.Keeper.Local(since).Entries
+	for _, e := range latest {
 		if !known[e.ID] || e.ID == (log.ID{}) {
 			feed.Add(&e)
 		}
 	}
 	c.feed = feed
+	s.watchLast(c, had.Entries, latest)
 	c.blind, c.blindThrough = had.unsure, min(had.staleThrough(), began)
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)

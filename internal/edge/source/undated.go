@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -36,7 +37,7 @@ type unreportedWait struct {
 const unreadKinds sample.KindID = math.MaxUint16
 
 // watchJump takes an entry before a channel's feed does. The caller holds s.mu.
-func (s *Stages) watchJump(c *channel, e *log.Entry) {
+func (s *Stages) watchJump(c *channel, e *log.Entry, now sample.Time) {
 	if e.Form != log.Field || len(c.readers) == 0 {
 		return
 	}
@@ -49,9 +50,27 @@ func (s *Stages) watchJump(c *channel, e *log.Entry) {
 		w = watch{c.feed.Watch(), c.feed}
 		s.jumps.watched[c.group] = w
 	}
-	now, was := sample.At(s.arrived), w.Wait
+	was := w.Wait
 	w.Add(e, m.clocks, now)
 	s.noteEntrysWait(c.group, was, w.Wait, now)
+}
+
+// watchLast takes the entries with which a channel's feed begins. No watch here has seen them, and rules are about to.
+// If the last to arrive was late, their times are in doubt until more come.
+func (s *Stages) watchLast(c *channel, had ...[]log.Entry) {
+	var last *log.Entry
+	for _, entries := range had {
+		for i := range entries {
+			e := &entries[i]
+			isNews := e.Form == log.Field && e.Flags&(log.Carry|log.Void) == 0 && e.Kinds.Has(c.group.Kind)
+			if isNews && (last == nil || cmp.Or(cmp.Compare(e.Arrived, last.Arrived), cmp.Compare(e.Span.To, last.Span.To)) > 0) {
+				last = e
+			}
+		}
+	}
+	if last != nil && !dating.OnTime(last.Arrived-last.Span.To, 0) {
+		s.watchJump(c, last, sample.Now())
+	}
 }
 
 // watchUnread is watchJump for the rest of a turbine's channels.
