@@ -9,7 +9,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [loose-checks](loose-checks.md) | the simulation excuses more on wrong clocks than the promises do | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
@@ -424,3 +423,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [value-2](value-2.md) | changes that an OPC UA queue had dropped passed as complete | Mended |
 | [clock-9](clock-9.md) | samples that were moved back to their first times were never judged | Mended |
 | [seed-211396](seed-211396.md) | a call whose reply was dropped made an alert seconds late | Mended |
+| [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended |

@@ -1,18 +1,41 @@
-# loose-checks: the simulation excuses more on wrong clocks than the promises do
+# loose-checks: the simulation excused more on wrong clocks than the promises do
 
-**Found by** an independent reading of the checks that came with judging by true times. Each is in `internal/testbed/simulation`. Until they are narrowed, a seed that passes proves less.
+**Found by** an independent reading of the checks that came with judging by true times.
 
-| Check | Lets pass | Promise |
-|---|---|---|
-| `provesStepBack` | An alert 18 s and two flushes late, after any step back, even one under 2 s | 7 |
-| `match` | Any time, value and end for an episode from before its rule that crosses a step forward | 8 |
-| `wasUnverifiedIn` | Any revision of a complete record that has one unverified, misdated stream | 4 |
-| `passesForRight` | A lone switch's change that is over 2 s wrong with no mark, if its acknowledgement was slow | 6 |
-| `fetchUnjudged`, `checkLostDisk` | Spans declared deaf or lost, with budget left. The second doesn't bound the span | 8 |
-| `whyNotAt` | A lone switch's marked, late change at any earlier time | 6 |
-| `steppedOver`, `declaresStep`, `onceOverlapped` | No contiguity where runs crowd, and `source_restarted` for an overlap that has since gone | 2, 4, 6 |
-| `wandered` | Samples that vanish between revisions, and false interim reasons, after any event of a field clock | 4, 5 |
-| `untrueOfTheSource` | Any of a source's reasons for a switch within a leap | 4 |
-| `leaps` | An unlisted empty end beside a batch gateway's noted step | 4, 6 |
+**How they were sorted.** 450 seeds from 71,200,000 on were played, and each last audit was repeated with one excuse off at a time. So each new violation named its excuse. The counts are of seeds.
 
-The last test of `pages/test/week.test.js` now kills the leader, so the case of a leader that survives without its quorum needs a test of its own there.
+| Excuse | Seeds | Whose fault | The check now |
+|---|---|---|---|
+| 18 s and two flushes after a step back | 10 | The engine is late: [clock-11](clock-11.md) | Has none, nor 3 s for any wrong clock |
+| Any time, value and end for an episode from before its rule | 3 | The engine said nothing of samples dated before a rule: [time-4](time-4.md) | Judges that key afresh from the rule's start, exactly. An alert of the true times may be missing only where the coverage has `predated` |
+| Any revision of a complete record with an unverified stream | 0 | | Wants a sample that the revision called `unverified` to have moved, on evidence that came after it. A complete revision may lack no other sample that could be foreseen |
+| A lone switch's wrong time with no mark | 3 | Two worlds: [time-5](time-5.md) | Allows it only if it was sent at its own stamp, and nothing had shown its clock fast |
+| Spans declared deaf or lost | Not counted | Neither excused a missed alert, but a lost disk's could be of any length | Bounds both ends of each |
+| A lone switch's marked change at any earlier time | 0 | | Allows only an offset that its clock once needed |
+| Complete, then partial, if any sensor ever had two runs there | 1 | The checker's: a real second run is declared | Wants that record to declare an overlap of its own streams |
+| `source_restarted` for an overlap that has gone | 2 | The checker's: those revisions had both runs | Finds the overlap in that revision's own samples, and wants their wrong times marked |
+| A withdrawal or revision beside an overlap that has gone | 1 | The engine is wrong | Wants a late sample that lies over another for good. One that is stamped in a saved window may also add a revision |
+| No contiguity where runs crowd | 1 | The checker's: a restart that takes no time is listed with an empty span | Wants it everywhere |
+| Samples that vanish, and false interim reasons, after any clock event | 2 | The engine is wrong, where the sample's last time is in the window too | Lets a sample go only if it has left the window for good. No source is blamed for a sample that the farm held |
+| Any reason for a switch within a leap | 3 | Two worlds: a slow clock that is put right, and a delay that ends in a silence | Allows only `source_silent`, where the offsets show no step |
+| An empty end beside a noted step | 3 | The checker's: nothing is missing, and the step is declared | Allows only as much as the clock leapt and the record notes |
+
+**A fault that they hid.** In 71200711 a clock stepped back in a blackout. Its backlog was logged before its channel had a feed, so no watch saw it. An alert on the wrong times was confirmed, and then withdrawn.
+A feed's start now gives the last entry to the watch, if that came late. `TestAFeedThatBeginsAfterAStepBackIsInDoubt` fails without that. A story of the same showed it in only 1 run of 12, and was not kept.
+
+**Checks that asked for more than is promised.**
+
+- A value is unsure from before a blackout, since a farm knows only its last write. The margin was one second around any fault, even of the link. Now all edges must have stopped, and the bound is a ledger's beat and its syncs.
+- A lone switch's later change proves nothing of an earlier one, since the clock may have stepped between them (71004127). Nor do others prove anything of a stamp that both sides of a step back showed (71002008). Both still need their mark.
+- A sample of a second run with the same stamp and value as one of the first is just like a resend. The oracle counted it twice (71004038).
+- The oracle held a switch's changes, in farm time, against its gateway's stops, in true time (71200287).
+- A window's end may be a millisecond over one step, where an estimated offset begins (71003327).
+- A backlog that a blackout made may wait for its dates, as one of an outage may (71004541).
+
+**Wrong guess.** A complete record that turned partial (71200015) was first taken for the engine's fault.
+
+**Left.** An alert in the first backlog of a fast clock is timed from that backlog's end, since only that shows its time. A late change of a field switch excuses any number of revisions of a record, though none may lack another sample.
+
+**State.** Mended.
+
+**Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.

@@ -54,19 +54,28 @@ func (a *audit) fetchUnjudged() {
 	if err != nil {
 		a.fail("recovery, machine: headquarters lists no rules: %v", err)
 	}
+	a.sent.mu.Lock()
+	defer a.sent.mu.Unlock()
 	for _, rule := range rules {
 		for _, farm := range rule.Coverage.Farms {
-			for _, span := range farm.Unjudged {
-				if slices.Contains(farm.LostDisks, span) { // It excuses no missed alert.
-					a.checkLostDisk(farm.Farm, spanOf(span))
-					continue
-				}
-				key := [2]int{farm.Farm, rule.ID}
-				if isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule.ID).Covers(spanOf(span)) {
-					a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
-				}
-			}
+			a.takeCoverage(rule.ID, &farm)
 		}
+	}
+}
+
+// takeCoverage notes the spans that a budget has left unjudged. Those of a lost disk or a deaf farm must be true, and excuse no missed alert.
+func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
+	key := [2]int{farm.Farm, rule}
+	for _, span := range farm.Unjudged {
+		switch {
+		case slices.Contains(farm.LostDisks, span):
+			a.checkLostDisk(farm.Farm, spanOf(span))
+		case isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule).Covers(spanOf(span)):
+			a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
+		}
+	}
+	if a.predated[key] = farm.Predated; farm.Predated != nil {
+		a.checkPredated(farm.Farm, farm.Predated)
 	}
 }
 
@@ -142,7 +151,7 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 	}
 	first, change := a.offline(farm, a.rules[rule-1].text, g), a.changeOf(farm, rule)
 	if change == nil {
-		return a.match(first, rule, first.alerts(sample.Span{To: sample.Forever}, clears), got)
+		return a.match(first, rule, first.sinceAdded(sample.Forever, clears, got), got)
 	}
 	if change.To == sample.Forever {
 		return []string{fmt.Sprintf("recovery, edit: farm %d doesn't show the change of rule %d, asked for at %s", farm, rule, a.when(change.From))}
@@ -164,7 +173,7 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 		edited = a.offline(farm, change.text, g)
 	}
 	for i, at := range times {
-		want := first.alerts(sample.Span{To: at}, clears)
+		want := first.sinceAdded(at, clears, got)
 		if edited != nil {
 			want = append(want, edited.alerts(sample.Span{From: at, To: sample.Forever}, clears)...)
 		}
@@ -173,6 +182,24 @@ func (a *audit) fit(farm, rule int, got []api.Alert, g guess) (wrong []string) {
 		}
 	}
 	return wrong
+}
+
+// sinceAdded returns a rule's alerts up to a time. It was added before the origin, at an instant that only its farm knows.
+// An episode from back then that has no alert was before that, so its key is judged afresh from the origin.
+func (o *offline) sinceAdded(until sample.Time, clears []oracle.Clear, got []api.Alert) []expectation {
+	want, afresh := o.alerts(sample.Span{To: until}, clears), map[api.Key]bool{}
+	for _, e := range want {
+		if e.Time <= o.origin && e.Until > o.origin && !slices.ContainsFunc(got, func(x api.Alert) bool {
+			return stands(x) && x.Key == e.Key && sample.Time(x.Time) <= o.origin
+		}) {
+			afresh[e.Key] = true
+		}
+	}
+	if len(afresh) == 0 {
+		return want
+	}
+	later := slices.DeleteFunc(o.alerts(sample.Span{From: o.origin, To: until}, clears), func(e expectation) bool { return !afresh[e.Key] })
+	return append(slices.DeleteFunc(want, func(e expectation) bool { return afresh[e.Key] }), later...)
 }
 
 // match pairs expected alerts with those that stand, one for one.
@@ -185,11 +212,6 @@ func (a *audit) match(o *offline, rule int, want []expectation, got []api.Alert)
 		}
 	}
 	for _, e := range want {
-		// A slow clock can date an episode's start before its rule. Its alert may then come after the clock is put right.
-		leapt := func(s *sensor) bool { return s.gateway.leapt().Meets(sample.Span{From: e.Time, To: e.Until}) }
-		if e.Time <= a.origin && slices.ContainsFunc(a.inputs(o.Rule, e.Key), leapt) {
-			e.latest, e.Value = e.Until, math.NaN()
-		}
 		i := slices.IndexFunc(byKey[e.Key], func(x *api.Alert) bool {
 			return e.earliest <= sample.Time(x.Time) && sample.Time(x.Time) <= e.latest && severityOf(*x) == e.Severity && !paired[x]
 		})

@@ -24,6 +24,7 @@ type audit struct {
 	violations []string
 	faulted    map[[2]string]bool      // By alert and promise.
 	unjudged   map[[2]int]sample.Spans // By farm and rule.
+	predated   map[[2]int]*api.Predated
 }
 
 type ruleAt struct {
@@ -34,6 +35,7 @@ type ruleAt struct {
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
 	a.unjudged, a.stamped = map[[2]int]sample.Spans{}, map[*sensor]map[sample.Time][]*reading{}
+	a.predated = map[[2]int]*api.Predated{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)
 	}
@@ -129,6 +131,7 @@ func (a *audit) checkRecords(records []*record) {
 	}
 	for _, rec := range records {
 		a.checkReasons(rec)
+		a.checkStaysComplete(rec)
 		a.checkUnsure(rec)
 		if rec.samples != nil {
 			a.checkRaw(rec)
@@ -169,13 +172,12 @@ func (a *audit) checkFeeds() {
 	}
 	for _, h := range a.feeds.inOrder {
 		alert, ok := listed[h.first.ID]
-		hasMoved := alert.Time != h.completeAt // It then gets a revision with its new window.
 		switch {
 		case !ok:
 			a.fail("promise 8, vanished: %s was shown at %s, and headquarters lacks it", a.describe(h.first), a.when(cmp.Or(h.atFarm, h.atHQ)))
 		case h.snapshot != "" && h.snapshot != alert.Snapshot || alert.Snapshot == "" && a.hasQuorum(alert.Farm):
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
-		case h.revision > alert.Revision || h.completeAt != 0 && !hasMoved && !a.sent.steppedOver(alert) && alert.State != api.Complete:
+		case h.revision > alert.Revision:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
 		case h.vouched && !stands(alert) && !a.alertWasSurprised(alert):
 			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input", a.describe(alert))

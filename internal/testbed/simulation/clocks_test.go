@@ -40,3 +40,6 @@ func (d *drawer) anyClocks() {
 		}
 	}
 }
+
+// lateAfterAStepBack is for a story whose alert waits until a clock's second run has been dated, which breaks promise 7.
+func lateAfterAStepBack(r *run) { r.lateBug = "clock-11" }

@@ -10,7 +10,7 @@ import (
 // Promise 4 for the revisions that a later one has replaced: each reason was true when it was saved,
 // or as shortly before that as word takes to get from the farm.
 
-func (a *audit) checkEarlierReasons(rec *record, earlier *api.Picture) {
+func (a *audit) checkEarlierReasons(rec, earlier *record) {
 	for _, m := range earlier.Missing {
 		for _, stream := range streamsOf(m) {
 			if why := a.wasUntrue(earlier, a.asSilence(m), stream); why != "" {
@@ -22,7 +22,8 @@ func (a *audit) checkEarlierReasons(rec *record, earlier *api.Picture) {
 }
 
 // wasUntrue says why a reason in an earlier revision was false, or nothing if it was true.
-func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) string {
+func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) string {
+	p := earlier.Picture
 	span, saved := spanOf(m.Span), sample.Time(p.Alert.Saved)
 	lately, faults := a.lately(stream.Farm, span, saved)
 	had := func(kinds ...faultKind) bool {
@@ -30,7 +31,7 @@ func (a *audit) wasUntrue(p *api.Picture, m api.Missing, stream api.Stream) stri
 	}
 	switch m.Reason {
 	case "source_silent", "source_dropped", "source_restarted", "sequence_gap":
-		return a.wasNotTheSource(m, stream, max(lately.From, sample.Time(p.Alert.Raised)-second))
+		return a.wasNotTheSource(earlier, m, stream, max(lately.From, sample.Time(p.Alert.Raised)-second))
 	case "edges_away", "no_quorum":
 		return unless(had(hurts...), "no edge had been in trouble since "+a.when(lately.From))
 	case "copies_lost":
@@ -89,23 +90,26 @@ func (f fault) mayBreakALink() bool {
 }
 
 // wasNotTheSource wants no source blamed for a sample that the farm had acknowledged by some time.
-func (a *audit) wasNotTheSource(m api.Missing, stream api.Stream, by sample.Time) string {
+func (a *audit) wasNotTheSource(earlier *record, m api.Missing, stream api.Stream, by sample.Time) string {
 	from := a.sent.sensors[stream]
-	if from == nil || from.declaresStep(m) {
+	if from == nil || declaresStep(m, from.overlaps) {
 		return ""
 	}
-	if x := from.keptIn(m, by); x != nil {
+	if x := from.keptIn(m, by); x != nil && !declaresStep(m, a.overlapsIn(earlier, from)) {
 		return "the farm had " + a.tell(x)
 	}
 	return ""
 }
 
-// mayAwaitDates reports whether a stream's own field gateway had so lately had a mishap that its times may still be unproved.
+// mayAwaitDates reports whether a stream's own field gateway had so lately had a mishap, or no edge to send to, that its times may still be unproved.
 func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 	const longestWait = 2*minute + 10*second
 	from := r.sent.sensors[stream]
 	if from == nil || from.gateway.protocol == batch {
 		return false
+	}
+	if r.allAway(stream.Farm).Meets(sample.Span{From: at - longestWait, To: at}) {
+		return true
 	}
 	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {
 		isItsTurbines := m.Farm == stream.Farm && (m.Turbine == 0 || m.Turbine == stream.Turbine)
@@ -127,6 +131,6 @@ func (r *run) lagOfGateways() (lag sample.Time) {
 func (a *audit) hadLateInput(p *api.Picture) bool {
 	causes := p.Raw[0]
 	return slices.ContainsFunc(a.sensorsOf(causes), func(s *sensor) bool {
-		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool { return x.sent > x.at+second || !x.wandered.Empty() })
+		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool { return x.sent > x.at+second })
 	})
 }

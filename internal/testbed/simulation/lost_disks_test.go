@@ -12,10 +12,23 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// checkLostDisk wants a disk to have gone in a span that a farm lists for that.
+// checkLostDisk wants a span that a farm lists for a lost disk to lie in the trouble in which one went.
 func (a *audit) checkLostDisk(farm int, span sample.Span) {
-	if !slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == farm && f.is(wipe, oldDisk, retire) && a.origin+f.at <= span.To }) {
-		a.fail("promise 8, unjudged: farm %d lists a lost disk from %s, and had lost none", farm, a.relative(span))
+	const unshared = 10 * second // An alert from so long before an edge's last report may have been on its disk alone.
+	const reportEvery = second
+	var troubled, lost sample.Spans
+	for _, f := range a.faults {
+		keepsFromHQ := a.edges == 1 && (f.farm == farm || f.farm == 0) && f.mayBreakALink()
+		if (f.farm != farm || !f.is(hurts...)) && !keepsFromHQ {
+			continue
+		}
+		troubled = troubled.Add(sample.Span{From: a.felt(f).From - unshared - reportEvery - a.unwritten(farm), To: a.felt(f).To})
+		if f.farm == farm && f.is(wipe, oldDisk, retire) {
+			lost = lost.Add(a.felt(f))
+		}
+	}
+	if !lost.Meets(span) || !troubled.Covers(span) {
+		a.fail("promise 8, unjudged: farm %d lists a lost disk from %s, and none that it lost can have had alerts of all that time", farm, a.relative(span))
 	}
 }
 

@@ -93,16 +93,19 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 		points, last = append(points, oracle.Point{Time: at, Value: x.good()}), x
 	}
 	if s.kind.OnChange && s.gateway.protocol != batch {
-		return s.gateway.restated(points, o.horizon)
+		return o.restated(s.gateway, points)
 	}
 	return points
 }
 
 // restated repeats a field gateway's change on each whole second, as the farm does, until the next or until the gateway stops.
-func (g *gateway) restated(changes []oracle.Point, end sample.Time) (points []oracle.Point) {
+func (o *offline) restated(g *gateway, changes []oracle.Point) (points []oracle.Point) {
 	stopped := g.seenToStop()
+	if !o.truly && g.isDatedByFarm() {
+		stopped = g.asDated(stopped)
+	}
 	for i, p := range changes {
-		until := end
+		until := o.horizon
 		if i+1 < len(changes) {
 			until = changes[i+1].Time
 		}
@@ -128,6 +131,25 @@ func (g *gateway) seenToStop() (seen sample.Spans) {
 		}
 	}
 	return seen
+}
+
+// asDated puts its stops into farm time, by the samples that the farm has on either side of each.
+func (g *gateway) asDated(stops sample.Spans) (dated sample.Spans) {
+	for _, stop := range stops {
+		before, after := &reading{}, &reading{taken: never, at: never}
+		for _, s := range slices.Concat(g.kinds...) {
+			for _, x := range s.readings {
+				if x.kept() && before.taken < x.taken && x.taken <= stop.From {
+					before = x
+				}
+				if x.kept() && stop.To <= x.taken && x.taken < after.taken {
+					after = x
+				}
+			}
+		}
+		dated = dated.Add(sample.Span{From: stop.From + before.at - before.taken, To: stop.To + after.at - after.taken})
+	}
+	return dated
 }
 
 // pauseAround returns the span from the gateway's last periodic sample that the farm has up to a time, or zero, to the next.

@@ -10,10 +10,9 @@ import (
 func (r *run) earlierReasons() map[string]bool {
 	reasons := map[string]bool{}
 	for _, a := range r.alerts {
-		rec, err := r.fetchPicture(a)
+		rec, err := r.fetchAll(a)
 		r.check(err)
-		r.check(r.fetchEarlier(rec))
-		for _, p := range rec.earlier {
+		for _, p := range rec.before {
 			for _, m := range p.Missing {
 				reasons[m.Reason] = true
 			}

@@ -36,7 +36,7 @@ func (f *forgery) listEarlier(reason string) {
 	earlier := *f.record.Picture
 	earlier.Alert.State, earlier.Alert.Saved = api.Partial, api.Time(window(earlier.Alert).To+minute)
 	earlier.Missing = []api.Missing{{Stream: f.raw, Count: 1, Reason: reason, Open: true, Span: api.Span{After: at - 1, Through: at}}}
-	f.record.earlier = []api.Picture{earlier}
+	f.record.before = []*record{{Picture: &earlier}}
 }
 
 func (f *forgery) repeat(i int, later sample.Time, standing string) {

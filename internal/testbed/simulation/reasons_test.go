@@ -26,10 +26,10 @@ func (a *audit) checkReasons(rec *record) {
 			}
 		}
 	}
-	for _, earlier := range rec.earlier {
-		a.checkEarlierReasons(rec, &earlier)
-		if earlier.Alert.State == api.Complete && !a.recordWasSurprised(&earlier) {
-			a.failIn(rec, "promise 4, revised", "follows revision %d, which was complete", earlier.Alert.Revision)
+	for _, earlier := range rec.before {
+		a.checkEarlierReasons(rec, earlier)
+		if earlier.Alert.State == api.Complete {
+			a.checkWasSurprised(earlier)
 		}
 	}
 }
@@ -92,7 +92,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if isGone && a.wentWithItsDisks(stream, span) {
 		return "", ""
 	}
-	if from.declaresStep(m) {
+	if declaresStep(m, from.overlaps) {
 		return "", ""
 	}
 	if x := from.keptIn(m, sample.Forever); x != nil {
@@ -118,9 +118,9 @@ func showsAnotherValue(p *api.Picture) bool {
 	return given != nil && *given != p.Alert.Value
 }
 
-// declaresStep reports whether a span is listed because the sensor has two runs of samples there. The record must still have both.
-func (s *sensor) declaresStep(m api.Missing) bool {
-	return m.Reason == "source_restarted" && s.onceOverlapped.Covers(spanOf(m.Span))
+// declaresStep reports whether a span is listed because a sensor has two runs of samples there. The record must still have both.
+func declaresStep(m api.Missing, overlaps sample.Spans) bool {
+	return m.Reason == "source_restarted" && overlaps.Covers(spanOf(m.Span))
 }
 
 func unless(isTrue bool, otherwise string) string {
@@ -138,8 +138,7 @@ func (s *sensor) keptIn(m api.Missing, by sample.Time) *reading {
 	span := spanOf(m.Span)
 	for _, x := range s.in(span) {
 		isOfAnotherRun := m.Reason == "sequence_gap" && s.overlaps.Meets(instant(x.at))
-		wasThere := by == sample.Forever || x.wandered.Clip(span).Len() == x.wandered.Len()
-		if x.within(span) && wasThere && !isOfAnotherRun && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
+		if x.within(span) && !isOfAnotherRun && (x.acked != 0 && x.acked <= by || x.shown && by == sample.Forever) {
 			return x
 		}
 	}
@@ -150,7 +149,7 @@ func (s *sensor) keptIn(m api.Missing, by sample.Time) *reading {
 func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) string {
 	g := s.gateway
 	if s.kind.OnChange {
-		if g.leapt().Covers(span) {
+		if reason == "source_silent" && g.leapt().Covers(span) {
 			return ""
 		}
 		if g.wasInDoubt(span) {
@@ -191,12 +190,13 @@ func (a *audit) untrueOfTheSource(reason string, s *sensor, span sample.Span) st
 	return ""
 }
 
-// leapt returns the pauses that a step of its clock has left in a field gateway's periodic samples. A silence would leave the same.
+// leapt returns the pauses that a step forward has left in a field gateway's periodic samples, where nothing showed that step.
+// A right clock whose delay ends in a silence sends just the same.
 func (g *gateway) leapt() (spans sample.Spans) {
 	for _, s := range slices.Concat(g.kinds...) {
 		for i := 1; i < len(s.readings) && g.isDatedByFarm() && !s.kind.OnChange; i++ {
-			if last, x := s.readings[i-1], s.readings[i]; x.stamp-x.taken > last.stamp-last.taken {
-				spans = spans.Add(sample.Span{From: last.at, To: x.at})
+			if last, x := s.readings[i-1], s.readings[i]; x.stamp-x.taken > last.stamp-last.taken && distance(x.at-x.stamp, last.at-last.stamp) <= milli {
+				spans = spans.Add(sample.Span{From: last.at - second, To: x.at}) // An edge may see only one in each second.
 			}
 		}
 	}

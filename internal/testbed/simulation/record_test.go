@@ -14,8 +14,7 @@ import (
 // record is an alert's latest record, as headquarters serves it.
 type record struct {
 	*api.Picture
-	earlier []api.Picture // The revisions before.
-	before  []*record     // The same with their samples, if those were downloaded.
+	before []*record // The earlier revisions, if its samples were downloaded.
 	// samples is nil if it was not downloaded.
 	samples map[api.Stream][]api.Sample
 	// readings has what was sent for each raw sample, or nil for one that was not.
@@ -38,17 +37,6 @@ func (r *run) fetchPicture(alert api.Alert) (*record, error) {
 	return &record{Picture: &picture}, err
 }
 
-func (r *run) fetchEarlier(rec *record) error {
-	for revision := 1; revision < rec.Alert.Revision; revision++ {
-		picture, err := r.groups[0].api.Picture(r.ctx, rec.Alert.ID, revision)
-		if err != nil {
-			return err
-		}
-		rec.earlier = append(rec.earlier, picture)
-	}
-	return nil
-}
-
 func (r *run) fetchAll(alert api.Alert) (*record, error) {
 	rec, err := r.download(alert.ID, 0)
 	if err != nil {
@@ -61,7 +49,7 @@ func (r *run) fetchAll(alert api.Alert) (*record, error) {
 		}
 		rec.before = append(rec.before, before)
 	}
-	return rec, r.fetchEarlier(rec)
+	return rec, nil
 }
 
 // listed returns the spans that a record says a stream lacks.
@@ -259,17 +247,18 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		between := sample.Span{From: sample.Time(before.Time), To: sample.Time(got.Time)}
 		wereNeighbours := readings[i].boot == readings[i-1].boot && readings[i].seq == readings[i-1].seq+1
 		areNeighbours := got.Incarnation == before.Incarnation && got.Seq == before.Seq+1
-		isExact := !s.overlaps.Meets(between.Hull(instant(between.To)))
 		// A field protocol has no numbers, so only a long enough pause shows a loss or a restart.
 		shows := s.gateway.protocol == batch || between.Len() > 3*s.gateway.model.Step(s.kind.ID)/2
-		if isExact && (!areNeighbours || !wereNeighbours && shows) && !listed.Meets(between) {
+		if (!areNeighbours || !wereNeighbours && shows) && !listed.Meets(between) && !rec.restartsAt(s, before.Time) {
 			a.failIn(rec, "promise 6, contiguous", "goes from number %d of incarnation %d to number %d of incarnation %d, and lists no gap from %s, before %s",
 				before.Seq, before.Incarnation, got.Seq, got.Incarnation, a.relative(between), a.tell(readings[i]))
 		}
 	}
-	isOffset := func(c api.Clock) bool { return c.Farm == s.Farm && c.Turbine == s.Turbine }
 	for _, overlap := range s.keptOverlaps().Clip(span) {
-		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffset) {
+		isOffsetThere := func(c api.Clock) bool {
+			return c.Farm == s.Farm && c.Turbine == s.Turbine && !spanOf(c.Span).Clip(overlap).Empty()
+		}
+		if overlap.Len() > 3*beat && !listed.Meets(overlap) && !slices.ContainsFunc(rec.Clocks, isOffsetThere) {
 			a.failIn(rec, "promise 6, contiguous", "doesn't declare that %v has two runs of samples from %s", s, a.relative(overlap))
 		}
 	}
@@ -284,25 +273,45 @@ func (a *audit) checkHoles(rec *record, s *sensor, span sample.Span) {
 		ends = []sample.Span{{From: span.From, To: sample.Time(samples[0].Time)}, {From: sample.Time(samples[len(samples)-1].Time), To: span.To}}
 	}
 	for _, end := range ends {
-		if end.Len() > margin && !listed.Meets(end) && !rec.leaps(s, end) {
+		if end.Len()-rec.leapIn(s, end) > margin && !listed.Meets(end) {
 			a.failIn(rec, "promise 4, unlisted", "has nothing of %v from %s, and doesn't say so", s, a.relative(end))
 		}
 	}
 }
 
-// leaps reports whether a span lies between two samples that were taken in a row, and
-// that the Go client has dated with different offsets, or whose clock's step the record notes. Nothing is missing there.
-func (rec *record) leaps(s *sensor, span sample.Span) bool {
+// restartsAt reports whether a record lists a restart that took no time, just after a sample.
+func (rec *record) restartsAt(s *sensor, at api.Time) bool {
+	return slices.ContainsFunc(rec.Missing, func(m api.Missing) bool {
+		return m.Covers(s.Stream) && m.Reason == "source_restarted" && m.After == at && m.Through == at
+	})
+}
+
+// leapIn returns how much of a span a sensor's times leap over, between two samples that were taken in a row.
+// Nothing is missing there. It counts as far as the record notes the clock's step, or its offsets show it.
+// A farm can't know that a field gateway lost nothing, so there it must be too short for another sample.
+func (rec *record) leapIn(s *sensor, span sample.Span) sample.Time {
 	i := s.through(span.From)
-	if s.gateway.protocol != batch || i == 0 || i == len(s.readings) {
-		return false
+	if i == 0 || i == len(s.readings) {
+		return 0
 	}
 	before, after := s.readings[i-1], s.readings[i]
-	inARow := before.kept() && after.kept() && after.boot == before.boot && after.seq == before.seq+1
-	isNoted := slices.ContainsFunc(rec.Timings, func(t api.Timing) bool {
-		return t.Timing == api.Stepped && t.Covers(s.Stream) && !spanOf(t.Span).Clip(span).Empty()
-	})
-	return inARow && after.at >= span.To && (isNoted || after.at-after.stamp != before.at-before.stamp)
+	if !before.kept() || !after.kept() || after.boot != before.boot || after.seq != before.seq+1 {
+		return 0
+	}
+	leap := max(0, after.at-before.at-(after.taken-before.taken))
+	if s.gateway.protocol != batch && leap > s.gateway.model.Step(s.kind.ID)/2 {
+		return 0
+	}
+	if after.at-after.stamp != before.at-before.stamp {
+		return leap
+	}
+	var noted sample.Spans
+	for _, t := range rec.Timings {
+		if t.Timing == api.Stepped && t.Covers(s.Stream) {
+			noted = noted.Add(spanOf(t.Span))
+		}
+	}
+	return min(leap, noted.Clip(span).Len())
 }
 
 // checkDerived wants each derived sample's causes, and the value that the samples kept give (promise 5).

@@ -1,12 +1,13 @@
 package simulation
 
 import (
-	"math"
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // download fetches one revision with its samples. Zero is the latest.
@@ -29,6 +30,7 @@ func (a *audit) checkRevisions(latest *record) {
 	for i, rec := range all {
 		a.checkAgreesWithItself(rec)
 		if i > 0 {
+			a.checkEarlierTimes(all[i-1])
 			a.checkNothingGoes(all[i-1], rec)
 		}
 	}
@@ -50,25 +52,77 @@ func (a *audit) checkAgreesWithItself(rec *record) {
 	}
 }
 
-// checkNothingGoes lets a sample go only if the next revision is not of its time, or its clock was wrong, so that it may have moved.
-func (a *audit) checkNothingGoes(rec, next *record) {
-	type identity struct {
-		source int64
-		value  uint64
-	}
-	for _, part := range next.Raw {
-		for _, sensor := range a.sensorsOf(part) {
-			has := map[identity]bool{}
-			for _, s := range next.samples[sensor.Stream] {
-				has[identity{s.Source, math.Float64bits(float64(s.Value))}] = true
+// dated is a reading, with the time and the word for it that some revision had.
+type dated struct {
+	*reading
+	then   sample.Time
+	timing string
+}
+
+// datedIn returns a sensor's readings in a revision, apart from restated ones.
+func (a *audit) datedIn(rec *record, s *sensor) (all []dated) {
+	for _, got := range rec.samples[s.Stream] {
+		d := dated{then: sample.Time(got.Time)}
+		for _, x := range a.byStamp(s)[sample.Time(got.Source)] {
+			isSame := x.sent != 0 && float64(x.value) == float64(got.Value) && x.quality == got.Quality
+			if isSame && (d.reading == nil || distance(x.at, d.then) < distance(d.at, d.then)) {
+				d.reading = x
 			}
-			for _, s := range rec.samples[sensor.Stream] {
-				isDue := s.Quality&api.Restated == 0 && spanOf(part.Span).Has(sample.Time(s.Time))
-				if !isDue || has[identity{s.Source, math.Float64bits(float64(s.Value))}] {
-					continue
-				}
-				if !slices.ContainsFunc(a.byStamp(sensor)[sample.Time(s.Source)], func(x *reading) bool { return !x.wandered.Empty() }) {
-					a.failIn(next, "promise 4, erased", "lacks in revision %d the %v of %s, which the one before had", next.Alert.Revision, s.Stream, a.when(sample.Time(s.Time)))
+		}
+		if d.reading != nil {
+			d.timing, _ = rec.timingOf(&got)
+			all = append(all, d)
+		} else if got.Quality&api.Restated == 0 {
+			a.failIn(rec, "promise 6, not sent", "has %v = %v at %s, and no such sample was sent", s, float64(got.Value), a.when(d.then))
+		}
+	}
+	return all
+}
+
+func (a *audit) twinsIn(rec *record, s *sensor) map[twin]bool {
+	has := map[twin]bool{}
+	for _, d := range a.datedIn(rec, s) {
+		has[d.twin()] = true
+	}
+	return has
+}
+
+// overlapsIn returns where a revision itself has two runs of a sensor's samples. One may since have moved.
+func (a *audit) overlapsIn(rec *record, s *sensor) sample.Spans {
+	all, then := a.datedIn(rec, s), sensor{gateway: s.gateway}
+	slices.SortStableFunc(all, func(a, b dated) int { return cmp.Compare(a.taken, b.taken) })
+	for _, d := range all {
+		x := *d.reading
+		x.at = d.then
+		then.insert(&x)
+	}
+	return then.overlaps
+}
+
+// checkEarlierTimes wants a mark on each wrong time in a revision that another has replaced (promise 6).
+func (a *audit) checkEarlierTimes(rec *record) {
+	for _, s := range a.sensorsOf(rec.Raw...) {
+		if !s.gateway.isDatedByFarm() {
+			continue
+		}
+		for _, d := range a.datedIn(rec, s) {
+			if d.needsAMark(d.then) && !records.Timing(d.timing).IsDoubtful() {
+				a.failIn(rec, "promise 6, unmarked earlier", "calls %s a sample at %s: %s", d.timing, a.when(d.then), a.tell(d.reading))
+				return
+			}
+		}
+	}
+}
+
+// checkNothingGoes lets a sample go only if the next revision is not of its time, or not of the time to which it has moved for good.
+func (a *audit) checkNothingGoes(rec, next *record) {
+	for _, part := range next.Raw {
+		span := spanOf(part.Span)
+		for _, s := range a.sensorsOf(part) {
+			has := a.twinsIn(next, s)
+			for _, d := range a.datedIn(rec, s) {
+				if span.Has(d.then) && span.Has(d.at) && !has[d.twin()] {
+					a.failIn(next, "promise 4, erased", "lacks what the one before had at %s: %s", a.when(d.then), a.tell(d.reading))
 					return
 				}
 			}

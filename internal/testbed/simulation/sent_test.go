@@ -29,8 +29,7 @@ type sensor struct {
 	gateway  *gateway
 	readings []*reading // By farm time, and then in the order taken.
 	// overlaps is where a clock that stepped back, or a new start, gave it two runs of samples over the same times.
-	// onceOverlapped also has where they lay before the farm moved them.
-	overlaps, onceOverlapped sample.Spans
+	overlaps sample.Spans
 	// restatements are those that a batch gateway has sent of a report-on-change value, and held is the last, or the last change.
 	restatements []*reading
 	held         *reading
@@ -52,9 +51,8 @@ type reading struct {
 	taken, stamp sample.Time
 	// at is its farm time, as of the last audit. It may be served up to late after that, to keep it apart from another.
 	at, late sample.Time
-	// wandered holds the other times that the farm may have given it before, and marked says that the farm doubts this one.
-	wandered sample.Span
-	marked   bool
+	// marked says that the farm doubts that time.
+	marked bool
 	// It reached the farm no sooner than sent, and no later than acked. Zero is not yet.
 	sent, acked sample.Time
 	// abandoned is when its gateway forgot it, or was refused, with no acknowledgement.
@@ -109,7 +107,6 @@ func (s *sensor) insert(x *reading) {
 	if old := s.restatedThrough[x.boot-1]; x.at < old {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - milli, To: old + milli})
 	}
-	s.onceOverlapped = s.onceOverlapped.Union(s.overlaps)
 	if hasItsTime {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
 	}
@@ -176,7 +173,7 @@ func (l *sentLog) note(readings []*reading, change func(*reading)) {
 // add notes readings whose farm time is their stamp plus an offset, until an audit finds that the farm has given them another.
 func (l *sentLog) add(readings []*reading, offset sample.Time) {
 	l.note(readings, func(x *reading) {
-		x.at, x.wandered = x.stamp+offset, x.sensor.gateway.mayBeDated(x)
+		x.at = x.stamp + offset
 		if x.isFromFastClock() {
 			x.at = x.taken
 		}
@@ -208,13 +205,12 @@ func (l *sentLog) noteFlushed(g *gateway, taken, through sample.Time) (restated 
 	return restated
 }
 
-// steppedOver reports whether some clock has stepped back into an alert's window, or an offset has. Nothing could have shown that
-// those samples were to come, and the revision that adds them declares the step, as a partial record.
+// steppedOver reports whether some sensor has two runs of samples in an alert's window.
 func (l *sentLog) steppedOver(alert api.Alert) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.sensors {
-		if s.onceOverlapped.Meets(window(alert)) {
+		if s.overlaps.Meets(window(alert)) {
 			return true
 		}
 	}

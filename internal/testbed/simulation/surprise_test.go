@@ -31,7 +31,7 @@ func (s *sensor) isUnforeseen(x *reading, span sample.Span) bool {
 	if s.kind.OnChange && s.gateway.protocol != batch {
 		return x.acked == 0 || x.acked > first+timely
 	}
-	return s.onceOverlapped.Meets(instant(first)) && (s.kind.OnChange || x.latest() > span.From)
+	return s.overlaps.Meets(instant(x.at)) && (s.kind.OnChange || x.latest() > span.From)
 }
 
 // alertWasSurprised reports whether an alert's input had such a sample by its time. An earlier one may begin its episode.
@@ -44,19 +44,64 @@ func (a *audit) alertWasSurprised(alert api.Alert) bool {
 	})
 }
 
-// recordWasSurprised reports whether one of a record's streams had such a sample.
-func (a *audit) recordWasSurprised(p *api.Picture) bool {
-	for _, part := range p.Raw {
-		if slices.ContainsFunc(a.sensorsOf(part), func(s *sensor) bool { return s.wasSurprised(spanOf(part.Span), p.Alert) || s.wasUnverifiedIn(p) }) {
-			return true
+// checkWasSurprised wants such a sample behind the revision of a complete record, and that record to have lacked no other.
+func (a *audit) checkWasSurprised(rec *record) {
+	isSurprised := false
+	for _, part := range rec.Raw {
+		span := spanOf(part.Span)
+		for _, s := range a.sensorsOf(part) {
+			if a.wasFoundFast(rec, s) {
+				isSurprised = true
+				continue
+			}
+			isSurprised = isSurprised || s.wasSurprised(span, rec.Alert) || s.steppedInto(span, sample.Time(rec.Alert.Saved))
+			has := a.twinsIn(rec, s)
+			for _, x := range s.in(span) {
+				if x.kept() && x.within(span) && !has[x.twin()] && !s.isUnforeseen(x, span) {
+					a.failIn(rec, "promise 4, unlisted", "neither had nor listed %s", a.tell(x))
+					break
+				}
+			}
 		}
 	}
-	return false
+	if !isSurprised {
+		a.failIn(rec, "promise 4, revised", "has a later revision")
+	}
 }
 
-// wasUnverifiedIn reports whether a record said that it might have misdated a fast clock's backlog. That may then move.
-func (s *sensor) wasUnverifiedIn(p *api.Picture) bool {
-	return slices.ContainsFunc(p.Timings, func(t api.Timing) bool {
-		return t.Timing == api.Unverified && t.Covers(s.Stream) && s.misdated().Meets(spanOf(t.Span))
+// steppedInto reports whether a field sample was stamped in a span by a clock that had stepped back, and came too late for a revision.
+func (s *sensor) steppedInto(span sample.Span, saved sample.Time) bool {
+	return s.gateway.isDatedByFarm() && slices.ContainsFunc(s.readings, func(x *reading) bool {
+		return span.Has(x.stamp) && x.at > span.To && x.acked > saved-wordTakes
 	})
+}
+
+// wasFoundFast reports whether a revision has a sample that it calls unverified, and that has since moved
+// because its clock was fast. No sample may have shown that before the revision was saved.
+func (a *audit) wasFoundFast(rec *record, s *sensor) bool {
+	return slices.ContainsFunc(a.datedIn(rec, s), func(d dated) bool {
+		return d.timing == api.Unverified && d.then > d.latest() && d.isFromFastClock() && !d.wasShownFast(sample.Time(rec.Alert.Saved)-wordTakes)
+	})
+}
+
+// wordTakes is how long a sample may take from its acknowledgement to a revision at headquarters.
+const wordTakes = 3 * second
+
+// checkStaysComplete lets a record that was shown complete turn partial only with a new window,
+// or to declare a second run of one of its own streams.
+func (a *audit) checkStaysComplete(rec *record) {
+	a.feeds.mu.Lock()
+	defer a.feeds.mu.Unlock()
+	if h := a.feeds.alerts[rec.Alert.ID]; h == nil || h.completeAt != rec.Alert.Time {
+		return
+	}
+	for _, m := range rec.Missing {
+		if s := a.sent.sensors[m.Stream]; s != nil && declaresStep(m, s.overlaps) {
+			return
+		}
+	}
+	if len(rec.Missing) > 0 {
+		m := rec.Missing[0]
+		a.failIn(rec, "promise 4, revised", "was shown complete, and lacks %v from %s as %s", m.Stream, a.relative(spanOf(m.Span)), m.Reason)
+	}
 }

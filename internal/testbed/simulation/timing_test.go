@@ -140,7 +140,6 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 		due = max(due, change.To+second)
 	}
 	for _, s := range a.inputs(rule, alert.Key) {
-		due = max(due, s.gateway.provesStepBack(at))
 		if misdated := s.misdated(); misdated.Meets(instant(at)) { // Only the end of its backlog shows its time.
 			due = max(due, misdated[len(misdated)-1].To)
 		}
@@ -164,23 +163,6 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	}
 }
 
-// provesStepBack returns when a field clock has been live for long enough, after its last step back before a time, to have its samples moved.
-func (g *gateway) provesStepBack(before sample.Time) (proved sample.Time) {
-	const live = 15 * second // As docs/gateways.md has it.
-	for _, e := range g.events {
-		if e.Type != sim.Clock || e.At > before+nearEnough || g.ahead(e.At) >= g.ahead(e.At-1) || !g.isDatedByFarm() {
-			continue
-		}
-		proved = max(e.At, g.run.origin-setUp) + live + 2*g.every
-		for _, away := range g.during(sim.Outage, sim.Reboot, sim.Silence, sim.Gap) {
-			if away.From < proved {
-				proved = max(proved, away.To+live+2*g.every)
-			}
-		}
-	}
-	return proved
-}
-
 // findingAnEdge is how long a farm may take a stopped source for one that is looking for another edge.
 const findingAnEdge = 8 * second
 
@@ -194,12 +176,12 @@ func (a *audit) outlastsItsSource(rule *oracle.Rule, alert api.Alert) bool {
 // replay is how much longer docs/promises.md gives an alert whose input came out of turn.
 const replay = 3 * second
 
-// hadBacklog reports whether a gateway of an alert's input had been away, or had a wrong clock, in the time that its rule may look back over.
+// hadBacklog reports whether a gateway of an alert's input had been away in the time that its rule may look back over.
 func (a *audit) hadBacklog(rule *oracle.Rule, alert api.Alert) bool {
 	at := sample.Time(alert.Time)
 	read := sample.Span{From: at - rule.WarmUp(), To: at + 3*second}
 	return slices.ContainsFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
-		return s.gateway.isDatedByFarm() || s.gateway.during(sim.Outage, sim.Reboot).Meets(read)
+		return s.gateway.during(sim.Outage, sim.Reboot).Meets(read)
 	})
 }
 

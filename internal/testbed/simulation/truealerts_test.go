@@ -20,9 +20,8 @@ type clockErrors struct {
 	// settleable says that some were heard live, and yet lie over others or absurdly far back.
 	settleable bool
 	doubtful   bool // Some came late, or from a wrong clock, or with no time.
+	needAMark  bool
 }
-
-func (e clockErrors) areSmall() bool { return max(-e.least, e.most) <= nearEnough }
 
 // mayChangeAlerts reports whether the samples are out of step with each other, in a way that no farm could mend.
 func (e clockErrors) mayChangeAlerts() bool { return e.most-e.least > milli && !e.settleable }
@@ -47,6 +46,7 @@ func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly
 				continue
 			}
 			e.least, e.most = min(e.least, x.at-x.taken), max(e.most, x.at-x.taken)
+			e.needAMark = e.needAMark || x.needsAMark(x.at)
 			isAbsurd := x.taken-x.at > longestDelay || x.taken-x.at > 2*nearEnough && s.overlaps.Meets(instant(x.at))
 			e.settleable = e.settleable || isAbsurd && s.staysLiveAfter(x)
 		}
@@ -90,7 +90,7 @@ func (a *audit) checkTrueAlerts(farm, id int, got []api.Alert) {
 		at := sample.Time(x.Time)
 		isTrue := slices.ContainsFunc(want, func(e expectation) bool { return e.Key == x.Key && distance(e.Time, at) <= nearEnough })
 		errors := a.errorsIn(o.Rule, x.Key, sample.Span{From: at - o.Leeway(severityOf(x)), To: at}, false)
-		if !isTrue && x.Timing == "" && !errors.areSmall() {
+		if !isTrue && x.Timing == "" && errors.needAMark {
 			a.fail("promise 8, unmarked: the true times don't give %s, and it doesn't say that its samples' times are in doubt", a.describe(x))
 		}
 	}
@@ -103,10 +103,32 @@ func (a *audit) checkIsRaised(o *offline, id int, e expectation, got []api.Alert
 	isRaised := slices.ContainsFunc(got, func(x api.Alert) bool {
 		return x.Key == e.Key && sample.Time(x.Time) <= due.To && (x.Active || sample.Time(x.Cleared) > due.From)
 	})
-	// Samples that seem to be from before a rule was added, or from after the horizon, raise nothing.
-	isDue := a.isJudged(o.farm, id, e.Time) && due.To < a.horizon && (errors.settleable || a.isJudged(o.farm, id, due.From-o.Leeway(e.Severity)))
+	isPredated := a.isPredated(o.farm, id, e.Key, sample.Span{From: due.From - o.Leeway(e.Severity), To: due.To})
+	isDue := a.isJudged(o.farm, id, e.Time) && due.To < a.horizon && (errors.settleable || !isPredated)
 	if isDue && !errors.mayChangeAlerts() && !isRaised {
 		a.fail("promise 8, missed: by true times, rule %d has a %v on farm %d turbine %d sensor %d at %s. Its samples are dated %v to %v s off",
 			id, e.Severity, o.farm, e.Key.Turbine, e.Key.Sensor, a.when(e.Time), errors.least.Seconds(), errors.most.Seconds())
+	}
+}
+
+// isPredated reports whether a rule says that it has left out samples of a key and span, since they are dated before it.
+func (a *audit) isPredated(farm, rule int, key api.Key, span sample.Span) bool {
+	p := a.predated[[2]int{farm, rule}]
+	return p != nil && (key.Turbine == 0 || slices.Contains(p.Turbines, key.Turbine)) && !spanOf(p.Span).Clip(span).Empty()
+}
+
+// checkPredated wants each turbine that a rule lists for that to have had a field sample of that time come late.
+func (a *audit) checkPredated(farm int, p *api.Predated) {
+	isLate := func(x *reading) bool {
+		return min(x.stamp, x.at) <= sample.Time(p.Through) && x.sent != 0 && (x.acked == 0 || x.acked > min(x.stamp, x.at)+clockTolerance)
+	}
+	late := map[int]bool{}
+	for _, g := range a.sent.gateways {
+		for _, s := range slices.Concat(g.kinds...) {
+			late[g.turbine] = late[g.turbine] || g.farm == farm && g.protocol != batch && slices.ContainsFunc(s.readings, isLate)
+		}
+	}
+	if i := slices.IndexFunc(p.Turbines, func(turbine int) bool { return !late[turbine] }); i >= 0 {
+		a.fail("promise 8, unjudged: farm %d lists turbine %d as predated from %s, and its samples came in time", farm, p.Turbines[i], a.relative(spanOf(p.Span)))
 	}
 }

@@ -31,17 +31,6 @@ func (g *gateway) isDatedByFarm() bool {
 	return g.protocol != batch && !g.untimed && g.hasWrongClock()
 }
 
-// mayBeDated returns the times that the farm may give a sample until it knows better: by any error that its clock has had.
-func (g *gateway) mayBeDated(x *reading) (span sample.Span) {
-	for _, e := range g.events {
-		if e.Type == sim.Clock && e.At <= x.taken+beat && g.isDatedByFarm() {
-			corrected := x.stamp - g.ahead(e.At)
-			span = span.Hull(instant(x.stamp)).Hull(sample.Span{From: corrected - nearEnough, To: corrected + nearEnough})
-		}
-	}
-	return span
-}
-
 // readDates returns all that the farms' logs have of the sensors that they must date.
 func (r *run) readDates() map[*sensor]series.Stretch {
 	dates := map[*sensor]series.Stretch{}
@@ -116,24 +105,50 @@ func (a *audit) dateReadings(s *sensor, stretch *series.Stretch) map[*reading]bo
 func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 	const fromTheFuture = 5 * second // As far as docs/ingest.md lets farm time be ahead.
 	switch {
-	case distance(at, x.taken) <= nearEnough, at == x.stamp && x.passesForRight():
+	case !x.needsAMark(at):
 		return ""
 	case !marked:
 		return "unmarked: it is dated over 2 s from its true time"
-	case x.sensor.hasOnlyChanges() && at < x.taken && max(x.sent, x.acked)-x.stamp > clockTolerance:
+	case x.sensor.hasOnlyChanges() && max(x.sent, x.acked)-x.stamp > clockTolerance && x.hasAFormerOffset(at):
 		return "" // A clock that was put right gives the same late change as one that is still fast, behind a longer delay.
 	case at < min(x.stamp, x.taken) || x.acked != 0 && at > x.acked+fromTheFuture:
 		return "shifted: it is moved away from its true time"
-	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second:
+	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second && !x.fitsAnotherClock():
 		return "misdated: others prove its clock faster"
 	}
 	return ""
 }
 
-// passesForRight reports whether a change was held up for just as long as its clock is fast, on a gateway
-// with no periodic samples. That is the input of a right clock that is heard in time, which may have no mark.
+// needsAMark reports whether a record or alert must say that a time for it may be wrong.
+func (x *reading) needsAMark(at sample.Time) bool {
+	return distance(at, x.taken) > nearEnough && (at != x.stamp || !x.passesForRight())
+}
+
+// passesForRight reports whether a change was sent at its own stamp, by a gateway with no periodic samples whose
+// clock nothing had shown to be fast. That is the input of a right clock that is heard in time.
 func (x *reading) passesForRight() bool {
-	return x.sensor.hasOnlyChanges() && x.sent-clockTolerance <= x.stamp && x.stamp <= max(x.sent, x.acked)+clockTolerance
+	return x.sensor.hasOnlyChanges() && distance(x.sent, x.stamp) <= clockTolerance && !x.wasShownFast(x.sent)
+}
+
+// wasShownFast reports whether, by some time, the farm had acknowledged a sample of its clock well before that one's stamp.
+func (x *reading) wasShownFast(by sample.Time) bool {
+	return slices.ContainsFunc(x.sensor.readings, func(y *reading) bool {
+		return y.stamp-y.taken == x.stamp-x.taken && y.acked != 0 && y.acked <= by && y.stamp > y.acked+clockTolerance
+	})
+}
+
+// fitsAnotherClock reports whether its stamp was also shown on the other side of a step back.
+func (x *reading) fitsAnotherClock() bool {
+	return slices.ContainsFunc(x.sensor.readings, func(y *reading) bool {
+		return y.stamp-y.taken != x.stamp-x.taken && distance(y.stamp, x.stamp) <= beat
+	})
+}
+
+// hasAFormerOffset reports whether a time is before its stamp by no more than its clock had once been fast.
+func (x *reading) hasAFormerOffset(at sample.Time) bool {
+	return at < x.taken && slices.ContainsFunc(x.sensor.readings, func(y *reading) bool {
+		return y.taken < x.taken && y.isFromFastClock() && x.stamp-at <= y.stamp-y.taken
+	})
 }
 
 // hasOnlyChanges reports whether its gateway sends no periodic samples.
@@ -141,10 +156,12 @@ func (s *sensor) hasOnlyChanges() bool { return s.kind.OnChange && len(s.gateway
 
 // leastLateness is the shortest time that a sample from a reading's clock took to be acknowledged, of those that came before it
 // or just after it. By that much, nothing proves the clock fast: a delay that shrinks later looks like a clock that drifts.
+// With no periodic samples, a later change proves nothing of an earlier one, since the clock may have stepped between them.
 func (s *sensor) leastLateness(of *reading) sample.Time {
 	least := never
 	for _, x := range s.readings {
-		if x.stamp-x.taken == of.stamp-of.taken && x.acked != 0 && x.acked <= of.sent+second {
+		bearsOnIt := !s.hasOnlyChanges() || x.taken <= of.taken
+		if bearsOnIt && x.stamp-x.taken == of.stamp-of.taken && x.acked != 0 && x.acked <= of.sent+second {
 			least = min(least, x.acked-x.taken)
 		}
 	}
@@ -155,9 +172,10 @@ func (s *sensor) leastLateness(of *reading) sample.Time {
 func (s *sensor) refile(dated map[*reading]bool) {
 	all := slices.SortedStableFunc(slices.Values(s.readings), func(a, b *reading) int { return cmp.Or(cmp.Compare(a.taken, b.taken), cmp.Compare(a.seq, b.seq)) })
 	offsets := map[sample.Time]sample.Time{} // By the clock's error.
+	twins := map[twin]sample.Time{}
 	for _, x := range slices.Backward(all) {
 		if dated[x] {
-			offsets[x.stamp-x.taken] = x.at - x.stamp
+			offsets[x.stamp-x.taken], twins[x.twin()] = x.at-x.stamp, x.at
 		}
 	}
 	s.readings, s.overlaps = nil, nil
@@ -166,6 +184,9 @@ func (s *sensor) refile(dated map[*reading]bool) {
 			x.at = x.stamp + offset
 		}
 		offsets[x.stamp-x.taken] = x.at - x.stamp
+		if at, ok := twins[x.twin()]; ok && !dated[x] && distance(at, x.at) < milli { // It is just like a resend, so it counts once.
+			x.at = at
+		}
 		s.insert(x)
 	}
 }
@@ -189,7 +210,7 @@ func (a *audit) checkTiming(rec *record, s *api.Sample, x *reading) {
 	isPrompt := g.protocol == batch || x.acked != 0 && x.acked <= x.taken+clockTolerance
 	hasRightClock := !g.untimed && !g.hasWrongClock()
 	switch {
-	case distance(sample.Time(s.Time), x.taken) > nearEnough && !marked && !x.passesForRight(), g.untimed != (word == api.Arrival),
+	case x.needsAMark(sample.Time(s.Time)) && !marked, g.untimed != (word == api.Arrival),
 		word == api.AsSent && distance(sample.Time(s.Offset), 0) >= milli, word == api.NotRecorded:
 		a.failIn(rec, "promise 6, unmarked", "calls %s a sample at %s: %s", word, a.when(sample.Time(s.Time)), a.tell(x))
 	case marked && hasRightClock && isPrompt && depth > second: // docs/api.md lets a span be a second wider.

@@ -46,12 +46,22 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
-	case records.FarmRestarted: // A power cut may take the last second with it.
-		return slices.ContainsFunc(a.faults, func(f fault) bool {
-			return f.farm == g.farm && a.origin+f.at <= span.To+second && a.origin+f.at+f.length >= since
-		})
+	case records.FarmRestarted:
+		return since <= span.From && a.mayHaveStopped(g.farm).Meets(instant(since))
 	}
 	return false
+}
+
+// mayHaveStopped returns the times that a farm may take for the start of a stop of all its edges. It knows only what they last wrote.
+// So each span begins that long before the quorum went.
+func (a *audit) mayHaveStopped(farm int) (spans sample.Spans) {
+	stops := a.allAway(farm)
+	for _, still := range stops.Union(a.mayLackQuorum(farm)) {
+		if stops.Meets(still) {
+			spans = spans.Add(sample.Span{From: still.From - a.unwritten(farm), To: still.To})
+		}
+	}
+	return spans
 }
 
 // hadPaused reports whether the farm lacked the gateway's periodic samples of just after one time, at another. An edge may see only one in each second.
