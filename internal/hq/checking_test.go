@@ -35,3 +35,21 @@ func TestASnapshotByHandOfASavedTimeWaitsForItsFarmsWord(t *testing.T) {
 		f.awaitVerdict(asked, records.Complete, 1, time.Second)
 	})
 }
+
+// A move's pieces cross one by one. A revision between two of them would lack the samples that had left one and not yet come in the other.
+func TestACompleteRecordIsRevisedOnlyOnceAllLateSamplesHaveCrossed(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(oilRule), 60*sample.Second)
+		f.ship(1, r.pieces(scope, 1, always)...)
+		f.awaitVerdict(scope, records.Complete, 1, promptly)
+		changed, _ := r.causes(scope, scope.Window.To-sample.Second)
+		scope.Alert.Checking, scope.Alert.Rev = true, scope.Alert.Rev+1
+		f.raise(scope)
+		f.ship(2, changed)
+		f.stays(scope, 1)
+		scope.Alert.Checking, scope.Alert.Rev = false, scope.Alert.Rev+1
+		f.raise(scope)
+		f.awaitVerdict(scope, records.Complete, 2, promptly)
+	})
+}

@@ -66,7 +66,7 @@ func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
 // unless it has been moved to its right time. So it keeps all kinds where that may be so.
 func (a *applier) noteChanges(snapshot string, again cut.Want) {
 	kinds := a.Catalog().Kinds
-	if mayBeMoved := again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0; !mayBeMoved {
+	if !a.mayBeMoved(again) {
 		again.Kinds = slices.DeleteFunc(slices.Clone(again.Kinds), func(kind sample.KindID) bool { return int(kind) < len(kinds) && !kinds[kind].OnChange })
 	}
 	if len(again.Kinds) == 0 {
@@ -78,7 +78,12 @@ func (a *applier) noteChanges(snapshot string, again cut.Want) {
 	a.lateChanges[snapshot] = append(a.lateChanges[snapshot], again)
 }
 
+func (a *applier) mayBeMoved(again cut.Want) bool {
+	return again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0
+}
+
 // outdateUnfinished holds back the records that may lack this command's late changes, and are not yet complete.
+// A move leaves a complete one unfinished too, until all of it has crossed.
 func (a *applier) outdateUnfinished() {
 	if len(a.lateChanges) == 0 {
 		return
@@ -86,7 +91,7 @@ func (a *applier) outdateUnfinished() {
 	for _, id := range a.Order {
 		alert := a.Alerts[id]
 		wants := a.lateChanges[alert.Snapshot]
-		if len(wants) == 0 || alert.State == records.Complete || alert.ByHand != nil {
+		if len(wants) == 0 || alert.ByHand != nil || alert.State == records.Complete && !slices.ContainsFunc(wants, a.mayBeMoved) {
 			continue
 		}
 		parts := a.Outdated[id].Parts

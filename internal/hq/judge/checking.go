@@ -14,10 +14,10 @@ const heldFor = 2 * sample.Minute
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 
 // awaitLateSamples keeps a record from being final while its farm has late samples to send, or has yet to say.
-// One that is complete already gets its next revision when they come.
+// One that is complete already waits too, since a revision with only some of them could lack samples that are being moved.
 func (job *job) awaitLateSamples(now sample.Time) {
 	row := job.row.Value
-	if mayOwe := row.Alert.Checking || row.Undelivered; !mayOwe || job.standing > lost || row.Latest().State == records.Complete {
+	if mayOwe := row.Alert.Checking || row.Undelivered; !mayOwe || job.standing > lost {
 		job.heldSince = 0
 		return
 	}
