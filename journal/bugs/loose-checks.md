@@ -23,6 +23,9 @@
 **A fault that they hid.** In 71200711 a clock stepped back in a blackout. Its backlog was logged before its channel had a feed, so no watch saw it. An alert on the wrong times was confirmed, and then withdrawn.
 A feed's start now gives the last entry to the watch, if that came late. `TestAFeedThatBeginsAfterAStepBackIsInDoubt` fails without that. A story of the same showed it in only 1 run of 12, and was not kept.
 
+**Another.** A complete record got a revision for each piece of a move, up to six in 6 ms. One was complete with two offsets in a stream, and lacked the 1.3 s at their seam.
+A move now marks complete alerts as `Checking` too, and HQ waits for that. `TestACompleteRecordIsRevisedOnlyOnceAllLateSamplesHaveCrossed` and `TestBacklogStallsForMinutesAfterAJump` fail without it.
+
 **Checks that asked for more than is promised.**
 
 - A value is unsure from before a blackout, since a farm knows only its last write. The margin was one second around any fault, even of the link. Now all edges must have stopped, and the bound is a ledger's beat and its syncs.
