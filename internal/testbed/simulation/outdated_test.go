@@ -24,7 +24,7 @@ func lateChangeAt15() *script {
 func hasTheChangeWhenComplete(rule int) func(*run) {
 	return func(r *run) {
 		isChange := func(x api.Sample) bool {
-			return x.Stream.Kind == len(r.whole.Kinds)-1 && x.Value == 0 && sample.Time(x.Time) == r.origin+15*second
+			return x.Stream.Farm == 1 && x.Stream.Kind == len(r.whole.Kinds)-1 && x.Value == 0 && sample.Time(x.Time) == r.origin+15*second
 		}
 		r.at(130*second, func() {
 			alerts := slices.DeleteFunc(r.list(r.groups[0]), func(a api.Alert) bool { return a.Rule != rule })
