@@ -19,7 +19,8 @@ HQ makes no such record final, nor that of a request which its farm has yet to c
 
 The first version took a gap that HQ had once acknowledged for an answer, while the piece that filled it was still on its way. The uplink's test found that.
 
-**Left,** from reading. A picture's share of another farm can still count as whole before that farm's late change has crossed. Only an alert's own farm can mark it, so the other would have to answer the cut that HQ relays.
+**Left.** A picture's share of another farm can still count as whole before that farm's late change has crossed. Only an alert's own farm can mark it, so the other would have to answer the cut that HQ relays, once the uplink has had its late spans acknowledged.
+HQ would keep that cut until then, where `dropSettled` now drops it unsent, and hold the record as it does for `Checking`. Farms of 0.3.0 give no such answer. `TestKnownAnotherFarmsShareHasItsLateChanges` is an expected failure.
 
 **Tests.** `TestAnAlertOfABacklogHasTheBacklogsOtherChanges`, `TestAFilledGapDoesNotCompleteARecordBeforeItsLateChanges`, `TestAnAlertIsOutdatedUntilItsLateSamplesAreSaved` and `TestARecordIsPartialAtItsDeadlineIfItsFarmStillOwesLateSamples`.
 By hand: `TestASnapshotByHandWaitsForLateSamplesThatAnotherCutOwes` and `TestASnapshotByHandOfASavedTimeWaitsForItsFarmsWord`.
