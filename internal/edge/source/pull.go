@@ -55,6 +55,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 	if primary == "" {
 		return records.Piece{}, records.Mark{}, ErrNotYet
 	}
+	unreadBefore := s.Backlogs.Unread().From(g)
 	reply, err := pullReply{}, ErrNotYet
 	if !dates.IsOwn {
 		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits})
@@ -65,7 +66,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 		return reply.Piece, reply.Mark, nil
 	}
 	if err == nil {
-		s.blameFarm(&reply.Piece)
+		blameFarm(&reply.Piece, min(unreadBefore, s.Backlogs.Unread().From(g)))
 		s.annotate(&reply.Piece)
 		s.noteCounts(&reply.Piece)
 	}

@@ -2,12 +2,14 @@ package source_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // A gateway's write ends after any line, so the farm has read further of some sensors than of others.
@@ -50,6 +52,24 @@ func TestAPieceEndsShortOfWhereTheFarmHasStoppedReading(t *testing.T) {
 		piece, _, err := f.stages["c"].Pull(f.t.Context(), g, f.span(41, 70), edition)
 		if filled := piece.Filled(); err != nil || !filled.Covers(f.span(41, 55)) || filled.Meets(sample.Span{From: f.at(60) - 1, To: f.at(70)}) {
 			t.Errorf("it claims to have all of %v, though a sample at %v is unread: %+v (%v)", filled, f.at(60), piece.Gaps, err)
+		}
+	})
+}
+
+func TestAGapThatTheFarmReadsDuringItsPullIsNoSilence(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 40)
+		f.raise()
+		f.stream(40, 50)
+		f.runUntil(80)
+		f.holdBack(50)
+		f.world.Set("a", "c", memnet.Conditions{Delay: 300 * time.Millisecond})
+		time.AfterFunc(100*time.Millisecond, func() {
+			f.send(50, 80)
+			f.stages["b"].Backlogs.Tell(nil)
+		})
+		if piece := f.wantPiece(f.span(10, 70), 0, f.span(10, 50)); piece.Gaps[0].Reason != "not_arrived" {
+			t.Errorf("the gaps are %+v", piece.Gaps)
 		}
 	})
 }

@@ -82,12 +82,12 @@ func (s *Stages) notYetSent(g sample.Group, span sample.Span, edition uint64) pu
 	return pullReply{Piece: records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, Mark: records.Mark{By: s.Self, Edition: edition}}
 }
 
-// blameFarm takes back a piece's open silences where the farm has yet to read what the turbine's gateways are sending.
+// blameFarm takes back a piece's open silences after a time from which the farm had yet to read its gateway, at some moment of the pull.
 // An open gap is pulled again and again, so it is a silence once more if the farm catches up and it is still there.
-func (s *Stages) blameFarm(piece *records.Piece) {
+func blameFarm(piece *records.Piece, unreadFrom sample.Time) {
 	for i := range piece.Gaps {
 		gap := &piece.Gaps[i]
-		if gap.Open && gap.Reason == records.SourceSilent && gap.Span.To > s.Backlogs.Unread().From(piece.Group) {
+		if gap.Open && gap.Reason == records.SourceSilent && gap.Span.To > unreadFrom {
 			gap.Reason = notSent
 		}
 	}
