@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [value-3](value-3.md) | a first record is complete without a late change that another farm has yet to send | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
@@ -36,7 +37,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
-| [value-3](value-3.md) | the first record of a backlog's alert is complete without that backlog's other changes | Mended in part |
 | [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
 | [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
