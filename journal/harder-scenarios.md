@@ -24,7 +24,7 @@ So no figure said what a failure costs on a real farm, whether three edges are e
 
 ## Before any speed work, on a shared machine
 
-Single runs, two at a time on four cores of an AMD EPYC virtual machine, whose 32 cores had a load average of 55 to 180.
+Single runs, mostly two at a time on four cores of an AMD EPYC virtual machine, whose 32 cores had a load average of 55 to 180.
 None is at full size, so none is a result. Every record ended complete, and every violation was a late alert.
 
 | Run | Late alerts | Lone pictures' p99, s | Slowest picture, s | Edge cores | MiB an edge | Disk bytes a copy | Also |
@@ -34,6 +34,7 @@ None is at full size, so none is a result. Every record ended complete, and ever
 | The same on 0.3.0's engine | 1 | 8.9 | 11.3 | 0.75 | 279 | 23.3 | |
 | `three-edges --small` | 0 | 0.64 | 0.64 | 0.57 | 247 | 17.7 | Survivors use 14% |
 | `dense --small` | 0 | 0.63 | 0.79 | 0.62 | 245 | 11.4 | Survivors use 16% |
+| `dense --small --turbines 24 --seed 11` | 0 | 0.62 | 0.92 | 1.66 | 851 | 11.4 | |
 | `low-orbit --small` | 0 | 0.15 | 0.73 | 0.38 | 162 | 9.1 | |
 | `low-orbit --turbines 24 --seed 11` | 598 | 20.8 | 77.0 | 1.16 | 277 | 9.3 | Payload is 8% of the line |
 | `many-farms --small` | 0 | 0.39, of those that stayed | 18.2 | 0.33 | 81 | 54.3 | Last record 3.0 s after the return |

@@ -266,6 +266,9 @@ func samplesByFarm(cat *catalog.Catalog, parts []api.Part) map[int]float64 {
 	for _, p := range parts {
 		for _, turbine := range p.Turbines {
 			for _, kind := range p.Kinds {
+				if !cat.Has(cat.Farm(p.Farm).Turbine(turbine), sample.KindID(kind)) {
+					continue // It is another model's.
+				}
 				group := [3]int{p.Farm, turbine, kind}
 				spans[group] = spans[group].Add(sample.Span{From: sample.Time(p.After), To: sample.Time(p.Through)})
 			}

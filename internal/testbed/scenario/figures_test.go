@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/record"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
@@ -63,5 +64,18 @@ func TestOverlappingPartsCountOnce(t *testing.T) {
 	}
 	if got := samplesByFarm(cat, []api.Part{part(0, 60), part(30, 90)})[1]; got != 90*10*6 {
 		t.Errorf("%v samples, want 90 s of six sensors at 10 Hz", got)
+	}
+}
+
+func TestAPartCountsOnlyTheKindsThatATurbineHas(t *testing.T) {
+	cat := sim.Shape{Turbines: []int{1}, Sensors: sim.Dense}.Catalog()
+	part := api.Part{Farm: 1, Turbines: []int{1}, Span: api.Span{Through: api.Time(time.Second)}}
+	for id, kind := range cat.Kinds {
+		if kind.Name == "power" {
+			part.Kinds = append(part.Kinds, id)
+		}
+	}
+	if got := samplesByFarm(cat, []api.Part{part})[1]; got != 50 {
+		t.Errorf("%v samples, want a second of one sensor at 50 Hz", got)
 	}
 }
