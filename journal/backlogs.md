@@ -83,8 +83,26 @@ But most turbines took about 105 s to catch up, and the slowest about 160 s. An 
 
 The gate also made two faults of its own: [backlog-3](bugs/backlog-3.md) and [backlog-4](bugs/backlog-4.md).
 
+## A collapse, and where the time goes
+
+Two more full-size runs of seed 8802 gave each edge about 0.8 of a core, where live samples took 0.5. They are single runs, on a machine with two to four times more work than cores.
+
+| | Before | With QoS 0 read in time, [backlog-5](bugs/backlog-5.md)'s fixes, and longer rests between reviews |
+|---|---|---|
+| The median turbine caught up | Never. After 10 minutes the slowest was 588 s behind | In 280 s. The slowest was then 240 s behind |
+| Gateways gave up on an edge | About 9,700 times | 2 times, besides the outage |
+| Reviews' reading, and their arithmetic | 28%, 11% | 28%, 11% |
+| Carries, sifting | 5%, 4% | 2.5%, 1.7% |
+| Decoding | 6% | 11% |
+
+The collapse fed itself. A Sparkplug gateway whose write had blocked for 5 s left, and sent its whole backlog again, and repeats cost far more to sort than new samples.
+
+A busy task's rest now goes on for up to 15 s while late spans keep coming. In virtual time that halves its reviews, from 20 to 10. **The profiles show no gain from it**, and it was not run by itself.
+
 ## What is left
 
+- Reviews take 39% of a farm that is catching up, and the way in only 15%. Each reads all that `series.Around` gives, however short its span, and each task of a group reads that again. To read a lane's past once for all its tasks is the next step.
+- Snapshots' work rests for as long as any turbine is behind, so a few fast ones delay every record.
 - A backlog that fills a hole is judged by reviews, each of which reads its own warm-up. That span costs about 1.6 times a live one, and so do the first seconds of an overload, before frontiers wait.
   With all of 28 turbines cut off for 25 s at about half load, 0.3.0 caught up in 35 s. Before the last change in that table, this took 49 s.
 - Groups that a rule of silence or one across turbines reads still go on by the clock. A farm with `silent` on every sensor pays that price for all of a backlog, and a turn that is slow to come can pass for silence.

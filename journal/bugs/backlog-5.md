@@ -5,7 +5,18 @@
 **It showed** in 4 of 201 alerts. Revision 1 lacked 20 or 40 ms of one fast sensor, as `source_silent`, though the gateway had sent that. Every record ended complete.
 The same run had 96 late alerts, and sent 45 MB where one copy of its snapshots needs 37.
 
-**Cause.** Not known. The guess is that a piece ends just past what had been read, and that headquarters writes a revision before the later edition of that seam has come.
-Snapshots' work now rests while the farm is behind, which would make that likelier. Whether 0.3.0 does the same was not tried.
+A second run, with about one core for each edge, never caught up. Its archive showed the causes.
 
-**State.** Open.
+| Cause | Seen | Fix | Test |
+|---|---|---|---|
+| Where the farm has stopped reading, some sensors are a sample short. A piece gave that **seam** as their silence, which headquarters takes for final | 826 such pieces | A piece ends 2 s short of there | `TestAPieceEndsShortOfWhereTheFarmHasStoppedReading` |
+| A seam's late samples are checked before they are sent, so the gap beside it was filled a round trip sooner. The record then waited for nothing | In the code | That gap waits for its seam | `TestAGapIsFilledOnlyAfterTheSeamBeforeIt` |
+| A gap's reason went by how far the farm had read when its pull ended | 1 of 9,863 pieces, in the run below | It goes by the pull's start too | `TestAGapThatTheFarmReadsDuringItsPullIsNoSilence` |
+| Each sliver that the ledger listed had the rest of its window told again as `not_arrived`, and crossed by itself | 32,000 empty pieces, and 5,000 of under a second | Such a gap is left to its retry, and slivers go together | `TestABacklogThatIsListedInSliversCrossesInFewPieces`: 26 pieces, from 1,906 |
+
+The guess that samples crossed twice was nearly wrong: that was 0.15 MB of 11.
+
+With all but the third fix, 24 turbines on five overloaded cores broke promise 4 nowhere. They had 142 late alerts, and sent 28.37 MB where 28.15 are allowed. Of that, 0.025 MB was samples again, and 3,200 pieces were empty.
+A full-size run was not checked to its end.
+
+**Left.** The lateness, which [backlogs](../backlogs.md#what-is-left) has, and that 0.8% of the link. A new connection to headquarters knows of no earlier seam. And a gap waits only 30 s for the ledger to list its seam.
