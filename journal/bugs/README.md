@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
 | [value-3](value-3.md) | a first record is complete without a late change that another farm has yet to send | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
