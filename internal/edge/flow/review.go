@@ -19,7 +19,7 @@ const (
 	// Late spans that keep coming then share reviews, the more so the busier the edge is.
 	restFactor                = 4
 	shortestRest, longestRest = 100 * sample.Millisecond, 2 * sample.Second
-	// A review reads a minute or more around its span, however short that is. So a rest goes on, up to longestSharedRest, while more keeps coming.
+	// A review reads its warm-up and some 20 s around its span, however short that is. So a rest goes on, up to longestSharedRest, while more keeps coming.
 	longestSharedRest = 15 * sample.Second
 	// closeEnough is how near the front a review must come to take its place.
 	closeEnough = sample.Second
