@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
@@ -63,7 +64,7 @@ func (s *Stages) takeWanted() {
 // marker, and the part that ends a window is followed by a closing one.
 func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 	// A blind feed goes by the last values that it has, which may be old. Its spans are read when they are pulled.
-	if len(c.wanted) == 0 || c.blind {
+	if len(c.wanted) == 0 || c.blind || c.mayCloseOverStrays(stretch) {
 		s.closeTape(c)
 		return
 	}
@@ -81,6 +82,11 @@ func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 			c.tape = 0
 		}
 	}
+}
+
+// mayCloseOverStrays reports whether a stretch has a hole that a piece would give as final, though other edges may have samples for it.
+func (c *channel) mayCloseOverStrays(stretch *series.Stretch) bool {
+	return !c.shape.OnChange && slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Some && c.elsewhere.Meets(h.Span) })
 }
 
 // open sends an opening marker on a new channel to the recorder, and returns that one's number.

@@ -40,3 +40,13 @@ func TestRecordIsCompleteThoughAClocksRunsOverlapALittle(t *testing.T) {
 		})
 	}
 }
+
+// The samples that raise the alert are logged before the blackout, too few to show their clock's step.
+func TestAlertBetweenAStepBackAndABlackout(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.befall(0, sim.Clock, 30*second, 0, -60)
+	s.add(fault{kind: blackout, at: 32 * second, length: 70 * second, farm: 1})
+	s.trip(rawLimit, 1, 1, 30*second+200*milli)
+	s.trip(rawLimit, 1, 1, 125*second)
+	play(t, s, lateAfterAStepBack, standing(2))
+}
