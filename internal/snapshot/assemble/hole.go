@@ -62,7 +62,7 @@ func wordsOf(g records.Gap) string {
 	case g.Doubted && g.Reason == records.SourceSilent:
 		return doubtWords
 	case g.Open && g.Reason == records.SourceSilent:
-		return "The farm has found nothing from the source so far. Its gateway may be silent or cut off, or the samples may still be on their way."
+		return "The farm has found nothing from the source so far. Its gateway may be silent or cut off, its clock may have stepped, or the samples may still be on their way."
 	}
 	return Words(g.Reason)
 }
