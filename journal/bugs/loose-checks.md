@@ -17,7 +17,7 @@
 | A withdrawal or revision beside an overlap that has gone | 1 | The engine is wrong | Wants a late sample that lies over another for good. One that is stamped in a saved window may also add a revision |
 | No contiguity where runs crowd | 1 | The checker's: a restart that takes no time is listed with an empty span | Wants it everywhere |
 | Samples that vanish, and false interim reasons, after any clock event | 2 | The engine is wrong, where the sample's last time is in the window too | Lets a sample go only if it has left the window for good. No source is blamed for a sample that the farm held |
-| Any reason for a switch within a leap | 3 | Two worlds: a slow clock that is put right, and a delay that ends in a silence | Allows only `source_silent`, where the offsets show no step |
+| Any reason for a switch within a leap | 3 | Two worlds: a slow clock that is put right, and a delay that ends in a silence. An open gap's words now allow for both | Allows only `source_silent`, where the offsets show no step |
 | An empty end beside a noted step | 3 | The checker's: nothing is missing, and the step is declared | Allows only as much as the clock leapt and the record notes |
 
 **A fault that they hid.** In 71200711 a clock stepped back in a blackout. Its backlog was logged before its channel had a feed, so no watch saw it. An alert on the wrong times was confirmed, and then withdrawn.
@@ -39,6 +39,6 @@ A move now marks complete alerts as `Checking` too, and HQ waits for that. `Test
 
 **Left.** An alert in the first backlog of a fast clock is timed from that backlog's end, since only that shows its time. A late change of a field switch excuses any number of revisions of a record, though none may lack another sample.
 
-**State.** Mended.
+**State.** Mended. [seed-71200254](seed-71200254.md) and [unmoved-1](unmoved-1.md) came to light, and are open.
 
 **Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.

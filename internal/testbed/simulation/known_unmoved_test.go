@@ -1,0 +1,20 @@
+//go:build known
+
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// This is expected to fail: see known/README.md. The clock steps back early in an outage of two minutes, which has a break of half a second.
+func TestKnownASecondRunInALongBacklogIsMarked(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.befall(0, sim.Outage, 12*second, 28*second, 0)
+	s.befall(0, sim.Clock, 20*second, 0, -20)
+	s.befall(0, sim.Outage, 40500*milli, 90*second, 0)
+	s.trip(rawLimit, 1, 1, 25*second)
+	play(t, s, nil, nil)
+}
