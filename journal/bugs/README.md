@@ -8,8 +8,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
 | [value-3](value-3.md) | a first record is complete without a late change that another farm has yet to send | Open |
+| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
-| [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [unmoved-1](unmoved-1.md) | a second run in a long backlog keeps its stamps, and some of it has no mark | Open |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Open |
@@ -30,7 +30,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
-| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
@@ -41,6 +40,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
+| [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Two worlds |
 | [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
 | [seed-71003208](seed-71003208.md) | a source stays silent in a record while its backlog waits for its dates | Mended |

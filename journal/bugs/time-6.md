@@ -2,16 +2,22 @@
 
 **Found by** sweeps of the seeds from 71,003,000 and 71,004,000 on. Besides [time-5](time-5.md), [seed-71004249](seed-71004249.md) and [clock-8](clock-8.md):
 
-| Seeds | What fails | Likely cause, not confirmed |
+| Seeds | What fails | Cause |
 |---|---|---|
-| 71004124 | An alert is missed. A clock steps back 60 s at a reboot, just before a blackout of 150 s | Part of the backlog keeps its stamps, over the earlier run |
-| 71004038 | A partial record's rolling mean is 103.62 where the samples kept give 103.57 | It has no revision after a step back of 5 s has moved its causes |
-| 71003327 | A complete record has no sample in the first step of its window, at a step back | The new offset is a millisecond too large, and nothing is lost |
+| 71004124 | An alert is missed. A clock steps back 60 s at a reboot, just before a blackout of 150 s | Mended. A watch that began after the restart took late samples for settled, and called for no look. Nor did it for a step during the blackout |
+| 71004038 | A partial record's rolling mean is 103.62 where the samples kept give 103.57 | No value was stale, as first guessed. The runs overlapped by 1.8 s and were not moved, and the checker counted twice a sample that is just like a resend. Both are mended |
+| 71003327 | A complete record has no sample in the first step of its window, at a step back | The new offset is a millisecond too large, and nothing is lost. The check was wrong |
+| 71200718 | A record is complete in the middle of a move | Mended. A look took the middle of a flush for a delay, so the offset went back and forth by 2 s. And a move's pieces cross one by one, so records now wait for all |
+| 71200797 | A final record blames the source for 7 s that two edges have | Mended. A feed that had been cut off missed them. A move had emptied that span, so its piece had no gap to ask for again |
 | 71004127 | A lone switch's first change is 12 s late, and marked, though a later one proves more | The checker asked for more than is promised, and is [mended](loose-checks.md) |
 | 71004541, 71004745 | The check refuses an earlier revision's `not_arrived` | It is true: see [seed-71003208](seed-71003208.md) |
 | 71003172, 71004019, 71004047, 71004310 | An alert is up to 9 s later than is due | Its samples wait to be moved |
 | 71003074, 71003260, 71004052, 71004234, 71004584 | A value is `unsure` from under 0.2 s before its farm's blackout | A farm knows only its last write. The checker now has [that bound](loose-checks.md) |
 
-**State.** Open.
+**State.** Open, for two failures whose causes are not confirmed:
 
-**Test.** Seeds 71004124 and 71004038, expected failures.
+- In 71004038, one sample with the first run's last stamp stays 5 s early, as `as_sent`. It may be joined to that run, since an equal stamp follows on.
+- In 71200254, an outage of 70 s comes before the second run is live. A first revision then calls its true times `source_silent`. The wait for its dates seems to have lapsed.
+
+**Tests.** Those two seeds are expected failures. The mended ones have `TestClockStepsBackAroundABlackout`, `TestAlertBetweenAStepBackAndABlackout`, `TestAStepBackWithinAFlushGetsAllOfItsOffset`,
+`TestARecordWaitsForAllOfAMoveToCross` and `TestAnEmptiedSpanIsNotSettledWithoutItsStrays`.
