@@ -11,7 +11,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [unmoved-1](unmoved-1.md) | a second run in a long backlog keeps its stamps, and some of it has no mark | Open |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |

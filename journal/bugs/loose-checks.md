@@ -35,10 +35,11 @@ A move now marks complete alerts as `Checking` too, and HQ waits for that. `Test
 - A window's end may be a millisecond over one step, where an estimated offset begins (71003327).
 - A backlog that a blackout made may wait for its dates, as one of an outage may (71004541).
 
-**Wrong guess.** A complete record that turned partial (71200015) was first taken for the engine's fault.
+**Wrong guesses.** A complete record that turned partial (71200015) was first taken for the engine's fault.
+So was a sample that seemed 20 s wrong with no mark. It was right, and the checker had taken it for its twin in a second run.
 
 **Left.** An alert in the first backlog of a fast clock is timed from that backlog's end, since only that shows its time. A late change of a field switch excuses any number of revisions of a record, though none may lack another sample.
 
-**State.** Mended. [seed-71200254](seed-71200254.md) and [unmoved-1](unmoved-1.md) came to light, and are open.
+**State.** Mended. [seed-71200254](seed-71200254.md) came to light, and is open.
 
 **Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.

@@ -101,7 +101,7 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	for _, x := range sameStamp {
 		isSame := x.sent != 0 && float64(x.value) == float64(s.Value) && x.quality == s.Quality&^api.Restated
 		hasItsNumber := x.sensor.gateway.protocol != batch || x.boot == s.Incarnation && x.seq == s.Seq
-		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated || !isRestated && x.at == at) {
+		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated || !isRestated && x.fitsBetter(found, at)) {
 			found = x
 		}
 	}
@@ -130,6 +130,11 @@ func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, se
 	}
 	seen[found] = true
 	return found
+}
+
+// fitsBetter reports whether a sample of some time is rather this reading than its twin. The farm keeps only one of two that it dates alike.
+func (x *reading) fitsBetter(twin *reading, at sample.Time) bool {
+	return x.at == at && (twin.at != at || distance(x.taken, at) <= distance(twin.taken, at))
 }
 
 // checkRestated wants a restated value to be the one that stood. Where a restart set the clock back, each run has its own.

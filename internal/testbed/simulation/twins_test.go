@@ -1,5 +1,3 @@
-//go:build known
-
 package simulation
 
 import (
@@ -8,8 +6,8 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// This is expected to fail: see known/README.md. The clock steps back early in an outage of two minutes, which has a break of half a second.
-func TestKnownASecondRunInALongBacklogIsMarked(t *testing.T) {
+// The second run stays over the first, and is marked. A sample that is alike in both is kept once, and needs no mark.
+func TestASecondRunInALongBacklogIsMarked(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].every = 5 * second
 	s.befall(0, sim.Outage, 12*second, 28*second, 0)
