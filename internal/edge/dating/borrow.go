@@ -53,7 +53,7 @@ func borrow(runs, led []run, pieces []piece, step sample.Time, terms Terms) []ru
 
 // neighbours returns the live pieces that came just before and after a run began to. Either may be nil.
 func (l *lender) neighbours(r run) (before, after *piece) {
-	i := sort.Search(len(l.live), func(i int) bool { return l.live[i].arrived > r[0].arrived })
+	i := sort.Search(len(l.live), func(i int) bool { return l.live[i].arrived >= r[0].arrived && !l.live[i].settled })
 	if i > 0 {
 		before = l.live[i-1]
 	}
@@ -83,10 +83,10 @@ func (l *lender) place(r run) {
 			return
 		}
 	}
-	switch {
+	switch _, floor := l.offers(r); {
 	case fits:
 		r.setOffset(offset)
-	case !InFuture(lag, l.usual(r)):
+	case !InFuture(lag, l.usual(r)) && (r.under(l.usual(r)).From >= floor || r.under(0).From < floor || InFuture(lag, 0)):
 		r.setOffset(l.usual(r))
 		l.layBefore(r)
 	case !InFuture(lag, 0):

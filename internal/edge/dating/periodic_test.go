@@ -18,7 +18,7 @@ var (
 )
 
 func eachDrawn(check func(seed uint64, g *gateway)) {
-	seeds := []uint64{3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 500147} // Each once failed.
+	seeds := []uint64{3634, 4946, 7142, 9239, 9275, 11840, 11968, 12797, 13422, 13860, 15793, 17019, 18612, 18935, 19043, 19912, 20481, 500147, 1008963, 1010325, 1017392} // Each once failed.
 	for n := range *gateways {
 		seeds = append(seeds, *firstSeed+n)
 	}

@@ -24,7 +24,7 @@ func (c *Course) markUnverified() {
 	c.markBetween(before, loose, nil)
 }
 
-// tied returns the part of a run that is live, or has no weak link to what is. A backlog's last piece can seem live by chance, so that takes two arrivals.
+// tied returns the part of a run that is live, or has no weak link to what is. One piece of a backlog can seem live by chance, which ties nothing.
 func (r run) tied() (from, to int) {
 	from, to = slices.IndexFunc(r, func(p *piece) bool { return p.live }), len(r)
 	if from < 0 || !r[from].settled && r[to-1].arrived-r[from].arrived < likelyAfter {
@@ -32,6 +32,9 @@ func (r run) tied() (from, to int) {
 	}
 	for !r[to-1].live {
 		to--
+	}
+	if to == from+1 && !r[from].settled && r.leastLag() < r[from].lag()-Tolerance {
+		return 0, 0
 	}
 	for from > 0 && !r[from].weak {
 		from--
