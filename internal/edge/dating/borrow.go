@@ -86,7 +86,7 @@ func (l *lender) place(r run) {
 	switch _, floor := l.offers(r); {
 	case fits:
 		r.setOffset(offset)
-	case !InFuture(lag, l.usual(r)) && (r.under(l.usual(r)).From >= floor || r.under(0).From < floor || InFuture(lag, 0)):
+	case !InFuture(lag, l.usual(r)) && (r.under(l.usual(r)).From >= floor || r.under(0).From < floor):
 		r.setOffset(l.usual(r))
 		l.layBefore(r)
 	case !InFuture(lag, 0):

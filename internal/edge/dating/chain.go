@@ -67,7 +67,7 @@ func stepsInMessages(pieces []piece) []int {
 	steps, last := make([]int, len(pieces)+1), 0
 	for i := 1; i < len(pieces); i++ {
 		switch p := &pieces[i]; {
-		case p.arrived != pieces[i-1].arrived || p.first >= pieces[i-1].last:
+		case p.arrived != pieces[i-1].arrived || pieces[i-1].settled || p.first >= pieces[i-1].last:
 		case last > 0 && pieces[last].arrived == p.arrived:
 			steps[last] = 0
 		default:
@@ -84,7 +84,7 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 	for i := range all {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
-			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0
+			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
 		}
 	}
 	for _, j := range all {

@@ -97,7 +97,7 @@ type piece struct {
 	live  bool // Its offset is its own, and not its chain's or borrowed.
 	chain *chain
 	place int  // In its chain.
-	weak  bool // Its link to the piece before is not the only one possible, or spans a gap.
+	weak  bool // Its link to the piece before is not the only one possible, spans a gap, or goes against a message's order.
 	// outOfTurn says that it came after one which lies well after it, or alone before the one that it follows.
 	outOfTurn  bool
 	unverified bool // Another offset fits it too.
