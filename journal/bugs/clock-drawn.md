@@ -10,12 +10,13 @@
 | 15793 | A chain's first live piece gave its offset to earlier ones, and put them after their arrivals | The chain is cut there |
 | 18612 | A clock was fast only in a backlog, whose end lay on the next run | It is laid before that run, and marked |
 | 19912 | The end of a fast clock's backlog, just before a gap, passed for a clock put right | Its own stamps must go on for 10 s |
-| 1008963, 1017392 | A run that nothing fitted took a neighbour's offset, up to an hour early | Not if that puts it before the neighbour began |
+| 1008963, 1017392 | A run that nothing fitted took a neighbour's offset, up to an hour early | Not if its own stamps may be right |
 | 9275, 11968 | Two offsets fit | `unverified`, as in [clock-8](clock-8.md) |
 | 10799, 12430 | The input is that of a delay, or of a right clock | The test asked too much. See [time-5](time-5.md) |
 
 The simulation's seed 71200103 also kept a sample twice. A Sparkplug birth stated it just after a step back, and its stamp followed on from the old run. The next message had it in the new one.
 A sample that comes alone, just ahead of a message that has it, now goes with that message (`TestASampleThatIsSentAheadOfItsSecondRunCountsOnce`).
 
-**Left.** The first 21,000 seeds pass. Two further sets of as many had 7 and 3 failures, each before it was used for mending. Four remain, each with a step back.
+**Left.** The first 21,000 seeds pass. Two further sets of as many had 7 and 3 failures, each before it was used for mending. Five remain, each with a step back.
 In 1000366, 1005181 and 1020104 samples beside a gap get the wrong side's offset, and are marked or late. In 2007725 a resend arrives at its own stamp, just as its clock is put right, and one sample is kept twice, with no mark.
+In 2009933 a clock steps twice in one shuffled backlog. The middle run is dated an hour early, and one message of it 15 s late, with no mark.

@@ -83,10 +83,12 @@ func (l *lender) place(r run) {
 			return
 		}
 	}
-	switch _, floor := l.offers(r); {
+	_, floor := l.offers(r)
+	mayBeRight := !InFuture(lag, 0) && r.under(0).From >= floor
+	switch {
 	case fits:
 		r.setOffset(offset)
-	case !InFuture(lag, l.usual(r)) && (r.under(l.usual(r)).From >= floor || r.under(0).From < floor):
+	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-farBack):
 		r.setOffset(l.usual(r))
 		l.layBefore(r)
 	case !InFuture(lag, 0):

@@ -67,7 +67,7 @@ func stepsInMessages(pieces []piece) []int {
 	steps, last := make([]int, len(pieces)+1), 0
 	for i := 1; i < len(pieces); i++ {
 		switch p := &pieces[i]; {
-		case p.arrived != pieces[i-1].arrived || pieces[i-1].settled || p.first >= pieces[i-1].last:
+		case p.arrived != pieces[i-1].arrived || p.first >= pieces[i-1].last:
 		case last > 0 && pieces[last].arrived == p.arrived:
 			steps[last] = 0
 		default:
