@@ -25,7 +25,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
-| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended |
+| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended in part |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
