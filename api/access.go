@@ -5,18 +5,28 @@ type Role string
 
 // The roles.
 const (
-	Viewer   Role = "viewer"   // Reads alerts, snapshots, rules and health.
-	Operator Role = "operator" // Edits rules, handles alerts and reviews snapshots.
-	Admin    Role = "admin"    // Manages the catalogue, people, machines and storage.
+	Viewer    Role = "viewer"    // Reads alerts, snapshots, rules and health.
+	Responder Role = "responder" // Handles alerts, and takes and reviews snapshots.
+	Operator  Role = "operator"  // Edits rules.
+	Admin     Role = "admin"     // Manages the catalogue, people, machines and storage.
 )
+
+// Of words a role with its limit, as in "responder of farm 2".
+func (r Role) Of(farms []int) string {
+	if len(farms) == 0 {
+		return string(r)
+	}
+	return string(r) + " of " + Numbered("farm", farms)
+}
 
 // Gateway is the role of a token that may send samples, and use none of this API.
 const Gateway Role = "gateway"
 
 // Caller is who a request came from.
 type Caller struct {
-	Name string `json:"name"`
-	Role Role   `json:"role"`
+	Name  string `json:"name"`
+	Role  Role   `json:"role"`
+	Farms []int  `json:"farms,omitempty"` // That the caller is limited to.
 }
 
 // SignIn starts a session.
@@ -37,7 +47,9 @@ type User struct {
 	Name     string `json:"name,omitempty"`
 	Role     Role   `json:"role,omitempty"`
 	Password string `json:"password,omitempty"` // Never given back.
-	Created  Time   `json:"created,omitempty"`
+	// Farms limits a viewer or a responder. In a change, an empty list lifts the limit.
+	Farms   []int `json:"farms,omitzero"`
+	Created Time  `json:"created,omitempty"`
 	// Unconfirmed says that a restore brought the person back, who can't sign in at headquarters yet.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
@@ -52,6 +64,8 @@ type PasswordChange struct {
 type Token struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Farms limits a viewer or a responder.
+	Farms []int `json:"farms,omitempty"`
 	// Farm and Turbines limit a Gateway. With no Turbines, it may send for the whole farm.
 	Farm     int    `json:"farm,omitempty"`
 	Turbines []int  `json:"turbines,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,30 +18,32 @@ import (
 
 func usersCommand() *cobra.Command {
 	var role api.Role
+	var farms []int
 	add := Command("add NAME", "Add a person; the password is asked for, or read from standard input", cobra.ExactArgs(1), func(s *Session) error {
-		if err := access.CheckRole(role); err != nil {
+		if err := access.CheckGrant(role, farms); err != nil {
 			return err
 		}
 		password, err := s.newPassword()
 		if err != nil {
 			return err
 		}
-		user, err := s.AddUser(s.Ctx, api.User{Name: s.Args[0], Role: role, Password: password})
-		return s.show(user, err, func() { s.say("Added %s as %s.", user.Name, user.Role) })
+		user, err := s.AddUser(s.Ctx, api.User{Name: s.Args[0], Role: role, Farms: farms, Password: password})
+		return s.show(user, err, func() { s.say("Added %s as %s.", user.Name, user.Role.Of(user.Farms)) })
 	})
-	add.Flags().StringVar((*string)(&role), "role", string(api.Viewer), "viewer, operator or admin")
-	return group("users", "Manage the people who can sign in", add, usersConfirm(),
+	add.Flags().StringVar((*string)(&role), "role", string(api.Viewer), "viewer, responder, operator or admin")
+	add.Flags().IntSliceVar(&farms, "farm", nil, "limit a viewer or responder to these `farms`")
+	return group("users", "Manage the people who can sign in", add, usersConfirm(), usersFarms(),
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
 			users, err := s.Users(s.Ctx)
 			return s.show(users, err, func() {
 				columns(s, users, "Nobody has been added yet.", "NAME|ROLE|ADDED", func(u *api.User) []any {
-					return []any{u.Name, roleText(string(u.Role), u.Unconfirmed), when(u.Created)}
+					return []any{u.Name, roleText(u.Role.Of(u.Farms), u.Unconfirmed), when(u.Created)}
 				})
 			})
 		}),
-		Command("role NAME ROLE", "Make a person a viewer, operator or admin", cobra.ExactArgs(2), func(s *Session) error {
+		Command("role NAME ROLE", "Make a person a viewer, responder, operator or admin", cobra.ExactArgs(2), func(s *Session) error {
 			user, err := s.ChangeUser(s.Ctx, api.User{Name: s.Args[0], Role: api.Role(s.Args[1])})
-			return s.show(user, err, func() { s.say("%s is now %s.", user.Name, user.Role) })
+			return s.show(user, err, func() { s.say("%s is now %s.", user.Name, user.Role.Of(user.Farms)) })
 		}),
 		Command("password NAME", "Give a person a new password, and end their sessions", cobra.ExactArgs(1), func(s *Session) error {
 			password, err := s.newPassword()
@@ -55,6 +58,26 @@ func usersCommand() *cobra.Command {
 		}))
 }
 
+func usersFarms() *cobra.Command {
+	return Command("farms NAME (FARM... | all)", "Limit a viewer or responder to some farms, or lift the limit", cobra.MinimumNArgs(2), func(s *Session) error {
+		req := api.User{Name: s.Args[0], Farms: []int{}}
+		if text := strings.Join(s.Args[1:], " "); text != "all" {
+			for word := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
+				farm, err := strconv.Atoi(word)
+				if err != nil {
+					return fmt.Errorf("%q is not a farm's number", word)
+				}
+				req.Farms = append(req.Farms, farm)
+			}
+			if len(req.Farms) == 0 {
+				return errors.New(`give the farms' numbers, or "all"`)
+			}
+		}
+		user, err := s.ChangeUser(s.Ctx, req)
+		return s.show(user, err, func() { s.say("%s is now %s.", user.Name, user.Role.Of(user.Farms)) })
+	})
+}
+
 func tokensCommand() *cobra.Command {
 	var req api.Token
 	var expires string
@@ -64,6 +87,9 @@ func tokensCommand() *cobra.Command {
 			return err
 		}
 		req.Name, req.Expires = s.Args[0], until
+		if req.Role == api.Gateway && len(req.Farms) > 0 {
+			req.Farm, req.Farms = req.Farms[0], req.Farms[1:]
+		}
 		token, err := s.AddToken(s.Ctx, req)
 		return s.show(token, err, func() {
 			s.note("Made the %s token %s. Keep it safe: it is not shown again.", token.Role, token.Name)
@@ -71,8 +97,8 @@ func tokensCommand() *cobra.Command {
 		})
 	})
 	add.Flags().StringVar(&expires, "expires", "", "a `time` in UTC, or a length such as 90d (default: never)")
-	add.Flags().StringVar((*string)(&req.Role), "role", string(api.Viewer), "viewer, operator, admin, or gateway to send samples")
-	add.Flags().IntVar(&req.Farm, "farm", 0, "a gateway's farm")
+	add.Flags().StringVar((*string)(&req.Role), "role", string(api.Viewer), "viewer, responder, operator, admin, or gateway to send samples")
+	add.Flags().IntSliceVar(&req.Farms, "farm", nil, "a gateway's farm, or the `farms` that a viewer or responder is limited to")
 	add.Flags().IntSliceVar(&req.Turbines, "turbines", nil, "a gateway's `turbines`, if not the whole farm")
 	acceptNames(add, "turbines")
 	return group("tokens", "Manage the tokens that scripts and gateways use", add, tokensSetup(),
@@ -80,7 +106,7 @@ func tokensCommand() *cobra.Command {
 			tokens, err := s.Tokens(s.Ctx)
 			return s.show(tokens, err, func() {
 				columns(s, tokens, "There is no token.", "NAME|ROLE|EXPIRES|MADE|BY", func(t *api.Token) []any {
-					role := string(t.Role)
+					role := t.Role.Of(t.Farms)
 					if t.Farm != 0 {
 						role += fmt.Sprint(" of farm ", t.Farm)
 					}

@@ -125,7 +125,7 @@ func TestAdministration(t *testing.T) {
 	sh.run("users,add,ann", "error: a password has 10")
 	sh.stdin = "three plain words\r\n"
 	sh.run("users,add,ann,--role,operator", "Added ann as operator")
-	sh.run("users,role,ann,boss", "error:", "viewer, operator or admin")
+	sh.run("users,role,ann,boss", "error:", "viewer, responder, operator or admin")
 	sh.run("retention,365", "error:", "--yes")
 	sh.run("retention,365,--yes", "after 365 days")
 	sh.run("retention,off", "for ever")

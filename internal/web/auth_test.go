@@ -39,7 +39,7 @@ func (b *browser) signedIn(site *webtest.Site) bool {
 func TestEveryRouteNeedsItsRole(t *testing.T) {
 	_, site := headquarters(t)
 	tokens := map[api.Role]string{}
-	for _, role := range []api.Role{api.Viewer, api.Operator} {
+	for _, role := range []api.Role{api.Viewer, api.Responder, api.Operator} {
 		tokens[role] = must.Get(site.AddToken(t.Context(), api.Token{Name: string(role), Role: role})).Secret
 	}
 	refused(t, errOf(site.AddToken(t.Context(), api.Token{Name: "g", Role: api.Gateway})), api.CodeBadRequest, "needs its farm")

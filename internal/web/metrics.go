@@ -52,8 +52,10 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	if metered, ok := s.Backend.(model.Metered); ok {
 		metered.Measure(m)
 	}
-	s.Backend.Feed().Measure(m)
-	s.measureGateways(m)
+	if s.Visible == nil {
+		s.Backend.Feed().Measure(m)
+		s.measureGateways(m)
+	}
 
 	ctx, cancel := context.WithTimeout(s.Life, 3*time.Second)
 	defer cancel()

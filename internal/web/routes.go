@@ -57,12 +57,12 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.Stream(s.alerts.ListAlerts)},
 		s.v1("GET /alerts/{alert}", api.Viewer, s.alerts.ShowAlert),
 		s.v1("GET /alerts/{alert}/catalog", api.Viewer, s.Costly(s.alerts.ShowCatalog)),
-		s.v1("POST /alerts/ack", api.Operator, s.alerts.Acknowledge),
-		s.v1("POST /alerts/clear", api.Operator, s.alerts.Clear),
+		s.v1("POST /alerts/ack", api.Responder, s.alerts.Acknowledge),
+		s.v1("POST /alerts/clear", api.Responder, s.alerts.Clear),
 		{"GET " + api.Prefix + "/feed", api.Viewer, s.Stream(s.alerts.Feed)},
 		s.v1("GET /shelves", api.Viewer, s.alerts.ListShelves),
-		s.v1("POST /shelves", api.Operator, s.alerts.Shelve),
-		s.v1("DELETE /shelves/{id}", api.Operator, s.alerts.Unshelve),
+		s.v1("POST /shelves", api.Responder, s.alerts.Shelve),
+		s.v1("DELETE /shelves/{id}", api.Responder, s.alerts.Unshelve),
 
 		s.withQuery("GET /alerts/{alert}/snapshot", api.Viewer, s.Costly(s.samples.ShowPicture)),
 		{"GET " + api.Prefix + "/alerts/{alert}/samples", api.Viewer, s.Stream(s.samples.AlertSamples)},
@@ -70,14 +70,14 @@ func (s *Server) routes() []Route {
 		s.withQuery("GET /alerts/{alert}/spectra", api.Viewer, s.Costly(s.samples.Spectra)),
 		s.withQuery("GET /alerts/{alert}/median", api.Viewer, s.Costly(s.samples.Median)),
 		s.withQuery("GET /alerts/{alert}/extremes", api.Viewer, s.Costly(s.samples.Extremes)),
-		s.v1("POST /snapshots", api.Operator, s.alerts.TakeSnapshot),
+		s.v1("POST /snapshots", api.Responder, s.alerts.TakeSnapshot),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.Costly(s.samples.ShowSnapshot)),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.Stream(s.samples.SnapshotSamples)},
 		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.Stream(s.samples.ExportAlert)},
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/export", api.Viewer, s.Stream(s.samples.ExportSnapshot)},
 		{"GET " + api.Prefix + "/alerts.csv", api.Viewer, s.Stream(s.samples.ExportAlerts)},
-		s.v1("PATCH /snapshots/{snapshot}/review", api.Operator, s.atHQ(s.alerts.ReviewSnapshot)),
-		s.v1("PATCH /alerts/review", api.Operator, s.atHQ(s.alerts.ReviewAlerts)),
+		s.v1("PATCH /snapshots/{snapshot}/review", api.Responder, s.atHQ(s.alerts.ReviewSnapshot)),
+		s.v1("PATCH /alerts/review", api.Responder, s.atHQ(s.alerts.ReviewAlerts)),
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.withQuery("DELETE /machines/{name}", api.Admin, s.retire),
@@ -121,7 +121,7 @@ func (s *Server) routes() []Route {
 func (s *Server) mux() http.Handler {
 	mux := http.NewServeMux()
 	for _, route := range s.routes() {
-		mux.Handle(route.Pattern, s.signin.Require(route.Role, s.AwaitBody(route.Handler)))
+		mux.Handle(route.Pattern, s.signin.Require(route.Role, s.AwaitBody(s.forCaller(route))))
 	}
 	for pattern, handler := range pages.Routes() {
 		mux.Handle(pattern, handler)

@@ -34,6 +34,7 @@ type Server struct {
 	*serve.Core
 	handler http.Handler
 	http    *http.Server
+	views   views
 
 	signin    *signin.Server
 	enrolment *enrolment.Server
@@ -42,13 +43,18 @@ type Server struct {
 	samples   *samples.Server
 }
 
-// Start serves the API until Close. Beyond loopback it serves only TLS.
-func Start(o Options) (*Server, error) {
-	core := serve.New(o)
-	s := &Server{Core: core, signin: signin.New(core), rules: rules.New(core)}
+func newServer(core *serve.Core, accounts *signin.Server) *Server {
+	s := &Server{Core: core, signin: accounts, rules: rules.New(core)}
 	s.enrolment = enrolment.New(core, s.signin, s.rules)
 	s.alerts = alerts.New(core, s.signin)
 	s.samples = samples.New(core, s.alerts)
+	return s
+}
+
+// Start serves the API until Close. Beyond loopback it serves only TLS.
+func Start(o Options) (*Server, error) {
+	core := serve.New(o)
+	s := newServer(core, signin.New(core))
 	s.handler = s.Guard(s.mux())
 	if err := s.listen(); err != nil {
 		s.Stop()

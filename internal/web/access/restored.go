@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -42,7 +43,7 @@ func (s *State) Narrow(farm int, later *State) {
 	for _, a := range s.Accounts {
 		if a.Unconfirmed {
 			theirs := later.Find(a.Name)
-			if theirs == nil || !bytes.Equal(theirs.Stamp(), a.Stamp()) {
+			if theirs == nil || len(theirs.Farms) > 0 && !slices.Equal(theirs.Farms, a.Farms) || !bytes.Equal(theirs.Stamp(), a.Stamp()) {
 				continue
 			}
 			if Allows(a.Role, theirs.Role) {

@@ -53,6 +53,8 @@ type Account struct {
 	Created  sample.Time
 	Expires  sample.Time `cbor:",omitempty"`
 	By       string
+	// Farms limits a viewer or a responder.
+	Farms []int `cbor:",omitempty"`
 	// Farm and Turbines limit an api.Gateway. No Turbines means the whole farm.
 	Farm     int   `cbor:",omitempty"`
 	Turbines []int `cbor:",omitempty"`
@@ -60,17 +62,35 @@ type Account struct {
 	Unconfirmed bool `cbor:",omitempty"`
 }
 
+// limitedPrefix is before the stored role of an account with Farms. A release that knows no such limit then allows it nothing.
+const limitedPrefix = "limited "
+
 // Decode reads records.Config.Access, which is empty until someone is added.
 func Decode(data []byte) (*State, error) {
 	s := &State{}
 	if len(data) == 0 {
 		return s, nil
 	}
-	return s, records.Unmarshal(data, s)
+	err := records.Unmarshal(data, s)
+	for i := range s.Accounts {
+		if a := &s.Accounts[i]; len(a.Farms) > 0 {
+			a.Role = api.Role(strings.TrimPrefix(string(a.Role), limitedPrefix))
+		}
+	}
+	return s, err
 }
 
 // Encode returns the state for records.Config.Access.
-func (s *State) Encode() []byte { return records.Marshal(s) }
+func (s *State) Encode() []byte {
+	stored := *s
+	stored.Accounts = slices.Clone(s.Accounts)
+	for i := range stored.Accounts {
+		if a := &stored.Accounts[i]; len(a.Farms) > 0 {
+			a.Role = limitedPrefix + a.Role
+		}
+	}
+	return records.Marshal(&stored)
+}
 
 // Find returns the account of that name, in any case, or nil.
 func (s *State) Find(name string) *Account {
@@ -119,12 +139,14 @@ func (a *Account) checkRole() error {
 	switch gateway := a.Role == api.Gateway && a.Token != nil; {
 	case gateway && a.Farm < 1:
 		return errors.New("a gateway's token needs its farm")
+	case gateway && len(a.Farms) > 0:
+		return errors.New("a gateway's token is for one farm")
 	case gateway:
 		return nil
 	case a.Farm != 0 || len(a.Turbines) > 0:
-		return errors.New("only a gateway's token can be limited to a farm or to turbines")
+		return errors.New("only a gateway's token can be limited to a farm or to turbines: any other takes a list of farms")
 	}
-	return CheckRole(a.Role)
+	return CheckGrant(a.Role, a.Farms)
 }
 
 // Remove removes the account of that name.
@@ -149,12 +171,17 @@ func (a *Account) Stamp() []byte {
 	return a.Token
 }
 
-func rank(r api.Role) int { return slices.Index([]api.Role{api.Viewer, api.Operator, api.Admin}, r) }
+func rank(r api.Role) int {
+	return slices.Index([]api.Role{api.Viewer, api.Responder, api.Operator, api.Admin}, r)
+}
 
-// CheckRole refuses a word that is not a role.
-func CheckRole(r api.Role) error {
+// CheckGrant refuses a word that is not a role, or a limit to farms that the role can't have.
+func CheckGrant(r api.Role, farms []int) error {
+	if len(farms) > 0 && Allows(r, api.Operator) {
+		return errors.New("only a viewer or a responder can be limited to farms, since rules and settings are the whole fleet's")
+	}
 	if rank(r) < 0 {
-		return fmt.Errorf("%q is not a role: choose viewer, operator or admin", r)
+		return fmt.Errorf("%q is not a role: choose viewer, responder, operator or admin", r)
 	}
 	return nil
 }

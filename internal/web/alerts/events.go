@@ -89,7 +89,7 @@ func (l *listener) follow() {
 		case <-ticker.C:
 			beatDue = true
 			// A revoked token or ended session must not go on listening, nor anyone at a machine that is behind.
-			if _, err := l.signin.Admit(l.Request); err != nil {
+			if account, err := l.signin.Admit(l.Request); err != nil || !slices.Equal(account.Farms, l.Visible) {
 				return
 			}
 		}
@@ -115,7 +115,7 @@ func (l *listener) read() ([]*model.Event, <-chan struct{}, error) {
 		return nil, nil, errTooSlow
 	}
 	l.next += uint64(len(events))
-	return slices.DeleteFunc(events, func(e *model.Event) bool { return !l.query.Match(&e.Alert) }), wake, nil
+	return slices.DeleteFunc(events, func(e *model.Event) bool { return !l.query.Match(&e.Alert) || !l.Visible.Has(e.Alert.Farm) }), wake, nil
 }
 
 // restate sends the latest alerts as they stand, a slice at a time and the newest slice first. What

@@ -218,6 +218,9 @@ func (s *Server) ShowRule(c *serve.Call) (any, error) {
 	return s.Costly(func(*serve.Call) (any, error) {
 		out := s.coverage(fleet, config).describe(rule)
 		out.Check = checkOfRunning(rule, s.Names.Of(config.Catalog).Check(rule.Text, nil))
+		if s.Visible != nil && out.Check.Outcome == api.Stop {
+			out.Check = &api.Check{Outcome: api.OK, ReadBack: "It can't be said back without the farms that your account doesn't cover."}
+		}
 		return out, nil
 	})(c)
 }

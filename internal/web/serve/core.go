@@ -14,6 +14,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/web/limited"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -36,15 +37,16 @@ type Options struct {
 // Core is the part of one machine's API that every route uses.
 type Core struct {
 	Options
-	HQ    model.Headquarters // Nil at a farm.
-	Life  context.Context    // Ends at Stop.
-	Work  sync.WaitGroup     // Counts the requests and loops that use the Backend.
-	Names Vocabularies
+	HQ      model.Headquarters // Nil at a farm.
+	Life    context.Context    // Ends at Stop.
+	Work    sync.WaitGroup     // Counts the requests and loops that use the Backend.
+	Names   Vocabularies
+	Visible limited.Farms // Those that the Backend shows.
 	queues
 
 	stop      context.CancelFunc
 	closing   sync.RWMutex // Orders Work.Add before Work.Wait.
-	lastAudit atomic.Int64
+	lastAudit *atomic.Int64
 }
 
 // New returns a Core that admits requests until Stop.
@@ -55,10 +57,18 @@ func New(o Options) *Core {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
-	s := &Core{Options: o, queues: newQueues()}
+	s := &Core{Options: o, queues: newQueues(), lastAudit: new(atomic.Int64)}
 	s.HQ, _ = o.Backend.(model.Headquarters)
 	s.Life, s.stop = context.WithCancel(context.Background())
 	return s
+}
+
+// LimitedTo returns a Core that knows only some farms. Its requests must have passed this one's Guard.
+func (s *Core) LimitedTo(farms limited.Farms) *Core {
+	view := &Core{Options: s.Options, Life: s.Life, Visible: farms, queues: s.queues, lastAudit: s.lastAudit}
+	view.Backend = farms.Backend(s.Backend)
+	view.HQ, _ = view.Backend.(model.Headquarters)
+	return view
 }
 
 // Stop cancels every request, and admits no more.

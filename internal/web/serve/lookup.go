@@ -72,7 +72,7 @@ func (s *Core) Scope(a *model.Alert) (*assemble.Scope, error) {
 	if rule == nil || cat == nil {
 		return nil, NotFound("%s no longer has version %d of rule %d, which raised the alert: ask headquarters", s.Node.Name, a.Version, a.Rule)
 	}
-	return assemble.NewScope(&a.Alert, rule.At(a.Farm), cat), nil
+	return s.Visible.Scope(assemble.NewScope(&a.Alert, rule.At(a.Farm), cat))
 }
 
 // FarmOfNames returns the farm that the first of some turbines' names is on, or zero if that doesn't single one out.

@@ -33,7 +33,10 @@ func (s *Server) EditAccess(c *serve.Call, change func(*access.State) error) err
 	})
 }
 
-func (s *Server) addAccount(c *serve.Call, account *access.Account) error {
+func (s *Server) addAccount(c *serve.Call, account *access.Account) (err error) {
+	if account.Farms, err = s.knownFarms(account.Farms); err != nil {
+		return err
+	}
 	account.Name, account.Role = strings.TrimSpace(account.Name), cmp.Or(account.Role, api.Viewer)
 	account.Created, account.By = sample.Now(), c.Who.Name
 	return s.EditAccess(c, func(state *access.State) error {
@@ -42,6 +45,17 @@ func (s *Server) addAccount(c *serve.Call, account *access.Account) error {
 		}
 		return nil
 	})
+}
+
+// knownFarms sorts a list, or refuses one with a farm that the catalogue lacks.
+func (s *Server) knownFarms(farms []int) ([]int, error) {
+	config, err := s.Config()
+	for _, farm := range farms {
+		if err == nil && config.Catalog.Farm(farm) == nil {
+			err = serve.NotFound("there is no farm %d", farm)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(farms))), err
 }
 
 func (s *Server) hashPassword(c *serve.Call, text string) (*access.Password, error) {
@@ -58,12 +72,12 @@ func (s *Server) hashPassword(c *serve.Call, text string) (*access.Password, err
 }
 
 func userOf(a *access.Account) api.User {
-	return api.User{Name: a.Name, Role: a.Role, Created: api.Time(a.Created), Unconfirmed: a.Unconfirmed}
+	return api.User{Name: a.Name, Role: a.Role, Farms: a.Farms, Created: api.Time(a.Created), Unconfirmed: a.Unconfirmed}
 }
 
 func tokenOf(a *access.Account) api.Token {
 	return api.Token{
-		Name: a.Name, Role: a.Role, Farm: a.Farm, Turbines: a.Turbines,
+		Name: a.Name, Role: a.Role, Farms: a.Farms, Farm: a.Farm, Turbines: a.Turbines,
 		Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By, Unconfirmed: a.Unconfirmed,
 	}
 }
@@ -98,11 +112,11 @@ func (s *Server) AddUser(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	account := &access.Account{Name: req.Name, Role: req.Role, Password: password}
+	account := &access.Account{Name: req.Name, Role: req.Role, Farms: req.Farms, Password: password}
 	if err := s.addAccount(c, account); err != nil {
 		return nil, err
 	}
-	s.Audit(c, "added user %s as %s", account.Name, account.Role)
+	s.Audit(c, "added user %s as %s", account.Name, account.Role.Of(account.Farms))
 	return userOf(account), nil
 }
 
@@ -114,7 +128,7 @@ func (s *Server) ChangeUser(c *serve.Call) (any, error) {
 	if req.Name != "" && !strings.EqualFold(req.Name, c.PathValue("name")) {
 		return nil, serve.BadRequest("a user's name can't change: add a new user instead")
 	}
-	return s.updateUser(c, c.PathValue("name"), req.Role, req.Password)
+	return s.updateUser(c, c.PathValue("name"), req)
 }
 
 func (s *Server) ChangePassword(c *serve.Call) (any, error) {
@@ -125,36 +139,48 @@ func (s *Server) ChangePassword(c *serve.Call) (any, error) {
 	if _, err := s.checkPassword(c, c.Who.Name, req.Old); err != nil {
 		return nil, err
 	}
-	return s.updateUser(c, c.Who.Name, "", req.New)
+	return s.updateUser(c, c.Who.Name, api.User{Password: req.New})
 }
 
-// updateUser sets a person's role, password or both.
-func (s *Server) updateUser(c *serve.Call, name string, role api.Role, text string) (user api.User, err error) {
+// updateUser sets a person's role, farms or password.
+func (s *Server) updateUser(c *serve.Call, name string, req api.User) (user api.User, err error) {
 	var password *access.Password
 	var what []string
-	if role != "" {
-		if err := access.CheckRole(role); err != nil {
-			return user, serve.BadRequest("%s", err)
-		}
-		what = append(what, "the role "+string(role))
+	if req.Role != "" {
+		what = append(what, "the role "+string(req.Role))
 	}
-	if text != "" {
-		if password, err = s.hashPassword(c, text); err != nil {
+	farms, err := s.knownFarms(req.Farms)
+	switch {
+	case err != nil:
+		return user, err
+	case farms != nil:
+		what = append(what, "only "+api.Numbered("farm", farms))
+	case req.Farms != nil:
+		what = append(what, "every farm")
+	}
+	if req.Password != "" {
+		if password, err = s.hashPassword(c, req.Password); err != nil {
 			return user, err
 		}
 		what = append(what, "a new password")
 	}
 	if what == nil {
-		return user, serve.BadRequest("give a new role or a new password")
+		return user, serve.BadRequest("give a new role, new farms or a new password")
 	}
 	err = s.EditAccess(c, func(state *access.State) error {
 		account, err := findUser(state, name)
-		if err == nil {
-			account.Role, account.Password = cmp.Or(role, account.Role), cmp.Or(password, account.Password)
-			account.Unconfirmed = account.Unconfirmed && password == nil
-			user = userOf(account)
+		if err != nil {
+			return err
 		}
-		return err
+		account.Role, account.Password = cmp.Or(req.Role, account.Role), cmp.Or(password, account.Password)
+		if account.Unconfirmed = account.Unconfirmed && password == nil; req.Farms != nil {
+			account.Farms = farms
+		}
+		if err := access.CheckGrant(account.Role, account.Farms); err != nil {
+			return serve.BadRequest("%s", err)
+		}
+		user = userOf(account)
+		return nil
 	})
 	if err == nil {
 		s.Audit(c, "gave user %s %s", user.Name, strings.Join(what, " and "))
@@ -200,7 +226,7 @@ func (s *Server) AddToken(c *serve.Call) (any, error) {
 		return nil, err
 	}
 	secret := access.NewToken()
-	account := &access.Account{Name: req.Name, Role: req.Role, Token: access.Digest(secret), Expires: sample.Time(req.Expires)}
+	account := &access.Account{Name: req.Name, Role: req.Role, Farms: req.Farms, Token: access.Digest(secret), Expires: sample.Time(req.Expires)}
 	account.Farm, account.Turbines = req.Farm, slices.Compact(slices.Sorted(slices.Values(req.Turbines)))
 	if err := s.CheckGateway(account); err != nil {
 		return nil, err
@@ -211,7 +237,7 @@ func (s *Server) AddToken(c *serve.Call) (any, error) {
 	if err := s.addAccount(c, account); err != nil {
 		return nil, err
 	}
-	s.Audit(c, "made token %s as %s", account.Name, account.Role)
+	s.Audit(c, "made token %s as %s", account.Name, account.Role.Of(account.Farms))
 	token := tokenOf(account)
 	token.Secret = secret
 	return token, nil

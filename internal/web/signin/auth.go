@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
@@ -29,7 +30,7 @@ func (s *Server) Require(role api.Role, next http.Handler) http.Handler {
 			if problem := s.Problem(); problem != "" {
 				w.Header().Set(api.ProblemHeader, problem)
 			}
-			who := api.Caller{Name: account.Name, Role: account.Role}
+			who := api.Caller{Name: account.Name, Role: account.Role, Farms: account.Farms}
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), serve.CallerKey{}, who)))
 		}
 	})
@@ -77,11 +78,14 @@ func (s *Server) authenticate(r *http.Request) (*access.Account, error) {
 	case account.Expired(sample.Now()):
 		return nil, mustSignIn("that token has expired")
 	}
-	return s.ifConfirmed(account)
+	return s.ifValidHere(account)
 }
 
-// ifConfirmed refuses an account from a backup at headquarters. A farm is sent none that it knew to have ended.
-func (s *Server) ifConfirmed(account *access.Account) (*access.Account, error) {
+// ifValidHere refuses an account of other farms at a farm, and one from a backup at headquarters. A farm is sent none that it knew to have ended.
+func (s *Server) ifValidHere(account *access.Account) (*access.Account, error) {
+	if s.Farm != 0 && len(account.Farms) > 0 && !slices.Contains(account.Farms, s.Farm) {
+		return nil, mustSignIn("that account is limited to other farms")
+	}
 	if account.Unconfirmed && s.HQ != nil {
 		return nil, mustSignIn(`headquarters was restored from a backup, and this account works again once an admin has run "windsnap users confirm" there`)
 	}

@@ -94,7 +94,7 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 			return nil, err
 		}
 		if account != nil && bytes.Equal(account.Stamp(), one.Stamp) && !account.Expired(now) {
-			return s.ifConfirmed(account)
+			return s.ifValidHere(account)
 		}
 	}
 	return nil, mustSignIn("the session has ended: sign in again")
@@ -177,7 +177,7 @@ func (s *Server) setCookie(c *serve.Call, value string, maxAge int) {
 }
 
 func (s *Server) startSession(c *serve.Call, account *access.Account, how string) error {
-	c.Who = api.Caller{Name: account.Name, Role: account.Role}
+	c.Who = api.Caller{Name: account.Name, Role: account.Role, Farms: account.Farms}
 	fresh := session{Name: account.Name, Stamp: account.Stamp(), Expires: sample.Now() + sessionLife}
 	secret, err := s.keep(c.Context(), sessionKey, fresh, s.AuditRecords(c, how)...)
 	if err != nil {
@@ -210,7 +210,7 @@ func (s *Server) checkPassword(c *serve.Call, name, password string) (*access.Ac
 		return nil, mustSignIn("the name or the password is wrong")
 	}
 	s.throttle.Forgive(name, c.Address())
-	return s.ifConfirmed(account)
+	return s.ifValidHere(account)
 }
 
 func (s *Server) SignIn(c *serve.Call) (any, error) {
