@@ -9,6 +9,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
 | [value-3](value-3.md) | a first record is complete without a late change that another farm has yet to send | Open |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
+| [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Open |
