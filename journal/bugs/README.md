@@ -13,6 +13,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Open |
+| [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
