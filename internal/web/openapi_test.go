@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -89,7 +90,12 @@ func newTour(t *testing.T) *tour {
 	authority := must.Get(trust.NewAuthority())
 	must.Do(must.Get(authority.Issue(trust.Identity{Role: trust.HQ, Name: "hq1"})).Save(r.hq.Server.Node.Data))
 	must.Do(authority.Save(r.hq.Server.Node.Data))
+	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		must.Do(json.NewEncoder(w).Encode(object{"issuer": "http://" + req.Host}))
+	}))
+	t.Cleanup(provider.Close)
 	r.known = map[string]string{
+		"issuer":   provider.URL,
 		"alert":    sealed(t, backend, r.hq, meanRule).ID().String(),
 		"catalog":  string(must.Get(json.Marshal(backend.Config().Catalog))),
 		"sheet":    base64.StdEncoding.EncodeToString([]byte(asAdmin(t, r.hq, "GET", "/catalog/sensors.csv", "").body)),

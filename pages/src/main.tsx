@@ -1,15 +1,17 @@
 // The frame around every page: signing in, the menu, and anything that is down.
 import { render, type VNode } from "preact";
 import { useEffect, useMemo, useState } from "preact/hooks";
+import { PasswordDialog } from "./admin/accounts";
+import { AdminPage } from "./admin/page";
 import { AlertsPage } from "./alerts/page";
 import { ByHandPage } from "./byhand/list";
 import { FleetPage, troubles } from "./fleet";
-import { call, signedOut, useLoad } from "./lib/api";
+import { call, query, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
 import { Field, Problem, useAction } from "./lib/parts";
 import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
-import type { Catalog, CatalogFarm, Fleet, Node } from "./lib/types";
+import type { Catalog, CatalogFarm, Fleet, Node, SignInWays } from "./lib/types";
 import { clock, sentence } from "./lib/words";
 import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
@@ -21,6 +23,7 @@ const Brand = () => <a class="brand" href="/"><img src="/assets/icon.svg" alt=""
 function SignIn() {
   useTitle("Sign in");
   const { busy, error, submit } = useAction();
+  const ways = useLoad<SignInWays>("/session").data;
   return (
     <form class="card sign-in stack" onSubmit={submit((fields) => call("POST", "/session", fields).then(() => location.reload()))}>
       <Brand />
@@ -28,12 +31,14 @@ function SignIn() {
       <Field label="Password"><input name="password" type="password" autocomplete="current-password" required /></Field>
       <Problem error={error} />
       <button class="primary" disabled={busy}>Sign in</button>
+      {ways?.company && <a class="button" target="_self" href={`/company${query({ next: location.pathname + location.search })}`}>Use your company account</a>}
       <p class="quiet">No account? Ask an admin to add you. With a token, <code>windsnap open</code> gives a link that signs you in.</p>
     </form>
   );
 }
 
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
+  if (section === "admin") return <AdminPage />;
   if (section === "fleet") return <FleetPage />;
   if (section === "sensors") return <SensorsPage search={search} />;
   if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage search={search} />;
@@ -70,14 +75,16 @@ function Frame({ node }: { node: Node }) {
   const down = fleet ? troubles(fleet, atHQ) : [];
   const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
   return (
-    <SiteContext.Provider value={{ node, fleet, farms, atHQ, dead: !!error, operates: node.you.role !== "viewer", showDialog }}>
+    <SiteContext.Provider value={{ node, fleet, farms, atHQ, dead: !!error, operates: node.you.role !== "viewer", writesRules: ["operator", "admin"].includes(node.you.role), showDialog }}>
       <div class="top" ref={measure}>
         <nav>
           <Brand />
-          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}
+          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
-          <span class="who">{node.you.name}</span>
+          <span class="who">
+            {atHQ && !node.you.name.endsWith("(company)") ? <button class="link" title="Change your password" onClick={() => showDialog(<PasswordDialog />)}>{node.you.name}</button> : node.you.name}
+          </span>
           <button class="link" onClick={() => run(() => call("DELETE", "/session").then(() => location.reload()))}>Sign out</button>
         </nav>
         {error ? (

@@ -23,13 +23,15 @@ export let site, page;
 export let fullHistory;
 let browser;
 const faults = [];
+/** Where else than the cluster a test sends its browser. */
+export const otherOrigins = [];
 
 export async function newPage() {
   const context = await browser.newContext({ viewport: { width: 1440, height: 900 }, permissions: ["clipboard-read", "clipboard-write"] });
   context.setDefaultTimeout(patienceMs);
   context.on("weberror", (e) => faults.push(e.error().stack));
   context.on("console", (m) => /Content Security Policy/i.test(m.text()) && faults.push(m.text()));
-  context.on("request", (r) => [site.hq, site.farm].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
+  context.on("request", (r) => [site.hq, site.farm, ...otherOrigins].includes(new URL(r.url()).origin) || faults.push(`asked for ${r.url()}`));
   return newTab(context);
 }
 

@@ -6,13 +6,15 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // Policy is headquarters' own settings, which don't go to the farms.
 type Policy struct {
 	Version       int
 	Webhooks      []Webhook
-	RetentionDays int // Zero keeps snapshots for ever.
+	Provider      *access.Provider `cbor:",omitempty"`
+	RetentionDays int              // Zero keeps snapshots for ever.
 }
 
 // Webhook is an address to which headquarters sends events, as in api.Webhook.

@@ -60,7 +60,7 @@ func (s *Server) authenticate(r *http.Request) (*access.Account, error) {
 		if err != nil {
 			return nil, mustSignIn("sign in, or send a token")
 		}
-		return s.sessionAccount(state, sessionKey(cookie.Value))
+		return s.sessionAccount(state, sessionKey, cookie.Value)
 	}
 	scheme, token, _ := strings.Cut(header, " ")
 	if token = strings.TrimSpace(token); !strings.EqualFold(scheme, "Bearer") {

@@ -4,6 +4,8 @@ package signin
 import (
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
@@ -14,6 +16,7 @@ type Server struct {
 	accounts atomic.Pointer[decodedAccess]
 	throttle access.Throttle
 	unshared unsharedSessions
+	asking   singleflight.Group // By session.
 }
 
 // New returns one machine's Server.

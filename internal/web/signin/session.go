@@ -31,10 +31,11 @@ const (
 
 // session is stored under the digest of its cookie, or of its link's code.
 type session struct {
-	Name    string
-	Stamp   []byte
-	Expires sample.Time
-	Next    string `cbor:",omitempty"` // Of a link.
+	Name      string
+	Stamp     []byte
+	Expires   sample.Time
+	Next      string `cbor:",omitempty"` // Of a link.
+	OfCompany bool   `cbor:",omitempty"` // Its Stamp is the provider's.
 }
 
 func sessionKey(secret string) string { return fmt.Sprintf("session/c%x", access.Digest(secret)) }
@@ -82,13 +83,19 @@ func (s *Server) sessions(prefix string) (map[string]session, error) {
 	return all, nil
 }
 
-func (s *Server) sessionAccount(state *access.State, key string) (*access.Account, error) {
+func errEnded() error { return mustSignIn("the session has ended: sign in again") }
+
+func (s *Server) sessionAccount(state *access.State, keyOf func(secret string) string, secret string) (*access.Account, error) {
+	key := keyOf(secret)
 	found, err := s.sessions(key)
 	if err != nil {
 		return nil, err
 	}
 	now := sample.Now()
 	if one, ok := found[key]; ok && now < one.Expires {
+		if one.OfCompany {
+			return s.companyAccount(secret, one)
+		}
 		account, err := s.findAccount(state, one.Name)
 		if err != nil {
 			return nil, err
@@ -97,7 +104,7 @@ func (s *Server) sessionAccount(state *access.State, key string) (*access.Accoun
 			return s.ifValidHere(account)
 		}
 	}
-	return nil, mustSignIn("the session has ended: sign in again")
+	return nil, errEnded()
 }
 
 // makeRoom returns the deletions of sessions that have ended, or refuses one more.
@@ -238,15 +245,24 @@ func (s *Server) SignOut(c *serve.Call) (any, error) {
 	return nil, s.forget(c.Context(), sessionKey(cookie.Value))
 }
 
+// pageAfter checks where a browser asks to go once it is signed in.
+func pageAfter(asked string) (string, error) {
+	// Browsers drop tabs and newlines, and read a backslash as a slash.
+	next := cmp.Or(asked, "/")
+	if next[0] != '/' || strings.Contains(next, "//") || strings.ContainsFunc(next, func(r rune) bool { return r <= ' ' || r == '\\' }) {
+		return "", serve.BadRequest("next must be a path on this site, such as /alerts")
+	}
+	return next, nil
+}
+
 func (s *Server) MakeLink(c *serve.Call) (any, error) {
 	var req api.SignInLink
 	if err := c.ReadUpTo(4<<10, &req); err != nil {
 		return nil, err
 	}
-	// Browsers drop tabs and newlines, and read a backslash as a slash.
-	next := cmp.Or(req.Next, "/")
-	if next[0] != '/' || strings.Contains(next, "//") || strings.ContainsFunc(next, func(r rune) bool { return r <= ' ' || r == '\\' }) {
-		return nil, serve.BadRequest("next must be a path on this site, such as /alerts")
+	next, err := pageAfter(req.Next)
+	if err != nil {
+		return nil, err
 	}
 	// A session that could make links could renew itself for ever.
 	if c.Header.Get("Authorization") == "" {
@@ -270,8 +286,13 @@ func (s *Server) useLink(ctx context.Context, code string, link session) (bool, 
 		s.unshared.apply([]model.Record{{Key: linkKey(code)}})
 		return true, nil
 	}
-	mark := model.Record{Key: usedKey(code), Value: records.Marshal(session{Stamp: []byte(rand.Text()), Expires: link.Expires}), New: true}
-	if err := s.Backend.Write(ctx, mark, model.Record{Key: linkKey(code)}); err != nil {
+	return s.markFirst(ctx, usedKey(code), link.Expires, model.Record{Key: linkKey(code)})
+}
+
+// markFirst stores a mark with some other records, and reports whether no machine had done so before.
+func (s *Server) markFirst(ctx context.Context, key string, expires sample.Time, also ...model.Record) (bool, error) {
+	mark := model.Record{Key: key, Value: records.Marshal(session{Stamp: []byte(rand.Text()), Expires: expires}), New: true}
+	if err := s.Backend.Write(ctx, append([]model.Record{mark}, also...)...); err != nil {
 		return false, err
 	}
 	stored, err := s.Backend.Scan(mark.Key, mark.Key+"~", 1)
@@ -295,7 +316,7 @@ func (s *Server) FollowLink(c *serve.Call) error {
 		return err
 	}
 	link, isFirst := found[linkKey(code)], false
-	account, err := s.sessionAccount(state, linkKey(code))
+	account, err := s.sessionAccount(state, linkKey, code)
 	if err == nil {
 		if isFirst, err = s.useLink(c.Context(), code, link); err != nil {
 			return err

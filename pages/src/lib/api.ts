@@ -35,7 +35,7 @@ export async function call<T>(method: string, path: string, body?: unknown, sign
   } catch {
     throw new ApiError(method === "GET" ? "this machine did not answer" : "this machine did not answer, so that may or may not have been done");
   }
-  if (response.status === 401) {
+  if (response.status === 401 && path !== "/session/password") { // There it is only the old password that is wrong.
     heard = undefined;
     dispatchEvent(new Event(signedOut));
   }

@@ -52,7 +52,7 @@ function restorePlace(e: PopStateEvent): void {
 function follow(e: MouseEvent) {
   const link = (e.target as Element).closest("a");
   const plain = !(e.button || e.ctrlKey || e.metaKey || e.shiftKey || e.altKey);
-  if (link && plain && /^\/(?!api\/|assets\/)/.test(link.getAttribute("href") ?? "")) {
+  if (link && plain && !link.target && /^\/(?!api\/|assets\/)/.test(link.getAttribute("href") ?? "")) {
     e.preventDefault();
     go(link.href);
   }

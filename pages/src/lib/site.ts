@@ -11,8 +11,10 @@ export interface Site {
   atHQ: boolean;
   /** The machine has stopped answering. */
   dead: boolean;
-  /** The person may handle alerts and, at headquarters, edit rules. */
+  /** The person may handle alerts. */
   operates: boolean;
+  /** The person may try rules and, at headquarters, edit them. */
+  writesRules: boolean;
   /** Opens a dialog, or closes it. It stays open even if the live row that asked for it moves or goes. */
   showDialog(dialog?: VNode): void;
 }

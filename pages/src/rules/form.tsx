@@ -53,8 +53,8 @@ interface Props {
 }
 
 export function RuleForm({ address, rule, lastChange, copied = "", saved }: Props): VNode {
-  const { operates, atHQ, showDialog } = useSite();
-  const editable = operates && atHQ;
+  const { writesRules, atHQ, showDialog } = useSite();
+  const editable = writesRules && atHQ;
   const [kept, setDraft] = useDraft<RuleDraft>(address);
   const draft = editable ? kept : undefined;
   const now = wordingOf(rule ?? { text: copied, name: "" });
@@ -106,7 +106,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
       <Problem error={checkError} />
       {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
       {!text && editable && <Starters start={(starter) => edit({ text: starter })} />}
-      {operates && text && <TryOnPast text={text} disabled={!current || current.outcome === "stop"} />}
+      {writesRules && text && <TryOnPast text={text} disabled={!current || current.outcome === "stop"} />}
       {editable ? (
         <>
           <Field label="Name (optional)"><input value={name} maxLength={100} placeholder={rule?.name ?? "Shown with each alert"} onInput={(e) => edit({ name: e.currentTarget.value })} /></Field>

@@ -35,10 +35,10 @@ function Undo({ changes, undone, to }: Props & { to?: RuleChange }): VNode {
 
 /** version is the newest that the page has seen. The history may be a moment behind it, and can't be undone from until it has caught up. */
 export function History({ changes, version = 0, undone }: Props & { version?: number }): VNode {
-  const { operates, showDialog } = useSite();
+  const { writesRules, showDialog } = useSite();
   const [shown, more] = useMore(changes.toReversed(), 6);
   const isBehind = changes.at(-1)!.version < version;
-  const undo = operates && (
+  const undo = writesRules && (
     <button class="small" disabled={isBehind} onClick={() => showDialog(<Undo changes={changes} undone={undone} />)}>
       {changes.at(-1)!.what === "removed" ? "Bring it back…" : "Undo last change…"}
     </button>
@@ -50,7 +50,7 @@ export function History({ changes, version = 0, undone }: Props & { version?: nu
           <li key={c.version}>
             <b>Version {c.version}</b> {capital(c.what)} by {c.by} <span class="quiet">{when(c.at)} UTC</span> {c.trial && <Tag tone="busy">Trial</Tag>}
             {c.what !== "removed" && <pre>{c.text}</pre>}
-            {operates && c.what !== "removed" && c !== changes.at(-1) && (
+            {writesRules && c.what !== "removed" && c !== changes.at(-1) && (
               <button class="small" disabled={isBehind} onClick={() => showDialog(<Undo changes={changes} undone={undone} to={c} />)}>Use this version…</button>
             )}
           </li>

@@ -77,7 +77,7 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
 
 export function RulesPage({ search: params }: { search: URLSearchParams }) {
   useTitle("Rules");
-  const { operates, atHQ, showDialog } = useSite();
+  const { writesRules, atHQ, showDialog } = useSite();
   const { data: all, error } = useLoad<Rule[]>("/rules?removed=true", { every: 3000 });
   const data = all?.filter((r) => !r.removed);
   const [search, setSearch] = useState(params.get("find") ?? "");
@@ -103,8 +103,8 @@ export function RulesPage({ search: params }: { search: URLSearchParams }) {
               {Object.entries(orders).map(([name, { label }]) => <option value={name}>{label}</option>)}
             </select>
           )}
-          {operates && atHQ && found.length > 1 && <button onClick={() => showDialog(<ChangeLimit rules={found} />)}>Change a limit…</button>}
-          {operates && atHQ && <a class="button primary" href="/rules/new">New rule</a>}
+          {writesRules && atHQ && found.length > 1 && <button onClick={() => showDialog(<ChangeLimit rules={found} />)}>Change a limit…</button>}
+          {writesRules && atHQ && <a class="button primary" href="/rules/new">New rule</a>}
         </div>
       </div>
       <Problem error={error ?? countError} />

@@ -1,0 +1,89 @@
+// People and tokens.
+import type { VNode } from "preact";
+import { useState } from "preact/hooks";
+import { call } from "../lib/api";
+import { Field, FormDialog, Tag } from "../lib/parts";
+import { useSite } from "../lib/site";
+import type { Token, User } from "../lib/types";
+import { when } from "../lib/words";
+import { Choose, FarmsField, farmsIn, grantWords, roles } from "./grants";
+import { Managed } from "./list";
+
+const warning = "It stops working here at once. A farm whose link is down accepts it until the link is back.";
+const unconfirmed = <Tag tone="warn">From a backup, and not confirmed</Tag>;
+
+function PersonDialog({ user, done }: { user?: User; done(): void }): VNode {
+  const save = async ({ name, role, farms, password }: Record<string, string>): Promise<void> => {
+    await call(user ? "PATCH" : "POST", user ? `/users/${encodeURIComponent(user.name!)}` : "/users", { name, role, password, farms: farmsIn(farms) });
+    done();
+  };
+  return (
+    <FormDialog title={user ? `Change ${user.name}` : "Add a person"} verb="Save" act={save}>
+      {!user && <Field label="Name"><input name="name" autocomplete="off" required /></Field>}
+      <Choose label="Role" name="role" among={roles} value={user?.role} />
+      <FarmsField farms={user?.farms} />
+      <Field label={user ? "New password, if any" : "Password"}><input name="password" type="password" autocomplete="new-password" minLength={10} required={!user} /></Field>
+    </FormDialog>
+  );
+}
+
+export function People(): VNode {
+  const { showDialog } = useSite();
+  const cells = (user: User, changed: () => void): VNode => (
+    <>
+      <td>{user.name}</td>
+      <td class="wide">{grantWords(user.role, user.farms)} {user.unconfirmed && unconfirmed}</td>
+      <td class="num"><button class="small" onClick={() => showDialog(<PersonDialog user={user} done={changed} />)}>Change…</button></td>
+    </>
+  );
+  return <Managed<User> title="People" path="/users" adding="Add a person…" warning={warning} add={(done) => <PersonDialog done={done} />} nameOf={(user) => user.name!} cells={cells} />;
+}
+
+function TokenDialog({ made }: { made(token: Token): void }): VNode {
+  const save = async ({ name, role, farms: text, day }: Record<string, string>): Promise<void> => {
+    const farms = farmsIn(text), farm = role === "gateway" ? farms.shift() : undefined;
+    made(await call<Token>("POST", "/tokens", { name, role, farm, farms, expires: day ? `${day}T23:59:59Z` : undefined }));
+  };
+  return (
+    <FormDialog title="Make a token" verb="Make it" act={save}>
+      <Field label="Name"><input name="name" autocomplete="off" required /></Field>
+      <Choose label="Role" name="role" among={[...roles, "gateway"]} />
+      <FarmsField />
+      <Field label="Last day (UTC), if any"><input name="day" type="date" max="2199-12-31" /></Field>
+    </FormDialog>
+  );
+}
+
+export function Tokens(): VNode {
+  const [fresh, setFresh] = useState<Token>();
+  const add = (done: () => void): VNode => <TokenDialog made={(token) => { setFresh(token); done(); }} />;
+  const cells = (t: Token): VNode => (
+    <>
+      <td>{t.name}</td>
+      <td class="wide">{grantWords(t.role, t.farm ? [t.farm] : t.farms)} {t.unconfirmed && unconfirmed}</td>
+      <td class="nowrap quiet">{t.expires && `Until ${when(t.expires)} UTC`}</td>
+    </>
+  );
+  return (
+    <>
+      {fresh && <p class="verdict ask" role="status">The token {fresh.name} is not shown again: <code>{fresh.secret}</code></p>}
+      <Managed<Token> title="Tokens" path="/tokens" adding="Make a token…" warning={warning} add={add} nameOf={(t) => t.name} cells={cells} />
+    </>
+  );
+}
+
+export function PasswordDialog(): VNode {
+  const save = async ({ old, fresh, again }: Record<string, string>): Promise<void> => {
+    if (fresh !== again) throw new Error("the two new passwords differ");
+    await call("POST", "/session/password", { old, new: fresh });
+    location.reload();
+  };
+  return (
+    <FormDialog title="Change your password" verb="Change it" act={save}>
+      <Field label="Old password"><input name="old" type="password" autocomplete="current-password" required /></Field>
+      <Field label="New password"><input name="fresh" type="password" autocomplete="new-password" minLength={10} required /></Field>
+      <Field label="Once more"><input name="again" type="password" autocomplete="new-password" required /></Field>
+      <p class="quiet">This signs you out everywhere.</p>
+    </FormDialog>
+  );
+}

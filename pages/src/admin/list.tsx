@@ -1,0 +1,35 @@
+// A card of things that an admin adds and removes.
+import type { ComponentChildren, VNode } from "preact";
+import { call, useLoad } from "../lib/api";
+import { Card, FormDialog, Problem, useMore } from "../lib/parts";
+import { useSite } from "../lib/site";
+
+interface Props<T> {
+  title: string;
+  path: string;
+  adding: string;
+  /** What a removal does. */
+  warning: string;
+  add(done: () => void): VNode;
+  nameOf(item: T): string;
+  cells(item: T, changed: () => void): ComponentChildren;
+}
+
+export function Managed<T>({ title, path, adding, warning, add, nameOf, cells }: Props<T>): VNode {
+  const { showDialog } = useSite();
+  const { data, error, reload } = useLoad<T[]>(path, { every: 5000 });
+  const [shown, more] = useMore(data ?? [], 20);
+  const remove = (name: string): void => showDialog(
+    <FormDialog title={`Remove ${name}?`} verb="Remove" act={() => call("DELETE", `${path}/${encodeURIComponent(name)}`).then(reload)}><p>{warning}</p></FormDialog>,
+  );
+  return (
+    <Card title={title} id={path.slice(1)} aside={<button class="small" onClick={() => showDialog(add(reload))}>{adding}</button>}>
+      <Problem error={error} />
+      {data?.length === 0 && <p class="empty">None yet.</p>}
+      <table>
+        <tbody>{shown.map((item) => <tr key={nameOf(item)}>{cells(item, reload)}<td class="num"><button class="small" onClick={() => remove(nameOf(item))}>Remove…</button></td></tr>)}</tbody>
+      </table>
+      {more}
+    </Card>
+  );
+}

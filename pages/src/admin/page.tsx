@@ -1,0 +1,14 @@
+// The Admin page.
+import type { VNode } from "preact";
+import { useTitle } from "../lib/router";
+import { useSite } from "../lib/site";
+import { People, Tokens } from "./accounts";
+import { CompanySignIn } from "./provider";
+import { Receivers } from "./receivers";
+
+export function AdminPage(): VNode {
+  useTitle("Admin");
+  const { atHQ, node } = useSite();
+  if (!atHQ || node.you.role !== "admin") return <p class="empty">This page is for admins, at headquarters.</p>;
+  return <><div class="title"><h1>Admin</h1></div><People /><CompanySignIn /><Receivers /><Tokens /></>;
+}
