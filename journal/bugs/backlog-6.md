@@ -5,7 +5,8 @@
 **It showed** in 3 of 201 records, all of one turbine and from the outage. They listed nothing but `not_checked`, and were still partial when the run ended, about four minutes after the last gateway had caught up.
 A run with 24 turbines had none.
 
-**Cause.** Not known. An alert is `Checking` until `hasAnswered` in `edge/uplink/updated.go` holds for each of its late spans.
-The guess is that one stays told as `not_arrived` and is not pulled again, now that a new late span leaves such a gap to its retry, or that it waits for a seam which is never sent again.
+**Cause.** An alert is `Checking` until `hasAnswered` in `edge/uplink/updated.go` holds for each of its late spans.
+One way to hang that was found. A piece could be on its way in an edition before the scheduler heard of that. Its span was pulled again, and told as `not_arrived`. The first piece then made it saved, so it had no retry, and later editions passed it by too.
+Such a span is no longer pulled again. `TestAnEditionThatWasSentBeforeItWasWantedIsAnswered` holds that.
 
-**State.** Open.
+**State.** Open, until a full-size run shows that this was the only way.

@@ -42,6 +42,11 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 			spans = spans.Minus(sample.Spans{p.span}) // Its edition will show whether it has the late samples.
 		}
 	}
+	for _, sent := range sh.unanswered {
+		if sent.edition >= j.Edition {
+			spans = spans.Minus(sample.Spans{sent.span}) // It has them.
+		}
+	}
 	// While a backlog is read, the ledger lists more of it many times a second. What is still to come is left to its retry.
 	spans = spans.Minus(sh.promised())
 	sh.taken, sh.saved = sh.taken.Minus(spans), sh.saved.Minus(spans)

@@ -92,3 +92,38 @@ func TestABacklogThatIsListedInSliversCrossesInFewPieces(t *testing.T) {
 	}
 	t.Log(pieces, "pieces")
 }
+
+// A source stage can have an edition before the scheduler hears of it. Any second pull is put off here.
+func TestAnEditionThatWasSentBeforeItWasWantedIsAnswered(t *testing.T) {
+	for _, savedFirst := range []bool{true, false} {
+		d := drive(sample.Minute, nil, cutOf("a", 1, 0, 1))
+		p := d.ask()[0]
+		piece := records.Piece{Group: p.group, Span: p.span}
+		d.pulled(p, &piece, lateEdition, d.now)
+		d.reopenAs(reopened(true))
+		again := d.ask()
+		if savedFirst {
+			d.saved(&piece, lateEdition)
+		}
+		for _, p := range again {
+			putOff := records.Piece{Group: p.group, Span: p.span, Gaps: []records.Gap{{Span: p.span, Reason: assemble.NotArrived, Open: true}}}
+			d.pulled(p, &putOff, lateEdition, d.now)
+			d.saved(&putOff, lateEdition)
+		}
+		if !savedFirst {
+			d.saved(&piece, lateEdition)
+		}
+		for _, sent := range d.fillFor(60, lateEdition) {
+			d.saved(&sent, lateEdition)
+		}
+		if !d.hasAnswered(owedSpan{p.group, lateSpan}) {
+			t.Errorf("saved first: %v; its alert is checking for ever", savedFirst)
+		}
+		later := reopened(true)
+		later.Rev, later.Wants[0].Edition = lateEdition+1, lateEdition+1
+		d.reopenAs(later)
+		if sent := d.fillFor(60, lateEdition+1); len(sent) != 1 {
+			t.Errorf("saved first: %v; a later edition crosses in %d pieces", savedFirst, len(sent))
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (sh *shipped) promised() (spans sample.Spans) {
 			spans = spans.Add(told.Span)
 		}
 	}
-	return spans
+	return spans.Minus(sh.saved) // Those have no retry.
 }
 
 // tell notes that an open gap is being sent. Headquarters keeps only the last word, so a reason that comes back is news again.
