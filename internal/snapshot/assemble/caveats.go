@@ -81,6 +81,9 @@ func (p *Picture) takeCaveats(part int, sheet *Sheet) {
 	for _, c := range sheet.Caveats {
 		g := &p.groups[p.index[c.Place]]
 		if c.Span = c.Span.Clip(g.Span); g.Part == part && !c.Span.Empty() {
+			if c.Span.From == g.Span.From && p.Catalog.Kinds[c.Place.Kind].OnChange {
+				c.Span.From -= c.Lag // The stream begins with the late change, restated with its own time.
+			}
 			p.Caveats = append(p.Caveats, c)
 		}
 	}
