@@ -12,7 +12,6 @@ import (
 // lender finds offsets for the runs that were never live, such as the parts of a backlog between its gaps.
 type lender struct {
 	Terms
-	step   sample.Time
 	live   []*piece     // In order of arrival.
 	runs   []run        // Those that have their offsets,
 	filled sample.Spans // and their farm times.
@@ -21,11 +20,11 @@ type lender struct {
 }
 
 // borrow gives offsets to some runs, beside those that live pieces lead, and returns them all.
-func borrow(runs, led []run, pieces []piece, step sample.Time, terms Terms) []run {
+func borrow(runs, led []run, pieces []piece, terms Terms) []run {
 	if len(runs) == 0 {
 		return led
 	}
-	l := lender{Terms: terms, step: step}
+	l := lender{Terms: terms}
 	for i := range pieces {
 		if pieces[i].live {
 			l.live = append(l.live, &pieces[i])
@@ -90,10 +89,10 @@ func (l *lender) place(r run) {
 		r.setOffset(offset)
 	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-farBack):
 		r.setOffset(l.usual(r))
-		l.layBefore(r)
+		l.markOverlaid(r)
 	case !InFuture(lag, 0):
 		r.setOffset(0)
-		l.layBefore(r)
+		l.markOverlaid(r)
 	default:
 		r.setOffset(Shared(l.Clocks, lag))
 		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
@@ -101,18 +100,15 @@ func (l *lender) place(r run) {
 	l.add(r)
 }
 
-// layBefore is for a run that ends on a later one. Its clock was set back, so it was fast by that much, or more.
-func (l *lender) layBefore(r run) {
+// markOverlaid marks a run that ends on a later one. Either its clock was fast, or that one's is slow.
+func (l *lender) markOverlaid(r run) {
 	own := r.span()
-	i := slices.IndexFunc(l.runs, func(other run) bool {
+	endsOnOne := slices.ContainsFunc(l.runs, func(other run) bool {
 		isLater := other.span().From > own.From || other[0].arrived >= r[len(r)-1].arrived
 		return isLater && other.span().Has(own.To) && own.To-other.span().From > Tolerance
 	})
-	if i < 0 {
+	if !endsOnOne {
 		return
-	}
-	if offset := Shared(l.Clocks, l.runs[i].span().From-l.step-r[len(r)-1].last); hasRoom(l.filled, r.under(offset)) {
-		r.setOffset(offset)
 	}
 	for _, p := range r {
 		p.unverified = true

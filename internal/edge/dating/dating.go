@@ -154,7 +154,7 @@ func date(pieces []piece, step sample.Time, terms Terms) Course {
 		c.runs = append(c.runs, led...)
 		others = append(others, rest...)
 	}
-	c.runs = borrow(others, c.runs, pieces, step, terms)
+	c.runs = borrow(others, c.runs, pieces, terms)
 	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
 	c.markUnverified()
 	return c
