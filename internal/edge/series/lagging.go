@@ -65,7 +65,11 @@ func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 		lo, hi := sensors[i].within(e.Span)
 		for n, kept := max(1, lo), sensors[i].kept; n <= hi && n < len(kept); n++ {
 			if ended, came := kept[n].Farm(), kept[n-1].arrived; came-ended > records.OnTime {
-				l.add(sample.Span{From: max(kept[n-1].Farm(), ended-column.RestateEvery) - 1, To: ended}, came)
+				from := kept[n-1].Farm()
+				if kept[n].arrived >= came { // Otherwise a change that the feed has forgotten may have ended it sooner.
+					from = max(from, ended-column.RestateEvery)
+				}
+				l.add(sample.Span{From: from - 1, To: ended}, came)
 			}
 		}
 	}

@@ -72,3 +72,11 @@ func TestOrdinaryDelaysPredateNoRule(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleSaysThatItHasNotJudgedAPulseAfterAStepBack(t *testing.T) {
+	s := small(tapIsHigh)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {10 * second, 2}, {30 * second, 3}, {32 * second, 1}}
+	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components, steady: true}}
+	s.befall(0, sim.Clock, 5*second, 0, -3600)
+	play(t, s, nil, predatedFrom(31500*milli-sample.Hour))
+}
