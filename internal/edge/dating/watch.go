@@ -146,6 +146,9 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		}
 		d.leastLag = late
 	}
+	if mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
+		d.heldUntil = max(d.heldUntil, now+briefly) // If that goes on, all will move.
+	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
 	d.settled, d.heard = min(d.settled, s.Arrived-1), now
 	slot := steadyWithin

@@ -20,5 +20,7 @@ func pauseHiddenByAnOffset(backlog order) *script {
 }
 
 func TestSignsOfLifeMoveWithTheirSamples(t *testing.T) {
-	play(t, pauseHiddenByAnOffset(oldestFirst), nil, standing(1))
+	for _, backlog := range []order{oldestFirst, newestFirst} {
+		t.Run(string(backlog), func(t *testing.T) { play(t, pauseHiddenByAnOffset(backlog), nil, standing(1)) })
+	}
 }
