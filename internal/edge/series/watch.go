@@ -30,6 +30,14 @@ type Wait struct {
 	Reached          sample.Time // The farm time that its sources had got to.
 }
 
+// Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
+func (w Wait) Ahead() sample.Span {
+	if w.Until == 0 || w.Hole.From >= w.Reached-dating.Tolerance {
+		return sample.Span{}
+	}
+	return sample.Span{From: w.Reached, To: w.Until - alertsWait}
+}
+
 // Watch follows a group's field entries as they arrive, for samples that a Correction may move.
 // It follows each periodic sensor by itself. Changes go by the signs of life of the gateways that send them.
 type Watch struct {

@@ -109,12 +109,12 @@ func (s *Stages) noteEntrysWait(g sample.Group, was, is series.Wait, now sample.
 	}
 }
 
-// noteWait has a report tell how a group's wait has changed. One that has run out stays in the ledger, for alerts to name.
+// noteWait has a report tell how a group's wait has changed. One that has run out stays in the ledger, for alerts to name, and for the sake of wentback.go.
 func (s *Stages) noteWait(g sample.Group, was, is series.Wait, now sample.Time) {
 	if is == was {
 		return
 	}
-	if now < was.Until || was.Until != 0 && g.Kind == unreadKinds {
+	if now < was.Until || was.Until != 0 && g.Kind == unreadKinds && was.Ahead().Empty() {
 		s.reportWait(g, series.Wait{Hole: was.Hole})
 	}
 	if now < is.Until {
@@ -202,12 +202,20 @@ func (s *Stages) undated() (list []state.Undated) {
 		if w.Until == 0 && len(s.suspects)+len(s.plainlyLate) > 0 && w.report > s.reports {
 			continue // The report has missed what came late since it began, which may be the end of a move.
 		}
-		list = append(list, state.Undated{Group: hole.Group, Hole: hole.Span, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached})
+		list = append(list, undatedOf(hole.Group, w.Wait))
 	}
 	slices.SortFunc(list, func(a, b state.Undated) int {
 		return cmp.Or(a.Group.Turbine-b.Group.Turbine, cmp.Compare(a.Group.Kind, b.Group.Kind), cmp.Compare(a.Hole.From, b.Hole.From), cmp.Compare(a.Hole.To, b.Hole.To))
 	})
 	return list
+}
+
+func undatedOf(g sample.Group, w series.Wait) state.Undated {
+	return state.Undated{Group: g, Hole: w.Hole, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached}
+}
+
+func waitOf(u *state.Undated) series.Wait {
+	return series.Wait{Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached}
 }
 
 // noteReported forgets what a report has told.

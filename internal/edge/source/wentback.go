@@ -1,0 +1,54 @@
+package source
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A source whose times go back may fall silent before they can be dated. Snapshots don't wait for it for long,
+// but they must not say that it sent nothing of the times to which those samples may yet move.
+
+const wentBackWords = "The farm has nothing dated here. The source's times went back, and it has not shown whether those samples belong here."
+
+// awaitedAt returns the times to which samples of a channel may yet move forward.
+func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
+	var undated []state.Undated
+	s.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for hole, w := range s.jumps.unreported {
+		undated = append(slices.Clip(undated), undatedOf(hole.Group, w.Wait))
+	}
+	for i := range undated {
+		u := &undated[i]
+		if u.Group.Turbine != c.group.Turbine || c.reached > u.Until { // The ledger keeps a wait that has run out.
+			continue
+		}
+		isUnread := len(c.readers) == 0 && !s.misdatedOf(c.group.Turbine).batched.Has(c.group.Kind)
+		if u.Group == c.group || u.Group.Kind == unreadKinds && isUnread {
+			spans = spans.Add(waitOf(u).Ahead())
+		}
+	}
+	return spans
+}
+
+// excuseUndated takes back a piece's silences in those times. One that is final keeps its reason, and says what else may be true.
+func (s *Stages) excuseUndated(c *channel, piece *records.Piece) {
+	if !piece.HasGaps() {
+		return
+	}
+	awaited := s.awaitedAt(c)
+	for i := range piece.Gaps {
+		gap := &piece.Gaps[i]
+		switch {
+		case gap.Reason != records.SourceSilent || gap.Doubted || !awaited.Meets(gap.Span):
+		case gap.Open:
+			gap.Reason = notSent
+		default:
+			gap.Detail = wentBackWords
+		}
+	}
+}

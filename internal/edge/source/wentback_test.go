@@ -1,0 +1,46 @@
+package source_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// gapIn returns the first that a pull gives of a span.
+func (f *farm) gapIn(span sample.Span) records.Gap {
+	f.t.Helper()
+	piece, _, err := f.stages["c"].Pull(f.t.Context(), nacelle, span, 0)
+	if err != nil || !piece.HasGaps() {
+		f.t.Fatalf("it gave %+v, %v", piece, err)
+	}
+	return piece.Gaps[0]
+}
+
+// A clock steps back in an outage. Its gateway sends the backlog, and is cut off again before that can be dated.
+func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		story(t, func(f *farm) {
+			f.streamField(0, 40, 0)
+			f.raise()
+			f.SetRule(rule)
+			f.route(edges...)
+			f.streamField(40, 45, 0)
+			f.runUntil(65)
+			for s := sample.Time(45); s < 65; s++ {
+				f.sendField(s, -40)
+			}
+			for _, at := range []sample.Time{80, 200, 600} {
+				f.runUntil(at)
+				if gap := f.gapIn(f.span(50, 60)); gap.Reason != "not_arrived" {
+					t.Errorf("with %q, at %d s it says %+v", rule, at, gap)
+				}
+			}
+			f.runUntil(970)
+			if gap := f.gapIn(f.span(50, 60)); gap.Open || !strings.Contains(gap.Detail, "went back") {
+				t.Errorf("with %q, its last word is %+v", rule, gap)
+			}
+		})
+	}
+}
