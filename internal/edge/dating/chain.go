@@ -120,8 +120,19 @@ func (c *chain) markOutOfTurn() {
 		}
 		overtakes := i > 0 && c.pieces[i-1].arrived > p.arrived
 		leads := i+1 < len(c.pieces) && c.pieces[i+1].arrived >= p.arrived && distance(c.pieces[i+1].lag(), p.lag()) <= steadyWithin/2
-		p.outOfTurn = earliest.lag() < p.lag()-steadyWithin || overtakes && !leads
+		p.outOfTurn = earliest.lag() < p.lag()-steadyWithin || overtakes && !leads && !c.pieces[i:].overtakesAgain()
 	}
+}
+
+// overtakesAgain reports whether the next piece with the first one's lag came before the one that it follows. A gateway may send every flush newest first.
+func (r run) overtakesAgain() bool {
+	const mostInFlush = 1024
+	for i := 1; i < min(len(r), mostInFlush) && r[i].arrived >= r[0].arrived; i++ {
+		if r[i].lag() <= r[0].lag()+steadyWithin/2 {
+			return r[i].lag() >= r[0].lag()-steadyWithin/2 && r[i-1].arrived > r[i].arrived
+		}
+	}
+	return false
 }
 
 // spread gives the offsets of a chain's live pieces to the others. The rest are those at its ends that no such offset fits.

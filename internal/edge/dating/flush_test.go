@@ -18,3 +18,18 @@ func TestAStepBackWithinAFlushGetsAllOfItsOffset(t *testing.T) {
 		t.Errorf("its offset is %v s", got.Seconds())
 	}
 }
+
+func TestAStepBackIsFoundWhereEachFlushComesNewestFirst(t *testing.T) {
+	samples := story(after100(0, -3600), always(0), sample.Span{})
+	for i, flush := range slices.Collect(slices.Chunk(samples, 50)) {
+		var sent []Sample
+		for n, message := range slices.Backward(slices.Collect(slices.Chunk(flush, 20))) {
+			sent = append(sent, arriving(message, sample.Time(i+1)*5*second+sample.Time(10-n)*ms)...)
+		}
+		copy(flush, sent)
+	}
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
