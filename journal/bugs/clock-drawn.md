@@ -17,7 +17,9 @@
 The simulation's seed 71200103 also kept a sample twice. A Sparkplug birth stated it just after a step back, and its stamp followed on from the old run. The next message had it in the new one.
 A sample that comes alone, just ahead of a message that has it, now goes with that message (`TestASampleThatIsSentAheadOfItsSecondRunCountsOnce`).
 
+Two more of its seeds had short runs. In 62003081 a clock stepped back 9 s after a reboot, before it was live, and its two runs were merged. A run that came on time now counts as a live one does.
+In 71303022 a few samples of a clock that was put right kept its offset, since the fast run, dated late by its delay, left them no room. Up to 2 s of that is now allowed for.
+
 **Left.** The first 21,000 seeds pass. Two further sets of as many had 7 and 3 failures, each before it was used for mending. Five remain, each with a step back.
 In 1000366, 1005181 and 1020104 samples beside a gap get the wrong side's offset, and are marked or late. In 2007725 a resend arrives at its own stamp, just as its clock is put right, and one sample is kept twice, with no mark.
 In 2009933 a clock steps twice in one shuffled backlog. The middle run is dated an hour early, and one message of it 15 s late, with no mark.
-In the simulation's seed 71303022, the first sample after a clock is put right keeps the old offset. That is not diagnosed.

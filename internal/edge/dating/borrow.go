@@ -87,6 +87,8 @@ func (l *lender) place(r run) {
 	switch {
 	case fits:
 		r.setOffset(offset)
+	case OnTime(lag, 0) && hasRoom(l.filled, r.under(Tolerance)): // A fast clock's run is dated late by its delay.
+		r.setOffset(0)
 	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-farBack):
 		r.setOffset(l.usual(r))
 		l.markOverlaid(r)

@@ -1,6 +1,8 @@
 package dating
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -144,14 +146,20 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 	return e.afresh(p, lag), liveAfter, true
 }
 
-// goesBack reports whether an offset would begin a piece's chain before the end of the last live one.
+// goesBack reports whether an offset would begin a piece's chain before the end of the last live one, or inside one that has come on time since.
 func (e *era) goesBack(p *piece, offset sample.Time) bool {
 	if e.last == nil || p.chain.lastLive != nil {
 		return false
 	}
 	before := e.last.chain
 	end := before.pieces[before.reach(e.last, len(before.pieces))-1].last + e.last.offset
-	return p.chain.pieces[0].first+offset < end-min(Tolerance, distance(offset, e.last.offset)) // Only another offset can be inexact.
+	first := p.chain.pieces[0]
+	start := first.first + offset + min(Tolerance, distance(offset, e.last.offset)) // Only another offset can be inexact.
+	return start < end || slices.ContainsFunc(e.chains, func(c *chain) bool {
+		cameBetween := c.pieces[0].arrived > e.last.arrived && c.pieces[0].arrived < first.arrived
+		filled := c.pieces.under(e.last.offset)
+		return cameBetween && filled.Has(start) && filled.Has(start+Tolerance) && OnTime(c.pieces.leastLag(), e.last.offset)
+	})
 }
 
 // hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.

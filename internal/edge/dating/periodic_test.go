@@ -238,3 +238,30 @@ func TestASampleThatIsSentAheadOfItsSecondRunCountsOnce(t *testing.T) {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }
+
+func TestARunThatIsTooShortToBeLiveStaysBeforeItsStepBack(t *testing.T) {
+	samples := story(after100(0, -5), always(0), sample.Span{From: 80 * second, To: 92 * second})
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+// The fast clock's offset includes a delay, so its run ends a little after the next begins.
+func TestAFewSamplesOfAClockThatIsPutRightKeepTheirStamps(t *testing.T) {
+	samples := story(after100(12, 0), always(0.5), sample.Span{From: 100*second + 400*ms, To: 115 * second})
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+func TestASampleThatComesAheadOfItsBacklogStays(t *testing.T) {
+	samples := story(always(0), always(0), sample.Span{})
+	copy(samples, arriving(samples[:610], 61*second))
+	birth := Sample{Stamp: epoch + 59*second + 950*ms, Arrived: epoch + 60*second, Says: uint64(60 * second)}
+	samples = slices.Insert(samples, 0, birth)
+	if Periodic(samples, period, nil, Terms{}); samples[0].Offset != 0 {
+		t.Errorf("got %+v", samples[0])
+	}
+}
