@@ -108,6 +108,7 @@ func (h *HQ) applied(a archive.Applied) {
 		return
 	}
 	if j := h.judge.Load(); j != nil {
+		j.CutsApplied(a.Batch)
 		j.Applied(changes, a.Batch.Pieces)
 	}
 	h.announce(changes)

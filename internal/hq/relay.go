@@ -3,6 +3,7 @@ package hq
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -72,6 +73,9 @@ func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) erro
 			cut.Catalog = max(cut.Catalog, cat.Version)
 			for _, exact := range part.Exactly(cat) {
 				cut.Parts = plan.AddPart(cut.Parts, exact)
+				if !own && s.hq.archive.Upgraded() {
+					cut.Unanswered, cut.Asker = plan.AddPart(cut.Unanswered, exact), s.farm
+				}
 			}
 		}
 	}
@@ -88,6 +92,9 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 	rows, err := index.All[records.Cut](s.hq.archive, index.Cuts.Range(uint64(s.farm)))
 	if err != nil {
 		return err
+	}
+	if answers := s.answersOfOldFarm(rows); answers != nil {
+		return s.storeAnswers(answers) // That wakes the session again.
 	}
 	if len(rows) > 0 && now-state.checked >= relayEvery && (s.piecesStored.Swap(false) || now-state.checked >= 5*relayEvery) {
 		state.checked = now
@@ -112,6 +119,33 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 	return nil
 }
 
+// answersOfOldFarm stands in for a farm of release 0.3.0, which gives none.
+func (s *session) answersOfOldFarm(rows []index.Record[records.Cut]) (answers []records.CutAnswer) {
+	for _, row := range rows {
+		if s.hello.Release < records.Release && len(row.Value.Unanswered) > 0 {
+			answers = append(answers, records.CutAnswer{ID: row.Value.ID, Rev: row.Value.Rev})
+		}
+	}
+	return answers
+}
+
+// storeAnswers takes them in any order: the next relay shows the farm what stands, and it answers again if that is wrong.
+func (s *session) storeAnswers(answers []records.CutAnswer) error {
+	return updateAll(s.ctx, s.hq, answers, func(b *archive.Batch, some iter.Seq2[int, records.CutAnswer]) error {
+		for _, answer := range some {
+			old, err := index.Get[records.Cut](s.hq.archive, index.Cuts.Named(answer.ID, uint64(s.farm)))
+			if err != nil {
+				return err
+			}
+			if cut := old.Value; cut != nil && cut.Rev == answer.Rev && len(cut.Unanswered) > 0 {
+				cut.Unanswered, b.If = answer.Open, append(b.If, old.Unchanged())
+				index.Set(b, old.Key, cut)
+			}
+		}
+		return nil
+	})
+}
+
 // dropSettled deletes the cuts of which the farm has sent everything, and returns the others.
 // The catalogue serves only for parts that an earlier release stored.
 func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.Cut]) ([]index.Record[records.Cut], error) {
@@ -134,6 +168,9 @@ func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.
 }
 
 func (s *session) settled(cat *catalog.Catalog, cut *records.Cut) (bool, error) {
+	if len(cut.Unanswered) > 0 {
+		return false, nil
+	}
 	for _, part := range cut.Parts {
 		for _, g := range part.Groups(cat) {
 			heads, err := s.hq.archive.Heads(s.farm, g, part.Span)

@@ -227,7 +227,7 @@ func (s *session) handle(data []byte) error {
 
 // handleRest takes what only the farm's own link can bring.
 func (s *session) handleRest(up *records.Up) error {
-	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Declined)+len(up.Offsets) == 0 &&
+	if len(up.Pieces)+len(up.Shelves)+len(up.Inquiry)+len(up.Forgotten)+len(up.Declined)+len(up.Offsets)+len(up.Cuts) == 0 &&
 		up.Recital == nil && up.Check == nil && up.Answer == nil && up.Hello == nil && up.Status == nil {
 		return nil
 	}
@@ -254,7 +254,7 @@ func (s *session) handleRest(up *records.Up) error {
 	if err := s.confirmShelves(up.Shelves); err != nil {
 		return fmt.Errorf("confirm shelves: %w", err)
 	}
-	if err := errors.Join(s.endForgotten(up.Forgotten), s.adoptDeclined(up.Declined), s.keepOffsets(up.Offsets)); err != nil {
+	if err := errors.Join(s.endForgotten(up.Forgotten), s.adoptDeclined(up.Declined), s.keepOffsets(up.Offsets), s.storeAnswers(up.Cuts)); err != nil {
 		return fmt.Errorf("store what the farm's ledger has and lacks: %w", err)
 	}
 	if up.Recital != nil {

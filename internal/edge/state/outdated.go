@@ -37,22 +37,12 @@ func (s *State) partsOf(alert *Alert, lead sample.Time) (parts []plan.Part, onCh
 func (s *State) owesLate(parts []plan.Part) bool {
 	for _, c := range s.Cuts {
 		for i := range c.Wants {
-			if want := &c.Wants[i]; want.Edition != 0 && meetsAny(want, parts) {
+			if want := &c.Wants[i]; want.Edition != 0 && slices.ContainsFunc(parts, want.Meets) {
 				return true
 			}
 		}
 	}
 	return false
-}
-
-func meetsAny(want *cut.Want, parts []plan.Part) bool {
-	return slices.ContainsFunc(parts, func(p plan.Part) bool {
-		return !p.Span.Clip(want.Span).Empty() && share(want.Turbines, p.Turbines) && share(want.Kinds, p.Kinds)
-	})
-}
-
-func share[T comparable](a, b []T) bool {
-	return slices.ContainsFunc(a, func(x T) bool { return slices.Contains(b, x) })
 }
 
 func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
@@ -98,7 +88,7 @@ func (a *applier) outdateUnfinished() {
 		if parts == nil {
 			parts, _ = a.partsOf(alert, alert.Lead)
 		}
-		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return meetsAny(&want, parts) }) {
+		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return slices.ContainsFunc(parts, want.Meets) }) {
 			continue
 		}
 		if a.outdate(id, parts); !alert.Checking {

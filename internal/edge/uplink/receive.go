@@ -66,7 +66,7 @@ func (s *session) take(down *records.Down) {
 		s.scheduler.learn(down.Holdings)
 		chans.Signal(s.pump)
 	}
-	if len(s.unsaved) >= maxUnsaved || s.scheduler != nil && len(s.scheduler.updates) > 0 {
+	if len(s.unsaved) >= maxUnsaved || len(s.asked) > 0 || s.scheduler != nil && len(s.scheduler.updates) > 0 {
 		chans.Signal(s.pump)
 	}
 	learnt := &s.learnt
@@ -86,6 +86,8 @@ func (s *session) take(down *records.Down) {
 	}
 	if down.Relay != nil && down.Relay.At > s.relayAt {
 		learnt.Relay, s.relayAt = down.Relay, down.Relay.At
+		s.asked = unanswered(down.Relay.Cuts)
+		chans.Signal(s.pump)
 	}
 	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
 	learnt.Actions = append(learnt.Actions, down.Actions...)

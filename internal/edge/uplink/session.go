@@ -56,8 +56,10 @@ type session struct {
 	noted      map[records.AlertID]records.Alert // Those that wait for sendNoted.
 	sent       map[records.AlertID]int           // The Rev that is on its way, or saved but not yet in the ledger.
 	shelves    map[string]sample.Time
-	relayAt    sample.Time   // Of the latest Relay.
-	learnt     state.Command // For the ledger.
+	relayAt    sample.Time    // Of the latest Relay.
+	asked      []records.Cut  // Those of its cuts that still want an answer.
+	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
+	learnt     state.Command  // For the ledger.
 }
 
 // unsaved is what a message's acknowledgement will mean.
@@ -153,11 +155,13 @@ func (s *session) sendPieces(ctx context.Context) error {
 		}
 		if newCuts {
 			var outdated map[records.AlertID]state.Outdated
-			s.Farm.Read(func(farm *state.State) { outdated = maps.Clone(farm.Outdated) })
+			var relayed map[string]int
+			s.Farm.Read(func(farm *state.State) { outdated, relayed = maps.Clone(farm.Outdated), maps.Clone(farm.Relayed) })
 			cuts, groups := s.cuts()
 			s.mu.Lock()
 			s.scheduler.setCuts(sample.Now(), cuts, groups)
 			s.scheduler.setOutdated(outdated, groups)
+			s.relayed = relayed
 			s.mu.Unlock()
 		}
 		now := sample.Now()
@@ -171,6 +175,9 @@ func (s *session) sendPieces(ctx context.Context) error {
 			if err := s.conn.Send(records.Pack(records.Up{Inquiry: inquiry}), satlink.Tail, 0); err != nil {
 				return err
 			}
+		}
+		if err := s.answerCuts(now); err != nil {
+			return err
 		}
 		for _, p := range pulls {
 			s.work.Go(func() error { return s.sendPiece(ctx, p) })

@@ -13,11 +13,11 @@ const heldFor = 2 * sample.Minute
 // checksAll reports whether a farm is comparing all of a snapshot by hand with its logs.
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 
-// awaitLateSamples keeps a record from being final while its farm has late samples to send, or has yet to say.
+// awaitLateSamples keeps a record from being final while a farm has late samples to send, or has yet to say.
 // One that is complete already waits too, since a revision with only some of them could lack samples that are being moved.
 func (job *job) awaitLateSamples(now sample.Time) {
 	row := job.row.Value
-	if mayOwe := row.Alert.Checking || row.Undelivered; !mayOwe || job.standing > lost {
+	if job.standing > lost || !row.Alert.Checking && !row.Undelivered && !job.awaitsAnswer() {
 		job.heldSince = 0
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -27,7 +28,8 @@ type job struct {
 	scope  *assemble.Scope // Nil until the alert is committed.
 	blocks []*block        // One for each of scope.Parts.
 	// restated counts the changes to the alert that bear on its record: to its seals, value or standing.
-	restated int
+	restated   int
+	unanswered map[share][]plan.Part // Its judge's.
 
 	busy     bool        // Its record is being written.
 	deriving sample.Time // Since when its steps are being recomputed, or zero.
@@ -79,7 +81,7 @@ func (j *judge) drop(old *job) {
 }
 
 func (j *judge) open(id records.AlertID, row index.Record[index.Row]) {
-	fresh := &job{id: id, row: row, saved: -1}
+	fresh := &job{id: id, row: row, saved: -1, unanswered: j.unanswered}
 	if row.Value.Committed() {
 		var err error
 		if fresh.scope, err = j.Scope(&row.Value.Alert); err != nil {

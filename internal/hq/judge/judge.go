@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -52,6 +53,8 @@ type judge struct {
 	damaged   map[*block]struct{}  // Those with a mendAt.
 	touched   map[*job]struct{}    // Those to consider in this round.
 	next      sample.Time          // The earliest of the jobs' waking times, or before it.
+
+	unanswered map[share][]plan.Part
 }
 
 type turbine struct{ farm, id int }
@@ -60,7 +63,7 @@ func newJudge(p *Panel, farm int) *judge {
 	return &judge{
 		Panel: p, farm: strconv.Itoa(farm), wake: make(chan struct{}, 1), next: sample.Forever,
 		jobs: map[records.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
-		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{},
+		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{}, unanswered: map[share][]plan.Part{},
 	}
 }
 

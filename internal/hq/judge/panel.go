@@ -76,7 +76,7 @@ func (p *Panel) Run() error {
 		}
 		return p.ctx.Err()
 	})
-	if err != nil {
+	if err := errors.Join(err, p.readCuts()); err != nil {
 		p.stop(err)
 	}
 	p.setRunning(true)

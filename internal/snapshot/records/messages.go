@@ -43,6 +43,8 @@ type Up struct {
 	Detour bool `cbor:"71,keyasint,omitempty"`
 	// Unled comes from a messenger every UnledEvery, while its edge has long had no leader.
 	Unled bool `cbor:"82,keyasint,omitempty"`
+	// Cuts answers those of a Relay that are Unanswered.
+	Cuts []CutAnswer `cbor:"83,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.

@@ -168,6 +168,16 @@ type Cut struct {
 	Parts []plan.Part
 	// Catalog is the newest version that the parts go by. A farm takes the cut once it has that.
 	Catalog int `cbor:",omitempty"`
+	// Unanswered is where headquarters may lack late samples, for all that the farm has said. The records of farm Asker wait for those parts.
+	Unanswered []plan.Part `cbor:",omitempty"`
+	Asker      int         `cbor:",omitempty"`
+}
+
+// CutAnswer says that headquarters has acknowledged all of a relayed cut, with its late samples, but for the gaps that are Open.
+type CutAnswer struct {
+	ID   string
+	Rev  int
+	Open []plan.Part `cbor:",omitempty"`
 }
 
 // Reason says why data is missing.
