@@ -15,12 +15,13 @@ const copies = 2
 // disk is what an edge knows of its own log's age.
 type disk struct {
 	Born    sample.Time
-	Checked bool // The edge knows whether its disk is an old one.
+	Checked bool         // The edge knows whether its disk is an old one.
+	Crashes sample.Spans `cbor:",omitempty"`
 }
 
 func (k *Keeper) disk() disk {
 	checked := k.checked.Load() // The check may change Born.
-	return disk{Checked: checked, Born: k.log.Born()}
+	return disk{Checked: checked, Born: k.log.Born(), Crashes: k.log.Crashes()}
 }
 
 // doubt is how many copies of an entry may be out of reach or gone. An edge that had the only one counts twice.
@@ -147,6 +148,7 @@ func nextCensus(p *poll) (state.Census, bool) {
 		return state.Census{}, false
 	}
 	next := state.Census{Epoch: table.View.Epoch, Born: map[string]sample.Time{}, Covered: map[string]sample.Time{}, LostThrough: d.lostThrough}
+	next.LoneCrashes = table.Census.LoneCrashes
 	if len(d.begun) >= copies {
 		next.LostThrough = max(next.LostThrough, d.begun[len(d.begun)-copies])
 	}
@@ -163,6 +165,9 @@ func nextCensus(p *poll) (state.Census, bool) {
 			next.Born[edge] = disk.Born
 		} else {
 			next.Covered[edge] = member.Since
+		}
+		if isLone(table, edge) {
+			next.LoneCrashes = addLoneCrashes(table, disks[edge].Crashes)
 		}
 		if len(table.View.Edges) == 1 {
 			next.Sole = edge

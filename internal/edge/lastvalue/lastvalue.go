@@ -17,6 +17,7 @@
 //	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
 //	Stamps and arrivals disagree on the last     unsure, OrderUnknown   it is repeated
 //	All edges restart                            unsure, FarmRestarted  it is repeated, or headquarters vouches
+//	A farm's only edge crashes                   unsure, EdgeCrashed    it is repeated
 //
 // A connection vouches for a value with a Sparkplug birth, or by reporting it under a will. A value is confirmed by
 // that, or by a repeat that is Current. Unknown outranks unsure.

@@ -26,7 +26,10 @@ type about struct {
 	Unnamed sample.Spans
 	// Stops is the latest spans from the log's last stamp to its next opening. It has no stamp in those.
 	Stops sample.Spans `cbor:",omitempty"`
-	Roll  []rolled     `cbor:",omitempty"`
+	// Crashes is the latest of those that came without warning. IsClosed says that the present one did not.
+	Crashes  sample.Spans `cbor:",omitempty"`
+	IsClosed bool         `cbor:",omitempty"`
+	Roll     []rolled     `cbor:",omitempty"`
 	// MendedAfter, if set, is the time after which the farm has made up for all of the log's damage.
 	MendedAfter sample.Time `cbor:",omitempty"`
 }
@@ -34,11 +37,18 @@ type about struct {
 // keptStops is how many restarts may pass before the farm can tell a log which stamps it once had.
 const keptStops = 64
 
-// noteOpened has the tidying save the stop, so that a start waits for no more syncs.
+// noteOpened saves the stop before any commit, since a second crash must neither hide it nor pass for a clean stop.
 func (l *Log) noteOpened() {
-	stops := l.about.Stops.Add(sample.Span{From: sample.Time(l.last), To: sample.Now()})
-	l.about.Stops, l.aboutUnsaved = stops[max(0, len(stops)-keptStops):], true
-	l.openedAt = l.last
+	withStop := func(stops sample.Spans) sample.Spans {
+		stops = stops.Add(sample.Span{From: sample.Time(l.last), To: sample.Now()})
+		return stops[max(0, len(stops)-keptStops):]
+	}
+	wasClosed := l.about.IsClosed
+	l.about.Stops, l.about.IsClosed, l.openedAt = withStop(l.about.Stops), false, l.last
+	if !wasClosed && l.last != 0 {
+		l.about.Crashes = withStop(l.about.Crashes)
+	}
+	l.aboutUnsaved = l.saveAbout(l.about) != nil
 }
 
 // noteClosed lets the next Open tell damage to the last commit from a torn write.
@@ -46,7 +56,7 @@ func (l *Log) noteClosed() {
 	l.tidying <- struct{}{}
 	defer func() { <-l.tidying }()
 	next := l.about
-	next.Last = max(next.Last, l.Synced())
+	next.Last, next.IsClosed = max(next.Last, l.Synced()), true
 	_ = l.saveAbout(next) // Without it, the stop is like a crash.
 }
 
@@ -55,6 +65,13 @@ func (l *Log) Stops() sample.Spans {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.about.Stops
+}
+
+// Crashes returns the latest stops that were not clean. Nothing shows whether the disk has kept the last commit before one.
+func (l *Log) Crashes() sample.Spans {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.about.Crashes
 }
 
 // OnceHad takes the farm's word that this log had synced a stamp before it was opened. If it has no such stamp,

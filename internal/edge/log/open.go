@@ -114,6 +114,7 @@ func (l *Log) readAbout() error {
 	}
 	if l.about.Version < version {
 		l.about.Version, l.aboutUnsaved = version, true
+		l.about.IsClosed = true // It has been stopped for the upgrade.
 	}
 	return nil
 }

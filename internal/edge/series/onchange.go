@@ -187,32 +187,3 @@ func (g *group) appendRestatedHearings(heard []sample.Point, s *sensor, span sam
 	}
 	return heard
 }
-
-// Unreported returns the caveats of a span for the values that have not been reported since all edges were stopped.
-func Unreported(had []log.Entry, shape Shape, stopped, span sample.Span) records.Caveats {
-	return gather(had, shape).unreported(stopped, span)
-}
-
-// Unreported is the package's, for the last span that the feed gave.
-func (f *Feed) Unreported(stopped, span sample.Span) records.Caveats {
-	return f.group.unreported(stopped, span)
-}
-
-func (g *group) unreported(stopped, span sample.Span) (list records.Caveats) {
-	if span.From = max(span.From, stopped.From); span.Empty() {
-		return nil
-	}
-	for sensor := range g.sensors {
-		s := g.sensors[sensor].served()
-		for i, held := range s.tenures(span) {
-			if i < 0 {
-				continue
-			}
-			held = s.value.Unreported(s.kept[i].change(), stopped.To, held)
-			for _, part := range s.judge(i, held, &g.origins).Unknown.Holes(held) {
-				list = g.appendUnsure(list, sensor, records.Caveat{Span: part, Unsure: records.FarmRestarted, Since: stopped.From})
-			}
-		}
-	}
-	return list
-}

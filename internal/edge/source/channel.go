@@ -138,8 +138,8 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 			mistrust(&stretch)
 		}
 		stretch.Early = c.early.Take(stretch.Span)
-		if stop, found := s.unvouchedStop(c); found {
-			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stop, stretch.Span)...).Joined()
+		if stops := s.unsureStops(c); stops != nil {
+			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
 		}
 		s.creditAdmins(c, &stretch)
 		s.push(c, stretch)

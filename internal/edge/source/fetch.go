@@ -123,10 +123,10 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 		stretch.Early = series.EarlyIn(had.Entries, span)
 	}
 	s.mu.Lock()
-	stop, isUnvouched := s.unvouchedStop(c)
+	stops := s.unsureStops(c)
 	s.mu.Unlock()
-	if isUnvouched {
-		stretch.Caveats = append(stretch.Caveats, series.Unreported(had.Entries, c.shape, stop, span)...).Joined()
+	if stops != nil {
+		stretch.Caveats = append(stretch.Caveats, series.Unreported(had.Entries, c.shape, stops, span)...).Joined()
 	}
 	stretch.Emptied = stretch.Emptied.Union(series.Emptied(had.Entries, c.group.Kind))
 	for _, stale := range slices.Backward(had.stale) {

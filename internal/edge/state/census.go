@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,6 +23,8 @@ type Census struct {
 	Covered map[string]sample.Time `cbor:",omitempty"`
 	// Sole is the farm's only edge, if it had but one.
 	Sole string `cbor:",omitempty"`
+	// LoneCrashes is when an edge was stopped without warning, while it was the only one.
+	LoneCrashes sample.Spans `cbor:",omitempty"`
 	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or were put back, or the ledger went.
 	LostThrough sample.Time `cbor:",omitempty"`
 	// MadeUp is the last time at which a disk came or went, and a census then met no new damage.
@@ -33,7 +36,7 @@ type Census struct {
 // Equal reports whether two say the same of the farm's disks.
 func (c Census) Equal(o Census) bool {
 	return (c.Epoch == 0) == (o.Epoch == 0) && maps.Equal(c.Born, o.Born) && maps.Equal(c.Covered, o.Covered) &&
-		c.Retired == o.Retired && c.Sole == o.Sole && c.LostThrough == o.LostThrough && c.MadeUp == o.MadeUp
+		c.Retired == o.Retired && c.Sole == o.Sole && c.LostThrough == o.LostThrough && c.MadeUp == o.MadeUp && slices.Equal(c.LoneCrashes, o.LoneCrashes)
 }
 
 // Covers reports whether an edge is down, and the others have made up for that.

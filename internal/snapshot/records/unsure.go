@@ -14,6 +14,7 @@ const (
 	OrderUnknown  Reason = "order_unknown"
 	WillDisputed  Reason = "will_disputed"
 	FarmRestarted Reason = "farm_restarted"
+	EdgeCrashed   Reason = "edge_crashed"
 	// NoSignOfLife is only in the coverage of a rule that tests for silence.
 	NoSignOfLife Reason = "no_sign_of_life"
 )
@@ -24,6 +25,7 @@ var unsureWords = map[Reason]string{
 	OrderUnknown:  "The times and the arrivals of the latest changes don't show which was the last.",
 	WillDisputed:  "It is the will of one connection, and the gateway may have gone on with another.",
 	FarmRestarted: "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
+	EdgeCrashed:   "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
 	NoSignOfLife:  "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 

@@ -46,6 +46,11 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
+	case records.EdgeCrashed:
+		if a.edges > 1 && !slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == g.farm && f.is(retire) && a.origin+f.at < span.To }) {
+			return false
+		}
+		fallthrough
 	case records.FarmRestarted:
 		return since <= span.From && a.mayHaveStopped(g.farm).Meets(instant(since))
 	}

@@ -107,8 +107,12 @@ func TestAGateIsUnsureAfterAllEdgesRestartUntilHeadquartersVouches(t *testing.T)
 					}
 				}, func(r *run) {
 					r.sleepUntil(max(r.now(), 2*minute))
-					if got := r.unsureInCoverage(); got != "" {
-						r.Errorf("with the link up, the rule's coverage has %q", got)
+					want := ""
+					if edges == 1 && how == powerOff {
+						want = "edge_crashed"
+					}
+					if got := r.unsureInCoverage(); got != want {
+						r.Errorf("with the link up, the rule's coverage has %q, want %q", got, want)
 					}
 				})
 			})
