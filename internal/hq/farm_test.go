@@ -194,6 +194,7 @@ func TestCutsCrossFarms(t *testing.T) {
 		for i, f := range farms[:2] {
 			f.send(records.Up{Pieces: slices.Concat(r.pieces(first, i+1, always), r.pieces(second, i+1, always))})
 		}
+		farms[1].send(records.Up{Cuts: []records.CutAnswer{{ID: got.Cuts[0].ID, Rev: got.Cuts[0].Rev}}})
 		farms[1].awaitDown("a relay with no cuts", func(d *records.Down) bool { return d.Relay != nil && len(d.Relay.Cuts) == 0 })
 
 		farms[0].awaitVerdict(first, records.Partial, 1, 297*time.Second)
@@ -201,7 +202,7 @@ func TestCutsCrossFarms(t *testing.T) {
 		if len(missing) != 3 || missing[0].Farm != 3 || !strings.Contains(missing[0].Detail, "Farm 3's link has been down") {
 			r.Errorf("missing %+v", missing)
 		}
-		farms[2].connect(r.machines[0], records.Hello{})
+		farms[2].connect(r.machines[0], records.Hello{Release: records.OldestPeer}) // It answers no cut.
 		if got := relay(farms[2]); len(got.Cuts) != 1 {
 			r.Errorf("the farm that came back got %+v", got)
 		}

@@ -7,7 +7,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
-| [value-3](value-3.md) | a first record is complete without a late change that another farm has yet to send | Open |
 | [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
@@ -32,7 +31,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
-| [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended in part |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
@@ -231,6 +229,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K37](K37.md) | with two edges dead, Fleet says that the link is down | Mended |
 | [K38](K38.md) | if only some sensors of a kind stopped, the fleet counted them for up to 25 s | Mended |
 | [K39](K39.md) | an alert that its farm had forgotten stayed active at HQ | Mended |
+| [value-3](value-3.md) | a first record is complete without a late change that its farm, or another, has yet to send | Mended |
+| [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended |
 | [K40](K40.md) | after edges return, an alert stays provisional for minutes, or active for good | Mended |
 | [K41](K41.md) | an alarm code that first shows after a long gap doesn't ring in an open episode | Mended |
 | [K47](K47.md) | a full disk could end the HQ process | Mended |

@@ -19,8 +19,10 @@ HQ makes no such record final, nor that of a request which its farm has yet to c
 
 The first version took a gap that HQ had once acknowledged for an answer, while the piece that filled it was still on its way. The uplink's test found that.
 
-**Left.** A picture's share of another farm can still count as whole before that farm's late change has crossed. Only an alert's own farm can mark it, so the other would have to answer the cut that HQ relays, once the uplink has had its late spans acknowledged.
-HQ would keep that cut until then, where `dropSettled` now drops it unsent, and hold the record as it does for `Checking`. Farms of 0.3.0 give no such answer. `TestKnownAnotherFarmsShareHasItsLateChanges` is an expected failure.
+**Another farm's share.** Only an alert's own farm can mark it, and HQ dropped a relayed cut unsent if it had all of it. Now the cut is `Unanswered` until its farm says that all of it is acknowledged, late spans included.
+The answer lists the gaps that are still open, and only records that meet those go on waiting. So a filled gap can't complete a record before its late changes, and one alert's gap holds up no other.
+That costs such a picture one round trip. Answering with the last piece would not, but the answer could outlive a connection that lost the piece. A farm of 0.3.0 gives no answer, so HQ takes its connection for one.
 
 **Tests.** `TestAnAlertOfABacklogHasTheBacklogsOtherChanges`, `TestAFilledGapDoesNotCompleteARecordBeforeItsLateChanges`, `TestAnAlertIsOutdatedUntilItsLateSamplesAreSaved` and `TestARecordIsPartialAtItsDeadlineIfItsFarmStillOwesLateSamples`.
 By hand: `TestASnapshotByHandWaitsForLateSamplesThatAnotherCutOwes` and `TestASnapshotByHandOfASavedTimeWaitsForItsFarmsWord`.
+Another farm: `TestAnotherFarmsShareHasItsLateChanges` and `TestARecordWaitsForAnotherFarmsAnswer`.

@@ -16,14 +16,22 @@ func TestAGateIsUnsureAfterTheOnlyEdgeCrashesUntilItIsReported(t *testing.T) {
 			s.add(losing(how, 5*second, 1)...)
 			s.trip(whileTapped, 1, 1, 100*second)
 			s.trip(whileTapped, 1, 1, 190*second)
+			play := play
+			if how == oldDisk { // The audit takes a disk to keep what it has synced.
+				play = playUnchecked
+			}
 			play(t, s, func(r *run) {
 				r.at(39750*milli, func() {
 					only := r.groups[1].machines[0]
 					only.oldDisk = only.disk.Crash(nil)
 				})
 			}, func(r *run) {
-				completeAlerts(2)(r)
-				for _, a := range r.alerts {
+				r.sleepUntil(max(r.now(), 230*second))
+				alerts := r.list(r.groups[0])
+				if len(alerts) != 2 {
+					r.Fatalf("its alerts are %+v", alerts)
+				}
+				for _, a := range alerts {
 					want := "edge_crashed"
 					if window(a).From > r.origin+151*second {
 						want = ""
