@@ -12,6 +12,7 @@ import (
 // Alerts wait for those samples, so snapshots' work gives way to them.
 func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
+		e.backlogs.TellBrokenOff(e.gate.TakeBrokenOff())
 		e.backlogs.Tell(e.gate.Behind())
 		e.background.Ration(len(e.backlogs.Unread()) > 0)
 	}

@@ -24,6 +24,7 @@ type delay struct {
 	// paced says that its last wait began before pacedUntil, which each wait puts off.
 	paced      bool
 	pacedUntil time.Time
+	wasLive    bool
 }
 
 func (d *delay) lagNow() (lag sample.Time) {
@@ -123,4 +124,26 @@ func (g *Gate) Behind() mesh.Unread {
 		behind.Add(p.unread)
 	}
 	return behind
+}
+
+// End notes that the connection has ended, or has failed. If the farm was holding it back, its gateway has more that was due.
+// But one that ends in good order, and was never live, has only uploaded some of the past.
+func (p *Place) End(failed bool) {
+	if p == nil {
+		return
+	}
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	if time.Since(p.heldAt) <= heldFor && (failed || p.wasLive) {
+		p.gate.brokenOff.Add(p.unread)
+	}
+}
+
+// TakeBrokenOff returns the backlogs that have been broken off since the last call.
+func (g *Gate) TakeBrokenOff() mesh.Unread {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	unread := g.brokenOff
+	g.brokenOff = mesh.Unread{}
+	return unread
 }

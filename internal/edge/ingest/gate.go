@@ -44,16 +44,17 @@ type Gate struct {
 	mu   sync.Mutex
 	line line
 	// served is how much each connection that has always waited has been let bring.
-	served int
-	asked  int
-	inside int             // The connections that have a turn.
-	waited map[*Place]bool // Those that wait, or have lately been held.
+	served    int
+	asked     int
+	inside    int             // The connections that have a turn.
+	waited    map[*Place]bool // Those that wait, or have lately been held.
+	brokenOff mesh.Unread
 }
 
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
 // been sent by this one, or its context ends.
 func NewGate(processors int, workedOff func(context.Context)) *Gate {
-	return &Gate{helping: max(processors, 2) * helpingCost, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}}
+	return &Gate{helping: max(processors, 2) * helpingCost, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{}}
 }
 
 // Run lets in helpings until ctx ends.
@@ -204,6 +205,7 @@ func (p *Place) Leave(entries ...log.Entry) {
 		e := &entries[i]
 		if p.isLive(e.Span.To) {
 			delete(p.unread, e.Turbine)
+			p.wasLive = p.wasLive || e.Flags == 0
 			continue
 		}
 		cost := len(e.Data) + entryCost

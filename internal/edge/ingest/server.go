@@ -81,6 +81,7 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 		}
 		options.Counters.Sources.Add(1)
 		defer options.Counters.Sources.Add(-1)
+		defer g.window.place.End(false)
 		g.refuse(g.serve(ctx))
 	})
 }

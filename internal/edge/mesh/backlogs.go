@@ -17,8 +17,9 @@ type Backlogs struct {
 	mesh      *Mesh
 	workedOff *Method[struct{}, struct{}]
 
-	mu   sync.Mutex
-	told map[string]told // By edge.
+	mu        sync.Mutex
+	told      map[string]told     // By edge.
+	brokenOff map[int][]BrokenOff // By turbine.
 }
 
 type told struct {
@@ -55,12 +56,13 @@ func (u Unread) From(g sample.Group) sample.Time {
 
 // NewBacklogs registers with a mesh. workOff returns when this edge has done the work that its messages have so far queued.
 func NewBacklogs(m *Mesh, workOff func(context.Context)) *Backlogs {
-	b := &Backlogs{mesh: m, told: map[string]told{}}
+	b := &Backlogs{mesh: m, told: map[string]told{}, brokenOff: map[int][]BrokenOff{}}
 	b.workedOff = NewMethod(m, kindWorkedOff, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		workOff(ctx)
 		return struct{}{}, nil
 	}).behindMessages()
 	m.Handle(kindUnread, b.receive)
+	m.Handle(kindBrokenOff, b.receiveBrokenOff)
 	return b
 }
 

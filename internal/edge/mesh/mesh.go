@@ -53,6 +53,7 @@ const (
 	kindReply
 	kindWorkedOff
 	kindUnread
+	kindBrokenOff
 )
 
 // The kinds of the mesh's users, by the package that handles them.

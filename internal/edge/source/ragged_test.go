@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
@@ -71,5 +72,26 @@ func TestAGapThatTheFarmReadsDuringItsPullIsNoSilence(t *testing.T) {
 		if piece := f.wantPiece(f.span(10, 70), 0, f.span(10, 50)); piece.Gaps[0].Reason != "not_arrived" {
 			t.Errorf("the gaps are %+v", piece.Gaps)
 		}
+	})
+}
+
+func TestABacklogThatIsBrokenOffIsNoSilenceUntilItCanNoLongerCome(t *testing.T) {
+	story(t, func(f *farm) {
+		wantReason := func(span sample.Span, want records.Reason) {
+			t.Helper()
+			if piece, _, err := f.stages["c"].Pull(f.t.Context(), nacelle, span, 0); err != nil || piece.Gaps[0].Reason != want {
+				t.Errorf("the gaps of %v are %+v (%v)", span, piece.Gaps, err)
+			}
+		}
+		f.stream(0, 40)
+		f.raise()
+		f.stream(40, 50)
+		f.runUntil(60)
+		f.stages["b"].Backlogs.TellBrokenOff(mesh.Unread{1: {Kinds: sample.KindsOf(nacelle.Kind), From: f.at(50)}})
+		f.runUntil(100)
+		wantReason(f.span(50, 60), "not_arrived")
+		wantReason(f.span(61, 70), records.SourceSilent)
+		f.runUntil(16*60 + 1)
+		wantReason(f.span(50, 60), records.SourceSilent)
 	})
 }

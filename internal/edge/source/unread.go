@@ -52,7 +52,7 @@ func (s *Stages) readPart(g sample.Group, span sample.Span) sample.Span {
 	if c == nil {
 		return span
 	}
-	through := c.readThrough(s.Backlogs.Unread())
+	through := min(c.readThrough(s.Backlogs.Unread()), s.brokenOffAt(g, span))
 	switch {
 	case through >= min(span.To, sample.Now()-unfedLag):
 		return span
@@ -74,6 +74,26 @@ func (c *channel) readThrough(unread mesh.Unread) sample.Time {
 		return through
 	}
 	return min(through, max(from, c.reached)-unfedLag)
+}
+
+// brokenOffAt is readThrough for a backlog in a span whose connection has broken, for as long as that may yet come. The caller holds s.mu.
+func (s *Stages) brokenOffAt(g sample.Group, span sample.Span) sample.Time {
+	through := sample.Forever
+	for _, broken := range s.Backlogs.BrokenOff(g.Turbine) {
+		if !broken.Kinds.Has(g.Kind) || broken.Span.To <= max(span.From, sample.Now()-silentLimit) {
+			continue
+		}
+		var reached sample.Time // By the lane's periodic kinds.
+		for kind := range s.table.LaneOf(g).Kinds.And(broken.Kinds).All() {
+			if c := s.turbines[g.Turbine].channel(kind); c != nil && !c.shape.OnChange {
+				reached = max(reached, c.reached, broken.Span.From)
+			}
+		}
+		if reached != 0 && reached < broken.Span.To-unfedLag {
+			through = min(through, reached-unfedLag)
+		}
+	}
+	return through
 }
 
 // notYetSent stands in for a span that the farm can't yet speak for.

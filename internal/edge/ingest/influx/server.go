@@ -44,11 +44,22 @@ const (
 
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
+	var open sync.Map // Each socket's *connection.
 	server := &http.Server{
 		Handler: newHandler(inputs), ReadTimeout: patience, WriteTimeout: 30 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		BaseContext: func(net.Listener) context.Context { return ctx }, ErrorLog: slog.NewLogLogger(inputs.Log.Handler(), slog.LevelInfo),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, &connection{made: sample.Now()})
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			conn := &connection{made: sample.Now()}
+			open.Store(socket, conn)
+			return context.WithValue(ctx, connectionKey{}, conn)
+		},
+		ConnState: func(socket net.Conn, state http.ConnState) {
+			if state != http.StateClosed {
+				return
+			}
+			if conn, ok := open.LoadAndDelete(socket); ok {
+				conn.(*connection).place.Load().End(false)
+			}
 		},
 	}
 	defer inputs.Watch(ctx)()
@@ -156,6 +167,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	}
 	switch {
 	case err != nil:
+		place.End(true)
 		answerError(w, http.StatusServiceUnavailable, err.Error())
 	case refused > 0:
 		// Clients know these first two words, and don't send the request again.

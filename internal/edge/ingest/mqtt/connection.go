@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -101,6 +102,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 		c.commits <- commit{wait: c.hangUp(ctx, err)}
 	}
 	if err != nil {
+		c.place.End(!errors.Is(err, io.EOF))
 		c.commits <- commit{wait: func() error { return err }}
 	}
 	close(c.commits)

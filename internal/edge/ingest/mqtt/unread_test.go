@@ -11,6 +11,7 @@ import (
 	"time"
 
 	v5 "github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
@@ -100,4 +101,29 @@ func TestAnEdgeThatIsTooSlowToWaitForTurnsStillKnowsThatItIsBehind(t *testing.T)
 			t.Errorf("%d of %d entries are paced, and it is behind with %v", tally.Paced, tally.Entries, busy.Gate.Behind())
 		}
 	})
+}
+
+func TestOnlyALiveGatewayThatWasHeldBackIsBrokenOffByAClose(t *testing.T) {
+	type world struct {
+		perByte time.Duration
+		wasLive bool
+	}
+	for w, want := range map[world]int{{0, true}: 0, {5 * time.Microsecond, false}: 0, {5 * time.Microsecond, true}: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			busy := ingesttest.NewBusy(t, 0, w.perByte)
+			conn := connect(t, newFarm(t).ServeField(busy.Serving(Serve)))
+			c := client5{TB: t, Client: paho.NewClient(paho.ClientConfig{Conn: v5.NewThreadSafeConn(conn)})}
+			_, err := c.Connect(t.Context(), &paho.Connect{CleanStart: true, Password: []byte(ingesttest.Token), PasswordFlag: true})
+			must(t, err)
+			if w.wasLive {
+				c.send("windsnap/1/power", []byte("1"))
+			}
+			c.sendBacklog(100)
+			conn.Close()
+			time.Sleep(10 * time.Second)
+			if got := busy.Gate.TakeBrokenOff(); len(got) != want {
+				t.Errorf("with %+v, %v is broken off", w, got)
+			}
+		})
+	}
 }
