@@ -57,7 +57,7 @@ func (s *scheduler) putOffForSeam(p *pull, piece *records.Piece, now sample.Time
 		if !piece.Filled().Meets(next.border) || !piece.Span.Clip(next.span).Empty() {
 			continue
 		}
-		if next.awaitedSince = cmp.Or(next.awaitedSince, now); now < next.awaitedSince+seamPatience || s.editionOf(p.group, next.span) > next.edition {
+		if next.awaitedSince = cmp.Or(next.awaitedSince, now); now < next.awaitedSince+seamPatience || !sh.saved.Covers(next.span) {
 			s.retry(p, sample.Spans{p.span}, now+sample.Second)
 			return true
 		}

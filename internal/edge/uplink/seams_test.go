@@ -127,3 +127,13 @@ func TestAnEditionThatWasSentBeforeItWasWantedIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapWaitsForNoEditionThatLeavesItsSeamAsItIs(t *testing.T) {
+	d, gap := seamed()
+	c := reopened(false)
+	c.Wants[0].Span = sample.Span{From: t0 - second, To: gap.To}
+	d.reopenAs(c)
+	if sent := d.fillFor(40, lateEdition); len(sent) != 1 || sent[0].Span != gap {
+		t.Errorf("it sends %v, want %v", sent, gap)
+	}
+}
