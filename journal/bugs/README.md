@@ -43,6 +43,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
 | [seed-71003208](seed-71003208.md) | a source stays silent in a record while its backlog waits for its dates | Mended |
+| [seed-62100330](seed-62100330.md) | a record awaits samples that nobody has sent | Mended |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |

@@ -74,7 +74,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 }
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
-	if request.OnlyBatched && !s.isBatched(request.Group) {
+	if request.OnlyBatched && !s.isBatched(request.Group) && !s.isUnsent(ctx, request.Group) {
 		return pullReply{}, ErrNotYet
 	}
 	part := s.readPart(request.Group, request.Span)
@@ -105,7 +105,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
-	s.excuseUndated(c, &piece)
+	s.excuseUndated(ctx, c, &piece)
 	piece.Gaps = append(piece.Gaps, s.neighbourNotes(ctx, c, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {

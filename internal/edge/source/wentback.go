@@ -1,6 +1,7 @@
 package source
 
 import (
+	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -36,11 +37,14 @@ func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 }
 
 // excuseUndated takes back a piece's silences in those times. One that is final keeps its reason, and says what else may be true.
-func (s *Stages) excuseUndated(c *channel, piece *records.Piece) {
+func (s *Stages) excuseUndated(ctx context.Context, c *channel, piece *records.Piece) {
 	if !piece.HasGaps() {
 		return
 	}
 	awaited := s.awaitedAt(c)
+	if !awaited.Meets(piece.Span) || s.isUnsent(ctx, c.group) {
+		return
+	}
 	for i := range piece.Gaps {
 		gap := &piece.Gaps[i]
 		switch {

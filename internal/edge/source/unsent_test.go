@@ -1,0 +1,32 @@
+package source_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Another kind of the turbine is in doubt. This one's lane has moved since its gateway last sent, if that ever did.
+func TestAKindThatNobodySendsWaitsForNoDates(t *testing.T) {
+	for isSent, want := range map[bool]records.Reason{false: records.SourceSilent, true: "not_arrived"} {
+		story(t, func(f *farm) {
+			if isSent {
+				f.streamField(0, 40, 0)
+			}
+			f.runUntil(41)
+			f.raise()
+			f.machines["a"].Stop()
+			f.Evict("a")
+			f.route("b", "c")
+			f.runUntil(75)
+			other := sample.Group{Turbine: 1, Kind: nacelle.Kind + 1}
+			u := state.Undated{Group: other, Hole: f.span(20, 21), Settled: f.at(30), Until: f.at(130), HeldUntil: f.at(130), Reached: f.at(20)}
+			f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+			if gap := f.gapIn(f.span(50, 60)); gap.Reason != want {
+				t.Errorf("want %s, got %+v", want, gap)
+			}
+		})
+	}
+}
