@@ -157,6 +157,10 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 	if after != nil {
 		offsets = append(offsets, after.offset)
 	}
+	// What was live before a pause may have been left out. A delay that matches a large error by chance is less likely.
+	if prior := l.offsetBy(l.Settled); before == nil && after != nil && OnTime(r.leastLag(), prior) && prior-after.offset > longestGap {
+		offsets = append(offsets, prior)
+	}
 	slices.Sort(offsets)
 	slices.Reverse(offsets)
 	offsets = append(offsets, l.usual(r), records.LastAdminClock(l.Clocks).Offset, 0)
