@@ -22,6 +22,7 @@ const (
 // lagging has the spans from late samples' times to their arrivals, as far as no delay is shown.
 type lagging struct {
 	spans  sample.Spans
+	onset  sample.Time // The earliest sample that they stand for. A value's span begins only near its end.
 	since  sample.Time // When the first of those came.
 	prompt sample.Time // When an entry last came on time.
 	pause  sample.Span // The last in such entries.
@@ -36,7 +37,7 @@ func (l *lagging) note(e *log.Entry, shape Shape) {
 	case e.Form != log.Field || e.Flags != 0 || lag > slowestKept:
 	case lag > records.OnTime:
 		if !shape.OnChange {
-			l.add(e.Span, e.Arrived)
+			l.add(e.Span.From, e.Span, e.Arrived)
 		}
 	case e.Arrived > l.prompt+records.OnTime:
 		l.pause, l.prompt = sample.Span{From: l.prompt - records.OnTime, To: e.Arrived}, e.Arrived
@@ -46,13 +47,14 @@ func (l *lagging) note(e *log.Entry, shape Shape) {
 	}
 }
 
-func (l *lagging) add(dated sample.Span, arrived sample.Time) {
+func (l *lagging) add(onset sample.Time, dated sample.Span, arrived sample.Time) {
 	if l.pause.Clip(dated) == dated && arrived <= l.pause.To+explainedWithin {
 		return
 	}
 	if len(l.spans) == 0 {
-		l.since = arrived
+		l.since, l.onset = arrived, onset
 	}
+	l.onset = min(l.onset, onset)
 	l.spans = l.spans.Add(sample.Span{From: dated.From, To: arrived})
 }
 
@@ -69,16 +71,17 @@ func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 				if kept[n].arrived >= came { // Otherwise a change that the feed has forgotten may have ended it sooner.
 					from = max(from, ended-column.RestateEvery)
 				}
-				l.add(sample.Span{From: from - 1, To: ended}, came)
+				l.add(kept[n-1].Farm()-1, sample.Span{From: from - 1, To: ended}, came)
 			}
 		}
 	}
 }
 
-// TakeLagging returns, once, the spans in which samples may have been taken that are dated at their start.
-func (f *Feed) TakeLagging(now sample.Time) (spans sample.Spans) {
+// TakeLagging returns, once, the spans in which samples may have been taken that are dated at their start,
+// or whose values were in force there. None of those is dated before onset.
+func (f *Feed) TakeLagging(now sample.Time) (spans sample.Spans, onset sample.Time) {
 	if l := &f.lagging; now-l.since >= explainedWithin {
 		spans, l.spans = l.spans, nil
 	}
-	return spans
+	return spans, f.lagging.onset
 }

@@ -33,11 +33,13 @@ func (s *Stages) appendLagging(list []state.Lagging) []state.Lagging {
 	now := sample.Now()
 	for id, t := range s.turbines {
 		for _, c := range t.fed {
-			for _, span := range c.feed.TakeLagging(now) {
+			spans, onset := c.feed.TakeLagging(now)
+			for _, span := range spans {
 				i := slices.IndexFunc(list, func(l state.Lagging) bool { return l.Turbine == id && !l.Span.Clip(span).Empty() })
 				if i < 0 {
-					i, list = len(list), append(list, state.Lagging{Turbine: id})
+					i, list = len(list), append(list, state.Lagging{Turbine: id, Onset: onset})
 				}
+				list[i].Onset = min(list[i].Onset, onset)
 				list[i].Kinds, list[i].Span = list[i].Kinds.Or(sample.KindsOf(c.group.Kind)), list[i].Span.Hull(span)
 			}
 		}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -14,6 +15,8 @@ type Lagging struct {
 	Turbine int
 	Kinds   sample.Kinds
 	Span    sample.Span
+	// Onset, if set, is when the values began that were in force at its start.
+	Onset sample.Time `cbor:",omitempty"`
 }
 
 // SomeLineBeganIn reports whether one did.
@@ -35,7 +38,7 @@ func (a *applier) noteLagging(list []Lagging) {
 		reads, turbines := sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.Watched(cat, a.Farm)
 		for _, l := range list {
 			if l.Span.Has(line.Span.From) && l.Kinds.Meets(reads) && slices.Contains(turbines, l.Turbine) {
-				line.Predated = withPredated(line.Predated, l.Turbine, sample.Span{From: l.Span.From, To: line.Span.From})
+				line.Predated = withPredated(line.Predated, l.Turbine, sample.Span{From: cmp.Or(l.Onset, l.Span.From), To: line.Span.From})
 			}
 		}
 	}

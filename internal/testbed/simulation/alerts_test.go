@@ -66,6 +66,7 @@ func (a *audit) fetchUnjudged() {
 // takeCoverage notes the spans that a budget has left unjudged. Those of a lost disk or a deaf farm must be true, and excuse no missed alert.
 func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	key := [2]int{farm.Farm, rule}
+	a.began[key] = sample.Time(farm.Since)
 	for _, span := range farm.Unjudged {
 		switch {
 		case slices.Contains(farm.LostDisks, span):

@@ -25,6 +25,7 @@ type audit struct {
 	faulted    map[[2]string]bool      // By alert and promise.
 	unjudged   map[[2]int]sample.Spans // By farm and rule.
 	predated   map[[2]int]*api.Predated
+	began      map[[2]int]sample.Time
 }
 
 type ruleAt struct {
@@ -35,7 +36,7 @@ type ruleAt struct {
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
 	a.unjudged, a.stamped = map[[2]int]sample.Spans{}, map[*sensor]map[sample.Time][]*reading{}
-	a.predated = map[[2]int]*api.Predated{}
+	a.predated, a.began = map[[2]int]*api.Predated{}, map[[2]int]sample.Time{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)
 	}

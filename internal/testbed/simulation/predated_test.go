@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -79,4 +80,32 @@ func TestARuleSaysThatItHasNotJudgedAPulseAfterAStepBack(t *testing.T) {
 	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components, steady: true}}
 	s.befall(0, sim.Clock, 5*second, 0, -3600)
 	play(t, s, nil, predatedFrom(31500*milli-sample.Hour))
+}
+
+// slowPulse has a switch whose clock is 40 s slow go high at 12 s, and back at some time.
+func slowPulse(ends sample.Time) *script {
+	s := small(tapIsHigh)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {12 * second, 3}, {ends, 1}}
+	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components, steady: true}}
+	s.befall(0, sim.Clock, -10*minute, 0, -40)
+	return s
+}
+
+func TestAPredatedPulseIsListedFromItsStart(t *testing.T) {
+	play(t, slowPulse(18*second), nil, predatedFrom(-27500*milli))
+}
+
+func TestAPredatedValueThatStillHoldsAlertsAsItsRuleBegins(t *testing.T) {
+	play(t, slowPulse(45*second), nil, func(r *run) {
+		standing(1)(r)
+		late := r.alerts[0]
+		late.Time += api.Time(2 * second)
+		r.sent.mu.Lock()
+		defer r.sent.mu.Unlock()
+		a := r.newAudit()
+		a.began[[2]int{1, 1}] = sample.Time(r.alerts[0].Time)
+		if a.checkTrueAlerts(1, 1, []api.Alert{late}); len(a.violations) == 0 {
+			r.Errorf("the checks pass that alert if it is 2 s later")
+		}
+	})
 }

@@ -100,8 +100,10 @@ func (a *audit) checkTrueAlerts(farm, id int, got []api.Alert) {
 func (a *audit) checkIsRaised(o *offline, id int, e expectation, got []api.Alert) {
 	errors := a.errorsIn(o.Rule, e.Key, sample.Span{From: e.Time - o.Leeway(e.Severity), To: e.Time}, true)
 	due := sample.Span{From: e.Time + errors.least - second, To: e.Time + errors.most + second}
+	// A value that is dated before its rule, and still holds, raises it as the rule begins.
+	latest := max(due.To, min(a.began[[2]int{o.farm, id}]+second, a.origin))
 	isRaised := slices.ContainsFunc(got, func(x api.Alert) bool {
-		return x.Key == e.Key && sample.Time(x.Time) <= due.To && (x.Active || sample.Time(x.Cleared) > due.From)
+		return x.Key == e.Key && sample.Time(x.Time) <= latest && (x.Active || sample.Time(x.Cleared) > due.From)
 	})
 	isPredated := a.isPredated(o.farm, id, e.Key, sample.Span{From: due.From - o.Leeway(e.Severity), To: due.To})
 	isDue := a.isJudged(o.farm, id, e.Time) && due.To < a.horizon && (errors.settleable || !isPredated)
