@@ -100,6 +100,9 @@ func AddClock(clocks []Clock, c Clock) []Clock {
 	if len(c.Sensors) == 0 {
 		return clocks
 	}
+	if last := LastClock(clocks, c.Sensors[0], sample.Forever); last != nil && last.Agrees(c.Offset) { // It only reaches further back.
+		c.Offset = last.Offset
+	}
 	// Sensors that share a clock may come in separate messages.
 	for i := len(clocks) - 1; i >= 0; i-- {
 		other := &clocks[i]
