@@ -178,7 +178,13 @@ func (w *world) strikeMachine(f *fault, m *machine) (undo []func()) {
 	case retire:
 		m.retiring = true
 		others := w.client(slices.DeleteFunc(slices.Clone(m.machines), func(o *machine) bool { return o == m })...)
-		w.insist(func() error { return others.Retire(w.ctx, m.name) })
+		w.insist(func() error {
+			err := others.Retire(w.ctx, m.name)
+			if err == nil {
+				m.retired.CompareAndSwap(0, int64(sample.Now()))
+			}
+			return err
+		})
 	default:
 		w.Fatalf("no fault is called %q", f.kind)
 	}

@@ -27,6 +27,11 @@ func (a *audit) checkLostDisk(farm int, span sample.Span) {
 			lost = lost.Add(a.felt(f))
 		}
 	}
+	for _, m := range a.groups[farm].machines { // The farm may have refused for long.
+		if at := sample.Time(m.retired.Load()); at != 0 {
+			lost = lost.Add(sample.Span{From: at - reportEvery, To: at})
+		}
+	}
 	if !lost.Meets(span) || !troubled.Covers(span) {
 		a.fail("promise 8, unjudged: farm %d lists a lost disk from %s, and none that it lost can have had alerts of all that time", farm, a.relative(span))
 	}
@@ -86,4 +91,12 @@ func TestALostLedgerIsListedWhetherOrNotItHadAnAlert(t *testing.T) {
 			listsLostDisk(r, 20*second, 52*second)
 		})
 	})
+}
+
+// The second edge may not go while the first is away, and by then it is down itself.
+func TestARetirementThatWaitedListsItsDisk(t *testing.T) {
+	s := small(rawLimit)
+	s.edges = 5
+	s.add(away(powerOff, 1, 10_000, 60_000), away(retire, 2, 15_000, 15_000), away(kill, 2, 58_000, 70_000))
+	play(t, s, nil, func(r *run) { listsLostDisk(r, 58*second, 60*second) })
 }

@@ -88,6 +88,7 @@ type machine struct {
 	// off counts the faults that keep it from running.
 	off, paused     int
 	joins, retiring bool
+	retired         atomic.Int64 // When the farm agreed to that, or zero.
 	process         *process
 }
 
