@@ -33,9 +33,8 @@ type Watch struct {
 	Period sample.Time
 	newest Sent           // By farm time.
 	pauses [2]sample.Time // The last between its stamps, or zero.
-	// promptest has had the least lag of late. The newest may be only the start of a flush.
-	promptest struct{ lag, arrived sample.Time }
-	doubt     *doubt
+	delay  delay
+	doubt  *doubt
 	// allLate says that nothing has come on time since the watch began. The clock may have stepped back
 	// before that, which only the logs can show. askedLogs says that it has called for that look.
 	allLate, askedLogs bool
@@ -81,7 +80,7 @@ func (w *Watch) learn(pause sample.Time) {
 func (w *Watch) Recall(s Sent) {
 	if late := s.lag() - s.Offset; late <= Tolerance || late <= farBack && s.Offset != 0 {
 		w.learn(s.First - cmp.Or(w.newest.Last, s.First))
-		w.newest, w.allLate = s, late > Tolerance
+		w.newest, w.allLate, w.delay = s, late > Tolerance, delay{usual: min(late, Tolerance)}
 	}
 }
 
@@ -95,7 +94,8 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	if s.repeats(&before) && (w.doubt == nil || len(w.doubt.sent) > 0 && s.repeats(&w.doubt.sent[len(w.doubt.sent)-1])) {
 		return
 	}
-	wasAllLate := w.allLate
+	wasAllLate, usualDelay := w.allLate, w.delay.usual
+	w.delay.note(&s)
 	w.allLate = (isFirst || wasAllLate) && !OnTime(s.lag(), s.Offset)
 	if wasAllLate && !w.allLate && s.Offset > before.Offset+Tolerance {
 		w.doubt, w.newest = nil, s // A look has found a step that the outline lacks.
@@ -110,14 +110,9 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	}
 	if w.doubt == nil {
 		if isFirst && OnTime(s.lag(), s.Offset) || follows && !w.needsLogs() && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
-			if s.lag() <= w.promptest.lag || s.Arrived-w.promptest.arrived > sureAfter {
-				w.promptest.lag, w.promptest.arrived = s.lag(), s.Arrived
-			}
 			return
 		}
-		if w.promptest.arrived != 0 {
-			before.Arrived, w.promptest.arrived = min(before.Arrived, before.Last+w.promptest.lag), 0
-		}
+		before.Arrived = min(before.Arrived, reached+usualDelay)
 		start := s.First + s.Offset - 1
 		w.doubt = &doubt{before: before, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
 		if isFirst || w.needsLogs() {

@@ -6,13 +6,13 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// The second run stays over the first, and is marked. A sample that is alike in both is kept once, and needs no mark.
-func TestASecondRunInALongBacklogIsMarked(t *testing.T) {
+// The gateway is cut off again before it has been live.
+func TestASecondRunInALongBacklogIsPutRight(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].every = 5 * second
 	s.befall(0, sim.Outage, 12*second, 28*second, 0)
 	s.befall(0, sim.Clock, 20*second, 0, -20)
 	s.befall(0, sim.Outage, 40500*milli, 90*second, 0)
 	s.trip(rawLimit, 1, 1, 25*second)
-	play(t, s, nil, nil)
+	play(t, s, lateAfterAStepBack, oneAlertNear(25*second))
 }

@@ -1,0 +1,50 @@
+package dating
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// firstOffset plays samples to a Watch, and returns the first offset that one of its looks gives the newest, or zero.
+func firstOffset(samples []Sample) sample.Time {
+	w, first := Watch{Period: period}, 0
+	for i, s := range samples[:len(samples)-1] {
+		next := samples[i+1]
+		if next.Arrived == s.Arrived && w.Continues(s.Stamp, next.Stamp) {
+			continue
+		}
+		w.Add(Sent{First: samples[first].Stamp, Last: s.Stamp, Arrived: s.Arrived, Says: s.Says}, s.Arrived)
+		if first = i + 1; next.Arrived == s.Arrived {
+			continue
+		}
+		if settled, look := w.Check(nil, s.Arrived); look {
+			Periodic(samples[:first], period, nil, Terms{Settled: settled})
+		}
+		if samples[i].Offset != 0 {
+			return samples[i].Offset
+		}
+	}
+	return 0
+}
+
+// The backlog's first messages follow on, so they are settled. Their delay is not one that the gateway can catch up with.
+func TestAStepBackInASlowBacklogStaysInDoubtUntilItIsLive(t *testing.T) {
+	for _, size := range []int{10, 20, 24, 25} {
+		for cutAt := 80 * second; cutAt < 100*second; cutAt += second {
+			samples, now := story(after100(0, -12), always(0), sample.Span{}), sample.Time(0)
+			for message := range slices.Chunk(samples, size) {
+				due := sample.Time(message[len(message)-1].Says) + 10*ms
+				if due > cutAt {
+					due = max(due, cutAt+70*second)
+				}
+				now = max(now+400*ms, due)
+				copy(message, arriving(message, now))
+			}
+			if got := firstOffset(samples); distance(got, 12*second) > steadyWithin {
+				t.Errorf("with messages of %d samples, and an outage from %v s, the offset is %v s", size, cutAt.Seconds(), got.Seconds())
+			}
+		}
+	}
+}
