@@ -17,10 +17,12 @@ which has the time of its last change, then kept going to the wrong sensor after
 **Cost.** Those samples take twice the room. For 31 s after an import, and for a backlog from before it, a name takes a look-up in each catalogue.
 
 **A wrong clock** put samples on the wrong side of the import, since a taker can only guess their times: the old unit had 100 of 300. On real processes, two backlogs from a clock 20 s fast each missed their alert.
-A correction now dates all of a kind's ids as one sensor, and files each sample again by its new time (`edge/series/lineage.go`). Dating each id alone would not do: nothing under the old one shows the error.
+A correction now dates all of a sensor's ids as one, and files each sample again by its new time (`edge/series/lineage.go`). Dating each id alone would not do: nothing under the old one shows the error.
 Both alerts then came. `TestAWrongClocksBacklogAcrossAnImportGetsTheIDsOfItsTrueTimes` and `TestAFastClocksChangeFromBeforeAnImportGetsTheOldIDToo` failed without it.
 
-**Left.** The log has no names, so ids are joined by their kind's. A sample keeps its taker's ids if one import changed both the name and the id, or `on change`, or if its sensor is beyond either count.
+**Ids were first joined by their kind's name,** since the log has no names. That failed where one import also renamed, split or renumbered a kind, or changed `on change`.
+Each sensor is now followed by itself, by its tag or else by any name and number that both catalogues have. Kinds that have shared a sensor move together, since a void is for a whole kind.
+All five imports of `TestAMovedSampleFollowsItsSensorThroughAnyImport` failed before.
 
 **Tests.** `TestABacklogAcrossAnImportIsKeptUnderTheIDsOfItsTimes`, `TestWhatAnImportTookOutIsKeptUntilThenAndRefusedAfterwards`, `TestASwitchThatIsGoneHoldsThroughItsGatewaysBacklog`, `TestAPolledSwitchGoesToTheSensorThatHasItsNameNow`
 and `TestAFormerCatalogIsListedForAsLongAsItsTimesAreJudged`. Both scripts that found it pass, for a new component, a new unit, a smaller count and a turbine that was taken out.

@@ -33,19 +33,21 @@ type corrector struct {
 	fresh    dating.Fresh
 	guides   map[uint32][]dating.Course // By gateway, or by zero if that is not known.
 	moved    map[copyOf]*log.Entry
+	dated    map[sample.KindID]*stamped // Those that have yet to move.
 }
 
-// copyOf names what replaces an entry. That is two entries if only some of its kinds are unverified.
+// copyOf names what replaces an entry. That is several if only some of its kinds are unverified, or report on change.
 type copyOf struct {
 	old        log.ID
 	unverified bool
+	flags      log.Flags
 }
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := &corrector{
 		terms: terms, now: now, lineages: lineages, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
-		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{},
+		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{}, dated: map[sample.KindID]*stamped{},
 	}
 	for i := range entries {
 		if entries[i].Form == log.Field {
@@ -54,7 +56,7 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 		}
 	}
 	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
-	shapes = lineages.newest(shapes)
+	shapes, moves = lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
 		for _, samples := range c.read(shape).samples {
@@ -64,9 +66,15 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 	for _, shape := range periodic {
 		c.datePeriodic(shape, moves.Has(shape.Kind))
 	}
+	c.dateChanges(slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return !shape.OnChange }), moves)
+	for _, shape := range periodic {
+		c.move(shape)
+	}
 	c.moveSigns()
 	c.voidSigns()
-	c.dateChanges(slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return !shape.OnChange }), moves)
+	for _, shape := range shapes {
+		c.move(shape)
+	}
 	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return byID(a.ID, b.ID) })
 	for _, old := range slices.CompactFunc(c.entries, func(a, b *log.Entry) bool { return a.ID == b.ID }) {
 		for _, which := range c.copiesOf(old) {
@@ -77,7 +85,9 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 }
 
 func (c *corrector) copiesOf(old *log.Entry) []copyOf {
-	return slices.DeleteFunc([]copyOf{{old.ID, false}, {old.ID, true}}, func(which copyOf) bool { return c.moved[which] == nil })
+	own, other := old.Flags, old.Flags^log.Changes
+	all := []copyOf{{old.ID, false, own}, {old.ID, true, own}, {old.ID, false, other}, {old.ID, true, other}}
+	return slices.DeleteFunc(all, func(which copyOf) bool { return c.moved[which] == nil })
 }
 
 func byID(a, b log.ID) int {
@@ -95,34 +105,39 @@ type stamped struct {
 	filing  *filing  // Nil unless the kind has had other ids.
 }
 
-func (c *corrector) read(shape Shape) *stamped {
-	s := &stamped{shape: shape, samples: make([][]dating.Sample, shape.Sensors), carried: make([]int, shape.Sensors), gateway: make([]uint32, shape.Sensors)}
+// standing returns a kind's entries that have not been voided, and what carries repeat of others.
+func (c *corrector) standing(id sample.KindID) (entries []*log.Entry, repeated []logged) {
 	voided, had := map[log.ID]bool{}, map[log.ID]bool{}
-	var repeated []logged
 	for _, e := range c.entries {
 		switch {
-		case !e.Kinds.Has(shape.Kind), had[e.ID]:
+		case !e.Kinds.Has(id), had[e.ID]:
 		case e.Flags&log.Void != 0:
-			for r := range readingsOf(e, shape.Kind) {
+			for r := range readingsOf(e, id) {
 				voided[r.voids()] = true
 			}
 		case e.Flags&log.Carry != 0:
 			for kind, section := range e.FieldSections {
-				if kind == shape.Kind {
+				if kind == id {
 					repeated = slices.AppendSeq(repeated, carried(log.SectionBody(section)))
 				}
 			}
 		default:
-			s.entries, had[e.ID] = append(s.entries, e), true
+			entries, had[e.ID] = append(entries, e), true
 		}
 	}
+	entries = slices.DeleteFunc(entries, func(e *log.Entry) bool { return voided[e.ID] })
+	return entries, slices.DeleteFunc(repeated, func(l logged) bool { return voided[l.entry] || had[l.entry] })
+}
+
+func (c *corrector) read(shape Shape) *stamped {
+	s := &stamped{shape: shape, samples: make([][]dating.Sample, shape.Sensors), carried: make([]int, shape.Sensors), gateway: make([]uint32, shape.Sensors)}
+	own, repeated := c.standing(shape.Kind)
 	for _, l := range repeated {
-		if !voided[l.entry] && !had[l.entry] && s.add(&l.Reading, min(l.arrived, c.terms.Settled), 0) {
+		if s.add(&l.Reading, min(l.arrived, c.terms.Settled), 0) {
 			s.carried[l.Sensor]++
 		}
 	}
-	s.entries = slices.DeleteFunc(s.entries, func(e *log.Entry) bool { return voided[e.ID] })
-	s.entries, s.filing = c.withFormer(shape, s.entries)
+	s.entries, s.filing = c.withFormer(shape.Kind, own)
 	for _, e := range s.entries {
 		sender := c.senders[e.ID]
 		for r := range readingsOf(e, shape.Kind) {
@@ -176,14 +191,17 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 			c.guides[gateway], guided[gateway] = append(c.guides[gateway], course), true
 		}
 		if clock, found := course.Clock(); found && moves && samples[len(samples)-1].Arrived > c.terms.Settled {
-			for id := range c.lineages.idsOf(shape.Kind).All() {
-				c.post(records.SensorOf(id, uint16(i)), clock)
+			for _, id := range c.lineages.idsOf(shape.Kind, i) {
+				c.post(id, clock)
 			}
 			c.Unsettled = c.Unsettled || course.MayMove()
 		}
 	}
 	if moves {
-		c.move(s)
+		c.dated[shape.Kind] = s
+	}
+	if s.filing == nil {
+		c.move(shape)
 	}
 }
 
@@ -203,10 +221,13 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 		for i, samples := range s.samples {
 			if gateway := s.gateway[i]; len(samples) > 0 {
 				guides := slices.Concat(c.guides[gateway], c.guides[0])
-				c.post(records.SensorOf(s.shape.Kind, uint16(i)), dating.Changes(samples, guides, kin[gateway], c.terms))
+				clock := dating.Changes(samples, guides, kin[gateway], c.terms)
+				for _, id := range c.lineages.idsOf(s.shape.Kind, i) {
+					c.post(id, clock)
+				}
 			}
 		}
-		c.move(s)
+		c.dated[s.shape.Kind] = s
 	}
 }
 
@@ -227,28 +248,56 @@ func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
 	c.Clocks = append(c.Clocks, clock)
 }
 
-// move notes a new copy and a void for each entry that has a sample whose offset or mark has changed.
+// move notes a new copy and a void for each entry that has a sample whose offset or mark has changed, of a kind that has been dated, and of its family.
 // Those that arrived with it are copied too, since only their ids keep them in order.
-func (c *corrector) move(s *stamped) {
+func (c *corrector) move(shape Shape) {
+	family := c.lineages.familyOf(shape.Kind).Or(sample.KindsOf(shape.Kind))
+	var dated []*stamped
 	changed := map[sample.Time]bool{}
-	s.redated(func(e *log.Entry, samples []Reading, _, differs bool) {
-		if differs || s.filing.changes(e, samples) {
-			changed[e.Arrived] = true
+	for id := range family.All() {
+		s := c.dated[id]
+		if s == nil {
+			continue
 		}
-	})
+		dated = append(dated, s)
+		delete(c.dated, id)
+		s.redated(func(e *log.Entry, samples []Reading, _, differs bool) {
+			if differs || s.filing.changes(e, samples) {
+				changed[e.Arrived] = true
+			}
+		})
+	}
 	if len(changed) == 0 {
 		return
 	}
+	var replaced []*log.Entry
+	for _, s := range dated {
+		s.redated(func(e *log.Entry, samples []Reading, unverified, _ bool) {
+			if changed[e.Arrived] && (len(samples) > 0 || s.filing != nil) {
+				c.refile(s, e, samples, unverified)
+				replaced = append(replaced, e)
+			}
+		})
+	}
+	for shape.Kind = range family.All() {
+		if kind := c.lineages.kinds[shape.Kind]; kind != nil {
+			shape.OnChange = kind.OnChange
+		}
+		c.voidSamples(shape, replaced)
+	}
+}
+
+// voidSamples voids a kind in those of some entries that could have its samples.
+func (c *corrector) voidSamples(shape Shape, entries []*log.Entry) {
 	var span sample.Span
 	var voids []Reading
-	s.redated(func(e *log.Entry, samples []Reading, unverified, _ bool) {
-		if changed[e.Arrived] && len(samples) > 0 {
-			c.refile(s, copyOf{e.ID, unverified}, e, samples)
+	for _, e := range entries {
+		if shape.OnChange == (e.Flags&log.Changes != 0) || c.lineages.familyOf(shape.Kind) == "" {
 			voids, span = append(voids, voidOf(e.ID)), span.Hull(e.Span)
 		}
-	})
-	for id := range c.lineages.idsOf(s.shape.Kind).All() {
-		c.Voids = append(c.Voids, c.void(Shape{Kind: id, OnChange: s.shape.OnChange}, span, voids))
+	}
+	if len(voids) > 0 {
+		c.Voids = append(c.Voids, c.void(shape, span, voids))
 	}
 }
 
@@ -278,7 +327,7 @@ func (s *stamped) redated(f func(e *log.Entry, samples []Reading, unverified, di
 func (c *corrector) copyTo(which copyOf, old *log.Entry, kind sample.KindID, readings []Reading) {
 	e := c.moved[which]
 	if e == nil {
-		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: old.Flags, Arrived: old.Arrived, Paced: old.Paced}
+		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: which.flags, Arrived: old.Arrived, Paced: old.Paced}
 		if c.moved[which] = e; which.unverified {
 			e.Timing = records.Unverified
 		}

@@ -23,7 +23,7 @@ func TestALateChangeGoesByTheOffsetOfOneThatOnlyACarryHas(t *testing.T) {
 		Data: Carry([]log.Entry{first}, shape, watchBegins+seconds(30)),
 	}
 	late := change(3, watchBegins+seconds(100), Reading{Time: watchBegins + seconds(68), Value: 1})
-	c := Correct([]log.Entry{late, carry}, []Shape{shape}, nil, kinds, dating.Terms{Settled: watchBegins + seconds(50)}, late.Arrived)
+	c := Correct([]log.Entry{late, carry}, []Shape{shape}, Lineages{}, kinds, dating.Terms{Settled: watchBegins + seconds(50)}, late.Arrived)
 	if len(c.Copies) != 1 || c.Copies[0].Span.To != watchBegins+seconds(60) {
 		t.Errorf("the copies are %+v", c.Copies)
 	}
@@ -34,7 +34,7 @@ func BenchmarkCorrect(b *testing.B) {
 	shape := Shape{Sensors: 100, Period: sample.Second / 10}
 	entries := wideEntries(shape, slices.Concat(live(0, 30, 0, 0), live(10, 40, 20, 0)))
 	for b.Loop() {
-		if c := Correct(entries, []Shape{shape}, nil, sample.KindsOf(0), dating.Terms{}, watchBegins+sample.Minute); len(c.Copies) != 30 {
+		if c := Correct(entries, []Shape{shape}, Lineages{}, sample.KindsOf(0), dating.Terms{}, watchBegins+sample.Minute); len(c.Copies) != 30 {
 			b.Fatalf("%d copies", len(c.Copies))
 		}
 	}

@@ -1,89 +1,163 @@
 package series
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// An import may give a kind a new id. A sample is kept under the ids of its time, and its taker could only guess that.
-// So a Correction dates all of a kind's ids as one, and a sample that moves across the import changes its ids too.
+// An import may give a sensor a new id. A sample is kept under the ids of its time, and its taker could only guess that.
+// So a Correction dates all of a sensor's ids as one, and a sample that moves across the import changes its ids too.
 
 // Outlasts is how long after an import the window of an earlier alert can end.
 const Outlasts = plan.After + sample.Second
 
-// tenure is one id of a kind, and the last time at which it had that.
+// tenure is one id of a sensor, and the last time at which it had that.
 type tenure struct {
 	*catalog.Kind
+	index   uint16
 	through sample.Time
 }
 
-// lineage is a kind's tenures, oldest first.
+func (t tenure) sensor() records.SensorID { return records.SensorOf(t.ID, t.index) }
+
+// names lists what a gateway may call it. A tag stays with its sensor when the others are numbered anew.
+func (t tenure) names() (tags, numbered []string) {
+	if int(t.index) < len(t.Tags) {
+		tags = append(tags, catalog.Fold(t.Tags[t.index]))
+	}
+	for _, name := range slices.Concat([]string{t.Name}, t.Aliases, t.Former) {
+		if numbered = append(numbered, catalog.Fold(name+" "+strconv.Itoa(int(t.index)+1))); t.Count == 1 || t.WasOne && t.index == 0 {
+			numbered = append(numbered, catalog.Fold(name))
+		}
+	}
+	return tags, numbered
+}
+
+// lineage is a sensor's tenures, oldest first.
 type lineage []tenure
 
-// Lineages has those of a turbine's kinds that have had several ids, by the newest.
-type Lineages map[sample.KindID]lineage
+func (line lineage) last() tenure { return line[len(line)-1] }
+
+// Lineages has those of a turbine's sensors, by their last ids.
+type Lineages struct {
+	lines map[records.SensorID]lineage
+	// families are the kinds that have had sensors in common. A void is for a whole kind, so they move together.
+	families []sample.Kinds
+	kinds    map[sample.KindID]*catalog.Kind
+}
 
 // LineagesOf takes the former catalogues, oldest first, and the current one.
 func LineagesOf(formers []catalog.Former, cat *catalog.Catalog, farm, turbine int) Lineages {
 	if len(formers) == 0 {
-		return nil
+		return Lineages{}
 	}
-	all := Lineages{}
+	all := Lineages{lines: map[records.SensorID]lineage{}, kinds: map[sample.KindID]*catalog.Kind{}}
 	for _, era := range append(slices.Clip(formers), catalog.Former{Catalog: cat, Through: sample.Forever}) {
-		t := era.Farm(farm).Turbine(turbine)
-		if t == nil {
-			continue
-		}
-		for _, id := range era.Models[t.Model].Kinds {
-			kind := &era.Kinds[id]
-			for old, line := range all {
-				if was := line[len(line)-1]; was.Name == kind.Name && was.OnChange == kind.OnChange && !era.Has(t, old) {
-					all[id] = line
-					delete(all, old)
-				} else if old != id && line.ids().Has(id) { // It is back, as another kind.
-					delete(all, old)
-				}
-			}
-			all[id] = append(all[id], tenure{kind, era.Through})
+		if t := era.Farm(farm).Turbine(turbine); t != nil {
+			all.add(era, t)
 		}
 	}
-	for id, line := range all {
-		if line.ids() == sample.KindsOf(id) {
-			delete(all, id)
+	for _, sensor := range slices.Sorted(maps.Keys(all.lines)) {
+		line := all.lines[sensor]
+		if ids := line.ids(); ids != sample.KindsOf(line.last().ID) {
+			for id := range ids.All() {
+				ids = ids.Or(all.familyOf(id))
+			}
+			all.families = append(slices.DeleteFunc(all.families, ids.Meets), ids)
 		}
 	}
 	return all
 }
 
-// Former returns the ids that others have replaced.
-func (all Lineages) Former() (ids sample.Kinds) {
-	for id, line := range all {
-		ids = ids.Or(line.ids().Minus(sample.KindsOf(id)))
+// add takes the next catalogue. A sensor that is new in it succeeds one that is gone, if they have a name in common.
+func (all *Lineages) add(era catalog.Former, t *catalog.Turbine) {
+	gone := map[string]records.SensorID{}
+	for _, sensor := range slices.Sorted(maps.Keys(all.lines)) {
+		if was := all.lines[sensor].last(); !era.Has(t, was.ID) {
+			for _, name := range slices.Concat(was.names()) {
+				gone[name] = sensor
+			}
+		}
+	}
+	succeed := func(heir tenure, names []string) {
+		for _, name := range names {
+			if was, ok := gone[name]; ok && all.lines[was] != nil && all.lines[heir.sensor()] == nil {
+				all.lines[heir.sensor()] = all.lines[was]
+				delete(all.lines, was)
+			}
+		}
+	}
+	var tenures []tenure
+	for _, id := range era.Models[t.Model].Kinds {
+		all.kinds[id] = &era.Kinds[id]
+		for i := range era.Kinds[id].Count {
+			tenures = append(tenures, tenure{&era.Kinds[id], uint16(i), era.Through})
+		}
+	}
+	for _, is := range tenures {
+		tags, _ := is.names()
+		succeed(is, tags)
+	}
+	for _, is := range tenures {
+		_, numbered := is.names()
+		succeed(is, numbered)
+		all.lines[is.sensor()] = append(all.lines[is.sensor()], is)
+	}
+	for sensor, line := range all.lines {
+		isBackAsAnother := func(was tenure) bool { return was.sensor() != sensor && era.Has(t, was.ID) }
+		all.lines[sensor] = slices.DeleteFunc(line, isBackAsAnother)
+	}
+}
+
+// Kinds returns those that have had a sensor in common with another.
+func (all *Lineages) Kinds() (ids sample.Kinds) {
+	for _, family := range all.families {
+		ids = ids.Or(family)
 	}
 	return ids
 }
 
-// newest leaves out the shapes of former ids, and gives their sensors to those that replaced them.
-func (all Lineages) newest(shapes []Shape) (list []Shape) {
-	former := all.Former()
-	for _, shape := range shapes {
-		for _, t := range all[shape.Kind] {
-			shape.Sensors = max(shape.Sensors, t.Count)
-		}
-		if !former.Has(shape.Kind) {
-			list = append(list, shape)
-		}
+// familyOf returns nothing for a kind whose sensors have had no other.
+func (all *Lineages) familyOf(kind sample.KindID) sample.Kinds {
+	if i := slices.IndexFunc(all.families, func(family sample.Kinds) bool { return family.Has(kind) }); i >= 0 {
+		return all.families[i]
 	}
-	return list
+	return ""
 }
 
-// idsOf returns all that a kind has had.
-func (all Lineages) idsOf(kind sample.KindID) sample.Kinds {
-	return all[kind].ids().Or(sample.KindsOf(kind))
+// widen adds the rest of their families to some shapes, and to the kinds that are to move.
+func (all *Lineages) widen(shapes []Shape, moves sample.Kinds) ([]Shape, sample.Kinds) {
+	shapes = slices.Clip(shapes)
+	for _, shape := range shapes {
+		family := all.familyOf(shape.Kind)
+		for id := range family.All() {
+			if !slices.ContainsFunc(shapes, func(s Shape) bool { return s.Kind == id }) {
+				shapes = append(shapes, Shape{Kind: id, Sensors: all.kinds[id].Count, Period: shape.Period, OnChange: all.kinds[id].OnChange})
+			}
+		}
+		if moves.Has(shape.Kind) {
+			moves = moves.Or(family)
+		}
+	}
+	return shapes, moves
+}
+
+// idsOf returns all that a sensor has had, or none if it has since had another.
+func (all *Lineages) idsOf(kind sample.KindID, index int) (ids []records.SensorID) {
+	sensor := records.SensorOf(kind, uint16(index))
+	if all.familyOf(kind) == "" {
+		return []records.SensorID{sensor}
+	}
+	for _, t := range all.lines[sensor] {
+		ids = append(ids, t.sensor())
+	}
+	return slices.Compact(ids)
 }
 
 func (line lineage) ids() (ids sample.Kinds) {
@@ -95,7 +169,7 @@ func (line lineage) ids() (ids sample.Kinds) {
 
 // idsAt returns those under which a taker keeps a sample of some time.
 func (line lineage) idsAt(at sample.Time) (ids sample.Kinds) {
-	own := line[len(line)-1]
+	own := line.last()
 	if i := slices.IndexFunc(line, func(t tenure) bool { return at <= t.through }); i >= 0 {
 		own = line[i]
 	}
@@ -106,90 +180,4 @@ func (line lineage) idsAt(at sample.Time) (ids sample.Kinds) {
 		}
 	}
 	return ids
-}
-
-// filing says under which ids of a lineage each sample is kept.
-type filing struct {
-	lineage
-	under map[sampleKey]filed
-}
-
-type sampleKey struct {
-	entry  log.ID
-	sensor uint16
-	said
-}
-
-func sampleKeyOf(e *log.Entry, r *Reading) sampleKey {
-	return sampleKey{e.ID, r.Sensor, said{r.Time, r.says()}}
-}
-
-type filed struct {
-	ids sample.Kinds
-	at  sample.Time
-}
-
-// withFormer takes a kind's entries, and returns them as if all of its lineage's samples had its id.
-func (c *corrector) withFormer(shape Shape, own []*log.Entry) (merged []*log.Entry, f *filing) {
-	line := c.lineages[shape.Kind]
-	if line == nil {
-		return own, nil
-	}
-	f = &filing{line, map[sampleKey]filed{}}
-	samples := map[log.ID][]Reading{}
-	take := func(id sample.KindID, entries []*log.Entry) {
-		for _, e := range entries {
-			for r := range readingsOf(e, id) {
-				key := sampleKeyOf(e, r)
-				ids := f.under[key].ids.Or(sample.KindsOf(id))
-				if f.under[key] = (filed{ids, r.Farm()}); r.IsSample() && ids == sample.KindsOf(id) {
-					samples[e.ID] = append(samples[e.ID], *r)
-				}
-			}
-		}
-	}
-	for id := range line.ids().Minus(sample.KindsOf(shape.Kind)).All() {
-		take(id, c.read(Shape{Kind: id}).entries)
-	}
-	take(shape.Kind, own)
-	for _, e := range c.entries {
-		if list := samples[e.ID]; list != nil {
-			one := *e
-			one.Kinds, one.Data = sample.KindsOf(shape.Kind), log.AppendSection(nil, shape.Kind, AppendReadings(nil, list))
-			merged, samples[e.ID] = append(merged, &one), nil
-		}
-	}
-	return merged, f
-}
-
-// idsFor returns the ids that a sample is to have at its new time. Its taker knew more, so that one's stand unless the time matters.
-func (f *filing) idsFor(e *log.Entry, r *Reading) sample.Kinds {
-	was := f.under[sampleKeyOf(e, r)]
-	lacksSensor := func(t tenure) bool { return int(r.Sensor) >= t.Count }
-	if r.Mode != Timed || r.Offset == 0 && was.at == r.Time || slices.ContainsFunc(f.lineage, lacksSensor) {
-		return was.ids
-	}
-	at := func(t sample.Time) sample.Kinds { return f.idsAt(min(t, e.Arrived)) }
-	if ids := at(r.Farm()); ids != at(r.Time) || ids != at(was.at) {
-		return ids
-	}
-	return was.ids
-}
-
-// changes reports whether some of an entry's samples are to have other ids. With no filing, none is.
-func (f *filing) changes(e *log.Entry, samples []Reading) bool {
-	return f != nil && slices.ContainsFunc(samples, func(r Reading) bool { return f.idsFor(e, &r) != f.under[sampleKeyOf(e, &r)].ids })
-}
-
-// refile notes the copies of an entry's samples, under each id that they are to have.
-func (c *corrector) refile(s *stamped, which copyOf, e *log.Entry, samples []Reading) {
-	for id := range c.lineages.idsOf(s.shape.Kind).All() {
-		own := samples
-		if s.filing != nil {
-			own = slices.DeleteFunc(slices.Clone(samples), func(r Reading) bool { return !s.filing.idsFor(e, &r).Has(id) })
-		}
-		if len(own) > 0 {
-			c.copyTo(which, e, id, own)
-		}
-	}
 }

@@ -15,6 +15,9 @@ func (c *corrector) moveSigns() {
 	for _, old := range c.entries {
 		for _, which := range c.copiesOf(old) {
 			e := c.moved[which]
+			if e.Flags != old.Flags {
+				continue
+			}
 			runs := unbrokenIn(e)
 			for kind := range old.Kinds.Minus(e.Kinds).All() {
 				for r := range readingsOf(old, kind) {

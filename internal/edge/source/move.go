@@ -83,7 +83,7 @@ func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Corr
 	lineages := series.LineagesOf(l.table.Former, l.table.Catalog, l.table.Farm, l.turbine)
 	terms := dating.Terms{Settled: l.since}
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
-	entries := l.gather(ctx, all.Or(lineages.Former()), sample.Span{From: l.since - lookBefore, To: through}, terms.Clocks)
+	entries := l.gather(ctx, all.Or(lineages.Kinds()), sample.Span{From: l.since - lookBefore, To: through}, terms.Clocks)
 	// Many clocks may step at once, and other turbines' alerts must not wait behind them all.
 	l.Background.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, lineages, own, terms, sample.Now()) })
 	return c

@@ -36,9 +36,7 @@ func (l *Log) correction(turbine int, since sample.Time, formers []catalog.Forme
 		kinds = kinds.Or(e.Kinds)
 	}
 	lineages := series.LineagesOf(formers, l.Catalog(), 1, turbine)
-	for kind := range lineages {
-		kinds = kinds.Or(sample.KindsOf(kind))
-	}
+	kinds = kinds.Or(lineages.Kinds())
 	var shapes []series.Shape
 	for kind := range kinds.All() {
 		shapes = append(shapes, l.shape(turbine, kind))
