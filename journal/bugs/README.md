@@ -7,7 +7,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
-| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
@@ -42,6 +41,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Two worlds |
 | [time-5](time-5.md) | a fast clock behind an equal delay passed for a right one | Two worlds |
 | [K17](K17.md) | a revision gives an untrue `cause_missing` | Two worlds |
+| [hist-1](hist-1.md) | a backlog from before an import is acknowledged, and never judged or saved | Mended |
+| [seed-71100379](seed-71100379.md) | a clock that steps back is never corrected, if each flush comes newest first | Mended |
 | [seed-71003208](seed-71003208.md) | a source stays silent in a record while its backlog waits for its dates | Mended |
 | [seed-62100330](seed-62100330.md) | a record awaits samples that nobody has sent | Mended |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
