@@ -16,4 +16,7 @@
 
 With no such evidence, as in the last two seeds, the input is a right clock's. `as_sent` said that the clock agreed with the farm's. It now says that it seemed to, and that so does one that is fast by its gateway's delay.
 
+**The checks** asked for more than the input holds, in two ways. They went by when a change was sent, where a starved edge got it seconds later, just at its stamp (71003214).
+They now go by its arrival in the log, if that lies between its sending and its acknowledgement. And they wanted an `estimated` change moved by the offset of the one before, though its clock may have been put right in between (71303064).
+
 **Test.** `TestAFastClockBehindAnEqualDelayHasATrueWord` in `edge/ingest/field` plays both worlds.

@@ -55,6 +55,8 @@ type reading struct {
 	marked bool
 	// It reached the farm no sooner than sent, and no later than acked. Zero is not yet.
 	sent, acked sample.Time
+	// logged is when the farm's log says that a change first arrived, if the farm has to date it. Zero is not known.
+	logged sample.Time
 	// abandoned is when its gateway forgot it, or was refused, with no acknowledgement.
 	abandoned sample.Time
 	// lastSent is of its latest copy. readOnWaking is when edges woke that were frozen with a copy unread.

@@ -31,9 +31,29 @@ func (g *gateway) isDatedByFarm() bool {
 	return g.protocol != batch && !g.untimed && g.hasWrongClock()
 }
 
+// dates is what a farm's logs have of one kind.
+type dates struct {
+	series.Stretch
+	entries []log.Entry // Those of its changes.
+}
+
+// arrivalOf returns when a reading first came, or zero.
+func (d *dates) arrivalOf(x *reading) (first sample.Time) {
+	for _, e := range d.entries {
+		for _, section := range e.FieldSections {
+			for r := range series.Readings(log.SectionBody(section)) {
+				if r.IsSample() && int(r.Sensor) == x.sensor.Sensor-1 && r.Time == x.stamp {
+					first = min(cmp.Or(first, never), e.Arrived)
+				}
+			}
+		}
+	}
+	return first
+}
+
 // readDates returns all that the farms' logs have of the sensors that they must date.
-func (r *run) readDates() map[*sensor]series.Stretch {
-	dates := map[*sensor]series.Stretch{}
+func (r *run) readDates() map[*sensor]*dates {
+	all := map[*sensor]*dates{}
 	span := sample.Span{From: r.dataFrom - 3*sample.Hour, To: sample.Now() + minute}
 	for _, g := range r.sent.gateways {
 		running := slices.DeleteFunc(slices.Clone(r.groups[g.farm].machines), func(m *machine) bool { return m.process == nil || m.retiring })
@@ -45,11 +65,11 @@ func (r *run) readDates() map[*sensor]series.Stretch {
 			entries := running[0].process.edge.Inputs().Sink.Gather(r.ctx, log.Query{Turbine: g.turbine, Kinds: sample.KindsOf(kind.ID), Span: span})
 			stretch := series.Read(entries, series.Shape{Kind: kind.ID, Sensors: kind.Count, Period: g.period(kind), OnChange: kind.OnChange}, span, false)
 			for _, s := range sensors {
-				dates[s] = stretch
+				all[s] = &dates{stretch, slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return e.Flags != log.Changes })}
 			}
 		}
 	}
-	return dates
+	return all
 }
 
 func (g *gateway) period(kind *catalog.Kind) sample.Time {
@@ -60,18 +80,18 @@ func (g *gateway) period(kind *catalog.Kind) sample.Time {
 }
 
 // takeDates gives each reading the time that the farm has given it, and checks that.
-func (a *audit) takeDates(dates map[*sensor]series.Stretch) {
+func (a *audit) takeDates(all map[*sensor]*dates) {
 	for _, g := range a.sent.gateways {
 		for _, s := range slices.Concat(g.kinds...) {
-			if stretch, ok := dates[s]; ok {
-				s.refile(a.dateReadings(s, &stretch))
+			if stretch, ok := all[s]; ok {
+				s.refile(a.dateReadings(s, stretch))
 			}
 		}
 	}
 }
 
 // dateReadings returns the readings that the farm has.
-func (a *audit) dateReadings(s *sensor, stretch *series.Stretch) map[*reading]bool {
+func (a *audit) dateReadings(s *sensor, stretch *dates) map[*reading]bool {
 	var points []sample.Point
 	for r := range sample.Runs(stretch.Runs) {
 		points = r.AppendPoints(points, s.Sensor-1)
@@ -87,7 +107,7 @@ func (a *audit) dateReadings(s *sensor, stretch *series.Stretch) map[*reading]bo
 		x, wrong := twins[0], "twice: the farm has it again"
 		if twins = slices.DeleteFunc(twins, func(x *reading) bool { return dated[x] }); len(twins) > 0 {
 			x = slices.MinFunc(twins, func(a, b *reading) int { return cmp.Compare(distance(a.taken, p.Time), distance(b.taken, p.Time)) })
-			dated[x], x.at = true, p.Time
+			dated[x], x.at, x.logged = true, p.Time, stretch.arrivalOf(x)
 			x.marked = slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool {
 				return c.Timing.IsDoubtful() && c.Has(s.Sensor-1) && c.Span.Has(p.Time)
 			})
@@ -111,6 +131,8 @@ func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 		return "unmarked: it is dated over 2 s from its true time"
 	case x.sensor.hasOnlyChanges() && max(x.sent, x.acked)-x.stamp > clockTolerance && x.hasAFormerOffset(at):
 		return "" // A clock that was put right gives the same late change as one that is still fast, behind a longer delay.
+	case x.cameAtItsStamp() && distance(at, x.stamp) <= milli:
+		return "" // A clock that has been put right since its last change gives the same input.
 	case at < min(x.stamp, x.taken) || x.acked != 0 && at > x.acked+fromTheFuture:
 		return "shifted: it is moved away from its true time"
 	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second && !x.fitsAnotherClock():
@@ -124,10 +146,22 @@ func (x *reading) needsAMark(at sample.Time) bool {
 	return distance(at, x.taken) > nearEnough && (at != x.stamp || !x.passesForRight())
 }
 
-// passesForRight reports whether a change was sent at its own stamp, by a gateway with no periodic samples whose
-// clock nothing had shown to be fast. That is the input of a right clock that is heard in time.
+// arrived returns the log's word for that, if it lies between the sending and the acknowledgement, and else when it was sent.
+func (x *reading) arrived() sample.Time {
+	if x.logged < x.sent || x.logged > cmp.Or(x.acked, never) {
+		return x.sent
+	}
+	return x.logged
+}
+
+// cameAtItsStamp reports whether a change did, from a gateway with no periodic samples.
+func (x *reading) cameAtItsStamp() bool {
+	return x.sensor.hasOnlyChanges() && distance(x.arrived(), x.stamp) <= clockTolerance
+}
+
+// passesForRight reports whether nothing had shown such a change's clock to be fast. That is the input of a right clock that is heard in time.
 func (x *reading) passesForRight() bool {
-	return x.sensor.hasOnlyChanges() && distance(x.sent, x.stamp) <= clockTolerance && !x.wasShownFast(x.sent)
+	return x.cameAtItsStamp() && !x.wasShownFast(x.arrived())
 }
 
 // wasShownFast reports whether, by some time, the farm had acknowledged a sample of its clock well before that one's stamp.

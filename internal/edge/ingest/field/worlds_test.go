@@ -27,7 +27,8 @@ func TestAFastClockBehindAnEqualDelayHasATrueWord(t *testing.T) {
 			time.Sleep(time.Minute)
 			s.keep(s.change(0))
 		}, records.Estimated},
-		"another switch has": {inlet, func(s *site) { s.keep(at(stop, sample.Now()+ahead, 1)) }, records.Unverified},
+		"the last change has": {inlet, func(s *site) { s.keep(s.change(ahead)) }, records.Estimated},
+		"another switch has":  {inlet, func(s *site) { s.keep(at(stop, sample.Now()+ahead, 1)) }, records.Unverified},
 	} {
 		for _, held := range []sample.Time{0, ahead} {
 			t.Run(name, func(t *testing.T) {
