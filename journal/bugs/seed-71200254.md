@@ -5,8 +5,12 @@
 **It shows** thus. A field clock steps back 40 s in an outage. Its gateway sends that backlog, and is cut off again for 70 s before the second run has shown its pace.
 Meanwhile a revision lists the run's true times as `source_silent`, open, though the farm has those samples under their stamps. A later revision is right.
 
-**Likely cause.** Snapshots wait for dates only for a minute after a doubted source last sent. The gap's words now say that the clock may have stepped, but its reason is still that of a silence.
+**Cause.** Snapshots wait for dates only for a minute after a doubted source last sent. After that, a piece took no account of the doubt.
 
-**State.** Open.
+**Fix.** A longer wait would only move the fault. The ledger keeps a doubt that has run out, now also for kinds that no rule reads.
+While its samples lie over times that their source had reached, an open gap to which they may move is not called a silence (`edge/source/wentback.go`).
+If the source never returns, that gap is final after 15 minutes, and its words say that the farm has samples which may belong there.
 
-**Test.** Seed 71200254, an expected failure. Two stories of one turbine did not show it.
+**State.** Mended. The seed's alerts still wait out the second outage, which is [clock-11](clock-11.md).
+
+**Test.** `TestASourceWhoseTimesWentBackIsNotCalledSilent`.

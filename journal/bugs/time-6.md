@@ -9,15 +9,17 @@
 | 71003327 | A complete record has no sample in the first step of its window, at a step back | The new offset is a millisecond too large, and nothing is lost. The check was wrong |
 | 71200718 | A record is complete in the middle of a move | Mended. A look took the middle of a flush for a delay, so the offset went back and forth by 2 s. And a move's pieces cross one by one, so records now wait for all |
 | 71200797 | A final record blames the source for 7 s that two edges have | Mended. A feed that had been cut off missed them. A move had emptied that span, so its piece had no gap to ask for again |
+| 71304091 | A rule lists only the last second of a pulse as `predated` | Mended. It lists it from its start: `TestAPredatedPulseIsListedFromItsStart` |
+| 71303027 | An alert of a slow switch seems missed | It is raised as its rule begins. The check wanted it earlier, and was wrong |
 | 71004127 | A lone switch's first change is 12 s late, and marked, though a later one proves more | The checker asked for more than is promised, and is [mended](loose-checks.md) |
 | 71004541, 71004745 | The check refuses an earlier revision's `not_arrived` | It is true: see [seed-71003208](seed-71003208.md) |
 | 71003172, 71004019, 71004047, 71004310 | An alert is up to 9 s later than is due | Its samples wait to be moved |
 | 71003074, 71003260, 71004052, 71004234, 71004584 | A value is `unsure` from under 0.2 s before its farm's blackout | A farm knows only its last write. The checker now has [that bound](loose-checks.md) |
 
-**State.** Open, for two failures whose causes are not confirmed:
+**State.** Mended. The last two were these:
 
-- In 71004038, one sample with the first run's last stamp stays 5 s early, as `as_sent`. It may be joined to that run, since an equal stamp follows on.
-- In 71200254, an outage of 70 s comes before the second run is live. A first revision then calls its true times `source_silent`. The wait for its dates seems to have lapsed.
+- In 71004038, one sample with the first run's last stamp seemed 5 s early, as `as_sent`. It has shown in none of four orders since the checker [tells such twins apart](loose-checks.md) by their times. That this was its cause is inferred.
+- [71200254](seed-71200254.md) has a file of its own.
 
-**Tests.** Those two seeds are expected failures. The mended ones have `TestClockStepsBackAroundABlackout`, `TestAlertBetweenAStepBackAndABlackout`, `TestAStepBackWithinAFlushGetsAllOfItsOffset`,
+**Tests.** `TestClockStepsBackAroundABlackout`, `TestAlertBetweenAStepBackAndABlackout`, `TestAStepBackWithinAFlushGetsAllOfItsOffset`,
 `TestARecordWaitsForAllOfAMoveToCross` and `TestAnEmptiedSpanIsNotSettledWithoutItsStrays`.
