@@ -6,24 +6,24 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Open |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Open |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
-| [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
+| [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
+| [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
+| [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
 | [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended in part |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
