@@ -32,8 +32,19 @@ type offline struct {
 	*audit
 	farm    int
 	guess   guess
-	truly   bool // It goes by true times, and not by the farm's.
+	truly   bool        // It goes by true times, and not by the farm's.
+	from    sample.Time // It reads nothing up to here.
 	outputs map[api.Stream][]oracle.Point
+}
+
+// readsFrom returns where a new rule's input begins, by docs/stages.md. It is zero for an edit, and if one hides when the rule began.
+func (a *audit) readsFrom(farm int, text string) sample.Time {
+	const headStart = 35 * second
+	began := a.began[[2]int{farm, 1 + slices.IndexFunc(a.rules, func(r rule) bool { return r.text == text })}]
+	if began == 0 || began > a.origin {
+		return 0
+	}
+	return began - headStart
 }
 
 // planOf returns what a rule's text means.
@@ -53,7 +64,7 @@ func (r *run) ruleOn(farm int, text string) *oracle.Rule {
 }
 
 func (a *audit) offline(farm int, text string, g guess) *offline {
-	o := &offline{audit: a, farm: farm, guess: g, outputs: map[api.Stream][]oracle.Point{}}
+	o := &offline{audit: a, farm: farm, guess: g, from: a.readsFrom(farm, text), outputs: map[api.Stream][]oracle.Point{}}
 	o.Run = &oracle.Run{Rule: a.ruleOn(farm, text), Span: sample.Span{From: a.dataFrom, To: a.horizon}, Read: o.read}
 	return o
 }
@@ -84,7 +95,7 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 	for _, x := range byArrival {
 		at := o.timeOf(x)
 		isResend := last != nil && s.gateway.protocol != batch && at == o.timeOf(last) && x.twin() == last.twin()
-		if !o.guess.keeps(x) || isResend || at > o.horizon {
+		if !o.guess.keeps(x) || isResend || at <= o.from || at > o.horizon {
 			continue
 		}
 		if last != nil { // Samples of one time are a nanosecond apart.
