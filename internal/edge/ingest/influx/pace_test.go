@@ -2,36 +2,14 @@ package influx
 
 import (
 	"bytes"
-	"context"
-	"crypto/tls"
 	"fmt"
-	"net"
 	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
-	"github.com/windsnap/windsnap/internal/edge/log"
 )
-
-// slowFarm takes some time to keep each entry.
-type slowFarm struct {
-	field.Sink
-	takes time.Duration
-}
-
-func (s slowFarm) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {
-	return s.Sink.Add(ctx, gateway, e, func() { time.AfterFunc(s.takes, kept) })
-}
-
-func (s slowFarm) serve(ctx context.Context, l net.Listener, config *tls.Config, in *field.Inputs) {
-	in.Sink, in.Gate = slowFarm{in.Sink, s.takes}, ingest.NewGate(2, func(context.Context) {})
-	go in.Gate.Run(ctx)
-	Serve(ctx, l, config, in)
-}
 
 // In each case a second of stamps comes each second, 25 minutes late. Only the time that the gateway spends waiting differs.
 func TestABacklogThatTheFarmsAnswersPaceIsNoSlowClock(t *testing.T) {
@@ -53,7 +31,7 @@ func TestABacklogThatTheFarmsAnswersPaceIsNoSlowClock(t *testing.T) {
 				var ports []*ingesttest.Port
 				var clients []*http.Client
 				for range c.edges {
-					port := farm.ServeField(slowFarm{takes: c.answer}.serve)
+					port := farm.ServeField(ingesttest.Slowly(c.answer, Serve))
 					client := clientOf(t, port, port.Client)
 					client.Transport.(*http.Transport).DisableKeepAlives = !c.keepsAlive
 					ports, clients = append(ports, port), append(clients, client)

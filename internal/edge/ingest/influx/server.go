@@ -85,11 +85,11 @@ type handler struct {
 	routes http.ServeMux
 	sizes  []sizeClass
 	rooms  sync.Pool
-	paces  paces
+	paces  *ingest.Paces
 }
 
 func newHandler(inputs *field.Inputs) *handler {
-	h := &handler{inputs: inputs, sizes: newSizeClasses(), paces: paces{until: map[sender]sample.Time{}}}
+	h := &handler{inputs: inputs, sizes: newSizeClasses(), paces: ingest.NewPaces()}
 	h.rooms.New = func() any { return new(room) }
 	h.routes.HandleFunc("POST "+version1Path, h.write)
 	h.routes.HandleFunc("POST "+version2Path, h.write)
@@ -159,11 +159,10 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		place.Expect(room.body.Len() / textPerByte)
 	}
 	defer conn.place.Store(place)
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	from := sender{who.Name, host}
-	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.isPaced(from))
+	from := ingest.SenderAt(who.Name, r.RemoteAddr)
+	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
 	if err != nil || place.HasBacklog() {
-		h.paces.noteWait(from, began)
+		h.paces.NoteWait(from, began)
 	}
 	switch {
 	case err != nil:

@@ -48,6 +48,7 @@ type connection struct {
 	commits chan commit
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
+	pace    pace
 	// inUse ends at a takeover. What is left to read then waits for no turn, since the next connection waits for it.
 	inUse  context.Context
 	endUse context.CancelFunc
@@ -82,6 +83,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	defer c.endUse()
 	c.patient, c.endPatience = context.WithCancel(c.inUse)
 	id := clientID{c.who.Name, c.hello.clientID}
+	c.pace.paces, c.pace.sender = connected.paces, ingest.SenderAt(c.who.Name, c.conn.RemoteAddr().String())
 	connected.enter(id, c)
 	defer connected.leave(id, c)
 	c.tell(c.appendPacket(nil, accepted))
@@ -133,6 +135,7 @@ func (c *connection) read() error {
 		if p.typ == v5.PUBLISH && p.qos == 0 {
 			c.endPatience()
 		}
+		c.pace.noteRead(&p)
 		c.waiting.add(p, came.earliest(p.size, began))
 		if p.typ == v5.DISCONNECT {
 			c.saidGoodbye.Store(true)
@@ -242,6 +245,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		if err != nil {
 			return err
 		}
+		w.Paced = c.pace.isTheFarms()
 		rest, err = c.handle(w, rest)
 		c.commits <- commit{w.Start(ctx), c.out, size, w.Arrived}
 		if err != nil {
@@ -274,6 +278,9 @@ func (c *connection) answer() {
 		err := next.wait()
 		c.place.SetUnanswered(0)
 		c.room.Release(next.size)
+		if next.size > 0 && len(next.answers) > 0 && c.place.HasBacklog() {
+			c.pace.noteAnswer()
+		}
 		switch {
 		case failed != nil:
 		case err != nil:

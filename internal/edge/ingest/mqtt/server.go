@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 )
@@ -26,7 +27,7 @@ const (
 
 // Serve answers on a listener until ctx ends.
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
-	connected := &clients{byID: map[clientID]*connection{}}
+	connected := &clients{paces: ingest.NewPaces(), byID: map[clientID]*connection{}}
 	defer inputs.Watch(ctx)()
 	mtls.Serve(ctx, netutil.LimitListener(mtls.SmallSockets(l, socketHolds, readSize), maxConnections), func(raw net.Conn) {
 		conn := tls.Server(raw, config)
@@ -46,6 +47,8 @@ type clientID struct{ gateway, id string }
 
 // clients holds the one connection that each client id may have.
 type clients struct {
+	paces *ingest.Paces
+
 	mu   sync.Mutex
 	byID map[clientID]*connection
 }

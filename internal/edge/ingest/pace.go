@@ -1,7 +1,8 @@
-package influx
+package ingest
 
 import (
 	"maps"
+	"net"
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -16,23 +17,33 @@ const (
 	pacedFor            = 10 * sample.Second
 )
 
-// sender is a gateway, as far as its credentials and its host tell it from others.
-type sender struct{ name, host string }
+// Sender is a gateway, as far as its credentials and its host tell it from others.
+type Sender struct{ name, host string }
 
-// paces knows which senders have lately spent over a quarter of their time waiting for a backlog's answers. It is safe for concurrent use.
-type paces struct {
-	mu    sync.Mutex
-	until map[sender]sample.Time
+// SenderAt takes the name in its credentials, and its address with a port.
+func SenderAt(name, address string) Sender {
+	host, _, _ := net.SplitHostPort(address)
+	return Sender{name, host}
 }
 
-func (p *paces) isPaced(s sender) bool {
+// Paces knows which senders have lately spent over a quarter of their time waiting for a backlog's answers. It is safe for concurrent use.
+type Paces struct {
+	mu    sync.Mutex
+	until map[Sender]sample.Time
+}
+
+// NewPaces returns one that knows of no wait.
+func NewPaces() *Paces { return &Paces{until: map[Sender]sample.Time{}} }
+
+// IsPaced reports whether a sender is one of those.
+func (p *Paces) IsPaced(s Sender) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return sample.Now() < p.until[s]
 }
 
-// noteWait takes one that ends now.
-func (p *paces) noteWait(s sender, since sample.Time) {
+// NoteWait takes one that ends now.
+func (p *Paces) NoteWait(s Sender, since sample.Time) {
 	now := sample.Now()
 	wait := now - since
 	if wait < leastWait {
@@ -41,7 +52,7 @@ func (p *paces) noteWait(s sender, since sample.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.until[s] == 0 {
-		maps.DeleteFunc(p.until, func(_ sender, until sample.Time) bool { return until < now })
+		maps.DeleteFunc(p.until, func(_ Sender, until sample.Time) bool { return until < now })
 	}
 	earned := pacedFor
 	if wait < longWait {
