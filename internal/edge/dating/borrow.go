@@ -83,7 +83,11 @@ func (l *lender) place(r run) {
 		}
 	}
 	_, floor := l.offers(r)
-	mayBeRight := !InFuture(lag, 0) && r.under(0).From >= floor
+	var own sample.Time // The offset that it would have with no neighbour.
+	if InFuture(lag, 0) {
+		own = Shared(l.Clocks, lag)
+	}
+	mayBeRight := r.under(own).From >= floor
 	switch {
 	case fits:
 		r.setOffset(offset)
@@ -96,7 +100,7 @@ func (l *lender) place(r run) {
 		r.setOffset(0)
 		l.markOverlaid(r)
 	default:
-		r.setOffset(Shared(l.Clocks, lag))
+		r.setOffset(own)
 		l.proofs = append(l.proofs[max(0, len(l.proofs)-mostProofs):], r)
 	}
 	l.add(r)

@@ -147,9 +147,27 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, settled sa
 		s.Offset, s.Unverified = first.Offset, first.Unverified
 		for _, pace := range paces {
 			steppedBack := pace.arrived > first.Arrived && pace.offset > first.Offset+Tolerance && !filled.Meets(instant(s.Stamp+pace.offset))
-			if steppedBack && s.Arrived != first.Arrived && distance(pieces[pieceOf[i]].lag(), pace.lag()) <= steadyWithin {
+			message := &pieces[pieceOf[i]]
+			if steppedBack && s.Arrived != first.Arrived && distance(message.lag(), pace.lag()) <= steadyWithin && !c.hasMostOf(message, pace.offset) {
 				s.Offset, s.Unverified = pace.offset, s.Arrived < pace.arrived-liveAfter
 			}
 		}
 	}
+}
+
+// hasMostOf reports whether most of a piece's stamps came after it, with other values, from the clock that has some offset. It is then not of that clock.
+func (c *Course) hasMostOf(p *piece, offset sample.Time) bool {
+	var stamps sample.Spans
+	own := sample.Span{From: p.first - c.step, To: p.last}
+	for _, r := range c.runs {
+		if r.offset() != offset || r.under(0).Clip(own).Empty() {
+			continue
+		}
+		for _, other := range r {
+			if other.arrived > p.arrived {
+				stamps = stamps.Add(sample.Span{From: other.first - c.step, To: other.last}.Clip(own))
+			}
+		}
+	}
+	return !hasRoom(stamps, own)
 }
