@@ -9,4 +9,7 @@ A run with 24 turbines had none.
 One way to hang that was found. A piece could be on its way in an edition before the scheduler heard of that. Its span was pulled again, and told as `not_arrived`. The first piece then made it saved, so it had no retry, and later editions passed it by too.
 Such a span is no longer pulled again. `TestAnEditionThatWasSentBeforeItWasWantedIsAnswered` holds that.
 
-**State.** Open, until a full-size run shows that this was the only way.
+`TestEachEditionCrossesAndIsAnsweredWhateverTheOrder` plays 1,000 orders of listings, pulls and answers, and hangs in the same way without that fix.
+A gap could also wait for good for a seam that an edition left as it was. `TestAGapWaitsForNoEditionThatLeavesItsSeamAsItIs` holds that.
+
+**State.** Mended. The next full-size run ended with all 201 records complete.
