@@ -20,7 +20,7 @@ const (
 	// longestLeap is the largest step of a batch gateway's clock that gets no offset.
 	longestLeap = 2 * sample.Second
 
-	silentWords  = "The farm got nothing from this sensor."
+	silentWords  = "The farm had nothing from this sensor when it recorded this time. Any samples that come later make a new revision."
 	leapWords    = "The sensor's times leap here, but its sequence numbers run on. It paused, or its clock stepped forward."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	redatedWords = "The source's times go back here. Its clock has stepped, or the farm is still moving its samples to their right times."

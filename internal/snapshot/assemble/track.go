@@ -251,7 +251,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 	}
 	for i := range t.flaws {
 		if test := t.flaws[i].Test; span.To > test.After && span.From < test.Before {
-			sheet.Holes = append(sheet.Holes, t.flaws[i])
+			sheet.Holes = append(sheet.Holes, t.joinOpenGap(t.flaws[i], span))
 		}
 	}
 	sheet.Holes = append(sheet.Holes, t.quietHoles(place, span)...)

@@ -66,7 +66,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 			// A rule that waits for its source calculates nothing after that source's last sample.
 			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
 				g := group{a.Farm, a.Turbine, kind}
-				return c.explains(c.silences(g, replaced), g.stream(0), c.cat.Kinds[kind].Count, span)
+				return c.explains(c.silences(g, replaced, m.Open), g.stream(0), c.cat.Kinds[kind].Count, span)
 			})
 		case "marker_not_arrived":
 			return onItsWay || bothCopiesLost
@@ -78,11 +78,11 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	explainedBy := func(down sample.Spans) bool { return c.explains(down, m.Stream, m.Count, span) }
 	switch m.Reason {
 	case "source_silent":
-		return explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
+		return explainedBy(c.silences(g, replaced, m.Open).Union(c.scripted(g, sim.Gap)))
 	case "farm_down":
 		around := sample.Span{From: span.From, To: span.To + lastWritten}
 		isDown := c.twoDown(farm, stopsMachine).Meets(around) || c.rec.Story.Edges == 1 && c.struck(farm, around, stopsMachine)
-		return isDown && explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced).Union(c.scripted(g, sim.Gap)))
+		return isDown && explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced, m.Open).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
 		return explainedBy(c.scripted(g, sim.Reboot))
 	case "sequence_gap":
@@ -144,15 +144,43 @@ func (c *checker) awayAfterWipe(farm int, span, sofar sample.Span) bool {
 }
 
 // silences returns the times for which a source sent no batch: for good, or else perhaps only so far.
-func (c *checker) silences(g group, sofar bool) sample.Spans {
+// A farm can't know what a gateway had yet to send when it was cut off, so beyond the last moment a record must leave that open.
+func (c *checker) silences(g group, sofar, isOpen bool) sample.Spans {
 	down := c.scripted(g, sim.Silence, sim.Reboot, sim.Death).Add(sample.Span{From: 0, To: sample.At(c.rec.Start)})
 	if sofar {
 		for _, outage := range c.scripted(g, sim.Outage) {
-			down = down.Add(sample.Span{From: outage.From - inFlight, To: outage.To})
+			from := c.unansweredFrom(g, outage)
+			if !isOpen {
+				from = max(from, outage.From-inFlight)
+			}
+			down = down.Add(sample.Span{From: from, To: outage.To})
 		}
 		down = down.Union(c.backlog(g, sim.Outage))
 	}
 	return down
+}
+
+// unansweredFrom returns how far a group's gateway had been acknowledged when it was cut off.
+// It allows for what may be in flight if the gateway logged nothing in the outage, or its clock is wrong.
+func (c *checker) unansweredFrom(g group, outage sample.Span) sample.Time {
+	own := c.gatewayOf(g)
+	for _, log := range c.rec.Generators {
+		for _, line := range log {
+			if line.Farm != g.farm || !outage.Has(sample.At(line.At)) {
+				continue
+			}
+			through := line.Acknowledged[g.turbine]
+			for _, p := range line.Gateways {
+				if (gateway{line.Farm, p.Turbine, p.Gateway}) == own {
+					through = p.Acknowledged
+				}
+			}
+			if !through.IsZero() && !c.clockWrong(g.farm, g.turbine) {
+				return min(sample.At(through), outage.From)
+			}
+		}
+	}
+	return outage.From - inFlight
 }
 
 // explains reports whether every sample of some adjacent sensors in a span was due while their source was down.
