@@ -8,8 +8,8 @@ Meanwhile a revision lists the run's true times as `source_silent`, open, though
 **Cause.** Snapshots wait for dates only for a minute after a doubted source last sent. After that, a piece took no account of the doubt.
 
 **Fix.** A longer wait would only move the fault. The ledger keeps a doubt that has run out, now also for kinds that no rule reads.
-While its samples lie over times that their source had reached, an open gap to which they may move is not called a silence (`edge/source/wentback.go`).
-If the source never returns, that gap is final after 15 minutes, and its words say that the farm has samples which may belong there.
+While its samples lie over times that their source had reached, a gap to which they may move is `not_dated` (`edge/source/wentback.go`).
+It was first called `not_arrived`. That was false where a right clock's backlog came out of order, and its gateway then died (71003214). The farm can't tell the two apart, so the new words allow for both.
 
 **State.** Mended. The seed's alerts still wait out the second outage, which is [clock-11](clock-11.md).
 

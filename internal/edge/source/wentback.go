@@ -12,8 +12,6 @@ import (
 // A source whose times go back may fall silent before they can be dated. Snapshots don't wait for it for long,
 // but they must not say that it sent nothing of the times to which those samples may yet move.
 
-const wentBackWords = "The farm has nothing dated here. The source's times went back, and it has not shown whether those samples belong here."
-
 // awaitedAt returns the times to which samples of a channel may yet move forward.
 func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 	var undated []state.Undated
@@ -36,7 +34,7 @@ func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 	return spans
 }
 
-// excuseUndated takes back a piece's silences in those times. One that is final keeps its reason, and says what else may be true.
+// excuseUndated takes back a piece's silences in those times.
 func (s *Stages) excuseUndated(ctx context.Context, c *channel, piece *records.Piece) {
 	if !piece.HasGaps() {
 		return
@@ -46,13 +44,8 @@ func (s *Stages) excuseUndated(ctx context.Context, c *channel, piece *records.P
 		return
 	}
 	for i := range piece.Gaps {
-		gap := &piece.Gaps[i]
-		switch {
-		case gap.Reason != records.SourceSilent || gap.Doubted || !awaited.Meets(gap.Span):
-		case gap.Open:
-			gap.Reason = notSent
-		default:
-			gap.Detail = wentBackWords
+		if gap := &piece.Gaps[i]; gap.Reason == records.SourceSilent && !gap.Doubted && awaited.Meets(gap.Span) {
+			gap.Reason = records.NotDated
 		}
 	}
 }

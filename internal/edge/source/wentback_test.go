@@ -1,7 +1,6 @@
 package source_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -19,6 +18,7 @@ func (f *farm) gapIn(span sample.Span) records.Gap {
 }
 
 // A clock steps back in an outage. Its gateway sends the backlog, and is cut off again before that can be dated.
+// The input is the same if its clock is right, and it only sends old samples late before it dies.
 func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
 	for _, rule := range withAndWithoutReader {
 		story(t, func(f *farm) {
@@ -31,14 +31,18 @@ func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
 			for s := sample.Time(45); s < 65; s++ {
 				f.sendField(s, -40)
 			}
-			for _, at := range []sample.Time{80, 200, 600} {
+			f.runUntil(80)
+			if gap := f.gapIn(f.span(50, 60)); gap.Reason != "not_arrived" {
+				t.Errorf("with %q, while snapshots wait it says %+v", rule, gap)
+			}
+			for _, at := range []sample.Time{200, 600} {
 				f.runUntil(at)
-				if gap := f.gapIn(f.span(50, 60)); gap.Reason != "not_arrived" {
+				if gap := f.gapIn(f.span(50, 60)); !gap.Open || gap.Reason != records.NotDated {
 					t.Errorf("with %q, at %d s it says %+v", rule, at, gap)
 				}
 			}
 			f.runUntil(970)
-			if gap := f.gapIn(f.span(50, 60)); gap.Open || !strings.Contains(gap.Detail, "went back") {
+			if gap := f.gapIn(f.span(50, 60)); gap.Open || gap.Reason != records.NotDated {
 				t.Errorf("with %q, its last word is %+v", rule, gap)
 			}
 		})

@@ -27,6 +27,7 @@ var words = map[records.Reason]string{
 	records.FarmDown:       "The farm was down, or about to lose what it had not yet written. It can't know whether the source sent anything.",
 	records.NotInCatalogue: "The catalogue did not have this sensor at that time. An import has added it, taken it out, or given it another id.",
 	records.ReasonUnknown:  "The release of that time did not record why there are no samples. The source may have been silent, or slower or absent in the catalogue of that time, or a disk may have been lost.",
+	records.NotDated:       "The farm has nothing dated here. The source's times went back, and it has not shown whether those samples belong here, or whether it was silent.",
 	records.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
 	records.EdgesAway:      "Edge machines that may have the samples were down or out of reach when the farm last looked.",
 	records.CopiesLost:     "The farm has lost every copy of whatever the source sent.",

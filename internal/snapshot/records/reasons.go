@@ -9,9 +9,12 @@ import (
 // ReasonUnknown is for a silence in a time of which a release before 0.3.0 kept too little to tell whose doing it was.
 const ReasonUnknown Reason = "reason_unknown"
 
+// NotDated is for a silence to which samples may belong whose times went back.
+const NotDated Reason = "not_dated"
+
 // IsSilence reports whether a reason says only that the farm has nothing from the source. Its rules then had nothing either.
 func (r Reason) IsSilence() bool {
-	return r == SourceSilent || r == FarmDown || r == NotInCatalogue || r == ReasonUnknown
+	return r == SourceSilent || r == FarmDown || r == NotInCatalogue || r == ReasonUnknown || r == NotDated
 }
 
 // WithoutRate takes from a piece the note of a rate that holds throughout, and returns that period or zero. It crosses the link as Up.Period.

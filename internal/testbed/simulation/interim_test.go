@@ -43,6 +43,8 @@ func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) str
 		return why
 	case "not_arrived":
 		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways() || a.mayAwaitDates(stream, saved), "nothing had held it up")
+	case "not_dated":
+		return a.unlessWentBack(stream, saved)
 	case "farm_unreachable":
 		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
 	case "digest_mismatch":

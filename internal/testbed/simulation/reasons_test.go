@@ -81,7 +81,9 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return falseReason, unless(lacksCause(rec.Picture, m, false), "nothing that the rule had is missing before it")
 	}
 	if stream.Step > 0 {
-		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool { return o.Stream.Step == 0 && a.asSilence(o).Reason == m.Reason })
+		sourceStopped := slices.ContainsFunc(rec.Missing, func(o api.Missing) bool {
+			return o.Stream.Step == 0 && (a.asSilence(o).Reason == m.Reason || o.Reason == "not_dated")
+		})
 		return falseReason, unless(m.Reason == "source_silent" && sourceStopped, "the farm has all that the step reads")
 	}
 	if from == nil { // A sensor that no gateway has.
@@ -98,6 +100,9 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if x := from.keptIn(m, sample.Forever); x != nil {
 		return "promise 10, lost", "a disk that took it survives: " + a.tell(x)
 	}
+	if m.Reason == "not_dated" {
+		return falseReason, a.unlessWentBack(stream, sample.Forever)
+	}
 	if !slices.Contains(ofTheSource, m.Reason) {
 		return falseReason, "no sample of that span was ever acknowledged"
 	}
@@ -108,7 +113,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 // or restart is no missing cause, since the rule saw the same. It counts only if its samples may be on their way.
 func lacksCause(p *api.Picture, outputs api.Missing, mayBeOnTheirWay bool) bool {
 	return slices.ContainsFunc(p.Missing, func(m api.Missing) bool {
-		ruleSawIt := (m.Reason == "source_silent" || m.Reason == "farm_down" || m.Reason == "source_restarted") && (!m.Open || !mayBeOnTheirWay)
+		ruleSawIt := (m.Reason == "source_silent" || m.Reason == "farm_down" || m.Reason == "not_dated" || m.Reason == "source_restarted") && (!m.Open || !mayBeOnTheirWay)
 		return m.Stream.Step < outputs.Stream.Step && m.After < outputs.Through && !ruleSawIt
 	})
 }
