@@ -173,11 +173,12 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 	for _, line := range s.Lines {
 		unjudged[line.Rule] = unjudged[line.Rule].Union(line.Unjudged).Union(s.SilencesUnjudged(line, unheard))
 	}
+	ambiguous := s.AmbiguousByRule()
 	var out []records.RuleStatus
 	for _, line := range s.Running() {
 		rule, cat := s.RuleOf(line.Latest())
 		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, LostDisks: s.LostDisks, Unjudged: unjudged[rule.ID]}
-		status.Predated = line.Predated
+		status.Predated, status.Ambiguous = line.Predated, ambiguous[rule.ID]
 		reasons, sensors := map[int]string{}, records.SensorCounts{}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			status.Unsure = status.Unsure.Add(share.Unsure...)

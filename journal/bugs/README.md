@@ -14,7 +14,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Open |
+| [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Two worlds |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |

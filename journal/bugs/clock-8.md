@@ -9,4 +9,7 @@ Nothing that comes after a step back now speaks for what came before it. Where t
 
 **Tests.** `TestTheStartOfAFlushStaysBeforeItsStepBack` in `edge/dating`. `TestSamplesThatFitBothSidesOfAStepBackAreUnverified` in `edge/ingest/field` plays both worlds.
 
-**Left.** After a wrong choice an alert is a step early or late, and `unverified`. If it breaks up a fault, as in seed 71002008, an alert with `for` is missed, and there is no alert to mark. `TestKnownShuffledMessagesKeepTheirSidesOfAStepBack` is an expected failure. Only the values could tell, and dating doesn't judge those.
+**Two worlds.** After a wrong choice an alert is a step early or late, and `unverified`. If it breaks up a fault, as in seed 71002008, an alert with `for` is missed, and there is no alert to mark.
+Only the values could tell, and three short faults give the same ones. So the coverage of each rule that reads such samples lists their times and turbines as `ambiguous`.
+The edge that marks them tells the ledger before it logs them, since after a crash no later look would find them new. A mark that a later look takes back stays listed.
+`TestARuleSaysThatItMayLackAnAlertAcrossAStepBackInBothWorlds` plays both, and `TestAStepBackOrAShuffledBacklogAloneIsNotAmbiguous` wants nothing listed otherwise.

@@ -11,6 +11,9 @@
 | 18612 | A clock was fast only in a backlog, whose end lay on the next run | It is marked. Laying it before that run was tried, and moved right samples, since the later clock may be the wrong one |
 | 19912 | The end of a fast clock's backlog, just before a gap, passed for a clock put right | Its own stamps must go on for 10 s |
 | 1008963, 1017392 | A run that nothing fitted took a neighbour's offset, up to an hour early | Not if its own stamps may be right |
+| 2009933 | The same, for a run that was itself ahead | Nor if the error that it shows may be |
+| 2007725 | A resend came at its own stamps, just as its clock was put right. One of its samples lay in a gap, and was kept twice | Not if the new clock then gives most of that message's stamps other values |
+| 3002748 | Of two runs that lay on each other, only one was marked | So is a piece that could change places with a marked one |
 | 9275, 11968 | Two offsets fit | `unverified`, as in [clock-8](clock-8.md) |
 | 10799, 12430 | The input is that of a delay, or of a right clock | The test asked too much. See [time-5](time-5.md) |
 
@@ -20,6 +23,7 @@ A sample that comes alone, just ahead of a message that has it, now goes with th
 Two more of its seeds had short runs. In 62003081 a clock stepped back 9 s after a reboot, before it was live, and its two runs were merged. A run that came on time now counts as a live one does.
 In 71303022 a few samples of a clock that was put right kept its offset, since the fast run, dated late by its delay, left them no room. Up to 2 s of that is now allowed for.
 
-**Left.** The first 21,000 seeds pass. Two further sets of as many had 7 and 3 failures, each before it was used for mending. Five remain, each with a step back.
-In 1000366, 1005181 and 1020104 samples beside a gap get the wrong side's offset, and are marked or late. In 2007725 a resend arrives at its own stamp, just as its clock is put right, and one sample is kept twice, with no mark.
-In 2009933 a clock steps twice in one shuffled backlog. The middle run is dated an hour early, and one message of it 15 s late, with no mark.
+**Left.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending. Seven remain, each with a step.
+In 1000366, 1005181, 1020104, 3009638 and 3019699 samples beside a gap get the wrong side's offset, and are marked or late.
+In 3003141 and 3008411 a clock is fast only within an outage, and no stamp is ahead of its arrival. Its samples keep their stamps, and the last lie among the next run's, with no mark.
+Marking every overlap would end that. But a watch can't tell an overlap from a resend, so each resend of a right clock would call for a look.

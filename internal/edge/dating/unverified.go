@@ -74,4 +74,18 @@ func (c *Course) markBetween(before *piece, loose run, after *piece) {
 	for _, p := range loose {
 		p.unverified = p.unverified || slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) && hasRoom(taken, under(p, offset)) })
 	}
+	loose.markTwins()
+}
+
+// markTwins marks the pieces that lie on a marked one, since the two could change places.
+func (r run) markTwins() {
+	var marked sample.Spans
+	for i, p := range r {
+		if p.unverified {
+			marked = marked.Add(r[i : i+1].span())
+		}
+	}
+	for i, p := range r {
+		p.unverified = p.unverified || p.weak && !hasRoom(marked, r[i:i+1].span())
+	}
 }

@@ -147,7 +147,7 @@ func (l *look) move(ctx context.Context, c *series.Correction) bool {
 	announce, cancel := context.WithTimeout(ctx, keepPatience)
 	defer cancel()
 	_, err := l.AwaitReport(announce, []int{l.turbine})
-	return err == nil && l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
+	return err == nil && l.declareAmbiguous(announce, c.Copies) && l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
 }
 
 // keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.

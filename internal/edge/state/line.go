@@ -28,6 +28,7 @@ type Line struct {
 	Spells    map[stage.Partition]int `cbor:",omitempty"` // The latest Slot.Spell, where that is not zero.
 	Unjudged  sample.Spans            `cbor:",omitempty"`
 	Predated  *records.Predated       `cbor:",omitempty"`
+	Ambiguous []records.Ambiguous     `cbor:",omitempty"`
 }
 
 // declareUnjudged adds a span. Beyond a few, the oldest become one.

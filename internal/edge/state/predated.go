@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -34,8 +33,7 @@ func (a *applier) noteLagging(list []Lagging) {
 		return
 	}
 	for _, line := range a.Running() {
-		rule, cat := a.RuleOf(line.Latest())
-		reads, turbines := sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.Watched(cat, a.Farm)
+		reads, turbines := a.inputOf(line)
 		for _, l := range list {
 			if l.Span.Has(line.Span.From) && l.Kinds.Meets(reads) && slices.Contains(turbines, l.Turbine) {
 				line.Predated = withPredated(line.Predated, l.Turbine, sample.Span{From: cmp.Or(l.Onset, l.Span.From), To: line.Span.From})

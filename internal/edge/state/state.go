@@ -144,6 +144,8 @@ type Command struct {
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
+	// Ambiguous comes from the edge that is about to log such samples.
+	Ambiguous *Ambiguous `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
 	Woken bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
@@ -185,6 +187,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	a.countCopies(c)
 	if c.Clock != nil {
 		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
+	}
+	if c.Ambiguous != nil {
+		a.noteAmbiguous(c.Ambiguous)
 	}
 	if c.Birth != nil {
 		s.Births = s.Births.With(*c.Birth)

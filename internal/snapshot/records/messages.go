@@ -150,6 +150,7 @@ type RuleStatus struct {
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
 	LostDisks     sample.Spans     `cbor:",omitempty"` // When alerts may have been raised that were only on disks which are lost.
 	Predated      *Predated        `cbor:",omitempty"`
+	Ambiguous     []Ambiguous      `cbor:",omitempty"`
 }
 
 // Down is one message from headquarters, under the same terms as Up.

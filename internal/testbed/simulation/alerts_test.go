@@ -75,6 +75,10 @@ func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 			a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
 		}
 	}
+	a.ambiguous[key] = farm.Ambiguous
+	for _, listed := range farm.Ambiguous {
+		a.checkAmbiguous(farm.Farm, listed)
+	}
 	if a.predated[key] = farm.Predated; farm.Predated != nil {
 		a.checkPredated(farm.Farm, farm.Predated)
 	}

@@ -25,6 +25,7 @@ type audit struct {
 	faulted    map[[2]string]bool      // By alert and promise.
 	unjudged   map[[2]int]sample.Spans // By farm and rule.
 	predated   map[[2]int]*api.Predated
+	ambiguous  map[[2]int][]api.Ambiguous
 	began      map[[2]int]sample.Time
 }
 
@@ -36,6 +37,7 @@ type ruleAt struct {
 func (r *run) newAudit() *audit {
 	a := &audit{run: r, horizon: sample.Now() - 5*second, runs: map[ruleAt]*offline{}, reachedBy: map[*sensor][]sample.Time{}, faulted: map[[2]string]bool{}}
 	a.unjudged, a.stamped = map[[2]int]sample.Spans{}, map[*sensor]map[sample.Time][]*reading{}
+	a.ambiguous = map[[2]int][]api.Ambiguous{}
 	a.predated, a.began = map[[2]int]*api.Predated{}, map[[2]int]sample.Time{}
 	for _, h := range r.habits() {
 		a.horizon = min(a.horizon, sample.Now()-5*second-h.every)

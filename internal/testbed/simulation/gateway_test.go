@@ -51,6 +51,8 @@ type habit struct {
 	backlog order
 	holds   sample.Time // How long it keeps each sample back, until twice that after the origin.
 	quiet   bool        // A Sparkplug node that has nothing to send sends no pings either.
+	// exchanges is when the samples were taken that change places, in a backlog, with later ones that have their stamps.
+	exchanges sample.Span
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.

@@ -94,6 +94,9 @@ func (f *fieldSender) enqueue(readings []*reading) {
 func (f *fieldSender) dequeue() (message []*reading, more bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if !f.exchanges.Empty() {
+		f.exchange()
+	}
 	ready := len(f.queue)
 	for f.holds > 0 && f.run.now() < 2*f.holds && ready > 0 && f.queue[ready-1].taken > sample.Now()-f.holds {
 		ready--

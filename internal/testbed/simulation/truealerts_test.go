@@ -27,7 +27,7 @@ type clockErrors struct {
 func (e clockErrors) mayChangeAlerts() bool { return e.most-e.least > milli && !e.settleable }
 
 // errorsIn looks at a key's input: that which is dated in a span, or with truly, that which was taken in it.
-func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly bool) clockErrors {
+func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly bool, ambiguous ...api.Ambiguous) clockErrors {
 	e := clockErrors{least: never, most: -never}
 	for _, s := range a.inputs(rule, key) {
 		g := s.gateway
@@ -48,7 +48,7 @@ func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly
 			e.least, e.most = min(e.least, x.at-x.taken), max(e.most, x.at-x.taken)
 			e.needAMark = e.needAMark || x.needsAMark(x.at)
 			isAbsurd := x.taken-x.at > longestDelay || x.taken-x.at > 2*nearEnough && s.overlaps.Meets(instant(x.at))
-			e.settleable = e.settleable || isAbsurd && s.staysLiveAfter(x)
+			e.settleable = e.settleable || isAbsurd && s.staysLiveAfter(x) && !s.isAmbiguous(x, ambiguous)
 		}
 	}
 	return e
@@ -98,7 +98,7 @@ func (a *audit) checkTrueAlerts(farm, id int, got []api.Alert) {
 
 // checkIsRaised wants an alert of the true times to stand, or to be part of one that does, no further off than its samples are.
 func (a *audit) checkIsRaised(o *offline, id int, e expectation, got []api.Alert) {
-	errors := a.errorsIn(o.Rule, e.Key, sample.Span{From: e.Time - o.Leeway(e.Severity), To: e.Time}, true)
+	errors := a.errorsIn(o.Rule, e.Key, sample.Span{From: e.Time - o.Leeway(e.Severity), To: e.Time}, true, a.ambiguous[[2]int{o.farm, id}]...)
 	due := sample.Span{From: e.Time + errors.least - second, To: e.Time + errors.most + second}
 	// A value that is dated before its rule, and still holds, raises it as the rule begins.
 	latest := max(due.To, min(a.began[[2]int{o.farm, id}]+second, a.origin))

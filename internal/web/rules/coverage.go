@@ -57,7 +57,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard, unsure, unjudged, predated []int
+	var unheard, unsure, unjudged, predated, ambiguous []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -86,6 +86,12 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			one.Unjudged = append(one.Unjudged, one.LostDisks...)
 			if status.Unjudged.Union(status.LostDisks).Meets(lastDay) {
 				unjudged = append(unjudged, farm.ID)
+			}
+			for _, a := range status.Ambiguous {
+				one.Ambiguous = append(one.Ambiguous, api.Ambiguous{Span: serve.SpanOf(a.Span), Turbines: a.Turbines})
+			}
+			if n := len(status.Ambiguous); n > 0 && lastDay.Has(status.Ambiguous[n-1].Span.To) {
+				ambiguous = append(ambiguous, farm.ID)
 			}
 			if p := status.Predated; p != nil {
 				one.Predated = &api.Predated{Span: serve.SpanOf(p.Span), Turbines: p.Turbines}
@@ -118,6 +124,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	}
 	if predated != nil {
 		out.Summary += "; late samples dated before it began were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
+	}
+	if ambiguous != nil {
+		out.Summary += "; it may lack alerts around a clock's step in the last day on " + api.Numbered("farm", ambiguous)
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
