@@ -353,7 +353,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	for ids := range slices.Chunk(hello.Waiting, rowsPerBatch) {
 		unknown := map[records.AlertID]bool{}
 		if err := s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
-			if row.Value == nil && s.hq.restoredLately() {
+			if row.Value == nil { // Nothing shows a disk image. One that retention has deleted is not stored again.
 				unknown[ids[i]] = true
 			}
 			if !row.Value.Committed() || row.Value.Open || !row.Value.Latest().Awaits {
