@@ -11,6 +11,7 @@
 | 71200797 | A final record blames the source for 7 s that two edges have | Mended. A feed that had been cut off missed them. A move had emptied that span, so its piece had no gap to ask for again |
 | 71304091 | A rule lists only the last second of a pulse as `predated` | Mended. It lists it from its start: `TestAPredatedPulseIsListedFromItsStart` |
 | 71303027 | An alert of a slow switch seems missed | It is raised as its rule begins. The check wanted it earlier, and was wrong |
+| 32000253 | A record lacks one acknowledged sample | Mended. It came alone, late, with the stamp and value of one from after a step back, and passed for a resend: `TestALateTwinFillsTheHoleInItsOwnRun` |
 | 71004127 | A lone switch's first change is 12 s late, and marked, though a later one proves more | The checker asked for more than is promised, and is [mended](loose-checks.md) |
 | 71004541, 71004745 | The check refuses an earlier revision's `not_arrived` | It is true: see [seed-71003208](seed-71003208.md) |
 | 71003172, 71004019, 71004047, 71004310 | An alert is up to 9 s later than is due | Its samples wait to be moved |

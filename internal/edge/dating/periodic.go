@@ -42,7 +42,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 			samples[i].Offset, samples[i].Unverified = pieces[pieceOf[i]].offset, pieces[pieceOf[i]].unverified
 		}
 	}
-	course.dateResends(samples, originals, settled)
+	course.dateResends(samples, originals, fresh, settled)
 	return course
 }
 

@@ -119,8 +119,9 @@ func liveAsSent(samples []Sample, step sample.Time) (stamps sample.Spans) {
 	return stamps
 }
 
-// dateResends gives each the offset of its original, unless it came just when a clock that had stepped back would have sent it.
-func (c *Course) dateResends(samples []Sample, originals map[int]int, settled sample.Time) {
+// dateResends gives each the offset of its original, unless it came just when a clock that had stepped back would have sent it,
+// or its message is no resend, and another run lacks just that.
+func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fresh, settled sample.Time) {
 	if len(originals) == 0 {
 		return
 	}
@@ -145,9 +146,15 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, settled sa
 		}
 		s, first := &samples[i], &samples[originals[i]]
 		s.Offset, s.Unverified = first.Offset, first.Unverified
+		message := &pieces[pieceOf[i]]
+		for _, r := range c.runs {
+			isWithin := fresh.has(s) && !agree(r.offset(), first.Offset) && r.under(0).Has(s.Stamp)
+			if isWithin && !filled.Meets(sample.Span{From: message.first + r.offset() - 1, To: message.last + r.offset()}) {
+				s.Offset, s.Unverified = r.offset(), true
+			}
+		}
 		for _, pace := range paces {
 			steppedBack := pace.arrived > first.Arrived && pace.offset > first.Offset+Tolerance && !filled.Meets(instant(s.Stamp+pace.offset))
-			message := &pieces[pieceOf[i]]
 			if steppedBack && s.Arrived != first.Arrived && distance(message.lag(), pace.lag()) <= steadyWithin && !c.hasMostOf(message, pace.offset) {
 				s.Offset, s.Unverified = pace.offset, s.Arrived < pace.arrived-liveAfter
 			}
