@@ -9,7 +9,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Open |
+| [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
@@ -430,3 +430,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [clock-9](clock-9.md) | samples that were moved back to their first times were never judged | Mended |
 | [seed-211396](seed-211396.md) | a call whose reply was dropped made an alert seconds late | Mended |
 | [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended |
+| [seed-71303072](seed-71303072.md) | rightly stamped samples followed a later step of their clock | Mended |
+| [seed-71310081](seed-71310081.md) | one error of a clock had two offsets, and their difference was listed as a silence | Mended |
