@@ -23,7 +23,9 @@ A sample that comes alone, just ahead of a message that has it, now goes with th
 Two more of its seeds had short runs. In 62003081 a clock stepped back 9 s after a reboot, before it was live, and its two runs were merged. A run that came on time now counts as a live one does.
 In 71303022 a few samples of a clock that was put right kept its offset, since the fast run, dated late by its delay, left them no room. Up to 2 s of that is now allowed for.
 
-**Left.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending. Seven remain, each with a step.
-In 1000366, 1005181, 1020104, 3009638 and 3019699 samples beside a gap get the wrong side's offset, and are marked or late.
-In 3003141 and 3008411 a clock is fast only within an outage, and no stamp is ahead of its arrival. Its samples keep their stamps, and the last lie among the next run's, with no mark.
-Marking every overlap would end that. But a watch can't tell an overlap from a resend, so each resend of a right clock would call for a look.
+In 3003141 and 3008411 a clock is fast only within an outage, and no stamp is ahead of its arrival. Its samples keep their stamps, and led on to live ones, so they were `as_sent`.
+Dating can't mark them: a watch can't tell an overlap from a resend, so each resend of a right clock would call for a look. A reader has the values, and can.
+So a live sample now speaks for none before two runs that lie on each other (`TestALiveSampleDoesNotSpeakForARunThatLiesOnAnother`).
+
+**Left.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending, and a last of 15,000 had 2.
+In 1000366, 1005181, 1020104, 3009638, 3019699, 4012267 and 4014195 samples beside a gap still get the wrong side's offset. All are marked, so they keep promise 6, but the test asks for more.

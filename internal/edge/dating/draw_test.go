@@ -144,13 +144,25 @@ func misdated(samples []Sample) []Sample {
 // vouchedFor returns the samples that a record may call as_sent or estimated: those that came on time, and what leads up to them.
 func vouchedFor(samples []Sample) (list []Sample) {
 	var next *Sample
-	for _, s := range slices.Backward(slices.SortedStableFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.farm(), b.farm()) })) {
-		leadsOn := next != nil && next.Offset == s.Offset && next.Arrived >= s.Arrived-Tolerance && next.Stamp-s.Stamp <= period+Tolerance
+	sorted := slices.SortedStableFunc(slices.Values(samples), func(a, b Sample) int { return cmp.Compare(a.farm(), b.farm()) })
+	for i, s := range slices.Backward(sorted) {
+		leadsOn := next != nil && next.Offset == s.Offset && next.Arrived >= s.Arrived-Tolerance && next.Stamp-s.Stamp <= period+Tolerance && !endsInTwoRuns(sorted[:i+1])
 		if next = nil; !s.Unverified && (leadsOn || OnTime(s.lag(), s.Offset)) {
 			list, next = append(list, s), &s
 		}
 	}
 	return list
+}
+
+// endsInTwoRuns reports whether the last 0.4 s have seven different samples with one offset.
+func endsInTwoRuns(sorted []Sample) bool {
+	last, said := sorted[len(sorted)-1], make([]uint64, 0, 16)
+	for i := len(sorted) - 1; i >= 0 && sorted[i].Offset == last.Offset && last.Stamp-sorted[i].Stamp <= 4*period; i-- {
+		if !slices.Contains(said, sorted[i].Says) {
+			said = append(said, sorted[i].Says)
+		}
+	}
+	return len(said) >= 7
 }
 
 // hidesAStep reports whether its clock steps back in a gap that is as long, which is the input of a delay, or in one of two gaps.

@@ -60,7 +60,7 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 	proved := false
 	for i := last; i >= max(0, lo-1); i-- {
 		l := &s.kept[i]
-		proved = (g.cameOnTime(l) || proved && s.leadsOn(i)) && g.unverified[l.entry] == 0
+		proved = (g.cameOnTime(l) || proved && s.leadsOn(i) && !s.isOfTwoRuns(i)) && g.unverified[l.entry] == 0
 		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
 			continue
 		}
@@ -94,6 +94,26 @@ func (s *sensor) leadsOn(i int) bool {
 	l, next := &s.kept[i], &s.kept[i+1]
 	return next.HasTime() && next.Offset == l.Offset && next.arrived >= l.arrived-records.OnTime &&
 		next.Time-l.Time <= s.period+records.OnTime
+}
+
+// isOfTwoRuns reports whether some of the last few samples up to one lie on those of other messages. Their clock has then shown those times twice.
+// If they all have one stamp, that may only be coarse.
+func (s *sensor) isOfTwoRuns(last int) bool {
+	const few = 8
+	if last < few || s.kept[last].Time-s.kept[last-few].Time >= (few-1)*s.period {
+		return false
+	}
+	var first *logged
+	for i := last - few; i <= last; i++ {
+		switch l, under := &s.kept[i], s.overlaid(i, s.period); {
+		case under == nil || under.entry == l.entry || !isOfOneClock(under, l):
+		case first == nil:
+			first = l
+		case first.Time != l.Time:
+			return true
+		}
+	}
+	return false
 }
 
 // heldBy returns the span in which a sample is its sensor's latest, and another is not overdue.

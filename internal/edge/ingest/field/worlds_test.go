@@ -84,3 +84,26 @@ func TestSamplesThatFitBothSidesOfAStepBackAreUnverified(t *testing.T) {
 		}
 	}
 }
+
+// A clock jumps ahead and is put right, all in one outage. No stamp is ahead of its arrival, so only the two runs' overlap shows that.
+func TestALiveSampleDoesNotSpeakForARunThatLiesOnAnother(t *testing.T) {
+	for _, ahead := range []sample.Time{8 * second, 8*second + 30*sample.Millisecond} {
+		for _, newestFirst := range []bool{false, true} {
+			withSite(t, func(s *site) {
+				s.steady(20*time.Second, 0)
+				backlog := slices.Concat(s.buffer(20*time.Second, ahead), s.buffer(15*time.Second, 0))
+				if newestFirst {
+					slices.Reverse(backlog)
+				}
+				s.flush(backlog)
+				s.steady(12*time.Second, 0)
+				for _, p := range s.samples(oil) {
+					at, timing := (p.Time - s.start).Seconds(), s.timingOf(oil, p)
+					if isWrong, isPlain := math.Abs(at-p.Value) > 2, at <= 20 || at > 49; isWrong && timing != records.Unverified || isPlain && timing == records.Unverified {
+						s.Fatalf("%v, newest first %v: the sample of %v s is at %v s, and %v", ahead.Seconds(), newestFirst, p.Value, at, timing)
+					}
+				}
+			})
+		}
+	}
+}
