@@ -10,11 +10,11 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
-// conn joins a session to a socket and a clock. One goroutine sends; the socket's
-// reader brings what arrives.
+// conn joins a session to sockets and a clock. One goroutine sends; the sockets'
+// readers bring what arrives.
 type conn struct {
 	peer    trust.Identity
-	socket  net.PacketConn
+	outlets []outlet // For each of the session's paths.
 	start   time.Time
 	wake    chan struct{} // There may be something to send.
 	arrived chan struct{} // There may be something to receive.
@@ -22,12 +22,18 @@ type conn struct {
 
 	mu      sync.Mutex
 	session *session
-	addr    net.Addr
 }
 
-func newConn(s *session, peer trust.Identity, socket net.PacketConn, addr net.Addr) *conn {
+// outlet is where a path's datagrams leave.
+type outlet interface {
+	write(datagrams ...[]byte)
+	// follow takes the address that the path's newest datagram came from. A NAT may have moved the farm.
+	follow(net.Addr)
+}
+
+func newConn(s *session, peer trust.Identity, outlets []outlet) *conn {
 	return &conn{
-		session: s, peer: peer, socket: socket, addr: addr, start: time.Now(),
+		session: s, peer: peer, outlets: outlets, start: time.Now(),
 		wake: make(chan struct{}, 1), arrived: make(chan struct{}, 1), ended: make(chan struct{}),
 	}
 }
@@ -75,7 +81,19 @@ func (c *conn) Queued(class Class, rank int64) int {
 func (c *conn) Rate() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return 8 * c.session.pacer.usable()
+	return 8 * c.session.rate()
+}
+
+func (c *conn) Paths() (states []PathState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.session.paths {
+		states = append(states, PathState{
+			Name: p.name, Up: p.isUp(time.Since(c.start)),
+			Bits: 8 * p.pacer.usable(), RoundTrip: p.pacer.roundTrip(), Loss: p.pacer.loss(), Bytes: p.pacer.sent + p.arrivals.bytes,
+		})
+	}
+	return states
 }
 
 func (c *conn) Silence() time.Duration {
@@ -93,25 +111,29 @@ func (c *conn) Close() error {
 	return nil
 }
 
-// handle takes a datagram with this connection's id.
+// handle takes a datagram that may be for one of this connection's paths.
 func (c *conn) handle(in datagram) {
+	s := c.session
+	index := in.id - s.paths[0].id
+	if index >= uint32(len(s.paths)) {
+		return
+	}
 	var reply []byte
 	c.mu.Lock()
-	s := c.session
 	switch {
 	case in.kind == kindRefusal && !s.heard():
 		s.fail(refusalError(in.header, in.data))
 	case in.kind == kindData:
-		if newest := s.receive(max(in.at.Sub(c.start), 0), in.data); newest {
-			c.addr = in.from // A NAT may have moved the farm.
+		if newest := s.paths[index].receive(max(in.at.Sub(c.start), 0), in.data); newest {
+			c.outlets[index].follow(in.from)
 		}
 		// Acknowledging from here keeps up with a reader that never rests.
-		reply = s.dueAck(time.Since(c.start))
+		reply = s.paths[index].dueAck(time.Since(c.start))
 	}
-	addr, ready := c.addr, s.inbox.waiting > 0
+	ready := s.inbox.waiting > 0
 	c.mu.Unlock()
 	if reply != nil {
-		write(c.socket, addr, reply)
+		c.outlets[index].write(reply)
 	}
 	if ready {
 		offer(c.arrived, struct{}{})
@@ -132,26 +154,26 @@ func (c *conn) run(finish [][]byte, release func()) {
 	)
 	defer timer.Stop()
 	// The copies take at most half of a capped link.
-	leastGap := time.Duration(2 * float64(len(slices.Concat(finish...))) / c.session.pacer.limit * float64(time.Second))
+	leastGap := time.Duration(2 * float64(len(slices.Concat(finish...))) / c.session.paths[0].pacer.limit * float64(time.Second))
 	for {
 		c.mu.Lock()
 		now := time.Since(c.start)
-		out, wakeAt := c.session.next(now, buf)
-		addr, failed, heard := c.addr, c.session.err != nil, c.session.heard()
+		out, index, wakeAt := c.session.next(now, buf)
+		failed, heard := c.session.err != nil, c.session.heard()
 		c.mu.Unlock()
 		if finish != nil && !heard {
 			if now >= repeatAt {
-				write(c.socket, addr, finish...)
+				c.outlets[0].write(finish...)
 				repeatAt = now + max(repeat.next(), leastGap)
 			}
 			wakeAt = min(wakeAt, repeatAt)
 		}
 		if failed {
-			write(c.socket, addr, out, out, out) // If all are lost, the peer times out.
+			c.takeLeave(now)
 			return
 		}
 		if out != nil {
-			write(c.socket, addr, out)
+			c.outlets[index].write(out)
 			continue
 		}
 		timer.Reset(wakeAt - now)
@@ -159,5 +181,14 @@ func (c *conn) run(finish [][]byte, release func()) {
 		case <-timer.C:
 		case <-c.wake:
 		}
+	}
+}
+
+func (c *conn) takeLeave(now time.Duration) {
+	c.mu.Lock()
+	farewells := c.session.farewells(now)
+	c.mu.Unlock()
+	for i, out := range farewells {
+		c.outlets[i].write(out, out, out) // If all are lost, the peer times out.
 	}
 }

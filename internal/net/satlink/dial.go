@@ -6,8 +6,11 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,109 +19,209 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
-// leastForAnswer is the time that a dial must have left, for another hello to be worth its turn.
-const leastForAnswer = 750 * time.Millisecond
+const (
+	// leastForAnswer is the time that a dial must have left, for another hello to be worth its turn.
+	leastForAnswer = 750 * time.Millisecond
+	// reopenEvery is how often a path that has no socket, for want of a route say, tries for one.
+	reopenEvery = time.Second
+)
 
 // Dial connects to a headquarters machine at a UDP host:port, in one round trip. It
 // gives up 3 s after its first hello. If headquarters refuses our certificate, the connection ends
 // with that error a round trip later.
 func Dial(ctx context.Context, addr string, creds *trust.Credentials, opts Options) (Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "udp", addr)
+	return DialThrough(ctx, openUDP, addr, creds, opts)
+}
+
+// Opener returns a new socket for a path, and the address that the path leads to.
+type Opener func(context.Context, Path) (net.PacketConn, net.Addr, error)
+
+func openUDP(ctx context.Context, p Path) (net.PacketConn, net.Addr, error) {
+	var dialer net.Dialer
+	if p.From.IsValid() {
+		dialer.LocalAddr = net.UDPAddrFromAddrPort(netip.AddrPortFrom(p.From, 0))
+	}
+	socket, err := dialer.DialContext(ctx, "udp", p.To)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	udp := socket.(*net.UDPConn)
 	_ = udp.SetReadBuffer(socketBuffer)
-	return DialOver(ctx, connectedSocket{udp}, udp.RemoteAddr(), creds, opts)
+	return connectedSocket{udp}, udp.RemoteAddr(), nil
 }
 
-// DialOver is Dial over a socket of the caller's, which it takes over and closes.
+// DialOver is Dial with one path, over a socket of the caller's, which it takes over and closes.
 func DialOver(ctx context.Context, socket net.PacketConn, addr net.Addr, creds *trust.Credentials, opts Options) (Conn, error) {
-	var id [4]byte
-	_, _ = rand.Read(id[:])
-	d := &dialler{
-		id: binary.BigEndian.Uint32(id[:]), socket: socket, addr: addr,
-		stop: make(chan struct{}), early: make(chan datagram, 2*maxChunks), failure: make(chan error, 1),
-	}
-	d.reader.Go(func() { readSocket(socket, d.stop, d.route, func(err error) { offer(d.failure, err) }) })
-	c, err := d.connect(ctx, creds, opts)
-	if err != nil {
-		d.close()
-		return nil, fmt.Errorf("connect to %s: %w", addr, err)
-	}
-	return c, nil
+	open := func(context.Context, Path) (net.PacketConn, net.Addr, error) { return socket, addr, nil }
+	return DialThrough(ctx, open, addr.String(), creds, opts)
 }
 
-// dialler owns the socket of the farm's end.
+// DialThrough is Dial over the sockets that open returns. Every path begins a handshake. The first
+// to be answered is finished, and serves them all.
+func DialThrough(ctx context.Context, open Opener, addr string, creds *trust.Credentials, opts Options) (Conn, error) {
+	paths := opts.Paths
+	if len(paths) == 0 {
+		paths = []Path{{To: addr, MaxBits: opts.MaxBits, Turns: opts.Turns}}
+	} else if len(paths) > MaxPaths {
+		return nil, fmt.Errorf("a connection has at most %d paths", MaxPaths)
+	}
+	d := &dialler{creds: creds, scout: opts.Scout}
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	d.stop = stop
+	for _, p := range paths {
+		d.legs = append(d.legs, newLeg(p))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var race sync.WaitGroup
+	errs := make([]error, len(paths))
+	for i, l := range d.legs {
+		d.readers.Go(func() { l.read(life, open, &d.conn) })
+		race.Go(func() {
+			if err := d.connect(ctx, i); err != nil {
+				errs[i] = fmt.Errorf("connect to %s: %w", l.To, err)
+			} else {
+				cancel()
+			}
+		})
+	}
+	race.Wait()
+	if c := d.conn.Load(); c != nil {
+		return c, nil
+	}
+	d.close()
+	return nil, errors.Join(errs...)
+}
+
+// dialler owns the sockets of the farm's end.
 type dialler struct {
-	id      uint32
-	socket  net.PacketConn
-	addr    net.Addr
-	stop    chan struct{}
-	reader  sync.WaitGroup
-	early   chan datagram // What arrives during the handshake.
-	failure chan error
+	creds   *trust.Credentials
+	scout   bool
+	legs    []*leg
+	stop    func()
+	readers sync.WaitGroup
 	conn    atomic.Pointer[conn]
 }
 
 func (d *dialler) close() {
-	close(d.stop)
-	_ = d.socket.Close()
-	d.reader.Wait()
+	d.stop()
+	d.readers.Wait()
 }
 
-func (d *dialler) route(in datagram) {
-	if in.id != d.id {
-		return
+// connect shakes hands on one leg, and starts the connection unless another has.
+func (d *dialler) connect(ctx context.Context, index int) error {
+	l := d.legs[index]
+	var (
+		paths   []Path
+		outlets []outlet
+	)
+	for _, each := range slices.Concat(d.legs[index:], d.legs[:index]) {
+		paths, outlets = append(paths, each.Path), append(outlets, each)
 	}
-	if c := d.conn.Load(); c != nil {
-		in.from = d.addr
-		c.handle(in)
-		return
-	}
-	in.data = bytes.Clone(in.data)
-	offer(d.early, in)
-}
-
-func (d *dialler) connect(ctx context.Context, creds *trust.Credentials, opts Options) (*conn, error) {
-	h, err := startHandshake(d.id, tls.QUICClient, creds.ClientConfig(trust.Identity{Role: trust.HQ}))
+	h, err := startHandshake(l.id, tls.QUICClient, d.creds.ClientConfig(trust.Identity{Role: trust.HQ}), describePaths(paths))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer h.close()
-	if opts.Turns == nil {
-		opts.Turns = NewTurns(opts.MaxBits)
+	select {
+	case <-l.opened:
+	case err := <-l.failure:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	wait, _ := opts.Turns.take(never)
+	wait, _ := l.Turns.take(never)
 	if !chans.Sleep(ctx, wait) {
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
 	start := time.Now()
-	answer, err := d.ask(ctx, h.say(kindHello), opts)
+	answer, err := l.ask(ctx, h.say(kindHello), d.scout)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := h.hear(answer); err != nil {
-		return nil, err
+		return err
 	}
-	s, peer, err := h.establish(time.Since(start), opts)
+	if !bytes.Equal(h.heard, takesPaths) {
+		paths = paths[:1]
+	}
+	s, peer, err := h.establish(time.Since(start), paths)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if time.Since(start) < slowHandshake { // The link has room, and the next dial may be for a machine that has just died.
-		opts.Turns.renew()
+		l.Turns.renew()
 	}
-	if !opts.Scout {
-		s.sound()
+	for _, p := range s.paths {
+		if !d.scout && !p.metered {
+			p.sound()
+		}
 	}
-	c := newConn(s, peer, d.socket, d.addr)
-	d.conn.Store(c)
-	go c.run(h.say(kindFinish), d.close)
-	return c, nil
+	if c := newConn(s, peer, outlets); d.conn.CompareAndSwap(nil, c) {
+		go c.run(h.say(kindFinish), d.close)
+	}
+	return nil
 }
 
+// leg is the farm's end of a path.
+type leg struct {
+	Path
+	id      uint32        // Of its handshake.
+	early   chan datagram // What arrives during that.
+	failure chan error
+
+	opened chan struct{} // Closed once the socket and address are set.
+	socket net.PacketConn
+	addr   net.Addr
+}
+
+func newLeg(p Path) *leg {
+	if p.Turns == nil {
+		p.Turns = NewTurns(p.MaxBits)
+	}
+	var id [4]byte
+	_, _ = rand.Read(id[:])
+	return &leg{
+		Path: p, id: binary.BigEndian.Uint32(id[:]),
+		early: make(chan datagram, 2*maxChunks), failure: make(chan error, 1), opened: make(chan struct{}),
+	}
+}
+
+// read opens the socket and passes on what arrives, until ctx ends.
+func (l *leg) read(ctx context.Context, open Opener, established *atomic.Pointer[conn]) {
+	for {
+		var err error
+		if l.socket, l.addr, err = open(ctx, l.Path); err == nil {
+			break
+		}
+		if offer(l.failure, err); !chans.Sleep(ctx, reopenEvery) {
+			return
+		}
+	}
+	close(l.opened)
+	context.AfterFunc(ctx, func() { _ = l.socket.Close() })
+	readSocket(l.socket, ctx.Done(), func(in datagram) {
+		if c := established.Load(); c != nil {
+			c.handle(in)
+		} else if in.id == l.id {
+			in.data = bytes.Clone(in.data)
+			offer(l.early, in)
+		}
+	}, func(err error) { offer(l.failure, err) })
+}
+
+func (l *leg) write(datagrams ...[]byte) {
+	select {
+	case <-l.opened:
+		write(l.socket, l.addr, datagrams...)
+	default:
+	}
+}
+
+func (l *leg) follow(net.Addr) {} // Headquarters does not move.
+
 // ask sends the hello, whose turn has come, and repeats it in later turns until it has the whole answer.
-func (d *dialler) ask(ctx context.Context, hello [][]byte, opts Options) ([]byte, error) {
+func (l *leg) ask(ctx context.Context, hello [][]byte, scout bool) ([]byte, error) {
 	var (
 		answer assembly
 		repeat repeater
@@ -129,15 +232,15 @@ func (d *dialler) ask(ctx context.Context, hello [][]byte, opts Options) ([]byte
 	for {
 		select {
 		case <-turn:
-			write(d.socket, d.addr, hello...)
-			if !opts.Scout {
+			l.write(hello...)
+			if !scout {
 				rested = time.After(repeat.next())
 			}
 		case <-rested:
-			if wait, booked := opts.Turns.take(time.Until(lastTurn)); booked {
+			if wait, booked := l.Turns.take(time.Until(lastTurn)); booked {
 				turn = time.After(wait)
 			}
-		case in := <-d.early:
+		case in := <-l.early:
 			if in.kind == kindRefusal {
 				return nil, refusalError(in.header, in.data)
 			}
@@ -146,7 +249,7 @@ func (d *dialler) ask(ctx context.Context, hello [][]byte, opts Options) ([]byte
 					return flight, nil
 				}
 			}
-		case err := <-d.failure:
+		case err := <-l.failure:
 			return nil, err
 		case <-giveUp:
 			return nil, ErrSilent

@@ -16,15 +16,39 @@ type flight struct {
 
 type sentPacket struct {
 	at    time.Duration
-	total int64  // Bytes put on the line, up to and with this packet.
-	parts []part // Nil once they are acknowledged.
+	total int64 // Bytes put on the line, up to and with this packet.
+	load  *load
+	asks  bool // The peer should acknowledge it promptly.
 }
 
 // number is that of the next packet.
 func (f *flight) number() uint32 { return f.first + uint32(len(f.packets)) }
 
-func (f *flight) add(now time.Duration, total int64, parts []part) {
-	f.packets = append(f.packets, sentPacket{now, total, parts})
+func (f *flight) add(p sentPacket) { f.packets = append(f.packets, p) }
+
+// awaitedSince is when the oldest packet was sent that asks for an acknowledgement, of those after the last to have one.
+func (f *flight) awaitedSince() time.Duration {
+	for _, p := range f.packets[max(f.acked, f.first)-f.first:] {
+		if p.asks {
+			return p.at
+		}
+	}
+	return never
+}
+
+// abandon gives back to q what no other path has in flight, and forgets the packets sent before some time.
+func (f *flight) abandon(before time.Duration, q *sendQueue) {
+	for i, p := range f.packets {
+		if p.load.open() {
+			if p.load.carriers--; p.load.carriers == 0 {
+				p.load.settle(q.lost)
+			}
+		}
+		f.packets[i].load = nil
+	}
+	for len(f.packets) > 0 && f.packets[0].at < before {
+		f.first, f.packets = f.first+1, f.packets[1:]
+	}
 }
 
 // settle tells q what has arrived and what is lost: a packet that is still missing
@@ -44,17 +68,15 @@ func (f *flight) settle(a *ack, reordering time.Duration, q *sendQueue) (newest 
 	}
 	for i := max(top-bitmapSize, 0); i <= top; i++ {
 		if i == top || !a.missing.has(uint32(top-1-i)) {
-			q.arrived(f.packets[i].parts)
-			f.packets[i].parts = nil
+			f.packets[i].load.settle(q.arrived)
 		}
 	}
 	for f.first < f.acked {
 		p := &f.packets[0]
-		if p.parts != nil && f.ackedAt-p.at <= reordering && f.acked-f.first <= bitmapSize {
+		if p.load.open() && f.ackedAt-p.at <= reordering && f.acked-f.first <= bitmapSize {
 			break
 		}
-		q.lost(p.parts)
-		p.parts = nil
+		p.load.settle(q.lost)
 		f.first, f.packets = f.first+1, f.packets[1:]
 	}
 	return newest, nil

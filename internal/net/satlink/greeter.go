@@ -111,7 +111,7 @@ func (g *greeter) greet(in datagram) {
 
 func (g *greeter) hearHello(v *visitor, in datagram) (err error) {
 	if flight := v.hello.add(in.data); flight != nil {
-		if v.handshake, err = startHandshake(in.id, tls.QUICServer, g.creds.ServerConfig(trust.Identity{Role: trust.Edge})); err != nil {
+		if v.handshake, err = startHandshake(in.id, tls.QUICServer, g.creds.ServerConfig(trust.Identity{Role: trust.Edge}), takesPaths); err != nil {
 			return err
 		}
 		if err := v.handshake.hear(flight); err != nil {
@@ -139,11 +139,15 @@ func (g *greeter) hearFinish(v *visitor, in datagram) error {
 	if err := v.handshake.hear(flight); err != nil {
 		return err
 	}
-	s, peer, err := v.handshake.establish(in.at.Sub(v.since), Options{})
+	paths, err := describedPaths(v.handshake.heard)
 	if err != nil {
 		return err
 	}
-	g.listener.admit(in.id, newConn(s, peer, g.listener.socket, in.from))
+	s, peer, err := v.handshake.establish(in.at.Sub(v.since), paths)
+	if err != nil {
+		return err
+	}
+	g.listener.admit(s, peer, in.from)
 	for _, early := range v.early {
 		g.listener.deliver(early)
 	}

@@ -29,6 +29,7 @@ type handshake struct {
 	tls         *tls.QUICConn
 	read, write map[tls.QUICEncryptionLevel]*key
 	out         map[tls.QUICEncryptionLevel][]byte
+	heard       []byte // The peer's transport parameters.
 	done        bool
 }
 
@@ -38,8 +39,34 @@ const (
 	inData      = tls.QUICEncryptionLevelApplication
 )
 
+// takesPaths is the transport parameters of headquarters.
+var takesPaths = []byte{1}
+
+// describePaths returns a farm's transport parameters: a byte for each path, which is 1 if it is metered.
+func describePaths(paths []Path) []byte {
+	parameters := make([]byte, len(paths))
+	for i, p := range paths {
+		if p.Metered {
+			parameters[i] = 1
+		}
+	}
+	return parameters
+}
+
+// describedPaths undoes describePaths. A farm that describes none has one.
+func describedPaths(parameters []byte) ([]Path, error) {
+	if len(parameters) > MaxPaths {
+		return nil, errMalformed
+	}
+	paths := make([]Path, max(len(parameters), 1))
+	for i, flags := range parameters {
+		paths[i].Metered = flags&1 != 0
+	}
+	return paths, nil
+}
+
 // startHandshake takes tls.QUICClient or tls.QUICServer. The caller must close the result.
-func startHandshake(id uint32, side func(*tls.QUICConfig) *tls.QUICConn, config *tls.Config) (*handshake, error) {
+func startHandshake(id uint32, side func(*tls.QUICConfig) *tls.QUICConn, config *tls.Config, parameters []byte) (*handshake, error) {
 	config.NextProtos = []string{protocol}
 	config.SessionTicketsDisabled = true
 	// With one group on offer, the server never has to ask for another hello.
@@ -49,7 +76,7 @@ func startHandshake(id uint32, side func(*tls.QUICConfig) *tls.QUICConn, config 
 		read: map[tls.QUICEncryptionLevel]*key{}, write: map[tls.QUICEncryptionLevel]*key{},
 		out: map[tls.QUICEncryptionLevel][]byte{},
 	}
-	h.tls.SetTransportParameters(nil)
+	h.tls.SetTransportParameters(parameters)
 	err := h.tls.Start(context.Background())
 	if err == nil {
 		err = h.collect()
@@ -77,6 +104,8 @@ func (h *handshake) collect() error {
 			h.write[e.Level], err = newKey(e.Suite, bytes.Clone(e.Data))
 		case tls.QUICWriteData:
 			h.out[e.Level] = append(h.out[e.Level], e.Data...)
+		case tls.QUICTransportParameters:
+			h.heard = bytes.Clone(e.Data)
 		case tls.QUICHandshakeDone:
 			h.done = true
 		}
@@ -135,12 +164,12 @@ func (h *handshake) say(as kind) (datagrams [][]byte) {
 }
 
 // establish returns the session and the peer of a handshake that has had its last flight.
-func (h *handshake) establish(roundTrip time.Duration, opts Options) (*session, trust.Identity, error) {
+func (h *handshake) establish(roundTrip time.Duration, paths []Path) (*session, trust.Identity, error) {
 	if !h.done {
 		return nil, trust.Identity{}, errors.New("the handshake ended early")
 	}
 	peer, err := trust.Peer(h.tls.ConnectionState())
-	return newSession(h.id, h.write[inData], h.read[inData], roundTrip, opts), peer, err
+	return newSession(h.id, h.write[inData], h.read[inData], roundTrip, paths), peer, err
 }
 
 // assembly puts a flight together.

@@ -65,6 +65,14 @@ func (k *key) expand(label string, size int) []byte {
 // successor is the key update of RFC 9001, section 6.1.
 func (k *key) successor() *key { return must.Get(newKey(k.suite, k.expand("quic ku", len(k.secret)))) }
 
+// ofPath returns the first key of a path, so that packets with one number on two paths share no nonce.
+func (k *key) ofPath(index int) *key {
+	if index == 0 {
+		return k
+	}
+	return must.Get(newKey(k.suite, k.expand(fmt.Sprint("windsnap path ", index), len(k.secret))))
+}
+
 func (k *key) nonce(number uint32) []byte {
 	nonce := k.iv
 	binary.BigEndian.PutUint32(nonce[8:], binary.BigEndian.Uint32(nonce[8:])^number)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
@@ -42,7 +44,8 @@ type listener struct {
 	ready     chan *conn
 
 	mu     sync.Mutex
-	conns  map[uint32]*conn
+	conns  map[uint32]*conn // By the id of each of their paths.
+	count  int
 	closed bool
 }
 
@@ -95,18 +98,46 @@ func (l *listener) deliver(in datagram) bool {
 }
 
 // admit starts a connection. With no room for it, the farm hears nothing and dials again.
-func (l *listener) admit(id uint32, c *conn) {
+func (l *listener) admit(s *session, peer trust.Identity, from net.Addr) {
+	outlets := make([]outlet, len(s.paths))
+	for i := range outlets {
+		outlets[i] = &wayBack{socket: l.socket}
+	}
+	outlets[0].follow(from)
+	c := newConn(s, peer, outlets)
+
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed || len(l.conns) >= maxConns || !offer(l.ready, c) {
+	taken := slices.ContainsFunc(s.paths, func(p *path) bool { return l.conns[p.id] != nil })
+	if l.closed || taken || l.count >= maxConns || !offer(l.ready, c) {
 		return
 	}
-	l.conns[id] = c
+	l.count++
+	for _, p := range s.paths {
+		l.conns[p.id] = c
+	}
 	l.workers.Go(func() {
 		c.run(nil, func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			delete(l.conns, id)
+			l.count--
+			for _, p := range s.paths {
+				delete(l.conns, p.id)
+			}
 		})
 	})
+}
+
+// wayBack is headquarters' end of a path. It sends nothing until the farm has been heard on it.
+type wayBack struct {
+	socket net.PacketConn
+	addr   atomic.Pointer[net.Addr]
+}
+
+func (w *wayBack) follow(addr net.Addr) { w.addr.Store(&addr) }
+
+func (w *wayBack) write(datagrams ...[]byte) {
+	if addr := w.addr.Load(); addr != nil {
+		write(w.socket, *addr, datagrams...)
+	}
 }

@@ -77,14 +77,14 @@ func TestAnyRepairStandsInForAnyPacket(t *testing.T) {
 		sent = append(sent, packet{content: contentRepair, body: guard.repair(Urgent, 0)})
 	}
 	for first := range sent { // Three in a row arrive, the last first.
-		s := newSession(1, testKey(1), testKey(2), time.Second, Options{})
+		s := newSession(1, testKey(1), testKey(2), time.Second, make([]Path, 1)).paths[0]
 		for i := packets - 1; i >= 0; i-- {
 			number := (first + i) % len(sent)
 			if err := s.accept(0, uint32(number), 100, sent[number].append(nil)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		if got := s.inbox.ready[Urgent]; len(got) != packets || !bytes.Equal(bytes.Join(got, nil), bytes.Repeat([]byte{7}, 30)) {
+		if got := s.session.inbox.ready[Urgent]; len(got) != packets || !bytes.Equal(bytes.Join(got, nil), bytes.Repeat([]byte{7}, 30)) {
 			t.Errorf("from packet %d on: got %v", first, got)
 		}
 	}
@@ -102,8 +102,8 @@ func FuzzPackets(f *testing.F) {
 				t.Fatalf("%+v came back as %+v, %v", p, again, err)
 			}
 		}
-		s := newSession(1, testKey(1), testKey(2), time.Second, Options{})
-		_ = s.queue.add(make([]byte, 20_000), Tail, 0)
+		s := newSession(1, testKey(1), testKey(2), time.Second, make([]Path, 1)).paths[0]
+		_ = s.session.queue.add(make([]byte, 20_000), Tail, 0)
 		s.receive(0, first)
 		var now time.Duration
 		for i, plain := range [][]byte{first, second, first, second} {
@@ -114,8 +114,8 @@ func FuzzPackets(f *testing.F) {
 			if n := number * uint32(i); !s.arrivals.seen(n) && s.accept(now, n, len(plain), plain) != nil {
 				return
 			}
-			if rate := s.pacer.usable(); !(rate >= leastRate && rate <= mostRate) || s.queue.held < 0 {
-				t.Fatalf("the rate is %v, with %d bytes held", rate, s.queue.held)
+			if rate := s.pacer.usable(); !(rate >= leastRate && rate <= mostRate) || s.session.queue.held < 0 {
+				t.Fatalf("the rate is %v, with %d bytes held", rate, s.session.queue.held)
 			}
 		}
 	})
@@ -125,7 +125,7 @@ func FuzzPackets(f *testing.F) {
 func FuzzGreeter(f *testing.F) {
 	fleet := newFleet()
 	hq := fleet.hq()
-	h := must.Get(startHandshake(1, tls.QUICClient, fleet.edge(1).ClientConfig()))
+	h := must.Get(startHandshake(1, tls.QUICClient, fleet.edge(1).ClientConfig(), nil))
 	hello := h.say(kindHello)
 	h.close()
 	f.Add(hello[0], hello[1], append(appendHeader(nil, kindFinish, 1), 0, 1, 0, 0))

@@ -15,11 +15,14 @@ type sendQueue struct {
 	held    int
 	added   uint64
 	started uint64
+
+	keepsVitalApart bool // Vital messages share no packet with others, since a metered path may copy it.
 }
 
 type message struct {
 	data     []byte
 	class    Class
+	vital    bool // A metered path carries it.
 	rank     int64
 	age      uint64
 	id       uint64 // From 1, in the order of first sending, so that the peer's ids have few gaps.
@@ -35,6 +38,8 @@ type part struct {
 }
 
 func (q *sendQueue) add(data []byte, class Class, rank int64) error {
+	vital := class == Urgent || class&Cause != 0
+	class &^= Cause
 	switch {
 	case class >= classes:
 		return fmt.Errorf("unknown class %d", class)
@@ -45,7 +50,7 @@ func (q *sendQueue) add(data []byte, class Class, rank int64) error {
 	}
 	q.held += len(data) + messageCost
 	q.added++
-	q.push(part{&message{data: data, class: class, rank: rank, age: q.added}, span{0, int64(len(data))}})
+	q.push(part{&message{data: data, class: class, vital: vital, rank: rank, age: q.added}, span{0, int64(len(data))}})
 	return nil
 }
 
@@ -80,6 +85,9 @@ func (q *sendQueue) fill(class Class, room int) (body []byte, parts []part) {
 	body = make([]byte, 0, min(room, q.bytes[class]+maxFragmentHeader))
 	for q.has(class) && room-len(body) > maxFragmentHeader {
 		m := q.waiting[class][0]
+		if q.keepsVitalApart && len(parts) > 0 && m.vital != parts[0].message.vital {
+			break
+		}
 		if m.id == 0 {
 			q.started++
 			m.id = q.started

@@ -8,6 +8,7 @@
 //
 // The sender finds the link's rate and paces itself to it, so that the queue in the
 // modem stays short and the choice of what goes next is made here, packet by packet.
+// A connection may have several paths, each over a link of its own, and lives while any does.
 // docs/link.md describes the protocol.
 package satlink
 
@@ -15,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -33,9 +35,15 @@ const (
 	Bulk
 
 	classes = 3
+
+	// Cause is added to a class, with |, for the samples that made a rule fire. It changes nothing
+	// in the order, but lets a metered path carry the message.
+	Cause Class = 1 << 7
 )
 
 const (
+	// MaxPaths is the most links that one connection uses.
+	MaxPaths = 4
 	// MaxMessage is the size of the largest message.
 	MaxMessage = 64 << 20
 	// MaxQueued bounds the bytes that one connection holds until the peer has them.
@@ -65,6 +73,8 @@ type Conn interface {
 	Queued(class Class, rank int64) int
 	// Rate returns the estimate of the link's rate from this end, in bits a second.
 	Rate() float64
+	// Paths returns the state of each path, in no promised order.
+	Paths() []PathState
 	// Silence returns how long the other end has gone unheard. It sends at least every 250 ms.
 	Silence() time.Duration
 	// Peer returns who is at the other end.
@@ -90,4 +100,28 @@ type Options struct {
 	Turns *Turns
 	// Scout is for a dial that only tries the way. It sends one hello, and doesn't measure the link's rate.
 	Scout bool
+	// Paths, if there are any, replace the address, MaxBits and Turns.
+	Paths []Path
+}
+
+// Path is the way to a headquarters machine over one of a farm's links.
+type Path struct {
+	Name string
+	From netip.Addr // This machine's address on that link. Without it, the kernel chooses.
+	To   string     // A UDP host:port.
+	// MaxBits and Turns are as in Options.
+	MaxBits float64
+	Turns   *Turns
+	// Metered has it carry only Urgent messages and causes, while another path is up that is not metered.
+	Metered bool
+}
+
+// PathState is what one end knows of a path.
+type PathState struct {
+	Name      string // Empty at headquarters.
+	Up        bool   // It works both ways.
+	Bits      float64
+	RoundTrip time.Duration
+	Loss      float64 // The share lost, of what this end sends.
+	Bytes     int64   // Sent and received, with all headers.
 }
