@@ -70,6 +70,10 @@ type Kind struct {
 	States []StateName `json:"states,omitempty"`
 	// Snapshot says whether alerts save the kind by default. If it is nil, the name decides.
 	Snapshot *bool `json:"snapshot,omitempty"`
+	// Nodes or Registers, if set, have for each sensor where edges read it, on a turbine with an address for that protocol.
+	Nodes     []string   `json:"nodes,omitempty"`
+	Registers []Register `json:"registers,omitempty"`
+	Coding    *Coding    `json:"coding,omitempty"` // Of the registers.
 }
 
 // Model is a type of turbine.
@@ -94,6 +98,10 @@ type Turbine struct {
 	Neighbours []int  `json:"neighbours,omitempty"`
 	// Hz, if set, is the rate of all of this turbine's sensors.
 	Hz float64 `json:"hz,omitempty"`
+	// Addresses are where edges read it themselves, one for each protocol.
+	Addresses []string `json:"addresses,omitempty"`
+	// Certificates has the SHA-256 fingerprints of those that its OPC UA server may show, or else the word "unsecured".
+	Certificates []string `json:"certificates,omitempty"`
 }
 
 // Farm returns the farm with that id, or nil.

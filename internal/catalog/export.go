@@ -11,7 +11,10 @@ import (
 
 // SensorSheet writes the kinds in use as the CSV that Import reads.
 func (c *Catalog) SensorSheet() []byte {
-	rows := [][]string{{"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max", "states", "snapshot"}}
+	rows := [][]string{{
+		"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max", "states", "snapshot",
+		"node", "register", "register type", "word order", "scale", "offset",
+	}}
 	inUse := c.InUse()
 	uniform := !slices.ContainsFunc(c.Models, func(m Model) bool { return len(m.Kinds) < len(inUse) })
 	for _, id := range inUse {
@@ -25,14 +28,14 @@ func (c *Catalog) SensorSheet() []byte {
 		rows = append(rows, slices.Concat(
 			[]string{k.Name, k.Component, strconv.Itoa(k.Count), k.Unit, cell(k.Hz)}, rangeCells(k.Min, k.Max),
 			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), map[bool]string{true: "yes"}[k.OnChange]},
-			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot)}))
+			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k)))
 	}
 	return sheetOf(rows)
 }
 
 // LayoutSheet writes the farms and turbines as the CSV that Import reads.
 func (c *Catalog) LayoutSheet() []byte {
-	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name"}}
+	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name", "address", "certificate"}}
 	for _, f := range c.Farms {
 		for _, t := range f.Turbines {
 			hz := ""
@@ -40,7 +43,10 @@ func (c *Catalog) LayoutSheet() []byte {
 				hz = cell(t.Hz)
 			}
 			neighbours := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Neighbours), "[]"), " ", ";")
-			rows = append(rows, []string{strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz, t.Name})
+			rows = append(rows, []string{
+				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz, t.Name,
+				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"),
+			})
 		}
 	}
 	return sheetOf(rows)

@@ -19,6 +19,7 @@ var sensorForm = form{
 		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
 		"on change|report on change", "usual min", "usual max", "turbine|turbines",
 		"states|state names|codes", "snapshot|in snapshots",
+		"node|nodes|node id", "register|registers", "register type", "word order", "scale", "offset",
 	},
 	required: []string{"name", "unit", "hz"},
 }
@@ -53,7 +54,8 @@ func (im *importer) readSensors(in io.Reader) {
 		if s.text("range") != "" {
 			k.Min, k.Max = s.writtenRange()
 		}
-		k.Class = s.class(&k)
+		k.Class, k.Nodes = s.class(&k), s.nodes(k.Count)
+		k.Registers, k.Coding = s.registers(k.Count)
 		if t := Fold(s.text("turbine")); t != "" && t != "all" {
 			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")
 		}
@@ -119,6 +121,7 @@ func joinNumbered(rows []sensorRow) []sensorRow {
 	}
 	bare := func(r sensorRow) sensorRow {
 		r.Name, r.Tags, r.line = "", make([]string, len(r.Tags)), 0
+		r.Nodes, r.Registers = make([]string, len(r.Nodes)), make([]Register, len(r.Registers))
 		return r
 	}
 	joined := make([]bool, len(rows))
@@ -133,7 +136,9 @@ func joinNumbered(rows []sensorRow) []sensorRow {
 			if at < 0 {
 				break
 			}
-			set.Name, set.Tags, joined[candidates[at]] = stem, append(set.Tags, rows[candidates[at]].Tags...), true
+			next := &rows[candidates[at]]
+			set.Name, set.Tags, joined[candidates[at]] = stem, append(set.Tags, next.Tags...), true
+			set.Nodes, set.Registers = append(set.Nodes, next.Nodes...), append(set.Registers, next.Registers...)
 		}
 	}
 	var out []sensorRow

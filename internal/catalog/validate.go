@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -70,7 +71,7 @@ func (k *Kind) faults() []string {
 	for _, name := range k.Former {
 		out = append(out, textFault("former name", name))
 	}
-	out = append(out, k.stateFaults()...)
+	out = slices.Concat(out, k.stateFaults(), k.nodeFaults(), []string{k.registerFault()})
 	if k.Count < 1 || k.Count > MaxCount {
 		out = append(out, fmt.Sprintf("the count must be from 1 to %d", MaxCount))
 	} else if len(k.Tags) > 0 && len(k.Tags) != k.Count {
@@ -137,7 +138,7 @@ func (c *Catalog) turbineFault(f *Farm, t *Turbine) string {
 	case t.Hz != 0 && rateFault(t.Hz, false) != "":
 		return rateFault(t.Hz, false)
 	}
-	if reason := f.nameFault(t); reason != "" {
+	if reason := cmp.Or(f.nameFault(t), t.addressFault()); reason != "" {
 		return reason
 	}
 	for _, n := range t.Neighbours {
