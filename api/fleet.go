@@ -55,6 +55,8 @@ type Farm struct {
 	SensorsDue  int      `json:"sensors_due"` // All that the catalogue gives the farm.
 	// SilentTurbines have periodic sensors, and none of those has been heard lately.
 	SilentTurbines []int `json:"silent_turbines,omitempty"`
+	// Troubles is of the connections to the turbines that the farm reads itself.
+	Troubles *Troubles `json:"connection_troubles,omitempty"`
 	// LastContact is when a message last crossed the link. At headquarters, the
 	// fields below are as old as that.
 	LastContact  Time      `json:"last_contact,omitempty"`

@@ -9,6 +9,8 @@ type Reception struct {
 	Sensors []SensorState `json:"sensors"`
 	// Refusals has up to 200 of the last 10 minutes: this turbine's, and those of no known turbine.
 	Refusals []Refusal `json:"refusals"`
+	// Connections has those by which edge machines read the turbine themselves.
+	Connections []Connection `json:"connections,omitempty"`
 	// Problem says why some samples or refusals may be left out.
 	Problem string `json:"problem,omitempty"`
 }

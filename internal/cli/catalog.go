@@ -15,7 +15,7 @@ import (
 )
 
 func catalogCommand() *cobra.Command {
-	cmd := group("catalog", "Show or replace the list of farms, turbines and sensors", catalogImport(),
+	cmd := group("catalog", "Show or replace the list of farms, turbines and sensors", catalogImport(), catalogBrowse(),
 		Command("show [WORD]...", "List the farms, and the sensors or those that match some words", cobra.ArbitraryArgs, showCatalog),
 		Command("sheet (sensors | layout)", "Print the CSV that \"import\" reads, to start from", cobra.ExactArgs(1), printSheet),
 		Command("set FILE", "Replace the catalogue with JSON, as \"show --json\" prints it", cobra.ExactArgs(1), setCatalog))

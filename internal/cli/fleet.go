@@ -76,7 +76,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	}
 	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|RULE LAG", func(f *api.Farm) []any {
 		name := strings.TrimSpace(fmt.Sprint(f.ID, " ", f.Name))
-		for _, problem := range f.Problems {
+		for _, problem := range append(f.Problems, f.Troubles.Lines()...) {
 			problems = append(problems, fmt.Sprintf("farm %d: %s", f.ID, problem))
 		}
 		if f.LastContact == 0 && len(f.Edges) == 0 {

@@ -28,6 +28,15 @@ func (s *Session) reception(got *api.Reception, all bool) {
 	if got.Problem != "" {
 		s.say("%s.\n", got.Problem)
 	}
+	if len(got.Connections) > 0 {
+		columns(s, got.Connections, "", "ADDRESS|EDGE|CONNECTION", connectionRow)
+		for _, c := range got.Connections {
+			if c.Trouble() != "" {
+				s.say("%s, from %s: %s", c.Address, c.Edge, c.Trouble())
+			}
+		}
+		s.say("")
+	}
 	listed := troubled
 	if all {
 		listed = got.Sensors
@@ -37,6 +46,16 @@ func (s *Session) reception(got *api.Reception, all bool) {
 	columns(s, got.Refusals, "Nothing was refused in the last 10 minutes.", "GATEWAY|PROTOCOL|REFUSED|LAST|WHY", func(r *api.Refusal) []any {
 		return []any{r.Gateway, r.Protocol, r.Count, when(r.Last), r.Message}
 	})
+}
+
+func connectionRow(c *api.Connection) []any {
+	state := "down"
+	if c.Writing {
+		state = "in use"
+	} else if c.Connected {
+		state = "standing by"
+	}
+	return []any{c.Address, c.Edge, state}
 }
 
 func sensorRow(sensor *api.SensorState) []any {

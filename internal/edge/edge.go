@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -80,17 +81,19 @@ type Edge struct {
 	uplink   *uplink.Uplink
 	web      *web.Server
 	inputs   *field.Inputs
+	readers  *direct.Readers
 	counters ingest.Counters
 	stalls   ingest.Stalls
 	intake   intake
 	gate     *ingest.Gate
 	backlogs *mesh.Backlogs
 
-	inspect    *mesh.Method[struct{}, inspection]
-	probe      *mesh.Method[records.Ask, []records.Probe]
-	refusals   *mesh.Method[int, []records.Refusal]
-	background *turns.Turns
-	asking     chan struct{} // Full while the logs are read for somebody's question.
+	inspect     *mesh.Method[struct{}, inspection]
+	probe       *mesh.Method[records.Ask, []records.Probe]
+	refusals    *mesh.Method[int, []records.Refusal]
+	connections *mesh.Method[struct{}, []records.Connection]
+	background  *turns.Turns
+	asking      chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
 
@@ -182,8 +185,10 @@ func (e *Edge) wire(ctx context.Context) {
 	}, e.log)
 	e.backlogs = mesh.NewBacklogs(e.mesh, func(ctx context.Context) { e.runner.AwaitPushes(ctx) })
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)
+	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
 		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background,
+		Gaps: e.readers.Gaps,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})

@@ -18,7 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
-// startField starts the servers for line protocol and MQTT that the settings name.
+// startField starts the readers of turbines, and the servers for line protocol and MQTT that the settings name.
 func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
 	inputs := field.New(field.Options{
@@ -27,7 +27,8 @@ func (e *Edge) startField(ctx context.Context) error {
 		Dropped: func() catalog.Dropped { return e.table.Load().Dropped },
 		Former:  func() []catalog.Former { return e.table.Load().Former },
 	})
-	e.inputs = inputs
+	e.inputs, e.readers.Inputs = inputs, inputs
+	e.work.Go(func() { e.readers.Run(ctx) })
 	for _, server := range []struct {
 		setting, addr string
 		serve         func(context.Context, net.Listener, *tls.Config, *field.Inputs)

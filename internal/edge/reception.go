@@ -36,6 +36,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 		return nil, fmt.Errorf("%w: the farm's catalogue has no turbine %d yet", model.ErrNotFound, turbine)
 	}
 	out := e.gatherRefusals(ctx, table, turbine)
+	out.Connections = slices.DeleteFunc(e.gatherConnections(ctx), func(c records.Connection) bool { return c.Turbine != turbine })
 	out.At = sample.Now()
 	kindsBy := map[sample.Time][]sample.KindID{}
 	for _, kind := range table.Catalog.Kinds {

@@ -38,11 +38,18 @@ func dropNotes(a *api.Alert) {
 	}
 }
 
-// ownFarms returns a catalogue with only the farms of some parts.
+// ownFarms returns a catalogue with only the farms of some parts, and not where their turbines listen.
 func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
 	cat := *fleet
 	cat.Farms = slices.DeleteFunc(slices.Clone(cat.Farms), func(farm catalog.Farm) bool {
 		return !slices.ContainsFunc(parts, func(p plan.Part) bool { return p.Farm == farm.ID })
 	})
+	for i := range cat.Farms {
+		turbines := slices.Clone(cat.Farms[i].Turbines)
+		for j := range turbines {
+			turbines[j].Addresses, turbines[j].Certificates = nil, nil
+		}
+		cat.Farms[i].Turbines = turbines
+	}
 	return &cat
 }

@@ -24,6 +24,9 @@ const (
 // Overflowed reports whether an OPC UA server has dropped values before the one that has the status.
 func (s Status) Overflowed() bool { return s.Code&(infoType|overflowBit) == dataValue|overflowBit }
 
+// StatusOf reads an OPC UA status.
+func StatusOf(code uint32) Status { return Status{Quality: severity(code), Code: code} }
+
 // ParseStatus reads:
 //   - a word or an OPC UA name, such as "good", "stale" or "StatusBadSensorFailure";
 //   - an OPC UA status in hexadecimal, alone or in brackets at the end, such as "OK (0x0)";
@@ -45,7 +48,7 @@ func ParseStatus(text []byte) (Status, error) {
 	}
 	if digits, ok := strings.CutPrefix(s, "0x"); ok {
 		if code, err := strconv.ParseUint(digits, 16, 32); err == nil {
-			return Status{Quality: severity(uint32(code)), Code: uint32(code)}, nil
+			return StatusOf(uint32(code)), nil
 		}
 	}
 	number, err := strconv.ParseFloat(s, 64)

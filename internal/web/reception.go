@@ -47,7 +47,7 @@ func (s *Server) showReception(c *serve.Call) (any, error) {
 	}
 	out := api.Reception{
 		Farm: farm, Turbine: turbine.ID, Now: api.Time(sample.Now()),
-		Sensors: sensorStates(config.Catalog, farm, turbine, got), Refusals: refusalsOf(got.Refusals),
+		Sensors: sensorStates(config.Catalog, farm, turbine, got), Refusals: refusalsOf(got.Refusals), Connections: connectionsOf(got.Connections),
 	}
 	if len(got.Away) > 0 {
 		out.Problem = fmt.Sprintf("%s did not answer, so some samples or refusals may be left out", strings.Join(got.Away, ", "))

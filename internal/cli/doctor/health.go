@@ -96,6 +96,9 @@ func (d *doctor) edges(f *api.Farm) {
 		d.clock(time.Duration(furthest.ClockOffset*float64(time.Second)), 100*time.Millisecond,
 			"farm %d: the furthest edge's clock, %s's, is %+.3f s off", f.ID, furthest.Name, furthest.ClockOffset)
 	}
+	for _, line := range f.Troubles.Lines() {
+		d.found(Warning, "turbines", `"windsnap fleet sensors" with the turbine's number shows all its connections.`, "farm %d: %s", f.ID, line)
+	}
 	counts := fmt.Sprintf("farm %d: %s of %s are sending", f.ID, api.Count(seen, ""), api.Count(due, "sensor"))
 	switch {
 	case f.Config == 0: // The link's finding covers it.

@@ -83,6 +83,8 @@ const (
 	PrefixSeal
 	PrefixProbe
 	Scout
+	Readers
+	Connections
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -165,7 +165,7 @@ func pace(steps []sample.Time, period sample.Time) sample.Time {
 func follows(last, next *logged, steps []sample.Time, step sample.Time) bool {
 	gap := next.Farm() - last.Farm()
 	switch {
-	case gap <= step*3/2, next.isUntimed() && gap <= untimedJitter:
+	case gap <= step*3/2, next.isUntimed() && next.Mode != Polled && gap <= untimedJitter:
 		return true
 	case sample.IsRoundedUp(last.Time, next.Time, step):
 		return keepsUp(gap, steps, step)

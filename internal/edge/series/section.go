@@ -39,12 +39,12 @@ func (r *Reading) point() sample.Point {
 // IsSample reports whether the reading has a value.
 func (r *Reading) IsSample() bool { return r.HasTime() || r.isUntimed() }
 
-func (r *Reading) isUntimed() bool { return r.Mode == Untimed || r.Mode == Again }
+func (r *Reading) isUntimed() bool { return r.Mode == Untimed || r.Mode == Again || r.Mode == Polled }
 
 // HasTime reports whether the reading is a sample that came with its own time.
 func (r *Reading) HasTime() bool { return r.Mode == Timed || r.Mode == Last }
 
-// Mode says what a Reading is. Timed, Untimed, Last and Again are samples. The rest are notices,
+// Mode says what a Reading is. Timed, Untimed, Last, Again and Polled are samples. The rest are notices,
 // which are no values.
 type Mode uint8
 
@@ -85,6 +85,8 @@ const (
 	// Unbind says that a connection has ended properly, so that its values hold whatever becomes of its edge.
 	// Its Value is as a Doubt's. It ends the Doubts about that birth, and no other.
 	Unbind
+	// Polled is dated by the edge that asked for it. A periodic sensor has one such sample for a time, however many edges have asked.
+	Polled
 )
 
 // Stalled is a notice for the whole kind. See StallOf.

@@ -53,7 +53,8 @@ func byTime(a, b logged) int {
 // repeats reports whether two samples say the same of one time.
 func repeats(a, b logged) bool {
 	sameTime := a.Time == b.Time && a.Offset == b.Offset
-	return sameTime && a.HasTime() && b.HasTime() && a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	return sameTime && (a.HasTime() && b.HasTime() || a.Mode == Polled && b.Mode == Polled) &&
+		a.Quality == b.Quality && math.Float64bits(a.Value) == math.Float64bits(b.Value)
 }
 
 // countThrough counts the readings of a sorted list that were sent with a time of t or less.
@@ -141,7 +142,8 @@ func (s *sensor) takeAll(rest []logged) {
 // take keeps what is new among the samples that one message gave for one time. They are a resend
 // as far as they repeat the latest at that time: "on, off" sent twice is one pulse, not two.
 func (s *sensor) take(sent []logged) {
-	if n := len(s.kept); n > 0 && sent[0].Mode == Again && s.kept[n-1].Time == sent[0].Time {
+	isOneATime := sent[0].Mode == Again || sent[0].Mode == Polled && s.period != 0
+	if n := len(s.kept); n > 0 && isOneATime && s.kept[n-1].Time == sent[0].Time {
 		s.resends = append(s.resends, sent...)
 		return
 	}

@@ -25,6 +25,9 @@ func (s *Stages) annotate(piece *records.Piece) {
 	var unrecorded sample.Spans // Releases before 0.3.0 kept no imports, nor that a ledger was begun again.
 	s.Ledger.Read(func(farm *state.State) { unrecorded = unrecorded.Add(sample.Span{To: farm.LevelledAt}) })
 	excuse(piece, unrecorded, records.ReasonUnknown)
+	if s.Gaps != nil {
+		nameGaps(piece, s.Gaps(piece.Group), shape.Period)
+	}
 	if shape.OnChange || len(piece.Data) == 0 {
 		return
 	}

@@ -31,6 +31,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Reader takes what channels bring to this edge's tasks, in each channel's order. It must be quick.
@@ -63,6 +64,8 @@ type Options struct {
 	// than the machine has processors, live samples always find one, however much of that waits.
 	// What is only for snapshots waits patiently, behind what alerts need.
 	Background *turns.Turns
+	// Gaps, if set, says when and why this edge's own connection to a turbine has lacked a group's samples.
+	Gaps func(sample.Group) []records.Gap
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.

@@ -1,6 +1,8 @@
 package assemble
 
 import (
+	"cmp"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -18,7 +20,7 @@ func blame(holes []Hole, notes []records.Gap) []Hole {
 			for _, span := range (sample.Spans{lost}).Holes(h.Span) {
 				blamed = append(blamed, h.within(span))
 			}
-			h.Reason, h.Detail = note.Reason, Words(note.Reason)
+			h.Reason, h.Detail = note.Reason, cmp.Or(note.Detail, Words(note.Reason))
 			blamed = append(blamed, h.within(h.Span.Clip(lost)))
 		}
 		holes = blamed

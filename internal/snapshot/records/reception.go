@@ -4,8 +4,9 @@ import "github.com/windsnap/windsnap/internal/sample"
 
 // Reception is what a farm has lately had from one turbine's gateways.
 type Reception struct {
-	Sensors  []Heard   // Only those that have sent something.
-	Refusals []Refusal // The latest first.
+	Sensors     []Heard      // Only those that have sent something.
+	Refusals    []Refusal    // The latest first.
+	Connections []Connection `cbor:",omitempty"`
 	// Away names the edges that could not be asked.
 	Away []string `cbor:",omitempty"`
 	// At is when the farm was asked, by the clock that dates arrivals. A farm of release 0.2.0 gives none.

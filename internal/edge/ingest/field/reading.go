@@ -30,7 +30,7 @@ type Reading struct {
 
 // traits is for a change.
 func (r *Reading) traits() (traits lastvalue.Traits) {
-	if r.Mode == Replayed {
+	if r.Mode == Replayed || r.Mode == InOrder {
 		traits |= lastvalue.Replayed
 	}
 	if r.Source.subscribed {
@@ -50,6 +50,8 @@ const (
 	Live Mode = iota
 	// Replayed is flagged by its source as from a backlog.
 	Replayed
+	// InOrder is a change whose time alone says where it belongs. Its arrival says nothing of that.
+	InOrder
 	// Birth is the value that holds now, however old its time. It ends a Doubt.
 	Birth
 	// Doubt is not a sample. It says that changes of a report-on-change sensor may have been

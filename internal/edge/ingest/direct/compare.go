@@ -1,0 +1,167 @@
+package direct
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// gatherPatience is how long a reader waits for an edge that hangs. What only that one has is then written again.
+const gatherPatience = 300 * time.Millisecond
+
+// comparison is how one sensor's readings stand against the farm's logs.
+type comparison struct {
+	lacking []Reading
+	// last is the newest. If the farm has it under another time, it has that time.
+	last latest
+	// belied says that the farm would end with another value than that, which has the source time beliedAt.
+	// Either this connection has yet to sample a change, or the one before it saw the start of a pulse and not its end.
+	belied   bool
+	beliedAt sample.Time
+}
+
+// compare takes the oldest messages that are held, and returns each sensor's comparison.
+func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
+	own, compared := make([][]Reading, len(r.Sensors)), make([]comparison, len(r.Sensors))
+	for i, l := range r.latest {
+		// Another connection may sample a moment later, and end before it has this one.
+		if compared[i].last = l; l.connected == messages[0].connected {
+			own[i] = append(own[i], l.Reading)
+		}
+	}
+	for _, m := range messages {
+		for _, reading := range m.Readings {
+			own[reading.Sensor], compared[reading.Sensor].last = append(own[reading.Sensor], reading), latest{reading, m.connected}
+		}
+	}
+	entries := r.gather(ctx, messages[0].at-messages[0].Span.Len())
+	kept := r.all.rivalsOf(r.Device, sample.Now()).kept
+	var points [][]sample.Point
+	for i := range r.Sensors {
+		s := &r.Sensors[i]
+		if s.Index == 0 {
+			points = series.Samples(entries, s.Shape)
+		}
+		if len(own[i]) == 0 {
+			continue
+		}
+		c, farms := &compared[i], atSource(points[s.Index])
+		isCovered := r.latest[i].connected == messages[0].connected
+		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], kept), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
+		if n := len(farms); n > 0 && !farms[n-1].agrees(c.last.Reading) {
+			c.beliedAt = farms[n-1].Time
+			c.belied = c.beliedAt >= c.last.Time || !slices.ContainsFunc(c.lacking, c.last.is)
+		}
+	}
+	return compared
+}
+
+// withoutLosses leaves out those of a sensor's that another connection has made up for.
+func withoutLosses(own []Reading, kept sample.Spans) (rest []Reading) {
+	for i, r := range own {
+		if !r.Lost || i+1 == len(own) || !kept.Covers(sample.Span{From: r.Time, To: max(r.Time+1, own[i+1].Time)}) {
+			rest = append(rest, r)
+		}
+	}
+	return rest
+}
+
+// gather reads what has come to the farm of the device since a time, and the samples just before that.
+func (r *reader) gather(ctx context.Context, since sample.Time) (entries []log.Entry) {
+	var fast, slow []sample.KindID
+	var slowest sample.Time
+	for _, s := range r.Sensors {
+		if s.Interval() <= sample.Second {
+			fast = append(fast, s.Kind)
+		} else {
+			slow, slowest = append(slow, s.Kind), max(slowest, s.Period)
+		}
+	}
+	read := func(kinds []sample.KindID, period sample.Time) []log.Entry {
+		if kinds == nil {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+		defer cancel()
+		span := sample.Span{From: since - 3*period, To: sample.Now() + sample.Minute}
+		return r.all.Inputs.Sink.Gather(ctx, log.Query{Turbine: r.Turbine, Kinds: sample.KindsOf(kinds...), Span: span, Arrived: true})
+	}
+	return append(read(fast, sample.Second), read(slow, slowest)...)
+}
+
+func atSource(points []sample.Point) []Reading {
+	readings := make([]Reading, len(points))
+	for i, p := range points {
+		readings[i] = Reading{Time: p.Time - p.Offset, Value: p.Value, Quality: p.Quality}
+	}
+	return readings
+}
+
+func byTime(a, b Reading) int { return cmp.Compare(a.Time, b.Time) }
+
+func (r Reading) agrees(other Reading) bool {
+	return r.Quality == other.Quality && math.Float64bits(r.Value) == math.Float64bits(other.Value)
+}
+
+func (r Reading) is(other Reading) bool {
+	return r.Time == other.Time && r.Lost == other.Lost && r.agrees(other)
+}
+
+// lacking returns those of a sensor's readings that the farm has not got, and the time under which it has or will have the last.
+// isCovered says that the first is from a time that some edge has kept.
+//
+// Some servers stamp a value whenever they sample it for a client, so two connections get it under different times.
+// Unless the two show that they share their times, a reading is left out if the farm has its counterpart.
+func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading, lastTime sample.Time) {
+	find := func(r Reading) (at int, has bool) {
+		at, _ = slices.BinarySearchFunc(farms, r, byTime)
+		for i := at; i < len(farms) && farms[i].Time == r.Time; i++ {
+			has = has || farms[i].is(r)
+		}
+		return at, has
+	}
+	isOwn := map[sample.Time]bool{}
+	for _, r := range own {
+		isOwn[r.Time] = isOwn[r.Time] || !r.Lost
+	}
+	// isOthers reports whether the farm has a sample at some place, under a time that this connection never got.
+	isOthers := func(i int) bool { return i >= 0 && i < len(farms) && !isOwn[farms[i].Time] }
+	step := s.Interval() * 3 / 2
+	for i, r := range own {
+		next, has := find(r)
+		wasCovered := i == 0 && isCovered
+		// A change's counterpart has its value, and no other reading lies between them.
+		isCounterpart := func(at int) bool {
+			if !isOthers(at) || !farms[at].agrees(r) {
+				return false
+			}
+			t := farms[at].Time
+			isNext := (i == 0 || own[i-1].Time < t && !own[i-1].Lost) && (i+1 == len(own) || own[i+1].Time > t)
+			return isNext && (wasCovered || max(t-r.Time, r.Time-t) <= step)
+		}
+		lastTime = r.Time
+		switch {
+		case has:
+		case r.Lost:
+			has = wasCovered
+		case s.OnChange && isCounterpart(next-1):
+			has, lastTime = true, farms[next-1].Time
+		case s.OnChange && isCounterpart(next):
+			has, lastTime = true, farms[next].Time
+		case wasCovered:
+			has = next < len(farms)
+		case !s.OnChange:
+			has = isOthers(next-1) && isOthers(next) && farms[next].Time-farms[next-1].Time <= step
+		}
+		if !has {
+			missing = append(missing, r)
+		}
+	}
+	return missing, lastTime
+}

@@ -1,0 +1,137 @@
+package direct
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	firstRetry, slowestRetry = 100 * time.Millisecond, 5 * time.Second
+	// slack is how much later than two of its paces a message may come, for its connection to count as live throughout.
+	slack = 400 * sample.Millisecond
+	// settlesAfter is how long a connection must have lasted to show that nothing was lost when another ended.
+	settlesAfter = series.AliveGap + 2*sample.Second
+)
+
+// received is a message, or else the end of a connection.
+type received struct {
+	Message
+	read, connected sample.Time // When it was read, and its connection's first message.
+	// at is when it can have come at the latest, to judge by its span. That is long before it was read, if this process has stood still.
+	at    sample.Time
+	isEnd bool
+}
+
+// connection keeps a device connected, and is the Line of its Protocol.
+type connection struct {
+	ctx   context.Context
+	log   *slog.Logger
+	inbox chan *received
+
+	mu               sync.Mutex
+	connected, heard sample.Time // The first is zero between connections.
+	pace, started    sample.Time
+	problem          string
+	warnings         []string
+	gaps             gaps
+}
+
+// run closes the inbox when the context has ended.
+func (c *connection) run(d *Device, protocol Protocol) {
+	defer close(c.inbox)
+	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
+		began := time.Now()
+		c.Interrupted(c.once(d, protocol))
+		c.mu.Lock()
+		end := &received{at: c.heard, connected: c.connected, isEnd: true}
+		c.connected, c.warnings = 0, nil
+		c.mu.Unlock()
+		if end.connected != 0 {
+			c.inbox <- end
+		}
+		if time.Since(began) > 4*slowestRetry {
+			wait = firstRetry
+		}
+		if !chans.Sleep(c.ctx, wait) {
+			return
+		}
+	}
+}
+
+// once lets a library's panic at a device's nonsense cost only that connection.
+func (c *connection) once(d *Device, protocol Protocol) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("its answer can't be read: %v", p)
+		}
+	}()
+	return protocol(c.ctx, d, c)
+}
+
+func (c *connection) Deliver(m Message) {
+	now := sample.Now()
+	c.mu.Lock()
+	at := min(now, c.heard+m.Span.Len()+slack)
+	if c.connected == 0 {
+		c.connected, at = now, now
+	}
+	if g := c.gaps.open(); g != nil {
+		g.Span.To = now
+	}
+	if m.Lacks != "" {
+		c.gaps.add(sample.Span{From: now - m.Span.Len(), To: now}, m.Lacks)
+	}
+	if c.problem != "" {
+		c.log.Info("connected to a turbine")
+	}
+	c.heard, c.pace, c.problem = at, m.Pace, ""
+	r := &received{Message: m, read: now, at: at, connected: c.connected}
+	c.mu.Unlock()
+	c.inbox <- r
+}
+
+func (c *connection) Interrupted(err error) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	problem := string([]rune(fmt.Sprintf("%.500s", err.Error()))) // It may have a device's text, which need not be UTF-8.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.problem == "" {
+		c.log.Warn("can't read a turbine", "error", problem)
+	}
+	c.problem = problem
+	c.gaps.begin(c.heard, err)
+}
+
+func (c *connection) Warn(warnings []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.warnings = warnings
+}
+
+func (c *connection) Started(at sample.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.gaps.open(); g != nil && c.started != 0 && c.started != at {
+		g.Detail = string(ServerRestarted)
+	}
+	c.started = at
+}
+
+// status leaves out what only the reader knows.
+func (c *connection) status(now sample.Time) Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	live := c.connected != 0 && c.problem == "" && (now-c.heard <= patience(c.pace) || len(c.inbox) > 0)
+	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter}
+}
+
+func patience(pace sample.Time) sample.Time { return 2*pace + slack }

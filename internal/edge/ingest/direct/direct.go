@@ -1,0 +1,139 @@
+// Package direct has edges read turbines themselves, by a protocol such as OPC UA or Modbus.
+//
+// The primary of a turbine's lane is the owner of its connection, and the lane's standby is the connection's too.
+// Both are connected, and each holds what it gets until some edge has that time on two disks. One of them writes: the first that hears
+// the turbine. When the other takes over, it reads the farm's logs, and writes what those lack of all that it holds.
+//
+// Edges go by each other's Status, which may be out of date. That costs only time or work: what nobody has written is still held,
+// and a sample that two have written is read once.
+package direct
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Protocol connects to a device, and delivers its messages for as long as it misses none. It returns why it could not go on.
+// Its first messages give the value of each sensor that reports on change.
+type Protocol func(ctx context.Context, d *Device, line Line) error
+
+// Line is where a Protocol leaves what it gets.
+type Line interface {
+	// Deliver takes the message as its own. It waits while the farm is behind.
+	Deliver(Message)
+	// Interrupted says that messages have stopped, but may yet go on with none missed.
+	Interrupted(error)
+	// Warn replaces the list of what is wrong with some sensors, in plain sentences.
+	Warn([]string)
+	// Started gives a time that changes whenever the device restarts.
+	Started(sample.Time)
+}
+
+// Message is what a device has given at one go.
+type Message struct {
+	// Span is the time in which the readings were taken, by a clock that all the device's readers share. It begins where the last one ended.
+	Span     sample.Span
+	Readings []Reading
+	// Pace is how soon the next message is due, even if it has no readings.
+	Pace sample.Time
+	// Confirms says that each report-on-change value which has no reading still holds.
+	Confirms bool
+	// Lacks, unless empty, says why some of the span's readings are missing.
+	Lacks Cause
+}
+
+// Reading is one sample.
+type Reading struct {
+	Time    sample.Time
+	Value   float64
+	Sensor  int32 // Among the device's.
+	Quality sample.Quality
+	// Lost makes it no sample. It says that the sensor's changes after Time are missing, up to its next reading.
+	Lost bool
+}
+
+// ID names a device within its farm.
+type ID struct {
+	_        struct{} `cbor:",toarray"`
+	Turbine  int
+	Protocol string // As package catalog names it.
+}
+
+// Device is what is read of one turbine by one protocol.
+type Device struct {
+	ID
+	Address      catalog.Address
+	Certificates []string
+	Sensors      []Sensor // By kind, and then by index.
+}
+
+// Sensor is one of a device's.
+type Sensor struct {
+	series.Shape // Of its kind.
+	Index        int
+	Name         string
+	Node         string
+	Register     catalog.Register
+	Coding       *catalog.Coding
+}
+
+// Interval is how often the sensor is to be sampled. One that reports on change is looked at each second or more, since its value is restated that often.
+func (s *Sensor) Interval() sample.Time {
+	if s.OnChange {
+		return min(s.Period, sample.Second)
+	}
+	return s.Period
+}
+
+// Devices lists a farm's.
+func Devices(table *route.Table) (devices []*Device) {
+	farm := table.Catalog.Farm(table.Farm)
+	if farm == nil {
+		return nil
+	}
+	for i := range farm.Turbines {
+		for _, protocol := range []string{catalog.OPCUA, catalog.Modbus} {
+			if d := deviceOf(table, &farm.Turbines[i], protocol); len(d.Sensors) > 0 {
+				devices = append(devices, &d)
+			}
+		}
+	}
+	return devices
+}
+
+func deviceOf(table *route.Table, t *catalog.Turbine, protocol string) Device {
+	address, ok := t.Address(protocol)
+	if !ok {
+		return Device{}
+	}
+	d := Device{ID: ID{Turbine: t.ID, Protocol: protocol}, Address: address}
+	if protocol == catalog.OPCUA {
+		d.Certificates = t.Certificates
+	}
+	for _, id := range table.Catalog.Models[t.Model].Kinds {
+		kind, shape := &table.Catalog.Kinds[id], table.Shape(sample.Group{Turbine: t.ID, Kind: id})
+		for i := range kind.Count {
+			s := Sensor{Shape: shape, Index: i, Name: kind.SensorName(i)}
+			switch {
+			case protocol == catalog.OPCUA && len(kind.Nodes) > 0:
+				s.Node = kind.Node(t, i)
+			case protocol == catalog.Modbus && len(kind.Registers) > 0:
+				s.Register, s.Coding = kind.Registers[i], kind.Coding
+			default:
+				continue
+			}
+			d.Sensors = append(d.Sensors, s)
+		}
+	}
+	return d
+}
+
+// placed returns the device's owner and its standby. Either may be "".
+func (d *Device) placed(table *route.Table) []string {
+	lane := table.LaneOf(sample.Group{Turbine: d.Turbine, Kind: d.Sensors[0].Kind})
+	return []string{lane.Primary, lane.Standby}
+}

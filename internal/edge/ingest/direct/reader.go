@@ -1,0 +1,218 @@
+package direct
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// A message is held for leastHold at least. If no edge is then at work on its time, this one writes what the farm lacks of it.
+	leastHold = 2 * sample.Second
+	// After mostHold it does so anyway. That is longer than any write waits for its disks.
+	mostHold = 10 * sample.Second
+	// One that has been written is held until it is on two disks, or for writtenHold. It is then in the log of an edge that is alone.
+	writtenHold = 20 * sample.Second
+	// An edge that is no longer placed waits this long for both its successors to settle.
+	successorPatience = 30 * sample.Second
+	mostKeptSpans     = 8
+)
+
+// held is a message that may not be on two disks yet.
+type held struct {
+	*received
+	written, kept bool // The reader's mutex guards these.
+}
+
+// latest is a sensor's last reading among the messages that are no longer held.
+type latest struct {
+	Reading
+	connected sample.Time // Names its connection, or is zero for none.
+}
+
+// reader decides what this edge writes of one device's messages.
+type reader struct {
+	*Device
+	all        *Readers
+	kinds      sample.Kinds
+	names      [][]byte
+	hasChanges bool // Some sensor reports on change.
+	line       *connection
+	hangUp     context.CancelFunc
+	place      *ingest.Place
+
+	held     []*held
+	latest   []latest
+	heard    sample.Time // When the last message came.
+	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
+	// vouched is when the connection last vouched for its values, or zero. epoch is the farm's view then.
+	vouched sample.Time
+	epoch   uint64
+	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
+	lastChange []sample.Time
+
+	mu sync.Mutex
+	// whole says that the farm has been given all that is held, so that the next message can just be added.
+	writing, whole bool
+	takeovers      int
+	kept           sample.Spans
+}
+
+func newReader(ctx context.Context, all *Readers, d *Device) *reader {
+	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
+	r.line = &connection{inbox: make(chan *received, 16), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
+	r.line.ctx, r.hangUp = context.WithCancel(ctx)
+	var kinds []sample.KindID
+	for _, s := range d.Sensors {
+		kinds, r.names, r.hasChanges = append(kinds, s.Kind), append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
+	}
+	r.kinds, r.lastChange = sample.KindsOf(kinds...), make([]sample.Time, len(d.Sensors))
+	return r
+}
+
+func (r *reader) status() Status {
+	s := r.line.status(sample.Now())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.Writing, s.Kept = r.writing && s.Live, slices.Clone(r.kept)
+	return s
+}
+
+// run returns when the connection has been hung up, and either nothing is held or ctx has ended.
+func (r *reader) run(ctx context.Context) {
+	defer r.hangUp()
+	looks := time.NewTicker(500 * time.Millisecond)
+	defer looks.Stop()
+	for inbox := r.line.inbox; inbox != nil || len(r.held) > 0 && ctx.Err() == nil; {
+		select {
+		case m, isOpen := <-inbox:
+			switch {
+			case !isOpen:
+				inbox = nil
+			case ctx.Err() != nil:
+			case m.isEnd:
+				r.end(ctx, m.at)
+			default:
+				r.take(ctx, &held{received: m})
+			}
+		case <-looks.C:
+			r.look(ctx)
+		}
+	}
+}
+
+// take holds a message, and writes it if that falls to this edge.
+func (r *reader) take(ctx context.Context, m *held) {
+	v, epoch := r.all.rivalsOf(r.Device, sample.Now()), r.all.Table().View.Epoch
+	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
+	r.held, r.heard = append(r.held, m), m.at
+
+	r.mu.Lock()
+	goesOn := r.writing && wasLive && !v.shouldStop()
+	// The farm doubts the values of an edge that it has dropped, and that one may have vouched for them since this one did.
+	mustVouch := r.hasChanges && (epoch != r.epoch || v.lower.Writing)
+	r.writing, r.whole = goesOn || isFresh && v.mayStart(), r.whole && goesOn && !mustVouch
+	writing, whole := r.writing, r.whole
+	r.mu.Unlock()
+
+	switch {
+	case whole:
+		r.writeNext(ctx, m)
+	case writing:
+		r.epoch = epoch
+		r.takeOver(ctx)
+	}
+}
+
+// end is for a connection that was last heard at some time.
+func (r *reader) end(ctx context.Context, heard sample.Time) {
+	r.mu.Lock()
+	r.writing, r.whole = false, false
+	r.mu.Unlock()
+	if r.vouched != 0 {
+		r.doubt(ctx, heard, r.vouched)
+	}
+	r.vouched = 0
+}
+
+// look lets go of the messages that the farm has, and writes those that nobody else will.
+func (r *reader) look(ctx context.Context) {
+	now := sample.Now()
+	v := r.all.rivalsOf(r.Device, now)
+	due := 0
+	r.mu.Lock()
+	for i, m := range r.held {
+		age := now - m.at
+		if age < leastHold {
+			break
+		}
+		m.kept = m.kept || v.kept.Covers(m.Span)
+		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom
+		if !m.kept && !m.written && (age >= mostHold || !isOthersWork) {
+			due = i + 1
+		}
+	}
+	r.mu.Unlock()
+	if due > 0 {
+		r.fill(ctx, r.held[:due])
+	}
+	r.release(now)
+
+	if v.isPlaced {
+		r.placedAt = now
+	} else if v.allSettled && v.higher.Writing || !r.status().Writing && now-r.placedAt > successorPatience {
+		r.hangUp()
+	}
+}
+
+func (r *reader) release(now sample.Time) {
+	r.mu.Lock()
+	n := slices.IndexFunc(r.held, func(m *held) bool { return !m.kept && (!m.written || now-m.at < writtenHold) })
+	r.mu.Unlock()
+	if n < 0 {
+		n = len(r.held)
+	}
+	for _, m := range r.held[:n] {
+		for _, reading := range m.Readings {
+			r.latest[reading.Sensor] = latest{reading, m.connected}
+		}
+	}
+	r.held = slices.Delete(r.held, 0, n)
+}
+
+// await notes how a write of some messages ends.
+func (r *reader) await(messages []*held, wait func() error) {
+	messages = slices.Clone(messages)
+	r.mu.Lock()
+	takeovers := r.takeovers
+	for _, m := range messages {
+		m.written = true
+	}
+	r.mu.Unlock()
+	r.all.work.Go(func() {
+		err := wait()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, m := range messages {
+			switch {
+			case err == nil:
+				r.noteKept(m)
+			case takeovers == r.takeovers: // Else it has been written again since.
+				m.written, r.whole = false, false
+			}
+		}
+	})
+}
+
+// noteKept needs the mutex held.
+func (r *reader) noteKept(m *held) {
+	m.kept = true
+	if m.Lacks == "" {
+		r.kept = r.kept.Add(m.Span)
+		r.kept = r.kept[max(0, len(r.kept)-mostKeptSpans):]
+	}
+}

@@ -1,0 +1,179 @@
+package direct
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// lookEvery is how often an edge looks at its routing, and asks the others for their statuses.
+const lookEvery = 150 * time.Millisecond
+
+// Options describe one edge machine.
+type Options struct {
+	Inputs *field.Inputs
+	// Table gives the routing, or nil before there is any.
+	Table     func() *route.Table
+	Protocols map[string]Protocol
+	// Ask returns another edge's Statuses.
+	Ask func(ctx context.Context, edge string) (map[ID]Status, error)
+}
+
+// Readers are one edge's connections to turbines. They are safe for concurrent use.
+type Readers struct {
+	Options
+	work       sync.WaitGroup
+	hasDevices atomic.Bool
+
+	mu      sync.Mutex
+	readers map[ID]*reader
+	peers   map[string]*peer
+}
+
+// peer is what another edge last said.
+type peer struct {
+	statuses map[ID]Status
+	asked    sample.Time // When it was asked for those.
+	isAsked  bool
+}
+
+// New returns readers that do nothing until they are run.
+func New(options Options) *Readers {
+	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}}
+}
+
+// Run reads the devices that are placed on this edge, until ctx ends.
+func (all *Readers) Run(ctx context.Context) {
+	defer all.work.Wait()
+	var cat *catalog.Catalog
+	var devices []*Device
+	for chans.Sleep(ctx, lookEvery) {
+		table := all.Table()
+		if table == nil {
+			continue
+		}
+		if cat == nil || table.Catalog.Version != cat.Version {
+			cat, devices = table.Catalog, Devices(table)
+			all.hasDevices.Store(len(devices) > 0)
+			all.dropOutdated(devices)
+		}
+		for _, d := range devices {
+			if slices.Contains(d.placed(table), table.Self) {
+				all.start(ctx, d)
+			}
+		}
+		all.askPeers(ctx, table)
+	}
+}
+
+// dropOutdated ends the connections whose devices an import has changed.
+func (all *Readers) dropOutdated(devices []*Device) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for id, r := range all.readers {
+		if !slices.ContainsFunc(devices, func(d *Device) bool { return reflect.DeepEqual(d, r.Device) }) {
+			r.hangUp()
+			delete(all.readers, id)
+		}
+	}
+}
+
+// start does nothing if the device has a reader. That ends by itself once other edges have taken its place.
+func (all *Readers) start(ctx context.Context, d *Device) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.readers[d.ID] != nil {
+		return
+	}
+	r := newReader(ctx, all, d)
+	all.readers[d.ID] = r
+	all.work.Go(func() { r.line.run(d, all.Protocols[d.Protocol]) })
+	all.work.Go(func() {
+		r.run(ctx)
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if all.readers[d.ID] == r {
+			delete(all.readers, d.ID)
+		}
+	})
+}
+
+// askPeers waits for none of them.
+func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if len(all.readers) == 0 {
+		return
+	}
+	for _, edge := range table.Edges() {
+		if all.peers[edge] == nil {
+			all.peers[edge] = new(peer)
+		}
+		p := all.peers[edge]
+		if p.isAsked || edge == table.Self {
+			continue
+		}
+		p.isAsked = true
+		all.work.Go(func() {
+			asked := sample.Now()
+			statuses, err := all.Ask(ctx, edge)
+			all.mu.Lock()
+			defer all.mu.Unlock()
+			if p.isAsked = false; err == nil {
+				p.statuses, p.asked = statuses, asked
+			}
+		})
+	}
+}
+
+// HasDevices reports whether the farm reads any turbine itself.
+func (all *Readers) HasDevices() bool { return all.hasDevices.Load() }
+
+// Statuses returns this edge's, for the others.
+func (all *Readers) Statuses() map[ID]Status {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	statuses := map[ID]Status{}
+	for id, r := range all.readers {
+		statuses[id] = r.status()
+	}
+	return statuses
+}
+
+// Connections describes this edge's, for people.
+func (all *Readers) Connections() (list []records.Connection) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range all.readers {
+		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.status().Writing}
+		r.line.mu.Lock()
+		c.Connected, c.Problem, c.Warnings = r.line.connected != 0 && r.line.problem == "", r.line.problem, r.line.warnings
+		r.line.mu.Unlock()
+		list = append(list, c)
+	}
+	return list
+}
+
+// Gaps returns those that this edge's connection has had in a group's samples, each with its Cause as its Detail.
+func (all *Readers) Gaps(g sample.Group) (list []records.Gap) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, r := range all.readers {
+		if r.Turbine == g.Turbine && r.kinds.Has(g.Kind) {
+			r.line.mu.Lock()
+			list = append(list, r.line.gaps...)
+			r.line.mu.Unlock()
+		}
+	}
+	return list
+}

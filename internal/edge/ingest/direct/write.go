@@ -1,0 +1,205 @@
+package direct
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// gateway is the name under which every edge writes, so that the farm takes them all for one source.
+const gateway = "edge machines"
+
+// batch gives a device's readings to the farm, in as many writes as they need.
+type batch struct {
+	*reader
+	ctx   context.Context
+	place *ingest.Place
+	write *field.Write
+	part  *field.Part
+	waits []func() error
+	err   error
+}
+
+func (r *reader) newBatch(ctx context.Context) *batch {
+	return &batch{reader: r, ctx: ctx, place: r.place}
+}
+
+// hasRoom begins a write if need be, and reports whether that could be done.
+func (b *batch) hasRoom() bool {
+	if b.write != nil && b.write.Len() >= field.HalfFull {
+		b.flush()
+	}
+	if b.write == nil && b.err == nil {
+		in := b.all.Inputs
+		who := trust.Identity{Role: trust.Gateway, Farm: in.Farm, Name: gateway, Turbines: []int{b.Turbine}}
+		if b.write, b.err = field.InTurn(b.ctx, b.place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
+			b.part = b.write.Turbine(0, nil)
+		}
+	}
+	return b.part != nil
+}
+
+func (b *batch) flush() {
+	if b.part != nil && b.Protocol == catalog.Modbus {
+		b.part.MarkPolled()
+	}
+	if b.write != nil {
+		b.waits, b.write, b.part = append(b.waits, b.write.Start(b.ctx)), nil, nil
+	}
+}
+
+// start is field.Write.Start.
+func (b *batch) start() (wait func() error) {
+	b.flush()
+	return func() error {
+		for _, wait := range b.waits {
+			b.err = errors.Join(b.err, wait())
+		}
+		return b.err
+	}
+}
+
+// add takes, for a birth or a doubt, when the connection vouched.
+func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
+	if r.Lost {
+		mode = field.LostAfter
+	}
+	if b.hasRoom() {
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born})
+	}
+}
+
+// confirm says that the device was alive throughout a message, unless its samples show that.
+func (b *batch) confirm(m *held) {
+	isSign := func(r Reading) bool {
+		s := &b.Sensors[r.Sensor]
+		return !s.OnChange && s.Period <= sample.Second && !r.Lost
+	}
+	isShown := m.Span.Len() <= sample.Second && slices.ContainsFunc(m.Readings, isSign)
+	if b.hasChanges && m.Confirms && !isShown && b.hasRoom() {
+		b.write.Alive(b.part, m.Span)
+	}
+}
+
+// writeNext writes a message that follows the last one written.
+func (r *reader) writeNext(ctx context.Context, m *held) {
+	b := r.newBatch(ctx)
+	for _, reading := range m.Readings {
+		switch last := &r.lastChange[reading.Sensor]; {
+		case !r.Sensors[reading.Sensor].OnChange || reading.Lost:
+			b.add(reading, field.Live, 0)
+		case *last == 0:
+			b.vouch(reading, m)
+		case reading.Time < *last: // Only then does its arrival count. Where two edges write, theirs cross.
+			b.add(reading, field.Live, 0)
+		default:
+			*last = reading.Time
+			b.add(reading, field.InOrder, 0)
+		}
+	}
+	b.confirm(m)
+	r.await([]*held{m}, b.start())
+}
+
+// fill writes what the farm lacks of the oldest messages.
+func (r *reader) fill(ctx context.Context, messages []*held) {
+	b := r.newBatch(ctx)
+	for _, c := range r.compare(ctx, messages) {
+		for _, reading := range c.lacking {
+			b.add(reading, field.InOrder, 0)
+		}
+	}
+	for _, m := range messages {
+		b.confirm(m)
+	}
+	r.await(messages, b.start())
+}
+
+// takeOver writes what the farm lacks of all that is held, and has the connection vouch for its values from its last message on.
+func (r *reader) takeOver(ctx context.Context) {
+	r.mu.Lock()
+	r.takeovers, r.whole = r.takeovers+1, true
+	r.mu.Unlock()
+	b, compared, last := r.newBatch(ctx), r.compare(ctx, r.held), r.held[len(r.held)-1]
+	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
+		if r.Sensors[i].OnChange && !b.addChanges(i, &c, last) {
+			r.mu.Lock()
+			r.whole = false
+			r.mu.Unlock()
+		}
+	}
+	if r.hasChanges && b.hasRoom() {
+		// Whichever connection has ended since the oldest of these messages, this one has missed nothing.
+		b.write.Unbroken(b.part, sample.Span{From: max(last.connected, r.held[0].at-2*series.AliveGap), To: last.at})
+	}
+	for i, c := range compared {
+		for _, reading := range c.lacking {
+			if !r.Sensors[i].OnChange {
+				b.add(reading, field.Live, 0)
+			}
+		}
+	}
+	for _, m := range r.held {
+		b.confirm(m)
+	}
+	r.await(r.held, b.start())
+}
+
+// addChanges is takeOver for a report-on-change sensor. It reports false if that must be done again with the next message.
+func (b *batch) addChanges(sensor int, c *comparison, m *held) (isDone bool) {
+	isKnown := c.last.connected == m.connected && !c.last.Lost
+	unsampled := sample.Span{From: m.Span.To - b.Sensors[sensor].Interval() - m.Pace, To: m.Span.To + records.OnTime}
+	mustWait := isKnown && c.belied && (unsampled.Has(c.beliedAt) || sample.Now()-m.at > patience(m.Pace))
+	for _, reading := range c.lacking {
+		if !isKnown || c.belied || !reading.is(c.last.Reading) {
+			b.add(reading, field.InOrder, 0)
+		}
+	}
+	if b.lastChange[sensor] = 0; isKnown && !mustWait {
+		if c.belied { // The device has given no time for the value's return.
+			c.last.Time = field.NoTime
+		}
+		b.vouch(c.last.Reading, m)
+	}
+	return !mustWait
+}
+
+// vouch adds a value that holds for as long as the connection does.
+func (b *batch) vouch(r Reading, m *held) {
+	b.vouched, b.lastChange[r.Sensor] = m.at, r.Time
+	if r.Time == field.NoTime {
+		b.lastChange[r.Sensor] = sample.Now()
+	}
+	if b.all.Inputs.Sink.Healthy() {
+		b.add(r, field.Birth, m.at)
+	} else if b.add(r, field.InOrder, 0); b.part != nil { // The rest of the farm may have a later change already.
+		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, m.at)
+	}
+}
+
+// doubt tells the farm that a connection no longer vouches for its values. It goes on trying until that is on two disks.
+func (r *reader) doubt(ctx context.Context, heard, vouched sample.Time) {
+	write := func() (wait func() error) {
+		b := &batch{reader: r, ctx: ctx}
+		for i := range r.Sensors {
+			b.add(Reading{Sensor: int32(i), Time: max(heard, vouched+sample.Millisecond)}, field.Doubt, vouched)
+		}
+		return b.start()
+	}
+	wait := write()
+	r.all.work.Go(func() {
+		for wait() != nil && chans.Sleep(ctx, time.Second) {
+			wait = write()
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package modbus
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// The most that one request may read.
+const mostWords, mostBits = 125, 2000
+
+// block is what one request reads. It has no address that the sheet lacks, since many devices refuse those.
+type block struct {
+	first    catalog.Register
+	length   int
+	interval sample.Time
+	sensors  []int // Among the device's.
+
+	slot    sample.Time // The start of the interval in which it was last asked for.
+	polled  sample.Time // When it was last read, or zero if a poll has been missed since.
+	refusal error       // Of its last request.
+}
+
+func blockOf(sensors []direct.Sensor, i int) *block {
+	s := &sensors[i]
+	return &block{first: catalog.Register{Table: s.Register.Table, Address: s.Register.Address}, length: s.Coding.Width(), interval: s.Interval(), sensors: []int{i}}
+}
+
+func blocksOf(sensors []direct.Sensor) (blocks []*block) {
+	var singles []*block
+	for i := range sensors {
+		singles = append(singles, blockOf(sensors, i))
+	}
+	slices.SortStableFunc(singles, func(a, b *block) int {
+		return cmp.Or(cmp.Compare(a.interval, b.interval), cmp.Compare(a.first.Table, b.first.Table), cmp.Compare(a.first.Address, b.first.Address))
+	})
+	for _, b := range singles {
+		if n := len(blocks); n == 0 || !blocks[n-1].join(b) {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
+}
+
+// join adds a block that begins no earlier, if one request can read both.
+func (b *block) join(next *block) bool {
+	most, begins := mostWords, next.first.Address-b.first.Address
+	if b.first.HasBits() {
+		most = mostBits
+	}
+	if next.interval != b.interval || next.first.Table != b.first.Table || begins > b.length || begins+next.length > most {
+		return false
+	}
+	b.length, b.sensors = max(b.length, begins+next.length), append(b.sensors, next.sensors...)
+	return true
+}
+
+// valueOf takes the words from a sensor's register on. A whole number that can't be kept exactly is a bad reading, as is one that is no number.
+func valueOf(s *direct.Sensor, words []uint16) (float64, sample.Quality) {
+	var bits uint64
+	for i, word := range words[:s.Coding.Width()] {
+		if s.Coding.LowWordFirst {
+			bits |= uint64(word) << (16 * i)
+		} else {
+			bits = bits<<16 | uint64(word)
+		}
+	}
+	typ := s.Coding.Type
+	if s.Register.Bit != nil {
+		typ, bits = "bool", bits>>*s.Register.Bit&1
+	}
+	number, err := numberOf(typ, bits)
+	if err != nil || math.IsNaN(number) || math.IsInf(number, 0) {
+		return math.NaN(), sample.Bad
+	}
+	if divisor := math.Round(1 / s.Coding.Scale); 1/divisor == s.Coding.Scale { // 613 times 0.1 is not quite 61.3.
+		return number/divisor + s.Coding.Offset, 0
+	}
+	return float64(number*s.Coding.Scale) + s.Coding.Offset, 0 // The conversion keeps every processor from fusing the two.
+}
+
+func numberOf(typ string, bits uint64) (float64, error) {
+	switch typ {
+	case "bool":
+		return float64(min(bits, 1)), nil
+	case "int16":
+		return float64(int16(bits)), nil
+	case "int32":
+		return float64(int32(bits)), nil
+	case "int64":
+		return field.Exact(int64(bits))
+	case "float32":
+		return float64(math.Float32frombits(uint32(bits))), nil
+	case "float64":
+		return math.Float64frombits(bits), nil
+	}
+	return field.Exact(bits)
+}

@@ -1,0 +1,131 @@
+package opcua
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/gopcua/opcua/ua"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const shortestQueue, longestQueue = 10, 10_000
+
+// item is one sensor's monitored item. Its client handle is its place among the device's sensors, from 1.
+type item struct {
+	*direct.Sensor
+	request *ua.MonitoredItemCreateRequest
+	granted ua.MonitoredItemCreateResult
+	// last is the time of its last reading. unusable says why that one's value could not be kept.
+	last     sample.Time
+	unusable error
+}
+
+func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }
+
+func (it *item) isRefused() bool { return it.granted.StatusCode&ua.StatusBad != 0 }
+
+// requestFor asks for a periodic sensor's sample whenever it has a new time, and not only a new value.
+func requestFor(s *direct.Sensor, node *ua.NodeID, handle int) *ua.MonitoredItemCreateRequest {
+	parameters := &ua.MonitoringParameters{
+		ClientHandle: uint32(handle), SamplingInterval: millis(s.Interval()), DiscardOldest: true,
+		QueueSize: uint32(min(max(sample.Time(keptFor)/s.Interval(), shortestQueue), longestQueue)),
+	}
+	if !s.OnChange {
+		parameters.Filter = ua.NewExtensionObject(&ua.DataChangeFilter{Trigger: ua.DataChangeTriggerStatusValueTimestamp})
+	}
+	return &ua.MonitoredItemCreateRequest{
+		ItemToMonitor:  &ua.ReadValueID{NodeID: node, AttributeID: ua.AttributeIDValue, DataEncoding: &ua.QualifiedName{}},
+		MonitoringMode: ua.MonitoringModeReporting, RequestedParameters: parameters,
+	}
+}
+
+// monitor creates an item for each sensor. One that the server refuses costs only itself.
+func (sub *subscription) monitor(ctx context.Context, sensors []direct.Sensor) error {
+	sub.items = make([]item, len(sensors))
+	var wanted []*item
+	for i := range sensors {
+		it := &sub.items[i]
+		it.Sensor, it.granted.StatusCode = &sensors[i], ua.StatusBadNodeIDUnknown
+		if node, err := sub.nodeID(it.Node); err == nil {
+			it.request, wanted = requestFor(it.Sensor, node, i+1), append(wanted, it)
+		}
+	}
+	if err := sub.create(ctx, wanted); err != nil {
+		return err
+	}
+	noFilter := []ua.StatusCode{ua.StatusBadMonitoredItemFilterUnsupported, ua.StatusBadMonitoredItemFilterInvalid, ua.StatusBadFilterNotAllowed}
+	wanted = slices.DeleteFunc(wanted, func(it *item) bool { return !slices.Contains(noFilter, it.granted.StatusCode) })
+	for _, it := range wanted {
+		it.request.RequestedParameters.Filter = nil
+	}
+	if err := sub.create(ctx, wanted); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(sub.items, func(it item) bool { return !it.isRefused() }) {
+		return errors.New("the server gives none of the sheet's nodes, such as " + sub.items[0].refusal())
+	}
+	return nil
+}
+
+func (sub *subscription) create(ctx context.Context, items []*item) error {
+	results, err := inParts(items, func(items []*item) ([]*ua.MonitoredItemCreateResult, error) {
+		request := &ua.CreateMonitoredItemsRequest{SubscriptionID: sub.id, TimestampsToReturn: ua.TimestampsToReturnBoth}
+		for _, it := range items {
+			request.ItemsToCreate = append(request.ItemsToCreate, it.request)
+		}
+		answer, err := ask[ua.CreateMonitoredItemsResponse](ctx, sub.session, request)
+		if err != nil {
+			return nil, err
+		}
+		return answer.Results, nil
+	})
+	for i, result := range results {
+		items[i].granted = *result
+	}
+	return err
+}
+
+func (it *item) refusal() string {
+	return fmt.Sprintf("%s (%s: %s)", it.Name, it.Node, nameOf(it.granted.StatusCode))
+}
+
+// warnings says where the server gives less than it was asked for.
+func (sub *subscription) warnings() (list []string) {
+	var refused, slow, short, unusable []string
+	for i := range sub.items {
+		it := &sub.items[i]
+		if it.isRefused() {
+			refused = append(refused, it.refusal())
+			continue
+		}
+		asked := it.request.RequestedParameters
+		if it.granted.RevisedSamplingInterval > math.Ceil(asked.SamplingInterval) {
+			slow = append(slow, fmt.Sprintf("%s (every %.6g ms, not %.6g)", it.Name, it.granted.RevisedSamplingInterval, asked.SamplingInterval))
+		}
+		if it.granted.RevisedQueueSize < asked.QueueSize {
+			short = append(short, fmt.Sprintf("%s (%d, not %d)", it.Name, it.granted.RevisedQueueSize, asked.QueueSize))
+		}
+		if it.unusable != nil {
+			unusable = append(unusable, fmt.Sprintf("%s (%v)", it.Name, it.unusable))
+		}
+	}
+	add := func(what string, names []string) {
+		if names != nil {
+			list = append(list, what+": "+catalog.SomeOf(names)+".")
+		}
+	}
+	add("The server refuses these nodes", refused)
+	add("The server samples more slowly than was asked", slow)
+	add("The server queues fewer samples than was asked, so a short stall loses some", short)
+	add("These count as bad readings", unusable)
+	if sub.interval > publishEvery {
+		list = append(list, fmt.Sprintf("The server publishes every %.6g ms, not %.6g, which delays alerts.", millis(sub.interval), millis(publishEvery)))
+	}
+	return list
+}

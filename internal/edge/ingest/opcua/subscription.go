@@ -1,0 +1,178 @@
+package opcua
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	publishEvery = 100 * sample.Millisecond
+	// keepAliveCount is after how many of those a server with nothing to report says so.
+	keepAliveCount = 2
+	// perNotification keeps a server's answer small enough for the library. perMessage bounds what is gathered of a backlog at once.
+	perNotification, perMessage = 20_000, 1 << 20
+	// mostRepublished is how many notifications in a row are asked for again. With one request at a time, only one can be on its way.
+	mostRepublished = 16
+)
+
+// subscription has one Publish request open at a time, so notifications come in order. The server's queues bridge the time between two.
+type subscription struct {
+	*session
+	line           direct.Line
+	id             uint32
+	interval, pace sample.Time
+	items          []item
+	next           uint32 // The sequence number that is due.
+	unacknowledged []*ua.SubscriptionAcknowledgement
+	message        direct.Message
+	isNews         bool // The warnings have changed.
+}
+
+// Subscribe is a direct.Protocol.
+func (c *Client) Subscribe(ctx context.Context, d *direct.Device, line direct.Line) error {
+	s, err := c.open(ctx, d.Address, d.Certificates)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	if !s.started.IsZero() {
+		line.Started(sample.At(s.started))
+	}
+	sub := &subscription{session: s, line: line, next: 1, isNews: true}
+	if err := sub.begin(ctx, d.Sensors); err != nil {
+		return plain(err)
+	}
+	return plain(sub.run(ctx))
+}
+
+func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) error {
+	answer, err := ask[ua.CreateSubscriptionResponse](ctx, sub.session, &ua.CreateSubscriptionRequest{
+		RequestedPublishingInterval: millis(publishEvery), RequestedLifetimeCount: uint32(sample.Time(keptFor) / publishEvery),
+		RequestedMaxKeepAliveCount: keepAliveCount, MaxNotificationsPerPublish: perNotification, PublishingEnabled: true,
+	})
+	if err != nil {
+		return err
+	}
+	pace := answer.RevisedPublishingInterval * float64(max(1, answer.RevisedMaxKeepAliveCount))
+	if !(pace >= 0 && pace < millis(sample.Time(answerPatience))) {
+		return errors.New("the server would be silent for 10 s or more at a time: let it publish, and send keep-alives, more often")
+	}
+	sub.id, sub.interval = answer.SubscriptionID, sample.Time(answer.RevisedPublishingInterval)*sample.Millisecond
+	sub.pace = max(sample.Time(pace)*sample.Millisecond, keepAliveCount*publishEvery)
+	return sub.monitor(ctx, sensors)
+}
+
+// run outlasts a broken connection, for as long as the server may have kept the session.
+func (sub *subscription) run(ctx context.Context) error {
+	for heard := time.Now(); ; {
+		answer, err := ask[ua.PublishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: sub.unacknowledged})
+		if err == nil {
+			heard, sub.unacknowledged = time.Now(), nil
+			if err := sub.take(ctx, answer); err != nil {
+				return err
+			}
+		}
+		for wait := 50 * time.Millisecond; err != nil; wait = min(2*wait, time.Second) {
+			if !isChannels(err) || time.Since(heard) > keptFor {
+				return err
+			}
+			if sub.line.Interrupted(plain(err)); !chans.Sleep(ctx, wait) {
+				return err
+			}
+			again, cancel := context.WithTimeout(ctx, answerPatience)
+			err = sub.connect(again)
+			cancel()
+		}
+	}
+}
+
+// isChannels reports whether an error may have left the session as it was. Any other is the server's own word.
+func isChannels(err error) bool {
+	code, isStatus := errors.AsType[ua.StatusCode](err)
+	return !isStatus || code == ua.StatusBadTimeout || code == ua.StatusBadSecureChannelClosed || code == ua.StatusBadSecureChannelIDInvalid
+}
+
+func (sub *subscription) take(ctx context.Context, answer *ua.PublishResponse) error {
+	n := answer.NotificationMessage
+	for count := 0; sub.next != n.SequenceNumber; count++ { // A keep-alive has the number that is to come.
+		again, err := ask[ua.RepublishResponse](ctx, sub.session, &ua.RepublishRequest{SubscriptionID: sub.id, RetransmitSequenceNumber: sub.next})
+		if err != nil || count == mostRepublished || again.NotificationMessage.SequenceNumber != sub.next {
+			return direct.MessageMissed
+		}
+		if err := sub.add(again.NotificationMessage); err != nil {
+			return err
+		}
+	}
+	if err := sub.add(n); err != nil {
+		return err
+	}
+	// Until a backlog ends, some items' queues have not been read at all.
+	if isWhole := !answer.MoreNotifications; isWhole || len(sub.message.Readings) >= perMessage {
+		sub.deliver(isWhole)
+	}
+	return nil
+}
+
+func (sub *subscription) deliver(isWhole bool) {
+	if sub.isNews {
+		sub.line.Warn(sub.warnings())
+	}
+	m := sub.message
+	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: make([]direct.Reading, 0, min(len(m.Readings)*9/8, perNotification))}
+	if m.Confirms = isWhole; isWhole {
+		sub.message.Span.From = m.Span.To
+	}
+	sub.line.Deliver(m)
+}
+
+// add takes the notification that is due.
+func (sub *subscription) add(n *ua.NotificationMessage) error {
+	span := &sub.message.Span
+	if span.To = timeOf(n.PublishTime, sample.Now()); span.From == 0 || span.From >= span.To || span.Len() > sample.Hour {
+		span.From = span.To - 1 // It is the first, or the server's clock has stepped.
+	}
+	if len(n.NotificationData) == 0 {
+		return nil
+	}
+	sub.unacknowledged = append(sub.unacknowledged, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: sub.next})
+	sub.next = sub.next%math.MaxUint32 + 1
+	for _, data := range n.NotificationData {
+		switch data := data.Value.(type) {
+		case *ua.DataChangeNotification:
+			for _, change := range data.MonitoredItems {
+				if change.ClientHandle < 1 || int(change.ClientHandle) > len(sub.items) {
+					return errors.New("the server reports a node that it was not asked for")
+				}
+				sub.addValue(int32(change.ClientHandle-1), valueOf(change.Value, span.To))
+			}
+		case *ua.StatusChangeNotification:
+			return errors.New("the server has ended the subscription: " + nameOf(data.Status))
+		default:
+			return errors.New("the server has sent a notification that can't be read")
+		}
+	}
+	return nil
+}
+
+func (sub *subscription) addValue(sensor int32, v value) {
+	it, m := &sub.items[sensor], &sub.message
+	// A queue of one never says that it has overflowed.
+	mayHaveSkipped := it.granted.RevisedQueueSize <= 1 && m.Span.Len() > max(it.Interval(), sub.interval)+sub.pace
+	if v.status.Overflowed() || mayHaveSkipped {
+		if m.Lacks = direct.QueueOverflowed; it.OnChange {
+			m.Readings = append(m.Readings, direct.Reading{Time: min(max(it.last, v.time-m.Span.Len()), v.time-sample.Millisecond), Sensor: sensor, Lost: true})
+		}
+	}
+	if (v.unusable == nil) != (it.unusable == nil) {
+		sub.isNews, it.unusable = true, v.unusable
+	}
+	it.last, m.Readings = v.time, append(m.Readings, direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality})
+}
