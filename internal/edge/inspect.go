@@ -126,6 +126,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 	})
 	out.Health.Unread, out.Health.UnreadFor = e.farBehind()
 	out.Health.Silent = silentTurbines(answers)
+	out.Health.Troubles = troubles(e.gatherConnections(ctx))
 	link := bestLink(answers)
 	out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
 	out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest

@@ -63,7 +63,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
-			SilentTurbines: f.Health.Silent,
+			SilentTurbines: f.Health.Silent, Troubles: troublesOf(f.Health.Troubles),
 		}
 		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)

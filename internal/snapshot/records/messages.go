@@ -101,6 +101,7 @@ type Health struct {
 	// Unread counts the turbines with whose gateways the farm is far behind, and UnreadFor is how far with the worst.
 	Unread    int         `cbor:",omitempty"`
 	UnreadFor sample.Time `cbor:",omitempty"`
+	Troubles  *Troubles   `cbor:",omitempty"`
 }
 
 // EdgeHealth is the state of one edge machine.
