@@ -44,6 +44,7 @@ type farm struct {
 type edge struct {
 	field.Sink
 	readers *Readers
+	table   atomic.Pointer[route.Table]
 	stop    func()
 	phase   sample.Time
 	// A frozen edge gets its messages later. One that is deaf can't reach the turbine. What a mute one writes is lost.
@@ -77,7 +78,10 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 		subscribe := func(ctx context.Context, _ *Device, line Line) error { return f.serve(ctx, e, line) }
 		e.readers = New(Options{Inputs: inputs, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
 		e.readers.Table = func() *route.Table {
-			table := *f.table.Load()
+			if !e.frozen.Load() {
+				e.table.Store(f.table.Load())
+			}
+			table := *e.table.Load()
 			table.Self = name
 			return &table
 		}
