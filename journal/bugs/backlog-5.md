@@ -19,7 +19,9 @@ The guess that samples crossed twice was nearly wrong: that was 0.15 MB of 11.
 With all but the third fix, 24 turbines on five overloaded cores broke promise 4 nowhere. They had 142 late alerts, and sent 28.37 MB where 28.15 are allowed. Of that, 0.025 MB was samples again, and 3,200 pieces were empty.
 
 **A farm that was behind when its gateways were cut off.** A full-size run had 26 first revisions that said `source_silent` of samples which the gate had kept at their gateway.
-Those are `not_arrived` (`edge/mesh/brokenoff.go`). With the edges squeezed onto four cores there were 11 more, where only a slow answer had held the gateway up. That run had 111 late alerts, and sent 37.0 MB against 36.7.
+Their words now say that the farm was behind when the connection broke (`edge/mesh/brokenoff.go`). They were first made `not_arrived`.
+But when a gateway died while it was behind, in a starved run of `chaos`, that was untrue for 15 minutes, and held back its last 2 s of acknowledged samples.
+With the edges squeezed onto four cores there were 11 more, where only a slow answer had held the gateway up. That run had 111 late alerts, and sent 37.0 MB against 36.7.
 A gateway that dies after that message gives the same input, and `not_arrived` would then be untrue for 15 minutes. So the record says what holds for both:
 
 - Five were open gaps, whose words already did: the gateway may be silent or cut off, or the samples on their way. The checker had allowed a gateway to be one second behind. It now goes by what each had been acknowledged.

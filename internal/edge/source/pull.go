@@ -106,6 +106,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
 	s.excuseUndated(ctx, c, &piece)
+	s.ownUpToBreak(c, &piece)
 	piece.Gaps = append(piece.Gaps, s.neighbourNotes(ctx, c, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,23 +76,23 @@ func TestAGapThatTheFarmReadsDuringItsPullIsNoSilence(t *testing.T) {
 	})
 }
 
-func TestABacklogThatIsBrokenOffIsNoSilenceUntilItCanNoLongerCome(t *testing.T) {
+// The gateway has died, or is only cut off. The farm has the same input either way.
+func TestABacklogThatIsBrokenOffHoldsNothingBack(t *testing.T) {
 	story(t, func(f *farm) {
-		wantReason := func(span sample.Span, want records.Reason) {
-			t.Helper()
-			if piece, _, err := f.stages["c"].Pull(f.t.Context(), nacelle, span, 0); err != nil || piece.Gaps[0].Reason != want {
-				t.Errorf("the gaps of %v are %+v (%v)", span, piece.Gaps, err)
-			}
-		}
 		f.stream(0, 40)
 		f.raise()
 		f.stream(40, 50)
 		f.runUntil(60)
 		f.stages["b"].Backlogs.TellBrokenOff(mesh.Unread{1: {Kinds: sample.KindsOf(nacelle.Kind), From: f.at(50)}})
-		f.runUntil(100)
-		wantReason(f.span(50, 60), "not_arrived")
-		wantReason(f.span(61, 70), records.SourceSilent)
-		f.runUntil(16*60 + 1)
-		wantReason(f.span(50, 60), records.SourceSilent)
+		for _, at := range []sample.Time{100, 17 * 60} {
+			f.runUntil(at)
+			f.wantPiece(f.span(45, 55), 0, f.span(45, 50))
+			if gap := f.gapIn(f.span(55, 60)); gap.Reason != records.SourceSilent || !strings.Contains(gap.Detail, "farm was behind") {
+				t.Errorf("at %d s it says of the backlog %+v", at, gap)
+			}
+			if gap := f.gapIn(f.span(61, 70)); gap.Reason != records.SourceSilent || gap.Detail != "" {
+				t.Errorf("at %d s it says of the time after it %+v", at, gap)
+			}
+		}
 	})
 }

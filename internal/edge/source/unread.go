@@ -52,7 +52,7 @@ func (s *Stages) readPart(g sample.Group, span sample.Span) sample.Span {
 	if c == nil {
 		return span
 	}
-	through := min(c.readThrough(s.Backlogs.Unread()), s.brokenOffAt(g, span))
+	through := c.readThrough(s.Backlogs.Unread())
 	switch {
 	case through >= min(span.To, sample.Now()-unfedLag):
 		return span
@@ -76,24 +76,34 @@ func (c *channel) readThrough(unread mesh.Unread) sample.Time {
 	return min(through, max(from, c.reached)-unfedLag)
 }
 
-// brokenOffAt is readThrough for a backlog in a span whose connection has broken, for as long as that may yet come. The caller holds s.mu.
-func (s *Stages) brokenOffAt(g sample.Group, span sample.Span) sample.Time {
-	through := sample.Forever
-	for _, broken := range s.Backlogs.BrokenOff(g.Turbine) {
-		if !broken.Kinds.Has(g.Kind) || broken.Span.To <= max(span.From, sample.Now()-silentLimit) {
+const brokenOffWords = "The farm was behind with this gateway when its connection broke. The gateway may have stopped, or may still have the samples."
+
+// ownUpToBreak gives those words to a piece's silences in a backlog whose connection has broken.
+// They are not notSent, since its gateway may have died, and all that the farm has must go now.
+func (s *Stages) ownUpToBreak(c *channel, piece *records.Piece) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, broken := range s.Backlogs.BrokenOff(c.group.Turbine) {
+		if !broken.Kinds.Has(c.group.Kind) || !s.isStillOwed(c.group, broken) {
 			continue
 		}
-		var reached sample.Time // By the lane's periodic kinds.
-		for kind := range s.table.LaneOf(g).Kinds.And(broken.Kinds).All() {
-			if c := s.turbines[g.Turbine].channel(kind); c != nil && !c.shape.OnChange {
-				reached = max(reached, c.reached, broken.Span.From)
+		for i := range piece.Gaps {
+			if gap := &piece.Gaps[i]; gap.Reason == records.SourceSilent && !gap.Doubted && !gap.Span.Clip(broken.Span).Empty() {
+				gap.Detail = brokenOffWords
 			}
 		}
-		if reached != 0 && reached < broken.Span.To-unfedLag {
-			through = min(through, reached-unfedLag)
+	}
+}
+
+// isStillOwed goes by the periodic kinds of a group's lane. The caller holds s.mu.
+func (s *Stages) isStillOwed(g sample.Group, broken mesh.BrokenOff) bool {
+	var reached sample.Time
+	for kind := range s.table.LaneOf(g).Kinds.And(broken.Kinds).All() {
+		if c := s.turbines[g.Turbine].channel(kind); c != nil && !c.shape.OnChange {
+			reached = max(reached, c.reached, broken.Span.From)
 		}
 	}
-	return through
+	return reached != 0 && reached < broken.Span.To-unfedLag
 }
 
 // notYetSent stands in for a span that the farm can't yet speak for.
