@@ -40,7 +40,7 @@ func newUplink(e *Edge) *uplink.Uplink {
 		return struct{}{}, e.uplink.Scout(ctx, round)
 	})
 	set := e.opts.Settings
-	return uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Dial: e.opts.Dial, Farm: uplinkFarm{e, scout}, Log: e.opts.Log})
+	return uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout}, Log: e.opts.Log})
 }
 
 func (f uplinkFarm) Fellows() (names []string) {

@@ -97,7 +97,7 @@ func (e *Edge) validate() error {
 	case e.LinkMbps < 0, e.HoldMB != nil && *e.HoldMB < 0, e.OutboxMB != nil && *e.OutboxMB < 0:
 		return errors.New("link_mbps, hold_mb and outbox_mb cannot be below zero")
 	}
-	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateField())
+	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateField(), e.validateLinks())
 	for _, addr := range e.HQ {
 		err = errors.Join(err, address("hq", addr))
 	}

@@ -26,12 +26,16 @@ func TestLoad(t *testing.T) {
 	clean := string(saved)
 	for text, problem := range map[string]string{
 		clean: "",
-		"\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"):    "",
-		"\nhold_gb = 3\n" + clean:                             `line 2: there is no setting called "hold_gb"`,
-		"link_mbps = fast\n" + clean:                          "line 1:",
-		strings.Replace(clean, "farm = 2", "", 1):             "farm is missing",
-		strings.Replace(clean, "':7402'", "'7402'", 1):        "ingest must be a host and a port",
-		strings.Replace(clean, "name = 'e1'", "name='e2'", 1): "peers must list this machine",
+		"\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"):                    "",
+		"\nhold_gb = 3\n" + clean:                                             `line 2: there is no setting called "hold_gb"`,
+		"links = [{name = 'a'}, {name = 'b'}]\n" + clean:                      "link 2: it would take the same route",
+		"links = [{name = 'a', from = 'eth1'}]\n" + clean:                     "link 1: from must be",
+		"links = [{name = 'a', hq = ['a:1', 'b:1', 'c:1', 'd:1']}]\n" + clean: "in the same order",
+		"links = [{}, {}, {}, {}, {}]\n" + clean:                              "at most 4",
+		"link_mbps = fast\n" + clean:                                          "line 1:",
+		strings.Replace(clean, "farm = 2", "", 1):                             "farm is missing",
+		strings.Replace(clean, "':7402'", "'7402'", 1):                        "ingest must be a host and a port",
+		strings.Replace(clean, "name = 'e1'", "name='e2'", 1):                 "peers must list this machine",
 		"\xff\xfen\x00": "UTF-16",
 	} {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {

@@ -41,6 +41,8 @@ type Edge struct {
 	LateMs          int      `toml:"late_ms,omitempty"`
 	// LinkMbps caps the farm's use of its link. Zero takes what the link gives.
 	LinkMbps float64 `toml:"link_mbps,omitempty"`
+	// Links lists the farm's links, if it has more than one.
+	Links []Link `toml:"links,omitempty"`
 	// HoldMB and OutboxMB are disk budgets. Nil takes the default.
 	HoldMB   *int64 `toml:"hold_mb,omitempty"`
 	OutboxMB *int64 `toml:"outbox_mb,omitempty"`
