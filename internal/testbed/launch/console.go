@@ -40,7 +40,7 @@ func (c *Cluster) Do(line string) error {
 		return c.Inject(sim.Event{Type: sim.GridFault, Farm: numbers[0]})
 	case (verb == "link-down" || verb == "link-up") && len(numbers) == 1:
 		return c.withRunning(Name(Satellite, numbers[0], 1), func(*process) error {
-			return c.Control(numbers[0]).Cut(c.ctx, verb == "link-down", verb == "link-down")
+			return c.Find(Satellite, numbers[0])[0].Control().Cut(c.ctx, verb == "link-down", verb == "link-down")
 		})
 	}
 	return fmt.Errorf("type %s", Commands)

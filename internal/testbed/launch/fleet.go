@@ -56,6 +56,15 @@ type Fleet struct {
 type Site struct {
 	Edges, Turbines int
 	Link            link.Conditions
+	SecondLink      link.Conditions `json:",omitzero"`
+}
+
+// Links returns its one or two links.
+func (s Site) Links() []link.Conditions {
+	if s.SecondLink == (link.Conditions{}) {
+		return []link.Conditions{s.Link}
+	}
+	return []link.Conditions{s.Link, s.SecondLink}
 }
 
 // Site returns a farm, counted from 1. Its link is as when no fault is in force.
@@ -66,8 +75,10 @@ func (f *Fleet) Site(farm int) Site {
 	return Site{Edges: f.Edges, Turbines: f.Turbines, Link: f.Link.conditions()}
 }
 
-// LinkSeed returns the seed of a farm's link.
-func (f *Fleet) LinkSeed(farm int) uint64 { return f.Seed + uint64(farm) }
+// LinkSeed returns the seed of a farm's link, counted from 1.
+func (f *Fleet) LinkSeed(farm, number int) uint64 {
+	return f.Seed + uint64(farm) + uint64(number-1)<<32
+}
 
 // Link is the stand-in for each farm's satellite link.
 type Link struct {

@@ -137,7 +137,7 @@ func (l *Layout) arrange() error {
 	add(HQ, 0, f.HQ)
 	for farm := 1; farm <= f.Farms; farm++ {
 		if !f.Link.Off {
-			add(Satellite, farm, 1)
+			add(Satellite, farm, len(f.Site(farm).Links()))
 		}
 		add(Edge, farm, f.Site(farm).Edges)
 		add(Generator, farm, f.Generators)

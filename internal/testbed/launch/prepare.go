@@ -131,6 +131,15 @@ func (l *Layout) settings(n *Node) any {
 		}
 		edge.HQ = append(edge.HQ, to.Dial)
 	}
+	if links := l.Find(Satellite, n.Farm); len(links) > 1 {
+		edge.Links = make([]settings.Link, len(links))
+		for i, each := range links {
+			edge.Links[i].Name = each.Name
+			for _, to := range each.ToHQ {
+				edge.Links[i].HQ = append(edge.Links[i].HQ, to.Dial)
+			}
+		}
+	}
 	return edge
 }
 
@@ -162,8 +171,8 @@ func (l *Layout) arguments(n *Node) []string {
 	case HQ, Edge:
 		args = append(args, "--settings", settingsFile)
 	case Satellite:
-		c := f.Site(n.Farm).Link
-		args = append(args, "--control", n.Web.Bind, "--seed", fmt.Sprint(f.LinkSeed(n.Farm)),
+		c := f.Site(n.Farm).Links()[n.Number-1]
+		args = append(args, "--control", n.Web.Bind, "--seed", fmt.Sprint(f.LinkSeed(n.Farm, n.Number)),
 			"--mbps", fmt.Sprint(c.Bits/1e6), "--round-trip", c.RoundTrip.String(), "--reorder", c.Jitter.String(),
 			"--loss-percent", fmt.Sprint(100*c.Loss), "--queue-bytes", strconv.Itoa(c.QueueBytes),
 			"--handover-every", c.Handovers.Every.String(), "--handover", c.Handovers.For.String(),

@@ -50,10 +50,8 @@ type Reading struct {
 	Link        *link.Stats `json:"link,omitempty"`
 }
 
-// Control returns the client of a farm's link, for use on that link's host.
-func (l *Layout) Control(farm int) link.Client {
-	return link.Client{Addr: l.Find(Satellite, farm)[0].Web.Dial}
-}
+// Control returns the client of a link, for use on that link's host.
+func (n *Node) Control() link.Client { return link.Client{Addr: n.Web.Dial} }
 
 // Readings returns all the readings in the cluster's folder. Each host adds one of each
 // of its nodes every second, to a file of its own.
@@ -125,7 +123,7 @@ func (c *Cluster) read(n *Node, full bool) Reading {
 	if n.Role == Satellite {
 		ctx, cancel := context.WithTimeout(c.ctx, linkWithin)
 		defer cancel()
-		if stats, err := c.Control(n.Farm).Stats(ctx); err == nil {
+		if stats, err := n.Control().Stats(ctx); err == nil {
 			r.Link = &stats
 		}
 	}

@@ -25,7 +25,7 @@ func targets(l *launch.Layout, f story.Fault) []*launch.Node {
 	switch {
 	case f.Farm == 0:
 		role = launch.HQ
-	case slices.Contains([]story.FaultType{story.LinkDown, story.LinkOneWay, story.LinkFade, story.LinkLoss}, f.Type):
+	case slices.Contains([]story.FaultType{story.LinkDown, story.OneLinkDown, story.LinkOneWay, story.LinkFade, story.LinkLoss}, f.Type):
 		role = launch.Satellite
 	}
 	nodes := l.Find(role, f.Farm)
@@ -114,10 +114,13 @@ func (r *Run) actions(ctx context.Context, f story.Fault) (begin, end func(name 
 	case story.StallRule, story.StallChannels, story.SlowDisk:
 		return func(name string) error { return r.askFor(ctx, f, name) }, func(string) error { return nil }
 	}
-	control, normal := r.Layout.Control(f.Farm), linkOf(r.Record, r.Layout, f.Farm)
+	struck := targets(r.Layout, f)[0]
+	control, normal := struck.Control(), linkOf(r.Record, r.Layout, f.Farm, struck.Number)
 	faulty := normal
 	faulty.CutUp, faulty.CutDown = f.Type == story.LinkDown, f.Type == story.LinkDown || f.Type == story.LinkOneWay
 	switch f.Type {
+	case story.OneLinkDown:
+		faulty.CutUp, faulty.CutDown = true, true
 	case story.LinkFade:
 		faulty.Bits = f.Value * 1e6
 	case story.LinkLoss:

@@ -72,13 +72,16 @@ func ratio(a, b float64) float64 {
 	return round(a / b)
 }
 
-// linkBytes counts what each farm put on its link.
+// linkBytes counts what each farm put on its links.
 func linkBytes(l *launch.Layout, readings []launch.Reading) map[int]counter {
-	sent := map[int]counter{}
+	sent, ofLink, ofFarm := map[int]counter{}, map[string]int64{}, map[int]int64{}
 	for _, r := range readings {
 		if r.Link != nil {
 			farm := l.Node(r.Node).Farm
-			sent[farm] = append(sent[farm], point{sample.At(r.At), float64(r.Link.Up.Bytes)})
+			ofFarm[farm] += r.Link.Up.Bytes - ofLink[r.Node]
+			if ofLink[r.Node] = r.Link.Up.Bytes; l.Node(r.Node).Number <= 1 { // One link's times are in order.
+				sent[farm] = append(sent[farm], point{sample.At(r.At), float64(ofFarm[farm])})
+			}
 		}
 	}
 	return sent
@@ -107,13 +110,19 @@ func (p payloads) during(farm int, span sample.Span) (bytes float64) {
 	return bytes
 }
 
-// lineRate returns the mean rate of a farm's link over a span, in bits a second.
+// lineRate returns the mean rate of a farm's links together over a span, in bits a second.
 func lineRate(rec *record.Run, l *launch.Layout, farm int, span sample.Span) float64 {
-	return linkOf(rec, l, farm).Capacity(l.Fleet.LinkSeed(farm), span.From.UTC(), span.To.UTC()) / span.Len().Seconds()
+	var bits float64
+	for i := range l.Fleet.Site(farm).Links() {
+		bits += linkOf(rec, l, farm, i+1).Capacity(l.Fleet.LinkSeed(farm, i+1), span.From.UTC(), span.To.UTC())
+	}
+	return bits / span.Len().Seconds()
 }
 
+// oneWay is the delay of a farm's longer link.
 func oneWay(l *launch.Layout, farm int) sample.Time {
-	return sample.Time(l.Fleet.Site(farm).Link.RoundTrip / 2)
+	site := l.Fleet.Site(farm)
+	return sample.Time(max(site.Link.RoundTrip, site.SecondLink.RoundTrip) / 2)
 }
 
 // storySpan runs from the story's origin to its end.

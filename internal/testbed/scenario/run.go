@@ -153,10 +153,10 @@ func (r *Run) setUp(ctx context.Context) error {
 	return r.generate(now, r.Record.Script)
 }
 
-// linkOf returns a farm's link, when no fault is in force. Its handovers count from the story's
+// linkOf returns a farm's link, from 1, when no fault is in force. Its handovers count from the story's
 // origin, so that a seed meets the same rates in every run. A link on another host can't be told of that.
-func linkOf(rec *record.Run, l *launch.Layout, farm int) link.Conditions {
-	c := l.Fleet.Site(farm).Link
+func linkOf(rec *record.Run, l *launch.Layout, farm, number int) link.Conditions {
+	c := l.Fleet.Site(farm).Links()[number-1]
 	if c.Handovers.Every > 0 && !rec.OnHosts {
 		c.Handovers.Epoch = rec.Origin.UnixNano()
 	}
@@ -165,8 +165,8 @@ func linkOf(rec *record.Run, l *launch.Layout, farm int) link.Conditions {
 
 func (r *Run) timeHandovers(ctx context.Context) error {
 	for _, n := range r.Layout.Find(launch.Satellite, 0) {
-		if c := linkOf(r.Record, r.Layout, n.Farm); c.Handovers.Epoch != 0 {
-			if err := r.Layout.Control(n.Farm).Set(ctx, c); err != nil {
+		if c := linkOf(r.Record, r.Layout, n.Farm, n.Number); c.Handovers.Epoch != 0 {
+			if err := n.Control().Set(ctx, c); err != nil {
 				return err
 			}
 		}

@@ -45,6 +45,10 @@ func draw(seed uint64, allowed []kind) *script {
 		d.untimedStory()
 		return d.script
 	}
+	if seed/1_000_000 == firstOfTwoLinks/1_000_000 {
+		d.twoLinksStory(allowed)
+		return d.script
+	}
 	if seed >= firstOfKinds {
 		d.story(allowed)
 		return d.script

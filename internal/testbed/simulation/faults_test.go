@@ -98,7 +98,7 @@ func (r *run) strike(f *fault) (undo []func()) {
 		r.shapeLink(g)
 		r.boot(m)
 		r.follow(m)
-	case linkDown, linkDeaf, linkMute, linkFade, linkLoss:
+	case linkDown, linkDeaf, linkMute, linkFade, linkLoss, oneLinkDown, oneLinkDeaf, oneLinkMute:
 		g.link = append(g.link, f)
 		r.shapeLink(g)
 		undo = append(undo, func() {

@@ -11,7 +11,7 @@ import (
 
 // loseRoute keeps one edge from reaching headquarters, for good.
 func (r *run) loseRoute(m *machine) {
-	for _, from := range r.linkAddrs(m) {
+	for _, from := range r.linkAddrs(m, 0) {
 		for _, h := range r.groups[0].machines {
 			r.cut(from, h.addr())
 		}

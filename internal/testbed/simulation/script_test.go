@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -27,6 +28,7 @@ type script struct {
 	hq, farms, edges, turbines int
 	hz                         float64 // Of every sensor. Zero is 10.
 	holdMB, outboxMB           *int64
+	links                      []settings.Link // Of every farm, if it has two.
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
 	fresh bool
 	// jitter is the most that a message between neighbours is late, and sync the time that a healthy disk takes.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -214,7 +215,7 @@ func (w *world) boot(m *machine) {
 		w.check(err)
 		server.Handler, p.close = h.Handler(), h.Close
 	} else {
-		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Faults: true, FieldComponents: w.fieldComponents()}
+		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Links: w.links, Faults: true, FieldComponents: w.fieldComponents()}
 		for _, h := range w.groups[0].machines {
 			set.HQ = append(set.HQ, h.addr())
 		}
@@ -282,10 +283,10 @@ func (p *process) pause(paused bool) {
 	}
 }
 
-// linkAddrs lists the sockets from which a machine reaches headquarters, by machine there.
-func (w *world) linkAddrs(m *machine) (addrs []string) {
+// linkAddrs lists the sockets from which a machine reaches headquarters over a link, by machine there.
+func (w *world) linkAddrs(m *machine, link int) (addrs []string) {
 	for i := range w.hq * linkPorts {
-		addrs = append(addrs, fmt.Sprintf("%s:%d", m.ip, 8000+i))
+		addrs = append(addrs, fmt.Sprintf("%s:%d", m.ip, 8000+100*link+i))
 	}
 	return addrs
 }
@@ -300,17 +301,18 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string,
 		m.leader.Store(m)
 	}
 	p.dials[addr]++
-	var from string
-	for i, h := range w.groups[0].machines {
-		if h.addr() == addr {
-			from = w.linkAddrs(m)[i*linkPorts+p.dials[addr]%linkPorts]
-		}
+	socket := linkPorts*slices.IndexFunc(w.groups[0].machines, func(h *machine) bool { return h.addr() == addr }) + p.dials[addr]%linkPorts
+	hosts := make([]*memnet.Host, max(len(w.links), 1))
+	for link := range hosts {
+		from := w.linkAddrs(m, link)[socket]
+		hosts[link] = w.net.Host(from, m.creds.Identity())
+		hosts[link].Pause(p.paused)
+		p.hosts[from] = hosts[link]
 	}
-	host := w.net.Host(from, m.creds.Identity())
-	host.Pause(p.paused)
-	p.hosts[from] = host
 	p.mu.Unlock()
-	conn, err := satlink.DialOver(ctx, host.ListenPacket(), memnet.Addr(addr), m.creds, opts)
+	conn, err := satlink.DialThrough(ctx, func(_ context.Context, path satlink.Path) (net.PacketConn, net.Addr, error) {
+		return hosts[w.linkIndex(path.Name)].ListenPacket(), memnet.Addr(path.To), nil
+	}, addr, m.creds, opts)
 	if err != nil {
 		return nil, err
 	}
@@ -322,9 +324,16 @@ func (w *world) shapeLink(g *group) {
 	if g.farm == 0 {
 		return
 	}
-	up, down := satellite, satellite
+	w.shapeOneLink(g, 0, satellite)
+	if w.links != nil {
+		w.shapeOneLink(g, 1, lowOrbit)
+	}
+}
+
+func (w *world) shapeOneLink(g *group, link int, usual memnet.Conditions) {
+	up, down := usual, usual
 	for _, f := range g.link {
-		switch f.kind {
+		switch f.on(link) {
 		case linkFade:
 			up.Bits, down.Bits = f.value, f.value
 		case linkLoss:
@@ -339,7 +348,7 @@ func (w *world) shapeLink(g *group) {
 	}
 	var near, far []string
 	for _, m := range g.machines {
-		near = append(near, w.linkAddrs(m)...)
+		near = append(near, w.linkAddrs(m, link)...)
 	}
 	for _, h := range w.groups[0].machines {
 		far = append(far, h.addr())

@@ -37,6 +37,7 @@ var stories = map[string]func(*teller){
 	"three-edges":         confined(onCores(threeEdges)),
 	"dense":               confined(onCores(dense)),
 	"low-orbit":           confined(onCores(lowOrbit)),
+	"two-links":           confined(onCores(twoLinks)),
 	"many-farms":          onCores(manyFarms),
 }
 

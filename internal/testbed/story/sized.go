@@ -80,3 +80,16 @@ func lowOrbit(t *teller) {
 	t.Sites = []Site{{Edges: t.Edges, Turbines: t.Turbines, Link: link.LowOrbit()}}
 	busy(t)
 }
+
+// twoLinks is busy on the standard link and one in low orbit. Each is down twice, and never both.
+func twoLinks(t *teller) {
+	t.Sites = []Site{{Edges: t.Edges, Turbines: t.Turbines, Link: link.Standard(), SecondLink: link.LowOrbit()}}
+	busy(t)
+	dice := t.dice(drawFaults)
+	from, turn, down := size(t, 30*second, 5*second), size(t, 60*second, 11*second), size(t, 30*second, 6*second)
+	first := dice.IntN(2)
+	for i := range 4 {
+		at := from + sample.Time(i)*turn + between(dice, 0, turn-down-3*second)
+		t.Faults = append(t.Faults, Fault{Type: OneLinkDown, Farm: 1, Machine: 1 + (first+i)%2, At: at, For: down})
+	}
+}

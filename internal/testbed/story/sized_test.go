@@ -62,7 +62,7 @@ func TestRetoldStoriesKeepTheirEvents(t *testing.T) {
 	if site.Wiring != sim.Site || site.HQ != 3 || !slices.Equal(site.Events, peak.Events) || !slices.Equal(site.Faults, peak.Faults) {
 		t.Error("site-failure must be peak-failure on site's wiring")
 	}
-	if s := tell(t, "low-orbit", o); s.Site(1) != (Site{10, 90, link.LowOrbit()}) || !slices.Equal(s.Events, tell(t, "busy", o).Events) {
+	if s := tell(t, "low-orbit", o); s.Site(1) != (Site{Edges: 10, Turbines: 90, Link: link.LowOrbit()}) || !slices.Equal(s.Events, tell(t, "busy", o).Events) {
 		t.Error("low-orbit must be busy on its own link")
 	}
 	if !slices.Equal(tell(t, "three-edges", o).Events[:200], tell(t, "single", o).Events) {

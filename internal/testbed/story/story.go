@@ -76,6 +76,7 @@ type Story struct {
 type Site struct {
 	Edges, Turbines int
 	Link            link.Conditions
+	SecondLink      link.Conditions `json:",omitzero"`
 }
 
 // Site returns a farm, counted from 1.
@@ -156,6 +157,8 @@ const (
 	LinkOneWay FaultType = "link-one-way" // Nothing passes from headquarters to the farm.
 	LinkFade   FaultType = "link-fade"    // To Value Mbps.
 	LinkLoss   FaultType = "link-loss"    // Of Value percent.
+	// OneLinkDown strikes the link that Machine counts, and leaves the farm connected by its other.
+	OneLinkDown FaultType = "one-link-down"
 
 	StallRule     FaultType = "stall-rule"     // Rule's tasks, on every edge of the farm.
 	StallChannels FaultType = "stall-channels" // Those out of Component's shards, on every edge.
