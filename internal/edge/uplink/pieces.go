@@ -1,0 +1,123 @@
+package uplink
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// sendPieces keeps about a second of the link's time ready to go.
+func (s *session) sendPieces(ctx context.Context) error {
+	const busyPoll = 25 * sample.Millisecond
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.pump:
+		case <-timer.C:
+		}
+		s.mu.Lock()
+		ready, newCuts := s.scheduler != nil && len(s.unsaved) < maxUnsaved, s.newCuts
+		s.newCuts = s.newCuts && !ready
+		s.mu.Unlock()
+		if !ready {
+			continue
+		}
+		if newCuts {
+			var outdated map[records.AlertID]state.Outdated
+			var relayed map[string]int
+			s.Farm.Read(func(farm *state.State) { outdated, relayed = maps.Clone(farm.Outdated), maps.Clone(farm.Relayed) })
+			cuts, groups := s.cuts()
+			s.mu.Lock()
+			s.scheduler.setCuts(sample.Now(), cuts, groups)
+			s.scheduler.setOutdated(outdated, groups)
+			s.relayed = relayed
+			s.mu.Unlock()
+		}
+		now := sample.Now()
+		s.mu.Lock()
+		s.tellUpdated()
+		s.scheduler.setLink(now, s.conn.Rate())
+		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
+		inquiry := s.scheduler.inquiry()
+		s.mu.Unlock()
+		if len(inquiry) > 0 {
+			if err := s.conn.Send(records.Pack(records.Up{Inquiry: inquiry}), satlink.Tail, 0); err != nil {
+				return err
+			}
+		}
+		if err := s.answerCuts(now); err != nil {
+			return err
+		}
+		for _, p := range pulls {
+			s.work.Go(func() error { return s.sendPiece(ctx, p) })
+		}
+		if wakeAt <= now {
+			wakeAt = now + busyPoll
+		}
+		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))
+	}
+}
+
+func (s *session) sendPiece(ctx context.Context, p *pull) error {
+	piece, mark, err := s.Farm.Pull(ctx, p.group, p.span, p.edition)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.scheduler.failed(p, sample.Now())
+		chans.Signal(s.pump)
+		return nil
+	}
+	if len(s.scheduler.pulls) == maxPulls/2 || len(s.scheduler.pulls) == 1 {
+		chans.Signal(s.pump)
+	}
+	if s.scheduler.measure(p, &piece, sample.Now()) {
+		chans.Signal(s.pump)
+	}
+	if s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
+		chans.Signal(s.pump)
+		return nil
+	}
+	if p.doubted {
+		s.noteLost(&piece)
+	}
+	if !s.scheduler.pulled(p, &piece, mark.Edition, sample.Now()) {
+		return nil
+	}
+	meaning := unsaved{piece: &records.Piece{Group: piece.Group, Span: piece.Span, Gaps: piece.Gaps}, edition: mark.Edition}
+	meaning.instead = func() error {
+		s.scheduler.refused(p, meaning.piece, mark.Edition, sample.Now())
+		chans.Signal(s.pump)
+		return nil
+	}
+	short, period := piece.WithoutRate()
+	short, timed := short.WithoutTimed()
+	send := func() error {
+		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+		return s.conn.Send(records.Marshal(up), p.job.flagged(p.class), p.job.rank)
+	}
+	if !p.doubted || piece.HasGaps() {
+		return send()
+	}
+	asking := meaning
+	asking.instead = send
+	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
+	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+	return s.conn.Send(records.Marshal(up), p.job.flagged(p.class), p.job.rank)
+}
+
+// flagged adds to a class whether a job's pieces are causes, which a metered link carries too.
+func (j *job) flagged(class satlink.Class) satlink.Class {
+	if j.Cause {
+		return class | satlink.Cause
+	}
+	return class
+}
