@@ -74,6 +74,9 @@ func (k *Keeper) awaitDisks(ctx context.Context, request secureRequest) error {
 		if entries.own.Len() > 0 && request.covers(turbine) {
 			entries.await(func(kept bool) { outcomes <- kept })
 			turbines = append(turbines, turbine)
+			if request.Hurry {
+				entries.hurried = entries.joined
+			}
 		}
 	}
 	k.mu.Unlock()
@@ -140,7 +143,7 @@ func (k *Keeper) noteCopySent(h *held, standby string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	h.standby = standby
-	if h.settled != nil {
+	if h.settled != nil || h.number <= k.unsettled[h.turbine].hurried {
 		k.hurryStandbys([]string{standby})
 	}
 }

@@ -11,6 +11,7 @@ type unsettled struct {
 	// own is those that a source stage on this edge took. Both lists are of *held, in the order of joining.
 	own, copies list.List
 	joined      uint64
+	hurried     uint64   // The last entry for which an alert waits.
 	unkept      int      // How many of own have left without a second disk.
 	waiters     []waiter // In the order of asking.
 }
