@@ -9,12 +9,15 @@ import (
 // nothing here is part of the format.
 type chooser struct {
 	*columns
-	all       [][]int64
-	index     int // Of the column in hand.
-	done      int
-	pooled    moments // Of the columns so far.
-	positions []float64
-	terms     [termLags][]float64
+	all    [][]int64
+	index  int // Of the column in hand.
+	done   int
+	pooled moments // Of the columns so far.
+	// After a vain search for a better grid, short columns have the next at searchAt, unless they fit worse.
+	searchAt   int
+	wasInexact bool
+	positions  []float64
+	terms      [termLags][]float64
 }
 
 func (ch *chooser) choose(column []int64) style {
@@ -36,8 +39,14 @@ func (ch *chooser) choose(column []int64) style {
 
 // chooseGrid keeps the last column's grid if it fits, and fills positions.
 func (ch *chooser) chooseGrid(s *style, column []int64) {
-	if ch.done > 1 && s.grid.even() && ch.place(s, column) {
-		return
+	const short = 200
+	if ch.done > 1 {
+		if ch.place(s, column) && s.grid.even() {
+			return
+		}
+		if len(column) < short && ch.done < ch.searchAt && (ch.wasInexact || !s.inexact) {
+			return
+		}
 	}
 	// Like sensors share a grid, which a short column can't show alone.
 	values := slices.Clone(column)
@@ -49,6 +58,9 @@ func (ch *chooser) chooseGrid(s *style, column []int64) {
 	}
 	s.grid = newSurvey(values, ch.wide).findGrid(s.grid, len(values))
 	ch.place(s, column)
+	if ch.searchAt, ch.wasInexact = 0, s.inexact; s.grid == ch.style.grid {
+		ch.searchAt = 8 * ch.done
+	}
 }
 
 // place fills positions. It reports whether the column is exactly on the grid, and
