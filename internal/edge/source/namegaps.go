@@ -5,12 +5,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// nameGaps gives a piece's silences the words for the gaps that this edge's own connection to the turbine has had.
+// nameGaps gives a piece's silences the words for the gaps that the edges' own connections to the turbine have had.
 // Those go by when messages came, so each counts for a little more than its span.
 func nameGaps(piece *records.Piece, known []records.Gap, period sample.Time) {
 	for _, own := range known {
-		span := own.Span.Clip(sample.Span{To: sample.Now()})
-		if span = (sample.Span{From: span.From - period - unsynced, To: span.To + period}).Clip(piece.Span); span.Empty() {
+		span := piece.Span.Clip(sample.Span{From: own.Span.From - period - sample.Second, To: own.Span.To + period})
+		if span.Empty() {
 			continue
 		}
 		for i := range piece.Gaps {

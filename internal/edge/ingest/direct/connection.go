@@ -107,8 +107,10 @@ func (c *connection) Interrupted(err error) {
 	if c.problem == "" {
 		c.log.Warn("can't read a turbine", "error", problem)
 	}
+	if c.problem == "" || c.gaps.open() != nil {
+		c.gaps.begin(c.heard, err)
+	}
 	c.problem = problem
-	c.gaps.begin(c.heard, err)
 }
 
 func (c *connection) Warn(warnings []string) {
@@ -120,10 +122,21 @@ func (c *connection) Warn(warnings []string) {
 func (c *connection) Started(at sample.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if g := c.gaps.open(); g != nil && c.started != 0 && c.started != at {
-		g.Detail = string(ServerRestarted)
+	if n := len(c.gaps); n > 0 && c.gaps[n-1].Span.To > c.heard && c.started != 0 && c.started != at {
+		c.gaps[n-1].Detail = string(ServerRestarted)
 	}
 	c.started = at
+}
+
+// noteOthers takes whether another edge hears the device. For as long as one does, this one's trouble explains no gap.
+func (c *connection) noteOthers(areLive bool, now sample.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if g := c.gaps.open(); g != nil && areLive && now-g.Span.From > leastHold {
+		g.Span.To = now
+	} else if !areLive && c.problem != "" {
+		c.gaps.begin(now-patience(c.pace), nil)
+	}
 }
 
 // status leaves out what only the reader knows.
@@ -131,7 +144,7 @@ func (c *connection) status(now sample.Time) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	live := c.connected != 0 && c.problem == "" && (now-c.heard <= patience(c.pace) || len(c.inbox) > 0)
-	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter}
+	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter, Gaps: c.gaps.lately(now)}
 }
 
 func patience(pace sample.Time) sample.Time { return 2*pace + slack }

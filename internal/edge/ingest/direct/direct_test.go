@@ -265,7 +265,7 @@ func TestAValueIsUnknownWhileNoEdgeIsConnected(t *testing.T) {
 		outage := sample.Now() - 1200*sample.Millisecond
 		time.Sleep(10 * time.Second)
 		gaps := f.edges["a"].readers.Gaps(sample.Group{Turbine: 1, Kind: door})
-		if got := f.Value(door, outage) + f.Value(door, sample.Now()-sample.Second); got != "?0" || len(gaps) != 1 || !gaps[0].Span.Has(outage) {
+		if got := f.Value(door, outage) + f.Value(door, sample.Now()-sample.Second); got != "?0" || len(gaps) != 2 || !gaps[0].Span.Has(outage) {
 			f.t.Errorf("the door was %s, and the gaps are %+v", got, gaps)
 		}
 	})

@@ -38,7 +38,6 @@ type latest struct {
 type reader struct {
 	*Device
 	all        *Readers
-	kinds      sample.Kinds
 	names      [][]byte
 	hasChanges bool // Some sensor reports on change.
 	line       *connection
@@ -66,11 +65,10 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
 	r.line = &connection{inbox: make(chan *received, 16), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.line.ctx, r.hangUp = context.WithCancel(ctx)
-	var kinds []sample.KindID
 	for _, s := range d.Sensors {
-		kinds, r.names, r.hasChanges = append(kinds, s.Kind), append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
+		r.names, r.hasChanges = append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
 	}
-	r.kinds, r.lastChange = sample.KindsOf(kinds...), make([]sample.Time, len(d.Sensors))
+	r.lastChange = make([]sample.Time, len(d.Sensors))
 	return r
 }
 
@@ -143,6 +141,7 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 func (r *reader) look(ctx context.Context) {
 	now := sample.Now()
 	v := r.all.rivalsOf(r.Device, now)
+	r.line.noteOthers(v.higher.Live || v.lower.Live, now)
 	due := 0
 	r.mu.Lock()
 	for i, m := range r.held {

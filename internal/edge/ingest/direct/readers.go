@@ -38,6 +38,7 @@ type Readers struct {
 	mu      sync.Mutex
 	readers map[ID]*reader
 	peers   map[string]*peer
+	gaps    map[ID]gaps // Of all edges' connections.
 }
 
 // peer is what another edge last said.
@@ -49,7 +50,7 @@ type peer struct {
 
 // New returns readers that do nothing until they are run.
 func New(options Options) *Readers {
-	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}}
+	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}, gaps: map[ID]gaps{}}
 }
 
 // Run reads the devices that are placed on this edge, until ctx ends.
@@ -72,7 +73,10 @@ func (all *Readers) Run(ctx context.Context) {
 				all.start(ctx, d)
 			}
 		}
-		all.askPeers(ctx, table)
+		if len(devices) > 0 {
+			all.learnGaps(all.Statuses())
+			all.askPeers(ctx, table)
+		}
 	}
 }
 
@@ -112,9 +116,6 @@ func (all *Readers) start(ctx context.Context, d *Device) {
 func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if len(all.readers) == 0 {
-		return
-	}
 	for _, edge := range table.Edges() {
 		if all.peers[edge] == nil {
 			all.peers[edge] = new(peer)
@@ -127,6 +128,7 @@ func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 		all.work.Go(func() {
 			asked := sample.Now()
 			statuses, err := all.Ask(ctx, edge)
+			all.learnGaps(statuses)
 			all.mu.Lock()
 			defer all.mu.Unlock()
 			if p.isAsked = false; err == nil {
@@ -164,16 +166,38 @@ func (all *Readers) Connections() (list []records.Connection) {
 	return list
 }
 
-// Gaps returns those that this edge's connection has had in a group's samples, each with its Cause as its Detail.
-func (all *Readers) Gaps(g sample.Group) (list []records.Gap) {
+// Gaps returns those that the connections have had in a group's samples, each with its Cause as its Detail. The vaguest come first.
+func (all *Readers) Gaps(g sample.Group) []records.Gap {
+	if !all.HasDevices() {
+		return nil
+	}
+	id := ID{Turbine: g.Turbine}
+	if kinds := all.Table().Catalog.Kinds; int(g.Kind) < len(kinds) && len(kinds[g.Kind].Nodes) > 0 {
+		id.Protocol = catalog.OPCUA
+	} else if int(g.Kind) < len(kinds) && len(kinds[g.Kind].Registers) > 0 {
+		id.Protocol = catalog.Modbus
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for _, r := range all.readers {
-		if r.Turbine == g.Turbine && r.kinds.Has(g.Kind) {
-			r.line.mu.Lock()
-			list = append(list, r.line.gaps...)
-			r.line.mu.Unlock()
+	var vague, exact []records.Gap
+	for _, gap := range all.gaps[id] {
+		if gap.Detail == string(NotConnected) {
+			vague = append(vague, gap)
+		} else {
+			exact = append(exact, gap)
 		}
 	}
-	return list
+	return append(vague, exact...)
+}
+
+func (all *Readers) learnGaps(statuses map[ID]Status) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for id, s := range statuses {
+		for _, g := range s.Gaps {
+			list := all.gaps[id]
+			list.learn(g)
+			all.gaps[id] = list
+		}
+	}
 }

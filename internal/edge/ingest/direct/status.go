@@ -15,6 +15,8 @@ type Status struct {
 	Writing       bool `cbor:",omitempty"`
 	// Kept has the latest spans of the messages that it has on two disks.
 	Kept sample.Spans `cbor:",omitempty"`
+	// Gaps has its latest, so that any edge can name them in a record.
+	Gaps []records.Gap `cbor:",omitempty"`
 }
 
 // Cause says in a sentence why a device's samples are missing.
@@ -32,7 +34,7 @@ const (
 // Error lets a Protocol end with a Cause. Any other error counts as NotConnected.
 func (c Cause) Error() string { return string(c) }
 
-// mostGaps is how many a connection remembers.
+// mostGaps is how many of one device an edge remembers.
 const mostGaps = 256
 
 // gaps are the times, by the edge's clock, in which a connection got none of its device's samples, or not all. The last may have no end yet.
@@ -50,7 +52,26 @@ func (list *gaps) add(span sample.Span, cause Cause) {
 		(*list)[n-1].Span.To = span.To
 		return
 	}
-	*list = append(slices.Delete(*list, 0, max(0, len(*list)+1-mostGaps)), records.Gap{Span: span, Detail: string(cause)})
+	list.learn(records.Gap{Span: span, Detail: string(cause)})
+}
+
+// lately returns the gaps that the other edges may not have heard of yet, each as far as it has come.
+func (list gaps) lately(now sample.Time) (recent []records.Gap) {
+	for _, g := range list[max(0, len(list)-4):] {
+		if g.Span.To = min(g.Span.To, now); now-g.Span.To < 10*sample.Second {
+			recent = append(recent, g)
+		}
+	}
+	return recent
+}
+
+// learn takes a gap from a status, in place of any earlier word of it.
+func (list *gaps) learn(g records.Gap) {
+	if i := slices.IndexFunc(*list, func(had records.Gap) bool { return had.Span.From == g.Span.From }); i >= 0 {
+		(*list)[i] = g
+	} else {
+		*list = append(slices.Delete(*list, 0, max(0, len(*list)+1-mostGaps)), g)
+	}
 }
 
 // begin opens a gap, unless one is open.

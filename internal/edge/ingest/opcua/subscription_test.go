@@ -1,0 +1,96 @@
+package opcua
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gopcua/opcua"
+	"github.com/gopcua/opcua/ua"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct/directtest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+var noon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+
+// transcript is a line that writes down its messages.
+type transcript struct {
+	direct.Line
+	strings.Builder
+}
+
+func (l *transcript) Deliver(m direct.Message) {
+	for _, r := range m.Readings {
+		if seconds := (r.Time - sample.At(noon)).Seconds(); r.Lost {
+			fmt.Fprintf(l, "lost after %v, ", seconds)
+		} else {
+			fmt.Fprintf(l, "%v at %v, ", r.Value, seconds)
+		}
+	}
+	l.WriteString(string(m.Lacks))
+}
+
+// subscribed has one report-on-change item with a queue, and a server that answers no request.
+func subscribed(queue uint32) (*subscription, *transcript) {
+	device, line := directtest.Device("name,unit,hz,on change,node\ndoor,,1,yes,i=1", "opc.tcp://plc", ""), new(transcript)
+	door := item{Sensor: &device.Sensors[0], granted: ua.MonitoredItemCreateResult{RevisedQueueSize: queue}}
+	return &subscription{session: &session{channel: must.Get(opcua.NewClient("opc.tcp://plc"))}, line: line, next: 1, items: []item{door}}, line
+}
+
+func published(sequence uint32, second time.Duration, status ua.StatusCode, count int) *ua.PublishResponse {
+	at, data := noon.Add(second*time.Second), new(ua.DataChangeNotification)
+	for range count {
+		value := &ua.DataValue{Value: ua.MustVariant(float32(sequence)), SourceTimestamp: at, ServerTimestamp: at, Status: status}
+		value.UpdateMask()
+		data.MonitoredItems = append(data.MonitoredItems, &ua.MonitoredItemNotification{ClientHandle: 1, Value: value})
+	}
+	return &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: sequence, PublishTime: at, NotificationData: []*ua.ExtensionObject{ua.NewExtensionObject(data)}}}
+}
+
+func TestAnOverflowLosesOnlyTheTimeSinceTheLastNotification(t *testing.T) {
+	for queue, status := range map[uint32]ua.StatusCode{10: 0x480, 1: 0} {
+		sub, line := subscribed(queue)
+		keepAlive := &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 2, PublishTime: noon.Add(time.Minute)}}
+		for _, answer := range []*ua.PublishResponse{published(1, 0, 0, 1), keepAlive, published(2, 80, status, 1)} {
+			must.Do(sub.take(t.Context(), answer))
+		}
+		if want := "1 at 0, lost after 60, 2 at 80, " + string(direct.QueueOverflowed); line.String() != want {
+			t.Errorf("with a queue of %d: %s", queue, line)
+		}
+	}
+}
+
+func TestANotificationThatCannotBeHadEndsTheConnection(t *testing.T) {
+	sub, line := subscribed(10)
+	must.Do(sub.take(t.Context(), published(1, 0, 0, 1)))
+	if err := sub.take(t.Context(), published(3, 1, 0, 1)); fmt.Sprint(err) != string(direct.MessageMissed) || line.String() != "1 at 0, " {
+		t.Errorf("got %s and %v", line, err)
+	}
+}
+
+func TestNoRequestThatChangesATurbineCanBeSent(t *testing.T) {
+	for _, request := range []ua.Request{&ua.WriteRequest{}, &ua.CallRequest{}, &ua.HistoryUpdateRequest{}, &ua.AddNodesRequest{}, &ua.DeleteNodesRequest{}} {
+		sub, _ := subscribed(1)
+		if _, err := ask[ua.WriteResponse](t.Context(), sub.session, request); !strings.Contains(fmt.Sprint(err), "only reads") {
+			t.Errorf("%T: %v", request, err)
+		}
+	}
+}
+
+func BenchmarkANotification(b *testing.B) {
+	const samples = 2000
+	sub, _ := subscribed(10)
+	encoded := must.Get(ua.Encode(published(1, 0, 0, samples).NotificationMessage))
+	b.ReportAllocs()
+	for b.Loop() {
+		var n ua.NotificationMessage
+		must.Get(ua.Decode(encoded, &n))
+		sub.message.Readings = sub.message.Readings[:0]
+		must.Do(sub.add(&n))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+}
