@@ -3,6 +3,7 @@
 It prints "ready", and then "request CODE" for the first request with each function code.
 """
 import asyncio
+import logging
 import sys
 import time
 
@@ -47,4 +48,5 @@ async def serve(port):
     await asyncio.to_thread(sys.stdin.read)
     serving.cancel()
 
+logging.disable()  # It takes each client that leaves for an error.
 asyncio.run(serve(int(sys.argv[1])))
