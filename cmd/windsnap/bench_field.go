@@ -18,9 +18,9 @@ func init() {
 	var keep string
 	cmd := &cobra.Command{
 		Use:   "field FORMAT",
-		Short: "Send a farm's samples by line protocol or MQTT, and give the edges' cost as JSON",
+		Short: "Send a farm's samples by a field protocol, and give the edges' cost as JSON",
 		Long: "Send a farm's samples to real edges by line protocol or MQTT, and give the edges' cost as one line of JSON.\n" +
-			fmt.Sprintf("The formats are %v. docs/testbed.md has the details.", slices.Sorted(maps.Keys(fieldbench.Formats))),
+			fmt.Sprintf("The formats are %v. With one of %v, the edges read the turbines themselves. docs/testbed.md has the details.", slices.Sorted(maps.Keys(fieldbench.Formats)), fieldbench.Direct),
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			program, err := os.Executable()

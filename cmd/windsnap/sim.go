@@ -61,6 +61,7 @@ func init() {
 	cmd.MarkFlagsMutuallyExclusive("recording", "wiring")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cobra.CheckErr(cmd.MarkFlagRequired("edges"))
+	cmd.AddCommand(simServe())
 	root.AddCommand(cmd)
 }
 

@@ -1,4 +1,4 @@
-// Package fieldbench measures what MQTT and line protocol cost real edges. It starts a
+// Package fieldbench measures what the field protocols cost real edges. It starts a
 // farm with the gearbox rule, sends it simulated turbines' signals from this process, and
 // reads the edges' CPU time. A run fails if an edge refuses any sample.
 package fieldbench
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 
 // Options describe a run.
 type Options struct {
-	Format          string // A key of Formats.
+	Format          string // A key of Formats, or one of Direct.
 	Seed            uint64
 	Edges, Turbines int
 	Batch           time.Duration // The span of each message.
@@ -45,7 +46,7 @@ type Figures struct {
 // Run plays the options on a cluster in an empty folder, whose nodes are the program.
 func Run(ctx context.Context, o Options, dir, program string) (*Figures, error) {
 	format, ok := Formats[o.Format]
-	if !ok {
+	if !ok && !slices.Contains(Direct, o.Format) {
 		return nil, fmt.Errorf("there is no format called %q", o.Format)
 	}
 	if o.Batch < 10*time.Millisecond || o.Length < 2*time.Second {
@@ -62,6 +63,9 @@ func Run(ctx context.Context, o Options, dir, program string) (*Figures, error) 
 		return nil, err
 	}
 	defer layout.Release()
+	if !ok {
+		return runDirect(ctx, o, model, layout, program)
+	}
 	addrs, err := openPorts(layout, format.mqtt)
 	if err != nil {
 		return nil, err
