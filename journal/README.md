@@ -10,6 +10,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [sample-log](sample-log.md) | How can an acknowledgement mean two disks, at this rate? |
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
+| [reading-turbines](reading-turbines.md) | How do edges read OPC UA and Modbus, and fail over with no loss? |
 | [listening](listening.md) | How does a farm know when it could have heard a gateway, and whether it is well? |
 | [without-a-quorum](without-a-quorum.md) | How does a farm with no quorum clear alerts, judge backlogs and count silence? |
 | [markers](markers.md) | How do markers decide what is in a snapshot? |

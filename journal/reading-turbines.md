@@ -34,6 +34,12 @@ Three cases came out of reasoning about it, and each has a test:
 - The farm doubts a dead edge's values from a second before its end. The standby voids that with the notice that Sparkplug's history uses, so `edge/lastvalue` needed no change.
 - A Modbus change was first dated by its slot, with one sample a slot. Two edges can read two values in a slot, and the loser would never report again. Only periodic samples go by slots now.
 
+Real processes showed three more, which virtual time had not:
+
+- A frozen owner woke with a 5 s old notification in its socket, took that for the present, and stated a counter's old value anew: 123, 78, 124. A message now counts as no later than the last one plus its own span.
+- An edge that could not be asked was taken to read nothing. So a waking owner, whose mesh was not back yet, wrote its whole backlog again: 72 repeats in three pauses, and none since it waits.
+- Two edges that wrote the same changes crossed in order of arrival, which left a value unsure for 30 ms. A connection's changes now go by their times alone, unless those go back.
+
 One case stays. An edge that is cut off can't tell that from being the last one alive, so it must read and alert. On a server with stamps for each client, both sets of samples are then kept.
 
 ## The library
@@ -44,4 +50,5 @@ One Publish request is open at a time, so nothing can come out of order. A bare 
 ## Naming gaps
 
 A gap's cause could be a notice in the log. That would outlast the edge, but it means an entry every few seconds for each turbine that is off, behind its frontier.
-The owner is also the edge that cuts the turbine's pieces, so it adds the cause from memory. The reason stays `source_silent`, which an earlier headquarters understands.
+So the edge that cuts a piece adds the cause from memory. At first that was only its own connection's, and a run on real processes left one turbine of three unnamed, probably because the lane had moved.
+Now every edge learns the gaps from the others' statuses. The reason stays `source_silent`, which an earlier headquarters understands.
