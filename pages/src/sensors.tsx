@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { query, useLoad } from "./lib/api";
 import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
 import { go, useTitle } from "./lib/router";
-import type { Farm, Reception, Refusal, SensorState, Time } from "./lib/types";
+import type { Connection, Farm, Reception, Refusal, SensorState, Time } from "./lib/types";
 import { between, capital, count, duration, number, place, sentence, shortTurbine, when } from "./lib/words";
 
 /** An answer that is this many seconds old says so. */
@@ -63,6 +63,26 @@ function Refusals({ refusals }: { refusals: Refusal[] }): VNode {
   );
 }
 
+function Connections({ connections }: { connections: Connection[] }): VNode {
+  return (
+    <Card title="Connections to the turbine">
+      <table>
+        <thead><tr><th>Address</th><th>Edge</th><th>State</th><th>Trouble</th></tr></thead>
+        <tbody>
+          {connections.map((c) => (
+            <tr key={c.address + c.edge}>
+              <td>{c.address}</td>
+              <td>{c.edge}</td>
+              <td>{!c.connected ? <Tag tone="warn">Down</Tag> : c.in_use ? "In use" : "Standing by"}</td>
+              <td class="wide">{c.problem ? sentence(c.problem) : c.warnings?.join(" ")}</td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+    </Card>
+  );
+}
+
 /** Asks once, since each answer crosses the farm's link. */
 function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
   const { data, error } = useLoad<Reception>(`/turbines/${encodeURIComponent(turbine)}/sensors${query({ farm })}`);
@@ -73,6 +93,7 @@ function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
     <>
       <p class="quiet">{place(data)}, as it was at {when(data.now)} UTC. {age > oldSeconds && <Tag tone="warn">{duration(age)} old: press Show now</Tag>}</p>
       {data.problem && <p class="problem">{data.problem}.</p>}
+      {data.connections && <Connections connections={data.connections} />}
       {data.refusals.length > 0 && <Refusals refusals={data.refusals} />}
       <Sensors sensors={data.sensors} at={data.now} />
     </>
