@@ -5,20 +5,60 @@ import (
 	"slices"
 )
 
-// chooser picks the style of each column of a table. Only the encoder has one, so
+// chooser picks the style of each of a block's like columns. Only the encoder needs one, so
 // nothing here is part of the format.
 type chooser struct {
 	*columns
-	all    [][]int64
-	index  int // Of the column in hand.
+	all    [][]int64 // Of the table in hand.
+	index  int       // Of the column in hand.
+	later  int       // The values in the tables after it.
 	done   int
 	pooled moments // Of the columns so far.
+	own    moments
 	// After a vain search for a better grid, short columns have the next at searchAt, unless they fit worse.
 	searchAt   int
 	wasInexact bool
+	last       style // Of times.
 	positions  []float64
 	terms      [termLags][]float64
 }
+
+// begin moves on to another table.
+func (ch *chooser) begin(cs *columns, all [][]int64) {
+	ch.columns, ch.all, ch.index, ch.terms = cs, all, 0, [termLags][]float64{}
+}
+
+// isThorough reports whether the column in hand gets every trial. Ever fewer do, since like sensors end up with like styles.
+func (ch *chooser) isThorough() bool { return ch.done&(ch.done-1) == 0 }
+
+// chooseForTimes is choose for a sensor's own times. The format gives each such column a style from scratch,
+// but they are whole numbers, and their errors are like the last sensor's.
+func (ch *chooser) chooseForTimes(column []int64) style {
+	const tryEvery = 32
+	ch.done++
+	s := ch.style
+	s.bell, s.memory = ch.last.bell, ch.last.memory
+	all := survey{values: ch.positions[:0]}
+	for _, stored := range column {
+		v, _ := valueOf(stored, ch.wide)
+		all.values = append(all.values, v)
+	}
+	s.grid = all.multiples(wholeNumbers)
+	ch.place(&s, column)
+	typical, repeats := ch.typicalChange(column)
+	s.size = sizeOf(typical)
+	ch.choosePredictor(&s, len(column), true)
+	if ch.done%tryEvery == 1 || repeats > someRepeats {
+		ch.chooseErrors(&s, column, repeats)
+	}
+	ch.last = s
+	return s
+}
+
+// These are shares of a column's rows.
+const someRepeats, mostlyRepeats = 0.05, 0.6
+
+func sizeOf(change float64) int { return min(max(int(math.Round(4*log2(change))), -1400), 1400) }
 
 func (ch *chooser) choose(column []int64) style {
 	s := ch.style
@@ -26,12 +66,12 @@ func (ch *chooser) choose(column []int64) style {
 	ch.chooseGrid(&s, column)
 	typical, repeats := ch.typicalChange(column)
 	// A size that is nearly right isn't worth correcting in a short column.
-	size := min(max(int(math.Round(4*log2(typical))), -1400), 1400)
+	size := sizeOf(typical)
 	if off := float64(size-s.size) / 4; ch.done == 1 || float64(off*off*float64(min(len(column), 12))) > 6 {
 		s.size = size
 	}
-	refitted := ch.choosePredictor(&s, len(column)*(len(ch.all)-ch.index))
-	if refitted || ch.done&(ch.done-1) == 0 || s.grid != ch.style.grid || s.repeats || repeats > 0.6 {
+	refitted := ch.choosePredictor(&s, len(column)*(len(ch.all)-ch.index)+ch.later, ch.isThorough())
+	if refitted || ch.isThorough() || s.grid != ch.style.grid || s.repeats || repeats > mostlyRepeats {
 		ch.chooseErrors(&s, column, repeats)
 	}
 	return s
@@ -116,7 +156,7 @@ func (ch *chooser) typicalChange(column []int64) (typical, repeats float64) {
 
 // choosePredictor keeps the last column's predictor, or sends one fitted to this column
 // or to all so far, whichever is cheapest. left is the number of values still to code.
-func (ch *chooser) choosePredictor(s *style, left int) (refitted bool) {
+func (ch *chooser) choosePredictor(s *style, left int, mayPool bool) (refitted bool) {
 	rows := len(ch.positions)
 	changes, size := make([]float64, maxLags+rows), quarters(s.size)
 	if ch.terms[termSlow] == nil {
@@ -139,13 +179,13 @@ func (ch *chooser) choosePredictor(s *style, left int) (refitted bool) {
 	}
 	s.partners = [2]int{}
 	if rows >= 200 && len(ch.surprises) > 0 {
-		alone := measure(changes, &[termLags][]float64{terms[termSlow], terms[termFast]}, min(lags, 4)).fit()
+		alone := ch.own.measure(changes, &[termLags][]float64{terms[termSlow], terms[termFast]}, min(lags, 4)).fit()
 		s.partners = ch.findPartners(&alone, changes)
 		for i, back := range s.partners {
 			terms[termPartner+i] = ch.partner(back)
 		}
 	}
-	own := measure(changes, &terms, lags)
+	own := ch.own.measure(changes, &terms, lags)
 	ch.pooled.add(own)
 
 	cost := func(p *predictor) float64 {
@@ -157,7 +197,7 @@ func (ch *chooser) choosePredictor(s *style, left int) (refitted bool) {
 		return float64(log2(float64(min(len(ch.surprises), maxPartner)+1)) * float64(min(max(p.weights[termPartner], -p.weights[termPartner]), 1)))
 	}
 	kept := s.predictor
-	if ch.done&(ch.done-1) == 0 {
+	if mayPool {
 		if p := ch.pooled.fit(); ch.pooled.bits(&p, float64(left))+cost(&p) < ch.pooled.bits(&kept, float64(left)) && ch.pooled.rows >= 20 {
 			s.predictor = p
 		}
@@ -226,7 +266,7 @@ func (ch *chooser) chooseErrors(s *style, column []int64, repeats float64) {
 		*s, least = candidate, bits
 		return true
 	}
-	if repeats > 0.05 || s.repeats {
+	if repeats > someRepeats || s.repeats {
 		try(func(s *style) { s.repeats = !s.repeats })
 	}
 	if len(trial) < 30 {

@@ -11,7 +11,7 @@ package codec
 import (
 	"errors"
 	"fmt"
-	"reflect"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/zstdbuf"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -32,6 +32,9 @@ func Encode(runs []byte) []byte {
 	plain := EncodeQuickly(runs)
 	kind, tables := tabulate(runs)
 	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
+	for _, t := range tables {
+		models.unwritten += len(t.times) * len(t.columns)
+	}
 	c.once(int64(kind))
 	c.once(int64(len(tables)))
 	for _, t := range tables {
@@ -45,7 +48,7 @@ func Encode(runs []byte) []byte {
 	}
 	// The samples are gone for good once this block is saved, so it is proved first.
 	_, tables = tabulate(runs) // Coding writes its results over its input.
-	if _, back, err := decodeTables(modeled[1:]); err != nil || !reflect.DeepEqual(back, tables) {
+	if _, back, err := decodeTables(modeled[1:]); err != nil || !slices.EqualFunc(back, tables, (*table).equal) {
 		return plain
 	}
 	return modeled

@@ -46,10 +46,10 @@ func (cs *columns) code(c *coder, column []int64, ch *chooser) {
 // chooseList returns a column's distinct values, if listing them should pay.
 func (ch *chooser) chooseList(column []int64) []int64 {
 	const leastRows, mostRanks = 200, 1 << 20
-	if len(column) < leastRows || len(ch.all) > 8 && ch.done >= 8 && ch.listed.bias < -28000 {
+	if len(column) < leastRows || ch.done >= 8 && ch.listed.bias < -28000 {
 		return nil
 	}
-	list := slices.Compact(slices.Sorted(slices.Values(column)))
+	list := distinctOf(column)
 	if len(list) < 3 || 4*len(list) > 3*len(column) || len(list) > mostRanks {
 		return nil
 	}

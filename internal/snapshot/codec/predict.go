@@ -90,10 +90,10 @@ func dot(a, b []float64) float64 {
 	return s0 + s1 + s2 + s3
 }
 
-// measure takes changes with maxLags zeros before them, and the other terms by row.
-func measure(changes []float64, others *[termLags][]float64, lags int) *moments {
+// measure starts afresh. It takes changes with maxLags zeros before them, and the other terms by row.
+func (m *moments) measure(changes []float64, others *[termLags][]float64, lags int) *moments {
 	rows := len(changes) - maxLags
-	m := &moments{rows: float64(rows)}
+	*m = moments{rows: float64(rows)}
 	lagged := func(lag int) []float64 { return changes[maxLags-lag:][:rows] }
 	place := func(lag int) int {
 		if lag == 0 {

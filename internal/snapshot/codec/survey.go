@@ -18,7 +18,7 @@ type survey struct {
 
 func newSurvey(stored []int64, wide bool) *survey {
 	s := &survey{wide: wide}
-	distinct := slices.Compact(slices.Sorted(slices.Values(stored[:min(len(stored), 8*surveyed)])))
+	distinct := distinctOf(stored[:min(len(stored), 8*surveyed)])
 	// Thinning keeps neighbours together: the smallest differences show the step.
 	const together = 20
 	for i, b := range distinct {
@@ -29,8 +29,14 @@ func newSurvey(stored []int64, wide bool) *survey {
 	return s
 }
 
-// cost estimates the bits that the surveyed values take on a grid, up to a constant.
-func (s *survey) cost(g grid) float64 {
+func distinctOf(stored []int64) []int64 {
+	rising := slices.Clone(stored)
+	slices.Sort(rising)
+	return slices.Compact(rising)
+}
+
+// cost estimates the bits that the surveyed values take on a grid, up to a constant. It may give up once that must exceed a limit.
+func (s *survey) cost(g grid, limit float64) float64 {
 	c := &coder{mode: counting, width: math.MaxUint64}
 	var slips, flaws sizes
 	for i, v := range s.values {
@@ -44,7 +50,10 @@ func (s *survey) cost(g grid) float64 {
 			}
 		}
 		c.number(&flaws, s.stored[i]-g.stored(index, s.wide))
-		c.bits -= log2(spacing)
+		saved := log2(spacing)
+		if c.bits -= saved; g.even() && c.bits-float64(saved*float64(len(s.values)-1-i)) > limit {
+			return math.Inf(1)
+		}
 	}
 	return c.bits
 }
@@ -62,9 +71,10 @@ func (s *survey) findGrid(known grid, rows int) grid {
 		return known
 	}
 	weight := float64(rows) / float64(len(s.values))
-	best, least := known, float64(s.cost(known)*weight)
+	best, least := known, float64(s.cost(known, math.Inf(1))*weight)
 	try := func(g grid) {
-		if cost := float64(s.cost(g)*weight) + gridCost(g); cost < least {
+		naming := gridCost(g)
+		if cost := float64(s.cost(g, (least-naming)/weight)*weight) + naming; cost < least {
 			best, least = g, cost
 		}
 	}
@@ -147,7 +157,7 @@ func (s *survey) multiples(l lattice) grid {
 			step, rest = rest, step%rest
 		}
 	}
-	step = min(max(step, 1), 1<<30)
+	step = min(max(step, -step, 1), 1<<30)
 	return grid{lattice: l, whole: true, step: float64(step), origin: float64((first%step + step) % step)}
 }
 

@@ -104,6 +104,11 @@ func tabulate(runs []byte) (kind sample.KindID, tables []*table) {
 	return kind, joined
 }
 
+func (t *table) equal(o *table) bool {
+	return t.first == o.first && t.wide == o.wide && slices.Equal(t.stretch, o.stretch) && slices.Equal(t.times, o.times) &&
+		slices.EqualFunc(t.columns, o.columns, slices.Equal) && slices.EqualFunc(t.quality, o.quality, slices.Equal)
+}
+
 // appendRuns appends one run for each stretch.
 func (t *table) appendRuns(dst []byte, kind sample.KindID) []byte {
 	lo := 0
@@ -162,6 +167,8 @@ type tableModels struct {
 	start, step                                                                                     int64
 	room                                                                                            int // Values that the block may still hold.
 	values                                                                                          *columns
+	ofValues, ofTimes                                                                               *chooser // Nil when reading.
+	unwritten                                                                                       int      // Values.
 }
 
 // table codes t, which is empty when reading. It reports false if the bytes can't be a table.
@@ -207,12 +214,20 @@ func (c *coder) table(m *tableModels, t *table) bool {
 	values := newColumns(rows, t.wide)
 	if m.values != nil && m.values.wide == t.wide {
 		values.style, values.learnt = m.values.style, m.values.learnt
+	} else if c.mode == writing {
+		m.ofValues = new(chooser)
+	}
+	if c.mode == writing {
+		m.unwritten -= rows * len(t.columns)
+		m.ofValues.later = m.unwritten
+		m.ofValues.begin(values, t.columns)
 	}
 	m.values = values
-	chooser := &chooser{columns: values, all: t.columns}
 	for i, column := range t.columns {
-		chooser.index = i
-		values.code(c, column, chooser)
+		if c.mode == writing {
+			m.ofValues.index = i
+		}
+		values.code(c, column, m.ofValues)
 	}
 	for _, column := range t.quality {
 		var last byte
@@ -247,7 +262,14 @@ func (c *coder) times(m *tableModels, times []int64) {
 		for i, t := range times {
 			off[i] = wholeNumbers.stored(bounded64(t/unit-start-int64(i)*step), true)
 		}
-		c.alone(off, true)
+		cs := newColumns(len(off), true)
+		if c.mode == writing {
+			if m.ofTimes == nil {
+				m.ofTimes = new(chooser)
+			}
+			m.ofTimes.begin(cs, [][]int64{off})
+		}
+		cs.codeValues(c, off, m.ofTimes.chooseForTimes)
 	}
 	far := !even && c.flag(&m.far, c.mode != reading && slices.ContainsFunc(times, func(t int64) bool {
 		return max(t-times[0], times[0]-t) > maxIndex/2 || t < times[0]
