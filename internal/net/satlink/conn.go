@@ -96,6 +96,20 @@ func (c *conn) Paths() (states []PathState) {
 	return states
 }
 
+func (c *conn) Expect(bits float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.session.paths {
+		switch {
+		case len(c.session.paths) == 1:
+			p.pacer.setRate(bits / 8)
+			p.sounds, p.pacer.promising, p.pacer.testedAt = true, false, time.Since(c.start)
+		case !p.metered && !p.sounds: // A sum says nothing of each.
+			p.sound()
+		}
+	}
+}
+
 func (c *conn) Silence() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
-// maxConns bounds a listener's connections, those not yet accepted included.
-const maxConns = 1024
+// maxConns bounds a listener's connections, those not yet accepted included. A farm has up to three.
+const maxConns = 3072
 
 // Listen accepts edges on a UDP host:port.
 func Listen(addr string, creds *trust.Credentials) (Listener, error) {

@@ -75,6 +75,8 @@ type Conn interface {
 	Rate() float64
 	// Paths returns the state of each path, in no promised order.
 	Paths() []PathState
+	// Expect sets that estimate, for a connection that has been idle while another measured the link.
+	Expect(bits float64)
 	// Silence returns how long the other end has gone unheard. It sends at least every 250 ms.
 	Silence() time.Duration
 	// Peer returns who is at the other end.
@@ -98,7 +100,7 @@ type Options struct {
 	MaxBits float64
 	// Turns is shared by all the dials over one link. Without it, a dial has turns of its own.
 	Turns *Turns
-	// Scout is for a dial that only tries the way. It sends one hello, and doesn't measure the link's rate.
+	// Scout is for a dial that only tries the way, or is for a spare. It sends one hello, and doesn't measure the link's rate.
 	Scout bool
 	// Paths, if there are any, replace the address, MaxBits and Turns.
 	Paths []Path
