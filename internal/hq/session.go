@@ -55,6 +55,13 @@ type session struct {
 	introduced chan struct{}
 	introduce  sync.Once
 	recital    chan *records.Recital
+	lists      chan *records.Lists
+
+	budget *semaphore.Weighted // Of workBudget.
+	// admitted is closed once pieces may be stored. earlyBytes counts those that came before.
+	admitted   chan struct{}
+	admit      func()
+	earlyBytes atomic.Int64
 
 	// The session's own goroutine runs what is sent on told, and owns steward.
 	told    chan func() error
@@ -97,7 +104,9 @@ func (h *HQ) attend(conn satlink.Conn) {
 		hq: h, log: h.log, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
 		told: make(chan func() error), wake: make(chan struct{}, 1),
 		introduced: make(chan struct{}), recital: make(chan *records.Recital, 1), reopener: reopener{turn: make(chan struct{}, 1)},
+		lists: make(chan *records.Lists, 1), budget: semaphore.NewWeighted(workBudget), admitted: make(chan struct{}),
 	}
+	s.admit = sync.OnceFunc(func() { close(s.admitted) })
 	s.ctx, s.end = context.WithCancelCause(h.ctx)
 	s.heard.Store(int64(s.opened))
 	s.work.Go(func() { s.end(s.receive(first)) })
@@ -106,6 +115,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 		return
 	}
 	// A messenger speaks only for its own edge.
+	s.admit()
 	<-s.ctx.Done()
 	_ = s.conn.Close()
 	s.work.Wait()
@@ -162,19 +172,18 @@ func (s *session) run() {
 
 // receive gives each message, from the first on, a goroutine, so that none waits for another.
 func (s *session) receive(first []byte) (err error) {
-	budget := semaphore.NewWeighted(workBudget)
 	for data := first; err == nil; data, err = s.conn.Receive(s.ctx) {
 		s.heard.Store(int64(sample.Now()))
 		s.hq.mu.Lock()
 		s.hq.received[s.farm] += int64(len(data))
 		s.hq.mu.Unlock()
 		cost := min(int64(len(data))+messageCost, workBudget)
-		if err := budget.Acquire(s.ctx, cost); err != nil {
+		if err := s.budget.Acquire(s.ctx, cost); err != nil {
 			return err
 		}
 		s.work.Go(func() {
-			err := s.handle(data)
-			if budget.Release(cost); errors.Is(err, archive.ErrFull) {
+			err := s.handle(data, cost)
+			if s.budget.Release(cost); errors.Is(err, archive.ErrFull) {
 				chans.Sleep(s.ctx, fullPatience)
 			}
 			if err != nil {
@@ -187,10 +196,24 @@ func (s *session) receive(first []byte) (err error) {
 
 // handle stores one message, and only then acknowledges it. After an error the
 // connection ends, and the farm sends again what was not acknowledged.
-func (s *session) handle(data []byte) error {
+func (s *session) handle(data []byte, cost int64) error {
 	var up records.Up
 	if err := records.Unmarshal(data, &up); err != nil {
 		return err
+	}
+	if up.Copy != nil {
+		return s.storeCopy(up.Copy)
+	}
+	if len(up.Pieces) > 0 {
+		if err := s.awaitAdmission(cost); err != nil {
+			return err
+		}
+	}
+	if up.Lists != nil {
+		select {
+		case s.lists <- up.Lists:
+		default: // A hello has one.
+		}
 	}
 	if up.Hello != nil {
 		s.introduce.Do(func() {
@@ -333,6 +356,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.awaitOwnFarm(); err != nil {
 		return err
 	}
+	s.admit()
 	have, err := s.have(hello.Wanted)
 	if err != nil {
 		return err
@@ -342,6 +366,9 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
+	if err := s.awaitLists(); err != nil {
+		return err
+	}
 	v := s.hq.view()
 	restored := v != nil && s.hq.restoredLately() && before.LastContact < v.lineage.At
 	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.handBackOffsets(), s.askForEndedCuts()); err != nil {

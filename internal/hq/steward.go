@@ -98,17 +98,17 @@ func (s *session) serve() error {
 }
 
 func (s *session) claim() error {
-	t := &s.steward
+	t, began := &s.steward, sample.Time(s.heard.Load()) // A spare may have brought a copy long before.
 	*t = steward{coverage: map[int]records.RuleStatus{}, coverageAt: map[int]sample.Time{}, shelved: map[string]delivery{}}
 	if err := s.hq.update(s.ctx, func(b *archive.Batch) error {
 		old, err := index.Get[index.Farm](s.hq.archive, index.Farms.Key(uint64(s.farm)))
 		if old.Value != nil {
 			t.record, t.found = *old.Value, *old.Value
 		}
-		t.record.Behind, t.statusCame = t.record.Behind || !t.found.LinkUp(s.opened), s.opened
-		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, s.opened
+		t.record.Behind, t.statusCame = t.record.Behind || !t.found.LinkUp(began), began
+		t.record.Session, t.record.Up, t.record.LastContact = t.record.Session+1, true, began
 		s.number.Store(t.record.Session)
-		t.stored, t.storedAt = records.Marshal(t.record), s.opened
+		t.stored, t.storedAt = records.Marshal(t.record), began
 		b.If, b.Set = []archive.Condition{old.Unchanged()}, []archive.Pair{{Key: old.Key, Value: t.stored}}
 		return err
 	}); err != nil {

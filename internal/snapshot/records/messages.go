@@ -10,7 +10,7 @@ import (
 
 // Up is one message from a farm. Messages arrive whole and in any order, and all
 // are safe to repeat. A connection starts with Hello; the farm sends alerts at
-// once, and pieces only after the Welcome.
+// once. Pieces that come before the Welcome wait for it.
 type Up struct {
 	// N, if not zero, comes back in Down.Saved once all of this message is durable.
 	N      uint64  `cbor:"1,keyasint,omitempty"`
@@ -45,6 +45,10 @@ type Up struct {
 	Unled bool `cbor:"82,keyasint,omitempty"`
 	// Cuts answers those of a Relay that are Unanswered.
 	Cuts []CutAnswer `cbor:"83,keyasint,omitempty"`
+	// Lists follows a Hello that says so.
+	Lists *Lists `cbor:"90,keyasint,omitempty"`
+	// Copy stands alone, and needs no Hello. It is an encoded Up whose own way may have failed. It is never acknowledged.
+	Copy []byte `cbor:"91,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.
@@ -76,6 +80,14 @@ type Hello struct {
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
 	Active map[AlertID]int `cbor:",omitempty"`
+	// ListsFollow says that Waiting and Active are long, and come apart, so that nothing waits for them.
+	ListsFollow bool `cbor:",omitempty"`
+}
+
+// Lists are those of a Hello.
+type Lists struct {
+	Waiting []AlertID
+	Active  map[AlertID]int
 }
 
 // Status is a farm's report on itself, every second or two. The latest At wins.
