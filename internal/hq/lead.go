@@ -25,8 +25,9 @@ const (
 func (h *HQ) watch() {
 	var resign func()
 	ready := time.Now()
-	for ok := true; ok; ok = chans.Sleep(h.ctx, watchEvery) {
+	for ok := true; ok; ok = h.awaitWatch() {
 		leader := h.archive.Leader()
+		h.nameSuccessor(leader)
 		trouble := h.Ready()
 		if trouble == nil {
 			ready = time.Now()
@@ -43,6 +44,26 @@ func (h *HQ) watch() {
 	}
 	if resign != nil {
 		resign()
+	}
+}
+
+// awaitWatch returns early if this machine is elected meanwhile.
+func (h *HQ) awaitWatch() bool {
+	select {
+	case <-h.archive.Elected():
+	case <-time.After(watchEvery):
+	case <-h.ctx.Done():
+	}
+	return h.ctx.Err() == nil
+}
+
+// nameSuccessor has elections favour the first machine that doesn't lead, so that they take the least time.
+func (h *HQ) nameSuccessor(leader string) {
+	for _, m := range h.archive.Members() {
+		if leader != "" && m.Voter && m.Name != leader {
+			h.archive.SetEager(m.Name == h.opts.Settings.Name)
+			return
+		}
 	}
 }
 

@@ -260,6 +260,12 @@ func (a *Archive) Full() bool {
 // Leader names the machine that leads, or is "" if none is known.
 func (a *Archive) Leader() string { return a.group.Leader() }
 
+// SetEager says whether this machine should be the next to lead.
+func (a *Archive) SetEager(eager bool) { a.group.SetEager(eager) }
+
+// Elected signals when this machine has begun to lead.
+func (a *Archive) Elected() <-chan struct{} { return a.group.Elected() }
+
 // Members lists the machines by name.
 func (a *Archive) Members() []ledger.Member { return a.group.Members() }
 

@@ -27,6 +27,7 @@ type card struct {
 	Join, Seeded     bool
 	Retired          bool
 	Ready, Slow      bool
+	Eager            bool `cbor:",omitempty"`
 
 	YourBoot uint64 // The life that Verdict is about.
 	Verdict  verdict
@@ -77,7 +78,7 @@ func (g *Group) cardFor(name string) card {
 	mine := card{
 		Name: g.cfg.Name, Addr: g.cfg.Peers[g.cfg.Name], Group: g.self.Group, ID: g.self.ID,
 		Boot: g.boot, BootSerial: g.bootSerial, Fresh: g.fresh(), Join: g.cfg.Join, Seeded: g.cfg.Seeded,
-		Retired: g.removed, Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < 5*time.Second,
+		Eager: g.favour.isEager, Retired: g.removed, Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < 5*time.Second,
 	}
 	if c := g.contacts[name]; c != nil {
 		mine.YourBoot, mine.Verdict, mine.Hearing = c.card.Boot, g.judge(c), c.recent()

@@ -98,6 +98,7 @@ type Group struct {
 	running sync.WaitGroup
 	lock    io.Closer
 	wake    bell
+	elected bell
 
 	mu sync.Mutex
 	*life
@@ -106,6 +107,7 @@ type Group struct {
 	links    map[string]*link
 	requests requests
 	strained bool
+	favour   favour
 	disk     diskQueue
 	work     workQueue
 }
@@ -130,7 +132,7 @@ func Open(cfg Config) (*Group, error) {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", cfg.Dir, err)
 	}
 	g := &Group{
-		cfg: cfg, log: cfg.Log, lock: lock, wake: newBell(),
+		cfg: cfg, log: cfg.Log, lock: lock, wake: newBell(), elected: newBell(),
 		contacts: map[string]*contact{}, earlier: map[string]time.Time{}, links: map[string]*link{},
 		requests: requests{session: random()},
 		disk:     diskQueue{wake: newBell()}, work: workQueue{wake: newBell()},

@@ -154,6 +154,7 @@ func (g *Group) advance() {
 			g.lead = rd.Lead
 			g.requests.leaderChanged()
 			if g.leads() {
+				g.elected.ring()
 				g.log.Info("leading the ledger", "term", g.node.BasicStatus().GetTerm())
 			}
 		}
@@ -178,7 +179,9 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.ID:
 		g.step(m)
 	default:
-		g.send(m)
+		if m.GetType() != pb.MsgPreVote || !g.holdsBack() {
+			g.send(m)
+		}
 	}
 }
 
@@ -186,7 +189,14 @@ func (g *Group) runClock() {
 	clock := clock{due: time.Now().Add(1 + rand.N(tick))}
 	timer := time.NewTimer(time.Until(clock.due))
 	defer timer.Stop()
+	var early <-chan time.Time
+	onEarly := func() {
+		if wait := g.standEarly(); wait > 0 {
+			early = time.After(wait)
+		}
+	}
 	onTick := func() {
+		onEarly()
 		g.tick()
 		timer.Reset(clock.next(time.Now(), g.unled()))
 	}
@@ -198,6 +208,8 @@ func (g *Group) runClock() {
 		select {
 		case <-timer.C:
 			event = onTick
+		case <-early:
+			event = onEarly
 		case <-g.wake:
 			event = func() {}
 		case <-g.ctx.Done():
