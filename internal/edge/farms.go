@@ -33,14 +33,19 @@ func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 type uplinkFarm struct {
 	*Edge
 	scout *mesh.Method[int, struct{}]
+	brief *mesh.Method[uplink.Briefing, uplink.Readiness]
 }
 
 func newUplink(e *Edge) *uplink.Uplink {
 	scout := mesh.NewMethod(e.mesh, mesh.Scout, func(ctx context.Context, round int) (struct{}, error) {
 		return struct{}{}, e.uplink.Scout(ctx, round)
 	})
+	brief := mesh.NewMethod(e.mesh, mesh.Brief, func(_ context.Context, b uplink.Briefing) (uplink.Readiness, error) { return e.uplink.Briefed(b), nil })
 	set := e.opts.Settings
-	return uplink.New(uplink.Options{Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout}, Log: e.opts.Log})
+	return uplink.New(uplink.Options{
+		Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Copies: uplink.Copies(set.LinkCopies),
+		Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout, brief}, Log: e.opts.Log,
+	})
 }
 
 func (f uplinkFarm) Fellows() (names []string) {
@@ -57,6 +62,12 @@ func (f uplinkFarm) Scout(ctx context.Context, fellow string, round int) error {
 	_, err := f.scout.Call(ctx, fellow, round)
 	return err
 }
+
+func (f uplinkFarm) Brief(ctx context.Context, fellow string, b uplink.Briefing) (uplink.Readiness, error) {
+	return f.brief.Call(ctx, fellow, b)
+}
+
+func (f uplinkFarm) SetEager(eager bool) { f.ledger.SetEager(eager) }
 
 func (f uplinkFarm) HandOver(fellow string) { f.ledger.HandOver(fellow) }
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -94,6 +95,8 @@ func (e *Edge) validate() error {
 		return errors.New("farm is missing: give the farm's number, from 1")
 	case len(e.HQ) == 0:
 		return errors.New("hq is missing: list the addresses of headquarters' machines")
+	case !slices.Contains([]string{"", "late", "never", "always"}, e.LinkCopies):
+		return fmt.Errorf(`link_copies is %q: write "late", "never" or "always"`, e.LinkCopies)
 	case e.LinkMbps < 0, e.HoldMB != nil && *e.HoldMB < 0, e.OutboxMB != nil && *e.OutboxMB < 0:
 		return errors.New("link_mbps, hold_mb and outbox_mb cannot be below zero")
 	}

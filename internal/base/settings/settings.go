@@ -43,6 +43,8 @@ type Edge struct {
 	LinkMbps float64 `toml:"link_mbps,omitempty"`
 	// Links lists the farm's links, if it has more than one.
 	Links []Link `toml:"links,omitempty"`
+	// LinkCopies is an uplink.Copies.
+	LinkCopies string `toml:"link_copies,omitempty"`
 	// HoldMB and OutboxMB are disk budgets. Nil takes the default.
 	HoldMB   *int64 `toml:"hold_mb,omitempty"`
 	OutboxMB *int64 `toml:"outbox_mb,omitempty"`

@@ -83,6 +83,7 @@ const (
 	PrefixSeal
 	PrefixProbe
 	Scout
+	Brief
 	Readers
 	Connections
 )

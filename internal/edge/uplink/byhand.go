@@ -30,8 +30,8 @@ func (sh *shipped) reclaim(span sample.Span) {
 	sh.startOver(spans)
 }
 
-// awaitsHoldings reports whether a job is for a snapshot by hand, of a time so old that what headquarters has of it is not known.
-func (s *scheduler) awaitsHoldings(j *job) bool { return j.ByHand && !s.known.Covers(j.Span) }
+// awaitsHoldings reports whether a job is of a time so old that what headquarters has of it is not known.
+func (s *scheduler) awaitsHoldings(j *job) bool { return !s.known.Covers(j.Span) }
 
 // inquiry returns the times about which headquarters must now be asked.
 func (s *scheduler) inquiry() (spans sample.Spans) {
@@ -48,8 +48,10 @@ func (s *scheduler) learn(holdings *records.Holdings) {
 	for _, h := range holdings.Have {
 		sh, spans := s.group(h.Group), h.Spans.Minus(s.known)
 		for _, j := range s.again[h.Group] {
-			sh.doubted = sh.doubted.Union(spans.Clip(j.Span))
-			spans = spans.Minus(sample.Spans{j.Span})
+			if j.Replaces {
+				sh.doubted = sh.doubted.Union(spans.Clip(j.Span))
+				spans = spans.Minus(sample.Spans{j.Span})
+			}
 		}
 		sh.taken, sh.saved, sh.filled = sh.taken.Union(spans), sh.saved.Union(spans), sh.filled.Union(spans)
 	}

@@ -15,6 +15,7 @@ func TestOldWindowByHandCostsOnlyWhatHeadquartersLacks(t *testing.T) {
 	asked := cutOf("hand", 1, 0, 1)
 	asked.Wants[0].ByHand = true
 	d, window := drive(2*sample.Hour, nil, asked), plan.Window(t0)
+	d.known = nil
 	d.run(second)
 	inquiry := d.inquiry()
 	if len(d.sent) > 0 || !slices.Equal(inquiry, sample.Spans{window}) || d.inquiry() != nil {

@@ -41,6 +41,7 @@ func (u *Uplink) Run(ctx context.Context) {
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	watcher.Go(func() { u.watchRoute(ctx) })
+	watcher.Go(func() { u.keepSpare(ctx) })
 
 	var (
 		pause   backoff
@@ -54,13 +55,14 @@ func (u *Uplink) Run(ctx context.Context) {
 		failing = true
 	}
 	for {
+		u.standIn(ctx)
 		wait := chans.UntilNext(leaderEvery)
-		if next := u.dial(ctx, u.HQ, last, u.leads, warn); next != nil {
+		if next, from := u.connect(ctx, last, warn); next != nil {
 			began := time.Now()
 			var err error
 			for next != nil {
 				failing, last = false, next.addr
-				next, err = u.hold(ctx, next)
+				next, err = u.hold(ctx, next, &from)
 			}
 			warn(err)
 			if errors.Is(err, satlink.ErrSilent) || errors.Is(err, errDeposed) || time.Since(began) > lasting {
@@ -78,6 +80,19 @@ func (u *Uplink) Run(ctx context.Context) {
 	}
 }
 
+// connect returns a connection if this edge leads, and where its session may begin.
+func (u *Uplink) connect(ctx context.Context, last string, warn func(error)) (*line, Briefing) {
+	if !u.leads() {
+		return nil, Briefing{}
+	}
+	if from, age := u.lastBriefing(); age < deputyFor {
+		if next := u.takeSpare(quietAfter); next != nil {
+			return next, from
+		}
+	}
+	return u.dial(ctx, u.HQ, last, u.leads, warn), Briefing{}
+}
+
 func (u *Uplink) leads() bool { return u.Farm.Leader() == u.Self }
 
 // backoff is the last pause in a row of failures.
@@ -93,9 +108,12 @@ func (b *backoff) after(err error) time.Duration {
 	return time.Duration(*b)
 }
 
-// hold serves a connection until it ends, and returns why, or the one that replaces it.
-func (u *Uplink) hold(ctx context.Context, current *line) (next *line, err error) {
+// hold serves a connection until it ends, and returns why, or the one that replaces it. It brings from up to date.
+func (u *Uplink) hold(ctx context.Context, current *line, from *Briefing) (next *line, err error) {
 	u.Log.Info("connected to headquarters", "machine", current.Peer().Name)
+	u.mu.Lock()
+	u.addr = current.addr
+	u.mu.Unlock()
 	held, end := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -103,7 +121,7 @@ func (u *Uplink) hold(ctx context.Context, current *line) (next *line, err error
 			end()
 		}
 	})
-	err = u.serve(held, current.Conn)
+	err = u.serve(held, current.Conn, from)
 	end()
 	if watcher.Wait(); next == nil {
 		return nil, err
@@ -121,6 +139,11 @@ func (u *Uplink) relief(ctx context.Context, current *line) *line {
 	for wait := quietAfter; len(others) > 0 && chans.Sleep(ctx, wait); {
 		if wait = quietAfter - current.Silence(); wait > 0 {
 			continue
+		}
+		if needed() {
+			if next := u.takeSpare(justHeard); next != nil {
+				return next
+			}
 		}
 		if next := u.dial(ctx, others, "", needed, func(error) {}); next != nil {
 			if chans.Sleep(ctx, behindAnswer); needed() {

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"reflect"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -57,9 +58,8 @@ func (s *session) take(down *records.Down) {
 	if down.Welcome != nil {
 		s.outdated.Store(down.Welcome.Release < records.Release)
 	}
-	if down.Welcome != nil && s.scheduler == nil && !s.outdated.Load() {
-		s.scheduler, s.newCuts = newScheduler(down.Welcome.Have, s.Farm.Rate), true
-		s.scheduler.known = s.greeted
+	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
+		s.welcome(down.Welcome.Have)
 		chans.Signal(s.pump)
 	}
 	if down.Holdings != nil && s.scheduler != nil {
@@ -125,10 +125,20 @@ func (s *session) tellLedger(ctx context.Context) error {
 				relay.At = max(relay.At, farm.RelayAt+1)
 			})
 		}
-		if err := s.Farm.Commit(ctx, command); err != nil {
+		if err := s.commit(ctx, command); err != nil {
 			return err
 		}
 		if err := s.decline(command.Notices); err != nil {
+			return err
+		}
+	}
+}
+
+// commit tries again for as long as this edge leads, since a busy one can seem unled for a moment. What it learns is safe to repeat.
+func (s *session) commit(ctx context.Context, command state.Command) error {
+	for {
+		err := s.Farm.Commit(ctx, command)
+		if !errors.Is(err, context.Canceled) || !s.leads() || !chans.Sleep(ctx, leaderEvery) {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ func TestWhatHeadquartersHoldsOfADoubtedTimeIsCheckedFirst(t *testing.T) {
 	asked, g := cutOf("hand", 1, 0, 1), sample.Group{Turbine: 1}
 	asked.Wants[0].ByHand, asked.Wants[0].Edition, asked.Wants[0].Replaces = true, 5, true
 	d := drive(30*sample.Hour, nil, asked)
+	d.known = nil
 	d.learn(&records.Holdings{Of: d.inquiry(), Have: []records.Have{{Group: g, Spans: sample.Spans{plan.Window(t0)}}}})
 	if pulls := d.ask(); len(pulls) != 1 || pulls[0].span != plan.Window(t0) || !pulls[0].doubted {
 		t.Errorf("the pulls are %+v", pulls)

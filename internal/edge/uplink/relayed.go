@@ -17,7 +17,7 @@ func (s *session) answerCuts(now sample.Time) error {
 	var answers []records.CutAnswer
 	s.mu.Lock()
 	s.asked = slices.DeleteFunc(s.asked, func(c records.Cut) bool {
-		if s.relayed[c.ID] != c.Rev {
+		if s.welcomedAt == 0 || s.relayed[c.ID] != c.Rev {
 			return false
 		}
 		open, shipped := s.scheduler.openGaps(c.ID, now)

@@ -113,6 +113,12 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		if err := records.Unmarshal(message, &up); err != nil {
 			r.t.Error(err)
 		}
+		if copied := up.Copy; copied != nil {
+			if err := records.Unmarshal(copied, &up); err != nil {
+				r.t.Error(err)
+			}
+			up = records.Up{Alerts: up.Alerts}
+		}
 		var down records.Down
 		if up.N != 0 {
 			down.Saved = []uint64{up.N}
@@ -189,6 +195,8 @@ func (r *rig) IsFarBehind() bool { return false }
 func (r *rig) Stranded() bool { return false }
 
 func (r *rig) LongUnled() bool { return false }
+
+func (r *rig) SetEager(bool) {}
 
 func (r *rig) SetUnrouted(bool) {}
 

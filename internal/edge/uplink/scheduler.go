@@ -52,6 +52,8 @@ type scheduler struct {
 	updates map[records.AlertID]*update
 	// known is the times of which groups says all that headquarters has. It has been asked about those in inquired.
 	known, inquired sample.Spans
+	// resumed, until the Welcome, has the only groups that may be shipped, and from when.
+	resumed map[sample.Group]sample.Time
 	// costs has shipped.cost by kind, from the last piece of any turbine.
 	costs      map[sample.KindID]float64
 	pieceLimit int
@@ -126,6 +128,7 @@ type pull struct {
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
 	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}, costs: map[sample.KindID]float64{}, pieceLimit: largestPiece}
+	s.known = sample.Spans{{From: -sample.Forever, To: sample.Forever}}
 	for _, h := range have {
 		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans, filled: h.Spans}
 	}
@@ -268,7 +271,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int, pulls *[]*pull) bool {
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
-		sh, due := s.group(g), s.due(j, g, now)
+		sh, due := s.group(g), s.unsent(g, s.due(j, g, now))
 		if !j.ByHand {
 			sh.reclaim(due)
 		}
@@ -398,9 +401,9 @@ func (s *scheduler) forget(wanted sample.Spans) {
 	}
 }
 
-// wanted returns the times that the farm may still ship.
-func wanted(cuts []*cut.Cut, now sample.Time) sample.Spans {
-	spans := sample.Spans{{From: now - remembered, To: sample.Forever}}
+// wanted returns the times that the farm may still ship, if no new cut goes back beyond since.
+func wanted(cuts []*cut.Cut, since sample.Time) sample.Spans {
+	spans := sample.Spans{{From: since, To: sample.Forever}}
 	for _, c := range cuts {
 		for _, want := range c.Wants {
 			spans = spans.Add(want.Span)

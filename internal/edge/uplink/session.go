@@ -24,6 +24,8 @@ const (
 	// ackPatience ends a connection on which headquarters answers but saves nothing. It counts
 	// statuses, but for those since which a message has been crossing.
 	ackPatience = 60
+	// shortLists is how many alerts a Hello names itself: about a packet of them.
+	shortLists = 100
 )
 
 var (
@@ -44,7 +46,8 @@ type session struct {
 	isDetour bool // For Up.Detour.
 
 	mu         sync.Mutex
-	scheduler  *scheduler // Nil until the Welcome.
+	scheduler  *scheduler // Nil until the Welcome, unless the session resumes another.
+	welcomedAt sample.Time
 	newCuts    bool
 	greeted    sample.Spans // Hello.Wanted.
 	lastN      uint64
@@ -87,18 +90,25 @@ func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	}
 }
 
-func (u *Uplink) serve(ctx context.Context, conn satlink.Conn) error {
+func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) error {
 	defer conn.Close()
 	work, ctx := errgroup.WithContext(ctx)
-	s := u.newSession(conn, work)
+	if from.Bits > 0 {
+		conn.Expect(from.Bits)
+	}
+	w := &watched{Conn: conn}
+	s := u.newSession(w, work)
+	s.resume(from.Ends)
+	defer func() { *from = s.briefing(w.isCopying()) }()
 	if err := s.hello(); err != nil {
 		return err
 	}
 	u.connected(s)
 	defer u.disconnected(s)
-	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.tellLedger} {
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.tellLedger, s.briefDeputy} {
 		work.Go(func() error { return run(ctx) })
 	}
+	work.Go(func() error { return s.sendCopies(ctx, w) })
 	return work.Wait()
 }
 
@@ -106,7 +116,7 @@ func (s *session) hello() error {
 	runs := s.recital().Config
 	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
-		hello.Wanted = wanted(state.CutList(), sample.Now())
+		hello.Wanted = wanted(state.CutList(), sample.Now()-greetsBack)
 		for _, id := range state.Order {
 			alert := state.Alerts[id]
 			hello.Oldest = min(cmp.Or(hello.Oldest, alert.Time), alert.Time)
@@ -119,6 +129,11 @@ func (s *session) hello() error {
 		}
 	})
 	s.greeted = hello.Wanted
+	if hello.ListsFollow = len(hello.Waiting)+len(hello.Active) > shortLists; hello.ListsFollow {
+		lists := records.Lists{Waiting: hello.Waiting, Active: hello.Active}
+		hello.Waiting, hello.Active = nil, nil
+		s.work.Go(func() error { return s.conn.Send(records.Pack(records.Up{Lists: &lists}), satlink.Bulk, 0) })
+	}
 	return s.conn.Send(records.Pack(records.Up{Hello: &hello}), satlink.Tail, 0)
 }
 

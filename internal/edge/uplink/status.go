@@ -20,6 +20,8 @@ const (
 	healthAgain = 3
 	// owedAfter is well over the time in which headquarters acknowledges an alert on a sound link.
 	owedAfter = 5 * sample.Second
+	// A status of more than fewRules, as after a failure, goes behind the ends of windows.
+	fewRules = 32
 )
 
 // sendStatus does the session's work of each second: the farm's status, and the end
@@ -61,7 +63,11 @@ func (s *session) sendStatus(ctx context.Context) error {
 				unsealed[state.Alerts[id].Snapshot] = true
 			}
 		})
-		if err := s.conn.Send(records.Pack(records.Up{Status: &status}), satlink.Tail, 0); err != nil {
+		class := satlink.Tail
+		if len(status.Rules) > fewRules {
+			class = satlink.Bulk
+		}
+		if err := s.conn.Send(records.Pack(records.Up{Status: &status}), class, 0); err != nil {
 			return err
 		}
 		if err := s.settle(status.At, unsealed, count%60 == 59); err != nil {
@@ -89,11 +95,11 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 	var stillWanted sample.Spans
 	if tidy {
 		cuts, _ := s.cuts()
-		stillWanted = wanted(cuts, now)
+		stillWanted = wanted(cuts, now-remembered)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.scheduler == nil {
+	if s.welcomedAt == 0 {
 		return nil
 	}
 	queued := s.conn.Queued(satlink.Bulk, math.MaxInt64)

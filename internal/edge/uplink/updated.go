@@ -76,6 +76,9 @@ func (s *scheduler) hasAnswered(late owedSpan) bool {
 
 // tellUpdated needs s.mu held.
 func (s *session) tellUpdated() {
+	if s.welcomedAt == 0 {
+		return
+	}
 	if done := s.scheduler.updated(); len(done) > 0 {
 		s.learnt.Updated = append(s.learnt.Updated, done...)
 		chans.Signal(s.learn)

@@ -8,9 +8,11 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -34,6 +36,10 @@ type Farm interface {
 	Fellows() []string
 	// Scout has a fellow call its Uplink.Scout.
 	Scout(ctx context.Context, fellow string, round int) error
+	// Brief has a fellow call its Uplink.Briefed.
+	Brief(ctx context.Context, fellow string, b Briefing) (Readiness, error)
+	// SetEager says whether elections should favour this edge.
+	SetEager(bool)
 	// HandOver offers a fellow the lead.
 	HandOver(fellow string)
 	// Read calls f with the ledger's state, which f must not keep.
@@ -74,6 +80,7 @@ type Options struct {
 	Log  *slog.Logger
 	// MaxBits is satlink.Options.MaxBits.
 	MaxBits float64
+	Copies  Copies
 }
 
 // Uplink is safe for concurrent use.
@@ -81,15 +88,24 @@ type Uplink struct {
 	Options
 	changed chan struct{}
 	turns   *satlink.Turns
+	spare   atomic.Pointer[spare]
+	deputy  string // The fellow that this edge briefs when it leads.
 
 	mu          sync.Mutex
 	session     *session
 	lastContact sample.Time
 	scoutedAt   time.Time // When headquarters last answered this edge's Scout.
+	addr        string    // Of the last session's machine.
+	briefed     Briefing
+	briefedAt   time.Time
 }
 
 // New returns an uplink that does nothing until Run.
 func New(opts Options) *Uplink {
+	if opts.MaxBits > 0 { // Copies would go beyond that.
+		opts.Copies = cmp.Or(opts.Copies, NoCopies)
+	}
+	opts.Copies = cmp.Or(opts.Copies, LateCopies)
 	return &Uplink{Options: opts, changed: make(chan struct{}, 1), turns: satlink.NewTurns(opts.MaxBits)}
 }
 

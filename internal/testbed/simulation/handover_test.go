@@ -50,7 +50,7 @@ func TestPicturesGoOnWhenTheLeaderFails(t *testing.T) {
 		t.Run(fmt.Sprint(how), func(t *testing.T) {
 			s := windowsEnding()
 			s.add(fault{kind: how, at: failsAt, length: 6 * second, farm: 1, machine: leader})
-			play(t, s, nil, picturesWithin(5*second, 5*second))
+			play(t, s, nil, picturesWithin(second, 3*second))
 		})
 	}
 }
@@ -60,7 +60,7 @@ func TestPicturesGoOnWhenAMachineOfHeadquartersFails(t *testing.T) {
 		t.Run(fmt.Sprint(machine), func(t *testing.T) {
 			s := windowsEnding()
 			s.add(fault{kind: powerOff, at: failsAt, length: 6 * second, machine: machine})
-			play(t, s, nil, picturesWithin(6*second, 6*second))
+			play(t, s, nil, picturesWithin(second, 3*second))
 		})
 	}
 }

@@ -166,15 +166,16 @@ type tappedConn struct {
 	satlink.Conn
 	*traffic
 	farm    int
-	began   sample.Time
+	began   sample.Time // When it was dialled, or said its hello.
+	greets  func()
 	unsaved map[uint64][]sentPiece
 	checks  map[uint64]*records.Check
 	// differs is where headquarters has said that it has other samples than the farm, which has had late ones.
 	differs map[sample.Group]sample.Spans
 }
 
-func (t *traffic) tap(farm int, conn satlink.Conn) satlink.Conn {
-	return &tappedConn{conn, t, farm, sample.Now(), map[uint64][]sentPiece{}, map[uint64]*records.Check{}, map[sample.Group]sample.Spans{}}
+func (t *traffic) tap(farm int, conn satlink.Conn, greets func()) satlink.Conn {
+	return &tappedConn{conn, t, farm, sample.Now(), greets, map[uint64][]sentPiece{}, map[uint64]*records.Check{}, map[sample.Group]sample.Spans{}}
 }
 
 func withSamples(p records.Piece) sample.Spans {
@@ -190,7 +191,18 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 	if err := records.Unmarshal(msg, &up); err != nil {
 		return err
 	}
+	isCopy := up.Copy != nil
+	if isCopy {
+		if err := records.Unmarshal(up.Copy, &up); err != nil {
+			return err
+		}
+		up.N, up.Check = 0, nil
+	}
 	c.mu.Lock()
+	if up.Hello != nil && !up.Hello.Messenger {
+		c.began = sample.Now()
+		c.greets()
+	}
 	if up.Check != nil {
 		c.checks[up.N] = up.Check
 	}
@@ -199,7 +211,7 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 		c.unsaved[up.N] = append(c.unsaved[up.N], sent)
 		for _, saved := range c.saved[place{c.farm, p.Group}] {
 			// An old leader and a new one may both be connected for a moment.
-			known := saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
+			known := isCopy && saved.at < sample.Now() || saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
 			for _, span := range withSamples(p) {
 				again := saved.spans.Clip(span)
 				if saved.content != sent.content {
@@ -212,7 +224,7 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 			}
 		}
 	}
-	if c.harm != nil && len(up.Pieces) > 0 && c.harm(&up.Pieces[0]) {
+	if c.harm != nil && !isCopy && len(up.Pieces) > 0 && c.harm(&up.Pieces[0]) {
 		msg = records.Marshal(up)
 	}
 	c.mu.Unlock()

@@ -316,7 +316,7 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string,
 	if err != nil {
 		return nil, err
 	}
-	return w.traffic.tap(m.farm, conn), nil
+	return w.traffic.tap(m.farm, conn, func() { m.leader.Store(m) }), nil
 }
 
 // shapeLink puts a farm's link under the faults that are in force.

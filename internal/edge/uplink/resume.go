@@ -1,0 +1,91 @@
+package uplink
+
+import (
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A session that follows another at once sends the ends of windows before its Welcome. All that it
+// takes from the other is where to begin. What headquarters has, it hears only from headquarters.
+
+const (
+	// A window is ending from endsAhead before its end, until endsBehind after it.
+	endsAhead, endsBehind = 4 * sample.Second, 2 * sample.Second
+	// mostEnds is the groups of some dozens of lone pictures. The rest of a storm's wait for the Welcome.
+	mostEnds = 1500
+	// greetsBack is how much of the past a Hello asks about, beyond the cuts. An earlier time costs an inquiry.
+	greetsBack = 40 * sample.Second
+)
+
+// End says that nothing of a group has been sent that is later than From.
+type End struct {
+	_     struct{} `cbor:",toarray"`
+	Group sample.Group
+	From  sample.Time
+}
+
+// resume gives the session a scheduler that ships only some ends, until the Welcome.
+func (s *session) resume(ends []End) {
+	if len(ends) == 0 {
+		return
+	}
+	s.scheduler, s.newCuts = newScheduler(nil, s.Farm.Rate), true
+	s.scheduler.resumed = make(map[sample.Group]sample.Time, len(ends))
+	for _, end := range ends {
+		s.scheduler.resumed[end.Group] = end.From
+	}
+}
+
+// welcome needs s.mu held.
+func (s *session) welcome(have []records.Have) {
+	if s.newCuts, s.welcomedAt = true, sample.Now(); s.scheduler == nil {
+		s.scheduler = newScheduler(have, s.Farm.Rate)
+		s.scheduler.known = s.greeted
+		return
+	}
+	s.scheduler.resumed, s.scheduler.known = nil, nil
+	s.scheduler.cuts, s.relayed = nil, nil // Every job begins again.
+	s.scheduler.learn(&records.Holdings{Of: s.greeted, Have: have})
+}
+
+// unsent returns the part of a span that may be shipped, for all that the scheduler knows of headquarters.
+func (s *scheduler) unsent(g sample.Group, span sample.Span) sample.Span {
+	if from, isEnd := s.resumed[g]; isEnd {
+		span.From = min(max(span.From, from), span.To)
+	} else if s.resumed != nil {
+		span.From = span.To
+	}
+	return span
+}
+
+// ends lists the groups whose windows are ending. What has not been acknowledged counts as sent only if it mayArrive.
+func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
+	listed := map[sample.Group]bool{}
+	for _, j := range s.jobs {
+		if j.ByHand || j.Edition != 0 || j.Span.To < now-endsBehind || j.Span.To > now+endsAhead || len(ends)+len(j.groups) > mostEnds {
+			continue
+		}
+		for _, g := range j.groups {
+			if from := s.sentThrough(g, mayArrive); from < j.Span.To && !listed[g] {
+				listed[g], ends = true, append(ends, End{Group: g, From: from})
+			}
+		}
+	}
+	return ends
+}
+
+func (s *scheduler) sentThrough(g sample.Group, mayArrive bool) sample.Time {
+	sh := s.group(g)
+	through := max(s.unsent(g, sample.Span{To: sample.Forever}).From, endOf(sh.saved), endOf(sh.doubted))
+	if mayArrive {
+		through = max(through, endOf(sh.filled))
+	}
+	return through
+}
+
+func endOf(spans sample.Spans) sample.Time {
+	if len(spans) == 0 {
+		return 0
+	}
+	return spans[len(spans)-1].To
+}
