@@ -76,7 +76,8 @@ type Farm struct {
 // Machine is the health of one machine. The figures are for edges only.
 type Machine struct {
 	Name         string   `json:"name"`
-	State        string   `json:"state"` // "live", "joining" or "down".
+	State        string   `json:"state"`             // "live", "joining" or "down".
+	Release      string   `json:"release,omitempty"` // Releases before 0.4.0 don't say.
 	Leader       bool     `json:"leader,omitempty"`
 	Since        Time     `json:"since,omitempty"`
 	ClockOffset  float64  `json:"clock_offset_s"`

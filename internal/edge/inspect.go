@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -40,7 +41,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB), HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
-		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit,
+		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
 	}}
 	out.Health.Log = e.logHealth()

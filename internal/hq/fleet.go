@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
@@ -24,13 +25,14 @@ type machineRecord struct {
 	Started, At sample.Time
 	Problems    []string `cbor:",omitempty"`
 	Release     int      `cbor:",omitempty"` // Releases before 0.3.0 don't say.
+	Version     string   `cbor:",omitempty"` // The release's name, from 0.4.0 on.
 }
 
 // heartbeat lets every machine tell which of the others are alive. It also opens this
 // one for work: only after a write, because the first batch that the archive reports
 // says to start afresh, and would end the first connections.
 func (h *HQ) heartbeat() {
-	record := machineRecord{Started: sample.Now(), Release: records.Release}
+	record := machineRecord{Started: sample.Now(), Release: records.Release, Version: version.String()}
 	for !h.archive.Ready() || h.noticeRestore() != nil {
 		if !chans.Sleep(h.ctx, watchEvery) {
 			return
@@ -79,6 +81,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 			return fleet, err
 		}
 		machine := records.EdgeHealth{Name: member.Name, State: "joining", Leader: member.Name == h.archive.Leader()}
+		if record.Value != nil {
+			machine.Release = record.Value.Version
+		}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
 			machine.State, machine.Problems = "live", slices.Concat(h.problems(), restore.Losses(v.config, v.farms, now), deliveryProblems(undelivered, now))

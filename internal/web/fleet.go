@@ -75,7 +75,7 @@ func machinesOf(all []records.EdgeHealth) []api.Machine {
 	out := make([]api.Machine, len(all))
 	for i, e := range all {
 		out[i] = api.Machine{
-			Name: e.Name, State: e.State, Leader: e.Leader, Since: api.Time(e.Since),
+			Name: e.Name, State: e.State, Leader: e.Leader, Release: e.Release, Since: api.Time(e.Since),
 			ClockOffset: e.Clock.Seconds(), HorizonLag: e.HorizonLag.Seconds(), MemoryBytes: e.MemoryBytes,
 			HoldBytes: e.HoldBytes, HoldBudget: e.HoldBudget, OutboxBytes: e.OutboxBytes, OutboxBudget: e.OutboxBudget,
 			SensorsSeen: e.SensorsSeen, SensorsDue: e.SensorsDue, Problems: e.Problems,

@@ -39,10 +39,12 @@ export function troubles(fleet: Fleet, atHQ: boolean): string[] {
   return [...own, ...of("no"), ...of("unknown"), ...machineTroubles(fleet.hq ?? []), ...of("yes")];
 }
 
+const urgency = (farm: Farm, atHQ: boolean): number => ({ no: 3, unknown: 2, yes: Math.min(1, farmTroubles(farm, atHQ).length) })[farm.alerting];
+
 const alertingTags = { yes: <Tag tone="good">Yes</Tag>, no: <Tag tone="bad">No</Tag>, unknown: <Tag tone="warn">Not known</Tag> };
 
 const MachineState = ({ machine: m }: { machine: Machine }) => (
-  <><Tag tone={({ live: "good", joining: "busy", down: "bad" } as const)[m.state]}>{capital(m.state)}</Tag> {m.leader && <Tag>Leader</Tag>}</>
+  <><Tag tone={({ live: "good", joining: "busy", down: "bad" } as const)[m.state]}>{capital(m.state)}</Tag> {m.leader && <Tag>Leader</Tag>} <span class="quiet" title={m.release}>{m.release?.split("-")[0]}</span></>
 );
 
 const Budget = ({ used, of, warn }: { used: number; of: number; warn?: boolean }) => (
@@ -161,7 +163,7 @@ export function FleetPage() {
           <thead>
             <tr><th>Farm</th><th>Watching</th><th>Link</th><th>Machines</th><th class="num">Sensors heard</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Rule lag</th><th>Rules</th></tr>
           </thead>
-          {fleet.farms.map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
+          {fleet.farms.toSorted((a, b) => urgency(b, atHQ) - urgency(a, atHQ)).map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
         </table>
       </Card>
       {fleet.hq && (

@@ -44,6 +44,14 @@ test("a rule goes back to any version", async () => {
   await soon(async () => assert.equal((await texts())[1], rules.bearing));
 });
 
+test("the fleet has each machine's release", async () => {
+  await soon(async () => {
+    const { hq, farms } = await site.api("GET", "/fleet");
+    assert.ok(hq[0].release);
+    assert.deepEqual(farms[0].edges.map((edge) => edge.release), Array(3).fill(hq[0].release));
+  });
+});
+
 test("a leader that is left without its quorum is not taken for a broken link alone", async () => {
   await watching((await site.api("POST", "/rules", { name: "hot oil", text: "read gearbox oil temp | alert if above 95" })).id);
   const edges = await until("a leader", async () => {

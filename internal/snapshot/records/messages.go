@@ -139,6 +139,8 @@ type EdgeHealth struct {
 	// What the machine lets the process use, or zero if it has not said.
 	Cores       int   `cbor:",omitempty"`
 	MemoryLimit int64 `cbor:",omitempty"`
+	// Release is that of its program, from 0.4.0 on.
+	Release string `cbor:",omitempty"`
 
 	Log *LogHealth `cbor:",omitempty"`
 }
