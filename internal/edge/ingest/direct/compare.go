@@ -65,7 +65,11 @@ func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 // withoutLosses leaves out those of a sensor's that another connection has made up for.
 func withoutLosses(own []Reading, kept sample.Spans) (rest []Reading) {
 	for i, r := range own {
-		if !r.Lost || i+1 == len(own) || !kept.Covers(sample.Span{From: r.Time, To: max(r.Time+1, own[i+1].Time)}) {
+		lost := sample.Span{From: r.Time, To: r.Time + outlivedBy}
+		if i+1 < len(own) && own[i+1].Time > r.Time {
+			lost.To = own[i+1].Time
+		}
+		if !r.Lost || !kept.Covers(lost) {
 			rest = append(rest, r)
 		}
 	}

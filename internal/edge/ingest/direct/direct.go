@@ -54,6 +54,8 @@ type Reading struct {
 	Quality sample.Quality
 	// Lost makes it no sample. It says that the sensor's changes after Time are missing, up to its next reading.
 	Lost bool
+	// Initial is what the sensor had when the connection began. It may be old.
+	Initial bool
 }
 
 // ID names a device within its farm.

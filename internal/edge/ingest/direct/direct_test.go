@@ -283,3 +283,21 @@ func TestAPulseThatOnlyTheDeadOwnerSawEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastChangeBeforeAShortOutageIsUnknownInIt(t *testing.T) {
+	for wait := time.Duration(0); wait < time.Duration(3*step); wait += 25 * time.Millisecond {
+		onBothServers(t, func(f *farm) {
+			time.Sleep(wait)
+			f.edges["a"].deaf.Store(true)
+			time.Sleep(60 * time.Millisecond) // The standby may get a change that the owner doesn't.
+			f.edges["b"].deaf.Store(true)
+			time.Sleep(1200 * time.Millisecond)
+			outage := sample.Now()
+			f.edges["a"].deaf.Store(false)
+			time.Sleep(15 * time.Second)
+			if during, after := f.Value(counter, outage), f.Value(counter, sample.Now()-sample.Second); during != "?" || strings.ContainsAny(after, "? ") {
+				f.t.Errorf("after %v, the counter was %s, and then %s", wait, during, after)
+			}
+		})
+	}
+}

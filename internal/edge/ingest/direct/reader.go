@@ -19,7 +19,9 @@ const (
 	writtenHold = 20 * sample.Second
 	// An edge that is no longer placed waits this long for both its successors to settle.
 	successorPatience = 30 * sample.Second
-	mostKeptSpans     = 8
+	// A connection that goes on for this long after another has not ended with it.
+	outlivedBy    = 500 * sample.Millisecond
+	mostKeptSpans = 8
 )
 
 // held is a message that may not be on two disks yet.
@@ -47,6 +49,7 @@ type reader struct {
 	held     []*held
 	latest   []latest
 	heard    sample.Time // When the last message came.
+	wrote    sample.Time // When a write was last handed to the farm.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
 	// vouched is when the connection last vouched for its values, or zero. epoch is the farm's view then.
 	vouched sample.Time
@@ -130,11 +133,32 @@ func (r *reader) take(ctx context.Context, m *held) {
 func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.mu.Lock()
 	r.writing, r.whole = false, false
+	r.loseUnkept()
 	r.mu.Unlock()
 	if r.vouched != 0 {
-		r.doubt(ctx, heard, r.vouched)
+		r.doubt(ctx, r.vouched, heard, r.wrote) // The last message's changes came to the farm after they were heard.
 	}
 	r.vouched = 0
+}
+
+// loseUnkept ends each value that may yet be written after its connection's end, since a doubt is only about those that came before it.
+// It needs the mutex held.
+func (r *reader) loseUnkept() {
+	if len(r.held) == 0 {
+		return
+	}
+	last, isLost := r.held[len(r.held)-1], make([]bool, len(r.Sensors))
+	end := &received{Message: Message{Span: sample.Span{From: last.Span.To, To: last.Span.To + outlivedBy}}, at: last.at, connected: last.connected}
+	for _, m := range r.held {
+		for _, reading := range m.Readings {
+			if !m.kept && m.connected == last.connected && r.Sensors[reading.Sensor].OnChange && !isLost[reading.Sensor] {
+				isLost[reading.Sensor], end.Readings = true, append(end.Readings, Reading{Time: last.Span.To, Sensor: reading.Sensor, Lost: true})
+			}
+		}
+	}
+	if end.Lacks = NotConnected; end.Readings != nil {
+		r.held = append(r.held, &held{received: end})
+	}
 }
 
 // look lets go of the messages that the farm has, and writes those that nobody else will.
@@ -150,7 +174,7 @@ func (r *reader) look(ctx context.Context) {
 			break
 		}
 		m.kept = m.kept || v.kept.Covers(m.Span)
-		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom
+		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom || m.Lacks != "" && (v.higher.Live || v.lower.Live)
 		if !m.kept && !m.written && (age >= mostHold || !isOthersWork) {
 			due = i + 1
 		}
@@ -185,7 +209,7 @@ func (r *reader) release(now sample.Time) {
 
 // await notes how a write of some messages ends.
 func (r *reader) await(messages []*held, wait func() error) {
-	messages = slices.Clone(messages)
+	messages, r.wrote = slices.Clone(messages), sample.Now()
 	r.mu.Lock()
 	takeovers := r.takeovers
 	for _, m := range messages {

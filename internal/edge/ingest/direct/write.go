@@ -73,6 +73,8 @@ func (b *batch) start() (wait func() error) {
 func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 	if r.Lost {
 		mode = field.LostAfter
+	} else if r.Initial && !b.Sensors[r.Sensor].OnChange {
+		mode = field.Birth
 	}
 	if b.hasRoom() {
 		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born})
@@ -187,12 +189,14 @@ func (b *batch) vouch(r Reading, m *held) {
 	}
 }
 
-// doubt tells the farm that a connection no longer vouches for its values. It goes on trying until that is on two disks.
-func (r *reader) doubt(ctx context.Context, heard, vouched sample.Time) {
+// doubt tells the farm that a connection no longer vouches for the values that came by some times. It goes on trying until that is on two disks.
+func (r *reader) doubt(ctx context.Context, vouched sample.Time, from ...sample.Time) {
 	write := func() (wait func() error) {
 		b := &batch{reader: r, ctx: ctx}
 		for i := range r.Sensors {
-			b.add(Reading{Sensor: int32(i), Time: max(heard, vouched+sample.Millisecond)}, field.Doubt, vouched)
+			for _, t := range from {
+				b.add(Reading{Sensor: int32(i), Time: max(t, vouched+sample.Millisecond)}, field.Doubt, vouched)
+			}
 		}
 		return b.start()
 	}

@@ -174,5 +174,5 @@ func (sub *subscription) addValue(sensor int32, v value) {
 	if (v.unusable == nil) != (it.unusable == nil) {
 		sub.isNews, it.unusable = true, v.unusable
 	}
-	it.last, m.Readings = v.time, append(m.Readings, direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality})
+	it.last, m.Readings = v.time, append(m.Readings, direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality, Initial: it.last == 0})
 }
