@@ -56,7 +56,7 @@ func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], kept), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
 		if n := len(farms); n > 0 && !farms[n-1].agrees(c.last.Reading) {
 			c.beliedAt = farms[n-1].Time
-			c.belied = c.beliedAt >= c.last.Time || !slices.ContainsFunc(c.lacking, c.last.is)
+			c.belied = c.beliedAt >= c.last.Time || !slices.ContainsFunc(c.lacking, c.last.Is)
 		}
 	}
 	return compared
@@ -113,7 +113,8 @@ func (r Reading) agrees(other Reading) bool {
 	return r.Quality == other.Quality && math.Float64bits(r.Value) == math.Float64bits(other.Value)
 }
 
-func (r Reading) is(other Reading) bool {
+// Is reports whether two of a sensor's readings say the same of one time.
+func (r Reading) Is(other Reading) bool {
 	return r.Time == other.Time && r.Lost == other.Lost && r.agrees(other)
 }
 
@@ -126,7 +127,7 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 	find := func(r Reading) (at int, has bool) {
 		at, _ = slices.BinarySearchFunc(farms, r, byTime)
 		for i := at; i < len(farms) && farms[i].Time == r.Time; i++ {
-			has = has || farms[i].is(r)
+			has = has || farms[i].Is(r)
 		}
 		return at, has
 	}

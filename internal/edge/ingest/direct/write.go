@@ -163,7 +163,7 @@ func (b *batch) addChanges(sensor int, c *comparison, m *held) (isDone bool) {
 	unsampled := sample.Span{From: m.Span.To - b.Sensors[sensor].Interval() - m.Pace, To: m.Span.To + records.OnTime}
 	mustWait := isKnown && c.belied && (unsampled.Has(c.beliedAt) || sample.Now()-m.at > patience(m.Pace))
 	for _, reading := range c.lacking {
-		if !isKnown || c.belied || !reading.is(c.last.Reading) {
+		if !isKnown || c.belied || !reading.Is(c.last.Reading) {
 			b.add(reading, field.InOrder, 0)
 		}
 	}

@@ -21,8 +21,8 @@ type item struct {
 	*direct.Sensor
 	request *ua.MonitoredItemCreateRequest
 	granted ua.MonitoredItemCreateResult
-	// last is the time of its last reading. unusable says why that one's value could not be kept.
-	last     sample.Time
+	// last is its last reading. unusable says why that one's value could not be kept.
+	last     direct.Reading
 	unusable error
 }
 

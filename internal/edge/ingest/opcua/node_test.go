@@ -108,12 +108,12 @@ func TestNodeOPCUA(t *testing.T) {
 		for had, isLast := 0, false; !isLast; breaker.armed.Store(!isLast) {
 			isLast = slices.Contains(server.Requests(), "RepublishRequest")
 			line.Await("more counts", func(g *directtest.Got) bool { return len(g.Readings["counter"]) > had+5 })
-			had += 5
+			line.Look(func(g *directtest.Got) { had = len(g.Readings["counter"]) })
 		}
 		line.Look(func(g *directtest.Got) {
 			for i, r := range g.Readings["counter"] {
 				if r.Value != g.Readings["counter"][0].Value+float64(i) || g.Interruptions == 0 {
-					t.Fatalf("after %d interruptions: %v", g.Interruptions, g.Readings["counter"])
+					t.Fatalf("after %d interruptions: %v", g.Interruptions, g.Readings["counter"][max(0, i-2):])
 				}
 			}
 		})

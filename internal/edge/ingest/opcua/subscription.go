@@ -164,15 +164,18 @@ func (sub *subscription) add(n *ua.NotificationMessage) error {
 
 func (sub *subscription) addValue(sensor int32, v value) {
 	it, m := &sub.items[sensor], &sub.message
+	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality, Initial: it.last.Time == 0}
 	// A queue of one never says that it has overflowed.
 	mayHaveSkipped := it.granted.RevisedQueueSize <= 1 && m.Span.Len() > max(it.Interval(), sub.interval)+sub.pace
 	if v.status.Overflowed() || mayHaveSkipped {
 		if m.Lacks = direct.QueueOverflowed; it.OnChange {
-			m.Readings = append(m.Readings, direct.Reading{Time: min(max(it.last, v.time-m.Span.Len()), v.time-sample.Millisecond), Sensor: sensor, Lost: true})
+			m.Readings = append(m.Readings, direct.Reading{Time: min(max(it.last.Time, v.time-m.Span.Len()), v.time-sample.Millisecond), Sensor: sensor, Lost: true})
 		}
+	} else if r.Is(it.last) { // node-opcua sends each last value again when a session is taken up.
+		return
 	}
 	if (v.unusable == nil) != (it.unusable == nil) {
 		sub.isNews, it.unusable = true, v.unusable
 	}
-	it.last, m.Readings = v.time, append(m.Readings, direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality, Initial: it.last == 0})
+	it.last, m.Readings = r, append(m.Readings, r)
 }
