@@ -40,6 +40,10 @@ type Table struct {
 	Lanes   map[int][]Lane       // By turbine.
 	Claimed map[int]sample.Kinds // By turbine: the kinds whose gateway is known.
 	Owners  map[state.Slot]string
+	// Own is the tasks that run on this edge, in the order of state.CompareSlots.
+	Own    []state.Slot
+	duties map[state.Share]*state.Duty
+	owners map[state.Share]string
 	// Readers lists, for each group whose source stage is on this edge, the edges whose tasks read it.
 	Readers map[sample.Group][]string
 	// OnTheClock has those of them that a rule reads which must not wait for one gateway: it tests for silence, or works across turbines.
@@ -73,8 +77,8 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	t := &Table{
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
-		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, Owners: map[state.Slot]string{}, Readers: map[sample.Group][]string{},
-		Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
+		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), Owners: make(map[state.Slot]string, len(s.Tasks)), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
+		OnTheClock: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])
@@ -94,15 +98,17 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	}
 	t.Alone = len(usable) == 1 && works(self) && len(s.View.Edges) > 1
 	t.placeLanes(s, usable, works)
-	followsView := len(usable) == len(s.View.With(state.Live))
-	for slot, task := range s.Tasks {
-		owner := task.Owner
-		if !works(owner) || !followsView {
-			owner, _ = state.Pick(s.OrderOf(slot, task), works)
+	for share, duty := range t.duties {
+		owner, _ := state.Pick(s.OrderOf(share), works)
+		if t.owners[share] = owner; owner == self {
+			t.Own = append(t.Own, duty.Slots...)
 		}
-		t.Owners[slot] = owner
+		for _, slot := range duty.Slots {
+			t.Owners[slot] = owner
+		}
+		t.subscribe(s, share, duty)
 	}
-	t.subscribe(s)
+	slices.SortFunc(t.Own, state.CompareSlots)
 	return t
 }
 
@@ -139,16 +145,17 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 	}
 }
 
-// subscribe lists the readers of this edge's groups. A task that has ended reads on until it has judged all its time.
-func (t *Table) subscribe(s *state.State) {
-	t.OnTheClock = map[sample.Group]bool{}
-	own := func(lane Lane) bool { return lane.Primary == t.Self }
-	for slot, task := range s.Tasks {
-		if slot.Turbine != 0 && !slices.ContainsFunc(t.Lanes[slot.Turbine], own) {
-			continue
-		}
+// subscribe lists a share's edge as a reader of those of its groups that are here. A task that has ended reads on until it has judged all its time.
+func (t *Table) subscribe(s *state.State, share state.Share, duty *state.Duty) {
+	if share.Line == 0 && !slices.ContainsFunc(t.Lanes[share.Turbine], func(lane Lane) bool { return lane.Primary == t.Self }) {
+		return
+	}
+	for kind, reading := range duty.Reads {
+		t.addReader([]sample.Group{{Turbine: share.Turbine, Kind: kind}}, t.owners[share], reading.Silence)
+	}
+	for _, slot := range duty.Apart {
+		task, reader := s.Tasks[slot], t.owners[share]
 		rule, cat := s.RuleOf(task.Watch)
-		reader := t.Owners[slot]
 		if s.WaiverOf(slot).Through >= task.Span.To {
 			reader = ""
 		}
@@ -161,9 +168,25 @@ func (t *Table) subscribe(s *state.State) {
 	}
 }
 
+// OwnerOf returns the edge that runs a task, or "".
+func (t *Table) OwnerOf(slot state.Slot) string {
+	shares := []state.Share{{Turbine: slot.Turbine, Line: slot.Line}}
+	for lane := range t.Lanes[slot.Turbine] {
+		shares = append(shares, state.Share{Turbine: slot.Turbine, Lane: lane})
+	}
+	for _, share := range shares {
+		if duty := t.duties[share]; duty != nil {
+			if _, has := slices.BinarySearchFunc(duty.Slots, slot, state.CompareSlots); has {
+				return t.owners[share]
+			}
+		}
+	}
+	return ""
+}
+
 // SealerOf returns the edge to which the markers of a task's alerts go. If the task is gone, any one edge will do.
 func (t *Table) SealerOf(slot state.Slot) string {
-	if owner := t.Owners[slot]; owner != "" {
+	if owner := t.OwnerOf(slot); owner != "" {
 		return owner
 	}
 	first, _ := state.Pick(t.View.With(state.Live), func(string) bool { return true })

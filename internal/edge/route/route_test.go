@@ -43,7 +43,7 @@ func TestEachSourceKnowsWhereAFarmWideTaskRuns(t *testing.T) {
 	l.SetRule("read nacelle temp | group by farm | take average | alert if above 70")
 	for i, edge := range []string{"a", "b", "c"} {
 		table := l.Table(edge)
-		owner := table.Owners[state.Slot{Line: 1}]
+		owner := table.OwnerOf(state.Slot{Line: 1})
 		if len(table.Readers) != 1 || owner == "" || !slices.Equal(table.Readers[nacelle(i+1)], []string{owner}) {
 			t.Errorf("the task is on %q, and %s pushes to %v", owner, edge, table.Readers)
 		}
@@ -60,7 +60,7 @@ func TestWithoutALeaderWorkGoesToTheEdgesInReach(t *testing.T) {
 	if lane.Primary != "c" || lane.Standby != "" || lane.Rightful != "a" || lane.Tenure == l.Table("c").LaneOf(nacelle(1)).Tenure {
 		t.Errorf("a's lane is %+v", lane)
 	}
-	if owner := alone.Owners[state.Slot{Line: 1, Turbine: 1}]; owner != "c" || len(alone.Readers) != 3 {
+	if owner := alone.OwnerOf(state.Slot{Line: 1, Turbine: 1}); owner != "c" || len(alone.Readers) != 3 {
 		t.Errorf("a's task is on %q, and c pushes to %v", owner, alone.Readers)
 	}
 }
@@ -70,8 +70,8 @@ func TestARestartedEdgeTakesNoWorkOfItsEarlierProcess(t *testing.T) {
 	l.SetRule("read nacelle temp | alert if above 70")
 	var table *route.Table
 	l.Read(func(s *state.State) { table = route.New(s, "a", 99, nil) })
-	if table.Member.Role != state.Down || table.LaneOf(nacelle(1)).Primary == "a" || table.Owners[state.Slot{Line: 1, Turbine: 1}] == "a" {
-		t.Errorf("it is %s, with the lanes %+v and the tasks %v", table.Member.Role, table.Lanes, table.Owners)
+	if table.Member.Role != state.Down || table.LaneOf(nacelle(1)).Primary == "a" || table.OwnerOf(state.Slot{Line: 1, Turbine: 1}) == "a" {
+		t.Errorf("it is %s, with the lanes %+v and the tasks %v", table.Member.Role, table.Lanes, table.Own)
 	}
 }
 

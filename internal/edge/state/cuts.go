@@ -46,6 +46,7 @@ func (a *applier) giveLanes(turbines []int) {
 	for _, turbine := range turbines {
 		if _, isPlaced := a.Lanes[turbine]; !isPlaced && a.View.Epoch != 0 {
 			a.Lanes[turbine] = nil
+			a.regroup()
 			a.placeLanes()
 			a.placeTasks()
 			a.Changes.Routing = true

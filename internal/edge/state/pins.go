@@ -111,18 +111,35 @@ func (s *State) Ranked() []Pins {
 
 // PinInputs adds what tasks would have to read again, where that reaches back beyond History.
 func (s *State) PinInputs(pins Pins) {
-	for slot, t := range s.Tasks {
-		rule, cat := s.RuleOf(t.Watch)
-		through := s.WaiverOf(slot).Through
-		reach := max(rule.Plan.WarmUp(), plan.Before+rule.Plan.LookBack())
-		from := through - reach
-		if through >= t.Span.To || s.Now-from < History-2*sample.Second {
-			continue
+	for share, duty := range s.Duties() {
+		usual, hasWaived := s.Usual[s.Tasks[duty.Slots[0]].Owner]
+		for kind, reading := range duty.Reads {
+			if from := usual.Through - reading.Reach; hasWaived && s.isBeyondHistory(from) {
+				pins.add(sample.Group{Turbine: share.Turbine, Kind: kind}, sample.Span{From: from, To: sample.Forever})
+			}
 		}
-		causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, t.Span, 0)
-		for _, g := range causes.Groups(cat) {
-			pins.add(g, sample.Span{From: from, To: sample.Forever})
+		for _, slot := range duty.Apart {
+			s.pinInputsOf(pins, slot)
 		}
+	}
+	for slot := range s.Waivers {
+		s.pinInputsOf(pins, slot)
+	}
+}
+
+func (s *State) isBeyondHistory(t sample.Time) bool { return s.Now-t >= History-2*sample.Second }
+
+func (s *State) pinInputsOf(pins Pins, slot Slot) {
+	t := s.Tasks[slot]
+	rule, cat := s.RuleOf(t.Watch)
+	through := s.WaiverOf(slot).Through
+	from := through - rereach(&rule.Plan)
+	if through >= t.Span.To || !s.isBeyondHistory(from) {
+		return
+	}
+	causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, t.Span, 0)
+	for _, g := range causes.Groups(cat) {
+		pins.add(g, sample.Span{From: from, To: sample.Forever})
 	}
 }
 

@@ -133,24 +133,30 @@ func (s *State) turbinesByLoad() []int {
 	return slices.SortedFunc(maps.Keys(load), func(x, y int) int { return cmp.Or(cmp.Compare(load[y], load[x]), x-y) })
 }
 
-// OrderOf ranks the edges for a task. One within a turbine runs where the sensors that it tests arrive.
-func (s *State) OrderOf(slot Slot, t *Task) []string {
-	lanes := s.Lanes[slot.Turbine]
-	if len(lanes) == 0 {
-		return deal(slices.Sorted(maps.Keys(s.View.Edges)), slot.Line)
+// OrderOf ranks the edges for a share.
+func (s *State) OrderOf(share Share) []string {
+	if share.Line != 0 {
+		return deal(slices.Sorted(maps.Keys(s.View.Edges)), share.Line)
 	}
-	return lanes[LaneOf(lanes, t.Anchor)].Order
+	return s.Lanes[share.Turbine][share.Lane].Order
 }
 
-// placeTasks gives each task its owner. One that moves takes its waiver along.
+// placeTasks gives each task its owner. One within a turbine runs where the sensors that it tests arrive.
+// One that moves takes its waiver along.
 func (a *applier) placeTasks() {
-	for slot, t := range a.Tasks {
-		owner, _ := Pick(a.OrderOf(slot, t), a.live)
-		if owner == t.Owner && a.View.Edges[owner] == t.As {
+	for share, duty := range a.Duties() {
+		first := a.Tasks[duty.Slots[0]]
+		owner, _ := Pick(a.OrderOf(share), a.live)
+		as := a.View.Edges[owner]
+		if first.Owner == owner && first.As == as && !a.regrouped {
 			continue
 		}
-		a.Waivers[slot] = a.WaiverOf(slot)
-		t.Owner, t.As, t.OwnedAt = owner, a.View.Edges[owner], a.Index
+		for _, slot := range duty.Slots {
+			if t := a.Tasks[slot]; t.Owner != owner || t.As != as {
+				a.Waivers[slot] = a.WaiverOf(slot)
+				t.Owner, t.As, t.OwnedAt = owner, as, a.Index
+			}
+		}
 	}
 	maps.DeleteFunc(a.Usual, func(edge string, _ Waiver) bool { return !a.live(edge) })
 }

@@ -151,7 +151,11 @@ func (a *applier) progress(p *Progress) {
 
 func (a *applier) waive(p *Progress) {
 	a.Usual[p.Edge] = *p.Usual
+	had := len(a.Waivers)
 	maps.DeleteFunc(a.Waivers, func(slot Slot, _ Waiver) bool { return a.Tasks[slot].Owner == p.Edge })
+	if len(a.Waivers) < had*3/4 {
+		a.Waivers = maps.Collect(maps.All(a.Waivers)) // A map takes as long to walk as it did at its largest.
+	}
 	for slot, waiver := range p.Except {
 		if t := a.Tasks[slot]; t != nil && t.Owner == p.Edge {
 			a.Waivers[slot] = waiver

@@ -134,6 +134,7 @@ func (a *applier) pruneTasks() {
 		}
 		delete(a.Tasks, slot)
 		delete(a.Waivers, slot)
+		a.regroup()
 		a.Changes.Routing = true
 	}
 	maps.DeleteFunc(a.Lines, func(id int, _ *Line) bool { return !used[id] })

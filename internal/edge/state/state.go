@@ -109,6 +109,8 @@ type State struct {
 	// Relayed is the revision of each of headquarters' cuts that has been taken in.
 	Relayed map[string]int
 	RelayAt sample.Time
+
+	duties func() map[Share]*Duty
 }
 
 // New returns the state of a farm to which nothing has happened.
@@ -169,6 +171,8 @@ type applier struct {
 	*State
 	Changes Changes
 	now     sample.Time
+	// regrouped says that it may have given any share new tasks.
+	regrouped bool
 	// lateChanges is, by snapshot, what it has made wanted again of report-on-change kinds.
 	lateChanges map[string][]cut.Want
 }
@@ -177,6 +181,9 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now}
 	s.Index = index
+	if s.duties == nil || s.Started == 0 || c.Config != nil || len(c.Claims) > 0 || c.TurnBack {
+		a.regroup()
+	}
 	if c.TurnBack {
 		a.turnBack()
 	}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Share names work that moves as one: a turbine's lane or, with Line, a rule's tasks that no lane has.
+type Share struct {
+	_                   struct{} `cbor:",toarray"`
+	Turbine, Lane, Line int
+}
+
+// Duty is the tasks of one share, summed up. It never changes.
+type Duty struct {
+	Slots []Slot // In the order of CompareSlots.
+	// Reads is what a lane's running tasks read of its turbine. Apart lists the other tasks.
+	Reads map[sample.KindID]Reading
+	Apart []Slot
+}
+
+// Reading is how some tasks read a group.
+type Reading struct {
+	Reach   sample.Time // How far before its waiver any may have to read again.
+	Silence bool        // Some test for that.
+}
+
+// CompareSlots orders tasks by line, and then by turbine.
+func CompareSlots(a, b Slot) int {
+	if order := cmp.Or(a.Line-b.Line, a.Turbine-b.Turbine); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Component, b.Component), a.Spell-b.Spell)
+}
+
+// Duties returns those of the shares that have tasks. A farm has a few hundred, however many its rules,
+// and they are worked out again only when the tasks or the lanes' kinds change.
+func (s *State) Duties() map[Share]*Duty {
+	if s.duties == nil { // It has had no command since it was decoded.
+		return s.listDuties()
+	}
+	return s.duties()
+}
+
+// regroup is for a command that changes the duties.
+func (a *applier) regroup() { a.duties, a.regrouped = sync.OnceValue(a.State.listDuties), true }
+
+func (s *State) shareOf(slot Slot, t *Task) Share {
+	lanes := s.Lanes[slot.Turbine]
+	if len(lanes) == 0 {
+		return Share{Turbine: slot.Turbine, Line: slot.Line}
+	}
+	return Share{Turbine: slot.Turbine, Lane: LaneOf(lanes, t.Anchor)}
+}
+
+// inputs is what a watch's tasks read, of any turbine that has it.
+type inputs struct {
+	Reading
+	kinds   []sample.KindID
+	catalog *catalog.Catalog
+}
+
+func (s *State) inputsOf(watch int) *inputs {
+	rule, cat := s.RuleOf(watch)
+	return &inputs{Reading{rereach(&rule.Plan), rule.Plan.LongestSilence() > 0}, rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps)), cat}
+}
+
+// rereach is how far before its waiver a task may have to read again.
+func rereach(p *plan.Plan) sample.Time { return max(p.WarmUp(), plan.Before+p.LookBack()) }
+
+func (s *State) listDuties() map[Share]*Duty {
+	duties, byWatch := map[Share]*Duty{}, map[int]*inputs{}
+	for slot, t := range s.Tasks {
+		share := s.shareOf(slot, t)
+		duty := duties[share]
+		if duty == nil {
+			duty = &Duty{Reads: map[sample.KindID]Reading{}}
+			duties[share] = duty
+		}
+		if duty.Slots = append(duty.Slots, slot); share.Line != 0 || t.Span.To != sample.Forever {
+			duty.Apart = append(duty.Apart, slot)
+			continue
+		}
+		in := byWatch[t.Watch]
+		if in == nil {
+			in = s.inputsOf(t.Watch)
+			byWatch[t.Watch] = in
+		}
+		duty.read(in, in.catalog.Farm(s.Farm).Turbine(slot.Turbine))
+	}
+	for _, duty := range duties {
+		slices.SortFunc(duty.Slots, CompareSlots)
+	}
+	return duties
+}
+
+func (d *Duty) read(in *inputs, turbine *catalog.Turbine) {
+	for _, kind := range in.kinds {
+		if have := d.Reads[kind]; in.catalog.Has(turbine, kind) {
+			d.Reads[kind] = Reading{max(have.Reach, in.Reach), have.Silence || in.Silence}
+		}
+	}
+}
