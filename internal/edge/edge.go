@@ -152,7 +152,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run,
-		e.runLooks, e.runProofs, e.runDiary, e.runControl, e.runCuts,
+		e.runLooks, e.runProofs, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

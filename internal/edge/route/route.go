@@ -92,14 +92,11 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 			delete(usable, self) // The view has an earlier process of this edge.
 		}
 	}
-	works := func(edge string) bool {
-		_, ok := usable[edge]
-		return ok
-	}
-	t.Alone = len(usable) == 1 && works(self) && len(s.View.Edges) > 1
-	t.placeLanes(s, usable, works)
+	crew := crewOf(s.View, usable)
+	t.Alone = len(usable) == 1 && crew.has(self) && len(s.View.Edges) > 1
+	t.placeLanes(s, crew)
 	for share, duty := range t.duties {
-		owner, _ := state.Pick(s.OrderOf(share), works)
+		owner, _ := crew.pick(s.OrderOf(share), s.Tasks[duty.Slots[0]].Owner)
 		if t.owners[share] = owner; owner == self {
 			t.Own = append(t.Own, duty.Slots...)
 		}
@@ -121,7 +118,36 @@ func LiveBoots(view state.View) map[string]uint64 {
 	return boots
 }
 
-func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(string) bool) {
+// crew is the edges that work may go to.
+type crew struct {
+	boots map[string]uint64
+	// isInView says that all are live in the view. Any other may have an older ledger, so they agree only on first choices.
+	isInView bool
+}
+
+func crewOf(view state.View, boots map[string]uint64) crew {
+	c := crew{boots, true}
+	for edge, boot := range boots {
+		c.isInView = c.isInView && view.Edges[edge].Role == state.Live && view.Edges[edge].Boot == boot
+	}
+	return c
+}
+
+func (c crew) has(edge string) bool {
+	_, ok := c.boots[edge]
+	return ok
+}
+
+// pick returns the edge for a share, given its holder in the ledger, and the best other one.
+func (c crew) pick(order []string, holder string) (first, second string) {
+	first, second = state.Pick(order, c.has)
+	if c.isInView && c.has(holder) && holder != first {
+		return holder, first
+	}
+	return first, second
+}
+
+func (t *Table) placeLanes(s *state.State, crew crew) {
 	var ids []sample.KindID
 	for i := range t.Catalog.Kinds {
 		ids = append(ids, t.Catalog.Kinds[i].ID)
@@ -134,8 +160,8 @@ func (t *Table) placeLanes(s *state.State, boots map[string]uint64, works func(s
 			lane := &lanes[i]
 			lane.Rightful, lane.Since = p.Primary, p.Since
 			t.Claimed[turbine] = t.Claimed[turbine].Or(p.Kinds)
-			lane.Primary, lane.Standby = state.Pick(p.Order, works)
-			lane.Tenure = Tenure{Boot: boots[lane.Primary], Since: p.Since}
+			lane.Primary, lane.Standby = crew.pick(p.Order, p.Primary)
+			lane.Tenure = Tenure{Boot: crew.boots[lane.Primary], Since: p.Since}
 			if i > 0 {
 				lane.Kinds = p.Kinds
 				lanes[0].Kinds = lanes[0].Kinds.Minus(p.Kinds)

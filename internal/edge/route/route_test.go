@@ -91,3 +91,22 @@ func TestARemovedRuleIsFedUntilItHasJudgedAllItsTime(t *testing.T) {
 		t.Errorf("it still pushes to %v", readers)
 	}
 }
+
+func TestAnEdgeThatHasReturnedStandsByForItsLanes(t *testing.T) {
+	l := edgetest.NewLedger(3, "a", "b", "c")
+	l.Evict("a")
+	var back *state.ViewChange
+	l.Read(func(s *state.State) { back = edgetest.NextView(s, "a", edgetest.Live("a")) })
+	l.Apply(state.Command{View: back})
+	a, b := edgetest.Live("a").Boot, edgetest.Live("b").Boot
+	for name, c := range map[string]struct {
+		usable map[string]uint64
+		want   string
+	}{"led": {nil, "ba"}, "in an election": {map[string]uint64{"a": a, "b": b}, "ba"}, "beside an older ledger": {map[string]uint64{"a": a + 1, "b": b}, "ab"}} {
+		l.Read(func(s *state.State) {
+			if lane := route.New(s, "b", b, c.usable).LaneOf(nacelle(1)); lane.Primary+lane.Standby != c.want {
+				t.Errorf("%s, the lane is %+v", name, lane)
+			}
+		})
+	}
+}

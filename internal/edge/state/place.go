@@ -17,9 +17,9 @@ const maxLanes = 8
 type Lane struct {
 	Gateway string
 	Kinds   sample.Kinds
-	// Order ranks all the farm's edges. The first that works is the lane's primary, and the next its standby.
+	// Order ranks all the farm's edges. A lane whose primary fails goes to the first that works. The first other one is its standby.
 	Order []string
-	// Primary is the first live edge of Order, and As its standing. Both have been so since the ledger index Since.
+	// Primary is a live edge, and As its standing. Both have been so since the ledger index Since.
 	Primary string
 	As      Member
 	Since   uint64
@@ -97,15 +97,15 @@ func (a *applier) placeLanes() {
 		}
 		for i := range lanes {
 			first := slices.Index(edges, order[i%len(order)])
-			a.placeLane(&lanes[i], deal(edges, n-n%len(edges)+first))
+			a.placeLane(Share{Turbine: turbine, Lane: i}, &lanes[i], deal(edges, n-n%len(edges)+first))
 		}
 		a.Lanes[turbine] = lanes
 	}
 }
 
-func (a *applier) placeLane(lane *Lane, order []string) {
+func (a *applier) placeLane(share Share, lane *Lane, order []string) {
 	lane.Order = order
-	primary, _ := Pick(order, a.live)
+	primary := a.holderOf(share, order, lane.Primary, lane.As)
 	if primary == lane.Primary && a.View.Edges[primary] == lane.As {
 		return
 	}
@@ -146,7 +146,7 @@ func (s *State) OrderOf(share Share) []string {
 func (a *applier) placeTasks() {
 	for share, duty := range a.Duties() {
 		first := a.Tasks[duty.Slots[0]]
-		owner, _ := Pick(a.OrderOf(share), a.live)
+		owner := a.ownerOf(share, first)
 		as := a.View.Edges[owner]
 		if first.Owner == owner && first.As == as && !a.regrouped {
 			continue
@@ -159,4 +159,11 @@ func (a *applier) placeTasks() {
 		}
 	}
 	maps.DeleteFunc(a.Usual, func(edge string, _ Waiver) bool { return !a.live(edge) })
+}
+
+func (a *applier) ownerOf(share Share, first *Task) string {
+	if share.Line != 0 {
+		return a.holderOf(share, a.OrderOf(share), first.Owner, first.As)
+	}
+	return a.Lanes[share.Turbine][share.Lane].Primary
 }

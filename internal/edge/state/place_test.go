@@ -30,6 +30,19 @@ func TestALostEdgesTurbinesAreSharedAndNoOthersMove(t *testing.T) {
 		}
 	}
 	l.setMember(2*second, "a", edgetest.Live("a"))
+	for taken := range 2 {
+		astray := l.Astray("a")
+		if len(astray) != 2-taken || l.turbinesByPrimary()["a"] != taken {
+			t.Fatalf("it has asked for %d, and %v are astray", taken, astray)
+		}
+		l.apply(3*second, state.Command{Release: &astray[0]})
+		if task := l.Tasks[slot(astray[0].Turbine)]; task.Owner != "a" || l.HasJudged("a", t0+3*second) {
+			t.Errorf("its new task is %+v", task)
+		}
+		if l.waive(4*second, "a"); !l.HasJudged("a", t0+3*second) {
+			t.Error("its waiver doesn't count")
+		}
+	}
 	if got := l.turbinesByPrimary(); !maps.Equal(got, map[string]int{"a": 2, "b": 2, "c": 2}) {
 		t.Errorf("once it is back, they are dealt as %v", got)
 	}
@@ -79,5 +92,19 @@ func TestNextView(t *testing.T) {
 		if !maps.EqualFunc(got, c.want, func(m state.Member, role state.Role) bool { return m.Role == role }) {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+func TestALaneWhoseWindowIsOpenIsTakenBackLast(t *testing.T) {
+	l := newLedger(t, smoothed, "a", "b", "c")
+	l.setMember(second, "a", down)
+	l.setMember(2*second, "a", edgetest.Live("a"))
+	first, _ := l.Quietest(l.Astray("a"), t0+3*second)
+	l.tell(3*second, found(first.Turbine, 3*second))
+	if next, isEnding := l.Quietest(l.Astray("a"), t0+4*second); next == first || isEnding {
+		t.Errorf("it takes %v", next)
+	}
+	if _, isEnding := l.Quietest([]state.Share{first}, t0+32*second); !isEnding {
+		t.Error("it would move as its window ends")
 	}
 }

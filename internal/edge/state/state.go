@@ -148,6 +148,8 @@ type Command struct {
 	ByHand   []records.Alert   `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
 	Ambiguous *Ambiguous `cbor:",omitempty"`
+	// Release moves a share to its first choice.
+	Release *Share `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
 	Woken bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
@@ -173,13 +175,14 @@ type applier struct {
 	now     sample.Time
 	// regrouped says that it may have given any share new tasks.
 	regrouped bool
+	released  *Share
 	// lateChanges is, by snapshot, what it has made wanted again of report-on-change kinds.
 	lateChanges map[string][]cut.Want
 }
 
 // Apply applies the command at a ledger index.
 func (s *State) Apply(index uint64, c *Command) Changes {
-	a := applier{State: s, now: c.Now}
+	a := applier{State: s, now: c.Now, released: c.Release}
 	s.Index = index
 	if s.duties == nil || s.Started == 0 || c.Config != nil || len(c.Claims) > 0 || c.TurnBack {
 		a.regroup()
@@ -248,7 +251,7 @@ func (a *applier) route(c *Command) {
 		a.Started = max(c.Now, a.View.At)
 		a.Changes.Cuts = true // So that the uplink looks for alerts from before.
 	}
-	if a.Changes.Routing {
+	if a.Changes.Routing = a.Changes.Routing || c.Release != nil; a.Changes.Routing {
 		a.placeLanes()
 		a.placeTasks()
 	}
