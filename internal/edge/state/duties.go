@@ -22,6 +22,12 @@ type Duty struct {
 	// Reads is what a lane's running tasks read of its turbine. Apart lists the other tasks.
 	Reads map[sample.KindID]Reading
 	Apart []Slot
+	tasks []slotted // In no order.
+}
+
+type slotted struct {
+	slot Slot
+	*Task
 }
 
 // Reading is how some tasks read a group.
@@ -82,7 +88,7 @@ func (s *State) listDuties() map[Share]*Duty {
 			duty = &Duty{Reads: map[sample.KindID]Reading{}}
 			duties[share] = duty
 		}
-		if duty.Slots = append(duty.Slots, slot); share.Line != 0 || t.Span.To != sample.Forever {
+		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever {
 			duty.Apart = append(duty.Apart, slot)
 			continue
 		}
@@ -94,6 +100,10 @@ func (s *State) listDuties() map[Share]*Duty {
 		duty.read(in, in.catalog.Farm(s.Farm).Turbine(slot.Turbine))
 	}
 	for _, duty := range duties {
+		duty.Slots = make([]Slot, len(duty.tasks))
+		for i, t := range duty.tasks {
+			duty.Slots[i] = t.slot
+		}
 		slices.SortFunc(duty.Slots, CompareSlots)
 	}
 	return duties

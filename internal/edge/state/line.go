@@ -158,7 +158,13 @@ func (a *applier) afterAlerts(c *records.Config, running map[int]int) sample.Tim
 	for _, rule := range c.Rules {
 		versions[rule.ID] = rule.Version
 	}
-	from := a.now
+	from, changesSome := a.now, false
+	for id, line := range running {
+		changesSome = changesSome || versions[id] != a.Rules[a.Lines[line].Latest()].Version
+	}
+	if !changesSome {
+		return from
+	}
 	for slot, t := range a.Tasks {
 		rule := a.Rules[t.Watch]
 		isChanged := running[rule.ID] == slot.Line && versions[rule.ID] != rule.Version

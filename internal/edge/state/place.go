@@ -151,9 +151,9 @@ func (a *applier) placeTasks() {
 		if first.Owner == owner && first.As == as && !a.regrouped {
 			continue
 		}
-		for _, slot := range duty.Slots {
-			if t := a.Tasks[slot]; t.Owner != owner || t.As != as {
-				a.Waivers[slot] = a.WaiverOf(slot)
+		for _, t := range duty.tasks {
+			if t.Owner != owner || t.As != as {
+				a.Waivers[t.slot] = a.WaiverOf(t.slot)
 				t.Owner, t.As, t.OwnedAt = owner, as, a.Index
 			}
 		}
