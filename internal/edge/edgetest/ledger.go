@@ -42,14 +42,25 @@ func Live(edge string) state.Member {
 	return state.Member{Role: state.Live, Boot: uint64(edge[0]) << 32}
 }
 
-// Apply dates a command by the clock, and applies it.
+// Apply dates a command by the clock, and applies it. After a change of the view, every edge takes its own work back at once.
 func (l *Ledger) Apply(c state.Command) {
 	l.mu.Lock()
 	c.Now = sample.Now()
 	changes := l.state.Apply(l.state.Index+1, &c)
+	if c.View != nil {
+		l.handBack(c.Now)
+	}
 	l.mu.Unlock()
 	if l.Changed != nil {
 		l.Changed(changes)
+	}
+}
+
+func (l *Ledger) handBack(now sample.Time) {
+	for _, edge := range l.state.View.With(state.Live) {
+		for _, share := range l.state.Astray(edge) {
+			l.state.Apply(l.state.Index+1, &state.Command{Now: now, Release: &share})
+		}
 	}
 }
 

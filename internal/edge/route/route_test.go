@@ -95,9 +95,9 @@ func TestARemovedRuleIsFedUntilItHasJudgedAllItsTime(t *testing.T) {
 func TestAnEdgeThatHasReturnedStandsByForItsLanes(t *testing.T) {
 	l := edgetest.NewLedger(3, "a", "b", "c")
 	l.Evict("a")
-	var back *state.ViewChange
-	l.Read(func(s *state.State) { back = edgetest.NextView(s, "a", edgetest.Live("a")) })
-	l.Apply(state.Command{View: back})
+	l.Read(func(s *state.State) {
+		s.Apply(s.Index+1, &state.Command{Now: s.Now, View: edgetest.NextView(s, "a", edgetest.Live("a"))})
+	})
 	a, b := edgetest.Live("a").Boot, edgetest.Live("b").Boot
 	for name, c := range map[string]struct {
 		usable map[string]uint64
