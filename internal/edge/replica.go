@@ -117,7 +117,9 @@ func (r *replica) Apply(index uint64, data []byte) {
 	r.Records.Apply(e.Records)
 	r.config.Store(r.State.Config)
 	for _, change := range changes.Alerts {
-		r.announce(change)
+		if !change.Unseen {
+			r.announce(change)
+		}
 	}
 	r.mu.Unlock()
 	changes.Cuts = changes.Cuts || len(e.Shelves) > 0 // The uplink sends those on.

@@ -129,7 +129,7 @@ func (a *applier) update(id records.AlertID, change func(*Alert)) {
 	change(&after)
 	a.Alerts[id] = &after
 	if !after.Trial {
-		a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{before, &after})
+		a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{Before: before, After: &after})
 	}
 }
 
@@ -147,12 +147,19 @@ func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 }
 
 func (a *applier) sent(s Sent) {
-	a.update(s.Alert, func(alert *Alert) {
-		alert.AtHQ = true
-		if alert.Rev == s.Rev {
-			delete(a.Unsent, s.Alert)
-		}
-	})
+	before := a.Alerts[s.Alert]
+	if before == nil {
+		return
+	}
+	after := before
+	if !before.AtHQ {
+		after = new(*before)
+		after.AtHQ, a.Alerts[s.Alert] = true, after
+	}
+	if before.Rev == s.Rev {
+		delete(a.Unsent, s.Alert)
+	}
+	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{Before: before, After: after, Unseen: true})
 }
 
 func (a *applier) verdict(v records.Verdict) {

@@ -28,6 +28,9 @@ type Settled struct {
 // want adds one picture's parts to a cut, each in a copy of want. If the picture is of a rule of this farm, the first part is its causes.
 func (a *applier) want(id string, want cut.Want, parts []plan.Part) *Past {
 	c, past := a.change(id), a.pastOf(id)
+	if want.Edition != 0 {
+		a.forgetOwed()
+	}
 	want.Weight = cut.Weigh(a.Catalog(), parts)
 	for i, part := range parts {
 		want.Part, want.Cause = part, i == 0 && want.Rule != 0
@@ -94,6 +97,7 @@ func (a *applier) reopen(late *Late) {
 			again.Edition, again.Replaces = a.Index, late.Replaces
 			c := a.change(past.ID)
 			c.Wants = cut.AddWant(c.Wants, again)
+			a.forgetOwed()
 			a.noteChanges(past.ID, again)
 			causes = causes || want.Cause
 		}
@@ -138,6 +142,7 @@ func (a *applier) settle(s Settled) {
 		return
 	}
 	a.Changes.Cuts = true
+	a.forgetOwed()
 	a.checked(a.Cuts[s.Cut])
 	if len(s.Left) > 0 {
 		left := slices.Clone(s.Left)

@@ -163,12 +163,17 @@ func (s *State) WatchedSince(slot Slot, sensor plan.Key, horizon sample.Time) sa
 // list gives an alert its place in a task's list, unless it has one.
 func (t *Task) list(alert *Alert) {
 	dated := Dated{Time: alert.Time, ID: alert.ID()}
-	byTime := func(d Dated, t sample.Time) int { return cmp.Compare(d.Time, t) }
-	from, _ := slices.BinarySearchFunc(t.Alerts, alert.Time, byTime)
-	to, _ := slices.BinarySearchFunc(t.Alerts, alert.Time+1, byTime)
-	if !slices.Contains(t.Alerts[from:to], dated) {
-		t.Alerts = slices.Insert(t.Alerts, to, dated)
+	if !slices.Contains(t.Alerts[t.before(alert.Time):t.before(alert.Time+1)], dated) {
+		t.insert(dated)
 	}
+}
+
+func (t *Task) insert(dated Dated) { t.Alerts = slices.Insert(t.Alerts, t.before(dated.Time+1), dated) }
+
+// before counts the alerts from before some time.
+func (t *Task) before(at sample.Time) int {
+	n, _ := slices.BinarySearchFunc(t.Alerts, at, func(d Dated, t sample.Time) int { return cmp.Compare(d.Time, t) })
+	return n
 }
 
 // legacy is all of an alert that bears on a task which begins at some time.

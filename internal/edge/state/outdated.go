@@ -34,16 +34,22 @@ func (s *State) partsOf(alert *Alert, lead sample.Time) (parts []plan.Part, onCh
 }
 
 // owesLate reports whether some cut wants any of some parts again.
-func (s *State) owesLate(parts []plan.Part) bool {
-	for _, c := range s.Cuts {
-		for i := range c.Wants {
-			if want := &c.Wants[i]; want.Edition != 0 && slices.ContainsFunc(parts, want.Meets) {
-				return true
+func (a *applier) owesLate(parts []plan.Part) bool {
+	if a.owedLate == nil {
+		a.owedLate = []plan.Part{}
+		for _, c := range a.Cuts {
+			for i := range c.Wants {
+				if want := &c.Wants[i]; want.Edition != 0 {
+					a.owedLate = append(a.owedLate, want.Part)
+				}
 			}
 		}
 	}
-	return false
+	return slices.ContainsFunc(a.owedLate, func(owed plan.Part) bool { return slices.ContainsFunc(parts, owed.Meets) })
 }
+
+// forgetOwed is for a change of what cuts want again.
+func (a *applier) forgetOwed() { a.owedLate, a.lastPicture = nil, picture{} }
 
 func (a *applier) outdate(id records.AlertID, parts []plan.Part) {
 	if a.Outdated == nil {

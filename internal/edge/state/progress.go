@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -222,9 +221,11 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	alert.Slot, alert.Trial = f.Slot, rule.Trial
 	alert.take(f, a.now)
 	if t := a.Tasks[f.Slot]; t != nil {
-		t.list(alert)
-		a.endWithLast(alert)
-		a.handOn(nil, alert)
+		t.insert(Dated{Time: alert.Time, ID: id})
+		if t.Span.To != sample.Forever {
+			a.endWithLast(alert)
+			a.handOn(nil, alert)
+		}
 	}
 	a.Alerts[id] = alert
 	a.Order = append(a.Order, id)
@@ -245,16 +246,15 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	if f.Sampled != 0 {
 		lead = plan.LeadTo(f.Sampled, plan.Window(f.Time))
 	}
-	parts, onChange := a.partsOf(alert, lead)
-	if onChange || f.Sampled != 0 {
+	p := a.wantPicture(alert, lead)
+	if p.onChange || f.Sampled != 0 {
 		alert.Lead = lead
 	}
-	if alert.Checking = a.owesLate(parts); alert.Checking {
-		a.outdate(id, parts)
+	if alert.Checking = p.isOwed; p.isOwed {
+		a.outdate(id, p.parts)
 	}
-	past := a.want(alert.Snapshot, cut.Want{Rule: rule.ID}, parts)
 	if len(rule.Plan.Steps) > 0 {
-		past.Stepped = append(past.Stepped, id)
+		p.past.Stepped = append(p.past.Stepped, id)
 		a.Unsealed[id] = 0
 		a.Changes.Sealing = true
 	}

@@ -59,7 +59,11 @@ func (l *ledger) apply(at sample.Time, c state.Command) {
 	l.clone(l.State, &restored)
 	l.clone(c, &copied)
 	restored.Apply(l.Index+1, &copied)
+	before, frozen := records.Marshal(l.State), l.Freeze()
 	l.Apply(l.Index+1, &c)
+	if !bytes.Equal(records.Marshal(frozen()), before) {
+		l.t.Fatalf("a snapshot that was under way is changed by %+v", c)
+	}
 	if !bytes.Equal(records.Marshal(l.State), records.Marshal(&restored)) {
 		l.t.Fatalf("an edge that started from a snapshot differs after %+v", c)
 	}

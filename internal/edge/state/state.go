@@ -166,7 +166,10 @@ type Changes struct {
 }
 
 // AlertChange is an alert before and after. Before is nil for a new one.
-type AlertChange struct{ Before, After *Alert }
+type AlertChange struct {
+	Before, After *Alert
+	Unseen        bool // Nothing has changed that people are shown.
+}
 
 // applier is one command's work on the state.
 type applier struct {
@@ -175,7 +178,10 @@ type applier struct {
 	now     sample.Time
 	// regrouped says that it may have given any share new tasks.
 	regrouped bool
-	released  *Share
+	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
+	lastPicture picture
+	owedLate    []plan.Part
+	released    *Share
 	// lateChanges is, by snapshot, what it has made wanted again of report-on-change kinds.
 	lateChanges map[string][]cut.Want
 }
