@@ -74,7 +74,7 @@ func (o *offline) read(step int, key api.Key) []oracle.Point {
 	if _, ok := o.outputs[id]; !ok && step > 0 {
 		o.outputs[id] = o.Outputs(step, key, o.Span)
 	} else if !ok {
-		o.outputs[id] = o.points(o.sent.sensors[id])
+		o.outputs[id] = slices.DeleteFunc(o.points(o.sent.sensors[id]), func(p oracle.Point) bool { return p.Time <= o.from })
 	}
 	return o.outputs[id]
 }
@@ -95,7 +95,7 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 	for _, x := range byArrival {
 		at := o.timeOf(x)
 		isResend := last != nil && s.gateway.protocol != batch && at == o.timeOf(last) && x.twin() == last.twin()
-		if !o.guess.keeps(x) || isResend || at <= o.from || at > o.horizon {
+		if !o.guess.keeps(x) || isResend || at > o.horizon {
 			continue
 		}
 		if last != nil { // Samples of one time are a nanosecond apart.
