@@ -54,7 +54,7 @@ func (s *State) Duties() map[Share]*Duty {
 }
 
 // regroup is for a command that changes the duties.
-func (a *applier) regroup() { a.duties, a.regrouped = sync.OnceValue(a.State.listDuties), true }
+func (a *applier) regroup() { a.duties, a.regrouped = sync.OnceValue(a.listDuties), true }
 
 func (s *State) shareOf(slot Slot, t *Task) Share {
 	lanes := s.Lanes[slot.Turbine]
