@@ -139,6 +139,28 @@ func (b *Builder) Add(r *Run) {
 	b.data = r.Append(b.data)
 }
 
+// AddAll adds encoded runs that were checked on their way in.
+func (b *Builder) AddAll(data []byte) {
+	var r Run
+	for len(data) > 0 {
+		n, err := r.Parse(data)
+		if err != nil {
+			panic(err)
+		}
+		b.Add(&r)
+		data = data[n:]
+	}
+}
+
+// Reset starts afresh in the same memory, unless little of that was used.
+func (b *Builder) Reset() {
+	const small = 4 << 10
+	if cap(b.data) > small+8*len(b.data) {
+		b.data = nil
+	}
+	*b = Builder{data: b.data[:0]}
+}
+
 func (b *Builder) continuedBy(r *Run) (step Time, ok bool) {
 	l := &b.last
 	if l.Count == 0 || l.Times != nil || r.Times != nil || l.Quality != nil || r.Quality != nil {

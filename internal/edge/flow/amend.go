@@ -128,6 +128,7 @@ func (t *task) replaceFront(v *review, farm *state.State) {
 		v.pin = old.pin
 	}
 	v.noteRepeats()
-	t.front, t.staleThrough = v.run, 0
+	t.setFront(v.run)
+	t.staleThrough = 0
 	t.secured = min(t.secured, max(v.done, v.since))
 }

@@ -55,6 +55,11 @@ type surprise struct {
 
 // playByChance plays each seed with some of the mishaps that a function offers.
 func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), check func(*chance)) {
+	playRulesByChance(t, rulesOfChance, 14, offer, check)
+}
+
+// playRulesByChance takes some rules in turn, and heats a nacelle so many times in each story.
+func playRulesByChance(t *testing.T, rules []string, heats int, offer func(*chance) []func(now sample.Time), check func(*chance)) {
 	played := []uint64{131, 272, 863, 1371} // These once failed.
 	for seed := range *seeds {
 		played = append(played, seed)
@@ -63,19 +68,19 @@ func playByChance(t *testing.T, offer func(*chance) []func(now sample.Time), che
 	for _, seed := range slices.Compact(played) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rule := rulesOfChance[seed%uint64(len(rulesOfChance))]
+			rule := rules[seed%uint64(len(rules))]
 			storyOn(t, []string{"a", "b"}, rule, func(f *farm) {
 				c := &chance{farm: f, Rand: rand.New(rand.NewPCG(seed, 1)), rule: rule}
-				c.play(offer(c))
+				c.play(heats, offer(c))
 				check(c)
 			})
 		})
 	}
 }
 
-func (c *chance) play(mishaps []func(now sample.Time)) {
+func (c *chance) play(heats int, mishaps []func(now sample.Time)) {
 	c.t.Log(c.rule)
-	for range 14 {
+	for range heats {
 		from := c.upTo(eventful)
 		c.heatUp(c.turbine(), from, from+c.upTo(pick(c, sample.Time(3), 40)))
 	}
@@ -122,12 +127,26 @@ func (c *chance) tell(spans ...sample.Span) (text string) {
 }
 
 func TestWhateverGoesWrongTheAlertsEndAsInACalmRun(t *testing.T) {
-	playByChance(t, (*chance).mishaps, func(c *chance) {
-		if got, want := c.episodes(), c.calmEpisodes(); !slices.Equal(got, want) {
-			c.t.Errorf("\n got %v\nwant %v", got, want)
-		}
-		c.wantNoneWithdrawnWithoutCause()
-	})
+	playByChance(t, (*chance).mishaps, (*chance).wantAsInACalmRun)
+}
+
+// With few faults, tasks rest for most of the time.
+func TestWhateverGoesWrongAtRestTheAlertsEndAsInACalmRun(t *testing.T) {
+	rules := []string{
+		hot, hot + " for 8s", hot + " 2 times in 40s",
+		"read nacelle temp | rolling mean 20s | warn if above 40 | critical if above 70",
+		"read nacelle temp | rolling max 3 min | alert if above 70 | clear manually",
+		"read nacelle temp | rolling mean 2s | change over 5s | alert if outside -30 to 30",
+		"read nacelle temp | only while nacelle temp below 50 | rolling min 5s | alert if below 30",
+	}
+	playRulesByChance(t, rules, 4, (*chance).mishaps, (*chance).wantAsInACalmRun)
+}
+
+func (c *chance) wantAsInACalmRun() {
+	if got, want := c.episodes(), c.calmEpisodes(); !slices.Equal(got, want) {
+		c.t.Errorf("\n got %v\nwant %v", got, want)
+	}
+	c.wantNoneWithdrawnWithoutCause()
 }
 
 func TestWhateverIsLostEachAlertIsDecidedAndEnds(t *testing.T) {

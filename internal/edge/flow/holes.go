@@ -39,16 +39,19 @@ func (h *holes) add(g sample.Group, hole series.Hole) {
 	if *h == nil {
 		*h = holes{}
 	}
-	list := (*h)[g]
+	(*h)[g] = appendHole((*h)[g], hole)
+}
+
+func appendHole(list []series.Hole, hole series.Hole) []series.Hole {
 	if n := len(list); n > 0 {
 		last := &list[n-1]
 		touches := last.Span.To >= hole.Span.From && hole.Span.To >= last.Span.From
 		if touches && last.Alike(hole) {
 			last.Span = last.Span.Hull(hole.Span)
-			return
+			return list
 		}
 	}
-	(*h)[g] = append(list, hole)
+	return append(list, hole)
 }
 
 // bearsOn returns the input that can bear on an event of a key that has been restless since some time.
@@ -61,6 +64,9 @@ func (s *spec) bearsOn(restless, at sample.Time) sample.Span {
 func (r *run) forgetHoles() {
 	if len(r.holes) > 0 {
 		r.holes.forget(r.bearsOn(min(r.stages.Restless(), r.done), r.done).From)
+	}
+	if len(r.holes) == 0 {
+		r.holes = nil
 	}
 }
 

@@ -118,7 +118,13 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	diff := difference{tentative: r.unanswered, seen: seen}
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
+	usual, resting := state.Waiver{Through: now, Seen: seen}, 0
 	for _, t := range tasks {
+		// The ledger takes no waiver from an earlier routing, so these need no look at it.
+		if through, ok := t.restsThrough(); ok && through > now-usualLag {
+			usual.Through, resting = min(usual.Through, through), resting+1
+			continue
+		}
 		r.withTask(t, func(farm *state.State, entry *state.Task) {
 			if entry.Owner != r.self || !farm.View.Works(r.self, progress.As) {
 				// It runs here only while the farm has no leader, and its alerts go out as notices.
@@ -148,8 +154,8 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	progress.Unjudged = diff.unjudged
 	slices.SortFunc(diff.findings, compareFindings)
 	progress.Findings = diff.findings[:min(len(diff.findings), maxFindings)]
-	if waive && len(diff.findings) <= maxFindings && len(waivers) == len(tasks) && led {
-		progress.Usual, progress.Except = condense(waivers, placed, now, seen)
+	if waive && len(diff.findings) <= maxFindings && len(waivers)+resting == len(tasks) && led {
+		progress.Usual, progress.Except = &usual, condense(&usual, waivers, placed, now)
 	}
 	return progress, differing, diff.heldUntil
 }
@@ -173,7 +179,7 @@ func (r *Runner) look(t *task, farm *state.State, view sight, now sample.Time, d
 		diff.hold(t.reviewAt)
 	}
 	if t.front != nil && t.secured >= t.until && len(t.front.changed)+len(t.front.unjudged)+len(t.reread) == 0 && t.reviewing.Empty() {
-		t.front = nil
+		t.setFront(nil)
 	}
 }
 
@@ -203,9 +209,8 @@ func compareFindings(a, b state.Finding) int {
 		int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, int(a.Severity-b.Severity))
 }
 
-// condense makes one waiver for all the tasks that keep up, and lists the others.
-func condense(waivers map[state.Slot]state.Waiver, placed *placement, now sample.Time, seen uint64) (*state.Waiver, map[state.Slot]state.Waiver) {
-	usual := &state.Waiver{Through: now, Seen: seen}
+// condense has one waiver stand for all the tasks that keep up, and lists the others.
+func condense(usual *state.Waiver, waivers map[state.Slot]state.Waiver, placed *placement, now sample.Time) map[state.Slot]state.Waiver {
 	for _, w := range waivers {
 		if w.Through > now-usualLag {
 			usual.Through = min(usual.Through, w.Through)
@@ -214,11 +219,11 @@ func condense(waivers map[state.Slot]state.Waiver, placed *placement, now sample
 	except := map[state.Slot]state.Waiver{}
 	for slot, w := range waivers {
 		if len(w.Doubts)+len(w.Holes) > 0 || w.Through < usual.Through && !placed.tasks[slot].finishedAt(w.Through) {
-			w.Seen = seen
+			w.Seen = usual.Seen
 			except[slot] = w
 		}
 	}
-	return usual, except
+	return except
 }
 
 // finishedAt reports whether a time is the end of all that the task judges.

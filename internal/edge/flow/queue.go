@@ -1,7 +1,9 @@
 package flow
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +24,7 @@ const (
 type queue struct {
 	wake    chan struct{}
 	resumed chan struct{} // A stall has ended.
-	readers atomic.Pointer[map[channelID][]reader]
+	readers []reader      // Those of the push that is being delivered.
 
 	mu      sync.Mutex
 	pushes  []push
@@ -31,56 +33,70 @@ type queue struct {
 	worked chan struct{}
 }
 
-// reader is one input of one task.
-type reader struct {
-	task  *task
-	input int
-}
-
 type push struct {
 	from string
+	to   *channel
 	source.Push
 }
 
 func newQueue() *queue {
-	q := &queue{wake: make(chan struct{}, 1), resumed: make(chan struct{}, 1)}
-	q.readers.Store(&map[channelID][]reader{})
-	return q
+	return &queue{wake: make(chan struct{}, 1), resumed: make(chan struct{}, 1)}
 }
 
-func (r *Runner) subscribe(p *placement) {
+// subscribe puts a placement in force, and has the channels list its tasks in place of the old one's.
+func (r *Runner) subscribe(old, next *placement) {
+	channels := maps.Clone(*r.channels.Load())
 	rates := map[int]float64{}
-	for _, t := range p.list {
+	for _, t := range next.list {
 		rates[t.slot.Line] += t.rate
 	}
-	light, heavy := map[channelID][]reader{}, map[channelID][]reader{}
-	for _, t := range p.list {
-		readers := light
-		if rates[t.slot.Line] >= heavyRate {
-			readers = heavy
-		}
-		for i, g := range t.liveInputs() {
-			id := t.channelOf(g)
-			readers[id] = append(readers[id], reader{t, i})
+	for _, t := range next.list {
+		t.isHeavy.Store(rates[t.slot.Line] >= heavyRate)
+		t.subscribe(channels)
+	}
+	for _, t := range old.list {
+		if t.ctx.Err() != nil {
+			t.subscribe(channels)
 		}
 	}
-	r.light.readers.Store(&light)
-	r.heavy.readers.Store(&heavy)
+	r.placed.Store(next)
+	r.channels.Store(&channels)
+}
+
+// subscribe adds the task to its channels or takes it off them, as it needs.
+func (t *task) subscribe(channels map[channelID]*channel) {
+	if t.isReading == t.needsPushes() {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isReading = !t.isReading
+	for i, g := range t.inputs {
+		switch id := t.channelOf(g); {
+		case t.isReading:
+			channels[id] = cmp.Or(channels[id], new(channel))
+			channels[id].add(t, i)
+			t.channels[i].channel = channels[id]
+		case !channels[id].remove(t):
+			delete(channels, id)
+		}
+	}
 }
 
 // Push implements source.Reader.
 func (r *Runner) Push(from string, p source.Push) {
-	for _, q := range [...]*queue{r.light, r.heavy} {
-		if (*q.readers.Load())[channelOf(&p)] == nil {
-			continue
-		}
-		q.mu.Lock()
-		if len(q.pushes) < maxQueued {
-			q.pushes = append(q.pushes, push{from, p})
-		}
-		q.mu.Unlock()
-		chans.Signal(q.wake)
+	if c := (*r.channels.Load())[channelOf(&p)]; c != nil {
+		r.light.add(&push{from, c, p})
 	}
+}
+
+func (q *queue) add(p *push) {
+	q.mu.Lock()
+	if len(q.pushes) < maxQueued {
+		q.pushes = append(q.pushes, *p)
+	}
+	q.mu.Unlock()
+	chans.Signal(q.wake)
 }
 
 // Marker implements source.Reader.
@@ -110,7 +126,7 @@ func (r *Runner) runQueue(q *queue) {
 		q.markers, q.worked = nil, nil
 		q.mu.Unlock()
 
-		fed = r.deliver(pushes, *q.readers.Load(), fed[:0])
+		fed = r.deliver(q, pushes, fed[:0])
 		for _, t := range fed {
 			t.mu.Lock()
 			r.advance(t)
@@ -129,9 +145,9 @@ func (r *Runner) runQueue(q *queue) {
 func (r *Runner) AwaitPushes(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 	defer cancel()
-	for _, worked := range [...]<-chan struct{}{r.light.whenWorked(), r.heavy.whenWorked()} {
+	for _, q := range [...]*queue{r.light, r.heavy} {
 		select {
-		case <-worked:
+		case <-q.whenWorked():
 		case <-ctx.Done():
 		}
 	}
@@ -147,18 +163,27 @@ func (q *queue) whenWorked() <-chan struct{} {
 	return q.worked
 }
 
-// deliver feeds pushes to their tasks, and adds those to a list.
-func (r *Runner) deliver(pushes []push, readers map[channelID][]reader, fed []*task) []*task {
+// deliver feeds pushes to a queue's tasks, and adds those to a list. All go through the light queue first, which records them.
+func (r *Runner) deliver(q *queue, pushes []push, fed []*task) []*task {
 	table := r.placed.Load().table
 	for i := range pushes {
-		p := &pushes[i]
+		p, isForHeavy := &pushes[i], false
 		if !p.fromPlacedStage(table) {
 			continue
 		}
-		for _, to := range readers[channelOf(&p.Push)] {
-			if to.task.take(to.input, &p.Stretch, table.Deaf, r.stalls.has(to.task)) {
+		if q == r.light {
+			p.to.record(&p.Stretch, r.roused)
+		}
+		q.readers = p.to.awake(q.readers[:0])
+		for _, to := range q.readers {
+			if to.task.isHeavy.Load() != (q == r.heavy) {
+				isForHeavy = q == r.light
+			} else if to.task.take(to.input, &p.Stretch, table.Deaf, r.stalls.has(to.task)) {
 				fed = append(fed, to.task)
 			}
+		}
+		if isForHeavy {
+			r.heavy.add(p)
 		}
 	}
 	return fed
@@ -184,6 +209,11 @@ func (r *Runner) Stall(rule, turbine int, d time.Duration) {
 			break
 		}
 	}
+	r.eachRunning(func(t *task) {
+		if r.stalls.has(t) {
+			r.rouse(t)
+		}
+	})
 	time.AfterFunc(d, func() { chans.Signal(r.light.resumed) })
 }
 

@@ -74,7 +74,7 @@ func (r *Runner) fetch(ctx context.Context, get fetcher, room *turns.Ranked, ran
 
 // catchUp has a task fetch what no push will bring, unless it is doing so. The caller holds t.mu.
 func (r *Runner) catchUp(t *task) {
-	if t.fetching || t.stopped || t.front == nil || !t.behind() {
+	if t.fetching || t.stopped || t.front == nil || t.rest != nil || !t.behind() {
 		return
 	}
 	t.fetching = true

@@ -107,6 +107,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if len(t.dirty) == 0 || !t.reviewing.Empty() || sample.Now() < t.reviewAt {
 		return
 	}
+	r.tend(t)
 	late := t.dirty[0]
 	for _, next := range t.dirty[1:] {
 		if next.From <= late.To+2*t.warmUp {

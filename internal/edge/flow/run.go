@@ -46,6 +46,10 @@ type run struct {
 
 	// pin is the start of the earliest window that an opening marker has announced, and kept that of the outputs.
 	pin, kept sample.Time
+
+	preludes []prelude // By input, if it can rest.
+	// emptyThrough is a time up to which it has had no sample at all.
+	emptyThrough sample.Time
 }
 
 // finding is what a run knows of one alert.
@@ -108,11 +112,10 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 
 	r.cursors = slices.Repeat([]sample.Time{r.start}, len(s.inputs))
 	r.readings = slices.Repeat([]prefix.Reading{{Start: r.start}}, len(s.inputs))
-	r.stages = s.newStages(r.start)
-	r.stages.InForceAt(s.inForce)
-	r.stages.AddedAt(s.added)
-	r.stages.ExpireAfter(s.levelledAt)
-	r.stages.HearApart()
+	if s.calm != nil {
+		r.preludes = make([]prelude, len(s.inputs))
+	}
+	r.stages, r.emptyThrough = s.startStages(r.start), sample.Forever
 	var episodes []stage.Episode
 	for key := range r.open {
 		episode := r.episode(key)
@@ -121,6 +124,16 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	}
 	r.stages.Resume(since, episodes)
 	return r
+}
+
+// startStages returns a run's, which read their input after some time.
+func (s *spec) startStages(from sample.Time) *stage.Task {
+	stages := s.newStages(from)
+	stages.InForceAt(s.inForce)
+	stages.AddedAt(s.added)
+	stages.ExpireAfter(s.levelledAt)
+	stages.HearApart()
+	return stages
 }
 
 // takeOn has the run follow the episode of an alert that it has not raised.
@@ -175,7 +188,9 @@ func (r *run) feed(input int, stretch *series.Stretch, deaf sample.Spans) {
 	if span.Empty() || !r.admits(input, stretch) {
 		return
 	}
-	r.cursors[input] = span.To
+	if r.cursors[input] = span.To; len(stretch.Runs) > 0 {
+		r.emptyThrough = min(r.emptyThrough, span.From)
+	}
 	r.guard.Do(func() { r.feedSpan(input, stretch, span, deaf) })
 }
 

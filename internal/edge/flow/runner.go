@@ -62,16 +62,17 @@ type Runner struct {
 
 	placed atomic.Pointer[placement]
 	// seen is the ledger index up to which every task knows what is late.
-	seen atomic.Uint64
+	seen     atomic.Uint64
+	channels atomic.Pointer[map[channelID]*channel]
 	// Rules that read much have a queue of their own, so that they delay only one another.
 	light, heavy *queue
 	// Each of these bounds some work that is under way.
 	fetches, sealFetches, reviews, largeSteps *turns.Ranked
 
-	stirred, unsecured *taskSet
-	sealer             *sealer
-	news               news
-	stalls             stalls
+	stirred, unsecured, roused *taskSet
+	sealer                     *sealer
+	news                       news
+	stalls                     stalls
 	// unanswered says that the last commit failed, and so may yet be applied. runProgress owns it.
 	unanswered bool
 }
@@ -81,6 +82,8 @@ type placement struct {
 	table *route.Table
 	tasks map[state.Slot]*task
 	list  []*task // By slot.
+	// These are those that can rest, and those that read derived channels.
+	calm, merging []*task
 }
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
@@ -88,11 +91,12 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
 		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
-		stirred: newTaskSet(), unsecured: newTaskSet(),
+		stirred: newTaskSet(), unsecured: newTaskSet(), roused: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)
 	r.placed.Store(&placement{})
+	r.channels.Store(&map[channelID]*channel{})
 	return r
 }
 
@@ -100,6 +104,8 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 func (r *Runner) Run() {
 	r.work.Go(func() { r.runQueue(r.light) })
 	r.work.Go(func() { r.runQueue(r.heavy) })
+	r.work.Go(r.runResting)
+	r.work.Go(r.runRousing)
 	r.work.Go(r.runSecuring)
 	r.work.Go(r.runNotices)
 	r.work.Go(r.runAsking)
@@ -131,14 +137,18 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 			moved = append(moved, t)
 		}
 		next.tasks[slot], next.list = t, append(next.list, t)
+		if t.calm != nil {
+			next.calm = append(next.calm, t)
+		} else if t.prefix != nil {
+			next.merging = append(next.merging, t)
+		}
 	}
 	for slot, t := range old.tasks {
 		if next.tasks[slot] != t {
 			t.stop()
 		}
 	}
-	r.placed.Store(next)
-	r.subscribe(next)
+	r.subscribe(old, next)
 	for _, t := range started {
 		t.mu.Lock()
 		r.catchUp(t)

@@ -16,8 +16,9 @@ const securePatience = 10 * time.Second
 
 // securing is how much of a task's input is known to be on two disks.
 type securing struct {
-	sources []sourceOf // One for each of the task's raw groups.
-	tenures int        // Rises when any of them changes.
+	sources   []sourceOf // One for each of the task's raw groups.
+	processes []process  // Theirs, each once. It is replaced, and never changed.
+	tenures   int        // Rises when any of them changes.
 	// secured is the time up to which the front's input is. securings counts the times that the task
 	// has asked, and answered is the highest of those that has been answered.
 	secured             sample.Time
@@ -48,6 +49,14 @@ func (t *task) setSources(table *route.Table) (replaced bool) {
 	if replaced {
 		t.tenures++
 	}
+	if first || replaced {
+		t.processes = nil
+		for _, s := range t.sources {
+			if p := (process{s.edge, s.tenure.Boot}); !slices.Contains(t.processes, p) {
+				t.processes = append(t.processes, p)
+			}
+		}
+	}
 	return replaced
 }
 
@@ -55,8 +64,7 @@ func (t *task) setSources(table *route.Table) (replaced bool) {
 // that has raised an alert, and every second for all.
 func (r *Runner) runSecuring() {
 	// On the half second, the answers are in by the time that waivers are made.
-	untilHalf := func() time.Duration { return (chans.UntilNext(time.Second)+time.Second/2-1)%time.Second + 1 }
-	timer := time.NewTimer(untilHalf())
+	timer := time.NewTimer(untilPast(time.Second / 2))
 	defer timer.Stop()
 	for {
 		select {
@@ -66,9 +74,14 @@ func (r *Runner) runSecuring() {
 			r.secure(r.unsecured.take(), true)
 		case <-timer.C:
 			r.secure(r.placed.Load().list, false)
-			timer.Reset(untilHalf())
+			timer.Reset(untilPast(time.Second / 2))
 		}
 	}
+}
+
+// untilPast returns how long it is until the clock is next that far past a second.
+func untilPast(d time.Duration) time.Duration {
+	return (chans.UntilNext(time.Second)+d-1)%time.Second + 1
 }
 
 // question is one task's wait for the answers of its sources' edges.
@@ -119,13 +132,8 @@ func (t *task) ask() (q *question, processes []process) {
 	}
 	t.securings++
 	q = &question{task: t, through: t.front.done, tenures: t.tenures, number: t.securings}
-	for _, s := range t.sources {
-		if p := (process{s.edge, s.tenure.Boot}); !slices.Contains(processes, p) {
-			processes = append(processes, p)
-		}
-	}
-	q.left.Store(int32(len(processes)))
-	return q, processes
+	q.left.Store(int32(len(t.processes)))
+	return q, t.processes
 }
 
 func (a *asking) add(q *question, hurry bool) {

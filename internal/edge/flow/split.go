@@ -83,6 +83,7 @@ func (r *run) feedFetched(input int, stretch *series.Stretch, deaf sample.Spans)
 		// A new pass has read some way back, and may have found less there than the one before it.
 		r.noteDerivedHoles(input, derived, sample.Span{From: r.start, To: stretch.Span.From}, series.LostByFarm)
 	}
+	r.noteFetched(input, stretch)
 	r.feed(input, stretch, deaf)
 }
 
@@ -123,7 +124,7 @@ func (r *Runner) fetcherOf(of *run) fetcher {
 
 func (r *Runner) runAsking() {
 	for chans.Sleep(r.ctx, askEvery) {
-		for _, t := range r.placed.Load().list {
+		for _, t := range r.placed.Load().merging {
 			r.askBehind(t, sample.Now()-sample.Time(askEvery))
 		}
 	}

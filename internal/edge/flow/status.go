@@ -53,35 +53,65 @@ func (r *Runner) Coverage() []records.RuleStatus {
 // any task watches has an empty reason.
 func (t *task) coverage(now sample.Time, reasons map[int]string, sensors records.SensorCounts) {
 	const behindAfter = 35 * sample.Second
-	note := func(reason string, turbines []int) {
-		if now-t.front.done > behindAfter {
-			reason = "the rule is more than 30 s behind its data"
-		}
-		for _, turbine := range turbines {
-			if _, known := reasons[turbine]; !known || reason == "" {
-				reasons[turbine] = reason
-			}
-		}
-	}
 	if failure := cmp.Or(t.front.guard.Failure, t.failure); failure != nil {
 		for _, g := range t.raw {
 			reasons[g.Turbine] = failure.Error()
 		}
 		return
 	}
-	t.front.stages.CountSensors(sensors)
-	watched, blind := t.front.stages.Coverage()
-	note("", watched)
-	for reason, turbines := range blind {
-		note(reason, turbines)
+	for _, w := range t.watching() {
+		if now-t.front.done > behindAfter {
+			w.reason = "the rule is more than 30 s behind its data"
+		}
+		if _, known := reasons[w.turbine]; !known || w.reason == "" {
+			reasons[w.turbine] = w.reason
+		}
+		if w.sensors.All > 0 {
+			sensors.Add(w.turbine, w.sensors)
+		}
 	}
+}
+
+// watch is a task's of one turbine. It has a reason if it is blind.
+type watch struct {
+	turbine int
+	reason  string
+	sensors records.SensorCount
+}
+
+func (t *task) watching() (list []watch) {
+	if t.rest != nil && t.rest.watching != nil {
+		return t.rest.watching
+	}
+	sensors := records.SensorCounts{}
+	t.front.stages.CountSensors(sensors)
+	watched, byReason := t.front.stages.Coverage()
+	byReason[""] = watched
+	for reason, turbines := range byReason {
+		for _, turbine := range turbines {
+			list = append(list, watch{turbine, reason, sensors[turbine]})
+		}
+	}
+	if t.rest != nil && t.rest.asleepAt != 0 {
+		t.rest.watching = list
+	}
+	return list
 }
 
 // Lag returns how far the slowest task trails the clock. The history with which one fills its windows doesn't count.
 func (r *Runner) Lag() (lag sample.Time) {
 	now := sample.Now()
-	r.eachRunning(func(t *task) { lag = max(lag, now-max(t.front.done, t.front.since)) })
+	r.eachRunning(func(t *task) { lag = max(lag, now-max(t.calmThrough(), t.front.since)) })
 	return lag
+}
+
+// calmThrough returns how far the task has come, with the input that it would have been roused for.
+func (t *task) calmThrough() sample.Time {
+	if t.rest == nil || t.isRoused.Load() {
+		return t.front.done
+	}
+	through, _ := t.pushedThrough()
+	return through
 }
 
 // Probe returns the current value at each step of a rule on a turbine.
@@ -91,6 +121,7 @@ func (r *Runner) Probe(rule, turbine int) ([]records.Probe, error) {
 	found := false
 	r.eachRunning(func(t *task) {
 		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) && t.front.guard.Failure == nil {
+			r.rouse(t)
 			probes, found = append(probes, t.front.stages.Probe(turbine)...), true
 			leading = r.probePrefix(t, turbine)
 		}

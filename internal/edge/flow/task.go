@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -51,6 +52,11 @@ type spec struct {
 	rate         float64 // Samples a second.
 	testsSilence bool
 	warmUp       sample.Time // The condition's.
+
+	// calm is nil unless the task can rest. uses is by input. reach is its stages' Refill, and settling its rule's Settling.
+	calm            *stage.Calm
+	uses            []use
+	reach, settling sample.Time
 }
 
 // task is one slot at work.
@@ -59,6 +65,11 @@ type task struct {
 	// ctx ends when the task stops, and with it the task's waits for a turn.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isHeavy says which queue feeds it, and isRoused that it must wake if it rests.
+	isHeavy, isRoused atomic.Bool
+
+	// isReading says that its channels list it. Only Place changes it, and holds mu for that.
+	isReading bool
 
 	mu      sync.Mutex
 	version int         // Of the rule.
@@ -66,8 +77,10 @@ type task struct {
 	// hasHeirs says that its rule goes on after that.
 	hasHeirs bool
 	stopped  bool
+	isOwned  bool // The ledger has it on this edge.
 	// front is nil once the task has judged all its time.
 	front    *run
+	rest     *rest   // Nil while the front is awake.
 	channels []input // One for each of inputs.
 	fed      bool    // The front has input that it has not worked through.
 	fetching bool
@@ -96,6 +109,7 @@ type task struct {
 
 // input is what a task knows of one channel.
 type input struct {
+	*channel
 	head   sample.Time // How far it has come.
 	pushed sample.Time
 	early  []series.Stretch // The latest pushes, if they start beyond the front's cursor.
@@ -148,12 +162,19 @@ func (t *task) findInputs(farm *state.State) {
 		t.inputs = t.newStages(t.dataFrom).Inputs()
 	}
 	t.channels = make([]input, len(t.inputs))
+	if t.calm = stages.Calm(); t.prefix != nil {
+		t.calm = nil
+	}
+	t.uses = make([]use, len(t.inputs))
+	for i, g := range t.inputs {
+		t.uses[i].tests, t.uses[i].gates = stages.Uses(g)
+	}
 	var kinds []sample.KindID
 	for _, g := range t.raw {
 		kinds = append(kinds, g.Kind)
 		t.rate += state.Rate(t.catalog, t.farm, g)
 	}
-	t.kinds = sample.KindsOf(kinds...)
+	t.kinds, t.reach, t.settling = sample.KindsOf(kinds...), stages.Refill(t.rate), stage.Settling(t.condition())
 }
 
 // lookAhead has the task fetch as far as its channels have come, without waiting for a push to say.
@@ -176,12 +197,17 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 	defer t.mu.Unlock()
 	entry := farm.Tasks[t.slot]
 	t.until, t.version = entry.Span.To, farm.Rules[entry.Watch].Version
+	t.isOwned = entry.Owner == table.Self && farm.View.Works(table.Self, table.Member)
 	t.hasHeirs = t.until < farm.Lines[t.slot.Line].Span.To
 	if !t.setSources(table) || t.front == nil {
 		return false
 	}
+	given := slices.Max(t.front.cursors)
+	if t.rest != nil {
+		_, given = t.pushedThrough()
+	}
 	// What the old source stage gave, and did not get onto two disks, may be gone.
-	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
+	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: given})
 	for i := range t.channels {
 		t.channels[i].early = nil
 	}
@@ -195,14 +221,11 @@ func (t *task) stop() {
 	t.cancel()
 }
 
-// liveInputs returns the groups whose pushes the task needs.
-func (t *task) liveInputs() []sample.Group {
+// needsPushes reports whether the task has time left to judge.
+func (t *task) needsPushes() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.front == nil {
-		return nil
-	}
-	return t.inputs
+	return t.front != nil && !t.stopped
 }
 
 // doubt notes the late spans that are of this task's input, and reports whether there are any.
@@ -227,7 +250,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.front != nil && !t.front.admits(i, stretch) {
+	if t.rest != nil || t.front != nil && !t.front.admits(i, stretch) {
 		return false
 	}
 	in := &t.channels[i]
@@ -268,7 +291,7 @@ func (t *task) takeEarly(i int, deaf sample.Spans) {
 // advance runs a task's front as far as all its inputs have come. The caller holds t.mu.
 func (r *Runner) advance(t *task) {
 	t.fed = false
-	if t.stopped || t.front == nil {
+	if t.stopped || t.front == nil || t.rest != nil {
 		return
 	}
 	raised, changed := t.front.advance()

@@ -12,6 +12,15 @@ import (
 // KeptOutputs is how much of its steps' outputs a farm's task keeps, for an alert whose opening marker is on its way.
 const KeptOutputs = plan.Before + 10*sample.Second
 
+// TapeBytes is the most that a farm keeps of each sensor's samples, for a task whose Refill is some time.
+func TapeBytes(refill sample.Time) int { return int(refill/plan.Tick) * bytesPerValue }
+
+// A group's tasks share what is kept for them. For all whose Refill is up to SharedRefill, that is sharedBytes a sample at most.
+const SharedRefill, sharedBytes = 2 * sample.Minute, 5
+
+// SharedTapeBytes returns that for some samples a second.
+func SharedTapeBytes(rate float64) float64 { return rate * SharedRefill.Seconds() * sharedBytes }
+
 // What each part of a running rule takes. A test holds the bytes to what tasks really allocate,
 // and journal/admission.md has the measurements behind the times.
 const (
@@ -34,6 +43,7 @@ const (
 	// A group that any rule reads has a channel, which all rules share.
 	bytesPerChannel = 64 << 10
 	nsPerPush       = 4000 // Every tick.
+	nsPerSurvey     = 4    // For each sample.
 )
 
 // Load is what running something takes of a farm's edges.
@@ -42,9 +52,12 @@ type Load struct{ Cores, Bytes float64 }
 // Plus adds two loads.
 func (l Load) Plus(o Load) Load { return Load{l.Cores + o.Cores, l.Bytes + o.Bytes} }
 
-// Channels returns about what it takes to bring so many groups' samples to the rules that read them.
-func Channels(groups int) Load {
-	return Load{Cores: float64(groups) * nsPerPush / plan.Tick.Seconds() / 1e9, Bytes: float64(groups) * bytesPerChannel}
+// Channels returns about what it takes to bring so many groups, with so many samples a second, to the rules that read them.
+func Channels(groups int, rate float64) Load {
+	return Load{
+		Cores: (float64(groups)*nsPerPush/plan.Tick.Seconds() + rate*nsPerSurvey) / 1e9,
+		Bytes: float64(groups)*bytesPerChannel + SharedTapeBytes(rate),
+	}
 }
 
 // census counts what a rule reads on a farm.
@@ -57,7 +70,8 @@ type census struct {
 }
 
 // Estimate returns about what a rule's tasks take on a farm, at the catalogue's declared rates,
-// while none of them alerts. It takes microseconds, whatever the rule.
+// while none of them alerts. They are taken to be awake, since their samples decide that.
+// It takes microseconds, whatever the rule.
 func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 	n := takeCensus(c, cat, farm)
 	if n.turbines == 0 {
@@ -90,6 +104,15 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 		ns += in * nsPerSample / period.Seconds()
 	}
 	return Load{Cores: ns / 1e9, Bytes: slack * bytes}
+}
+
+// OwnTapes returns what a farm may keep of samples for a rule, beyond what Channels allows for.
+func OwnTapes(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
+	if len(c.Steps) == 0 || refill(c) <= SharedRefill {
+		return Load{}
+	}
+	n := takeCensus(c, cat, farm)
+	return Load{Bytes: (n.sensors + n.others) * float64(TapeBytes(refill(c)))}
 }
 
 // windowBytes is what one instance of a step remembers of its window.

@@ -27,8 +27,10 @@ type rolling struct {
 	good []sample.Time // By input: its last known sample.
 
 	head []partial // By key.
-	ring []partial // By slot, then key: this block's panes so far, then the last block's tails.
+	ring []partial // By slot, then key: this block's panes so far, then the last block's tails. Nil before the first sample.
 	live []bool    // Like ring: whether the key had input at that tick.
+
+	sampled []sample.Time // By key: the last tick that had a sample. Nil unless the step is hollow.
 }
 
 func newRolling(g aggregate, window sample.Time, inputs [][]int, in, out *stream) *rolling {
@@ -37,7 +39,7 @@ func newRolling(g aggregate, window sample.Time, inputs [][]int, in, out *stream
 		aggregate: g, in: in, out: out, inputs: inputs, window: window, panes: panes,
 		merges: !slices.Equal(in.keys, out.keys),
 		pane:   make([]partial, len(in.keys)), good: filled(len(in.keys), never),
-		head: make([]partial, keys), ring: make([]partial, panes*keys), live: make([]bool, panes*keys),
+		head: make([]partial, keys), live: make([]bool, panes*keys),
 	}
 	in.sink = r
 	return r
@@ -75,12 +77,16 @@ func (r *rolling) sumRows(run *sample.Run, lo, hi, sensor, column, n int) {
 	}
 }
 
-func (r *rolling) calculate(t sample.Time) {
-	at, keys := slot(t, r.panes), len(r.head)
-	panes, wasLive := r.ring[at*keys:][:keys], r.live[at*keys:][:keys]
-	if r.holds {
-		r.fillPane(t)
+// windowsAt puts the tick's panes in a slot of the ring, and returns each key's window.
+func (r *rolling) windowsAt(at int) []partial {
+	keys := len(r.head)
+	if r.ring == nil {
+		if !slices.ContainsFunc(r.pane, func(p partial) bool { return p.n > 0 }) {
+			return r.head
+		}
+		r.ring = make([]partial, r.panes*keys)
 	}
+	panes := r.ring[at*keys:][:keys]
 	if !r.merges {
 		copy(panes, r.pane)
 	} else {
@@ -91,14 +97,29 @@ func (r *rolling) calculate(t sample.Time) {
 			}
 		}
 	}
-	clear(r.pane)
 	r.joinAll(r.head, panes)
-	windows := r.head
-	if at+1 < r.panes {
-		// The next slot's tail is needed no more, and its pane will overwrite it.
-		windows = r.ring[(at+1)*keys:][:keys]
-		r.joinAll(windows, r.head)
+	if at+1 == r.panes {
+		return r.head
 	}
+	// The next slot's tail is needed no more, and its pane will overwrite it.
+	windows := r.ring[(at+1)*keys:][:keys]
+	r.joinAll(windows, r.head)
+	return windows
+}
+
+func (r *rolling) calculate(t sample.Time) {
+	at, keys := slot(t, r.panes), len(r.head)
+	wasLive := r.live[at*keys:][:keys]
+	if r.holds {
+		r.fillPane(t)
+	}
+	var windows []partial
+	if r.sampled == nil {
+		windows = r.windowsAt(at)
+	} else {
+		windows = r.lastPanes(t)
+	}
+	clear(r.pane)
 	for key, inputs := range r.inputs {
 		live := false
 		for _, i := range inputs {
@@ -115,7 +136,7 @@ func (r *rolling) calculate(t sample.Time) {
 			r.out.value[key] = r.value(windows[key])
 		}
 	}
-	if at+1 == r.panes {
+	if at+1 == r.panes && r.ring != nil {
 		r.endBlock()
 	}
 }

@@ -18,6 +18,7 @@ type Task struct {
 	pace      sample.Time // The shortest period of any step.
 	keep      sample.Time
 	forgetful bool
+	hollow    bool
 
 	inlets   map[groupID][]*inlet
 	readers  []*reader // All of them, those of gates included.
@@ -277,7 +278,7 @@ func (t *Task) calculate() {
 		s.calculate(t.now)
 		s.calculateShadows(t.now)
 		s.out.publish(t.now)
-		if !t.forgetful && i >= t.received {
+		if !t.forgetful && !t.hollow && i >= t.received {
 			s.kept.add(t.now, s.out.value)
 		}
 	}

@@ -87,16 +87,16 @@ type ruleLoad struct {
 
 // channels returns what the groups take that some rule reads.
 func (d *demand) channels(cat *catalog.Catalog, farm *catalog.Farm) stage.Load {
-	groups := 0
+	groups, rate := 0, 0.0
 	for id, kinds := range d.read {
 		turbine := farm.Turbine(id)
 		for kind := range kinds.All() {
 			if cat.Has(turbine, kind) {
-				groups++
+				groups, rate = groups+1, rate+float64(cat.Kinds[kind].Count)*cat.Hz(turbine, kind)
 			}
 		}
 	}
-	return stage.Channels(groups)
+	return stage.Channels(groups, rate)
 }
 
 func (d *demand) add(rule *records.Rule, load *ruleLoad) {
@@ -128,7 +128,8 @@ func newEstimates(cat *catalog.Catalog) *estimates { return &estimates{cat, map[
 func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
 	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
 	for i, farm := range cat.Farms {
-		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds}
+		load := stage.Estimate(&p.Condition, cat, farm.ID).Plus(stage.OwnTapes(&p.Condition, cat, farm.ID))
+		loads[i] = ruleLoad{load, p.Watched(cat, farm.ID), kinds}
 	}
 	return loads
 }

@@ -1,0 +1,157 @@
+package stage
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// While a task's Calm holds, its values make no difference: only which of them are known does, for its coverage,
+// and for how far back a later alert's episode could reach. A hollow task follows just that. It has no windows and keeps no outputs.
+
+// Settling returns for how long a rule's Calm must have held before its task can be hollow. That is its warm-up,
+// less its "for": one value inside the limit ends such a count.
+func Settling(c *plan.Condition) sample.Time {
+	plain := *c
+	plain.Tests = slices.Clone(c.Tests)
+	for i := range plain.Tests {
+		plain.Tests[i].For = 0
+	}
+	return plain.WarmUp()
+}
+
+// IsIdle reports whether no key has an episode, or is muted.
+func (t *Task) IsIdle() bool {
+	return !slices.ContainsFunc(t.detector.episodes, func(e Episode) bool { return e.Severity != 0 || e.Time > t.now })
+}
+
+// Hollow makes an idle task so, for good. It must then be given no sample for which its Calm doesn't hold.
+func (t *Task) Hollow() {
+	t.hollow = true
+	for i := range t.steps {
+		s := &t.steps[i]
+		s.kept.chunks, s.kept.spare = nil, nil
+		if r, ok := s.calculator.(*rolling); ok {
+			r.hollow(t.now)
+		}
+	}
+}
+
+// Succeed has a task take the place of a hollow one, which has come to the same time. It must have begun its Refill earlier.
+func (t *Task) Succeed(hollow *Task) {
+	for key, since := range t.detector.restless {
+		if since == never {
+			t.detector.restless[key] = hollow.detector.restless[key]
+		}
+	}
+}
+
+// Leap moves a hollow task on to some time, and drops what it has queued. Its input must have been even, as a Survey
+// tells, from its Settling before the time that it had reached. Its latest values are right again once it has had plan.Stale more.
+func (t *Task) Leap(to sample.Time) {
+	for _, r := range t.readers {
+		for _, in := range r.inlets {
+			in.queue, in.head = nil, 0
+		}
+	}
+	if to == t.now {
+		return
+	}
+	for _, r := range t.readers {
+		r.heard = to
+		for column := range r.at {
+			r.at[column] = to
+		}
+	}
+	for _, g := range t.own {
+		g.leap(t.now, to)
+	}
+	for _, g := range t.shared {
+		g.tick(to)
+	}
+	for i := range t.steps {
+		if r, ok := t.steps[i].calculator.(*rolling); ok {
+			r.leap(t.now, to)
+		}
+	}
+	for i := range t.detector.instances {
+		if m := &t.detector.instances[i]; m.verdict != 0 {
+			m.at = to
+		}
+	}
+	t.now = to
+}
+
+func (g *gate) leap(from, to sample.Time) {
+	for _, c := range g.terms {
+		for column, until := range c.until {
+			if until > from {
+				c.until[column] = to + c.stale[column]
+			}
+		}
+	}
+	g.advance(to)
+}
+
+func (r *rolling) leap(from, to sample.Time) {
+	for i, good := range r.good {
+		if from-good < r.in.staleAfter(i) {
+			r.good[i] = to
+		}
+	}
+	for key, at := range r.sampled {
+		if from-at < r.window {
+			r.sampled[key] = to
+		}
+	}
+}
+
+// hollow keeps one pane of each key in place of its window.
+func (r *rolling) hollow(now sample.Time) {
+	r.ring, r.sampled = nil, filled(len(r.head), never)
+	for key, v := range r.out.value {
+		for _, i := range r.inputs[key] {
+			if known(r.in.value[i]) {
+				v = r.in.value[i]
+			}
+		}
+		if r.head[key] = (partial{}); known(v) {
+			r.aggregate.add(&r.head[key], v)
+			r.sampled[key] = now
+		}
+	}
+}
+
+// lastPanes is windowsAt for a hollow step.
+func (r *rolling) lastPanes(t sample.Time) []partial {
+	for key, inputs := range r.inputs {
+		for _, i := range inputs {
+			if r.pane[i].n > 0 {
+				r.head[key], r.sampled[key] = r.pane[i], t
+			}
+		}
+		if t-r.sampled[key] >= r.window {
+			r.head[key] = partial{}
+		}
+	}
+	return r.head
+}
+
+// Refill returns how much input makes the task whole again once it has been hollow, with the outputs that its next alert needs.
+// That alert waits for it, so it is zero if it would be too much work at some samples a second.
+func (t *Task) Refill(rate float64) sample.Time {
+	const mostValues = 4e6
+	if len(t.steps) == 0 {
+		return plan.Stale
+	}
+	for i, level := range t.levels {
+		rate += float64(len(t.before(i))+len(level.keys)) / level.period.Seconds()
+	}
+	if reach := refill(t.cond); rate*reach.Seconds() <= mostValues {
+		return reach
+	}
+	return 0
+}
+
+func refill(c *plan.Condition) sample.Time { return max(Settling(c), plan.Before+c.LookBack()) }

@@ -1,0 +1,97 @@
+package stage
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Survey reads one group's samples once, for all the tasks that are calm. Its input is even while every sensor's value stays known.
+type Survey struct {
+	// Uneven is the end of the last span in which it was not. Changed is that of the last in which its values were not all the same as before.
+	Uneven, Changed sample.Time
+
+	heard []sample.Time // By sensor.
+	last  Range
+}
+
+// NewSurvey returns one of input after some time.
+func NewSurvey(sensors int, from sample.Time) Survey {
+	return Survey{Uneven: from, Changed: from, heard: filled(sensors, from), last: NoValues()}
+}
+
+// Take takes the encoded runs up to some time, and returns the range of their known values.
+func (s *Survey) Take(runs []byte, to sample.Time) Range {
+	values, isEven := NoValues(), true
+	var run sample.Run
+	for len(runs) > 0 {
+		n, err := run.Parse(runs)
+		if err != nil || run.First+run.Sensors > len(s.heard) { // That is left to the tasks.
+			s.Uneven = to
+			return Range{math.Inf(-1), math.Inf(1)}
+		}
+		part, allKnown := rangeOf(&run)
+		values, isEven, runs = values.Hull(part), s.hear(&run) && allKnown && isEven, runs[n:]
+	}
+	for _, heard := range s.heard {
+		isEven = isEven && to-heard < plan.Stale
+	}
+	if !isEven {
+		s.Uneven = to
+	}
+	if values.Low <= values.High {
+		if values != s.last || values.Low != values.High {
+			s.Changed = to
+		}
+		s.last = values
+	}
+	return values
+}
+
+// hear reports whether a run leaves none of its sensors stale.
+func (s *Survey) hear(run *sample.Run) bool {
+	var pause sample.Time
+	if run.Times == nil && run.Count > 1 {
+		pause = run.Step
+	}
+	for row := 1; row < run.Count && run.Times != nil; row++ {
+		pause = max(pause, run.Time(row)-run.Time(row-1))
+	}
+	end := run.End()
+	for i, heard := range s.heard[run.First:][:run.Sensors] {
+		pause, s.heard[run.First+i] = max(pause, run.Start-heard), end
+	}
+	return pause < plan.Stale
+}
+
+func rangeOf(run *sample.Run) (values Range, allKnown bool) {
+	if !run.Wide && run.Quality == nil {
+		if values = narrowRange(run.Values); known(finite(values.Low)) && known(finite(values.High)) {
+			return values, true
+		}
+	}
+	values, allKnown = NoValues(), true
+	for cell := range run.Count * run.Sensors {
+		var v [1]float64
+		decode(v[:], run, cell)
+		if known(v[0]) && (run.Quality == nil || sample.Quality(run.Quality[cell])&(sample.Bad|sample.Uncertain) == 0) {
+			values = values.Hull(Range{v[0], v[0]})
+		} else {
+			allKnown = false
+		}
+	}
+	return values, allKnown
+}
+
+// narrowRange compares float32s as whole numbers, which takes no branches. A NaN then lies beyond an infinity.
+func narrowRange(data []byte) Range {
+	ordered := func(bits int32) int32 { return bits ^ bits>>31&math.MaxInt32 }
+	low, high := int32(math.MaxInt32), int32(math.MinInt32)
+	for ; len(data) >= 4; data = data[4:] {
+		v := ordered(int32(binary.LittleEndian.Uint32(data)))
+		low, high = min(low, v), max(high, v)
+	}
+	return Range{float64(math.Float32frombits(uint32(ordered(low)))), float64(math.Float32frombits(uint32(ordered(high))))}
+}
