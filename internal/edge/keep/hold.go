@@ -30,7 +30,7 @@ type held struct {
 	kinds    sample.Kinds
 	span     sample.Span
 	isField  bool
-	hurried  bool
+	pace     mesh.Pace
 	content  content
 
 	from    sender
@@ -81,14 +81,14 @@ func (k *Keeper) receiveCopy(from string, body []byte) {
 func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	table := k.table.Load()
 	k.mu.Lock()
-	repeat := k.holding[from]
+	repeat, pace := k.holding[from], k.paceOf(e)
 	k.mu.Unlock()
 	if table == nil || repeat {
 		return
 	}
 	h := &held{
 		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), isField: e.Form == log.Field, content: contentOf(e),
-		hurried: paceOf(e) == mesh.Now, from: from, primary: laneOf(table, e).Primary == k.Self,
+		pace: pace, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
 	needsCopy := !h.copied
@@ -105,8 +105,8 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	}
 	if k.log.Synced() >= stamp {
 		k.Synced(stamp) // The sync came before the entry was listed.
-	} else if h.hurried {
-		k.log.Hurry()
+	} else {
+		k.sync(pace)
 	}
 }
 
@@ -199,7 +199,7 @@ func (k *Keeper) settle(h *held, answers []answer) []answer {
 	switch {
 	case h.from.edge == k.Self:
 		return k.acknowledged(h.from.ticket, answers)
-	case h.hurried || h.stamp <= k.urgent[h.from.edge]:
+	case h.pace > mesh.NextBeat || h.stamp <= k.urgent[h.from.edge]:
 		return append(answers, answer{to: h.from, pace: mesh.Now})
 	}
 	return append(answers, answer{to: h.from, pace: mesh.NextBeat})

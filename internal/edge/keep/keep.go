@@ -62,6 +62,8 @@ type Keeper struct {
 	openedAt log.Stamp
 	// checked says that this process knows whether its disk is an old one.
 	checked atomic.Bool
+	// syncIsDue says that one follows the next step.
+	syncIsDue atomic.Bool
 
 	secure *mesh.Method[secureRequest, uint64]
 	read   *mesh.Method[log.Query, readReply]
@@ -81,6 +83,7 @@ type Keeper struct {
 	holding    map[sender]bool      // Who waits for those.
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
+	streaks    map[int]streak       // By turbine.
 	nextSync   chan struct{}        // If not nil, it is closed after the next sync.
 	repeats    repeats
 	audit      audit
@@ -92,7 +95,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{
-		Options: opts, log: l,
+		Options: opts, log: l, streaks: map[int]streak{},
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()

@@ -128,7 +128,7 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 	switch {
 	case to == "":
 	case t.held != nil:
-		k.Mesh.Send(to, mesh.KeepCopy, paceOf(&t.entry), func(dst []byte) []byte {
+		k.Mesh.Send(to, mesh.KeepCopy, t.held.pace, func(dst []byte) []byte {
 			dst = le.AppendUint64(dst, number)
 			dst = le.AppendUint64(dst, uint64(t.held.stamp))
 			dst = le.AppendUint64(dst, t.held.placedAt)
@@ -140,14 +140,6 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 	default:
 		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.entry.Append(le.AppendUint64(dst, number)) })
 	}
-}
-
-// paceOf hurries the entries of protocols whose gateways wait for each answer.
-func paceOf(e *log.Entry) mesh.Pace {
-	if e.Form == log.Field && e.Flags&log.Carry == 0 {
-		return mesh.Now
-	}
-	return mesh.NextBeat
 }
 
 func (k *Keeper) receiveAck(_ string, body []byte) {

@@ -1,0 +1,58 @@
+package keep_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sendField gives edge c a field sample of some age. The channel gets the time of its answer.
+func (f *farm) sendField(turbine int, age sample.Time) <-chan time.Time {
+	at, answered := sample.Now()-age, make(chan time.Time, 1)
+	e := log.Entry{Turbine: turbine, Form: log.Field, Arrived: at + age, Span: sample.Span{From: at - 1, To: at}, Kinds: sample.KindsOf(edgetest.NacelleTemp)}
+	e.Data = log.AppendSection(nil, edgetest.NacelleTemp, series.AppendReadings(nil, []series.Reading{{Time: at}}))
+	if err := f.machines["c"].Keeper.Keep(f.t.Context(), e, func() { answered <- time.Now() }); err != nil {
+		f.t.Fatal(err)
+	}
+	return answered
+}
+
+func TestLiveFieldEntriesShareTheirSyncs(t *testing.T) {
+	story(t, func(f *farm) {
+		answers, syncs := map[time.Time]<-chan time.Time{}, map[log.Stamp]bool{}
+		for n := range 500 { // Two turbines each send ten entries in 20 ms, ten times in all.
+			if turbine := [...]int{1, 0, 5, 0, 0}[n/10%5]; turbine != 0 {
+				answers[time.Now()] = f.sendField(turbine, 0)
+			}
+			time.Sleep(2 * time.Millisecond)
+			syncs[f.machines["a"].Log.Synced()] = true
+		}
+		for sent, answer := range answers {
+			if wait := (<-answer).Sub(sent); wait > 30*time.Millisecond {
+				t.Errorf("an answer took %v", wait)
+			}
+		}
+		if len(syncs) > 50 {
+			t.Errorf("%d entries took %d syncs", len(answers), len(syncs))
+		}
+	})
+}
+
+func TestAGatewayThatWaitsForEachAnswerIsNotHeldBack(t *testing.T) {
+	for age, most := range map[sample.Time]time.Duration{0: 250 * time.Millisecond, sample.Second: 100 * time.Millisecond} {
+		story(t, func(f *farm) {
+			began := time.Now()
+			for range 50 {
+				<-f.sendField(1, age)
+				time.Sleep(100 * time.Microsecond)
+			}
+			if took := time.Since(began); took > most {
+				t.Errorf("with an age of %v s, it took %v", age.Seconds(), took)
+			}
+		})
+	}
+}
