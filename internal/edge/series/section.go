@@ -1,11 +1,10 @@
 package series
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
-	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -147,8 +146,8 @@ func (f *forecast) learn(t sample.Time, newSensor bool) {
 func AppendReadings(dst []byte, readings []Reading) []byte {
 	SortBySensor(readings)
 	base, power := readings[0].Time, len(tens)-1
-	for i := range readings {
-		for (readings[i].Time-base)%tens[power] != 0 {
+	for i := 0; i < len(readings) && power > 0; i++ {
+		for inUnits(readings[i].Time-base, power)*tens[power] != readings[i].Time-base {
 			power--
 		}
 	}
@@ -156,8 +155,9 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 	dst = append(dst, byte(power))
 
 	times := forecast{first: base, last: base}
-	var last Reading
-	for i, r := range readings {
+	last := new(Reading)
+	for i := range readings {
+		r := &readings[i]
 		var tag byte
 		tagAt := len(dst)
 		dst = append(dst, 0)
@@ -174,7 +174,7 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		newSensor := i == 0 || r.Sensor != last.Sensor
 		if miss := r.Time - times.guess(newSensor); miss != 0 {
 			tag |= tagTime
-			dst = binary.AppendVarint(dst, int64(miss/tens[power]))
+			dst = binary.AppendVarint(dst, int64(inUnits(miss, power)))
 		}
 		times.learn(r.Time, newSensor)
 		var form byte
@@ -185,22 +185,42 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 	return dst
 }
 
+// inUnits divides by a power of ten. The usual ones need no dividing.
+func inUnits(t sample.Time, power int) sample.Time {
+	switch power {
+	case 0:
+		return t
+	case 6:
+		return t / 1e6
+	}
+	return t / tens[power]
+}
+
+var spareReadings = sync.Pool{New: func() any { return new([]Reading) }}
+
 // SortBySensor sorts one kind's readings, and keeps the order of each sensor's.
 // It counts them into place, since comparing took an eighth of an edge's time for a message.
 func SortBySensor(readings []Reading) {
-	bySensor := func(a, b Reading) int { return cmp.Compare(a.Sensor, b.Sensor) }
-	if slices.IsSortedFunc(readings, bySensor) {
+	highest, isSorted := uint16(0), true
+	for i := range readings {
+		highest, isSorted = max(highest, readings[i].Sensor), isSorted && readings[i].Sensor >= highest
+	}
+	if isSorted {
 		return
 	}
-	next := make([]int, int(slices.MaxFunc(readings, bySensor).Sensor)+2)
+	next := append(make([]int, 0, 64), make([]int, int(highest)+2)...)
 	for i := range readings {
 		next[int(readings[i].Sensor)+1]++
 	}
 	for sensor := 1; sensor < len(next); sensor++ {
 		next[sensor] += next[sensor-1]
 	}
-	for _, r := range slices.Clone(readings) {
-		readings[next[r.Sensor]] = r
+	unsorted := spareReadings.Get().(*[]Reading)
+	defer spareReadings.Put(unsorted)
+	*unsorted = append((*unsorted)[:0], readings...)
+	for i := range *unsorted {
+		r := &(*unsorted)[i]
+		readings[next[r.Sensor]] = *r
 		next[r.Sensor]++
 	}
 }
@@ -212,8 +232,10 @@ func appendValue(dst []byte, value float64) ([]byte, byte) {
 		return le.AppendUint32(dst, math.Float32bits(float32(value))), tagFloat32
 	}
 	for places := range byte(8) {
-		digits := math.Round(value * float64(tens[places]))
-		fits := math.Abs(digits) < 1<<48
+		scaled := float64(value * float64(tens[places]))
+		digits := math.RoundToEven(scaled)
+		// Two roundings move it less than this, so most places need no division.
+		fits := math.Abs(scaled-digits) <= 0x1p-50*math.Abs(digits) && math.Abs(digits) < 1<<48
 		if fits && math.Float64bits(decimal(int64(digits), places)) == bits {
 			return binary.AppendVarint(dst, int64(digits)), places << placesShift
 		}

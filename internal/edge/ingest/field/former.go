@@ -100,11 +100,10 @@ func (w *Write) meanings(p *Part, name []byte, t sample.Time, isFarmTime bool) (
 		if m.turbine == nil {
 			continue
 		}
-		found := m.index().search(m.turbine, name)
-		if found == nil {
+		var isKnown bool
+		if m.sensor, isKnown = m.index().search(m.turbine, name).meaning(); !isKnown {
 			continue
 		}
-		m.sensor = found.sensor
 		if !isFarmTime {
 			m.time += offsetAt(p.clocks, idOf(m.sensor), t)
 		}

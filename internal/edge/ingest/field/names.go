@@ -16,6 +16,9 @@ const maxSpellings = 1 << 16
 
 const slabSize = 256
 
+// longestUnknown bounds a name that is remembered to be no sensor's.
+const longestUnknown = 128
+
 // index finds sensors in one version of the catalogue.
 type index struct {
 	cat     *catalog.Catalog
@@ -38,9 +41,14 @@ type spellings struct {
 }
 
 type spelling struct {
-	name   []byte
-	sensor catalog.Sensor
-	next   atomic.Pointer[spelling]
+	name []byte
+	Memo
+	isKnown bool
+	next    atomic.Pointer[spelling]
+}
+
+func (s *spelling) meaning() (catalog.Sensor, bool) {
+	return catalog.Sensor{Kind: s.kind, Index: int(s.sensor)}, s.isKnown
 }
 
 // currentIndex is nil until the farm has a catalogue.
@@ -73,23 +81,27 @@ func spelledIn(cat *catalog.Catalog) map[string]bool {
 	return spelled
 }
 
-// find tries first the name that followed the part's last one before. Gateways repeat
-// their order, and a message ten times a second finds the map out of the CPU's cache.
 func (x *index) find(p *Part, name []byte) (catalog.Sensor, bool) {
-	var s *spelling
-	if p.last != nil {
-		s = p.last.next.Load()
-	}
-	if s == nil || !bytes.Equal(s.name, name) {
-		if s = x.search(p.entry, name); s == nil {
-			return catalog.Sensor{}, false
+	return x.spellingOf(p, name).meaning()
+}
+
+// spellingOf tries first the part's last name, and the one that followed that before. Gateways repeat
+// their order, and a message ten times a second finds the map out of the CPU's cache.
+func (x *index) spellingOf(p *Part, name []byte) *spelling {
+	last := p.last
+	if last != nil {
+		if bytes.Equal(last.name, name) {
+			return last
 		}
-		if p.last != nil {
-			p.last.next.Store(s)
+		if p.last = last.next.Load(); p.last != nil && bytes.Equal(p.last.name, name) {
+			return p.last
 		}
 	}
-	p.last = s
-	return s.sensor, true
+	p.last = x.search(p.entry, name)
+	if isRemembered := p.last.among != nil; isRemembered && last != nil {
+		last.next.Store(p.last)
+	}
+	return p.last
 }
 
 func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
@@ -100,8 +112,8 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 		return s
 	}
 	sensor, ok := lookUp(x.names, t, string(name))
-	if !ok {
-		return nil
+	if !ok && len(name) > longestUnknown {
+		return &spelling{name: bytes.Clone(name)}
 	}
 	if known.found == nil || len(known.found) >= maxSpellings {
 		known.found = map[string]*spelling{}
@@ -110,7 +122,8 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 		known.slab, known.text = make([]spelling, slabSize), make([]byte, 32*slabSize+len(name))
 	}
 	s := &known.slab[0]
-	s.name, s.sensor = append(known.text[:0:len(name)], name...), sensor
+	s.name, s.isKnown = append(known.text[:0:len(name)], name...), ok
+	s.Memo = Memo{known, sensor.Kind, uint16(sensor.Index), ok && !x.cat.Kinds[sensor.Kind].OnChange}
 	known.found[string(name)], known.slab, known.text = s, known.slab[1:], known.text[len(name):]
 	return s
 }
@@ -134,7 +147,7 @@ func (x *index) whyUnknown(t *catalog.Turbine, name string) string {
 
 // IsKey reports whether a message's key is a word, in any case.
 func IsKey(key []byte, word string) bool {
-	return len(key) == len(word) && strings.EqualFold(string(key), word)
+	return len(key) == len(word) && (string(key) == word || strings.EqualFold(string(key), word))
 }
 
 // Exact converts a whole number, unless that would change it.

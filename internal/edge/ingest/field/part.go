@@ -17,22 +17,28 @@ const (
 	longestEntry = 30 * sample.Second
 	// mostEntries is how many a part's changes make at most, and its periodic samples too. A long, sparse backlog makes longer ones.
 	mostEntries = 256
+	// roomForSigns is left behind an entry's samples, for its signs of life.
+	roomForSigns = 256
 )
 
 // Part is one turbine's share of a Write.
 type Part struct {
-	name     string
-	misnamed bool // The name is one that the turbine no longer has.
-	entry    *catalog.Turbine
-	index    *index // Of the newest catalogue that has the turbine.
-	last     *spelling
-	gateway  uint32
+	name       string
+	misnamed   bool // The name is one that the turbine no longer has.
+	entry      *catalog.Turbine
+	index      *index     // Of the newest catalogue that has the turbine.
+	spellings  *spellings // Its model's, in that.
+	plainAfter sample.Time
+	last       *spelling
+	gateway    uint32
 
 	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
 	times    sample.Span        // Holds the source time of each sample that came with one.
 	// replayed has a source time from each second of the samples that are flagged as a backlog.
 	replayed []sample.Time
 	losses   []loss
+	// Room for a section's body, and for an entry's data.
+	body, data []byte
 
 	clocks []records.Clock // The turbine's, if there are former catalogues.
 	// reachesBack says that some readings may be of the time of one.
@@ -45,7 +51,7 @@ func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
 	for kind := range readings {
 		readings[kind] = readings[kind][:0]
 	}
-	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0]}
+	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0], body: p.body, data: p.data}
 }
 
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
@@ -108,20 +114,28 @@ func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Ti
 	}
 	entries := make([]log.Entry, len(spans))
 	members := make([][]sample.KindID, len(spans))
-	var body []byte
+	if len(entries) == 1 {
+		entries[0].Data, members[0] = p.data[:0], make([]sample.KindID, 0, len(kinds))
+	}
 	for _, kind := range kinds {
 		rest := p.readings[kind]
 		if len(spans) > 1 {
 			slices.SortStableFunc(rest, func(a, b series.Reading) int { return spanOf(a) - spanOf(b) })
 		}
 		for len(rest) > 0 {
-			i := spanOf(rest[0])
-			n := sort.Search(len(rest), func(j int) bool { return spanOf(rest[j]) > i })
-			body = series.AppendReadings(body[:0], rest[:n])
-			entries[i].Data = log.AppendSection(entries[i].Data, kind, body)
+			i, n := spanOf(rest[0]), len(rest)
+			if i < len(spans)-1 {
+				n = sort.Search(len(rest), func(j int) bool { return spanOf(rest[j]) > i })
+			}
+			p.body = series.AppendReadings(p.body[:0], rest[:n])
+			entries[i].Data = log.AppendSection(entries[i].Data, kind, p.body)
 			members[i] = append(members[i], kind)
 			rest = rest[n:]
 		}
+	}
+	if len(entries) == 1 {
+		p.data = entries[0].Data
+		entries[0].Data = append(make([]byte, 0, len(p.data)+min(len(p.data), roomForSigns)), p.data...)
 	}
 	for i := range entries {
 		entries[i] = log.Entry{
@@ -134,15 +148,17 @@ func (p *Part) entries(kinds []sample.KindID, flags log.Flags, arrived sample.Ti
 
 // clusters returns the rising spans of some kinds' entries, and those in which their readings have no long pause.
 func (p *Part) clusters(kinds []sample.KindID) (spans, unbroken sample.Spans) {
-	var all sample.Span
+	first, last := sample.Forever, -sample.Forever
 	for _, kind := range kinds {
-		for i := range p.readings[kind] {
-			all = all.Hull(instant(p.readings[kind][i].Farm()))
+		readings := p.readings[kind]
+		for i := range readings {
+			first, last = min(first, readings[i].Farm()), max(last, readings[i].Farm())
 		}
 	}
-	if all.Empty() {
+	if first > last {
 		return nil, nil
 	}
+	all := sample.Span{From: first - 1, To: last}
 	if all.Len() <= series.AliveGap {
 		return sample.Spans{all}, sample.Spans{all}
 	}

@@ -6,10 +6,27 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+// lastStatus remembers one, since a message's samples nearly all have the same.
+type lastStatus struct {
+	text string
+	sample.Status
+}
+
+func (l *lastStatus) parse(text []byte) (sample.Status, error) {
+	if len(text) == 0 || string(text) != l.text {
+		s, err := sample.ParseStatus(text)
+		if err != nil {
+			return s, err
+		}
+		*l = lastStatus{string(text), s}
+	}
+	return l.Status, nil
+}
+
 // ReadQuality sets a reading's, as line protocol and JSON write it. The number 0 is OPC UA's good. It is also
 // OPC Classic's bad, and is taken for that once the gateway has sent this edge another of those numbers.
 func (w *Write) ReadQuality(r *Reading, text []byte) error {
-	s, err := sample.ParseStatus(text)
+	s, err := w.status.parse(text)
 	switch isClassic := s.IsDecimal && s.Code <= math.MaxUint8; {
 	case !isClassic || w.isClassic:
 	case s.Code != 0:

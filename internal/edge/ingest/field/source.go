@@ -1,8 +1,8 @@
 package field
 
 import (
+	"bytes"
 	"hash/crc32"
-	"regexp"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -22,13 +22,19 @@ type Tags struct {
 	isDevice, isNode bool
 }
 
-var nodeID = regexp.MustCompile(`^(nsu?|[isgb])=`)
+func isNodeID(text []byte) bool {
+	switch key, _, found := bytes.Cut(text, []byte("=")); string(key) {
+	case "ns", "nsu", "i", "s", "g", "b":
+		return found
+	}
+	return false
+}
 
 // Note takes one tag. Telegraf gives an OPC UA node's id, and a Modbus device's name and slave_id.
 func (t *Tags) Note(key, text []byte) {
 	switch {
 	case IsKey(key, "id"):
-		t.isNode = nodeID.Match(text)
+		t.isNode = isNodeID(text)
 	case IsKey(key, "source") || IsKey(key, "slave_id"):
 		t.device, t.isDevice = t.device+crc32.ChecksumIEEE(text), true
 	case IsKey(key, "name"):

@@ -137,6 +137,9 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID
 			remember[sensor] = same
 		}
 	}
+	if len(dropped) == 0 {
+		return remember
+	}
 	for kind := range p.readings {
 		p.readings[kind] = slices.DeleteFunc(p.readings[kind], func(r series.Reading) bool {
 			return dropped[records.SensorOf(sample.KindID(kind), r.Sensor)]

@@ -57,7 +57,8 @@ type Write struct {
 	refusing  bool            // What is being added has been refused.
 	voices    map[int]voices  // By turbine.
 	isClassic bool            // Its gateway writes qualities as OPC Classic does.
-	willOf    uint32          // The client whose will it has, or zero.
+	status    lastStatus
+	willOf    uint32 // The client whose will it has, or zero.
 }
 
 // Problem is the first thing that was refused at one place.
@@ -135,9 +136,15 @@ func (w *Write) TurbineNumber(name string) (int, bool) {
 // Turbine returns the part for a turbine's name, or refuses it and returns nil. No name
 // means the gateway's only turbine.
 func (w *Write) Turbine(place int, name []byte) *Part {
-	if i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.name == string(name) }); i >= 0 {
-		return w.parts[i]
+	for _, p := range w.parts {
+		if p.name == string(name) {
+			return p
+		}
 	}
+	return w.findTurbine(place, name)
+}
+
+func (w *Write) findTurbine(place int, name []byte) *Part {
 	id, ok := w.TurbineNumber(string(name))
 	if len(name) == 0 && len(w.who.Turbines) == 1 {
 		id, ok = w.who.Turbines[0], true
@@ -161,10 +168,11 @@ func (w *Write) Turbine(place int, name []byte) *Part {
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
 			p.reset(entry, len(w.index.cat.Kinds), w.gateway())
-			p.index = x
+			p.index, p.spellings = x, &x.models[entry.Model]
 			if len(w.index.eras) > 1 {
 				p.clocks = w.in.turbine(id).currentClocks()
 			}
+			p.plainAfter = w.plainAfter(p)
 			i, w.parts = len(w.parts), append(w.parts, p)
 		}
 		w.parts[i].name, w.parts[i].misnamed = string(name), misnamed
@@ -194,8 +202,8 @@ func (w *Write) Knows(p *Part, name []byte) bool {
 
 var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost}
 
-// Add adds a reading of the sensor with a name or tag.
-func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
+// addAny is Add for a reading that need not be plain.
+func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 	var room [2]catalog.Sensor
 	sensors := w.sensorsFor(room[:0], p, name, r)
 	isKnown := len(sensors) > 0
