@@ -45,6 +45,7 @@ func (h *handler) sizesFor(r *http.Request) []sizeClass {
 type room struct {
 	body   bytes.Buffer
 	point  point
+	gzip   gzip.Reader
 	seated []sizeClass
 }
 
@@ -63,7 +64,7 @@ func (r *room) fill(request *http.Request, classes []sizeClass) *refusal {
 	ctx, cancel := context.WithTimeout(request.Context(), patience)
 	defer cancel()
 	r.body.Reset()
-	from, err := unpack(request)
+	from, err := r.unpack(request)
 	if err != nil {
 		return unreadable(err)
 	}
@@ -85,12 +86,12 @@ func (r *room) fill(request *http.Request, classes []sizeClass) *refusal {
 	return &refusal{http.StatusRequestEntityTooLarge, field.TooLarge, text}
 }
 
-func unpack(r *http.Request) (io.Reader, error) {
-	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
+func (r *room) unpack(request *http.Request) (io.Reader, error) {
+	switch encoding := strings.ToLower(request.Header.Get("Content-Encoding")); encoding {
 	case "", "identity":
-		return r.Body, nil
+		return request.Body, nil
 	case "gzip":
-		return gzip.NewReader(r.Body)
+		return &r.gzip, r.gzip.Reset(request.Body)
 	default:
 		return nil, fmt.Errorf("its encoding must be gzip or none, not %.20q", encoding)
 	}

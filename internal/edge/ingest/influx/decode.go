@@ -28,7 +28,8 @@ type point struct {
 	names                []byte
 	values               []value
 	reading              field.Reading // What its values share.
-	stamp                []byte        // As written. Lines often share one.
+	head                 []byte        // The measurement and tags as written, if the next line may share them.
+	unescaped            [2][]byte     // Room for a key and a tag.
 	badQuality           error
 }
 
@@ -48,7 +49,8 @@ func (p *point) addTo(w *field.Write, place int) {
 		w.AddFailure(place, part, p.measurement, p.node, p.reading)
 	}
 	start := 0
-	for _, v := range p.values {
+	for i := range p.values {
+		v := &p.values[i]
 		name := p.names[start:v.nameEnd]
 		start = v.nameEnd
 		if string(name) == "value" {
@@ -67,7 +69,7 @@ func (p *point) addTo(w *field.Write, place int) {
 }
 
 func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) error {
-	p.measurement, p.turbine, p.badQuality = p.measurement[:0], p.turbine[:0], nil
+	p.measurement, p.turbine, p.head, p.badQuality = p.measurement[:0], p.turbine[:0], nil, nil
 	measurement, err := d.Measurement()
 	if err != nil {
 		return err
@@ -118,18 +120,23 @@ func (p *point) readTags(w *field.Write, d *lineprotocol.Decoder) error {
 	var tags field.Tags
 	for {
 		key, text, err := d.NextTag()
-		tags.Note(key, text)
-		switch {
-		case key == nil:
+		if key == nil {
 			p.reading.Source = tags.Source(p.measurement)
 			return err
-		case field.IsKey(key, "turbine"):
-			p.turbine = append(p.turbine[:0], text...)
-		case field.IsKey(key, "id"):
-			p.node = append(p.node[:0], text...)
-		case field.IsKey(key, "quality"):
-			p.setQuality(w, text)
 		}
+		p.takeTag(w, &tags, key, text)
+	}
+}
+
+func (p *point) takeTag(w *field.Write, tags *field.Tags, key, text []byte) {
+	tags.Note(key, text)
+	switch {
+	case field.IsKey(key, "turbine"):
+		p.turbine = append(p.turbine[:0], text...)
+	case field.IsKey(key, "id"):
+		p.node = append(p.node[:0], text...)
+	case field.IsKey(key, "quality"):
+		p.setQuality(w, text)
 	}
 }
 
@@ -137,34 +144,40 @@ func (p *point) readFields(w *field.Write, d *lineprotocol.Decoder) error {
 	p.names, p.values = p.names[:0], p.values[:0]
 	for {
 		key, kind, text, err := d.NextFieldBytes()
-		switch {
-		case key == nil:
+		if key == nil {
 			return err
-		case field.IsKey(key, "quality") && (kind == lineprotocol.String || !w.IsTag(key)):
-			p.setQuality(w, text)
-		default:
-			p.names = append(p.names, key...)
-			v := value{nameEnd: len(p.names), text: kind == lineprotocol.String}
-			if !v.text {
-				v.number, v.err = number(kind, text)
-			}
-			p.values = append(p.values, v)
 		}
+		p.takeField(w, key, kind, text)
 	}
 }
 
-func (p *point) readTime(stamp []byte, unit sample.Time) error {
-	switch {
-	case len(stamp) == 0:
-		p.reading.Time = field.NoTime
-	case !bytes.Equal(stamp, p.stamp):
-		n, err := strconv.ParseInt(string(stamp), 10, 64)
-		if most := math.MaxInt64 / int64(unit); err != nil || n > most || n < -most {
-			return fmt.Errorf("%.40q is not a time: check its unit", stamp)
-		}
-		p.reading.Time = sample.Time(n) * unit
+func (p *point) takeField(w *field.Write, key []byte, kind lineprotocol.ValueKind, text []byte) {
+	if field.IsKey(key, "quality") && (kind == lineprotocol.String || !w.IsTag(key)) {
+		p.setQuality(w, text)
+		return
 	}
-	p.stamp = append(p.stamp[:0], stamp...)
+	v := p.addValue(key)
+	if v.text = kind == lineprotocol.String; !v.text {
+		v.number, v.err = number(kind, text)
+	}
+}
+
+func (p *point) addValue(key []byte) *value {
+	p.names = append(p.names, key...)
+	p.values = append(p.values, value{nameEnd: len(p.names)})
+	return &p.values[len(p.values)-1]
+}
+
+func (p *point) readTime(stamp []byte, unit sample.Time) error {
+	if len(stamp) == 0 {
+		p.reading.Time = field.NoTime
+		return nil
+	}
+	n, err := strconv.ParseInt(string(stamp), 10, 64)
+	if most := math.MaxInt64 / int64(unit); err != nil || n > most || n < -most {
+		return fmt.Errorf("%.40q is not a time: check its unit", stamp)
+	}
+	p.reading.Time = sample.Time(n) * unit
 	return nil
 }
 

@@ -25,32 +25,43 @@ type lines struct {
 
 // newLines takes p as room for each point.
 func newLines(body []byte, unit sample.Time, p *point) *lines {
-	p.stamp = p.stamp[:0] // The last body's may have had another unit.
+	p.head = nil // It was part of the last body.
 	return &lines{rest: bytes.TrimPrefix(body, []byte("\ufeff")), unit: unit, point: p}
 }
 
 // decode adds the next piece to a write, and reports whether there may be more.
 func (l *lines) decode(w *field.Write) (more bool) {
 	for w.Len() < field.HalfFull && len(l.rest) > 0 {
-		line := l.rest[:lineEnd(l.rest, 0)]
-		switch text := bytes.TrimSpace(line); {
-		case len(text) == 0 || text[0] == '#':
-			l.decoder = nil
-		case bytes.IndexByte(line, '"') >= 0:
-			line = l.rest[:pointEnd(l.rest)]
-			l.decoder = lineprotocol.NewDecoderWithBytes(line)
-			l.addPoint(w, line)
-			l.decoder = nil
-		default:
-			if l.decoder == nil {
-				l.decoder = lineprotocol.NewDecoderWithBytes(l.rest)
-			}
-			l.addPoint(w, line)
+		length := l.point.readPlain(w, l.rest, l.unit)
+		if length == 0 {
+			l.decodeLine(w)
+			continue
 		}
-		l.rest = l.rest[len(line):]
-		l.passed += int64(bytes.Count(line, []byte("\n")))
+		l.rest, l.decoder, l.place, l.passed = l.rest[length:], nil, l.place+1, l.passed+1
+		l.point.addTo(w, l.place)
 	}
 	return len(l.rest) > 0
+}
+
+// decodeLine takes any line, with the library.
+func (l *lines) decodeLine(w *field.Write) {
+	line := l.rest[:lineEnd(l.rest, 0)]
+	switch text := bytes.TrimSpace(line); {
+	case len(text) == 0 || text[0] == '#':
+		l.decoder = nil
+	case bytes.IndexByte(line, '"') >= 0:
+		line = l.rest[:pointEnd(l.rest)]
+		l.decoder = lineprotocol.NewDecoderWithBytes(line)
+		l.addPoint(w, line)
+		l.decoder = nil
+	default:
+		if l.decoder == nil {
+			l.decoder = lineprotocol.NewDecoderWithBytes(l.rest)
+		}
+		l.addPoint(w, line)
+	}
+	l.rest = l.rest[len(line):]
+	l.passed += int64(bytes.Count(line, []byte("\n")))
 }
 
 // notFinite finds the values that the protocol has no words for. They are read as text, so that they cost no other field.
