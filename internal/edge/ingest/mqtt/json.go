@@ -25,6 +25,7 @@ type jsonMessage struct {
 	turbine, tag []byte       // From the topic.
 	named        []byte       // The turbine that the last record named.
 	values       []namedValue // Room for those of one record.
+	device       lastDevice
 }
 
 var jsonMessages = sync.Pool{New: func() any { return new(jsonMessage) }}
@@ -34,7 +35,7 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	turbine, tag, _ := strings.Cut(topic, "/")
 	m := jsonMessages.Get().(*jsonMessage)
 	defer jsonMessages.Put(m)
-	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), nil, m.values}
+	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), nil, m.values, lastDevice{}}
 	payload = bytes.TrimSpace(bytes.TrimPrefix(payload, []byte("\ufeff")))
 	if len(payload) == 0 {
 		return // That is how a retained message is cleared.

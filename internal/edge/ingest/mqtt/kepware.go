@@ -23,14 +23,14 @@ var errNoItem = errors.New(`each of an array of "values" needs an "id" and a "v"
 // addItems takes a record's array of items. One that is wrong costs no other.
 func (m *jsonMessage) addItems(r *record) error {
 	return r.items.each(']', func() error {
-		whole, err := r.items.value()
-		if err != nil {
+		start, it := r.items, item{Reading: r.Reading, turbine: r.turbine}
+		if problem := m.readItem(&it, &r.items); problem != nil {
+			r.items = start
+			whole, err := r.items.value()
+			if err == nil {
+				m.refuse(problem, whole.text, it.turbine, it.Time)
+			}
 			return err
-		}
-		it := item{Reading: r.Reading, turbine: r.turbine}
-		if err := m.readItem(&it, whole); err != nil {
-			m.refuse(err, whole.text, it.turbine, it.Time)
-			return nil
 		}
 		if part, tag := m.findItem(it.id, it.turbine); part != nil {
 			m.add(part, tag, it.value, it.Reading)
@@ -39,11 +39,10 @@ func (m *jsonMessage) addItems(r *record) error {
 	})
 }
 
-func (m *jsonMessage) readItem(it *item, whole scalar) error {
-	if whole.kind != jsonparser.Object {
+func (m *jsonMessage) readItem(it *item, in *scanner) error {
+	if in.peek() != '{' {
 		return errNoItem
 	}
-	in := scanner(whole.text)
 	var timeLike []byte
 	err := in.members(func(key []byte) error {
 		v, err := in.value()
@@ -55,6 +54,8 @@ func (m *jsonMessage) readItem(it *item, whole scalar) error {
 			it.id, err = v.unescaped()
 		case string(key) == "v":
 			it.value = v
+		case string(key) == "q" && string(v.text) == "true":
+			it.Quality = 0
 		case string(key) == "q" || field.IsKey(key, "quality"):
 			it.Quality, err = field.ParseQuality(v.text)
 		case string(key) == "t" || isTimeKey(key):
@@ -75,21 +76,30 @@ func (m *jsonMessage) readItem(it *item, whole scalar) error {
 	return err
 }
 
+// lastDevice is the channel and device of the last id, with their dots, and the turbine that they name, if any.
+type lastDevice struct{ prefix, turbine []byte }
+
 // findItem takes the turbine from an id's device or else its channel, if either names one. The
 // sensor's tag is the whole id if the catalogue has that, or else what follows the device.
 func (m *jsonMessage) findItem(id, turbine []byte) (part *field.Part, tag []byte) {
-	levels := bytes.SplitN(id, []byte("."), 3)
-	if len(levels) < 3 {
-		return m.write.Turbine(m.place, turbine), id
-	}
-	for _, name := range levels[:2] {
-		if _, ok := m.write.TurbineNumber(string(name)); ok {
-			turbine = name
+	if m.device.prefix == nil || !bytes.HasPrefix(id, m.device.prefix) {
+		levels := bytes.SplitN(id, []byte("."), 3)
+		if len(levels) < 3 {
+			return m.write.Turbine(m.place, turbine), id
 		}
+		m.device = lastDevice{prefix: id[:len(id)-len(levels[2])]}
+		for _, name := range levels[:2] {
+			if _, ok := m.write.TurbineNumber(string(name)); ok {
+				m.device.turbine = name
+			}
+		}
+	}
+	if m.device.turbine != nil {
+		turbine = m.device.turbine
 	}
 	part = m.write.Turbine(m.place, turbine)
 	if part != nil && m.write.Knows(part, id) {
 		return part, id
 	}
-	return part, levels[2]
+	return part, id[len(m.device.prefix):]
 }

@@ -41,35 +41,56 @@ const compressedUUID = "SPBV1.0_COMPRESSED"
 
 var errNotSparkplug = errors.New("the payload is not Sparkplug B")
 
-// eachField visits a protobuf message's fields. A field has either a number or bytes.
+// protoField is one of a protobuf message's. It has either a number or bytes.
+type protoField struct {
+	id     protowire.Number
+	number uint64
+	bytes  []byte
+}
+
+// read takes the first field of some data, and returns its length, or zero if it is malformed.
+func (f *protoField) read(data []byte) int {
+	id, typ, at := protowire.Number(data[0]>>3), protowire.Type(data[0]&7), 1
+	if id == 0 || data[0] >= 0x80 {
+		id, typ, at = protowire.ConsumeTag(data)
+	}
+	if at < 0 || at == len(data) {
+		return 0
+	}
+	f.id, f.number, f.bytes, data = id, 0, nil, data[at:]
+	n, first := -1, int(data[0])
+	switch {
+	case typ == protowire.BytesType && first < min(0x80, len(data)):
+		f.bytes, n = data[1:1+first], 1+first
+	case typ == protowire.BytesType:
+		f.bytes, n = protowire.ConsumeBytes(data)
+	case typ == protowire.VarintType && first < 0x80:
+		f.number, n = uint64(first), 1
+	case typ == protowire.VarintType:
+		f.number, n = protowire.ConsumeVarint(data)
+	case typ == protowire.Fixed32Type:
+		var bits uint32
+		bits, n = protowire.ConsumeFixed32(data)
+		f.number = uint64(bits)
+	case typ == protowire.Fixed64Type:
+		f.number, n = protowire.ConsumeFixed64(data)
+	}
+	if n < 0 {
+		return 0
+	}
+	return at + n
+}
+
+// eachField visits a protobuf message's fields.
 func eachField(data []byte, visit func(id protowire.Number, number uint64, bytes []byte)) error {
+	var f protoField
 	for len(data) > 0 {
-		id, typ, n := protowire.ConsumeTag(data)
-		if n < 0 {
+		n := f.read(data)
+		if n == 0 {
 			return errNotSparkplug
 		}
 		data = data[n:]
-		var number uint64
-		var bytes []byte
-		switch typ {
-		case protowire.VarintType:
-			number, n = protowire.ConsumeVarint(data)
-		case protowire.Fixed64Type:
-			number, n = protowire.ConsumeFixed64(data)
-		case protowire.Fixed32Type:
-			var bits uint32
-			bits, n = protowire.ConsumeFixed32(data)
-			number = uint64(bits)
-		case protowire.BytesType:
-			bytes, n = protowire.ConsumeBytes(data)
-		default:
-			n = -1
-		}
-		if n < 0 {
-			return errNotSparkplug
-		}
-		data = data[n:]
-		visit(id, number, bytes)
+		visit(f.id, f.number, f.bytes)
 	}
 	return nil
 }
@@ -132,20 +153,22 @@ func unpack(packed []byte) (data []byte, err error) {
 	return data, err
 }
 
-// eachMetric visits the metrics, each with the error that reading it gave.
-func (m *message) eachMetric(visit func(metric, error)) {
-	// parseHeader has found the fields well formed.
-	_ = eachField(m.data, func(id protowire.Number, _ uint64, data []byte) {
-		if id == payloadMetric {
-			visit(parseMetric(data))
+// eachMetric visits the metrics, each with the error that reading it gave. One is good until the next.
+func (m *message) eachMetric(visit func(*metric, error)) {
+	var each metric
+	var f protoField
+	var last lastProperties
+	for data := m.data; len(data) > 0; { // parseHeader has found the fields well formed.
+		if data = data[f.read(data):]; f.id == payloadMetric {
+			visit(&each, each.parse(f.bytes, &last))
 		}
-	})
+	}
 }
 
 // bdSeq returns the number that ties a node's death to its birth, or noBdSeq.
 func (m *message) bdSeq() uint64 {
 	found := uint64(noBdSeq)
-	m.eachMetric(func(each metric, err error) {
+	m.eachMetric(func(each *metric, err error) {
 		if err == nil && string(each.name) == "bdSeq" && each.valueField != 0 {
 			found = each.bits
 		}
@@ -164,34 +187,53 @@ type metric struct {
 	quality          sample.Quality
 	valueField       protowire.Number
 	bits             uint64
+	declared         *declared // Nil until it is known.
 }
 
-func parseMetric(data []byte) (m metric, err error) {
+// lastProperties remembers a set, since a message's metrics nearly all have the same.
+type lastProperties struct {
+	bytes   []byte
+	quality sample.Quality
+	err     error
+}
+
+func (m *metric) parse(data []byte, last *lastProperties) error {
+	*m = metric{}
 	var properties []byte
-	err = eachField(data, func(id protowire.Number, number uint64, bytes []byte) {
-		switch id {
-		case metricName:
-			m.name = bytes
-		case metricAlias:
-			m.alias, m.hasAlias = number, true
-		case metricTimestamp:
-			m.millis = number
-		case metricDatatype:
-			m.datatype = number
-		case metricHistorical:
-			m.historical = number != 0
-		case metricNull:
-			m.null = number != 0
-		case metricProperties:
-			properties = bytes
-		case metricInt, metricLong, metricFloat, metricDouble, metricBoolean:
-			m.valueField, m.bits = id, number
+	var f protoField
+	for len(data) > 0 {
+		n := f.read(data)
+		if n == 0 {
+			return errNotSparkplug
 		}
-	})
-	if err == nil && properties != nil {
-		m.quality, err = parseQuality(properties)
+		switch data = data[n:]; f.id {
+		case metricName:
+			m.name = f.bytes
+		case metricAlias:
+			m.alias, m.hasAlias = f.number, true
+		case metricTimestamp:
+			m.millis = f.number
+		case metricDatatype:
+			m.datatype = f.number
+		case metricHistorical:
+			m.historical = f.number != 0
+		case metricNull:
+			m.null = f.number != 0
+		case metricProperties:
+			properties = f.bytes
+		case metricInt, metricLong, metricFloat, metricDouble, metricBoolean:
+			m.valueField, m.bits = f.id, f.number
+		}
 	}
-	return m, err
+	if properties == nil {
+		return nil
+	}
+	if !bytes.Equal(properties, last.bytes) {
+		last.bytes = properties
+		last.quality, last.err = parseQuality(properties)
+	}
+	m.quality = last.quality
+	return last.err
 }
 
 // parseQuality finds the Quality property. A set lists its keys and its values apart.

@@ -99,24 +99,24 @@ func isSample(key []byte, v scalar, w *field.Write) bool {
 }
 
 func (r *record) takeMember(key []byte, v scalar, w *field.Write) (err error) {
-	switch word := strings.ToLower(string(key)); {
+	switch {
 	case isTimeKey(key) && !isSample(key, v, w):
 		r.Time, err = parseTime(v, w.Arrived)
-	case word == "quality" && !isSample(key, v, w):
+	case field.IsKey(key, "quality") && !isSample(key, v, w):
 		err = w.ReadQuality(&r.Reading, v.text)
-	case word == "turbine" && !isSample(key, v, w):
+	case field.IsKey(key, "turbine") && !isSample(key, v, w):
 		r.turbine, err = v.unescaped()
-	case word == "name" && v.kind == jsonparser.String:
+	case field.IsKey(key, "name") && v.kind == jsonparser.String:
 		r.name, err = v.unescaped()
-	case word == "replayed" && v.kind == jsonparser.Boolean && !isSample(key, v, w):
+	case field.IsKey(key, "replayed") && v.kind == jsonparser.Boolean && !isSample(key, v, w):
 		if v.text[0] == 't' {
 			r.Mode = field.Replayed
 		}
-	case word == "metrics" && v.kind == jsonparser.Array:
+	case field.IsKey(key, "metrics") && v.kind == jsonparser.Array:
 		r.batch = v.text
-	case word == "values" && v.kind == jsonparser.Array:
+	case field.IsKey(key, "values") && v.kind == jsonparser.Array:
 		r.items = v.text
-	case word == singleValue:
+	case field.IsKey(key, singleValue):
 		err = r.hold(namedValue{[]byte(singleValue), v})
 	default:
 		err = r.hold(namedValue{key, v})
@@ -169,6 +169,11 @@ func (r *record) takeTag(key []byte, v scalar, inner *inside, w *field.Write) (e
 // parseTime reads RFC 3339, or a number since 1970 with a fraction or without. A number is in
 // milliseconds, unless another unit puts it within a year of now. No two units can.
 func parseTime(v scalar, now sample.Time) (sample.Time, error) {
+	if millis, digits := field.Digits(v.text); digits > 0 && digits == len(v.text) {
+		if t, fits := field.TimeIn(millis, sample.Millisecond); fits && isRecent(t, now) {
+			return t, nil
+		}
+	}
 	text := string(v.text)
 	if v.kind == jsonparser.String {
 		t, err := time.Parse(time.RFC3339Nano, strings.Replace(text, " ", "T", 1))
@@ -185,11 +190,15 @@ func parseTime(v scalar, now sample.Time) (sample.Time, error) {
 	return field.NoTime, fmt.Errorf("the time must be milliseconds since 1970, or such as 2027-01-05T12:00:00.25Z with its zone, not %.40q", text)
 }
 
-func recentTime(number string, now sample.Time) (sample.Time, bool) {
+func isRecent(t, now sample.Time) bool {
 	const year = 365 * 24 * sample.Hour
+	return t > now-year && t < now+year
+}
+
+func recentTime(number string, now sample.Time) (sample.Time, bool) {
 	for _, unit := range [...]string{"ms", "s", "us", "ns"} {
 		d, err := time.ParseDuration(number + unit)
-		if t := sample.Time(d); err == nil && t > now-year && t < now+year {
+		if t := sample.Time(d); err == nil && isRecent(t, now) {
 			return t, true
 		}
 	}

@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/buger/jsonparser"
@@ -67,14 +66,28 @@ func (s *scanner) members(read func(key []byte) error) error {
 	})
 }
 
+// plainString reads a string that comes next, if it has no escapes.
+func (s *scanner) plainString() (text []byte, ok bool) {
+	rest := *s
+	if len(rest) == 0 || rest[0] != '"' {
+		return nil, false
+	}
+	for end := 1; end < len(rest) && rest[end] != '\\'; end++ {
+		if rest[end] == '"' {
+			*s = rest[end+1:]
+			return rest[1:end:end], true
+		}
+	}
+	return nil, false
+}
+
 // key reads a member's key and its colon.
 func (s *scanner) key() (key []byte, err error) {
 	if s.peek() != '"' {
 		return nil, errKey
 	}
-	if end := bytes.IndexByte((*s)[1:], '"'); end >= 0 && bytes.IndexByte((*s)[1:1+end], '\\') < 0 {
-		key, *s = (*s)[1:1+end], (*s)[end+2:]
-	} else {
+	key, isPlain := s.plainString()
+	if !isPlain {
 		var escaped scalar
 		if escaped, err = s.value(); err == nil {
 			key, err = jsonparser.Unescape(escaped.text, nil)
@@ -95,6 +108,9 @@ func (s *scanner) value() (scalar, error) {
 		}
 		*s = rest[end:]
 		return scalar{rest[:end], jsonparser.Number}, nil
+	}
+	if text, ok := s.plainString(); ok {
+		return scalar{text, jsonparser.String}, nil
 	}
 	text, kind, end, err := jsonparser.Get(*s)
 	if err == nil {

@@ -66,6 +66,8 @@ type device struct {
 type declared struct {
 	name            []byte
 	alias, datatype uint64
+	memo            field.Memo
+	isHousekeeping  bool
 	next            *declared // What came after it last time, which is cheaper to try than the map.
 }
 
@@ -240,29 +242,29 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		sp.metrics++
 	}
 	var part *field.Part
-	payload.eachMetric(func(m metric, unread error) {
+	payload.eachMetric(func(m *metric, unread error) {
 		m.millis = cmp.Or(m.millis, payload.millis)
 		var err error
 		switch {
-		case errors.Is(unread, errNotSparkplug):
+		case unread != nil && errors.Is(unread, errNotSparkplug):
 			err = unread
 			node.lose(w, place)
 		case birth:
-			err = sp.declare(d, &m)
-		case d.identify(&m):
+			err = sp.declare(d, m)
+		case d.identify(m):
 		case m.selfContained():
-			node.needed, err = true, sp.declare(d, &m)
-		case !d.born && unread == nil && sp.hold(w, t, node, m):
+			node.needed, err = true, sp.declare(d, m)
+		case !d.born && unread == nil && sp.hold(w, t, node, *m):
 			node.needed = true
 			return
 		default:
-			node.needed, err = true, undeclared(t, node, d, &m)
+			node.needed, err = true, undeclared(t, node, d, m)
 		}
 		if err != nil {
 			w.Malformed(place, err)
 			return
 		}
-		if isHousekeeping(m.name) {
+		if m.declared.isHousekeeping {
 			return
 		}
 		if part == nil {
@@ -283,7 +285,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 			w.RefuseSample(place, part, m.name, m.time(), unread)
 			return
 		}
-		d.add(w, place, part, &m, node.modeOf(&m, birth))
+		d.add(w, place, part, m, node.modeOf(m, birth))
 	})
 	if birth {
 		d.declares = d.digest()
@@ -326,8 +328,8 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 	if d.identify(m) {
 		return nil // A birth may carry history for a metric, after declaring it.
 	}
-	entry := &declared{name: bytes.Clone(m.name), alias: m.alias, datatype: m.datatype}
-	d.byName[string(m.name)] = entry
+	entry := &declared{name: bytes.Clone(m.name), alias: m.alias, datatype: m.datatype, isHousekeeping: isHousekeeping(m.name)}
+	d.byName[string(m.name)], m.declared, d.last = entry, entry, nil
 	sp.metrics++
 	if m.hasAlias {
 		d.byAlias[m.alias] = entry
@@ -344,6 +346,8 @@ func (d *device) identify(m *metric) bool {
 	case d.last == nil:
 		entry = d.byAlias[m.alias]
 		d.last = entry
+	case d.last.alias == m.alias:
+		entry = d.last
 	default:
 		if next := d.last.next; next == nil || next.alias != m.alias {
 			d.last.next = d.byAlias[m.alias]
@@ -351,7 +355,7 @@ func (d *device) identify(m *metric) bool {
 		entry, d.last = d.last.next, d.last.next
 	}
 	if entry != nil {
-		m.name, m.datatype = entry.name, cmp.Or(entry.datatype, m.datatype)
+		m.name, m.datatype, m.declared = entry.name, cmp.Or(entry.datatype, m.datatype), entry
 	}
 	return entry != nil
 }
@@ -396,7 +400,7 @@ func (d *device) add(w *field.Write, place int, part *field.Part, m *metric, mod
 	var err error
 	r.Value, err = m.value()
 	if err == nil {
-		w.Add(place, part, m.name, r)
+		w.AddAgain(place, part, m.name, &m.declared.memo, &r)
 	} else if w.Knows(part, m.name) {
 		w.RefuseSample(place, part, m.name, r.Time, fmt.Errorf("%.80q: %w", m.name, err))
 	}
