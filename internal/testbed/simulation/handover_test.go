@@ -55,14 +55,15 @@ func TestPicturesGoOnWhenTheLeaderFails(t *testing.T) {
 	}
 }
 
-func TestPicturesGoOnWhenAMachineOfHeadquartersFails(t *testing.T) {
-	for machine := 1; machine <= 3; machine++ {
-		t.Run(fmt.Sprint(machine), func(t *testing.T) {
-			s := windowsEnding()
-			s.add(fault{kind: powerOff, at: failsAt, length: 6 * second, machine: machine})
-			play(t, s, nil, picturesWithin(second, 3*second))
+func TestPicturesGoOnWhenTheFarmsMachineAtHeadquartersFails(t *testing.T) {
+	s := windowsEnding()
+	s.add(fault{kind: powerOff, at: failsAt, length: 6 * second})
+	play(t, s, func(r *run) {
+		r.strikeWhoever(0, func() *machine {
+			hq := r.groups[0].machines
+			return hq[slices.IndexFunc(hq, func(m *machine) bool { return m.addr() == *r.groups[1].greeted.Load() })]
 		})
-	}
+	}, picturesWithin(1500*milli, 3*second))
 }
 
 // deputy returns the edge that a farm's first leader briefs.

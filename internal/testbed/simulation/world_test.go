@@ -74,7 +74,8 @@ type group struct {
 	founders map[string]string
 	machines []*machine
 	api      *client.API
-	leader   atomic.Pointer[machine] // The edge that last dialled headquarters.
+	leader   atomic.Pointer[machine] // The edge that last dialled or greeted headquarters.
+	greeted  atomic.Pointer[string]  // The address that it greeted.
 	link     []*fault                // Those in force.
 	starved  []*fault                // Likewise.
 }
@@ -316,7 +317,10 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string,
 	if err != nil {
 		return nil, err
 	}
-	return w.traffic.tap(m.farm, conn, func() { m.leader.Store(m) }), nil
+	return w.traffic.tap(m.farm, conn, func() {
+		m.leader.Store(m)
+		m.greeted.Store(&addr)
+	}), nil
 }
 
 // shapeLink puts a farm's link under the faults that are in force.
