@@ -233,6 +233,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K39](K39.md) | an alert that its farm had forgotten stayed active at HQ | Mended |
 | [value-3](value-3.md) | a first record is complete without a late change that its farm, or another, has yet to send | Mended |
 | [K4](K4.md) | damage to the last commit before a stop was taken for a torn write | Mended |
+| [hq-image-1](hq-image-1.md) | an alert never gets its record, once HQ has been put back from a disk image | Mended |
 | [K40](K40.md) | after edges return, an alert stays provisional for minutes, or active for good | Mended |
 | [K41](K41.md) | an alarm code that first shows after a long gap doesn't ring in an open episode | Mended |
 | [K47](K47.md) | a full disk could end the HQ process | Mended |
