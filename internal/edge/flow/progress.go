@@ -205,7 +205,7 @@ func (t *task) lookAgain(epoch uint64, now sample.Time) {
 
 // compareFindings orders findings by time, so that a cut grows in order.
 func compareFindings(a, b state.Finding) int {
-	return cmp.Or(cmp.Compare(a.Time, b.Time), compareSlots(a.Slot, b.Slot), a.Key.Feeder-b.Key.Feeder, a.Key.Turbine-b.Key.Turbine,
+	return cmp.Or(cmp.Compare(a.Time, b.Time), state.CompareSlots(a.Slot, b.Slot), a.Key.Feeder-b.Key.Feeder, a.Key.Turbine-b.Key.Turbine,
 		int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, int(a.Severity-b.Severity))
 }
 

@@ -17,10 +17,7 @@
 package flow
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -121,12 +118,9 @@ func (r *Runner) Wait() { r.work.Wait() }
 func (r *Runner) Place(farm *state.State, table *route.Table) {
 	r.Follow(farm)
 	old := r.placed.Load()
-	next := &placement{table: table, tasks: map[state.Slot]*task{}}
+	next := &placement{table: table, tasks: make(map[state.Slot]*task, len(table.Own))}
 	var started, moved []*task
-	for _, slot := range slices.SortedFunc(maps.Keys(table.Owners), compareSlots) {
-		if table.Owners[slot] != r.self {
-			continue
-		}
+	for _, slot := range table.Own {
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
 			t = newTask(r.ctx, farm, slot)
@@ -157,10 +151,6 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	for _, t := range moved {
 		r.askBehind(t, sample.Forever)
 	}
-}
-
-func compareSlots(a, b state.Slot) int {
-	return cmp.Or(a.Line-b.Line, a.Turbine-b.Turbine, cmp.Compare(a.Component, b.Component), a.Spell-b.Spell)
 }
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.

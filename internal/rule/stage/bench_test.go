@@ -124,3 +124,26 @@ func BenchmarkCoverage(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRefill times what an alert waits for, if its task was hollow until its very sample.
+func BenchmarkRefill(b *testing.B) {
+	for name, rule := range map[string]string{
+		"gearbox": "read gearbox temps | group by turbine | rolling mean 10s | alert if above 95",
+		"bolts":   "read bolt load | rolling mean 1 min | alert if above 900",
+		"hour":    "read gearbox oil temp | rolling mean 1 hour | alert if above 95",
+		"all":     "read all sensors | rolling mean 10s | alert if above 1000",
+	} {
+		b.Run(name, func(b *testing.B) {
+			l, cat := newLoad(b, rule, 1, 0), catalog.Reference(1, 1)
+			c := check(b, rule, cat)
+			for b.Loop() {
+				for i, p := range stage.Partitions(c, cat, 1) {
+					l.tasks[i] = stage.New(c, cat, 1, p, l.now)
+				}
+				for range l.tasks[0].Refill(0) / plan.Tick {
+					l.tick()
+				}
+			}
+		})
+	}
+}
