@@ -26,9 +26,9 @@ const (
 	causesPatience = 2 * sample.Second
 )
 
-// rankCauses ranks a job of causes, given how many samples all of its rule's in the cut have.
-func (s *scheduler) rankCauses(j *job, ofItsRule float64) {
-	if ofItsRule < cut.Heavy {
+// rankCauses ranks a job of causes, given how many samples all of its crowd's have.
+func (s *scheduler) rankCauses(j *job, ofItsCrowd float64) {
+	if ofItsCrowd < cut.Heavy {
 		j.rank = int64(j.Span.To - causesFirst)
 		return
 	}

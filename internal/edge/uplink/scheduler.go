@@ -162,41 +162,29 @@ func (s *scheduler) sortJobs() {
 	slices.SortStableFunc(s.jobs, func(a, b *job) int { return cmp.Compare(a.rank, b.rank) })
 }
 
-// jobsOf weighs each want by all that its rule wants in the cut, if that is more than its
-// own picture. A rule that fires on every turbine then doesn't hold up a lone alert.
+// jobsOf weighs each want by all that its crowd wants, if that is more than its own picture.
+// A rule that fires on every turbine then doesn't hold up a lone alert.
 func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) []sample.Group) []*job {
-	type ruleGroup struct {
-		rule  int
-		group sample.Group
-	}
-	jobs, counted := make([]*job, len(c.Wants)), map[ruleGroup]bool{}
-	crowd, causes := map[int]float64{}, map[int]float64{} // Samples, by rule.
+	jobs := make([]*job, len(c.Wants))
 	for i, want := range c.Wants {
 		jobs[i] = &job{Want: want, groups: groups(&want.Part)}
-		for _, g := range jobs[i].groups {
-			if key := (ruleGroup{want.Rule, g}); !counted[key] {
-				counted[key] = true
-				samples := s.rate(g) * want.Span.Len().Seconds()
-				crowd[want.Rule] += samples
-				if want.Cause {
-					causes[want.Rule] += samples
-				}
-			}
-		}
 	}
-	for _, j := range jobs {
-		if crowd[j.Rule] >= cut.Heavy {
-			j.Weight = max(j.Weight, int64(crowd[j.Rule]))
-		}
-		j.rank = int64(j.Span.To) + j.Weight*rankPerSample
-		if j.Cause {
-			s.rankCauses(j, causes[j.Rule])
-		}
-		if j.ByHand {
-			j.rank += int64(byHandLast)
-		}
-		if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
-			j.wakeAt = now + stormPause
+	for _, crowd := range crowdsOf(jobs) {
+		all, causes := s.samplesOf(crowd)
+		for _, j := range crowd {
+			if all >= cut.Heavy {
+				j.Weight = max(j.Weight, int64(all))
+			}
+			j.rank = int64(j.Span.To) + j.Weight*rankPerSample
+			if j.Cause {
+				s.rankCauses(j, causes)
+			}
+			if j.ByHand {
+				j.rank += int64(byHandLast)
+			}
+			if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 {
+				j.wakeAt = now + stormPause
+			}
 		}
 	}
 	return jobs

@@ -1,0 +1,50 @@
+package uplink
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// crowdWithin is how near in time a rule's alerts must be to count as one storm. A snapshot may have 20 s of lone ones.
+const crowdWithin = sample.Second
+
+// crowdsOf divides a cut's jobs by rule and moment. All that late samples have made a rule want again is one more crowd.
+func crowdsOf(jobs []*job) (crowds [][]*job) {
+	moment := func(j *job) sample.Time {
+		if j.Edition != 0 {
+			return 0
+		}
+		return j.Span.To
+	}
+	jobs = slices.Clone(jobs)
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(a.Rule, b.Rule), cmp.Compare(moment(a), moment(b))) })
+	for len(jobs) > 0 {
+		end := 1
+		for end < len(jobs) && jobs[end].Rule == jobs[0].Rule && moment(jobs[end])-moment(jobs[0]) <= crowdWithin {
+			end++
+		}
+		crowds, jobs = append(crowds, jobs[:end]), jobs[end:]
+	}
+	return crowds
+}
+
+// samplesOf counts those of some jobs, and of their causes, with each group once.
+func (s *scheduler) samplesOf(jobs []*job) (all, causes float64) {
+	isCause := map[sample.Group]bool{}
+	for _, j := range jobs {
+		for _, g := range j.groups {
+			samples := s.rate(g) * j.Span.Len().Seconds()
+			wasCause, isCounted := isCause[g]
+			if !isCounted {
+				all += samples
+			}
+			if j.Cause && !wasCause {
+				causes += samples
+			}
+			isCause[g] = wasCause || j.Cause
+		}
+	}
+	return all, causes
+}

@@ -1,0 +1,25 @@
+package uplink
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestOnlyAlertsThatComeTogetherAreAStorm(t *testing.T) {
+	for apart, isStorm := range map[sample.Time]bool{10 * sample.Millisecond: true, 500 * sample.Millisecond: false} {
+		all := &cut.Cut{}
+		for i := range 40 {
+			for _, want := range picture(i, 1, sample.Time(i)*apart).Wants {
+				want.Rule = 1
+				all.Wants = append(all.Wants, want)
+			}
+		}
+		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, t0, groupsOf) {
+			if j.Weight >= cut.Heavy != isStorm {
+				t.Fatalf("%v s apart, one weighs %d", apart.Seconds(), j.Weight)
+			}
+		}
+	}
+}
