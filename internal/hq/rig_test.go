@@ -299,12 +299,13 @@ func (p *pipe) Receive(ctx context.Context) ([]byte, error) {
 	}
 }
 
-func (p *pipe) Queued(satlink.Class, int64) int { return 0 }
-func (p *pipe) Rate() float64                   { return 4e6 }
-func (p *pipe) Paths() []satlink.PathState      { return nil }
-func (p *pipe) Expect(float64)                  {}
-func (p *pipe) Silence() time.Duration          { return 0 }
-func (p *pipe) Peer() trust.Identity            { return p.farm.identity }
+func (p *pipe) Promote([]byte, satlink.Class, int64) {}
+func (p *pipe) Queued(satlink.Class, int64) int      { return 0 }
+func (p *pipe) Rate() float64                        { return 4e6 }
+func (p *pipe) Paths() []satlink.PathState           { return nil }
+func (p *pipe) Expect(float64)                       {}
+func (p *pipe) Silence() time.Duration               { return 0 }
+func (p *pipe) Peer() trust.Identity                 { return p.farm.identity }
 
 func (p *pipe) Close() error {
 	p.once.Do(func() { close(p.closed) })

@@ -47,6 +47,9 @@ func (s *session) sendPieces(ctx context.Context) error {
 		s.tellUpdated()
 		s.scheduler.setLink(now, s.conn.Rate())
 		pulls, wakeAt := s.scheduler.next(now, min(int(s.conn.Rate()/8), 8<<20)+32<<10, s.conn.Queued)
+		for _, p := range s.scheduler.takePromoted() {
+			s.conn.Promote(p.message, p.flaggedClass(), p.rank)
+		}
 		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()
 		if len(inquiry) > 0 {
@@ -102,7 +105,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	short, timed := short.WithoutTimed()
 	send := func() error {
 		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
-		return s.conn.Send(records.Marshal(up), p.job.flagged(p.class), p.job.rank)
+		return s.sendFor(p, up)
 	}
 	if !p.doubted || piece.HasGaps() {
 		return send()
@@ -111,13 +114,19 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
 	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
-	return s.conn.Send(records.Marshal(up), p.job.flagged(p.class), p.job.rank)
+	return s.sendFor(p, up)
 }
 
-// flagged adds to a class whether a job's pieces are causes, which a metered link carries too.
-func (j *job) flagged(class satlink.Class) satlink.Class {
-	if j.Cause {
-		return class | satlink.Cause
+// sendFor needs s.mu held.
+func (s *session) sendFor(p *pull, up records.Up) error {
+	p.message = records.Marshal(up)
+	return s.conn.Send(p.message, p.flaggedClass(), p.rank)
+}
+
+// flaggedClass also says whether the piece is of causes, which a metered link carries too.
+func (p *pull) flaggedClass() satlink.Class {
+	if p.isCause {
+		return p.class | satlink.Cause
 	}
-	return class
+	return p.class
 }

@@ -45,6 +45,8 @@ type scheduler struct {
 	jobs   []*job // By rank.
 	groups map[sample.Group]*shipped
 	pulls  map[*pull]bool
+	// promoted is those of which the link has yet to be told.
+	promoted []*pull
 	// again is, by group, the open cuts' wants that late samples have made. Those up to edition have been taken in.
 	again   map[sample.Group][]*job
 	edition uint64
@@ -83,10 +85,12 @@ type job struct {
 
 // shipped is what has been done for one group, whatever the cut.
 type shipped struct {
-	cost       float64 // The bytes for each declared sample in its last piece, or zero.
-	unanswered []sentPiece
-	taken      sample.Spans // Saved, or on its way. It is never asked for again.
-	saved      sample.Spans
+	cost        float64 // The bytes for each declared sample in its last piece, or zero.
+	unanswered  []sentPiece
+	underWay    []*pull       // From their start until their answer.
+	loneWindows []sample.Span // Those that have yet to end.
+	taken       sample.Spans  // Saved, or on its way. It is never asked for again.
+	saved       sample.Spans
 	// byHand is the part of taken that is on its way for a snapshot by hand, and byHandDoubted what was doubted of that.
 	byHand, byHandDoubted sample.Spans
 	filled                sample.Spans // The part of taken that has been sent with no gap.
@@ -119,8 +123,12 @@ type pull struct {
 	job   *job
 	group sample.Group
 	span  sample.Span
-	class satlink.Class
 	bytes int
+	// These are of the most urgent job that needs some of it.
+	class   satlink.Class
+	rank    int64
+	isCause bool
+	message []byte // Once it has gone to the link.
 	// edition is the least that the piece must have.
 	edition uint64
 	doubted bool
@@ -236,7 +244,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 			if !full || class == satlink.Tail {
 				free := room - queued(class, j.rank)
 				for p := range s.pulls {
-					if p.class < class || p.class == class && p.job.rank <= j.rank {
+					if p.class < class || p.class == class && p.rank <= j.rank {
 						free -= p.bytes
 					}
 				}
@@ -262,8 +270,11 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 		sh, due := s.group(g), s.unsent(g, s.due(j, g, now))
 		if !j.ByHand {
 			sh.reclaim(due)
+			s.promoted = append(s.promoted, sh.promote(j, due, class)...)
 		}
-		if sh.release(now); sh.taken.Covers(due) {
+		s.forgetArrived(sh)
+		sh.release(now)
+		if due = sh.ownPart(j, due, now); due.Empty() || sh.taken.Covers(due) {
 			continue
 		}
 		for _, hole := range sh.wanting(due) {
@@ -271,7 +282,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
 					return false
 				}
-				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class}
+				p := &pull{job: j, group: g, span: sample.Span{From: hole.From, To: hole.From + hole.Len()/pieces}, class: class, rank: j.rank, isCause: j.Cause}
 				p.edition, p.doubted = s.editionOf(g, p.span), sh.doubted.Covers(p.span)
 				if p.doubted && sh.awaitsEarlier(p) {
 					// Headquarters may have these very samples now, and yet replace them by the piece that is on its way.
@@ -282,6 +293,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 				p.bytes = pieceOverhead + s.guess(g, p.span)
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
+				sh.underWay = append(sh.underWay, p)
 				if j.ByHand {
 					sh.lend(p)
 				}
@@ -358,6 +370,7 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh := s.group(piece.Group)
 	if i := slices.Index(sh.unanswered, sentPiece{piece.Span, edition}); i >= 0 {
 		sh.unanswered = slices.Delete(sh.unanswered, i, i+1)
+		s.forgetArrived(sh)
 	}
 	outdated := s.outdated(piece, edition)
 	sh.forgetByHand(sample.Spans{piece.Span})

@@ -23,7 +23,7 @@ type wire struct {
 
 func (w *wire) queued(class satlink.Class, rank int64) (bytes int) {
 	for _, p := range w.queue {
-		if p.class < class || p.class == class && p.job.rank <= rank {
+		if p.class < class || p.class == class && p.rank <= rank {
 			bytes += p.bytes
 		}
 	}
@@ -67,7 +67,7 @@ func (w *wire) carry(room int, now sample.Time) {
 	for room > 0 && len(w.queue) > 0 {
 		first := 0
 		for i, p := range w.queue {
-			if best := w.queue[first]; p.class < best.class || p.class == best.class && p.job.rank < best.job.rank {
+			if best := w.queue[first]; p.class < best.class || p.class == best.class && p.rank < best.rank {
 				first = i
 			}
 		}

@@ -65,6 +65,9 @@ type Conn interface {
 	// age, and a new one overtakes one that is half sent. The caller must not change
 	// msg afterwards. ErrTooLarge and ErrFull leave the connection usable.
 	Send(msg []byte, class Class, rank int64) error
+	// Promote moves up the message that was sent from the very slice msg, if some of it still waits.
+	// Neither its class nor its rank gets worse, and one that has begun keeps its class.
+	Promote(msg []byte, class Class, rank int64)
 	// Receive returns the next message, which the caller then owns. Of those that
 	// have arrived, the lowest class comes first. Once the connection has ended
 	// (after 3 s without an answer, say) and they are all taken, it returns the cause.
