@@ -70,8 +70,8 @@ func delivered(from, to point) float64 {
 
 func (g *gauge) roundTrip() time.Duration { return g.twoWay.least() }
 
-// reordering is how far one packet may overtake another without that counting as loss.
-func (g *gauge) reordering() time.Duration { return max(g.roundTrip()/16, time.Millisecond) }
+// moment is a wait that is short beside the round trip.
+func (g *gauge) moment() time.Duration { return max(g.roundTrip()/16, time.Millisecond) }
 
 func (g *gauge) loss() float64 { return max(g.short, 0) / max(g.offered, 100*maxDatagram) }
 

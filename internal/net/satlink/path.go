@@ -44,6 +44,11 @@ func (p *path) pads() bool {
 
 func (p *path) heard() bool { return p.arrivals.bytes > 0 }
 
+// reordering is how far one packet may overtake another without that counting as loss: a little more than any lately has.
+func (p *path) reordering() time.Duration {
+	return max(p.pacer.moment(), min(-p.flight.overtaking.least()*9/8, heartbeat))
+}
+
 // receive takes a data datagram, and reports whether it is genuine and the newest.
 func (p *path) receive(now time.Duration, datagram []byte) (newest bool) {
 	s := p.session
@@ -84,7 +89,7 @@ func (p *path) accept(now time.Duration, number uint32, size int, plain []byte) 
 	}
 	if len(in.body) > 0 {
 		p.unacked++
-		p.ackAt = min(p.ackAt, now+min(ackDelay, p.pacer.reordering()))
+		p.ackAt = min(p.ackAt, now+min(ackDelay, p.pacer.moment()))
 	}
 	if in.hurry || p.unacked >= ackEvery {
 		p.ackAt = now
@@ -92,7 +97,7 @@ func (p *path) accept(now time.Duration, number uint32, size int, plain []byte) 
 	if in.ack == nil {
 		return nil
 	}
-	newest, err := p.flight.settle(in.ack, p.pacer.reordering(), &p.session.queue)
+	newest, err := p.flight.settle(now, in.ack, p.reordering(), &p.session.queue)
 	if newest != nil {
 		p.answeredAt = max(p.answeredAt, now)
 		p.pacer.observe(now, newest.at, newest.total, in.ack)
@@ -183,7 +188,7 @@ func (p *path) nextOf(now time.Duration, buf []byte, class Class) []byte {
 		carried = p.takeLoad(class, room)
 		out.content, out.body = contentFragments, carried.body
 		guard.cover(now, p.flight.number(), out.body)
-		p.pingAt = now + 2*p.pacer.reordering()
+		p.pingAt = now + p.reordering() + p.pacer.moment()
 	case class == Bulk && p.pads():
 		p.pacer.offer(now, p.padding)
 		out.body = make([]byte, p.pacer.bodySize())
@@ -201,7 +206,7 @@ func (p *path) emit(now time.Duration, buf []byte, out *packet, carried *load) [
 	out.full = p.session.inbox.full()
 	datagram := p.seal.seal(buf, p.id, p.flight.number(), out)
 	size := len(datagram) + ipHeaders
-	p.flight.add(sentPacket{at: now, total: p.pacer.count(size), load: carried, asks: len(out.body) > 0})
+	p.flight.add(sentPacket{at: now, total: p.pacer.count(size), load: carried, asks: len(out.body) > 0}, out.content)
 	if len(out.body) == 0 {
 		p.pacer.charge(now, size)
 	}
