@@ -24,8 +24,8 @@ type sentPacket struct {
 	load  *load
 	asks  bool // The peer should acknowledge it promptly.
 
-	repairs int // Sent up to and with it.
-	arrived bool
+	repairs  int // Sent up to and with it.
+	arrived  bool
 	passedBy time.Duration // How much later the last packet was sent that arrived without it.
 }
 

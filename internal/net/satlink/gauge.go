@@ -17,6 +17,9 @@ const (
 	longQueue   = targetQueue * 3 / 2
 	emptyQueue  = 5 * time.Millisecond
 
+	// longPath is the round trip from which these times hold in full.
+	longPath = 150 * time.Millisecond
+
 	recent = 500 * time.Millisecond
 	// proof is how long the link must carry the rate, to show that it still has it.
 	proof = 80 * time.Millisecond
@@ -36,6 +39,9 @@ type gauge struct {
 	twoWay  recentLeast
 	points  []point // Of the last half second, and one before.
 	latest  point
+
+	level    point         // Since when the queue has been about what it is.
+	lastTrip time.Duration // The latest round trip.
 
 	lately   float64       // The rate that the link carried in the last half second.
 	provenAt time.Duration // When it was last seen to carry most of rate.
@@ -70,6 +76,12 @@ func delivered(from, to point) float64 {
 
 func (g *gauge) roundTrip() time.Duration { return g.twoWay.least() }
 
+// fitted shortens a time that suits a geostationary link, on a path whose acknowledgements come soon and often.
+func (g *gauge) fitted(d time.Duration) time.Duration {
+	share := max(g.roundTrip().Seconds()/longPath.Seconds(), 3*maxDatagram/g.rate/targetQueue.Seconds())
+	return time.Duration(float64(d) * min(max(share, 0.3), 1))
+}
+
 // moment is a wait that is short beside the round trip.
 func (g *gauge) moment() time.Duration { return max(g.roundTrip()/16, time.Millisecond) }
 
@@ -82,7 +94,8 @@ func (g *gauge) setRate(rate float64) {
 
 func (g *gauge) measure(now, sentAt time.Duration, sent int64, a *ack) {
 	g.oneWay.add(now, a.arrival-sentAt)
-	g.twoWay.add(now, max(now-sentAt-a.held, 0))
+	g.lastTrip = max(now-sentAt-a.held, 0)
+	g.twoWay.add(now, g.lastTrip)
 	p := point{sentAt, a.arrival, a.arrival - sentAt - g.oneWay.least(), sent, a.bytes}
 	before := g.latest
 	g.latest = p
@@ -109,6 +122,27 @@ func (g *gauge) measure(now, sentAt time.Duration, sent int64, a *ack) {
 		g.provenAt = sentAt
 	}
 	g.judge(p)
+	g.noticeLongerPath(now)
+}
+
+// noticeLongerPath takes a queue for part of the path, if it stays level while the link is offered much less
+// than its rate and delivers it. Our own queue would shrink, and that of other traffic would move or overflow.
+func (g *gauge) noticeLongerPath(now time.Duration) {
+	from, to := g.level, g.latest
+	if to.queue = g.queue; g.queue < g.fitted(longQueue) || (g.queue-from.queue).Abs() > emptyQueue {
+		g.level = to
+		return
+	}
+	if to.sentAt-from.sentAt < g.fitted(2*time.Second) {
+		return
+	}
+	g.level = to
+	offered := float64(to.sent - from.sent)
+	if offered < 0.93*g.rate*(to.sentAt-from.sentAt).Seconds() && carried(from, to) >= offered {
+		oneWay := g.oneWay.least() + g.queue
+		g.oneWay, g.twoWay = recentLeast{oneWay, never, now}, recentLeast{g.lastTrip, never, now}
+		g.points, g.queue = nil, 0
+	}
 }
 
 // over returns the rate that the link carried in the last span of arrivals.
@@ -139,7 +173,7 @@ func (g *gauge) judge(p point) {
 	}
 	if !slow {
 		g.slowSince = never
-		if p.queue < longQueue {
+		if p.queue < g.fitted(longQueue) {
 			g.setRate(max(g.rate, atLeast(oldest, p)))
 		}
 		return
@@ -163,7 +197,7 @@ func (g *gauge) queued(points []point) (rate float64, slow bool) {
 	offered := float64(to.sent-from.sent) / max(to.sentAt-from.sentAt, time.Microsecond).Seconds()
 	// Once we have slowed down, a queue that grows slowly is someone else's.
 	grew := rate < 0.85*offered || rate < 0.98*offered && offered > 0.85*g.rate
-	return rate, grew && to.queue > longQueue && rate < 0.97*g.rate
+	return rate, grew && to.queue > g.fitted(longQueue) && rate < 0.97*g.rate
 }
 
 // recentLeast is the least value of the last 15 to 30 seconds.

@@ -118,7 +118,7 @@ func (p *pacer) trialWindow() float64 {
 // pace makes room for a packet with a body.
 func (p *pacer) pace(now time.Duration, size int, class Class) {
 	// The queue is seen a round trip late, so correcting it over two does not swing.
-	gain := 1 + float64(targetQueue-p.queue)/float64(max(2*p.roundTrip(), time.Second))
+	gain := 1 + float64(p.fitted(targetQueue)-p.queue)/float64(max(2*p.roundTrip(), p.fitted(time.Second)))
 	switch {
 	case p.probing(now):
 		gain = probeGain

@@ -127,6 +127,10 @@ func (p *path) next(now time.Duration, buf []byte) (datagram []byte, wakeAt time
 	out := packet{ack: p.takeAck(now), hurry: now >= p.pingAt}
 	if out.hurry {
 		p.pingAt = never
+		// On a short path, a heartbeat would find the end of a handover several round trips late.
+		if again := max(p.pacer.roundTrip()/2, ackDelay); again < heartbeat/2 && p.flight.awaitedSince() != never && p.isUp(now) {
+			p.pingAt = now + again
+		}
 	}
 	return p.emit(now, buf, &out, nil), now
 }

@@ -2,8 +2,9 @@ package satlink
 
 import (
 	"flag"
-	"fmt"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/testbed/link"
@@ -13,7 +14,9 @@ var firstSeed = flag.Uint64("seed", 1, "the seed of the links that change")
 
 func TestFollowsALinkThatReordersAndChanges(t *testing.T) {
 	steady := func(bits float64, jitter time.Duration) func(*link.Conditions) {
-		return func(c *link.Conditions) { c.Bits, c.Loss, c.Jitter, c.Handovers = bits, 0.005, jitter, link.Handovers{} }
+		return func(c *link.Conditions) {
+			c.Bits, c.Loss, c.Jitter, c.Handovers = bits, 0.005, jitter, link.Handovers{}
+		}
 	}
 	for _, c := range []struct {
 		name  string
@@ -27,7 +30,7 @@ func TestFollowsALinkThatReordersAndChanges(t *testing.T) {
 		{"fast in order", steady(50e6, 0), 20 * time.Second, 0.9},
 		{"standard", func(c *link.Conditions) { *c = link.Standard() }, time.Minute, 0.9},
 	} {
-		inBubble(t, fmt.Sprint(c.name), func(t *testing.T) {
+		inBubble(t, c.name, func(t *testing.T) {
 			conditions := link.LowOrbit()
 			c.edit(&conditions)
 			b := newBench(t, conditions, *firstSeed).connect(Options{}).record().flood()
@@ -47,4 +50,34 @@ func TestFollowsALinkThatReordersAndChanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFollowsAShortPathThatBecomesLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conditions := link.LowOrbit()
+		conditions.Handovers = link.Handovers{}
+		b := newBench(t, conditions, *firstSeed).connect(Options{}).record().flood()
+		time.Sleep(3 * time.Second)
+		b.change(func(c *link.Conditions) { c.RoundTrip = 300 * time.Millisecond })
+		use := b.use(15 * time.Second)
+		if t.Logf("payload %.3f", use); use < 0.8 {
+			t.Error("the sender held back")
+		}
+	})
+}
+
+func TestWhatAHandoverLosesSoonFollowsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conditions := link.LowOrbit()
+		conditions.Handovers.Every, conditions.Handovers.Epoch = 5*time.Second, time.Now().UnixNano()
+		b := newBench(t, conditions, *firstSeed).connect(Options{}).record()
+		for i := range time.Duration(40) {
+			time.Sleep(time.Until(time.Unix(0, conditions.Handovers.Epoch).Add((i+1)*conditions.Handovers.Every + 2*i*time.Millisecond)))
+			b.send('t', 2000, Tail)
+		}
+		worst := slices.Max(b.takeDelays('t'))
+		if t.Logf("the slowest took %v", worst); worst > 250*time.Millisecond {
+			t.Error("it waited for a heartbeat")
+		}
+	})
 }
