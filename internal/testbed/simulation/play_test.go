@@ -103,6 +103,9 @@ func (r *run) configure() {
 	for _, g := range r.groups[1:] {
 		r.check(g.api.WaitReady(ctx))
 	}
+	if r.links != nil {
+		r.awaitConfig(ctx)
+	}
 	r.startGateways()
 	time.Sleep(time.Second)
 	for i, rule := range r.rules {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -41,6 +42,21 @@ func (f fault) on(link int) faultKind {
 		return whole
 	}
 	return f.kind
+}
+
+// awaitConfig waits until every edge has the catalogue. Over a short link, a farm is ready before that is imported.
+func (r *run) awaitConfig(ctx context.Context) {
+	for _, g := range r.groups[1:] {
+		for _, m := range g.machines {
+			for {
+				has, err := m.api.Catalog(ctx)
+				if r.check(err); len(has.Farms) > 0 {
+					break
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	}
 }
 
 // twoLinksStory is any story, in which the links also fail by turns.
