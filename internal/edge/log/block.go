@@ -63,18 +63,24 @@ func readBlob(file io.ReaderAt, p place) ([]byte, error) {
 	return parseBlob(blob)
 }
 
+// packer has the buffers for a block, which would else be an eighth of an edge's garbage.
+type packer struct {
+	chunks chunkWriter
+	file   []byte
+}
+
 // pack returns the block file of a sealed segment that is in memory, and the segment as it is with that file.
-func pack(s *segment) (file []byte, packed *segment) {
+// The file is good until the next call.
+func (room *packer) pack(s *segment) (file []byte, packed *segment) {
 	packed = &segment{
 		first: s.first, last: s.last, round: s.round, parts: map[int]*part{}, sealed: true, packed: true,
 		records: s.records, memory: s.memory, touched: s.touched,
 	}
 	var contents index
-	var chunks chunkWriter
-	body := make([]byte, 0, s.memory*3/4)
+	body := slices.Grow(room.file[:0], int(s.memory*3/4))
 	for _, turbine := range slices.Sorted(maps.Keys(s.parts)) {
 		p := *s.parts[turbine]
-		body, p.Table = appendPart(body, p.records, &chunks)
+		body, p.Table = appendPart(body, p.records, &room.chunks)
 		packed.parts[turbine] = &p
 		contents.Parts = append(contents.Parts, &p)
 	}
@@ -83,7 +89,8 @@ func pack(s *segment) (file []byte, packed *segment) {
 	le.PutUint32(file, uint32(at.Size))
 	packed.bodyAt = int64(len(file))
 	packed.size = packed.bodyAt + contents.BodySize
-	return append(file, body...), packed
+	room.file = slices.Insert(body, 0, file...)
+	return room.file, packed
 }
 
 // appendPart appends one turbine's chunks and table, and returns where the table is.

@@ -75,11 +75,30 @@ func toPlanes(dst, words []byte) []byte {
 	dst = slices.Grow(dst[:0], len(words))[:len(words)]
 	n := len(words) / 4
 	a, b, c, d := dst[:n], dst[n:2*n], dst[2*n:3*n], dst[3*n:]
-	for i := range n {
+	i := 0
+	for ; i+8 <= n; i += 8 { // Two squares of four words by four bytes are turned over side by side.
+		in := (*[32]byte)(words[4*i:])
+		pair := func(at int) uint64 { return uint64(le.Uint32(in[at:])) | uint64(le.Uint32(in[at+16:]))<<32 }
+		w, x := exchange(pair(0), pair(4), 8, 0x00ff00ff00ff00ff)
+		y, z := exchange(pair(8), pair(12), 8, 0x00ff00ff00ff00ff)
+		w, y = exchange(w, y, 16, 0x0000ffff0000ffff)
+		x, z = exchange(x, z, 16, 0x0000ffff0000ffff)
+		le.PutUint64(a[i:i+8], w)
+		le.PutUint64(b[i:i+8], x)
+		le.PutUint64(c[i:i+8], y)
+		le.PutUint64(d[i:i+8], z)
+	}
+	for ; i < n; i++ {
 		word := le.Uint32(words[4*i:])
 		a[i], b[i], c[i], d[i] = byte(word), byte(word>>8), byte(word>>16), byte(word>>24)
 	}
 	return dst
+}
+
+// exchange swaps the bits of b that are in a mask with those of a that lie some places higher.
+func exchange(a, b uint64, places int, mask uint64) (_, _ uint64) {
+	differ := (a>>places ^ b) & mask
+	return a ^ differ<<places, b ^ differ
 }
 
 func fromPlanes(planes []byte) []byte {

@@ -74,6 +74,7 @@ type Log struct {
 	aboutUnsaved bool
 	openedAt     Stamp // The last stamp from before Open.
 	hasReserve   bool
+	packer       packer
 
 	sifting chan struct{} // Held from a sift's look at the pins until its losses are noted.
 	forgone forgone

@@ -167,7 +167,7 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	}
 	var stays []*segment
 	if len(remnant.records) > 0 {
-		file, packed := pack(remnant)
+		file, packed := new(packer).pack(remnant)
 		packed.leaveMemory()
 		packed.checked, packed.ranking = time.Now(), sv.ranking
 		if err := l.writeFile(packed.blockName(), file); err != nil {

@@ -115,7 +115,7 @@ func (l *Log) packNext() (bool, error) {
 	if s == nil {
 		return false, nil
 	}
-	file, packed := pack(s)
+	file, packed := l.packer.pack(s)
 	if err := l.writeFile(packed.blockName(), file); err != nil {
 		return false, err
 	}
