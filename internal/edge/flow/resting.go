@@ -173,8 +173,7 @@ func (t *task) readTapes(deaf sample.Spans) bool {
 		rest.hollowFrom, front.kept = from, sample.Forever
 	}
 	t.endSleep(ends)
-	t.feedTapes(ends, deaf)
-	front.advance()
+	t.feedTapes(rest.places, ends, deaf, func() { front.advance() })
 	return true
 }
 
@@ -194,27 +193,39 @@ func (t *task) endSleep(ends []end) {
 
 // replayTapes gives some stages all that the front has had after some time.
 func (t *task) replayTapes(stages *stage.Task, from sample.Time, ends []end) {
+	var parts excerpts
 	for i, at := range t.rest.places {
 		fetched, span := &t.front.preludes[i], sample.Span{From: from, To: t.front.cursors[i]}
 		for n := range fetched.chunks {
-			fetched.chunks[n].feed(stages, t.inputs[i].Turbine, span)
+			parts = parts.add(i, &fetched.chunks[n], span)
 		}
 		span.From = max(from, fetched.span.To)
 		for c := range at.kept.upTo(&ends[i]) {
-			c.feed(stages, t.inputs[i].Turbine, span)
+			parts = parts.add(i, c, span)
+		}
+	}
+	for _, part := range parts.sorted() {
+		stages.Advance(min(part.within.From, t.front.done), nil)
+		for run := range sample.Runs(part.runs) {
+			*run = run.Clip(part.within)
+			stages.Feed(t.inputs[part.input].Turbine, run)
 		}
 	}
 	stages.Advance(t.front.done, nil)
 }
 
-// feedTapes gives the front what it has not had.
-func (t *task) feedTapes(ends []end, deaf sample.Spans) {
-	for i := range t.rest.places {
-		at := &t.rest.places[i]
-		for c := range at.read.upTo(&ends[i]) {
-			t.front.feed(i, new(c.stretch()), deaf)
+// feedTapes gives the front what it has not had from some places, and calls advance after each part.
+func (t *task) feedTapes(places []place, ends []end, deaf sample.Spans, advance func()) {
+	parts := make(excerpts, 0, 8)
+	for i := range places {
+		for c := range places[i].read.upTo(&ends[i]) {
+			parts = parts.add(i, c, sample.Span{From: t.front.cursors[i], To: sample.Forever})
 		}
-		at.read = ends[i].last
+		places[i].read = ends[i].last
+	}
+	for _, part := range parts.sorted() {
+		t.front.feed(part.input, new(part.stretch()), deaf)
+		advance()
 	}
 }
 
@@ -228,9 +239,9 @@ func (r *Runner) rouse(t *task) {
 	if t.rest.hollowFrom != 0 && len(t.condition().Steps) > 0 {
 		front.guard.Do(func() { t.fillWindows(ends) })
 	}
-	t.feedTapes(ends, r.placed.Load().table.Deaf)
+	places := t.rest.places
 	t.rest = nil
-	r.advance(t)
+	t.feedTapes(places, ends, r.placed.Load().table.Deaf, func() { r.advance(t) })
 	r.catchUp(t)
 }
 

@@ -2,12 +2,12 @@ package flow
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/plan"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -55,15 +55,26 @@ func (c *chunk) stretch() series.Stretch {
 	return stretch
 }
 
-// feed gives some stages its samples in a span.
-func (c *chunk) feed(stages *stage.Task, turbine int, span sample.Span) {
-	if span = c.span.Clip(span); span.Empty() {
-		return
+// excerpt is some of a chunk of one of a task's inputs.
+type excerpt struct {
+	*chunk
+	input  int
+	within sample.Span
+}
+
+// excerpts are worked through one at a time, since a queued run takes many times its samples' bytes if each sensor has its own.
+type excerpts []excerpt
+
+func (list excerpts) add(input int, c *chunk, within sample.Span) excerpts {
+	if within = within.Clip(c.span); within.Empty() {
+		return list
 	}
-	for run := range sample.Runs(c.runs) {
-		*run = run.Clip(span)
-		stages.Feed(turbine, run)
-	}
+	return append(list, excerpt{c, input, within})
+}
+
+func (list excerpts) sorted() excerpts {
+	slices.SortFunc(list, func(a, b excerpt) int { return cmp.Or(cmp.Compare(a.within.From, b.within.From), a.input-b.input) })
+	return list
 }
 
 func newTape(from sample.Time) *tape {
