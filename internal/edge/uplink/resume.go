@@ -50,6 +50,9 @@ func (s *session) welcome(have []records.Have) {
 
 // unsent returns the part of a span that may be shipped, for all that the scheduler knows of headquarters.
 func (s *scheduler) unsent(g sample.Group, span sample.Span) sample.Span {
+	if !span.Empty() && !s.known.Covers(span) { // Late spans take those that follow along.
+		span.To = s.known.Holes(span)[0].From
+	}
 	if from, isEnd := s.resumed[g]; isEnd {
 		span.From = min(max(span.From, from), span.To)
 	} else if s.resumed != nil {
@@ -62,7 +65,8 @@ func (s *scheduler) unsent(g sample.Group, span sample.Span) sample.Span {
 func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
 	listed := map[sample.Group]bool{}
 	for _, j := range s.jobs {
-		if j.ByHand || j.Edition != 0 || j.Span.To < now-endsBehind || j.Span.To > now+endsAhead || len(ends)+len(j.groups) > mostEnds {
+		isEnding := now-endsBehind <= j.Span.To && j.Span.To <= now+endsAhead
+		if !isEnding || j.ByHand || j.Edition != 0 || s.awaitsHoldings(j) || len(ends)+len(j.groups) > mostEnds {
 			continue
 		}
 		for _, g := range j.groups {
@@ -75,8 +79,12 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
 }
 
 func (s *scheduler) sentThrough(g sample.Group, mayArrive bool) sample.Time {
+	from, isEnd := s.resumed[g]
+	if s.resumed != nil && !isEnd {
+		return sample.Forever
+	}
 	sh := s.group(g)
-	through := max(s.unsent(g, sample.Span{To: sample.Forever}).From, endOf(sh.saved), endOf(sh.doubted))
+	through := max(from, endOf(sh.saved), endOf(sh.doubted))
 	if mayArrive {
 		through = max(through, endOf(sh.filled))
 	}
