@@ -21,6 +21,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -300,4 +301,18 @@ func TestTheLastChangeBeforeAShortOutageIsUnknownInIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVouchingAgainDoesNotDisputeAChangeThatAnotherEdgeGotFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		time.Sleep(time.Duration(3*step - sample.Now()%(3*step) + 2*step))
+		f.place("a", "c")
+		next := sample.Now() + step
+		alone := must.Get(f.OwnField().NewWrite(catalog.OPCUA, trust.Identity{Role: trust.Gateway, Farm: 1, Name: gateway, Turbines: []int{1}}))
+		alone.Add(0, alone.Turbine(0, nil), []byte("counter"), field.Reading{Time: next, Value: float64(next / (3 * step)), Mode: field.InOrder})
+		time.Sleep(time.Second)
+		must.Do(alone.Start(t.Context())())
+		f.checkWhole("a")
+	})
 }

@@ -182,9 +182,10 @@ func (b *batch) vouch(r Reading, m *held) {
 	if r.Time == field.NoTime {
 		b.lastChange[r.Sensor] = sample.Now()
 	}
-	if b.all.Inputs.Sink.Healthy() {
+	// A birth disputes any later change that came before it, and across a partition another edge may have one.
+	if isRecent := !r.Initial && r.Time > m.Span.To-records.OnTime; !isRecent && b.all.Inputs.Sink.Healthy() {
 		b.add(r, field.Birth, m.at)
-	} else if b.add(r, field.InOrder, 0); b.part != nil { // The rest of the farm may have a later change already.
+	} else if b.add(r, field.InOrder, 0); b.part != nil {
 		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, m.at)
 	}
 }
