@@ -68,9 +68,20 @@ type Farm struct {
 	LinkBits     float64   `json:"link_bits_per_s"`
 	LogFrom      Time      `json:"log_from,omitempty"` // How far back a snapshot by hand can reach.
 	Edges        []Machine `json:"edges"`
+	// Links has each link that the farm's settings name. It is empty while none is up.
+	Links []FarmLink `json:"links,omitempty"`
 	// ReceivedBytes is the payload that the answering headquarters machine has had from
 	// the farm since it started.
 	ReceivedBytes int64 `json:"received_bytes,omitempty"`
+}
+
+// FarmLink is the health of one of a farm's links. The figures are zero while it is down.
+type FarmLink struct {
+	Name      string  `json:"name"`
+	Up        bool    `json:"up"`
+	Metered   bool    `json:"metered,omitempty"`
+	Bits      float64 `json:"bits_per_s"`
+	RoundTrip float64 `json:"round_trip_s"`
 }
 
 // Machine is the health of one machine. The figures are for edges only.

@@ -55,6 +55,8 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | Entry | Question |
 |---|---|
 | [transport](transport.md) | Why paced UDP with repairs, and not TCP? |
+| [changing-links](changing-links.md) | How does the transport follow a link in low orbit? |
+| [two-links](two-links.md) | Why are two links one connection? |
 | [codec](codec.md) | How small can samples be made? |
 | [scheduler](scheduler.md) | What is sent first? |
 | [late-alerts](late-alerts.md) | Why did a storm's alerts reach headquarters late? |

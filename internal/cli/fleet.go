@@ -98,6 +98,11 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		case f.LinkBits > 0:
 			link = fmt.Sprintf("up, %.1f Mbps", f.LinkBits/1e6)
 		}
+		for _, l := range f.Links {
+			if !l.Up {
+				link += ", " + l.Name + " DOWN"
+			}
+		}
 		isLed := slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader })
 		isCurrent := f.LinkUp || isLed && len(fleet.HQ) == 0
 		if !isCurrent && f.BacklogBytes == 0 {

@@ -129,7 +129,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 	out.Health.Silent = silentTurbines(answers)
 	out.Health.Troubles = troubles(e.gatherConnections(ctx))
 	link := bestLink(answers)
-	out.LinkUp, out.LastContact, out.Health.LinkBits = link.Up, link.LastContact, link.Bits
+	out.LinkUp, out.LastContact, out.Health.LinkBits, out.Health.Links = link.Up, link.LastContact, link.Bits, link.Each
 	out.Health.OpenCuts, out.Health.BacklogBytes, out.Health.Oldest = link.OpenCuts, link.BacklogBytes, link.Oldest
 	return out
 }

@@ -65,8 +65,18 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 			SilentTurbines: f.Health.Silent, Troubles: troublesOf(f.Health.Troubles),
 		}
+		if f.LinkUp {
+			one.Links = linksOf(f.Health.Links)
+		}
 		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)
+	}
+	return out
+}
+
+func linksOf(all []records.LinkHealth) (out []api.FarmLink) {
+	for _, l := range all {
+		out = append(out, api.FarmLink{Name: l.Name, Up: l.Up, Metered: l.Metered, Bits: l.Bits, RoundTrip: l.RoundTrip.Seconds()})
 	}
 	return out
 }

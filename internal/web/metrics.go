@@ -107,6 +107,12 @@ func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 	gauge("link_up", "Whether a farm is connected to headquarters.", truth(f.LinkUp))
 	gauge("link_last_contact_timestamp_seconds", "When a message last crossed the link.", f.LastContact.Seconds())
 	gauge("link_rate_bytes_per_second", "The link's measured rate.", h.LinkBits/8)
+	for _, l := range h.Links {
+		labels := []string{"farm", farm, "link", l.Name}
+		m.Gauge("path_up", "Whether one of a farm's links works both ways.", truth(f.LinkUp && l.Up), labels...)
+		m.Gauge("path_rate_bytes_per_second", "The measured rate of one of a farm's links.", l.Bits/8, labels...)
+		m.Gauge("path_round_trip_seconds", "The round trip of one of a farm's links.", l.RoundTrip.Seconds(), labels...)
+	}
 	gauge("backlog_bytes", "An estimate of what a farm has left to send.", float64(h.BacklogBytes))
 	gauge("backlog_oldest_timestamp_seconds", "The start of the oldest data left to send, or 0.", h.Oldest.Seconds())
 	gauge("open_cuts", "Snapshots that a farm has not finished sending.", float64(h.OpenCuts))

@@ -96,6 +96,18 @@ function LinkState({ farm, fleet }: { farm: Farm; fleet: Fleet }): VNode {
   return isLed(farm) ? <><Tag tone="bad">Down</Tag> {silence}</> : <><Tag tone="warn">Not known</Tag> with no leader</>;
 }
 
+function EachLink({ farm }: { farm: Farm }): VNode {
+  return (
+    <>
+      {farm.links?.map((link) => (
+        <div key={link.name} class="quiet">
+          {link.name}{link.metered && " (metered)"}: {link.up ? `${number(link.bits_per_s / 1e6, 2)} Mbps, ${Math.round(link.round_trip_s * 1000)} ms` : <Tag tone="warn">Down</Tag>}
+        </div>
+      ))}
+    </>
+  );
+}
+
 function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const { atHQ } = useSite();
   const [chosen, choose] = useState<boolean>();
@@ -111,7 +123,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
       <tr>
         <td class="nowrap"><Twisty open={open} label={`Machines of farm ${farm.id}`} toggle={() => choose(!open)} /> <b>Farm {farm.id}</b> {farm.name} <span class="quiet">{count(farm.turbines, "turbine")}</span></td>
         <td>{alertingTags[farm.alerting]}</td>
-        <td><LinkState farm={farm} fleet={fleet} /></td>
+        <td><LinkState farm={farm} fleet={fleet} /><EachLink farm={farm} /></td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
         <td class={`num ${old}`}><a href={`/sensors?farm=${farm.id}`} title="See each sensor">{count(farm.sensors_seen)}</a> <span class="quiet">of {count(farm.sensors_due)}</span></td>
         {figure(farm.backlog_bytes && bytes(farm.backlog_bytes), "none")}

@@ -78,6 +78,13 @@ func (d *doctor) link(f *api.Farm) {
 	default:
 		d.good("link", "farm %d is connected, with %.1f MB to send", f.ID, float64(f.BacklogBytes)/1e6)
 	}
+	for _, l := range f.Links {
+		if l.Up {
+			d.good("link", "farm %d's link %q is up, at %.1f Mbps with a round trip of %.0f ms", f.ID, l.Name, l.Bits/1e6, l.RoundTrip*1e3)
+		} else {
+			d.found(Warning, "link", "Check its modem, and the route and firewall for its from and hq in the edges' settings.", "farm %d's link %q is down", f.ID, l.Name)
+		}
+	}
 }
 
 func (d *doctor) edges(f *api.Farm) {

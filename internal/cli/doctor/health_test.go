@@ -17,3 +17,13 @@ func TestAHeadquartersOfTwoFails(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOfTwoLinksDownIsAWarning(t *testing.T) {
+	for _, up := range []bool{true, false} {
+		warned := false
+		d := doctor{Options: Options{Report: func(f Finding) { warned = warned || f.Level == Warning }}}
+		if d.link(&api.Farm{LinkUp: true, Links: []api.FarmLink{{Name: "far", Up: true}, {Name: "near", Up: up}}}); warned == up {
+			t.Errorf("with the second link up: %v, it warns: %v", up, warned)
+		}
+	}
+}

@@ -118,6 +118,7 @@ type Link struct {
 	Outdated     bool // Headquarters runs an earlier release.
 	LastContact  sample.Time
 	Bits         float64
+	Each         []records.LinkHealth
 	OpenCuts     int
 	BacklogBytes int64
 	Oldest       sample.Time
@@ -153,7 +154,7 @@ func (u *Uplink) Link() Link {
 	saved := func(sample.Group) sample.Spans { return nil }
 	if s != nil {
 		link.Up, link.LastContact, link.Bits, saved = true, s.lastHeard(), s.conn.Rate(), s.saved
-		link.Outdated = s.outdated.Load()
+		link.Outdated, link.Each = s.outdated.Load(), linksOf(s.conn)
 	}
 	cuts, groups := u.cuts()
 	link.OpenCuts = len(cuts)

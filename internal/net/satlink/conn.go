@@ -90,7 +90,7 @@ func (c *conn) Paths() (states []PathState) {
 	for _, p := range c.session.paths {
 		states = append(states, PathState{
 			Name: p.name, Up: p.isUp(time.Since(c.start)),
-			Bits: 8 * p.pacer.usable(), RoundTrip: p.pacer.roundTrip(), Loss: p.pacer.loss(), Bytes: p.pacer.sent + p.arrivals.bytes,
+			Bits: 8 * p.pacer.usable(), RoundTrip: p.pacer.roundTrip(), Metered: p.metered,
 		})
 	}
 	return states

@@ -127,6 +127,5 @@ type PathState struct {
 	Up        bool   // It works both ways.
 	Bits      float64
 	RoundTrip time.Duration
-	Loss      float64 // The share lost, of what this end sends.
-	Bytes     int64   // Sent and received, with all headers.
+	Metered   bool
 }

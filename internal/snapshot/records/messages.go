@@ -106,14 +106,23 @@ type Health struct {
 	Epoch        uint64
 	Edges        []EdgeHealth
 	OpenCuts     int
-	BacklogBytes int64       // An estimate of what is left to ship.
-	Oldest       sample.Time // The start of the oldest data that is left to ship.
-	LinkBits     float64     // The link's measured rate a second.
-	Silent       []int       `cbor:",omitempty"` // The turbines of which no periodic sensor has been heard lately.
+	BacklogBytes int64        // An estimate of what is left to ship.
+	Oldest       sample.Time  // The start of the oldest data that is left to ship.
+	LinkBits     float64      // The link's measured rate a second.
+	Links        []LinkHealth `cbor:",omitempty"` // Those that the settings name.
+	Silent       []int        `cbor:",omitempty"` // The turbines of which no periodic sensor has been heard lately.
 	// Unread counts the turbines with whose gateways the farm is far behind, and UnreadFor is how far with the worst.
 	Unread    int         `cbor:",omitempty"`
 	UnreadFor sample.Time `cbor:",omitempty"`
 	Troubles  *Troubles   `cbor:",omitempty"`
+}
+
+// LinkHealth is the state of one of a farm's links.
+type LinkHealth struct {
+	Name        string
+	Up, Metered bool
+	Bits        float64
+	RoundTrip   sample.Time
 }
 
 // EdgeHealth is the state of one edge machine.

@@ -81,7 +81,14 @@ func TestEitherOfTwoLinksIsEnough(t *testing.T) {
 			s.add(fault{kind: oneLinkMute, at: 9 * second, length: 10 * second, farm: 1, value: float64(1 - lost)},
 				fault{kind: oneLinkDown, at: 25 * second, length: never, farm: 1, value: float64(lost)},
 				fault{kind: kill, at: 39 * second, length: 2 * second, farm: 1, machine: leader})
-			play(t, s, nil, allComplete)
+			play(t, s, nil, func(r *run) {
+				allComplete(r)
+				fleet, err := r.groups[0].api.Fleet(r.ctx)
+				r.check(err)
+				if links := fleet.Farms[0].Links; len(links) != 2 || links[lost].Up || !links[1-lost].Up {
+					r.Errorf("headquarters shows the links as %+v", links)
+				}
+			})
 		})
 	}
 }
