@@ -43,6 +43,9 @@ func (c copying) Send(message []byte, class satlink.Class, rank int64) error {
 	return c.Conn.Send(records.Marshal(records.Up{Copy: message}), class, rank)
 }
 
+// Promote does nothing, since a copy is another message.
+func (copying) Promote([]byte, satlink.Class, int64) {}
+
 // watched is a session's connection. It remembers what it has lately sent, in case that must be copied.
 type watched struct {
 	satlink.Conn
@@ -54,7 +57,7 @@ type watched struct {
 
 type sentMessage struct {
 	at    time.Time
-	bytes []byte // Nil if it needs no copy.
+	bytes []byte // Nil once it is copied.
 	class satlink.Class
 	rank  int64
 }
@@ -62,17 +65,27 @@ type sentMessage struct {
 func (w *watched) Send(message []byte, class satlink.Class, rank int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	m := sentMessage{at: time.Now(), class: class, rank: rank}
-	if class&^satlink.Cause != satlink.Bulk {
-		m.bytes = message
-	}
+	m := sentMessage{at: time.Now(), bytes: message, class: class, rank: rank}
 	w.copy(&m)
 	w.recent = append(w.recent, m)
 	return w.Conn.Send(message, class, rank)
 }
 
+func (w *watched) Promote(message []byte, class satlink.Class, rank int64) {
+	w.Conn.Promote(message, class, rank)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range w.recent {
+		if m := &w.recent[i]; len(m.bytes) > 0 && len(message) > 0 && &m.bytes[0] == &message[0] {
+			m.class, m.rank = class, rank
+			w.copy(m)
+		}
+	}
+}
+
 func (w *watched) copy(m *sentMessage) {
-	if w.copyTo != nil && m.bytes != nil && w.copyTo.Queued(m.class&^satlink.Cause, m.rank) < mostCopied {
+	class := m.class &^ satlink.Cause
+	if w.copyTo != nil && m.bytes != nil && class != satlink.Bulk && w.copyTo.Queued(class, m.rank) < mostCopied {
 		_ = w.copyTo.Send(m.bytes, m.class, m.rank) // A spare that fails is dialled again.
 		m.bytes = nil
 	}

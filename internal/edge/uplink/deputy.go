@@ -15,8 +15,7 @@ import (
 
 const (
 	briefEvery = 100 * time.Millisecond
-	// A deputy stands in once a briefing is briefLate old. At briefStale it is of no more use,
-	// since a leader that has gone on may have had more acknowledged, which must not cross again.
+	// A deputy stands in once a briefing is briefLate old, and at most until briefStale.
 	briefLate, briefStale = 150 * time.Millisecond, 700 * time.Millisecond
 	// deputyFor is how long an edge stays ready after a briefing.
 	deputyFor = 5 * time.Second
@@ -30,8 +29,9 @@ const (
 type Briefing struct {
 	Bits float64 // The link's rate.
 	Ends []End   `cbor:",omitempty"`
-	// Made is no later than when it was, by the deputy's clock. One that was frozen reads an old briefing as it wakes.
-	Made sample.Time
+	// Until is a round trip after it was made. From then on, a leader that has gone on may have had more acknowledged,
+	// which must not cross again. It is by the deputy's clock, since one that was frozen reads an old briefing as it wakes.
+	Until sample.Time
 }
 
 // Readiness answers a Briefing.
@@ -50,17 +50,26 @@ func (s *session) briefing(mayArrive bool) Briefing {
 	return b
 }
 
+func (s *session) briefingLasts() time.Duration {
+	lasts := briefStale
+	for _, p := range s.conn.Paths() {
+		lasts = min(lasts, p.RoundTrip)
+	}
+	return lasts
+}
+
 // briefDeputy keeps to one fellow for as long as that answers, and reaches headquarters.
 func (s *session) briefDeputy(ctx context.Context) error {
 	warmAt, answeredAt := time.Now(), time.Now()
 	var last Readiness
 	for chans.Sleep(ctx, chans.UntilNext(briefEvery)) {
-		if !s.isRoomy() {
+		if goesOn := s.isSuccessor && s.conn.Rate() >= roomyBits; !goesOn && !s.isRoomy() { // A pause would have the deputy stand in.
 			continue
 		}
 		if s.deputy != "" {
+			until := last.Now + sample.Time(time.Since(answeredAt)+s.briefingLasts())
 			b := s.briefing(true)
-			b.Made = last.Now + sample.Time(time.Since(answeredAt))
+			b.Until = until
 			answer, err := s.Farm.Brief(ctx, s.deputy, b)
 			if last, answeredAt = answer, time.Now(); last.HasSpare {
 				warmAt = time.Now()
@@ -90,7 +99,7 @@ func (u *Uplink) lastBriefing() (Briefing, time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	age := time.Since(u.briefedAt)
-	if max(age, time.Duration(sample.Now()-u.briefed.Made)) >= briefStale {
+	if age >= briefStale || sample.Now() >= u.briefed.Until {
 		u.briefed.Ends = nil
 	}
 	return u.briefed, age
@@ -110,14 +119,16 @@ func (u *Uplink) standIn(ctx context.Context) {
 	began := time.Now()
 	work, ctx := errgroup.WithContext(ctx)
 	s := u.newSession(copying{held.Conn}, work)
-	if b, _ := u.lastBriefing(); u.Copies != NoCopies && len(b.Ends) > 0 {
+	b, _ := u.lastBriefing()
+	sends := u.Copies != NoCopies && len(b.Ends) > 0
+	if sends {
 		u.Log.Info("the leader is late, so this edge sends the ends of windows")
 		held.Expect(b.Bits)
 		s.resume(b.Ends)
 		work.Go(func() error { return s.sendPieces(ctx) })
 	}
 	work.Go(func() error {
-		for isDue() && chans.Sleep(ctx, electedEvery) {
+		for isDue() && (!sends || sample.Now() < b.Until-sample.Time(electedEvery)) && chans.Sleep(ctx, electedEvery) {
 		}
 		return errLed
 	})

@@ -44,6 +44,8 @@ type session struct {
 	outdated atomic.Bool
 	notes    chan struct{}
 	isDetour bool // For Up.Detour.
+	// isSuccessor says that it has the link's rate from the session before.
+	isSuccessor bool
 
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome, unless the session resumes another.
@@ -98,6 +100,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 	}
 	w := &watched{Conn: conn}
 	s := u.newSession(w, work)
+	s.isSuccessor = from.Bits > 0
 	s.resume(from.Ends)
 	defer func() { *from = s.briefing(w.isCopying()) }()
 	if err := s.hello(); err != nil {
