@@ -116,7 +116,7 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 		return &spelling{name: bytes.Clone(name)}
 	}
 	if known.found == nil || len(known.found) >= maxSpellings {
-		known.found = map[string]*spelling{}
+		known.found, known.slab = map[string]*spelling{}, nil // The old ones in a slab would keep all that they lead to.
 	}
 	if len(known.slab) == 0 || len(known.text) < len(name) {
 		known.slab, known.text = make([]spelling, slabSize), make([]byte, 32*slabSize+len(name))

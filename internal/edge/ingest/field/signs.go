@@ -88,6 +88,8 @@ func (s *signer) origin(source uint32) *origin {
 
 // splitBySource takes the sources off the periodic samples, which are logged without.
 func (s *signer) splitBySource() {
+	var source uint32
+	var v *voice
 	for _, kind := range s.periodic {
 		isSign := slices.Contains(s.signs, kind)
 		for i := range s.p.readings[kind] {
@@ -95,7 +97,9 @@ func (s *signer) splitBySource() {
 			if r.Source == 0 {
 				continue
 			}
-			v := s.w.voice(s.p, r.Source)
+			if r.Source != source {
+				source, v = r.Source, s.w.voice(s.p, r.Source)
+			}
 			if n := len(v.kinds); n == 0 || v.kinds[n-1] != kind {
 				v.kinds = append(v.kinds, kind)
 			}
@@ -203,6 +207,9 @@ func (s *signer) sign(entries []log.Entry, unbroken sample.Spans) {
 func runsOf(times []sample.Time, longest sample.Time) sample.Spans {
 	if len(times) == 0 {
 		return nil
+	}
+	if all := (sample.Span{From: slices.Min(times) - 1, To: slices.Max(times)}); all.Len() <= min(series.AliveGap, longest) {
+		return sample.Spans{all}
 	}
 	slices.Sort(times)
 	return join(times, series.AliveGap, longest)
