@@ -32,7 +32,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [snapshot-algorithm](snapshot-algorithm.md) | How can a cut reach streams that are not upstream of the alert? |
 | [horizon](horizon.md) | What keeps the data of a detector that is far behind? |
 | [failover](failover.md) | How did alerts resume within 2 s? |
-| [hot-path](hot-path.md) | Where did an edge's processor time go? |
+| [hot-path](hot-path.md), [the-way-in](the-way-in.md) | Where did an edge's processor time go? |
 | [field-protocols](field-protocols.md), [last-values](last-values.md) | How were samples without numbers put in order, and last values kept? |
 | [resend](resend.md) | How were lost spans got back from gateways? |
 | [overload](overload.md) | What went wrong on starved machines? |
