@@ -237,8 +237,8 @@ func (r *Recorder) Trim(now sample.Time) int {
 	return r.bytes
 }
 
-// Full reports whether more would only push other sections out.
-func (r *Recorder) Full() bool {
+// Crowded reports whether more would soon push other sections out.
+func (r *Recorder) Crowded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.bytes >= maxBytes

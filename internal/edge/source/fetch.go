@@ -50,6 +50,7 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	if request.Patient {
 		ctx = turns.Patiently(ctx)
 	}
+	s.feedFor(ctx, request.Group, request.Span.To)
 	span, hasSeen := request.Span, s.awaitSeen(ctx, request.Group, request.Seen)
 	s.mu.Lock()
 	c := s.channel(request.Group)

@@ -70,7 +70,7 @@ func (s *Stages) markPassed(c *channel) {
 		m := &c.marks[i]
 		closes := frontier >= plan.Window(m.Time).To
 		// The opening marker goes on once the stage has recorded its own window so far.
-		opens := !m.opened && c.reading == 0 && c.marked.Covers(sample.Span{From: m.Time - 1, To: m.Time})
+		opens := !m.opened && c.hasRecorded(m.Time)
 		if m.closed || !opens && !closes || s.seen < m.Edition {
 			continue
 		}

@@ -19,6 +19,8 @@ const (
 	// Its caller would otherwise have given up before the work was done, and asked for the same again.
 	largePull    = 16_000
 	turnPatience = 3 * time.Second
+	// A pull that is not large, and begins within tailWithin of the clock, is a window's end. It doesn't wait behind patient work.
+	tailWithin = 12 * sample.Second
 	// A piece of up to smallPiece bytes, such as the end of a window, is compressed without waiting for a turn.
 	smallPiece = 32 << 10
 	// A pull reads firstRead of its span, and then goes on by what it has found, up to about pullBytes of samples.
@@ -81,7 +83,10 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if part.Empty() {
 		return s.notYetSent(request.Group, request.Span, request.Edition), nil
 	}
-	ctx, request.Span = turns.Patiently(ctx), part
+	if request.Span = part; !s.isTail(request) {
+		ctx = turns.Patiently(ctx)
+	}
+	s.feedFor(ctx, request.Group, part.To)
 	c, err := s.awaitSpan(ctx, request)
 	if err != nil {
 		return pullReply{}, err
@@ -174,19 +179,26 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	}
 	s.hurry(c, request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
-	if brought && s.seen >= request.Edition && c.reading == 0 && !s.stalled(c) {
+	if brought && s.seen >= request.Edition && !c.isReading(request.Span) && !s.stalled(c) {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}
 	return c, c.whenMoved()
 }
 
+func (s *Stages) isLarge(request pullRequest) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.table != nil && s.table.Rate(request.Group)*request.Span.Len().Seconds() > largePull
+}
+
+func (s *Stages) isTail(request pullRequest) bool {
+	return sample.Now()-request.Span.From <= tailWithin && !s.isLarge(request)
+}
+
 // awaitTurn lets large pulls go one at a time, so that they leave a core for alerts. Call done after the work.
 func (s *Stages) awaitTurn(ctx context.Context, request pullRequest) (done func(), err error) {
-	s.mu.Lock()
-	samples := s.table.Rate(request.Group) * request.Span.Len().Seconds()
-	s.mu.Unlock()
-	if samples <= largePull {
+	if !s.isLarge(request) {
 		return func() {}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)

@@ -32,8 +32,19 @@ type recording struct {
 	// tape is the number under which live data is being recorded, or zero. tapeAt is its last marker's position.
 	tape   uint64
 	tapeAt sample.Time
-	// reading counts the reads of the window's past that are under way.
-	reading int
+	// reading has a span for each read of a window's past that is under way.
+	reading []sample.Span
+	// eagerFrom is when the stage took over. The one before has shipped most of what is older, so that waits to be pulled.
+	eagerFrom sample.Time
+}
+
+func (r *recording) isReading(span sample.Span) bool {
+	return slices.ContainsFunc(r.reading, func(other sample.Span) bool { return !other.Clip(span).Empty() })
+}
+
+// hasRecorded reports whether the stage has recorded all that it will of a window up to some time, unless that is pulled.
+func (r *recording) hasRecorded(t sample.Time) bool {
+	return len(r.reading) == 0 && (t <= r.eagerFrom || r.marked.Covers(sample.Span{From: t - 1, To: t}))
 }
 
 // SetWanted tells the source stages what the open cuts want. Each opens its window at once,
@@ -183,7 +194,8 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 	return gaps
 }
 
-// runRecording records the part of each new window that its channel had brought before the cut.
+// runRecording records the part of each new window that its channel had brought before the cut, and starts its feed.
+// There may be thousands, so they go one at a time. Once the recorder is crowded, all but causes wait to be pulled.
 func (s *Stages) runRecording(ctx context.Context) {
 	ctx = turns.Patiently(ctx)
 	for {
@@ -194,19 +206,23 @@ func (s *Stages) runRecording(ctx context.Context) {
 		}
 		unread := s.Backlogs.Unread()
 		s.mu.Lock()
-		behind := s.channels(func(c *channel) bool { return len(c.unmarked(sample.Now(), unread)) > 0 })
+		now := sample.Now()
+		isBehind := func(c *channel) bool { return c.needsFeedForCut(now) || len(c.unmarked(now, unread)) > 0 }
+		causes := s.channels(func(c *channel) bool { return len(c.marks) > 0 && isBehind(c) })
+		others := s.channels(func(c *channel) bool { return len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c) })
 		s.mu.Unlock()
-		for _, c := range behind {
-			if s.recorder.Full() || ctx.Err() != nil {
+		for i, c := range append(causes, others...) {
+			if i >= len(causes) && s.recorder.Crowded() || ctx.Err() != nil {
 				break
 			}
+			s.feedFor(ctx, c.group, sample.Forever)
 			s.recordPast(ctx, c, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
 		}
 	}
 }
 
 func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
-	recent := sample.Span{From: now - eagerFor, To: min(c.frontier(now), c.readThrough(unread))}
+	recent := sample.Span{From: max(now-eagerFor, c.eagerFrom), To: min(c.frontier(now), c.readThrough(unread))}
 	if len(c.wanted) == 0 || c.feed == nil && c.needsFeed(now) {
 		return nil
 	}
@@ -224,9 +240,13 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 	spans, edition := choose(), s.seen
 	step := sample.Time(historySamples / max(s.table.Rate(c.group), 1) * float64(sample.Second))
 	c.marked = c.marked.Union(spans)
-	c.reading++
-	if len(spans) > 0 && c.feed == nil {
-		s.serve(c, spans[len(spans)-1].To)
+	var all sample.Span
+	for _, span := range spans {
+		all = all.Hull(span)
+	}
+	c.reading = append(c.reading, all)
+	if c.feed == nil {
+		s.serve(c, all.To)
 	}
 	s.mu.Unlock()
 
@@ -245,7 +265,8 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c.reading--
+	done := slices.Index(c.reading, all)
+	c.reading = slices.Delete(c.reading, done, done+1)
 	s.markPassed(c)
 	c.wake()
 	return bytes

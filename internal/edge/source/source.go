@@ -74,8 +74,9 @@ type Stages struct {
 	reader   Reader
 	recorder *recorder.Recorder
 	encoding chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
+	asked    chan struct{} // Has a place for each of askedTogether.
 	// Each of these wakes one of the loops.
-	starting, startingRecorded, recording, suspected, listed, owing chan struct{}
+	starting, recording, suspected, listed, owing chan struct{}
 
 	unsealed atomic.Pointer[[]unsealed]
 	received *chans.Inbox[[]byte] // Other edges' markers.
@@ -125,8 +126,8 @@ func New(opts Options) *Stages {
 	s := &Stages{
 		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
 		misdated: map[int]*misdated{}, jumps: newJumps(),
-		encoding: signal(), starting: signal(), startingRecorded: signal(), recording: signal(), suspected: signal(), listed: signal(),
-		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting),
+		encoding: signal(), starting: signal(), recording: signal(), suspected: signal(), listed: signal(),
+		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
 	}
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
@@ -239,7 +240,7 @@ func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	for _, run := range []func(context.Context){
-		s.runFeeds, s.runRecordedFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
+		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
 		s.runRollCalls,
 	} {
 		work.Go(func() { run(ctx) })
