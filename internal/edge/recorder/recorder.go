@@ -15,6 +15,7 @@ package recorder
 
 import (
 	"cmp"
+	"container/list"
 	"maps"
 	"slices"
 	"sync"
@@ -23,10 +24,11 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Sections that the uplink doesn't take are dropped after keepFor, or sooner above maxBytes.
+// Sections that the uplink doesn't take are dropped after keepFor, or sooner above usualBytes, which is minutes of the link.
+// Those of a group that it is waiting for stay up to maxBytes.
 const (
-	keepFor  = 3 * sample.Minute
-	maxBytes = 256 << 20
+	keepFor              = 3 * sample.Minute
+	usualBytes, maxBytes = 32 << 20, 256 << 20
 )
 
 // Channel names one ordered flow of data and markers. A group may have several at once.
@@ -49,10 +51,12 @@ type Marker struct {
 
 // section is what came between two markers.
 type section struct {
-	span sample.Span
-	runs []byte
-	gaps []records.Gap
-	mark records.Mark
+	group sample.Group
+	place *list.Element // In byAge.
+	span  sample.Span
+	runs  []byte
+	gaps  []records.Gap
+	mark  records.Mark
 	// taken is the part that has gone to the uplink.
 	taken sample.Spans
 }
@@ -64,12 +68,14 @@ type Recorder struct {
 	mu       sync.Mutex
 	open     map[Channel]*section // The one that each open channel is filling.
 	sections map[sample.Group][]*section
+	byAge    list.List // Of all those.
 	bytes    int
+	awaited  map[sample.Group]bool // The last Take found some of its span missing.
 }
 
 // New returns the recorder of an edge.
 func New(self string) *Recorder {
-	return &Recorder{self: self, open: map[Channel]*section{}, sections: map[sample.Group][]*section{}}
+	return &Recorder{self: self, open: map[Channel]*section{}, sections: map[sample.Group][]*section{}, awaited: map[sample.Group]bool{}}
 }
 
 // Data takes samples from a channel, and the gaps among them. Outside markers they are dropped.
@@ -88,7 +94,7 @@ func (r *Recorder) Marker(c Channel, m Marker) {
 	defer r.mu.Unlock()
 	filled := r.open[c]
 	delete(r.open, c)
-	next := &section{span: sample.Span{From: m.Position}, mark: records.Mark{By: r.self, Opened: m.Sent}}
+	next := &section{group: c.Group, span: sample.Span{From: m.Position}, mark: records.Mark{By: r.self, Opened: m.Sent}}
 	if m.Opens {
 		r.open[c] = next
 		return
@@ -100,6 +106,7 @@ func (r *Recorder) Marker(c Channel, m Marker) {
 	filled.mark.Digest, filled.mark.Edition, filled.mark.Closed = m.Digest, m.Edition, m.Sent
 	if m.Follows == filled.span.From { // Otherwise a marker between them was lost, and with it some of the digest.
 		r.sections[c.Group] = append(r.sections[c.Group], filled)
+		filled.place = r.byAge.PushBack(filled)
 		r.bytes += len(filled.runs)
 	}
 	if !m.Closes {
@@ -138,7 +145,7 @@ func (r *Recorder) Take(g sample.Group, span sample.Span, edition uint64) (*Reco
 		}
 	}
 	missing := found.Holes(span)
-	if len(missing) == 0 {
+	if r.awaited[g] = len(missing) > 0; !r.awaited[g] {
 		r.forget(g, span)
 	}
 	r.mu.Unlock()
@@ -160,6 +167,7 @@ func (r *Recorder) drop(g sample.Group, spent func(*section) bool) {
 		gone := spent(s)
 		if gone {
 			r.bytes -= len(s.runs)
+			r.byAge.Remove(s.place)
 		}
 		return gone
 	})
@@ -226,12 +234,15 @@ func addGap(gaps []records.Gap, gap records.Gap) []records.Gap {
 func (r *Recorder) Trim(now sample.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for age := keepFor; age > 0; age /= 2 {
-		for g := range r.sections {
-			r.drop(g, func(s *section) bool { return now-s.mark.Closed > age })
-		}
-		if r.bytes <= maxBytes {
+	for e := r.byAge.Front(); e != nil; {
+		s := e.Value.(*section)
+		e = e.Next()
+		mustGo := now-s.mark.Closed > keepFor || r.bytes > maxBytes
+		if !mustGo && r.bytes <= usualBytes {
 			break
+		}
+		if mustGo || !r.awaited[s.group] {
+			r.drop(s.group, func(other *section) bool { return other == s })
 		}
 	}
 	return r.bytes
@@ -241,5 +252,5 @@ func (r *Recorder) Trim(now sample.Time) int {
 func (r *Recorder) Crowded() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.bytes >= maxBytes
+	return r.bytes >= usualBytes/2
 }
