@@ -65,7 +65,7 @@ func hear(entries []log.Entry, shape series.Shape, now sample.Time) (heard []rec
 	var arrivals []sample.Time
 	var held []bool
 	if shape.OnChange {
-		held = series.Held(entries, shape, sample.Span{From: now - lately(shape), To: now})
+		held, _ = series.Held(entries, shape, sample.Span{From: now - lately(shape), To: now})
 	} else {
 		rates, arrivals = ratesBefore(entries, shape, latest), arrivalsOf(entries, shape, latest)
 	}

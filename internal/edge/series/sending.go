@@ -38,10 +38,21 @@ func (c *Census) Add(e *log.Entry, section []byte) {
 }
 
 // Held reports, for each of a report-on-change group's sensors, whether it has a value at some time in a span.
-func Held(entries []log.Entry, shape Shape, span sample.Span) []bool {
-	c := NewCensus(shape)
-	c.seeRuns(Read(entries, shape, span, false).Runs)
-	return c.seen
+// Each that does has one at since, or later.
+func Held(entries []log.Entry, shape Shape, span sample.Span) (held []bool, since sample.Time) {
+	latest := make([]sample.Time, shape.Sensors)
+	for r := range sample.Runs(Read(entries, shape, span, false).Runs) {
+		for sensor := r.First; sensor < min(r.First+r.Sensors, len(latest)); sensor++ {
+			latest[sensor] = max(latest[sensor], r.End())
+		}
+	}
+	since = span.To
+	for _, t := range latest {
+		if held = append(held, t != 0); t != 0 {
+			since = min(since, t)
+		}
+	}
+	return held, since
 }
 
 func (c *Census) seeRuns(runs []byte) {

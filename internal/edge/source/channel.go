@@ -30,6 +30,8 @@ type channel struct {
 	began   time.Time
 	readers []string
 	hearing hearing
+	present int // How many of its periodic sensors the last roll call found sending.
+	valued  valued
 	reached sample.Time // The latest end of its gateways' entries.
 
 	// feed is nil unless a task or a cut reads the group as it happens.

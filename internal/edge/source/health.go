@@ -15,12 +15,23 @@ import (
 // lately is how long ago a sensor may have sent, and still count as sending.
 const lately = 15 * sample.Second
 
-// alike is some of a turbine's groups that are counted in one way.
-type alike struct {
-	turbine  int
-	reach    sample.Time
-	onChange bool
+// recountAfter is how long a count stands if some of its group's sensors have no value.
+const recountAfter = 2 * sample.Second
+
+// valued is how many of a report-on-change group's sensors have lately had a value, and until when that count stands.
+type valued struct {
+	count int
+	until sample.Time
 }
+
+// alike is some of a turbine's periodic groups that are counted over the same time.
+type alike struct {
+	turbine int
+	reach   sample.Time
+}
+
+// reachOf is lately, or longer for a slow sensor.
+func reachOf(shape series.Shape) sample.Time { return max(lately, missedSamples*shape.Period) }
 
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
 // A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
@@ -28,14 +39,20 @@ func (s *Stages) Sensors() (seen, due int) {
 	s.mu.Lock()
 	table, overdue, now := s.table, s.overdue, time.Now()
 	shapes, hasPeriodic := map[alike][]series.Shape{}, false
+	var uncounted []*channel
 	for _, c := range s.channels(func(c *channel) bool { return inCatalog(table.Catalog, table.Farm, c.group) }) {
 		due += c.shape.Sensors
 		hasPeriodic = hasPeriodic || !c.shape.OnChange
-		key := alike{c.group.Turbine, lately, c.shape.OnChange}
-		if !c.shape.OnChange {
-			key.reach = max(lately, missedSamples*c.shape.Period)
-		}
-		if c.shape.OnChange || !c.hasStopped(now) {
+		switch reach := reachOf(c.shape); {
+		case c.shape.OnChange && sample.At(now) < c.valued.until:
+			seen += c.valued.count
+		case c.shape.OnChange:
+			uncounted = append(uncounted, c)
+		case c.hasStopped(now):
+		case now.Sub(c.began) > time.Duration(reach):
+			seen += c.present
+		default: // Only the log has what came before its lane did.
+			key := alike{c.group.Turbine, reach}
 			shapes[key] = append(shapes[key], c.shape)
 		}
 	}
@@ -45,13 +62,9 @@ func (s *Stages) Sensors() (seen, due int) {
 		return 0, due
 	}
 	for key, list := range shapes {
-		if key.onChange {
-			seen += s.holding(key.turbine, list)
-		} else {
-			seen += s.sending(key.turbine, list, key.reach, overdue)
-		}
+		seen += s.sending(key.turbine, list, key.reach, overdue)
 	}
-	return seen, due
+	return seen + s.holding(uncounted), due
 }
 
 func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
@@ -62,18 +75,23 @@ func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
 }
 
 // holding counts the report-on-change sensors of which rules have lately had a value.
-func (s *Stages) holding(turbine int, shapes []series.Shape) (count int) {
+func (s *Stages) holding(channels []*channel) (total int) {
 	now := sample.Now()
 	span := sample.Span{From: now - lately, To: now}
-	entries := s.Keeper.Local(log.Query{Turbine: turbine, Kinds: kindsOf(shapes), Span: span}).Entries
-	for _, shape := range shapes {
-		for _, held := range series.Held(entries, shape, span) {
-			if held {
-				count++
-			}
+	for _, c := range channels {
+		entries := s.Keeper.Local(log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}).Entries
+		held, since := series.Held(entries, c.shape, span)
+		count := len(slices.DeleteFunc(held, func(has bool) bool { return !has }))
+		until := since + lately
+		if count < c.shape.Sensors {
+			until = min(until, now+recountAfter)
 		}
+		s.mu.Lock()
+		c.valued = valued{count, until}
+		s.mu.Unlock()
+		total += count
 	}
-	return count
+	return total
 }
 
 func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {

@@ -66,6 +66,9 @@ func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
 	s.uncalled = append(s.uncalled, *e)
 	for kind := range e.Kinds.All() {
 		if c := t.channel(kind); c != nil {
+			if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Sensors {
+				c.valued.until = 0
+			}
 			c.hearing.heard(s.arrived)
 			c.reached = max(c.reached, min(e.Span.To, sample.At(s.arrived)))
 		}

@@ -17,9 +17,10 @@ type rollCall struct {
 	shape   series.Shape
 	census  *series.Census
 	sensors []hearing
+	present int
 }
 
-// runRollCalls finds the periodic sensors that have stopped. That takes decoding, so it is kept off the path of alerts.
+// runRollCalls counts the periodic sensors that are sending, and finds those that have stopped. That takes decoding, so it is kept off the path of alerts.
 func (s *Stages) runRollCalls(ctx context.Context) {
 	calls := map[sample.Group]*rollCall{}
 	for chans.Sleep(ctx, time.Second) {
@@ -46,6 +47,9 @@ func (s *Stages) runRollCalls(ctx context.Context) {
 
 		s.mu.Lock()
 		s.overdue = overdue
+		for _, c := range periodic {
+			c.present = calls[c.group].present
+		}
 		s.mu.Unlock()
 	}
 }
@@ -64,12 +68,15 @@ func callRoll(calls map[sample.Group]*rollCall, entries []log.Entry) {
 
 // end uses up the census, and returns the sensors that have stopped.
 func (call *rollCall) end(now time.Time) (overdue []int) {
+	call.present = 0
 	for n := range call.sensors {
 		if call.census.Has(n) {
 			call.sensors[n].heard(now)
 		}
 		if call.sensors[n].hasStopped(now, call.shape.Period) {
 			overdue = append(overdue, n)
+		} else if now.Sub(call.sensors[n].last) <= time.Duration(reachOf(call.shape)) {
+			call.present++
 		}
 	}
 	call.census = nil
