@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -31,18 +32,40 @@ func (s *Stages) runFeeds(ctx context.Context) {
 			s.stopFeed(c)
 		}
 		read := s.channels(func(c *channel) bool { return c.feed == nil && len(c.readers) > 0 })
+		shares := s.readTogether(read)
 		s.mu.Unlock()
 		var work errgroup.Group
 		work.SetLimit(together)
-		for _, c := range read {
+		for _, channels := range shares {
 			work.Go(func() error {
-				s.startFeed(ctx, c)
+				s.startFeeds(ctx, channels)
 				return nil
 			})
 		}
 		_ = work.Wait() // None fails.
 		chans.Signal(s.recording)
 	}
+}
+
+// readTogether splits some channels into those whose history is read at one go: a turbine's periodic ones, up to historySamples.
+// The caller holds s.mu.
+func (s *Stages) readTogether(channels []*channel) (shares [][]*channel) {
+	var open int // The share that periodic ones join.
+	var turbine int
+	var samples float64
+	for _, c := range channels {
+		own := s.table.Rate(c.group) * habitFrom.Seconds()
+		switch {
+		case c.shape.OnChange:
+			shares = append(shares, []*channel{c})
+		case c.group.Turbine == turbine && samples+own <= historySamples:
+			shares[open], samples = append(shares[open], c), samples+own
+		default:
+			open, turbine, samples = len(shares), c.group.Turbine, own
+			shares = append(shares, []*channel{c})
+		}
+	}
+	return shares
 }
 
 // feedFor starts a group's feed, if a cut wants it and it can't otherwise be read up to some time.
@@ -62,7 +85,7 @@ func (s *Stages) feedFor(ctx context.Context, g sample.Group, through sample.Tim
 			return
 		}
 	}
-	s.startFeed(ctx, c)
+	s.startFeeds(ctx, []*channel{c})
 }
 
 // needsFeedForCut leaves out the channels that tasks read, which runFeeds sees to.
@@ -88,21 +111,40 @@ func (s *Stages) serve(c *channel, through sample.Time) {
 // lacksFeed reports whether a channel still starts here, and has no feed. The caller holds s.mu.
 func (s *Stages) lacksFeed(c *channel) bool { return s.channel(c.group) == c && c.feed == nil }
 
-func (s *Stages) startFeed(ctx context.Context, c *channel) {
+// startFeeds takes one of the shares of readTogether.
+func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 	s.mu.Lock()
-	lacks, noted := s.lacksFeed(c), c.othersNoted
+	lacks, noted := slices.ContainsFunc(channels, s.lacksFeed), channels[0].othersNoted // That is zero for all periodic ones.
 	s.mu.Unlock()
 	if !lacks {
 		return
 	}
 	began := sample.Now()
 	span := sample.Span{From: began - habitFrom, To: sample.Forever}
-	had := s.entries(ctx, c, span, true)
-	s.addSigns(ctx, c, had, span)
+	if c := channels[0]; len(channels) == 1 {
+		had := s.entries(ctx, c, span, true)
+		s.addSigns(ctx, c, had, span)
+		s.startFeed(ctx, c, had, began, noted)
+		return
+	}
+	query := log.Query{Turbine: channels[0].group.Turbine, Arrived: true}
+	for _, c := range channels {
+		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
+	}
+	entries := byKind(s.Keeper.Gather(ctx, query).Entries, query.Kinds)
+	for _, c := range channels {
+		s.startFeed(ctx, c, &found{Gathered: &keep.Gathered{Found: log.Found{Entries: entries[c.group.Kind]}}}, began, noted)
+	}
+}
+
+// startFeed takes a channel's history, when the read of that began, and the channel's othersNoted of then.
+func (s *Stages) startFeed(ctx context.Context, c *channel, had *found, began sample.Time, noted int) {
 	var feed *series.Feed
 	s.Background.Do(ctx, func() {
-		patience := series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag).Patience()
-		feed = series.NewFeed(c.shape, had.Entries, sample.Now()-patience)
+		feed = series.NewFeed(c.shape, had.Entries, sample.Now()-unfedLag)
+		if feed.Lag() > unfedLag/4 { // It must not begin ahead of its source.
+			feed = series.NewFeed(c.shape, had.Entries, sample.Now()-feed.Patience())
+		}
 	})
 	known := map[log.ID]bool{}
 	for i := range had.Entries {

@@ -72,9 +72,14 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	return s.read(ctx, c, span, request.Heard), nil
 }
 
+// around returns the span whose entries bear on a span.
+func (c *channel) around(span sample.Span) sample.Span {
+	return series.Around(c.rates.Slowest(c.shape), span)
+}
+
 // entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
 func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *found {
-	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: series.Around(c.rates.Slowest(c.shape), span), Arrived: arrived}
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: c.around(span), Arrived: arrived}
 	s.mu.Lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
 	s.mu.Unlock()
