@@ -31,7 +31,7 @@ func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 		}
 		from := start + sample.Second + upTo(10*sample.Second)
 		span := sample.Span{From: from, To: from + 1 + upTo(8*sample.Second)}
-		got, ok := chainsIn(entries, shape, span, false)[0].allLate(span)
+		got, ok := new(room).chainsIn(entries, shape, span, false)[0].allLate(span)
 		if !ok {
 			continue
 		}

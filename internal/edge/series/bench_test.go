@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -59,4 +60,38 @@ func BenchmarkNews(b *testing.B) {
 			had = s.entries[max(0, i-80) : i+1]
 		}
 	})
+}
+
+// BenchmarkLiveLanes has as many groups as an edge, so that little stays in the processor's cache from one message to the next.
+func BenchmarkLiveLanes(b *testing.B) {
+	const groups, sensors, rows, messages = 300, 16, 2, 50
+	shape := Shape{Kind: kind, Sensors: sensors, Period: 100 * ms / rows}
+	stories := make([]story, groups)
+	for g := range stories {
+		for t := 100 * ms; t <= messages*100*ms; t += 100 * ms {
+			readings := make([]Reading, sensors*rows)
+			for i := range readings {
+				at := t - sample.Time(rows-1-i%rows)*shape.Period - sample.Time(i/rows)*3*ms - sample.Time(rand.IntN(1000))*1000
+				readings[i] = Reading{Time: t0 + at, Sensor: uint16(i / rows), Value: float64(rand.IntN(10000)) / 100}
+			}
+			stories[g].send(t, readings...)
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		feeds, watches := make([]*Feed, groups), make([]*Watch, groups)
+		for g := range feeds {
+			feeds[g] = NewFeed(shape, nil, t0+200*ms)
+			watches[g] = feeds[g].Watch()
+		}
+		for m := range messages {
+			for g, feed := range feeds {
+				e := &stories[g].entries[m]
+				feed.Add(e)
+				watches[g].Add(e, nil, e.Arrived)
+				feed.Take(e.Arrived, false)
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*groups*sensors*rows*messages), "ns/sample")
 }

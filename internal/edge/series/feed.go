@@ -48,6 +48,7 @@ func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
 	f := &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
 	for _, e := range voidsFirst(distinct(had, shape.Kind, func(*log.Entry) bool { return true })) {
 		f.Add(e)
+		f.steady.forgetNewest(from)
 	}
 	f.firstVoided = len(f.group.voided)
 	return f

@@ -16,7 +16,9 @@ import (
 // is set: then a span read in parts has the same samples as one read whole.
 // The stretch may share memory with the entries.
 func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
-	chains := chainsIn(entries, shape, span, heard)
+	own := rooms.Get().(*room)
+	defer rooms.Put(own)
+	chains := own.chainsIn(entries, shape, span, heard)
 	if len(chains) == 0 {
 		return readAny(entries, shape, span, heard)
 	}

@@ -13,6 +13,11 @@ type room struct {
 	kept    [][]logged
 	packer  column.Packer
 	runs    []byte
+	cells   []cell
+	// These are for sorted.
+	points []sample.Point
+	views  [][]sample.Point
+	next   []int
 }
 
 var rooms = sync.Pool{New: func() any { return new(room) }}

@@ -12,11 +12,13 @@ import (
 
 // steady is a chain of field entries in which there is nothing to decide: in their order of arrival,
 // each periodic sensor's times rise, and no step is long enough to hide a loss. Most entries are like that.
-// A span inside a chain is copied straight out of its sections, which gives what a group would, for far less work.
+// A span inside a chain is copied straight out of its samples, which gives what a group would, for far less work.
 type steady struct {
 	shape   Shape
 	entries []log.Entry
-	sensors []progress
+	// cells is their samples, decoded once. newest is those of the last entry, until any are forgotten.
+	cells, newest []cell
+	sensors       []progress
 	// latest is the arrival of the last entry, and earliest its first time.
 	latest   logged
 	earliest sample.Time
@@ -38,13 +40,21 @@ func (shape Shape) margin() sample.Time { return longestStep(shape.Period) + Nud
 
 // chainsIn returns the chains that lie in a span, by rising time, each with known cut down to what no other entry bears on.
 // Unless one has all of the span, it leaves out those that are too short to show their sensors' pace.
-func chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (chains []steady) {
+func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, heard bool) (chains []steady) {
 	margin := shape.margin()
 	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
 		return touches || heard && span.Has(e.Arrived)
 	})
-	current := steady{shape: shape, around: entries, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
+	size := 0
+	for _, e := range near {
+		size += len(e.Data)
+	}
+	const usualSize = 5 // Of a sample in a section.
+	if len(near) > 0 && near[0].Form == log.Field && !shape.OnChange {
+		r.cells = slices.Grow(r.cells[:0], size/usualSize)
+	}
+	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
 	for _, e := range near {
 		before := current
 		if _, extends := current.add(e); !extends && !before.known.Empty() {
@@ -92,6 +102,7 @@ func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 	s.all.arrived = max(s.all.arrived, e.Arrived)
 	if !s.follow(e) {
 		clear(s.sensors)
+		s.cells, s.newest = s.cells[len(s.cells):], nil // A copy of the chain may keep those before.
 		s.entries, s.latest, s.known, s.outside = nil, logged{}, sample.Span{}, s.all
 		return 0, false
 	}
@@ -114,11 +125,18 @@ func (s *steady) follow(e *log.Entry) bool {
 		s.sensors = make([]progress, s.shape.Sensors)
 	}
 	s.earliest = sample.Forever
-	for r := range readingsOf(e, s.shape.Kind) {
-		if r.Mode != Timed || int(r.Sensor) >= len(s.sensors) {
-			return false
+	had := len(s.cells)
+	for kind, section := range e.FieldSections {
+		if kind == s.shape.Kind && plain {
+			s.cells, plain = appendCells(s.cells, section, len(s.sensors))
 		}
-		p, at := &s.sensors[r.Sensor], r.Farm()
+	}
+	if !plain {
+		return false
+	}
+	s.newest = s.cells[had:]
+	for i := range s.newest {
+		p, at := &s.sensors[s.newest[i].sensor], s.newest[i].at
 		if p.first == 0 {
 			p.first, p.last = at, at-s.shape.Period
 		}
@@ -172,24 +190,33 @@ func (s *steady) forget(t, heard sample.Time) {
 		old++
 	}
 	s.entries = slices.Delete(s.entries, 0, old)
+	const usualRoom = 1024
+	isTooRoomy := cap(s.cells) > max(usualRoom, 8*len(s.cells)) && s.newest != nil // As after a backlog.
+	if s.cells, s.newest = dropThrough(s.cells, t), nil; isTooRoomy {
+		s.cells = append([]cell(nil), s.cells...)
+	}
+}
+
+// forgetNewest drops the last entry's samples up to some time.
+func (s *steady) forgetNewest(t sample.Time) {
+	s.cells, s.newest = s.cells[:len(s.cells)-len(s.newest)+len(dropThrough(s.newest, t))], nil
+}
+
+// cellsOf returns an entry's samples if the chain has just taken it, and else nil.
+func (s *steady) cellsOf(e *log.Entry) []cell {
+	if s.latest.entry != e.ID || s.latest.arrived != e.Arrived {
+		return nil
+	}
+	return s.newest
 }
 
 func (s *steady) read(span sample.Span, heard bool) Stretch {
 	own := rooms.Get().(*room)
 	defer rooms.Put(own)
-	columns := own.emptyColumns(s.shape.Sensors)
+	columns := own.sorted(s.cells, s.shape.Sensors, span)
 	anyLate := false
 	for i := range s.entries {
-		e := &s.entries[i]
-		anyLate = anyLate || e.Span.From < timelyFor(e.Arrived).From
-		if e.Span.Clip(span).Empty() {
-			continue
-		}
-		for r := range readingsOf(e, s.shape.Kind) {
-			if span.Has(r.Farm()) {
-				columns[r.Sensor] = append(columns[r.Sensor], r.point())
-			}
-		}
+		anyLate = anyLate || s.entries[i].Span.From < timelyFor(s.entries[i].Arrived).From
 	}
 	out := Stretch{Span: span, Runs: own.pack(s.shape.Kind, columns)}
 	out.Caveats = s.timings(span, out.Runs)

@@ -43,6 +43,8 @@ func (w Wait) Ahead() sample.Span {
 type Watch struct {
 	Wait
 	shape    Shape
+	chain    *steady // Its feed's, if it has one.
+	cells    []cell  // A buffer.
 	sensors  []dating.Watch
 	gateways []*gatewayWatch
 	changes  map[records.SensorID]Reading // Each sensor's latest.
@@ -62,7 +64,7 @@ type gatewayWatch struct {
 func (f *Feed) Watch() *Watch {
 	f.readUnread()
 	g := &f.group
-	w := &Watch{shape: g.shape}
+	w := &Watch{shape: g.shape, chain: &f.steady}
 	if !g.shape.OnChange {
 		for i := range g.shape.Sensors {
 			w.sensors = append(w.sensors, dating.Watch{Sensor: records.SensorOf(g.shape.Kind, uint16(i)), Period: g.shape.Period})
@@ -98,11 +100,14 @@ func (w *Watch) gateway(id uint32) *gatewayWatch {
 func isNews(e *log.Entry) bool { return e.Form == log.Field && e.Flags&(log.Carry|log.Void) == 0 }
 
 // Add takes an entry of the group's kind, other than this edge's own copies, and its turbine's clocks.
+// Give it to the feed first, and it is decoded only once.
 func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 	switch {
 	case !isNews(e):
 	case w.shape.OnChange:
 		w.addSigns(e, clocks, now)
+	case w.chain != nil && w.chain.cellsOf(e) != nil:
+		w.addCells(w.sensors, w.chain.cellsOf(e), e, now)
 	default:
 		for kind, section := range e.FieldSections {
 			if kind == w.shape.Kind {
@@ -138,20 +143,26 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 
 // addSamples gives each of some sensors, from the first on, its samples of a section.
 func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
-	var of *dating.Watch
-	var sent dating.Sent
-	for in := openBody(log.SectionBody(section)); in.next() && int(in.Sensor) < len(sensors); {
-		switch {
-		case !in.HasTime():
-		case of == &sensors[in.Sensor] && in.Offset == sent.Offset && of.Continues(sent.Last, in.Time):
-			sent.Last, sent.Says = in.Time, in.says()
-		default:
-			w.addSent(of, sent, now)
-			of, sent = &sensors[in.Sensor], in.sent(e.Arrived)
-			sent.Paced = e.Paced
-		}
+	const usualRoom = 1024
+	cells, _ := appendCells(w.cells[:0], section, len(sensors))
+	if cap(cells) <= usualRoom {
+		w.cells = cells
 	}
-	w.addSent(of, sent, now)
+	w.addCells(sensors, cells, e, now)
+}
+
+func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now sample.Time) {
+	for len(cells) > 0 {
+		first, of, n := &cells[0], &sensors[cells[0].sensor], 1
+		for n < len(cells) && cells[n].sensor == first.sensor && cells[n].offset == first.offset && of.Continues(cells[n-1].at-first.offset, cells[n].at-first.offset) {
+			n++
+		}
+		last := Reading{Time: cells[n-1].at - first.offset, Offset: first.offset, Value: cells[n-1].value, Quality: cells[n-1].quality}
+		sent := last.sent(e.Arrived)
+		sent.First, sent.Paced = first.at-first.offset, e.Paced
+		w.addSent(of, sent, now)
+		cells = cells[n:]
+	}
 }
 
 func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time) {

@@ -40,8 +40,9 @@ func (s *Stages) Arrived(e *log.Entry) {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
-		s.watchJump(c, e, sample.At(s.arrived))
+		w := s.watchFor(c, e)
 		c.add(e, &behind)
+		s.watchJump(w, c, e, sample.At(s.arrived))
 		if c.isAwaited() {
 			s.advance(c, sample.At(s.arrived), false)
 		}

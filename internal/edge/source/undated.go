@@ -36,22 +36,26 @@ type unreportedWait struct {
 // unreadKinds stands for all of a turbine's kinds that no task reads. Only snapshots wait for those.
 const unreadKinds sample.KindID = math.MaxUint16
 
-// watchJump takes an entry before a channel's feed does. The caller holds s.mu.
-func (s *Stages) watchJump(c *channel, e *log.Entry, now sample.Time) {
-	if e.Form != log.Field || len(c.readers) == 0 {
-		return
-	}
-	m := s.misdatedOf(e.Turbine)
-	if m.copies[copyKey{e.Arrived, e.Span}] {
-		return
+// watchFor returns the watch that is to have an entry, or nil. Call it with s.mu held, before the channel's feed has that.
+func (s *Stages) watchFor(c *channel, e *log.Entry) *series.Watch {
+	if e.Form != log.Field || len(c.readers) == 0 || s.misdatedOf(e.Turbine).copies[copyKey{e.Arrived, e.Span}] {
+		return nil
 	}
 	w := s.jumps.watched[c.group]
 	if w.feed != c.feed {
 		w = watch{c.feed.Watch(), c.feed}
 		s.jumps.watched[c.group] = w
 	}
+	return w.Watch
+}
+
+// watchJump gives it to that watch.
+func (s *Stages) watchJump(w *series.Watch, c *channel, e *log.Entry, now sample.Time) {
+	if w == nil {
+		return
+	}
 	was := w.Wait
-	w.Add(e, m.clocks, now)
+	w.Add(e, s.misdatedOf(e.Turbine).clocks, now)
 	s.noteEntrysWait(c.group, was, w.Wait, now)
 }
 
@@ -69,7 +73,7 @@ func (s *Stages) watchLast(c *channel, had ...[]log.Entry) {
 		}
 	}
 	if last != nil && !dating.OnTime(last.Arrived-last.Span.To, 0) {
-		s.watchJump(c, last, sample.Now())
+		s.watchJump(s.watchFor(c, last), c, last, sample.Now())
 	}
 }
 

@@ -5,7 +5,6 @@ package column
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -26,44 +25,52 @@ type Packer struct{ times, values, quality []byte }
 
 // Append appends encoded runs for one kind. It takes each sensor's points, in rising time.
 func (p *Packer) Append(dst []byte, kind sample.KindID, sensors [][]sample.Point) []byte {
+	var r sample.Run
 	for first, end := 0, 0; first < len(sensors); first = end {
 		rows := sensors[first]
-		for end = first + 1; end < len(sensors) && slices.EqualFunc(rows, sensors[end], sameRow); {
+		for end = first + 1; end < len(sensors) && sameRows(rows, sensors[end]); {
 			end++
 		}
 		for lo, hi := 0, 0; lo < len(rows); lo = hi {
-			for hi = lo + 1; hi < len(rows) && follows(rows[hi-1], rows[hi]); {
+			for hi = lo + 1; hi < len(rows) && follows(&rows[hi-1], &rows[hi]); {
 				hi++
 			}
-			r := p.table(sensors[first:end], lo, hi)
 			r.Kind, r.First = kind, first
+			p.table(&r, sensors[first:end], lo, hi)
 			dst = r.Append(dst)
 		}
 	}
 	return dst
 }
 
-func sameRow(a, b sample.Point) bool {
-	return a.Time == b.Time && a.Seq == b.Seq && a.Offset == b.Offset && a.Incarnation == b.Incarnation
+func sameRows(rows, others []sample.Point) bool {
+	if len(rows) != len(others) {
+		return false
+	}
+	for i := range rows {
+		if a, b := &rows[i], &others[i]; a.Time != b.Time || a.Seq != b.Seq || a.Offset != b.Offset || a.Incarnation != b.Incarnation {
+			return false
+		}
+	}
+	return true
 }
 
-func follows(a, b sample.Point) bool {
+func follows(a, b *sample.Point) bool {
 	return b.Seq == a.Seq+1 && a.Offset == b.Offset && a.Incarnation == b.Incarnation
 }
 
 // table lays out rows lo up to hi in the narrowest form that keeps every bit.
-func (p *Packer) table(sensors [][]sample.Point, lo, hi int) sample.Run {
+func (p *Packer) table(r *sample.Run, sensors [][]sample.Point, lo, hi int) {
 	le, rows := binary.LittleEndian, sensors[0][lo:hi]
-	r := sample.Run{
-		Sensors: len(sensors), Count: len(rows),
-		Incarnation: rows[0].Incarnation, Seq: rows[0].Seq, Start: rows[0].Time, Offset: rows[0].Offset,
-	}
+	r.Sensors, r.Count, r.Step, r.Wide, r.Times, r.Quality = len(sensors), len(rows), 0, false, nil, nil
+	r.Incarnation, r.Seq, r.Start, r.Offset = rows[0].Incarnation, rows[0].Seq, rows[0].Time, rows[0].Offset
 	if len(rows) > 1 {
 		r.Step = rows[1].Time - rows[0].Time
 	}
 	even, flagged := true, false
 	p.times, p.values, p.quality = p.times[:0], p.values[:0], p.quality[:0]
-	for i, row := range rows {
+	for i := range rows {
+		row := &rows[i]
 		even = even && row.Time == r.Time(i)
 		p.times = le.AppendUint64(p.times, uint64(row.Time))
 		for _, points := range sensors {
@@ -89,5 +96,4 @@ func (p *Packer) table(sensors [][]sample.Point, lo, hi int) sample.Run {
 	if flagged {
 		r.Quality = p.quality
 	}
-	return r
 }
