@@ -30,6 +30,8 @@ func (s *Stages) Arrived(e *log.Entry) {
 		return
 	}
 	s.arrived = time.Now()
+	s.beginStep()
+	defer s.endStep()
 	var behind landing
 	if e.Span.From < t.served {
 		behind.unsure = t.servedUnfed(e)

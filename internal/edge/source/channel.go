@@ -108,6 +108,8 @@ func (s *Stages) goOn(beat int) {
 	now := time.Now()
 	farm := s.Presence.Verdict(now)
 	s.endFaults()
+	s.beginStep()
+	defer s.endStep()
 	for id, t := range s.turbines {
 		hasTurn := (beat+id)%beatsASecond == 0
 		for _, c := range t.fed {
@@ -138,7 +140,7 @@ func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
 			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
 		}
 		s.creditAdmins(c, &stretch)
-		s.push(c, stretch)
+		s.push(c, &stretch)
 		s.recordLive(c, &stretch)
 		s.markPassed(c)
 		c.wake()

@@ -174,7 +174,7 @@ func (s *Stages) startFeed(ctx context.Context, c *channel, had *found, began sa
 	t := s.turbines[c.group.Turbine]
 	t.fed = append(t.fed, c)
 	// The frontier has jumped, and may not move again for long. An empty push tells readers how far they can now fetch.
-	s.push(c, series.Stretch{Span: sample.Span{From: feed.Through(), To: feed.Through()}})
+	s.push(c, &series.Stretch{Span: sample.Span{From: feed.Through(), To: feed.Through()}})
 	s.advance(c, sample.Now(), false)
 	c.wake()
 	chans.Signal(s.recording)

@@ -83,6 +83,7 @@ func (s *Stages) markPassed(c *channel) {
 		due[m.to] = append(due[m.to], sent)
 	}
 	for to, marks := range due {
+		s.flush()
 		marker := Marker{Group: c.group, Marks: marks, ForPrefix: to.prefix}
 		s.emitMarker(c, func() {
 			if to.edge == s.Self {

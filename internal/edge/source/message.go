@@ -2,6 +2,7 @@ package source
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -64,18 +65,54 @@ func parsePush(body []byte) (p Push, ok bool) {
 	return p, err == nil
 }
 
+// outbox holds the pushes of one step: an entry's arrival, or a beat. They leave together, so each reader wakes once.
+type outbox struct {
+	isOpen bool
+	edges  []string
+	pushes []Push // One for each of those.
+}
+
 // push sends a stretch down a channel, to each edge whose tasks read it.
-func (s *Stages) push(c *channel, stretch series.Stretch) {
+func (s *Stages) push(c *channel, stretch *series.Stretch) {
 	for _, edge := range c.readers {
-		s.emit(c, func() {
-			p := Push{Group: c.group, Stretch: stretch}
-			if edge == s.Self {
-				s.reader.Push(edge, p)
-				return
-			}
-			s.Mesh.Send(edge, mesh.SourcePush, mesh.Now, p.append)
-		})
+		if s.stalled(c) {
+			held := *stretch
+			s.emit(c, func() { s.post(edge, c.group, &held) })
+		} else {
+			s.post(edge, c.group, stretch)
+		}
 	}
+}
+
+func (s *Stages) post(edge string, g sample.Group, stretch *series.Stretch) {
+	s.out.edges, s.out.pushes = append(s.out.edges, edge), append(s.out.pushes, Push{Group: g, Stretch: *stretch})
+	if !s.out.isOpen {
+		s.flush()
+	}
+}
+
+// beginStep and endStep need s.mu held from one to the other.
+func (s *Stages) beginStep() { s.out.isOpen = true }
+
+func (s *Stages) endStep() {
+	s.flush()
+	s.out.isOpen = false
+}
+
+// flush sends what the outbox has. Only the last push to an edge hurries, and takes the others along in its frame.
+func (s *Stages) flush() {
+	for i, edge := range s.out.edges {
+		switch p := &s.out.pushes[i]; {
+		case edge == s.Self:
+			s.reader.Push(edge, *p)
+		case slices.Contains(s.out.edges[i+1:], edge):
+			s.Mesh.Send(edge, mesh.SourcePush, mesh.OnBeat, p.append)
+		default:
+			s.Mesh.Send(edge, mesh.SourcePush, mesh.Now, p.append)
+		}
+	}
+	clear(s.out.pushes)
+	s.out.edges, s.out.pushes = s.out.edges[:0], s.out.pushes[:0]
 }
 
 func (s *Stages) receivePush(from string, body []byte) {

@@ -109,6 +109,7 @@ type Stages struct {
 	wantedAt           uint64
 	standingBy         map[int]standingBy // By turbine.
 	stoodAs            state.Member
+	out                outbox
 	lastTape           uint64
 	faults             []fault
 }
