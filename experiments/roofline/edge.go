@@ -75,7 +75,7 @@ func (e *edge) run() {
 	listen := func(port int) net.Listener {
 		return tls.NewListener(mtls.Sockets(must.Get(net.Listen("tcp", address(*self, port)))), config)
 	}
-	go http.Serve(listen(httpPort), e)
+	go func() { must.Do(http.Serve(listen(httpPort), e)) }()
 	go serve(listen(plainPort), func(c net.Conn, lane, size int) { e.take(lane, c, size) })
 	go serve(listen(copyPort), newStandby())
 	go e.keepSyncing()
@@ -86,7 +86,7 @@ func (e *edge) run() {
 	usageAfter := func(wait time.Duration) (samples, user, kernel float64) {
 		time.Sleep(wait)
 		var usage syscall.Rusage
-		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		must.Do(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 		return float64(e.samples.Load()), float64(usage.Utime.Nano()) / 1e9, float64(usage.Stime.Nano()) / 1e9
 	}
 	s0, u0, k0 := usageAfter(warmUp)
@@ -155,10 +155,11 @@ func (e *edge) keepSyncing() {
 		}
 		e.mu.Unlock()
 		if len(data) > 0 {
-			standby.Write(header(0, len(data)))
-			standby.Write(data)
+			_, unsent := (&net.Buffers{header(0, len(data)), data}).WriteTo(standby)
 			save(data)
-			standby.Read(answer)
+			if _, err := standby.Read(answer); err != nil || unsent != nil {
+				return // The run is over.
+			}
 		}
 		close(synced)
 	}
@@ -171,10 +172,12 @@ func newStandby() func(c net.Conn, lane, size int) {
 		if len(rest) < size {
 			rest = ring
 		}
-		io.ReadFull(c, rest[:size])
+		if _, err := io.ReadFull(c, rest[:size]); err != nil {
+			return
+		}
 		save(rest[:size])
 		rest = rest[size:]
-		c.Write([]byte{1})
+		_, _ = c.Write([]byte{1}) // If it fails, so does the next read.
 	}
 }
 
@@ -184,6 +187,6 @@ func newLog() func([]byte) {
 	os.Remove(f.Name())
 	return func(data []byte) {
 		must.Get(f.Write(data))
-		syscall.Fdatasync(int(f.Fd()))
+		must.Do(syscall.Fdatasync(int(f.Fd())))
 	}
 }

@@ -53,7 +53,10 @@ func (l *Lane) send(sent [messages][]byte, start time.Time) {
 	for n := 0; err == nil; n++ {
 		time.Sleep(time.Until(start.Add(time.Duration(l.T.Phase + sample.Time(n)*sim.BatchEvery))))
 		if _, err = c.Write(sent[n%messages]); err == nil && port == httpPort {
-			_, err = http.ReadResponse(answers, nil)
+			var answer *http.Response
+			if answer, err = http.ReadResponse(answers, nil); err == nil {
+				err = answer.Body.Close()
+			}
 		}
 	}
 }

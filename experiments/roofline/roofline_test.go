@@ -126,7 +126,7 @@ func BenchmarkShared(b *testing.B) {
 
 func BenchmarkBytes(b *testing.B) {
 	src, dst := make([]byte, 256<<20), make([]byte, 256<<20)
-	rand.NewChaCha8([32]byte{}).Read(src)
+	must.Get(rand.NewChaCha8([32]byte{}).Read(src))
 	copy(dst, src)
 	gcm := must.Get(cipher.NewGCM(must.Get(aes.NewCipher(src[:16]))))
 	const n = 16 << 10
