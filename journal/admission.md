@@ -47,3 +47,5 @@ The rest was a task's own work for each input and each sensor, which the benchma
 
 **The 8 GB were not the rules'.** The same sequence at a load of 150 grew the edges to 4 GB before the small rules were even added. In a heap profile, 1.5 of 2.4 GB were entries
 in the mesh's frames and queues, on edges that got too little processor time to keep up. Tasks held 0.3 GB. Admission can't prevent that, since it can't know what else a machine runs.
+
+Tasks that [rest](resting.md) take far less than this. They are still charged in full, since a fault can wake them all.
