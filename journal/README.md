@@ -48,6 +48,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [offers-and-codes](offers-and-codes.md) | How do offered corrections, alarm codes, counters and renames work? |
 | [asking-the-logs](asking-the-logs.md) | How are sensors inspected, and rules tried on the past, beside live alerting? |
 | [stages](stages.md) | How can every step be recomputed, bit for bit? |
+| [resting](resting.md) | How do thousands of quiet rules cost next to nothing? |
 | [admission](admission.md) | How does a farm refuse rules that it has no room for? |
 
 ## The link
