@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/opcua"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/peers"
 )
@@ -116,7 +117,8 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			f := startDirectFarm(t)
-			began := time.Now().Add(5 * time.Second) // A record reaches a little further back than it is asked to.
+			time.Sleep(time.Duration(plan.Lead) + time.Second) // A record needs its values from that long before its window.
+			began := time.Now()
 			for _, edge := range f.Find(launch.Edge, 1) {
 				time.Sleep(6 * time.Second)
 				must.Do(f.Do(fault + " " + edge.Name))
