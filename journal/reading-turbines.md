@@ -40,6 +40,8 @@ Real processes showed three more, which virtual time had not:
 - An edge that could not be asked was taken to read nothing. So a waking owner, whose mesh was not back yet, wrote its whole backlog again: 72 repeats in three pauses, and none since it waits.
 - Two edges that wrote the same changes crossed in order of arrival, which left a value unsure for 30 ms. A connection's changes now go by their times alone, unless those go back.
 
+Rereading found another. A doubt is about the values that came before it, and the last message is written a moment after it is heard, so its changes stayed known through an outage of under 3 s.
+
 One case stays. An edge that is cut off can't tell that from being the last one alive, so it must read and alert. On a server with stamps for each client, both sets of samples are then kept.
 
 ## The library
@@ -52,3 +54,26 @@ One Publish request is open at a time, so nothing can come out of order. A bare 
 A gap's cause could be a notice in the log. That would outlast the edge, but it means an entry every few seconds for each turbine that is off, behind its frontier.
 So the edge that cuts a piece adds the cause from memory. At first that was only its own connection's, and a run on real processes left one turbine of three unnamed, probably because the lane had moved.
 Now every edge learns the gaps from the others' statuses. The reason stays `source_silent`, which an earlier headquarters understands.
+
+## What it costs
+
+`windsnap bench field FORMAT --seed 11 --warm-up 30s --length 15s`: 90 turbines, 10 edges, 1.8 M samples a second. Each is one run on a shared 32-core machine with a load of 25 to 40, so they are rough.
+
+| Format | Samples for each of the edges' CPU-seconds | Peak memory of an edge |
+|---|---|---|
+| `opcua`, signed and encrypted, with the standbys | 0.26 M | 358 MB |
+| `influx-samples`, a line for each sample | 0.46 M | 285 MB |
+| `influx` | 0.46 M | 279 MB |
+
+The goal was 0.8 M, so it is missed three times over. Telegraf's own CPU, which the second route adds, was not measured.
+
+In a profile of 18 turbines, gopcua's decoding by reflection took 30% of an edge's time, and the garbage collector 22%. `BenchmarkANotification` gives 500 ns and 4 allocations a sample, and two edges pay that.
+The library has no way to replace one type's decoder. `experiments/opcua-decoder` does so by reaching its private registry with `go:linkname`, which is no way to ship.
+On 12 turbines and 3 edges, in alternate runs, it took 0.25 and 0.22 M to 0.40 and 0.34 M. So the goal also needs a cheaper field path.
+The proper cures are such a hook in the library, or a secure channel of our own, which means cryptographic framing that nobody else has read.
+
+The reference turbine by Modbus, with sensors at 100 Hz, missed polls on that machine, so it has no figure.
+
+## Not built: sensors of the farm
+
+A task within a turbine reads only that turbine: causes, late spans, bindings, seals, prefixes and the checker all assume so. A gate on a met mast changes each of them.
