@@ -20,6 +20,9 @@ const (
 	causesWithin = 4 * sample.Minute
 	// causeMargin is how many times their size causes are taken to need of the link, in case that slows down.
 	causeMargin = 2
+	// Down to leastCauseMargin, lone pictures may have loneShare of the link. They are then ranked loneFirst earlier.
+	leastCauseMargin, loneShare = 1.4, 0.25
+	loneFirst                   = causesFirst * 3 / 4
 	// taste is how much of one group is sent early, to learn the size of a kind's heavy causes.
 	taste = 10 * sample.Second
 	// causesPatience is how long causes may wait while the ends of related streams overtake them.
@@ -32,17 +35,14 @@ func (s *scheduler) rankCauses(j *job, ofItsCrowd float64) {
 		j.rank = int64(j.Span.To - causesFirst)
 		return
 	}
-	j.heavyCauses = map[sample.KindID]float64{}
-	for _, g := range j.groups {
-		j.heavyCauses[g.Kind] += s.declared(g, j.Span.Len())
-	}
+	j.heavyCauses = true
 }
 
 // tasters returns a short job that goes first for each kind of heavy causes whose cost is not known.
 func (s *scheduler) tasters(jobs []*job) (tasters []*job) {
 	tasted := map[sample.KindID]bool{}
 	for _, j := range jobs {
-		if j.heavyCauses == nil || j.Edition != 0 {
+		if !j.heavyCauses || j.Edition != 0 {
 			continue
 		}
 		for _, g := range j.groups {
@@ -66,36 +66,81 @@ func tasteOf(window sample.Span) sample.Span {
 	return window
 }
 
-// goesFirst reports whether a job is of causes that are ranked ahead of related streams.
-func (j *job) goesFirst() bool { return j.rank <= j.hurriedRank() }
+// goesFirst reports whether a job is of causes that are ranked ahead of all related streams.
+func (s *scheduler) goesFirst(j *job) bool {
+	return j.Cause && j.rank <= j.hurriedRank() && (!j.heavyCauses || !s.sparesLone)
+}
 
 // causesQueued reports whether the link has bulk to send that ranks with such causes.
-func causesQueued(now sample.Time, queued func(satlink.Class, int64) int) bool {
-	return queued(satlink.Bulk, int64(now-causesFirst/4)) > queued(satlink.Tail, math.MaxInt64)
+func (s *scheduler) causesQueued(now sample.Time, queued func(satlink.Class, int64) int) bool {
+	ahead := causesFirst / 4
+	if s.sparesLone {
+		ahead = (causesFirst + loneFirst) / 2
+	}
+	return queued(satlink.Bulk, int64(now-ahead)) > queued(satlink.Tail, math.MaxInt64)
 }
 
 // hurryCauses puts the heavy causes ahead of related streams, once a link of some speed has no more time to spare.
+// Lone pictures that are on time still go before them, while they take little of the link, and the causes can spare that.
 func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
-	var bytes float64
-	due, waiting := sample.Forever, false
-	for _, j := range s.jobs {
-		if j.heavyCauses != nil && j.passed < j.Span.To {
-			for kind, samples := range j.heavyCauses {
-				bytes += causeMargin * samples * s.kindCost(kind)
-			}
-			due = min(due, j.Span.To+causesWithin)
-			waiting = waiting || j.rank != j.hurriedRank()
-		}
-	}
-	if !waiting || 8*bytes < bitsPerSecond*(due-now).Seconds() {
+	if now < s.hurryAt {
 		return
 	}
+	s.hurryAt = now + rescanEvery
+	var bits float64
+	due, isHurried := sample.Forever, false
 	for _, j := range s.jobs {
-		if j.heavyCauses != nil {
-			j.rank = j.hurriedRank()
+		if j.heavyCauses && j.passed < j.Span.To {
+			bits, due = bits+s.bitsLeft(j), min(due, j.Span.To+causesWithin)
+			isHurried = isHurried || j.rank == j.hurriedRank()
 		}
 	}
-	s.sortJobs()
+	room := bitsPerSecond * (due - now).Seconds()
+	mustHurry, hadSpared := causeMargin*bits >= room, s.sparesLone
+	s.sparesLone = (isHurried || mustHurry) && leastCauseMargin*bits < room && s.loneBits(now) < loneShare*bitsPerSecond
+	if !mustHurry && !s.sparesLone && !hadSpared {
+		return
+	}
+	isReranked := false
+	for _, j := range s.jobs {
+		was := j.rank
+		switch {
+		case j.heavyCauses && mustHurry:
+			j.rank = j.hurriedRank()
+		case j.Cause || !j.isLone():
+		case s.sparesLone && j.isOnTime(now):
+			j.rank = j.plainRank() - int64(loneFirst)
+		default:
+			j.rank = j.plainRank()
+		}
+		isReranked = isReranked || j.rank != was
+	}
+	if isReranked {
+		s.sortJobs()
+	}
+}
+
+// bitsLeft estimates what a job of heavy causes has yet to pull.
+func (s *scheduler) bitsLeft(j *job) (bits float64) {
+	for _, g := range j.groups {
+		for _, hole := range s.group(g).taken.Holes(j.Span) {
+			bits += 8 * float64(s.guess(g, hole))
+		}
+	}
+	return bits
+}
+
+// loneBits estimates how many a second the lone pictures that are on time need.
+func (s *scheduler) loneBits(now sample.Time) (bits float64) {
+	for _, j := range s.jobs {
+		if !j.isLone() || !j.isOnTime(now) {
+			continue
+		}
+		for _, g := range j.groups {
+			bits += 8 * float64(s.guess(g, j.Span))
+		}
+	}
+	return bits / plan.After.Seconds()
 }
 
 func (j *job) hurriedRank() int64 { return int64(j.Span.To - causesFirst/2) }

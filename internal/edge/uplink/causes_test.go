@@ -60,3 +60,18 @@ func TestAStormsCausesWaitForALoneAlertWhileThereIsTime(t *testing.T) {
 		t.Errorf("the lone alert's picture left %.1f s after its window", took.Seconds())
 	}
 }
+
+func TestALonePictureOvertakesHurriedCausesThatCanSpareIt(t *testing.T) {
+	// The causes take two thirds of the link's time until they are due.
+	flood, lone := picture(1, 380, 0), picture(2, 1, 20*second)
+	w := &wire{bits: 1e6, bytes: steadily(1000)}
+	w.play(5*sample.Minute, flood, lone)
+	if took := w.landed[[2]int{2, relatedKind}] - 50*second; took < 0 || took > second {
+		t.Errorf("the lone picture came %.1f s after its window", took.Seconds())
+	}
+	for _, g := range groupsOf(&flood.Wants[0].Part) {
+		if !w.sent[g].Covers(flood.Wants[0].Span) {
+			t.Fatalf("of %v there is %v", g, w.sent[g])
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	byHandLast  = sample.Forever / 8
 	maxPulls    = 512
 	rescanEvery = 500 * sample.Millisecond
+	// near is how much of a window counts as its end.
+	near = 2 * sample.Second
 	// askEarly has a pull waiting at the holder when the span's last batch comes.
 	askEarly = 40 * sample.Millisecond
 	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
@@ -61,6 +63,9 @@ type scheduler struct {
 	pieceLimit int
 	// causesWait is since when some causes have been waiting for the link, or zero.
 	causesWait sample.Time
+	// sparesLone says that heavy causes have been hurried, but not past lone pictures that are on time.
+	sparesLone bool
+	hurryAt    sample.Time // When to decide that again.
 }
 
 // shipment is one revision of a cut.
@@ -75,8 +80,8 @@ type job struct {
 	cut.Want
 	groups []sample.Group
 	rank   int64
-	// heavyCauses counts its declared samples by kind, if they are causes that are too many to go first at once.
-	heavyCauses map[sample.KindID]float64
+	// heavyCauses says that it is of causes that are too many to go first at once.
+	heavyCauses bool
 	cursor      int         // Into groups, for the pass under way.
 	stop        sample.Time // What that pass ships up to.
 	passed      sample.Time // What the last whole pass shipped up to.
@@ -161,6 +166,7 @@ func (s *scheduler) setCuts(now sample.Time, cuts []*cut.Cut, groups func(*plan.
 		}
 		s.cuts[c.ID], s.jobs = sh, append(append(s.jobs, sh.jobs...), sh.tasters...)
 	}
+	s.hurryAt = 0
 	s.reopen()
 	s.sortJobs()
 }
@@ -183,7 +189,7 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			if all >= cut.Heavy {
 				j.Weight = max(j.Weight, int64(all))
 			}
-			j.rank = int64(j.Span.To) + j.Weight*rankPerSample
+			j.rank = j.plainRank()
 			if j.Cause {
 				s.rankCauses(j, causes)
 			}
@@ -197,6 +203,10 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 	}
 	return jobs
 }
+
+func (j *job) plainRank() int64 { return int64(j.Span.To) + j.Weight*rankPerSample }
+
+func (j *job) isOnTime(now sample.Time) bool { return now-j.Span.To <= 2*near }
 
 // stops returns how far the job can ship at now, and when it can next ship further.
 func (j *job) stops(now sample.Time) (stop, next sample.Time) {
@@ -216,12 +226,11 @@ func (j *job) stops(now sample.Time) (stop, next sample.Time) {
 
 // class puts the end of a picture that is on time ahead of all bulk, with redundancy.
 // Related streams give that up while causes are held up.
-func (j *job) class(now sample.Time, causesHeldUp bool) satlink.Class {
-	const near = 2 * sample.Second
-	if j.ByHand || causesHeldUp && !j.goesFirst() {
+func (j *job) class(now sample.Time, givesWay bool) satlink.Class {
+	if j.ByHand || givesWay {
 		return satlink.Bulk
 	}
-	if j.Span.To-j.stop <= near && now-j.Span.To <= 2*near && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
+	if j.Span.To-j.stop <= near && j.isOnTime(now) && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
 		return satlink.Tail
 	}
 	return satlink.Bulk
@@ -231,7 +240,7 @@ func (j *job) class(now sample.Time, causesHeldUp bool) satlink.Class {
 // keeps about room bytes ready for the link: queued gives those that the link has.
 func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, int64) int) (pulls []*pull, wakeAt sample.Time) {
 	wakeAt = sample.Forever
-	full, causesWait := false, causesQueued(now, queued)
+	full, causesWait := false, s.causesQueued(now, queued)
 	heldUp := s.causesWait != 0 && now-s.causesWait > causesPatience
 	for _, j := range s.jobs {
 		if s.awaitsHoldings(j) {
@@ -240,7 +249,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 		if now >= j.wakeAt {
 			var next sample.Time
 			j.stop, next = j.stops(now)
-			class := j.class(now, heldUp)
+			class := j.class(now, heldUp && !s.goesFirst(j))
 			if !full || class == satlink.Tail {
 				free := room - queued(class, j.rank)
 				for p := range s.pulls {
@@ -251,7 +260,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 				if s.fill(j, now, class, free, &pulls) {
 					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery)
 				} else if class == satlink.Bulk {
-					full, causesWait = true, causesWait || j.goesFirst()
+					full, causesWait = true, causesWait || s.goesFirst(j)
 				}
 			}
 		}
