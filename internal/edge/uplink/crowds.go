@@ -48,3 +48,8 @@ func (s *scheduler) samplesOf(jobs []*job) (all, causes float64) {
 	}
 	return all, causes
 }
+
+// acrossTurbines orders groups by kind. An edge encodes one large piece at a time, and has all of a lane's.
+func acrossTurbines(groups []sample.Group) []sample.Group {
+	return slices.SortedStableFunc(slices.Values(groups), func(a, b sample.Group) int { return cmp.Compare(a.Kind, b.Kind) })
+}

@@ -189,6 +189,9 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			if all >= cut.Heavy {
 				j.Weight = max(j.Weight, int64(all))
 			}
+			if j.Weight >= cut.Heavy {
+				j.groups = acrossTurbines(j.groups)
+			}
 			j.rank = j.plainRank()
 			if j.Cause {
 				s.rankCauses(j, causes)
