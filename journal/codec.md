@@ -58,5 +58,18 @@ and the codec has its own logarithm. A test pins the checksum of its output, and
 
 ## Speed
 
-About 620 ns a sample to encode 60 s pieces and 125 ns to decode, on a machine with a load average over 100. Most of the encoding is the search for grids and error models.
 Pieces are encoded only as the link takes them, so a full link costs a farm's ten edges about 0.4 of a core together.
+
+Most of the encoding was search. `BenchmarkTurbine` gives these, in ns a sample. Each row's figures come from runs on a shared machine, and vary by a third between runs.
+
+| | Shared times: 60 s | 1.5 s | 0.3 s | Own times: 60 s | 7 s | 1.5 s |
+|---|---:|---:|---:|---:|---:|---:|
+| Before | 700 | 3,700 | 14,900 | 2,080 | 3,240 | 4,650 |
+| No vain search for a grid is repeated in a short piece | 880 | 1,700 | 5,000 | | | |
+| Sensors with their own times share one chooser | 510 | 880 | 2,300 | 1,310 | 2,040 | 3,080 |
+| Times need no search, and a grid's trial stops once it has lost | 590 | 1,020 | 2,000 | 960 | 1,160 | 1,630 |
+
+The format is the same. No size grew by over 0.01%, and the seven recordings' geometric mean is 7.460 bits before and after.
+
+The limit in this format is to code each value once, and decode it once for the proof: about 430 ns for a value and its own time, by the profile. Of the rest, 18% is zstd, which is only there in case it is smaller, and 18% the remaining choices.
+Guessing zstd's size from a quicker compressor was not tried. The guess may differ between architectures, and the bytes must not.

@@ -45,3 +45,36 @@ The leader keeps a second of the link's time ready. That costs nothing, because 
 - **Redialling every 100 ms** would have cost gigabytes a day at a farm whose certificate had expired. Refusals now back off to 20 s.
 - **Many light pictures are a heavy one.** In `chaos`, a grid fault fires a rule with the default scope on all 90 turbines. Each picture is as small as a lone alert's and has
   an earlier deadline, so a lone alert waited behind all of them. A job now weighs as much as all that its rule wants in that snapshot.
+
+## Serving deadlines
+
+In `alert-rate`, 15 lone alerts a second had pictures with a p99 of 12 to 20 s, on a link that an ideal sender would not have filled. These are single trials, on seed 7102.
+
+| Trial | p50 | p99 | Bits a sample |
+|---|---:|---:|---:|
+| As it was | 1.54 s | 11.97 s | 11.4 |
+| A rule's alerts are a crowd only within one second. 93% of pulls had counted as heavy | 0.42 s | 11.53 s | 11.9 |
+| And a span has the rank of the most urgent alert that needs it. One piece had waited 28 s | 0.41 s | 0.57 s | 11.9 |
+| And pure deadline order, no slivers, shared messages, more stops and a quicker codec | 0.39 s | 0.54 s | 10.7 |
+
+The trial chose a rank when it pulled a span, which does nothing for an alert that comes after that. What was built differs:
+
+| Option | Verdict |
+|---|---|
+| Pull it again, as for a snapshot by hand | Samples would cross twice. Not built |
+| Keep pieces in the uplink, and feed the link a little at a time | It needs a fast timer on a busy leader, and what has been fed can still starve. Not built |
+| **The link promotes a message that waits**, when a more urgent job finds its span taken | Chosen |
+
+Promotion comes too late for a lone window's end that has already left as a later alert's bulk, with no repairs. So a later job leaves that window to its own job, which also saves slivers.
+Pure deadline order was left out, since causes would no longer go first on a slow link. Shared messages and a storm's finer stops are not built.
+
+**Hurried causes.** A storm's causes went ahead of all related streams once they needed half of their remaining time. In a test where they need two thirds, a lone picture came 134 s after its window.
+Lone pictures that are on time now pass them, while they need under a quarter of the link and the causes under 1/1.4 of their time. That picture then takes under 1 s, and the causes are still in time.
+A first try counted what was left by whole passes over a job's groups. That stood still for minutes, and gained nothing.
+
+**One edge at a time.** A heavy job's groups went by turbine, so a second's worth of pulls waited for one edge's encoder. They now go by kind.
+
+## Alerts of 205 ms
+
+A detector could ask for both disks before the standby's copy had left. That copy then waited for two beats. On a small farm the p99 was 110 ms, and with the race widened, sending the copy first took it from 210 to 18 ms.
+That would copy each entry under the edge's one lock for arrivals. Instead the request is remembered, and the copy is hurried as it leaves. In a test that forces the race, 190 ms became under 25.
