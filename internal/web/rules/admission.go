@@ -121,9 +121,14 @@ func (d *demand) add(rule *records.Rule, load *ruleLoad) {
 type estimates struct {
 	cat    *catalog.Catalog
 	byText map[string][]ruleLoad
+	// sums is what the rules last asked about take, by farm. A new rule only adds to that.
+	summed []records.Rule
+	sums   []demand
 }
 
-func newEstimates(cat *catalog.Catalog) *estimates { return &estimates{cat, map[string][]ruleLoad{}} }
+func newEstimates(cat *catalog.Catalog) *estimates {
+	return &estimates{cat: cat, byText: map[string][]ruleLoad{}}
+}
 
 func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
 	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
@@ -134,23 +139,38 @@ func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
 	return loads
 }
 
+func (e *estimates) isBeginningOf(rules []records.Rule) bool {
+	if e.sums == nil || len(rules) < len(e.summed) {
+		return false
+	}
+	for i := range e.summed {
+		if e.summed[i].Text != rules[i].Text || e.summed[i].Name != rules[i].Name {
+			return false
+		}
+	}
+	return true
+}
+
 // demands adds up some rules, by farm.
 func (e *estimates) demands(rules []records.Rule) map[int]demand {
-	all := make([]demand, len(e.cat.Farms))
-	for i := range all {
-		all[i].read = map[int]sample.Kinds{}
+	if !e.isBeginningOf(rules) {
+		e.summed, e.sums = nil, make([]demand, len(e.cat.Farms))
+		for i := range e.sums {
+			e.sums[i].read = map[int]sample.Kinds{}
+		}
 	}
-	for i := range rules {
+	for i := len(e.summed); i < len(rules); i++ {
 		rule := &rules[i]
 		if e.byText[rule.Text] == nil {
 			e.byText[rule.Text] = loadsOf(&rule.Plan, e.cat)
 		}
 		for farm, load := range e.byText[rule.Text] {
-			all[farm].add(rule, &load)
+			e.sums[farm].add(rule, &load)
 		}
 	}
+	e.summed = rules
 	byFarm := map[int]demand{}
-	for i, d := range all {
+	for i, d := range e.sums {
 		farm := &e.cat.Farms[i]
 		d.total = d.total.Plus(d.channels(e.cat, farm))
 		byFarm[farm.ID] = d

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -26,10 +27,20 @@ const (
 
 func ruleNamed(config *records.Config, name string) *records.Rule {
 	name = catalog.Fold(name)
-	if i := slices.IndexFunc(config.Rules, func(r records.Rule) bool { return catalog.Fold(r.Name) == name }); i >= 0 {
+	if i := slices.IndexFunc(config.Rules, func(r records.Rule) bool { return mayFoldTo(r.Name, name) && catalog.Fold(r.Name) == name }); i >= 0 {
 		return &config.Rules[i]
 	}
 	return nil
+}
+
+// mayFoldTo rules out most names by where they first differ, which is far quicker than folding thousands.
+func mayFoldTo(name, folded string) bool {
+	for i := range min(len(name), len(folded)) {
+		if a, b := name[i], folded[i]; a != b && (a >= utf8.RuneSelf || unicode.ToLower(rune(a)) != rune(b)) {
+			return a <= ' ' || a >= utf8.RuneSelf // Only folding can tell.
+		}
+	}
+	return true
 }
 
 // findRule returns the rule in the path, which must be in force.
