@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,13 +147,15 @@ func (r *replica) announce(change state.AlertChange) {
 }
 
 // Snapshot implements ledger.Machine.
-func (r *replica) Snapshot() []byte {
+func (r *replica) Snapshot() func() []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if r.old != nil {
-		return records.Marshal(r.old)
+		data := records.Marshal(r.old)
+		return func() []byte { return data }
 	}
-	return marshal(r.stored)
+	frozen, set := r.State.Freeze(), slices.Clone(r.Records)
+	return func() []byte { return marshal(stored{frozen(), set}) }
 }
 
 // Restore implements ledger.Machine.

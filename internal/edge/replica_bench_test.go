@@ -88,7 +88,9 @@ func BenchmarkFlood(b *testing.B) {
 		sent, saved := entryOf(acked), entryOf(state.Command{Verdicts: []records.Verdict{{State: records.Complete, Revision: 1, Alerts: f.State.Order}}})
 		timed("sent", func() { f.take(sent) })
 		timed("saved", func() { f.take(saved) })
-		timed("snapshot", func() { b.ReportMetric(float64(len(f.Snapshot())), "snapshot-bytes") })
+		var encode func() []byte
+		timed("freeze", func() { encode = f.Snapshot() })
+		timed("encode", func() { b.ReportMetric(float64(len(encode())), "snapshot-bytes") })
 		b.ReportMetric(float64(len(slices.Concat(found...))), "raise-bytes")
 		b.ReportMetric(float64(len(f.State.Order)), "alerts")
 	}
@@ -152,9 +154,9 @@ func BenchmarkManyRules(b *testing.B) {
 			f.take(entry)
 		}
 	})
-	b.Run("snapshot", func(b *testing.B) {
+	b.Run("freeze", func(b *testing.B) {
 		for b.Loop() {
-			b.ReportMetric(float64(len(f.Snapshot())), "bytes")
+			f.Snapshot()
 		}
 	})
 }

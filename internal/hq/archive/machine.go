@@ -124,7 +124,8 @@ func (a *Archive) catchUpListener() {
 
 func (a *Archive) alone() bool { return len(a.others()) == 0 }
 
-func (m machine) Snapshot() (data []byte) {
+func (m machine) Snapshot() func() []byte {
+	var data []byte
 	m.persist(func() error {
 		if err := m.reach(m.state); err != nil {
 			return err
@@ -137,7 +138,7 @@ func (m machine) Snapshot() (data []byte) {
 		data = records.Marshal(m.state)
 		return m.index.flush(m.ctx)
 	})
-	return data
+	return func() []byte { return data }
 }
 
 // joinGroup makes the index the starting state of a new ledger, whose commands come after 1.

@@ -15,9 +15,9 @@ import (
 
 type stateless struct{}
 
-func (stateless) Apply(uint64, []byte) {}
-func (stateless) Snapshot() []byte     { return nil }
-func (stateless) Restore([]byte) error { return nil }
+func (stateless) Apply(uint64, []byte)    {}
+func (stateless) Snapshot() func() []byte { return func() []byte { return nil } }
+func (stateless) Restore([]byte) error    { return nil }
 
 // realGroup starts members on loopback TLS and real files, and returns them with the leader first.
 func realGroup(b *testing.B, size int) []*Group {

@@ -70,7 +70,17 @@ func (l *list) Apply(_ uint64, cmd []byte) {
 	}
 }
 
-func (l *list) Snapshot() []byte {
+func (l *list) Snapshot() func() []byte {
+	data := l.encode()
+	return func() []byte {
+		if len(data) > 1000 { // A founder's is smaller, and is encoded under the lock.
+			time.Sleep(20 * time.Millisecond) // Commands and faults come meanwhile.
+		}
+		return data
+	}
+}
+
+func (l *list) encode() []byte {
 	l.c.mu.Lock()
 	defer l.c.mu.Unlock()
 	return []byte(strings.Join(l.cmds, " "))

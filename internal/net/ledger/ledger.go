@@ -50,8 +50,8 @@ var (
 type Machine interface {
 	// Apply must be deterministic. It may keep cmd, but not change it. Indexes rise, with gaps.
 	Apply(index uint64, cmd []byte)
-	// Snapshot returns the whole state.
-	Snapshot() []byte
+	// Snapshot returns a function that encodes the whole state as it is now. Later commands don't wait for that.
+	Snapshot() func() []byte
 	// Restore replaces the whole state. After an error it is called again.
 	Restore([]byte) error
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -43,6 +44,7 @@ type job struct {
 
 func (g *Group) assign(j job) {
 	j.bytes += entryWeight
+	g.assigned = max(g.assigned, j.index)
 	g.work.jobs = append(g.work.jobs, j)
 	g.work.bytes += j.bytes
 	g.work.wake.ring()
@@ -72,9 +74,7 @@ func (g *Group) commit(entries []*pb.Entry) {
 		g.assign(j)
 	}
 	g.grown += weigh(entries)
-	if !g.snapshotting && g.grown > max(g.cfg.LogBytes, g.snapshotBytes) || g.snapshotDue {
-		g.takeSnapshot(entries[len(entries)-1].GetIndex())
-	}
+	g.snapshotIfDue()
 }
 
 func parseChange(e *pb.Entry) change {
@@ -101,39 +101,70 @@ func (g *Group) applyChange(e *pb.Entry) {
 	g.disk.wake.ring()
 }
 
-// capture asks the Machine for its state after the jobs that are queued now.
-func (g *Group) capture(r roster, then func(data []byte)) {
-	var data []byte
+// capture asks the Machine for its state after the jobs that are queued now. then is called with the mutex held.
+func (g *Group) capture(r roster, then func(encode func() []byte)) {
+	var encode func() []byte
 	g.assign(job{
 		run: func() error {
-			data = records.Marshal(snapshot{r, g.cfg.Machine.Snapshot()})
+			encode = g.cfg.Machine.Snapshot()
 			return nil
 		},
-		then: func() { then(data) },
+		then: func() { then(func() []byte { return records.Marshal(snapshot{r, encode()}) }) },
 	})
 }
 
-func (g *Group) takeSnapshot(index uint64) {
-	g.snapshotting, g.snapshotDue, g.grown = true, false, 0
-	conf := g.roster.confState()
-	g.capture(g.roster.clone(), func(data []byte) {
-		g.snapshotting = false
-		if _, err := g.store.CreateSnapshot(index, conf, data); err != nil {
-			return // The leader has sent a newer one.
-		}
-		g.snapshotBytes = len(data)
-		g.disk.rewrite = true
-		g.disk.wake.ring()
+// wantsSnapshot reports whether it is time to shorten the log. That fills in a burst, and for all members at once.
+// So each lets the burst pass, and then the members before it, unless the log grows much further.
+func (g *Group) wantsSnapshot() bool {
+	const burst, apart = 5 * time.Second, time.Second
+	excess := g.grown - max(g.cfg.LogBytes, g.snapshotBytes)
+	if g.snapshotting || excess <= 0 {
+		g.fullAt = time.Time{}
+		return false
+	}
+	if g.fullAt.IsZero() {
+		g.fullAt = time.Now()
+	}
+	place := slices.IndexFunc(g.roster.Seats, func(s seat) bool { return s.ID == g.self.ID })
+	return time.Since(g.fullAt) >= burst+time.Duration(place)*apart || excess > min(4*g.cfg.LogBytes, spareTail)
+}
 
-		first := must(g.store.FirstIndex())
-		old := g.entriesAfter(first - 1)[:index+1-first]
-		for excess := weigh(old) - g.tailBytes(old); excess > 0; old = old[1:] {
-			excess -= weigh(old[:1])
-		}
-		if through := index - uint64(len(old)); through >= first {
-			check(g.store.Compact(through))
-		}
+func (g *Group) snapshotIfDue() {
+	if !g.wantsSnapshot() && !g.snapshotDue {
+		return
+	}
+	g.snapshotting, g.snapshotDue, g.grown = true, false, 0
+	life, index, conf := g.life, g.assigned, g.roster.confState()
+	g.capture(g.roster.clone(), func(encode func() []byte) {
+		g.running.Go(func() {
+			data := encode()
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			if life == g.life && g.ctx.Err() == nil {
+				g.compact(index, conf, data)
+				g.snapshotIfDue()
+			}
+		})
 	})
+}
+
+func (g *Group) compact(index uint64, conf *pb.ConfState, data []byte) {
+	g.snapshotting = false
+	if _, err := g.store.CreateSnapshot(index, conf, data); err != nil {
+		return // The leader has sent a newer one.
+	}
+	g.snapshotBytes = len(data)
+	g.disk.rewrite = true
+	g.disk.wake.ring()
+
+	first := must(g.store.FirstIndex())
+	old := g.entriesAfter(first - 1)[:index+1-first]
+	for excess := weigh(old) - g.tailBytes(old); excess > 0; old = old[1:] {
+		excess -= weigh(old[:1])
+	}
+	if through := index - uint64(len(old)); through >= first {
+		check(g.store.Compact(through))
+	}
 }
 
 // tailBytes is how much of the entries before a snapshot stays in memory. Only a member

@@ -47,12 +47,12 @@ func (g *Group) maybeFound() {
 		r.add(seat{Name: name, Addr: addr, ID: theirs.ID, Voter: true})
 	}
 	g.founding = r.Incarnation
-	g.capture(r, func(data []byte) {
+	g.capture(r, func(encode func() []byte) {
 		if g.founding = 0; !g.fresh() {
 			return
 		}
 		g.log.Info("founding the ledger", "members", len(r.Seats))
-		snap := &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{
+		snap := &pb.Snapshot{Data: encode(), Metadata: &pb.SnapshotMetadata{
 			Index: new(uint64(genesisIndex)), Term: new(uint64(genesisTerm)), ConfState: r.confState(),
 		}}
 		check(g.store.ApplySnapshot(snap))

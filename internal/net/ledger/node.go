@@ -49,12 +49,14 @@ type life struct {
 	lead   uint64
 	roster roster
 
+	assigned      uint64 // To the Machine. The roster has got that far.
 	applied       uint64 // By the Machine.
 	ready         bool
 	grown         int // The log's weight since the snapshot.
 	snapshotBytes int
 	snapshotting  bool
 	snapshotDue   bool
+	fullAt        time.Time // Since when the log has been long enough for a snapshot.
 
 	reviewedAt, changedAt, slowAt, yieldedAt time.Time
 }

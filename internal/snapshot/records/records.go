@@ -111,7 +111,7 @@ func (a *Alert) ID() AlertID {
 	if a.ByHand != nil {
 		return AlertID(a.ByHand.Number)
 	}
-	var text []byte
+	text := make([]byte, 0, 96) // It stays on the stack.
 	for _, n := range [...]int{a.Farm, a.Rule, a.Key.Feeder, a.Key.Turbine, int(a.Key.Kind), a.Key.Sensor, int(a.Severity)} {
 		text = binary.AppendVarint(text, int64(n))
 	}
