@@ -134,7 +134,7 @@ func Start(opts Options) (*Edge, error) {
 	e.replica = newReplica(set.Farm, e.log, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
 		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, "ledger"),
-		FS: fs, Net: opts.Net, Machine: e.replica, Log: opts.Log,
+		FS: fs, Net: opts.Net, Machine: e.replica, Burst: 5 * time.Second, Log: opts.Log,
 	})
 	if err != nil {
 		stop()

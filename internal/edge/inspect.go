@@ -250,7 +250,7 @@ func ownersOf(s *state.State, table *route.Table, rule, turbine int) (owners []s
 			continue
 		}
 		if slices.Contains(version.Plan.Watched(cat, s.Farm), turbine) {
-			owners = append(owners, table.Owners[slot])
+			owners = append(owners, table.OwnerOf(slot))
 		}
 	}
 	slices.Sort(owners)

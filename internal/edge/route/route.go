@@ -39,7 +39,6 @@ type Table struct {
 
 	Lanes   map[int][]Lane       // By turbine.
 	Claimed map[int]sample.Kinds // By turbine: the kinds whose gateway is known.
-	Owners  map[state.Slot]string
 	// Own is the tasks that run on this edge, in the order of state.CompareSlots.
 	Own    []state.Slot
 	duties map[state.Share]*state.Duty
@@ -77,7 +76,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 	t := &Table{
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
-		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), Owners: make(map[state.Slot]string, len(s.Tasks)), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
+		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
 		OnTheClock: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
 	for edge := range s.View.Edges {
@@ -99,9 +98,6 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		owner, _ := crew.pick(s.OrderOf(share), s.Tasks[duty.Slots[0]].Owner)
 		if t.owners[share] = owner; owner == self {
 			t.Own = append(t.Own, duty.Slots...)
-		}
-		for _, slot := range duty.Slots {
-			t.Owners[slot] = owner
 		}
 		t.subscribe(s, share, duty)
 	}

@@ -196,3 +196,15 @@ func (n *node) use(ctx context.Context, client int) {
 		cancel()
 	}
 }
+
+func TestFaultsWhileSnapshotsAreEncoded(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/4; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			inBubble(t, 3, func(c *cluster) {
+				c.slowSnapshots.Store(true)
+				storm(c, rand.New(rand.NewPCG(seed, 1)))
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,8 +24,9 @@ const testDir = "/data/ledger"
 // different commands in one place, or one command in two.
 type cluster struct {
 	*testing.T
-	world *memnet.World
-	nodes []*node
+	world         *memnet.World
+	nodes         []*node
+	slowSnapshots atomic.Bool
 
 	mu      sync.Mutex
 	history []string
@@ -73,7 +75,7 @@ func (l *list) Apply(_ uint64, cmd []byte) {
 func (l *list) Snapshot() func() []byte {
 	data := l.encode()
 	return func() []byte {
-		if len(data) > 1000 { // A founder's is smaller, and is encoded under the lock.
+		if l.c.slowSnapshots.Load() && len(data) > 0 { // A founder's is encoded under the lock.
 			time.Sleep(20 * time.Millisecond) // Commands and faults come meanwhile.
 		}
 		return data

@@ -73,6 +73,8 @@ type Config struct {
 	// LogBytes is how far the log grows between snapshots; 2 MiB if zero. Up to four times
 	// as much stays in memory, for members that are away or behind.
 	LogBytes int
+	// Burst is how long a full log waits for a burst of commands to pass. Members then take their snapshots in turn, over as long again.
+	Burst time.Duration
 	// Lazy lets Open return before the Machine has been replayed.
 	Lazy bool
 	// Seeded says that the Machine has state of its own, as after a restore. If a

@@ -116,7 +116,6 @@ func (g *Group) capture(r roster, then func(encode func() []byte)) {
 // wantsSnapshot reports whether it is time to shorten the log. That fills in a burst, and for all members at once.
 // So each lets the burst pass, and then the members before it, unless the log grows much further.
 func (g *Group) wantsSnapshot() bool {
-	const burst, apart = 5 * time.Second, time.Second
 	excess := g.grown - max(g.cfg.LogBytes, g.snapshotBytes)
 	if g.snapshotting || excess <= 0 {
 		g.fullAt = time.Time{}
@@ -126,7 +125,8 @@ func (g *Group) wantsSnapshot() bool {
 		g.fullAt = time.Now()
 	}
 	place := slices.IndexFunc(g.roster.Seats, func(s seat) bool { return s.ID == g.self.ID })
-	return time.Since(g.fullAt) >= burst+time.Duration(place)*apart || excess > min(4*g.cfg.LogBytes, spareTail)
+	turn := g.cfg.Burst * time.Duration(place) / time.Duration(len(g.roster.Seats))
+	return time.Since(g.fullAt) >= g.cfg.Burst+turn || excess > min(4*g.cfg.LogBytes, spareTail)
 }
 
 func (g *Group) snapshotIfDue() {
