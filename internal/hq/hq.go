@@ -62,6 +62,8 @@ type Options struct {
 
 // HQ is a running machine. It implements model.Backend and model.Headquarters.
 type HQ struct {
+	lastWords sync.Map // Each farm's lastWord.
+
 	opts    Options
 	log     *slog.Logger
 	archive *archive.Archive

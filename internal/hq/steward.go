@@ -52,6 +52,12 @@ type steward struct {
 	relay   relayState
 }
 
+// lastWord is when a farm last owed no alert. A session writes that only now and then, and not at all once it is replaced.
+type lastWord struct {
+	session  uint64
+	caughtUp sample.Time
+}
+
 // delivery paces the sending of one thing until the farm shows that it has it.
 type delivery struct {
 	version     int64
@@ -103,6 +109,9 @@ func (s *session) claim() error {
 	if err := s.hq.update(s.ctx, func(b *archive.Batch) error {
 		old, err := index.Get[index.Farm](s.hq.archive, index.Farms.Key(uint64(s.farm)))
 		if old.Value != nil {
+			if word, ok := s.hq.lastWords.Load(s.farm); ok && word.(lastWord).session == old.Value.Session {
+				old.Value.CaughtUp = word.(lastWord).caughtUp
+			}
 			t.record, t.found = *old.Value, *old.Value
 		}
 		t.record.Behind, t.statusCame = t.record.Behind || !t.found.LinkUp(began), began
@@ -182,6 +191,7 @@ func (s *session) status(status *records.Status, durable bool) error {
 		t.statusAt, t.record.Config = status.At, status.Config
 		if !status.Owes {
 			t.record.CaughtUp = status.At
+			s.hq.lastWords.Store(s.farm, lastWord{t.record.Session, status.At})
 		}
 	}
 	if status.Health != nil && status.At >= t.healthAt {
