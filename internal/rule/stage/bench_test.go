@@ -83,6 +83,7 @@ var loads = []struct {
 func heapBytes() float64 {
 	var m runtime.MemStats
 	runtime.GC()
+	runtime.GC() // Pools give up what they hold only at the second.
 	runtime.ReadMemStats(&m)
 	return float64(m.HeapAlloc)
 }
