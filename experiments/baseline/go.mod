@@ -6,7 +6,7 @@ require (
 	github.com/parquet-go/parquet-go v0.34.2
 	github.com/windsnap/windsnap v0.0.0
 	golang.org/x/sync v0.25.0
-	golang.org/x/sys v0.50.0
+	golang.org/x/sys v0.51.0
 	google.golang.org/protobuf v1.36.12
 )
 

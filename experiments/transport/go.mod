@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/windsnap/windsnap v0.0.0
-	golang.org/x/sys v0.50.0
+	golang.org/x/sys v0.51.0
 )
 
 require (
