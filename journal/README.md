@@ -19,6 +19,9 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [naming-silences](naming-silences.md) | How does headquarters know which sensor was silent? |
 | [reading-field-protocols](reading-field-protocols.md) | How are MQTT and line protocol samples read from the log? |
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |
+| [floods-in-the-ledger](floods-in-the-ledger.md) | How long does a storm of 60,000 alerts hold up the ledger? |
+| [duties](duties.md) | Why were 5,000 rules slow to add and to place? |
+| [taking-work-back](taking-work-back.md) | How does an edge return without making pictures late? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
 | [freezing-a-level](freezing-a-level.md) | How does the ledger's logic change, while old entries replay? |
 | [unsure-values](unsure-values.md) | What should be shown of a last value that may be out of date? |

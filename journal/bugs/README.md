@@ -433,3 +433,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended |
 | [seed-71303072](seed-71303072.md) | rightly stamped samples followed a later step of their clock | Mended |
 | [seed-71310081](seed-71310081.md) | one error of a clock had two offsets, and their difference was listed as a silence | Mended |
+| [seed-71310088](seed-71310088.md) | a step back in a backlog was never put right, and hid an alert | Mended |
