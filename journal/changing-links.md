@@ -23,6 +23,9 @@ The standard link stayed at 92.2%, 375 ms and 509 ms. When its path grows by 200
 
 Overtaking is learnt from the acknowledgements as they are, so it works with a peer of 0.3.0. A packet that was rebuilt from a repair looks just like one that was overtaken, by up to a third of a round trip. So nothing is learnt across a repair.
 
+On real processes, in one run on a busy machine, `low-orbit --turbines 24 --seed 11` had no violation, a lone p99 of 0.21 s, and the whole farm in 1.0 s. [Before](harder-scenarios.md), it had 598 violations.
+The scheduler and the edges changed meanwhile too, so that gain is not the transport's alone. Payload was 6% of the line while pictures waited: at that size, little is left to send when a window ends.
+
 ## What failed, and what was left
 
 - **A window from the last 80 ms of deliveries**, when the queue is long, should have caught a handover to a slower satellite sooner. The p99 became 131 to 202 ms, but the median rose to 45 to 62, and payload under changing delays fell by up to 3 points. It is `experiments/transport/window-from-deliveries.patch`.

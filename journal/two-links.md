@@ -21,6 +21,10 @@ One handshake serves every path, with keys of its own for each. So a link that w
 The transport alone, in virtual time, on the standard and low-orbit links, each cut by turns in either or both directions: alerts' p99 was 357 ms, windows' ends 371 ms, and bulk 786 ms.
 The long link's own delay is 300 ms.
 
+On real processes, in one run on a busy machine, `two-links --turbines 24 --seed 21` had no violation. Lone pictures' p99 was 0.43 s, and the slowest took 0.49. The full size has not been run.
+Release 0.3.0 can't play it, since it has no setting for links.
+
 ## Left
 
 An idle path's heartbeats cost about 50 MB a day, on a metered link too. Fewer would find its failure later.
+If a metered link answers the dial first, it counts as the last until another has answered too, so it may carry bulk for about that one's round trip.
