@@ -8,3 +8,5 @@
 Laying the first message after the old run at once was not built: any late sample of a right clock would be moved to the present for a while, and could raise an alert there.
 
 **Test.** `TestKnownAnAlertJustAfterAStepBackIsPrompt`, an expected failure.
+
+Seed 32000253 has a step back of 2 s, and in some orders an alert of that turbine is 4 s late. That alone counts as an expected failure there.
