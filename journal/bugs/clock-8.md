@@ -13,3 +13,6 @@ Nothing that comes after a step back now speaks for what came before it. Where t
 Only the values could tell, and three short faults give the same ones. So the coverage of each rule that reads such samples lists their times and turbines as `ambiguous`.
 The edge that marks them tells the ledger before it logs them, since after a crash no later look would find them new. A mark that a later look takes back stays listed.
 `TestARuleSaysThatItMayLackAnAlertAcrossAStepBackInBothWorlds` plays both, and `TestAStepBackOrAShuffledBacklogAloneIsNotAmbiguous` wants nothing listed otherwise.
+
+**That showed an untrue mark.** A look in the middle of a right clock's shuffled backlog, with part of it settled, made runs that filled each other's gaps. They passed for runs that lay on each other, in 91 of 3,000 drawn backlogs.
+Only samples for the same times now count. A better guess at the step was tried for messages of one or two samples, and failed while few had come, so those get no such mark (`TestNoLookMarksARightClocksBacklog`).

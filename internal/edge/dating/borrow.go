@@ -111,14 +111,36 @@ func (l *lender) markOverlaid(r run) {
 	own := r.span()
 	endsOnOne := slices.ContainsFunc(l.runs, func(other run) bool {
 		isLater := other.span().From > own.From || other[0].arrived >= r[len(r)-1].arrived
-		return isLater && other.span().Has(own.To) && own.To-other.span().From > Tolerance
+		return isLater && other.span().Has(own.To) && own.To-other.span().From > Tolerance && r.liesOn(other)
 	})
-	if !endsOnOne {
+	if !endsOnOne || l.isStepUnknown {
 		return
 	}
 	for _, p := range r {
 		p.unverified = true
 	}
+}
+
+// liesOn reports whether two runs have samples for the same times. Those of one shuffled backlog may only fill each other's gaps.
+func (r run) liesOn(other run) bool {
+	// Where pieces are single samples, a run with no gap has no room for another's.
+	filled := func(r run, i int) sample.Span {
+		if i+1 < len(r) && !r[i+1].afterGap {
+			return sample.Span{From: r[i].first + r.offset() - 1, To: r[i+1].first + r.offset()}
+		}
+		return r[i : i+1].span()
+	}
+	for i, j := 0, 0; i < len(r) && j < len(other); {
+		switch a, b := filled(r, i), filled(other, j); {
+		case !a.Clip(b).Empty():
+			return true
+		case a.To < b.To:
+			i++
+		default:
+			j++
+		}
+	}
+	return false
 }
 
 func (l *lender) add(r run) { l.runs, l.filled = append(l.runs, r), l.filled.Add(r.span()) }

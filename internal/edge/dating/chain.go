@@ -85,6 +85,7 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
 			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
+			pieces[j.to].afterGap = j.missing > 0
 		}
 	}
 	for _, j := range all {

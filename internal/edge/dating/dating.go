@@ -49,6 +49,8 @@ type Terms struct {
 	Clocks []records.Clock // Its turbine's.
 	// What had arrived by Settled keeps the offset that it has.
 	Settled sample.Time
+	// isStepUnknown says that gaps can't be told from steps: the sensor seems slow, but may have sent only part of a shuffled backlog.
+	isStepUnknown bool
 }
 
 // offsetBy returns the offset that the ledger had for the sensor at some time.
@@ -100,6 +102,7 @@ type piece struct {
 	weak  bool // Its link to the piece before is not the only one possible, spans a gap, or goes against a message's order.
 	// outOfTurn says that it came after one which lies well after it, or alone before the one that it follows.
 	outOfTurn  bool
+	afterGap   bool // Its chain lacks samples just before it.
 	unverified bool // Another offset fits it too.
 }
 

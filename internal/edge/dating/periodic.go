@@ -30,6 +30,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 	admin := records.LastAdminClock(terms.Clocks).At
 	terms.Settled = max(terms.Settled, admin)
 	settled, step := terms.Settled, usualStep(samples, period)
+	terms.isStepUnknown = step > period*3/2 && isScattered(samples)
 	originals := resends(samples, step, fresh)
 	isNew := func(i int) bool {
 		_, resent := originals[i]
@@ -60,6 +61,17 @@ func usualStep(samples []Sample, period sample.Time) sample.Time {
 	}
 	slices.Sort(steps)
 	return min(steps[(len(steps)-1)/2], max(period, slowestStep))
+}
+
+// isScattered reports whether the stamps go back so often that their steps forward may be jumps too.
+func isScattered(samples []Sample) bool {
+	back := 0
+	for i := 1; i < len(samples); i++ {
+		if samples[i].Stamp < samples[i-1].Stamp {
+			back++
+		}
+	}
+	return back > len(samples)/16
 }
 
 // slowestStep is the longest that a sensor is believed to have, if its declared one is shorter.
