@@ -28,8 +28,9 @@ Thousands of samples a CPU-second of the edges, from `windsnap bench field influ
 A field entry's copy leaves at the mesh's next 25 ms step, and each log syncs 2 ms after that step, so that one sync covers an edge's own entries and the copies.
 Rules never waited for the disks, and an alert or a snapshot still hurries them. An answer now takes up to 27 ms longer.
 
-That alone would hold a gateway that waits for each answer to 40 messages a second. So an entry goes at once if it is over 250 ms old, or if its turbine has sent in five steps in a row.
-Age alone was the first idea. It fails for samples with no times, which never look old.
+That alone would hold a gateway that waits for each answer to 40 messages a second. So an entry goes at once if it is over 250 ms old or 2 s long, or if its turbine has sent in five steps in a row.
+Age alone was the first idea. It fails for samples with no times, which never look old. Nor does a fast clock's backlog.
+Holding that back made its offset 94 ms late in `TestSwitchInTheBacklogOfAFastClock`, and its record partial at the step. Any other delay of its last message would too, since the first measurement stands.
 Letting QoS 0 wait for the 100 ms beat was not built: the other gateways of an edge already cause a sync at each step.
 
 ## Parsers

@@ -19,6 +19,8 @@ const (
 	// A gateway is held back if its entries are older than freshFor, or come in more than mostStepsInARow.
 	freshFor        = 250 * sample.Millisecond
 	mostStepsInARow = 4
+	// A fast clock's backlog is first dated by its arrival, so only its length shows it.
+	longestLive = 2 * sample.Second
 )
 
 // streak is the steps, one after another, that have each brought a field entry of one turbine.
@@ -35,7 +37,7 @@ func (k *Keeper) paceOf(e *log.Entry) mesh.Pace {
 		s.first = this
 	}
 	k.streaks[e.Turbine] = streak{s.first, this}
-	if now-e.Span.To > freshFor || this-s.first >= mostStepsInARow {
+	if now-e.Span.To > freshFor || e.Span.Len() > longestLive || this-s.first >= mostStepsInARow {
 		return mesh.Now
 	}
 	return mesh.Soon
