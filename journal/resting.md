@@ -52,7 +52,8 @@ That took 0.90 cores before and 0.92 after, and 1,919 and 1,160 MiB. The two run
 An alert whose very sample wakes its task waits for the refill (`BenchmarkRefill`): 0.4 ms for a gearbox's mean of 10 s, 9 ms for one sensor's hour, and 35 ms for all of a turbine's sensors.
 A task that would read over four million values keeps its windows. The cheapest wake first, but on one goroutine. If all of an edge's 5,000 woke at once, the last would wait an estimated 2 to 3 s.
 
-Admission still charges every rule as awake, since the samples decide that. It now adds the tapes.
+Admission still charges every rule as awake, since the samples decide that. It now adds the first two minutes of each tape.
+It also charged longer ones at first, and so refused rules that it used to take. Those are a third of their windows' size, so at worst rules have 44% of an edge's memory in place of 33%.
 
 ## What went wrong
 

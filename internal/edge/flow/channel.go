@@ -24,7 +24,7 @@ type channel struct {
 	// ranges has those of all pushes in the readers' longest settling time, by rising time.
 	ranges          []spanRange
 	settling, reach sample.Time
-	// The tape may have these together, in bytes. stage.Estimate allows for them.
+	// The tape may have these together, in bytes. The second is for long windows, and a third of their size.
 	sharedRoom, ownRoom int
 }
 

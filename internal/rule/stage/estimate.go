@@ -106,15 +106,6 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 	return Load{Cores: ns / 1e9, Bytes: slack * bytes}
 }
 
-// OwnTapes returns what a farm may keep of samples for a rule, beyond what Channels allows for.
-func OwnTapes(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
-	if len(c.Steps) == 0 || refill(c) <= SharedRefill {
-		return Load{}
-	}
-	n := takeCensus(c, cat, farm)
-	return Load{Bytes: (n.sensors + n.others) * float64(TapeBytes(refill(c)))}
-}
-
 // windowBytes is what one instance of a step remembers of its window.
 func windowBytes(s *plan.Step) float64 {
 	ticks := float64(s.Window / plan.Tick)

@@ -133,8 +133,7 @@ func newEstimates(cat *catalog.Catalog) *estimates {
 func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
 	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
 	for i, farm := range cat.Farms {
-		load := stage.Estimate(&p.Condition, cat, farm.ID).Plus(stage.OwnTapes(&p.Condition, cat, farm.ID))
-		loads[i] = ruleLoad{load, p.Watched(cat, farm.ID), kinds}
+		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds}
 	}
 	return loads
 }
