@@ -44,6 +44,7 @@ type rig struct {
 	healths []sample.Time // When each report of health arrived.
 	hearing atomic.Int64  // How many groups the farm hears.
 	mute    atomic.Bool   // The machines answer nothing, as when the farm has no news.
+	givesUp atomic.Bool   // The next commit is given up, as on a busy leader.
 	noRoute atomic.Bool   // Dials fail at once.
 	owes    atomic.Bool   // As the last status had it.
 	largest int           // The largest message that arrived, before compression.
@@ -215,6 +216,9 @@ func (r *rig) Pending(f func(records.AlertID, *records.Alert)) {
 }
 
 func (r *rig) Commit(_ context.Context, c state.Command) error {
+	if r.givesUp.Swap(false) {
+		return context.Canceled
+	}
 	r.Read(func(s *state.State) { s.Apply(0, &c) })
 	return nil
 }
