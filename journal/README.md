@@ -104,3 +104,4 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
+| [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |

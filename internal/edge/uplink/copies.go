@@ -18,10 +18,10 @@ const (
 	// LateCopies sends them while the leader, or its machine at headquarters, is late.
 	LateCopies Copies = "late"
 	// NoCopies saves the bytes of false alarms. It is off because pictures then wait for a failure to be
-	// detected, 0.3 to 0.5 s more. It is for a link that is paid by the byte. See journal/failover.md.
+	// detected, up to 0.4 s more. It is for a link that is paid by the byte. See journal/deputy.md.
 	NoCopies Copies = "never"
-	// AllCopies hides the death of a machine of headquarters that doesn't lead, which gains those pictures 0.3 s.
-	// It is off because it doubles the ends' bytes, and so slows every burst. It is for a link with much room. See journal/failover.md.
+	// AllCopies hides the death of a machine of headquarters that doesn't lead, which gains those pictures up to 0.6 s.
+	// It is off because it doubles the ends' bytes, and an edge's failure takes longer anyway. It is for a link with much room. See journal/deputy.md.
 	AllCopies Copies = "always"
 )
 
