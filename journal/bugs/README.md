@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |

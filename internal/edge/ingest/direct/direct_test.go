@@ -50,6 +50,8 @@ type edge struct {
 	phase   sample.Time
 	// A frozen edge gets its messages later. One that is deaf can't reach the turbine. What a mute one writes is lost.
 	frozen, deaf, mute, seesPulse atomic.Bool
+	// behind is how many messages a busy server has queued for it. Each gets its span only when it is sent.
+	behind atomic.Int64
 }
 
 func (e *edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
@@ -116,6 +118,7 @@ func (f *farm) place(owner, standby string) {
 func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 	m, last := Message{Span: sample.Span{From: sample.Now()}}, [3]float64{-1, -1, -1}
 	var unread *Message // It lies in the socket of a frozen edge.
+	var queued [][]Reading
 	for chans.Sleep(ctx, time.Duration(step-(sample.Now()-e.phase)%step)) && !e.deaf.Load() {
 		now := sample.Now()
 		for sensor, every := range []sample.Time{step, 3 * step, 1000 * sample.Hour} {
@@ -133,6 +136,9 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			}
 		}
 		if unread == nil {
+			for queued, m.Readings = append(queued, m.Readings), nil; len(queued) > int(e.behind.Load()); queued = queued[1:] {
+				m.Readings = append(m.Readings, queued[0]...)
+			}
 			m.Span.To, m.Pace, m.Confirms = now, 2*step, true
 			unread, m = new(m), Message{Span: sample.Span{From: now}}
 		}
@@ -314,5 +320,26 @@ func TestVouchingAgainDoesNotDisputeAChangeThatAnotherEdgeGotFirst(t *testing.T)
 		time.Sleep(time.Second)
 		must.Do(alone.Start(t.Context())())
 		f.checkWhole("a")
+	})
+}
+
+func TestAConnectionThatIsBehindBringsBackNoOldValue(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.edges["b"].behind.Store(20)
+		time.Sleep(3 * time.Second)
+		f.kill("a")
+		f.place("b", "")
+		time.Sleep(3 * time.Second)
+		f.edges["b"].behind.Store(0)
+		time.Sleep(time.Second)
+		counts := series.Samples(f.Entries(1), series.Shape{Kind: counter, Sensors: 1, OnChange: true})[0]
+		for i := 1; i < len(counts); i++ {
+			if counts[i].Value != counts[i-1].Value+1 {
+				f.t.Fatalf("%+v follows %+v", counts[i], counts[i-1])
+			}
+		}
+		if got := f.Value(counter, sample.Now()-step); strings.ContainsAny(got, "? ") {
+			f.t.Errorf("the counter is %s", got)
+		}
 	})
 }

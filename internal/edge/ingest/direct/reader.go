@@ -56,6 +56,7 @@ type reader struct {
 	epoch   uint64
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
 	lastChange []sample.Time
+	disputes   []dispute // By sensor.
 
 	mu sync.Mutex
 	// whole says that the farm has been given all that is held, so that the next message can just be added.
@@ -71,7 +72,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	for _, s := range d.Sensors {
 		r.names, r.hasChanges = append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
 	}
-	r.lastChange = make([]sample.Time, len(d.Sensors))
+	r.lastChange, r.disputes = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors))
 	return r
 }
 

@@ -162,6 +162,9 @@ func (b *batch) addChanges(sensor int, c *comparison, m *held) (isDone bool) {
 	isKnown := c.last.connected == m.connected && !c.last.Lost
 	unsampled := sample.Span{From: m.Span.To - b.Sensors[sensor].Interval() - m.Pace, To: m.Span.To + records.OnTime}
 	mustWait := isKnown && c.belied && (unsampled.Has(c.beliedAt) || sample.Now()-m.at > patience(m.Pace))
+	if !b.disputes[sensor].note(c, m, b.Sensors[sensor].Interval()) && isKnown && c.belied {
+		mustWait = true
+	}
 	for _, reading := range c.lacking {
 		if !isKnown || c.belied || !reading.Is(c.last.Reading) {
 			b.add(reading, field.InOrder, 0)
