@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -23,7 +24,7 @@ func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 	}
 	for i := range undated {
 		u := &undated[i]
-		if u.Group.Turbine != c.group.Turbine || c.reached > u.Until { // The ledger keeps a wait that has run out.
+		if u.Group.Turbine != c.group.Turbine || c.hasOutlived(u) {
 			continue
 		}
 		isUnread := len(c.readers) == 0 && !s.misdatedOf(c.group.Turbine).batched.Has(c.group.Kind)
@@ -32,6 +33,12 @@ func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 		}
 	}
 	return spans
+}
+
+// hasOutlived reports whether a channel's source has since shown its times. The ledger keeps a wait that has run out, or whose edge has lost the lane.
+func (c *channel) hasOutlived(u *state.Undated) bool {
+	isOnTime := dating.OnTime(sample.At(c.hearing.last)-c.reached, 0)
+	return c.reached > u.Until || isOnTime && c.reached > waitOf(u).Ahead().To+dating.Tolerance
 }
 
 // excuseUndated takes back a piece's silences in those times.

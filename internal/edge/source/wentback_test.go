@@ -3,6 +3,7 @@ package source_test
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -47,4 +48,19 @@ func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An edge wakes, reads an old request, reports its doubt, and loses the lane. Nobody ends that doubt.
+func TestADoubtIsMootOnceItsSourceIsOnTimeAgain(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 40, 0)
+		f.raise()
+		f.runUntil(50)
+		u := state.Undated{Group: nacelle, Hole: f.span(35, 36), Settled: f.at(40), Until: f.at(110), Reached: f.at(40)}
+		f.Apply(state.Command{Report: &state.Report{Edge: "b", Undated: []state.Undated{u}}})
+		f.streamField(55, 80, 0)
+		if gap := f.gapIn(f.span(42, 48)); gap.Reason != records.SourceSilent {
+			t.Errorf("it says %+v", gap)
+		}
+	})
 }
