@@ -40,6 +40,6 @@ So was a sample that seemed 20 s wrong with no mark. It was right, and the check
 
 **Left.** An alert in the first backlog of a fast clock is timed from that backlog's end, since only that shows its time. A late change of a field switch excuses any number of revisions of a record, though none may lack another sample.
 
-**State.** Mended. [seed-71200254](seed-71200254.md) and [seed-71201049](seed-71201049.md) came to light, and are open.
+**State.** Mended. [seed-71200254](seed-71200254.md) and [seed-71201049](seed-71201049.md) came to light.
 
 **Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.
