@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 )
 
 const meanOf20s = "read nacelle temp | rolling mean 20s | alert if above 70"
@@ -26,6 +27,13 @@ func (f *farm) wantRest(turbine int, want string) {
 	if got != want {
 		f.t.Fatalf("turbine %d's task is %s, want %s", turbine, got, want)
 	}
+}
+
+func (f *farm) stages(turbine int) *stage.Task {
+	t := f.runner.placed.Load().tasks[state.Slot{Line: 1, Turbine: turbine}]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.front.stages
 }
 
 func TestATaskThatIsAsleepAlertsAtOnceAndSealsWithNoFetch(t *testing.T) {
@@ -108,9 +116,9 @@ func TestATaskThatHasMovedRestsOnWhatItHasFetched(t *testing.T) {
 		f.runUntil(100)
 		f.restart()
 		f.runUntil(102)
-		stages := f.front(1).stages
+		stages := f.stages(1)
 		f.runUntil(109)
-		if f.wantRest(1, "hollow"); f.front(1).stages != stages {
+		if f.wantRest(1, "hollow"); f.stages(1) != stages {
 			t.Error("it has been roused")
 		}
 		f.runUntil(200)
