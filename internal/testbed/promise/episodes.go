@@ -267,13 +267,35 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 }
 
 // leeway is how far an alert's time may be from the oracle's. It is zero unless it depends on
-// timing: on a wrong clock's offset, or on which batch was the last to get out before an outage.
+// timing: on a wrong clock's offset, or on which batch was the last to get out before an outage,
+// or on when the farm read a stopped gateway's last.
 func (c *checker) leeway(r *oracle.Rule, p partition) sample.Time {
 	switch {
 	case c.clockWrong(p.farm, p.turbine):
 		return clockTolerance
 	case r.Silent() && c.befell(p.farm, p.turbine, sim.Outage):
-		return inFlight
+		return max(inFlight, c.lagAtStops(p))
+	case r.Silent():
+		return c.lagAtStops(p)
 	}
 	return 0
+}
+
+// lagAtStops returns how far a farm was behind its gateways as a partition's stopped for good, or zero if it kept up.
+// A silence counts from when an edge last read a sample. The oracle takes that for the sample's own time.
+func (c *checker) lagAtStops(p partition) (worst sample.Time) {
+	for _, e := range c.rec.Script {
+		if e.Type != sim.Death || e.Farm != p.farm || e.Turbine != p.turbine {
+			continue
+		}
+		for _, log := range c.rec.Generators {
+			for _, line := range log {
+				at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second))
+				if line.Farm == p.farm && lag > inFlight && at-lag-inFlight <= e.At && e.At <= at {
+					worst = max(worst, lag+second) // Lines are a second apart.
+				}
+			}
+		}
+	}
+	return worst
 }

@@ -40,3 +40,21 @@ func TestBeforeAnOutageOnlyWhatWasUnansweredMayBeASilence(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadGatewaysSilenceIsExactUnlessTheFarmWasBehindThen(t *testing.T) {
+	death := 1000 * second
+	for _, try := range []struct{ after, lag, want sample.Time }{
+		{second, second / 2, 0},
+		{3 * second, 3 * second, 4 * second},
+		{20 * second, 6 * second, 0},
+		{-second, 6 * second, 0},
+	} {
+		c := checker{rec: &record.Run{
+			Script:     []sim.Event{{Type: sim.Death, Farm: 1, Turbine: 1, At: death}},
+			Generators: map[string][]sim.Record{"f1-sim-1": {{Farm: 1, At: (death + try.after).UTC(), Lag: try.lag.Seconds()}}},
+		}}
+		if own, other := c.lagAtStops(partition{farm: 1, turbine: 1}), c.lagAtStops(partition{farm: 1, turbine: 2}); own != try.want || other != 0 {
+			t.Errorf("%+v gives %v, and %v on another turbine", try, own, other)
+		}
+	}
+}
