@@ -68,11 +68,15 @@ The trial chose a rank when it pulled a span, which does nothing for an alert th
 Promotion comes too late for a lone window's end that has already left as a later alert's bulk, with no repairs. So a later job leaves that window to its own job, which also saves slivers.
 Pure deadline order was left out, since causes would no longer go first on a slow link. Shared messages and a storm's finer stops are not built.
 
+What was built has not yet matched the trial. Its three full-size runs were on a busy machine. Before the change the p99 was 37 s, on four cores. After it, the p99 was 50 s in a run whose gateways fell 30 s behind.
+A later build, on the four cores and another seed, had 312 of 1,804 pictures as its story ended, where the first had 1,488. Much else had changed, and the cause is not known.
+
 **Hurried causes.** A storm's causes went ahead of all related streams once they needed half of their remaining time. In a test where they need two thirds, a lone picture came 134 s after its window.
 Lone pictures that are on time now pass them, while they need under a quarter of the link and the causes under 1/1.4 of their time. That picture then takes under 1 s, and the causes are still in time.
 A first try counted what was left by whole passes over a job's groups. That stood still for minutes, and gained nothing.
 
 **One edge at a time.** A heavy job's groups went by turbine, so a second's worth of pulls waited for one edge's encoder. They now go by kind.
+In `low-orbit --turbines 24` the whole farm had taken 77 s. It took 4.9 and 8.4 s afterwards, on other seeds, with the quicker codec and changes to the transport. This change was not timed alone.
 
 ## Alerts of 205 ms
 
