@@ -3,7 +3,8 @@
 **Problem.** Adding the 5,000 rules of `rules` took 167 s, and the edges then spent 27% of their time on the ledger, waivers and routing.
 
 **A wrong guess** was that the two had one cause. With no farm at all, `BenchmarkAdding5000Rules` took 101 s. For each rule, headquarters folded every name twice (39 s), and added up every rule's load twice (37 s).
-Names are now ruled out where they first differ, and the sums are kept while rules are only added: 26 s, on a host at load 160. Each edit still copies the list of rules.
+Names are now ruled out where they first differ, and the sums are kept while rules are only added: 15 to 26 s, on a busy host. Each edit still copies the list of rules.
+In the scenario itself, on a host at load 50 to 90, the rules were not all in force after 60 s, when the run was stopped. That is not diagnosed.
 
 **At the farm,** tasks are summed up by lane, once for each change of the rules. Placement, routing and pins walk those few hundred duties.
 `BenchmarkManyRules` has 50,000 tasks. These are single runs on a shared host, in milliseconds:
