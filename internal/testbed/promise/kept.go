@@ -38,9 +38,10 @@ func (c *checker) readAcknowledgements() map[gateway]sample.Spans {
 				g := gateway{line.Farm, line.Turbine, line.Gateway}
 				refused[g] = refused[g].Add(sample.Span{From: sample.At(line.From), To: sample.At(line.Through)})
 			}
-			// A turbine's figure is the least of its gateways', so it is true of the first.
-			for turbine, through := range line.Acknowledged {
-				note(gateway{line.Farm, turbine, 0}, through)
+			if len(line.Gateways) == 0 { // Else a turbine's figure may be another gateway's, from before a reboot.
+				for turbine, through := range line.Acknowledged {
+					note(gateway{line.Farm, turbine, 0}, through)
+				}
 			}
 			for _, p := range line.Gateways {
 				note(gateway{line.Farm, p.Turbine, p.Gateway}, p.Acknowledged)
