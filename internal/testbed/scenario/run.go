@@ -112,9 +112,6 @@ func (r *Run) Play(ctx context.Context) error {
 	ctx = r.Context(ctx)
 	err := r.setUp(ctx)
 	if err == nil {
-		err = r.timeHandovers(ctx)
-	}
-	if err == nil {
 		err = r.play(ctx)
 	}
 	if err == nil {
@@ -135,6 +132,11 @@ func (r *Run) setUp(ctx context.Context) error {
 		return err
 	}
 	r.say("Every edge is up, and has the rules.")
+	return nil
+}
+
+// begin starts the generators, and fixes the story's origin.
+func (r *Run) begin(ctx context.Context) error {
 	if r.cluster == nil {
 		if late := time.Since(r.Record.Origin); late > 0 {
 			return fmt.Errorf("the story should have begun %v ago: prepare it again, with a later start", late.Round(time.Second))
@@ -248,6 +250,13 @@ func (r *Run) play(ctx context.Context) error {
 	}
 	for _, n := range r.watched() {
 		background(func() error { return r.watch(ctx, n) })
+	}
+	// The feeds come first, since the history can raise an alert that is saved before the story begins.
+	for _, step := range []func(context.Context) error{r.begin, r.timeHandovers} {
+		if err := step(ctx); err != nil {
+			done()
+			return errors.Join(group.Wait(), err)
+		}
 	}
 	for _, n := range r.Layout.Find(launch.HQ, 0) {
 		background(func() error { return r.pollHealth(ctx, n) })
