@@ -27,6 +27,9 @@ func ruleFiles(dir string) (files []string, err error) {
 		if entry.IsDir() && isHidden {
 			return fs.SkipDir
 		}
+		if target, err := os.Stat(path); err == nil && target.IsDir() && !entry.IsDir() && !isHidden {
+			return fmt.Errorf("%s is a link to a folder, and those are not followed: copy its files, or move it away", path)
+		}
 		if !entry.IsDir() && !isHidden && slices.Contains([]string{".rule", ".rules", ".txt"}, strings.ToLower(filepath.Ext(path))) {
 			files = append(files, path)
 		}
@@ -48,6 +51,9 @@ func (s *Session) namedRules(path string) ([]api.NamedRule, error) {
 		text, err := s.readText(file)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+		if text == "" {
+			return nil, fmt.Errorf("%s is empty: put its rule back, or delete it", file)
 		}
 		for _, rule := range lang.Split(text) {
 			rules = append(rules, api.NamedRule{Name: rule.Name, Text: rule.Text, Trial: rule.Trial, Source: fmt.Sprintf("%s, line %d", file, rule.Line)})

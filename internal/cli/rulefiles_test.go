@@ -46,10 +46,12 @@ func TestApplyMakesAllChangesOrNone(t *testing.T) {
 	sh.write("in/a.rules", "\ufeffname “hot”\r\non trial\r\nread gearbox bearing temp | alert if above 97\r\n")
 	for text, why := range map[string]string{
 		"name b\nread gearbox oil tmep | warn if above 80": "in/b.rule, line 2",
-		hot:                           "needs a name",
-		"name HOT\n" + hot:            "in/a.rules, line 3 already has that name",
-		"name b\n":                    "in/b.rule, line 1",
-		"name b\nname c\n" + hot:      "in/b.rule, line 2",
+		hot:                      "needs a name",
+		"name HOT\n" + hot:       "in/a.rules, line 3 already has that name",
+		"name b\n":               "in/b.rule, line 1",
+		"name b\nname c\n" + hot: "in/b.rule, line 2",
+		"":                       "is empty",
+		"name b\n" + hot + "\non trial\n\nname c\n" + hot: "in/b.rule, line 3",
 		"name 7\n" + hot:              "not just a number",
 		"name b\n" + hot + "\nname c": "in/b.rule, line 3",
 	} {
@@ -58,6 +60,9 @@ func TestApplyMakesAllChangesOrNone(t *testing.T) {
 		sh.wantRules("hot:1 oil:1")
 	}
 	must.Do(os.Remove("in/b.rule"))
+	must.Do(os.Symlink(t.TempDir(), "in/shared"))
+	sh.run("rules,apply,in,--prune", "error:", "a link to a folder")
+	must.Do(os.Remove("in/shared"))
 	sh.run("rules,apply,in", "Changed rule 1, version 2: hot (on trial)", "The files lack 1 rule in force")
 	sh.wantRules("hot:2 oil:1")
 	sh.run("rules,apply,in,--prune", "Removed rule 2")

@@ -58,6 +58,9 @@ func Split(file string) []Source {
 			if comment, held = append(comment, strings.TrimSpace(text)), append(held, ""); !ok {
 				comment = nil
 			}
+			if bare == "" && heading.Trial && heading.Name == "" { // It may be meant for the rule above.
+				out, heading = append(out, Source{Text: "on trial", Name: "on trial", Line: heading.Line}), Source{}
+			}
 			continue
 		}
 		if heading.takeHeading(bare) {
