@@ -28,7 +28,7 @@ The computer was busy, so all figures are rough. "Small" is CPU-seconds in one p
 | The whole farm's picture, s | 7.0, 5.5 | 8.4, 7.4 |
 
 The codec takes over 40% of those runs, and their storm is only about 40 MB an edge. The likely cause of the loss is the smaller recorder: what it no longer holds is read within the pull's turn, while the link waits.
-That was not confirmed. `usualBytes` in `edge/recorder` sets it. At full size the link is the limit, and the recorder should save about 220 MiB, but that was not run.
+One later pair of runs spoke against that: 2.9 s with 32 MiB, and 3.7 s with 128. `usualBytes` in `edge/recorder` sets it. At full size the link is the limit, and the recorder should save about 220 MiB, but that was not run.
 
 ## Not done
 

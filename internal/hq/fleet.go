@@ -109,7 +109,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		}
 		if coverage.Value != nil {
 			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r records.RuleStatus) bool {
-				return farm.Config >= v.config.Version && findRule(v.config, r.Rule) == nil
+				rule := findRule(v.config, r.Rule)
+				hasLeft := rule == nil || rule.Version != r.Version && len(rule.Plan.Watched(v.config.Catalog, id)) == 0
+				return farm.Config >= v.config.Version && hasLeft
 			})
 		}
 		fleet.Farms = append(fleet.Farms, farm)

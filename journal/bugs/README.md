@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [direct-2](direct-2.md) | a cut-off edge reads a value that the others read too | Open |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
@@ -435,3 +436,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71303072](seed-71303072.md) | rightly stamped samples followed a later step of their clock | Mended |
 | [seed-71310081](seed-71310081.md) | one error of a clock had two offsets, and their difference was listed as a silence | Mended |
 | [seed-71310088](seed-71310088.md) | a step back in a backlog was never put right, and hid an alert | Mended |
+| [narrowed-1](narrowed-1.md) | a farm that a rule had left was said to run its old version | Mended |

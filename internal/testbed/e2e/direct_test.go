@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,8 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/peers"
 )
+
+var noRepeats = flag.Bool("no-repeats", false, "also fail on direct-2, which is a known issue")
 
 const directSensors = `name,unit,hz,on change,node,register,register type
 counter,,50,yes,nsu=urn:example:turbine;s=Counter
@@ -132,7 +135,7 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 				t.Errorf("the record is %s, lacks %+v, and is unsure of %+v", changes.Alert.State, changes.Missing, changes.Unsure)
 			}
 			// An edge that is alone reads for itself, so a value that is stamped for each client is then there twice.
-			for sensors, mayRepeat := range map[string]bool{"counter": false, "ticks": false, "sampled": true} {
+			for sensors, mayRepeat := range map[string]bool{"counter": false, "ticks": false, "sampled": !*noRepeats} {
 				picture := f.save(sensors, began)
 				for stream, samples := range f.reported(picture) {
 					for i := 1; i < len(samples); i++ {
