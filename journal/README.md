@@ -71,6 +71,8 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 
 | Entry | Question |
 |---|---|
+| [paging](paging.md) | How is somebody woken? |
+| [access-by-farm](access-by-farm.md) | How is a person limited to farms, or signed in by the company? |
 | [archive](archive.md) | How are snapshots stored and replicated? |
 | [verification](verification.md), [manifest](manifest.md) | When may headquarters say complete, also if samples come late? |
 | [hq-memory](hq-memory.md) | Why did its memory grow? |

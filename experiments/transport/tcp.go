@@ -161,6 +161,8 @@ func (c *tcpConn) Silence() time.Duration { return 0 }
 
 func (c *tcpConn) Promote([]byte, satlink.Class, int64) {}
 
+func (c *tcpConn) Paths() []satlink.PathState { return nil }
+
 func (c *tcpConn) Expect(float64) {}
 
 func (c *tcpConn) Peer() trust.Identity {

@@ -11,3 +11,5 @@ On two cores, `storm`'s generators never caught up, as in K46.
 
 **State.** No fix is possible in general: the work has to be done somewhere. What fed itself is mended, so a farm recovers when it has its processors back: see [load-3](load-3.md), [K61](K61.md) and [K62](K62.md).
 Sensors that all repeat just under 2.5 times a second (K44) are such an overload too. That has not been run.
+
+**On 4 cores,** `alert-rate` once had 312 of 1,804 pictures complete at 151 s, where the engine before the deputy and the new scheduler had 1,488. On 8 cores it keeps up. That is not diagnosed.

@@ -7,6 +7,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [direct-2](direct-2.md) | a cut-off edge reads a value that the others read too | Open |
+| [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Open |
+| [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended in part |
+| [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
@@ -86,7 +89,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [return-1](return-1.md) | an episode that was shown rings again, as an edge or its samples return | Mended |
 | [seed-5394](seed-5394.md) | an invented alert is confirmed, and then withdrawn, as lost input comes back in pieces | Mended |
 | [seed-242017](seed-242017.md) | one silence gives two confirmed alerts | Mended |
-| [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
 | [seed-23005100](seed-23005100.md) | a sample just outside a window is taken for one that was lost inside it | Mended |
 | [change-7](change-7.md) | complete revisions showed changes that were never sent | Mended |
 | [check-4](check-4.md) | across an import that changes a rate, records list gaps that never were | Mended |
@@ -432,7 +434,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [value-2](value-2.md) | changes that an OPC UA queue had dropped passed as complete | Mended |
 | [clock-9](clock-9.md) | samples that were moved back to their first times were never judged | Mended |
 | [seed-211396](seed-211396.md) | a call whose reply was dropped made an alert seconds late | Mended |
-| [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended |
 | [seed-71303072](seed-71303072.md) | rightly stamped samples followed a later step of their clock | Mended |
 | [seed-71310081](seed-71310081.md) | one error of a clock had two offsets, and their difference was listed as a silence | Mended |
 | [seed-71310088](seed-71310088.md) | a step back in a backlog was never put right, and hid an alert | Mended |

@@ -43,3 +43,16 @@ So was a sample that seemed 20 s wrong with no mark. It was right, and the check
 **State.** Mended. [seed-71200254](seed-71200254.md) and [seed-71201049](seed-71201049.md) came to light.
 
 **Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.
+
+## Still too loose
+
+A second independent reading found these, in checks that came with later fixes. None is narrowed yet.
+
+| Check | Lets pass | Promise |
+|---|---|---|
+| `unlessWentBack` | Any gap as `not_dated`, however far from where a turbine's stamps went back | 4 |
+| `leeway`, in `testbed/promise` | Any silence's alert on a turbine, early or late by the worst gateway's lag at a death, and with any value | 8 |
+| `lateAfterAStepBack` | Any lateness, even an alert that never shows at its farm, in five stories and one seed | 7 |
+| `checkPredated`, `checkAmbiguous` | A span of any length | 12 |
+| `mayBeUnsure` | `edge_crashed` after any retirement | 12 |
+| `reasonHolds`, in `testbed/promise` | An open `seal_mismatch` of any length | 4 |

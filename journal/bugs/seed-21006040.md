@@ -7,3 +7,5 @@
 **Cause.** That of [copies-5](copies-5.md). One log lost a second, which another still had. A new disk then made that loss final, and it lasted to the next carry.
 
 **Test.** The seed, in `once_failed.txt`.
+
+**Left.** In a new order of goroutines, the seed lists a switch as `disk_failed` from -14 s to 2 s, where it sent nothing. That is not diagnosed, and the seed is an expected failure again.
