@@ -438,3 +438,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310081](seed-71310081.md) | one error of a clock had two offsets, and their difference was listed as a silence | Mended |
 | [seed-71310088](seed-71310088.md) | a step back in a backlog was never put right, and hid an alert | Mended |
 | [narrowed-1](narrowed-1.md) | a farm that a rule had left was said to run its old version | Mended |
+| [ambiguous-1](ambiguous-1.md) | a rule's coverage listed a right clock as ambiguous | Mended |
