@@ -223,3 +223,20 @@ These are of release 0.1.0, on a 32-core machine that was busy with other work.
 | Zoom on vibration, at a farm | 200 ms | In: 89, 95, 97 ms. Out: 111, 111, 127 ms. The slowest single zoom of any kind took **207 ms** | the same, on the storm alone |
 | Export to Parquet | 10 M samples/s | 13.5 M on six cores, 3.9 M on one | `go test ./internal/export -run xx -bench .` |
 | `replay` from CSV | 5 M samples/s | 5.5 to 12 M | `windsnap replay` |
+
+## Before the speed work of 0.4.0
+
+| Scenario | Figure | Goal | Measured |
+|---|---|---|---|
+| `single` | Time to picture, p99, s | 0.45 | 0.42, 0.43, 0.43 |
+| | Alert at the farm, p99, ms | 25 | **203, 204, 205** |
+| | M samples a CPU-second | 3 | **1.16, 1.18, 1.09** |
+| | Peak memory of an edge, MiB | | 293, 316, 306 |
+| `alert-rate` | Time to picture, p99, s | 0.55 | **24.4, 17.5, 17.5** |
+| `storm` | Time to picture, max, s | 0.6 | **0.97, 0.95, 0.96** |
+| | Slowest of 6,030 alerts at the farm, s | | 0.21, 0.16, 0.31 |
+| | Link bits a saved sample | | 6.8, 6.8, 6.8 |
+| `ingest` | M samples a CPU-second | 12 | **5.7, 5.9, 5.7** |
+| | Peak memory of an edge, MiB | 1,024 | 695, 689, 707 |
+| `field influx` | M samples a CPU-second | 2 | **0.66, 0.66, 0.67** |
+| | Peak memory of an edge, MiB | | 299, 319, 313 |
