@@ -86,6 +86,8 @@ const (
 	Brief
 	Readers
 	Connections
+	TrendSettle
+	TrendShare
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

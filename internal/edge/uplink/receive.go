@@ -28,6 +28,7 @@ func (s *session) receive(ctx context.Context) error {
 			s.work.Go(func() error { return s.answer(ctx, ask) })
 		}
 		s.recall(ctx, &down)
+		s.passOnTrends(ctx, down.Trends)
 		s.take(&down)
 		if err := s.sendDiffering(down.Differs); err != nil {
 			return err

@@ -46,6 +46,7 @@ type session struct {
 	isDetour bool // For Up.Detour.
 	// isSuccessor says that it has the link's rate from the session before.
 	isSuccessor bool
+	trends      chan []byte // Nil until headquarters has spoken of them.
 
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome, unless the session resumes another.

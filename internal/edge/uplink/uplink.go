@@ -81,6 +81,8 @@ type Options struct {
 	// MaxBits is satlink.Options.MaxBits.
 	MaxBits float64
 	Copies  Copies
+	// Trends, if set, trades trends over a connection until ctx ends. It is given headquarters' messages.
+	Trends func(ctx context.Context, conn satlink.Conn, received <-chan []byte)
 }
 
 // Uplink is safe for concurrent use.

@@ -49,6 +49,8 @@ type Up struct {
 	Lists *Lists `cbor:"90,keyasint,omitempty"`
 	// Copy stands alone, and needs no Hello. It is an encoded Up whose own way may have failed. It is never acknowledged.
 	Copy []byte `cbor:"91,keyasint,omitempty"`
+	// Trends stands alone, and is never acknowledged. It is a message of package share. Headquarters speaks first.
+	Trends []byte `cbor:"110,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.
@@ -205,6 +207,8 @@ type Down struct {
 	Doubted map[AlertID]int `cbor:"31,keyasint,omitempty"`
 	// Offsets hands back Up.Offsets, in case the farm's ledger has been begun again.
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
+	// Trends is as in Up.
+	Trends []byte `cbor:"110,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.
