@@ -27,7 +27,7 @@ type Missing struct {
 func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 	for i := range g.logs {
 		for _, loss := range g.logs[i].Lost {
-			if !loss.Kinds.Has(kind) {
+			if !loss.Kinds.Has(kind) || loss.Mended {
 				continue
 			}
 			like := Missing{Reason: loss.Reason, Lasts: loss.Reason == records.DiskFailed}
@@ -35,7 +35,6 @@ func (g *Gathered) Explain(kind sample.KindID) (missing []Missing) {
 			switch {
 			case loss.Reason == records.CopiesLost: // That is the farm's word, and not one log's.
 				final = sample.Spans{loss.Span}
-			case loss.Mended:
 			case g.uncovered > 0:
 				missing = appendMissing(missing, final.Holes(loss.Span), Missing{Reason: records.EdgesAway, Lasts: like.Lasts})
 			case loss.Reason == records.DiskFailed:
@@ -107,10 +106,13 @@ func lostOf(found *oneLog, kind sample.KindID) (lost sample.Spans) {
 	return lost
 }
 
+// lostByOthers leaves out what has been mended: that has had two copies again since, and each is lost in its own name.
 func (g *Gathered) lostByOthers(except int, kind sample.KindID) (lost sample.Spans) {
 	for i := range g.logs {
-		if i != except {
-			lost = lost.Union(lostOf(&g.logs[i], kind))
+		for _, loss := range g.logs[i].Lost {
+			if i != except && loss.Kinds.Has(kind) && !loss.Mended {
+				lost = lost.Add(loss.Span)
+			}
 		}
 	}
 	return lost

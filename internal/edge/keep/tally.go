@@ -8,7 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // basis is all that can cost the farm a copy. An edge's count holds until it changes.
@@ -25,7 +24,7 @@ type tally struct {
 	Used    bool // Its log has had an entry.
 	// Clean is the basis on which it has found all its entries on a second disk.
 	Clean basis
-	// LoneThrough is up to when that may not hold: it has lost entries to damage, or had some that were too old for another log.
+	// LoneThrough is up to when that may not hold: it has damage that no census has made up for, or had entries that were too old for another log.
 	LoneThrough sample.Time `cbor:",omitempty"`
 	// DroppedThrough is up to when a budget, its own or another log's, has left entries with fewer than two copies.
 	DroppedThrough sample.Time `cbor:",omitempty"`
@@ -47,7 +46,7 @@ func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, 
 		}
 	}
 	t := tally{Epoch: table.View.Epoch, Disk: k.disk(), Mishaps: k.log.Mishaps(), Used: k.log.Last() != 0}
-	damaged, dropped := k.log.LacksThrough(records.DiskFailed), k.log.LacksThrough(records.HoldFull, records.OutboxFull)
+	damaged, dropped := k.log.DamagedThrough(), k.log.DroppedThrough()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	t.LoneThrough, t.DroppedThrough = max(damaged, k.count.expiredThrough), max(dropped, k.count.expiredThrough)

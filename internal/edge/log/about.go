@@ -107,15 +107,15 @@ func (a *about) lost(q Query) []Loss {
 	return lost
 }
 
-// lostThrough returns the end of the last span that was lost for a reason, or zero.
-func (a *about) lostThrough(reason records.Reason) (through sample.Time) {
+// lostThrough returns the last time within a span that was lost for a reason, or zero.
+func (a *about) lostThrough(reason records.Reason, within sample.Span) (through sample.Time) {
 	if reason == records.DiskFailed {
-		through = lastOf(a.Unnamed)
+		through = lastOf(a.Unnamed.Clip(within))
 	}
 	for _, rows := range a.Lost {
 		for _, row := range rows {
 			if row.Reason == reason {
-				through = max(through, lastOf(row.Spans))
+				through = max(through, lastOf(row.Spans.Clip(within)))
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // That was so when the log had had some Mishaps, and holds until it finds more damage.
 func (l *Log) Mend(after sample.Time, mishaps int) {
 	after = max(after, 1)
-	if l.LacksThrough(records.DiskFailed) <= after || l.mended().From <= after {
+	if l.DamagedThrough() <= after {
 		return
 	}
 	l.tidying <- struct{}{}
@@ -50,17 +50,24 @@ func (l *Log) markMended(found *Found) {
 	}
 }
 
-// LacksThrough returns a time after which the log has found nothing lost for some reasons, or zero.
-func (l *Log) LacksThrough(reasons ...records.Reason) (through sample.Time) {
+// DamagedThrough returns a time after which the farm has made up for all the damage that the log has found, or zero.
+func (l *Log) DamagedThrough() sample.Time {
+	unmended := sample.Span{From: -sample.Forever, To: l.mended().From}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, reason := range reasons {
-		through = max(through, l.about.lostThrough(reason))
-		for _, s := range l.segments {
-			if reason == records.DiskFailed && len(s.damaged) > 0 {
-				through = max(through, lastOf(rolledOf(s).Spans))
-			}
+	through := l.about.lostThrough(records.DiskFailed, unmended)
+	for _, s := range l.segments {
+		if len(s.damaged) > 0 {
+			through = max(through, lastOf(rolledOf(s).Spans.Clip(unmended)))
 		}
 	}
 	return through
+}
+
+// DroppedThrough returns a time after which the log's budgets have cost it nothing, or zero.
+func (l *Log) DroppedThrough() sample.Time {
+	ever := sample.Span{From: -sample.Forever, To: sample.Forever}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(l.about.lostThrough(records.HoldFull, ever), l.about.lostThrough(records.OutboxFull, ever))
 }
