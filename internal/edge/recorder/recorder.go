@@ -155,6 +155,13 @@ func (r *Recorder) Take(g sample.Group, span sample.Span, edition uint64) (*Reco
 	return join(shares), nil
 }
 
+// Forget drops what has been recorded of a span.
+func (r *Recorder) Forget(g sample.Group, span sample.Span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.forget(g, span)
+}
+
 func (r *Recorder) forget(g sample.Group, span sample.Span) {
 	r.drop(g, func(s *section) bool {
 		s.taken = s.taken.Add(span.Clip(s.span))

@@ -95,6 +95,16 @@ func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 	}
 }
 
+// forgetBorrowed drops what may have been recorded from other edges' entries, since those can have gone with their edge.
+// Headquarters would then get samples that no step is sealed with.
+func (s *Stages) forgetBorrowed() {
+	for _, c := range s.channels(func(c *channel) bool { return len(c.marked) > 0 }) {
+		for _, span := range c.elsewhere {
+			s.recorder.Forget(c.group, span)
+		}
+	}
+}
+
 // mayCloseOverStrays reports whether a stretch has a hole that a piece would give as final, though other edges may have samples for it.
 func (c *channel) mayCloseOverStrays(stretch *series.Stretch) bool {
 	return !c.shape.OnChange && slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Some && c.elsewhere.Meets(h.Span) })

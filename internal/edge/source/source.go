@@ -148,6 +148,9 @@ func (s *Stages) SetTable(table *route.Table) {
 	if s.table == nil || s.table.PlacedAt != table.PlacedAt {
 		s.oweReport(0) // The audit may find strays.
 	}
+	if s.table != nil && s.table.View.Epoch != table.View.Epoch {
+		s.forgetBorrowed()
+	}
 	s.table = table
 	old := s.turbines
 	s.turbines = map[int]*turbine{}

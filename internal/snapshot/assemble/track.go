@@ -281,6 +281,9 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 	}
 	slices.SortFunc(gaps, func(a, b records.Gap) int { return cmp.Compare(a.Span.From, b.Span.From) })
 	for _, g := range gaps {
+		if t.isSliver(g, want) {
+			continue
+		}
 		if g.Reason == records.SourceSilent && !want.onChange && t.isSeam(g.Span) {
 			g.Detail = seamWords
 		}

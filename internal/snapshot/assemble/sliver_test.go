@@ -1,0 +1,39 @@
+package assemble_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A farm has sent some samples, and lost them. It then takes the moment before them for the start of a silence.
+func TestAGapBetweenConsecutiveSamplesIsNotListed(t *testing.T) {
+	l := newLone(t, false)
+	whole := regular(100*ms, l.Window)
+	for name, c := range map[string]struct {
+		rows     []row
+		gap      records.Gap
+		isListed bool
+	}{
+		"silent":      {whole, records.Gap{Span: rel(0, ms), Reason: records.SourceSilent}, false},
+		"lost":        {whole, records.Gap{Span: rel(0, ms), Reason: records.CopiesLost}, false},
+		"jittered":    {jittered(whole, 5*ms), records.Gap{Span: rel(40*ms, 41*ms), Reason: records.SourceSilent}, false},
+		"no marker":   {whole, records.Gap{Span: rel(0, ms), Reason: "marker_not_arrived", Open: true}, true},
+		"no numbers":  {withoutNumbers(whole), records.Gap{Span: rel(0, ms), Reason: records.SourceSilent}, true},
+		"one is lost": {without(whole, rel(0, 100*ms)), records.Gap{Span: rel(99*ms, 100*ms), Reason: records.SourceSilent}, true},
+		"a pause":     {renumbered(without(whole, rel(0, 100*ms))), records.Gap{Span: rel(99*ms, 100*ms), Reason: records.SourceSilent}, true},
+	} {
+		before := l.piece(sample.Span{From: l.Window.From, To: c.gap.Span.To}, c.rows)
+		before.Gaps = []records.Gap{c.gap}
+		after := l.piece(sample.Span{From: c.gap.Span.To, To: l.Window.To}, c.rows)
+		isListed := false
+		missing := assembled(t, l.Scope, store{l.place: {before, after}}).Missing
+		for _, m := range missing {
+			isListed = isListed || m.Span == c.gap.Span
+		}
+		if isListed != c.isListed || !c.isListed && len(missing) > 0 {
+			t.Errorf("%s: it lacks %q", name, describe(missing))
+		}
+	}
+}
