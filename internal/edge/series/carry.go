@@ -38,14 +38,14 @@ func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
 
 // lastSaid returns all samples of the last time up to at, so that a resend of them is still known for one.
 // What was put aside of their messages goes too: without it, the rest of a message could pass for a resend.
-// So do those before a will, which hold again when it ends.
+// So do those before a will, which hold again when it ends, and other sessions' samples of the same change.
 func (s *sensor) lastSaid(at sample.Time) []logged {
 	n := countThrough(s.kept, at)
 	if n == 0 {
 		return nil
 	}
 	last := s.kept[n-1].Farm()
-	said := slices.Clone(s.kept[countThrough(s.kept, last-1):n])
+	said := slices.Clone(s.kept[min(countThrough(s.kept, last-1), s.bearingOn(n-1)):n])
 	messages := map[log.ID]bool{}
 	for _, l := range said {
 		messages[l.entry] = true

@@ -12,6 +12,7 @@ type cell struct {
 	at, offset sample.Time // Its farm time, and that less its source time.
 	value      float64
 	sensor     uint16
+	session    uint16
 	quality    sample.Quality
 }
 
@@ -25,7 +26,7 @@ func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain boo
 		}
 		plain = plain && in.Mode == Timed
 		if in.HasTime() {
-			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Quality})
+			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality})
 		}
 	}
 	return cells, plain

@@ -122,7 +122,7 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 	f.lagging.noteChanges(e, g.sensors)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	mayBelie := e.Flags&log.Changes != 0 && min(earliest, e.Arrived) <= f.holed+1+column.RestateEvery
-	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten || mayBelie)
+	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten || mayBelie || g.hasRivalsBehind(earliest, f.through))
 }
 
 // Confined returns a span outside which the last entry has changed nothing, if that is plain to see: as when

@@ -216,7 +216,7 @@ func (g *group) addReading(l logged) {
 		g.sensor(l.Sensor)
 	default:
 		s := g.sensor(l.Sensor)
-		s.kept = append(s.kept, l)
+		s.add(l)
 		if g.shape.OnChange {
 			s.addReport(&l)
 		}
@@ -232,6 +232,8 @@ func (g *group) sensor(index uint16) *sensor {
 	}
 	if !g.shape.OnChange {
 		g.sensors[index].period = g.shape.Period
+	} else {
+		g.sensors[index].sampledWithin = longestStep(min(g.shape.Period, sample.Second))
 	}
 	return &g.sensors[index]
 }
@@ -327,6 +329,7 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 		g.columns[i] = points
 		if g.sensors != nil && len(g.sensors[i].kept) > 0 { // Anybody can see that the others are silent.
 			g.silences = appendSilence(g.silences, i, gaps[before:])
+			g.moved = g.moved.Add(g.sensors[i].spares(span))
 		}
 	}
 	holes := g.markEmptied(holesOf(gaps, g.shape.Sensors))

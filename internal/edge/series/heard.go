@@ -62,7 +62,7 @@ func (g *group) heardAsSent(span sample.Span) bool {
 		s := &g.sensors[i]
 		end := countThrough(s.kept, span.To)
 		for j := s.servedThrough(span.From); j < end; j++ {
-			if l := &s.kept[j]; l.nudge != 0 || !timelyFor(l.arrived).Has(l.Farm()) {
+			if l := &s.kept[j]; l.nudge != 0 || s.hasRivals || !timelyFor(l.arrived).Has(l.Farm()) {
 				return false
 			}
 		}

@@ -43,7 +43,7 @@ func (s *sensor) served() *sensor {
 
 // placed is served, and also returns the spans in which fewer entries may have given other samples.
 func (s *sensor) placed() (*sensor, sample.Spans) {
-	if !s.hasWill {
+	if s = s.withoutSpares(); !s.hasWill {
 		return s, nil
 	}
 	served := &sensor{value: s.value}

@@ -44,6 +44,9 @@ func (shape Shape) longestClearance() sample.Time {
 func (s *sensor) appendPeriodic(points []sample.Point, span sample.Span, period sample.Time) []sample.Point {
 	lo, hi := s.within(span)
 	for i := lo; i < hi; i++ {
+		if s.hasRivals && s.isSpare(i) {
+			continue
+		}
 		p := s.kept[i].point()
 		if s.stepped(i, period) {
 			p.Incarnation = sample.Stepped
@@ -64,7 +67,7 @@ func (s *sensor) overlaid(i int, period sample.Time) *logged {
 	if i == 0 || s.kept[i].isUntimed() {
 		return nil
 	}
-	if s.kept[i-1].Farm() == s.kept[i].Farm() {
+	if s.kept[i-1].Farm() == s.kept[i].Farm() && s.kept[i-1].Session == s.kept[i].Session {
 		return &s.kept[i-1]
 	}
 	after := s.earlierArrival(i, 1)
@@ -77,12 +80,12 @@ func (s *sensor) overlaid(i int, period sample.Time) *logged {
 	return after
 }
 
-// earlierArrival looks in one direction for a near neighbour that arrived before a sample.
+// earlierArrival looks in one direction for a near neighbour of a sample's session that arrived before it.
 func (s *sensor) earlierArrival(i, direction int) *logged {
 	const neighbours = 3
 	for n := 1; n <= neighbours; n++ {
 		j := i + n*direction
-		if j >= 0 && j < len(s.kept) && byArrival(&s.kept[j], &s.kept[i]) < 0 {
+		if j >= 0 && j < len(s.kept) && byArrival(&s.kept[j], &s.kept[i]) < 0 && s.kept[j].Session == s.kept[i].Session {
 			return &s.kept[j]
 		}
 	}

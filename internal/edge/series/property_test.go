@@ -18,6 +18,15 @@ var (
 )
 
 func forStories(t *testing.T, check func(*testing.T, *drawer)) {
+	forGatewaysStories(t, check)
+	for seed := range *stories / 3 {
+		if !t.Run(fmt.Sprint("rivals-", seed), func(t *testing.T) { check(t, drawRivals(seed)) }) {
+			return
+		}
+	}
+}
+
+func forGatewaysStories(t *testing.T, check func(*testing.T, *drawer)) {
 	t.Parallel()
 	for seed := range *stories {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, draw(seed)) }) {
@@ -48,7 +57,7 @@ func TestOrderAndRepeatsMakeNoDifference(t *testing.T) {
 }
 
 func TestEverySampleIsServedAtItsTime(t *testing.T) {
-	forStories(t, func(t *testing.T, d *drawer) {
+	forGatewaysStories(t, func(t *testing.T, d *drawer) {
 		span := between(-2*sample.Hour, 2*storyLength)
 		served := map[Reading]bool{}
 		for sensor, points := range tell(d.shape, d.read(span)).Samples {
@@ -231,6 +240,7 @@ func TestSectionsKeepEveryBit(t *testing.T) {
 			readings[i] = Reading{
 				Time:    t0 + pick(d, 0, d.upTo(sample.Hour), -t0/2, sample.Time(d.Int32())),
 				Gateway: pick(d, 0, 0, d.Uint32()), Offset: pick(d, 0, 0, -8*second), Sensor: pick(d, 0, 1, 2, uint16(d.Uint32())), Quality: pick(d, 0, 0, sample.Bad), Mode: pick(d, Timed, Timed, Replay),
+				Session: pick(d, 0, 0, uint16(d.Uint32())), Status: pick(d, 0, 0, d.Uint32()),
 				Value: pick(d, 0, math.Copysign(0, -1), math.NaN(), math.Inf(1), 1e300, -61.23, 60.012345, float64(d.Float32()), math.Float64frombits(d.Uint64())),
 			}
 		}

@@ -18,9 +18,13 @@ type Reading struct {
 	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
 	Gateway uint32
 	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
-	Source  uint32
-	Traits  lastvalue.Traits
+	Source uint32
+	// Status is a sample's OPC UA status code. Zero is plainly good, or none.
+	Status uint32
+	// Session tells apart the edges that read a turbine themselves, and ranks them. It is zero for a gateway's sample.
+	Session uint16
 	Sensor  uint16
+	Traits  lastvalue.Traits
 	Quality sample.Quality
 	Mode    Mode
 }
@@ -98,6 +102,7 @@ const Stalled Mode = 64
 //	tagTime:    varint: how far the time is from its forecast
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
+// If the quality has the bit hasMore, the details go on: session uvarint, status uvarint.
 // The gateway's number has the traits in its bits from 32 on, and the source from 40 on.
 //
 // The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
@@ -110,6 +115,8 @@ const (
 	tagFloat64
 	placesShift = iota
 )
+
+const hasMore = 0x80
 
 var (
 	le   = binary.LittleEndian
@@ -161,13 +168,18 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		var tag byte
 		tagAt := len(dst)
 		dst = append(dst, 0)
-		alike := r.Offset == last.Offset && r.sender() == last.sender() && r.Quality == last.Quality && r.Mode == last.Mode
+		alike := r.Offset == last.Offset && r.sender() == last.sender() && r.Quality == last.Quality && r.Mode == last.Mode &&
+			r.Session == last.Session && r.Status == last.Status
 		if !alike || r.Sensor-last.Sensor > 1 {
 			tag = tagDetails
 			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
 			dst = binary.AppendVarint(dst, int64(r.Offset))
 			dst = binary.AppendUvarint(dst, r.sender())
 			dst = append(dst, byte(r.Quality), byte(r.Mode))
+			if r.Session != 0 || r.Status != 0 {
+				dst[len(dst)-2] |= hasMore
+				dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Session)), uint64(r.Status))
+			}
 		} else if r.Sensor != last.Sensor {
 			tag = tagNextSensor
 		}
@@ -284,7 +296,11 @@ func (in *bodyReader) next() bool {
 		sender := in.uvarint()
 		in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
 		in.Quality = sample.Quality(in.byte())
-		in.Mode = Mode(in.byte())
+		in.Mode, in.Session, in.Status = Mode(in.byte()), 0, 0
+		if in.Quality&hasMore != 0 {
+			in.Quality &^= hasMore
+			in.Session, in.Status = uint16(in.uvarint()), uint32(in.uvarint())
+		}
 	}
 	newSensor := !in.begun || in.Sensor != lastSensor
 	in.begun = true

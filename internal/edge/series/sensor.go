@@ -76,6 +76,10 @@ type sensor struct {
 	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
 	resends []logged
 	bunch   bunch
+	// hasRivals says that its samples may be of several sessions.
+	hasRivals bool
+	// sampledWithin is how far apart those see one change.
+	sampledWithin sample.Time
 	// value and hasWill are for one that reports on change.
 	value   lastvalue.Sensor
 	hasWill bool
@@ -218,10 +222,11 @@ func (s *sensor) hasNone(t, remembered sample.Time) bool {
 func (s *sensor) forget(t sample.Time) {
 	if old := countThrough(s.kept, t); old > 1 {
 		// The sample before the last shows the sensor's pace.
-		t = s.kept[old-2].Farm() - 1
+		t = s.kept[min(old-2, s.bearingOn(old-1))].Farm() - 1
 		s.kept = s.kept[countThrough(s.kept, t):]
 		s.resends = s.resends[countThrough(s.resends, t):]
 		s.settled = len(s.kept)
+		s.hasRivals = s.hasRivals && hasSeveralSessions(s.kept)
 	}
 	// A gateway that polls may repeat one sample without end.
 	const mostResends = 1024

@@ -19,6 +19,7 @@ type steady struct {
 	// cells is their samples, decoded once. newest is those of the last entry, until any are forgotten.
 	cells, newest []cell
 	sensors       []progress
+	session       uint16 // Of all its samples.
 	// latest is the arrival of the last entry, and earliest its first time.
 	latest   logged
 	earliest sample.Time
@@ -135,13 +136,16 @@ func (s *steady) follow(e *log.Entry) bool {
 		return false
 	}
 	s.newest = s.cells[had:]
+	if len(s.entries) == 0 && len(s.newest) > 0 {
+		s.session = s.newest[0].session
+	}
 	for i := range s.newest {
 		p, at := &s.sensors[s.newest[i].sensor], s.newest[i].at
 		if p.first == 0 {
 			p.first, p.last = at, at-s.shape.Period
 		}
 		p.step, p.last = at-p.last, at
-		if p.step <= 0 || p.step > longestStep(s.shape.Period) {
+		if p.step <= 0 || p.step > longestStep(s.shape.Period) || s.newest[i].session != s.session {
 			return false
 		}
 		s.earliest = min(s.earliest, at)

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -21,8 +20,6 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/peers"
 )
-
-var noRepeats = flag.Bool("no-repeats", false, "also fail on direct-2, which is a known issue")
 
 const directSensors = `name,unit,hz,on change,node,register,register type
 counter,,50,yes,nsu=urn:example:turbine;s=Counter
@@ -134,12 +131,11 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 			if changes.Alert.State != "complete" || len(changes.Unsure) > 0 {
 				t.Errorf("the record is %s, lacks %+v, and is unsure of %+v", changes.Alert.State, changes.Missing, changes.Unsure)
 			}
-			// An edge that is alone reads for itself, so a value that is stamped for each client is then there twice.
-			for sensors, mayRepeat := range map[string]bool{"counter": false, "ticks": false, "sampled": !*noRepeats} {
+			for _, sensors := range []string{"counter", "ticks", "sampled"} {
 				picture := f.save(sensors, began)
 				for stream, samples := range f.reported(picture) {
 					for i := 1; i < len(samples); i++ {
-						if step := samples[i].Value - samples[i-1].Value; step != 1 && (step != 0 || !mayRepeat) {
+						if samples[i].Value != samples[i-1].Value+1 {
 							t.Errorf("%s, %v: %+v follows %+v", sensors, stream, samples[i], samples[i-1])
 						}
 					}

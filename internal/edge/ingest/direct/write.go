@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -28,10 +29,19 @@ type batch struct {
 	part  *field.Part
 	waits []func() error
 	err   error
+	// session is that of its samples.
+	session uint16
 }
 
 func (r *reader) newBatch(ctx context.Context) *batch {
-	return &batch{reader: r, ctx: ctx, place: r.place}
+	return &batch{reader: r, ctx: ctx, place: r.place, session: sessionIn(r.all.Table())}
+}
+
+// sessionIn is this edge's own, and is higher in a later view. So where two edges have written one value, the sample that stands is
+// nearly always the one that the farm has judged already. The other way round costs only judging it again.
+func sessionIn(table *route.Table) uint16 {
+	const edges, views = 64, 1023
+	return uint16(1 + int(table.View.Epoch%views)*edges + max(0, slices.Index(table.Edges(), table.Self))%edges)
 }
 
 // hasRoom begins a write if need be, and reports whether that could be done.
@@ -77,7 +87,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born})
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Session: b.session})
 	}
 }
 

@@ -57,7 +57,7 @@ func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
 func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
-	kept := series.Reading{Time: at.time, Value: r.Value, Quality: r.Quality, Mode: at.mode}
+	kept := series.Reading{Time: at.time, Value: r.Value, Quality: r.Quality, Mode: at.mode, Status: r.Status, Session: r.Session}
 	if onChange {
 		kept.Gateway = p.gateway
 	} else if r.Mode == Birth && kept.HasTime() {

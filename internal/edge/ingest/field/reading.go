@@ -22,6 +22,8 @@ type Reading struct {
 	Quality sample.Quality
 	Mode    Mode
 	Source  Source
+	Status  uint32 // Its OPC UA status code, if it has one.
+	Session uint16 // As a series.Reading has it.
 	// Overflowed says that its source has dropped changes just before it.
 	Overflowed bool
 	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.
