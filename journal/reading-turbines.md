@@ -42,7 +42,21 @@ Real processes showed three more, which virtual time had not:
 
 Rereading found another. A doubt is about the values that came before it, and the last message is written a moment after it is heard, so its changes stayed known through an outage of under 3 s.
 
-One case stays. An edge that is cut off can't tell that from being the last one alive, so it must read and alert. On a server with stamps for each client, both sets of samples are then kept.
+## Two edges' samples of one value
+
+An edge that is cut off can't tell that from being the last one alive, so it must read and alert. On a server with stamps for each client, both sets of samples were then kept.
+
+| Cure | Against |
+|---|---|
+| The edge voids its entries when it is back, and writes what the farm lacks | It may crash first. It doesn't know that it is alone for its first second |
+| One connection has a span, and all others' samples in it go | A pulse that only the lone edge saw goes too, with its true alert |
+| **A read leaves out a sample if another session has its value for that time** | Two bytes in a section, and a look at neighbours while a sensor has several sessions |
+
+Sessions rank by the farm's view, so the samples that the others have already judged stay. Keeping the earlier of two is simpler, but would move confirmed alerts by a millisecond.
+Rank alone was wrong too: a connection that begins two seconds after a change would have moved the change there. So rank decides only within a sampling step, and beyond that the first stands.
+A periodic sample goes only if it also lies between two of the other's. The first value of a connection that begins over 2 s after the change is kept, as a Sparkplug birth is.
+
+The package's property tests, given three rival sessions, found three faults in the first version: hearings differed between a whole read and its parts, and a carry and a feed each forgot the sample that another stood for.
 
 ## The library
 

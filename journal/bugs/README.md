@@ -6,11 +6,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [direct-2](direct-2.md) | a cut-off edge reads a value that the others read too | Open |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
 | [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
+| [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
