@@ -84,7 +84,7 @@ func (s *scheduler) sentThrough(g sample.Group, mayArrive bool) sample.Time {
 		return sample.Forever
 	}
 	sh := s.group(g)
-	through := max(from, endOf(sh.saved), endOf(sh.doubted))
+	through := max(from, endOf(sh.saved), endOf(sh.doubted), sh.doubtedThrough)
 	if mayArrive {
 		through = max(through, endOf(sh.filled))
 	}

@@ -106,6 +106,8 @@ type shipped struct {
 	open    sample.Spans  // Those of them that headquarters has saved.
 	seams   []seam
 	retries []retry // Parts of taken that will be asked for again.
+	// doubtedThrough is the end of what has left doubted to be checked. Headquarters may have it, though it is not in saved.
+	doubtedThrough sample.Time
 }
 
 type retry struct {
@@ -333,6 +335,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 		return false
 	}
 	sh, settled := s.group(p.group), piece.Settled()
+	sh.doubtedThrough = max(sh.doubtedThrough, endOf(sh.doubted))
 	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled())
 	outdated := s.outdated(piece, edition)
 	if len(outdated) > 0 {
