@@ -212,18 +212,16 @@ func (c *checker) sentPoints(run *oracle.Run, key api.Key, backlogs bool) (point
 func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised []*alert) {
 	c.expected.Add(int64(len(expected)))
 	r, inForce := c.on(p.rule, p.farm), sample.At(p.rule.InForce)
-	leeway := c.leeway(r, p)
 	for _, a := range raised {
 		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
-			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-leeway <= a.time() && a.time() <= c.putOff(p, e)+leeway
+			early, late := c.leeway(r, p, e)
+			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-early <= a.time() && a.time() <= c.putOff(p, e)+late
 		})
 		if i < 0 {
 			c.broken(AlertsAreRight, a, "is invented or repeated: no episode of severity %q starts then", a.Severity)
 			continue
 		}
-		if e := expected[i]; leeway == 0 && e.Time == a.time() && !math.IsNaN(e.Value) && !r.Agree(len(r.Steps), e.Value, float64(a.Value)) {
-			c.broken(AlertsAreRight, a, "has the value %v, and not %v", float64(a.Value), e.Value)
-		}
+		c.compareValues(r, p, expected[i], a)
 		expected = slices.Delete(expected, i, i+1)
 	}
 	for _, e := range expected {
@@ -232,6 +230,19 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 			subject := fmt.Sprintf("an episode (%s, %v, %s)", p.rule.Name, api.Stream{Farm: p.farm, Key: e.Key}, clock(e.Time))
 			c.broken(AlertsAreRight, subject, "of severity %q was missed", e.Severity)
 		}
+	}
+}
+
+// compareValues checks the value of an episode's alert. A silence's is its test's seconds.
+func (c *checker) compareValues(r *oracle.Rule, p partition, e oracle.Alert, a *alert) {
+	value := float64(a.Value)
+	isItsLength := func(t plan.Test) bool { return t.Severity == e.Severity && t.For.Seconds() == value }
+	switch {
+	case r.OnlySilent() && !slices.ContainsFunc(r.Tests, isItsLength):
+		c.broken(AlertsAreRight, a, "has the value %v, which is not the length of its silence", value)
+	case c.clockWrong(p.farm, p.turbine), e.Time != a.time(), math.IsNaN(e.Value):
+	case !r.Agree(len(r.Steps), e.Value, value):
+		c.broken(AlertsAreRight, a, "has the value %v, and not %v", value, e.Value)
 	}
 }
 
@@ -264,38 +275,4 @@ func (c *checker) putOff(p partition, e oracle.Alert) sample.Time {
 		}
 	}
 	return latest
-}
-
-// leeway is how far an alert's time may be from the oracle's. It is zero unless it depends on
-// timing: on a wrong clock's offset, or on which batch was the last to get out before an outage,
-// or on when the farm read a stopped gateway's last.
-func (c *checker) leeway(r *oracle.Rule, p partition) sample.Time {
-	switch {
-	case c.clockWrong(p.farm, p.turbine):
-		return clockTolerance
-	case r.Silent() && c.befell(p.farm, p.turbine, sim.Outage):
-		return max(inFlight, c.lagAtStops(p))
-	case r.Silent():
-		return c.lagAtStops(p)
-	}
-	return 0
-}
-
-// lagAtStops returns how far a farm was behind its gateways as a partition's stopped for good, or zero if it kept up.
-// A silence counts from when an edge last read a sample. The oracle takes that for the sample's own time.
-func (c *checker) lagAtStops(p partition) (worst sample.Time) {
-	for _, e := range c.rec.Script {
-		if e.Type != sim.Death || e.Farm != p.farm || e.Turbine != p.turbine {
-			continue
-		}
-		for _, log := range c.rec.Generators {
-			for _, line := range log {
-				at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second))
-				if line.Farm == p.farm && lag > inFlight && at-lag-inFlight <= e.At && e.At <= at {
-					worst = max(worst, lag+second) // Lines are a second apart.
-				}
-			}
-		}
-	}
-	return worst
 }

@@ -41,20 +41,38 @@ func TestBeforeAnOutageOnlyWhatWasUnansweredMayBeASilence(t *testing.T) {
 	}
 }
 
-func TestADeadGatewaysSilenceIsExactUnlessTheFarmWasBehindThen(t *testing.T) {
-	death := 1000 * second
-	for _, try := range []struct{ after, lag, want sample.Time }{
-		{second, second / 2, 0},
-		{3 * second, 3 * second, 4 * second},
-		{20 * second, 6 * second, 0},
-		{-second, 6 * second, 0},
+func TestASealDiffersOnlyForAllItsSpanAndBehindABacklog(t *testing.T) {
+	rec := must.Get(record.New("backlog", story.Options{Seed: 1, Small: true}))
+	start := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	rec.Schedule(start, start.Add(time.Minute))
+	c := must.Get(newChecker(rec))
+	r, g := ruleOf(t, c, "read nacelle temp | rolling mean 5s | alert if above 70")
+	outage := c.scripted(g, sim.Outage)[0]
+	at := func(s sample.Time) api.Time { return api.Time(outage.From + s*second) }
+	for name, forge := range map[string]func(p *api.Picture, step, raw *api.Missing){
+		"":                        func(*api.Picture, *api.Missing, *api.Missing) {},
+		"beyond the seal":         func(_ *api.Picture, step, _ *api.Missing) { step.Through = at(20) },
+		"before the step":         func(_ *api.Picture, step, _ *api.Missing) { step.After = at(-50) },
+		"for part of the seal":    func(_ *api.Picture, step, _ *api.Missing) { step.After = at(0) },
+		"before the outage's end": func(p *api.Picture, _, _ *api.Missing) { p.Alert.Saved = api.Time(outage.To - second) },
+		"beside another turbine":  func(_ *api.Picture, _, raw *api.Missing) { raw.Stream.Turbine++ },
 	} {
-		c := checker{rec: &record.Run{
-			Script:     []sim.Event{{Type: sim.Death, Farm: 1, Turbine: 1, At: death}},
-			Generators: map[string][]sim.Record{"f1-sim-1": {{Farm: 1, At: (death + try.after).UTC(), Lag: try.lag.Seconds()}}},
-		}}
-		if own, other := c.lagAtStops(partition{farm: 1, turbine: 1}), c.lagAtStops(partition{farm: 1, turbine: 2}); own != try.want || other != 0 {
-			t.Errorf("%+v gives %v, and %v on another turbine", try, own, other)
+		step := g.stream(0)
+		step.Step = 1
+		p := &api.Picture{
+			Alert:      api.Alert{Revision: 1, Saved: api.Time(outage.To + second)},
+			Derived:    []api.Derived{{Stream: step, Span: api.Span{After: at(-40), Through: at(20)}}},
+			Provenance: api.Provenance{Seals: []api.Seal{{Step: 1, Through: at(10)}}},
+		}
+		p.Missing = []api.Missing{
+			{Stream: step, Count: 1, Span: api.Span{After: at(-40), Through: at(10)}, Reason: "seal_mismatch", Open: true},
+			{Stream: g.stream(0), Count: 1, Span: api.Span{After: at(0), Through: at(20)}, Reason: "source_silent", Open: true},
+		}
+		forge(p, &p.Missing[0], &p.Missing[1])
+		a := alertOf(r, g, outage.From-10*second)
+		a.picture = &api.Picture{Alert: api.Alert{Revision: 2}}
+		if holds := c.reasonHolds(a, p, &p.Missing[0]); holds != (name == "") {
+			t.Errorf("a mismatch %s is taken for %v", name, holds)
 		}
 	}
 }

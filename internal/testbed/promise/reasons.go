@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -61,7 +62,10 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 			followsAStep := slices.ContainsFunc(p.Missing, func(step api.Missing) bool { return 0 < step.Stream.Step && step.Stream.Step < m.Stream.Step })
 			return slices.ContainsFunc(lacked, func(raw api.Missing) bool { return followsAStep || !isSilence(raw) })
 		case "seal_mismatch": // The seal has overtaken the samples of a source that is back.
-			return onItsWay && slices.ContainsFunc(lacked, func(raw api.Missing) bool { return raw.Open && isSilence(raw) })
+			return m.Open && onItsWay && isAllThatIsSealed(p, m) && slices.ContainsFunc(lacked, func(raw api.Missing) bool {
+				isRead := raw.Stream.Turbine == a.Turbine || c.on(a.rule, a.Farm).AcrossTurbines()
+				return raw.Open && isSilence(raw) && isRead && c.cameLate(groupOf(raw.Stream), sample.Span{From: sample.Time(raw.After), To: min(sample.Time(raw.Through), span.To)}, sofar.To)
+			})
 		case "source_silent":
 			// A rule that waits for its source calculates nothing after that source's last sample.
 			return !clocked(c.on(a.rule, a.Farm)) && slices.ContainsFunc(causes, func(kind int) bool {
@@ -111,6 +115,23 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 	// No scenario damages a disk or fills an outbox.
 	return false
+}
+
+// isAllThatIsSealed reports whether a step is listed as missing for just the span that its checksum is of.
+func isAllThatIsSealed(p *api.Picture, m *api.Missing) bool {
+	return slices.ContainsFunc(p.Derived, func(d api.Derived) bool {
+		return d.Stream == m.Stream && m.After == d.After && slices.ContainsFunc(p.Provenance.Seals, func(s api.Seal) bool {
+			return s.Step == m.Stream.Step && m.Through == min(s.Through, d.Through)
+		})
+	})
+}
+
+// cameLate reports whether some of a span's samples waited for the end of an outage, which was over by some time.
+func (c *checker) cameLate(g group, span sample.Span, by sample.Time) bool {
+	return slices.ContainsFunc(c.scripted(g, sim.Outage), func(outage sample.Span) bool {
+		owed := c.backlog(g, sim.Outage).Clip(sample.Span{To: outage.From}).Add(sample.Span{From: c.unansweredFrom(g, outage), To: outage.To})
+		return outage.To < by && owed.Meets(span)
+	})
 }
 
 // unledAfter is how long an edge is without a leader before it tells headquarters so.
@@ -163,24 +184,35 @@ func (c *checker) silences(g group, sofar, isOpen bool) sample.Spans {
 // unansweredFrom returns how far a group's gateway had been acknowledged when it was cut off.
 // It allows for what may be in flight if the gateway logged nothing in the outage, or its clock is wrong.
 func (c *checker) unansweredFrom(g group, outage sample.Span) sample.Time {
-	own := c.gatewayOf(g)
-	for _, log := range c.rec.Generators {
-		for _, line := range log {
-			if line.Farm != g.farm || !outage.Has(sample.At(line.At)) {
-				continue
-			}
-			through := line.Acknowledged[g.turbine]
-			for _, p := range line.Gateways {
-				if (gateway{line.Farm, p.Turbine, p.Gateway}) == own {
-					through = p.Acknowledged
-				}
-			}
-			if !through.IsZero() && !c.clockWrong(g.farm, g.turbine) {
-				return min(sample.At(through), outage.From)
-			}
+	for _, through := range c.answersIn(g, outage) {
+		if !c.clockWrong(g.farm, g.turbine) {
+			return min(through, outage.From)
 		}
 	}
 	return outage.From - inFlight
+}
+
+// answersIn ranges over the lines that a group's gateway logged in a span: their times, and how far it had been acknowledged.
+func (c *checker) answersIn(g group, span sample.Span) iter.Seq2[sample.Time, sample.Time] {
+	own := c.gatewayOf(g)
+	return func(yield func(at, through sample.Time) bool) {
+		for _, log := range c.rec.Generators {
+			for _, line := range log {
+				if line.Farm != g.farm || !span.Has(sample.At(line.At)) {
+					continue
+				}
+				through := line.Acknowledged[g.turbine]
+				for _, p := range line.Gateways {
+					if (gateway{line.Farm, p.Turbine, p.Gateway}) == own {
+						through = p.Acknowledged
+					}
+				}
+				if !through.IsZero() && !yield(sample.At(line.At), sample.At(through)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // explains reports whether every sample of some adjacent sensors in a span was due while their source was down.

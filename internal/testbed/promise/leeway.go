@@ -1,0 +1,79 @@
+package promise
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// leeway is how much earlier and later than the oracle's an alert's time may be. Both are zero unless it depends on
+// timing: on a wrong clock's offset or, for the silence that a gateway's stop began, on when the farm read the last that got out.
+func (c *checker) leeway(r *oracle.Rule, p partition, e oracle.Alert) (early, late sample.Time) {
+	if c.clockWrong(p.farm, p.turbine) {
+		return clockTolerance, clockTolerance
+	}
+	if !r.Silent() {
+		return 0, 0
+	}
+	beganIn := func(from, to sample.Time) bool {
+		return slices.ContainsFunc(r.Tests, func(t plan.Test) bool {
+			return t.Check == plan.Silent && t.Severity == e.Severity && from <= e.Time-t.For && e.Time-t.For <= to+plan.Tick
+		})
+	}
+	for _, g := range testedGroups(r, e.Key) {
+		for _, outage := range c.scripted(g, sim.Outage) {
+			if beganIn(outage.From-inFlight, outage.From) {
+				early, late = max(early, inFlight), max(late, inFlight)
+			} else if beganIn(outage.To, outage.To+inFlight) { // Its last samples came behind the backlog.
+				late = max(late, inFlight)
+			}
+		}
+		for _, death := range c.scripted(g, sim.Death) {
+			if lag := c.lagAt(p.farm, death.From); lag > 0 && beganIn(death.From-lag, death.From) {
+				lost, answered := c.lastAnswers(g, death)
+				early, late = max(early, min(lag, lost)), max(late, min(lag, answered))
+			}
+		}
+	}
+	return early, late
+}
+
+// testedGroups lists those whose sensors a key stands for.
+func testedGroups(r *oracle.Rule, key api.Key) (groups []group) {
+	for _, sensor := range r.Keys(0, api.Key{Feeder: key.Feeder, Turbine: key.Turbine}) {
+		if key.Sensor == 0 || sensor == key {
+			groups = append(groups, group{r.Farm.ID, sensor.Turbine, sensor.Kind})
+		}
+	}
+	return slices.Compact(groups)
+}
+
+// lagAt returns how far a farm was behind its gateways at some time, or zero if it kept up.
+// A silence counts from when an edge last read a sample. The oracle takes that for the sample's own time.
+func (c *checker) lagAt(farm int, t sample.Time) (worst sample.Time) {
+	for _, log := range c.rec.Generators {
+		for _, line := range log {
+			at, lag := sample.At(line.At), sample.Time(line.Lag*float64(second))
+			if line.Farm == farm && lag > inFlight && at-lag-inFlight <= t && t <= at {
+				worst = max(worst, lag+second) // Lines are a second apart.
+			}
+		}
+	}
+	return worst
+}
+
+// lastAnswers returns how much of what a gateway made before its death may not have got out or, if all was acknowledged, how long after.
+func (c *checker) lastAnswers(g group, death sample.Span) (lost, answered sample.Time) {
+	lost = sample.Forever
+	for at, through := range c.answersIn(g, death) {
+		if through > death.From-sim.BatchEvery {
+			return 0, at - death.From + plan.Tick
+		}
+		lost = death.From - through + plan.Tick
+	}
+	return lost, sample.Forever
+}
