@@ -28,6 +28,7 @@ type Wait struct {
 	Until, HeldUntil sample.Time
 	Settled          sample.Time // Nothing that had arrived by then is in doubt.
 	Reached          sample.Time // The farm time that its sources had got to.
+	Arrived          sample.Time // When the last that is in doubt came to the farm. It may have been long on its way here.
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -35,7 +36,7 @@ func (w Wait) Ahead() sample.Span {
 	if w.Until == 0 || w.Hole.From >= w.Reached-dating.Tolerance {
 		return sample.Span{}
 	}
-	return sample.Span{From: w.Reached, To: w.Until - alertsWait}
+	return sample.Span{From: w.Reached, To: w.Arrived}
 }
 
 // Watch follows a group's field entries as they arrive, for samples that a Correction may move.
@@ -171,7 +172,7 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 	}
 	source.Add(sent, now)
 	if hole, heldUntil := source.Doubt(); !hole.Empty() {
-		w.wait(hole, source.Settled(), source.Reached(), now)
+		w.wait(hole, source.Settled(), source.Reached(), sent.Arrived, now)
 		w.hold(now, heldUntil)
 	}
 }
@@ -216,23 +217,23 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 	// A fast clock's change that was held for as long seems to come on time.
 	mayBeFast := r.Offset == 0 && slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.IsFast() && c.At >= last.Farm() })
 	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && (mayBeFast || !dating.OnTime(arrived-r.Time, r.Offset)) {
-		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, now)
+		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, arrived, now)
 		w.hold(now, now+alertsWait)
 		w.wantsLook = true
 	}
 	if hole, _ := g.Doubt(); !hole.Empty() {
-		w.wait(hole, g.Settled(), g.Reached(), now)
+		w.wait(hole, g.Settled(), g.Reached(), arrived, now)
 	}
 }
 
 // wait begins or prolongs the wait, for a doubt about some span. One that has run out stays in the
 // ledger, so that its alerts go on naming the hole. It begins again if a doubted source sends more.
-func (w *Watch) wait(span sample.Span, settled, reached, now sample.Time) {
+func (w *Watch) wait(span sample.Span, settled, reached, arrived, now sample.Time) {
 	if now >= w.Until {
 		w.Wait = Wait{Hole: span, Settled: settled, Reached: reached}
 	}
 	w.Hole.From, w.Until = min(w.Hole.From, span.From), now+alertsWait
-	w.Settled, w.Reached = min(w.Settled, settled), min(w.Reached, reached)
+	w.Settled, w.Reached, w.Arrived = min(w.Settled, settled), min(w.Reached, reached), max(w.Arrived, arrived)
 }
 
 // hold has snapshots wait until a time, if they have not waited too long.

@@ -3,6 +3,8 @@ package source_test
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -50,13 +52,36 @@ func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
 	}
 }
 
+// A starved edge passes on a message that it took long ago, behind later ones. The gateway is then cut off.
+func TestAnEntryThatTheFarmHeldUpLeavesASilenceAsItIs(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		story(t, func(f *farm) {
+			f.streamField(0, 40, 0)
+			f.raise()
+			f.SetRule(rule)
+			f.route(edges...)
+			f.streamField(40, 48, 0)
+			f.runUntil(50)
+			old := series.Reading{Time: f.at(41), Value: 41}
+			f.keep("c", log.Entry{
+				Turbine: 1, Form: log.Field, Arrived: f.at(44), Kinds: sample.KindsOf(nacelle.Kind), Span: sample.Span{From: old.Time - 1, To: old.Time},
+				Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, []series.Reading{old})),
+			})
+			f.runUntil(200)
+			if gap := f.gapIn(f.span(45, 60)); gap.Reason != records.SourceSilent {
+				t.Errorf("with %q, it says %+v", rule, gap)
+			}
+		})
+	}
+}
+
 // An edge wakes, reads an old request, reports its doubt, and loses the lane. Nobody ends that doubt.
 func TestADoubtIsMootOnceItsSourceIsOnTimeAgain(t *testing.T) {
 	story(t, func(f *farm) {
 		f.streamField(0, 40, 0)
 		f.raise()
 		f.runUntil(50)
-		u := state.Undated{Group: nacelle, Hole: f.span(35, 36), Settled: f.at(40), Until: f.at(110), Reached: f.at(40)}
+		u := state.Undated{Group: nacelle, Hole: f.span(35, 36), Settled: f.at(40), Until: f.at(110), Reached: f.at(40), Arrived: f.at(50)}
 		f.Apply(state.Command{Report: &state.Report{Edge: "b", Undated: []state.Undated{u}}})
 		f.streamField(55, 80, 0)
 		if gap := f.gapIn(f.span(42, 48)); gap.Reason != records.SourceSilent {

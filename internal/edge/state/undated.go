@@ -18,8 +18,8 @@ type Undated struct {
 	Until, HeldUntil sample.Time `cbor:",omitempty"`
 	// Settled is an arrival up to which nothing is in doubt. A new primary dates again from there.
 	Settled sample.Time `cbor:",omitempty"`
-	// Reached is the farm time that the source had got to before.
-	Reached sample.Time `cbor:",omitempty"`
+	// Reached is the farm time that the source had got to before. No sample can move beyond Arrived, when the last of them came.
+	Reached, Arrived sample.Time `cbor:",omitempty"`
 }
 
 // IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.
