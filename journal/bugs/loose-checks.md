@@ -44,15 +44,17 @@ So was a sample that seemed 20 s wrong with no mark. It was right, and the check
 
 **Tests.** `TestChecksCatchForgeriesBesideAWrongClock` and `TestChecksBoundDeclaredSpans`.
 
+**On real processes.** `leeway` let any alert of a rule with a silence be early or late by the worst gateway's lag, with any value. It is now only for the silence that a stop began, and goes by that gateway's own answers.
+An open `seal_mismatch` could be of any length. It must now be just what was sealed, after an outage of one of its own causes.
+`TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag` and `TestASealDiffersOnlyForAllItsSpanAndBehindABacklog` have twelve forgeries that used to pass.
+
 ## Still too loose
 
-A second independent reading found these, in checks that came with later fixes. None is narrowed yet.
+A second independent reading found these, in checks that came with later fixes.
 
 | Check | Lets pass | Promise |
 |---|---|---|
 | `unlessWentBack` | Any gap as `not_dated`, however far from where a turbine's stamps went back | 4 |
-| `leeway`, in `testbed/promise` | Any silence's alert on a turbine, early or late by the worst gateway's lag at a death, and with any value | 8 |
 | `lateAfterAStepBack` | Any lateness, even an alert that never shows at its farm, in five stories and one seed | 7 |
 | `checkPredated`, `checkAmbiguous` | A span of any length | 12 |
 | `mayBeUnsure` | `edge_crashed` after any retirement | 12 |
-| `reasonHolds`, in `testbed/promise` | An open `seal_mismatch` of any length | 4 |
