@@ -80,6 +80,8 @@ type Kind struct {
 type Model struct {
 	Name  string          `json:"name"`
 	Kinds []sample.KindID `json:"kinds"` // Rising.
+	// PowerCurve, if set, is by rising wind speed.
+	PowerCurve []CurvePoint `json:"power_curve,omitempty"`
 }
 
 // Farm is one site, with its own edge machines and link.

@@ -35,7 +35,11 @@ func (c *Catalog) SensorSheet() []byte {
 
 // LayoutSheet writes the farms and turbines as the CSV that Import reads.
 func (c *Catalog) LayoutSheet() []byte {
-	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name", "address", "certificate"}}
+	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name", "address", "certificate", "power curve"}}
+	curves := make([]string, len(c.Models)) // Each goes in its model's first row.
+	for i, m := range c.Models {
+		curves[i] = curveCell(m.PowerCurve)
+	}
 	for _, f := range c.Farms {
 		for _, t := range f.Turbines {
 			hz := ""
@@ -45,8 +49,9 @@ func (c *Catalog) LayoutSheet() []byte {
 			neighbours := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Neighbours), "[]"), " ", ";")
 			rows = append(rows, []string{
 				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz, t.Name,
-				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"),
+				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"), curves[t.Model],
 			})
+			curves[t.Model] = ""
 		}
 	}
 	return sheetOf(rows)

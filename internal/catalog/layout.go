@@ -17,7 +17,7 @@ var layoutForm = form{
 	columns: []string{
 		"farm|farm id|farm number|farm no|site", "farm name|site name", "turbine|turbine id|turbine number|turbine no|wtg",
 		"model|turbine model|type", "feeder|string|circuit", "neighbours|neighbors|neighbour|neighbor", "hz|rate|rate hz",
-		"turbine name|turbine tag|wtg name", "address|addresses", "certificate|certificates",
+		"turbine name|turbine tag|wtg name", "address|addresses", "certificate|certificates", "power curve",
 	},
 	required: []string{"farm", "turbine"},
 }
@@ -126,6 +126,7 @@ func (im *importer) readLayout(in io.Reader) {
 		id := s.id("farm")
 		t := Turbine{ID: s.id("turbine"), Feeder: 1, Model: im.turbineModel(s, named), Name: s.turbineName(), Hz: s.number("hz", 0)}
 		t.Addresses, t.Certificates = splitAt(s.text("address"), "; "), ParseCertificates(s.text("certificate"))
+		s.powerCurve(&im.cat.Models[t.Model])
 		if s.has("feeder") {
 			t.Feeder = max(1, s.id("feeder"))
 		}

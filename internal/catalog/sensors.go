@@ -99,8 +99,15 @@ func (s *sheet) bounds(low, high string) (float64, float64) {
 	return s.number(low, 0), s.number(high, 0)
 }
 
-// rangePattern leaves out 1,500 and 1.500, which have two readings.
-var rangePattern = regexp.MustCompile(`^([-+]?(?:\d+(?:[.,]\d\d?)?|0[.,]\d+)) ?(?:to|\.\.\.?|…|-|–) ?([-+]?(?:\d+(?:[.,]\d\d?)?|0[.,]\d+))$`)
+// plainNumber leaves out 1,500 and 1.500, which have two readings.
+const plainNumber = `([-+]?(?:\d+(?:[.,]\d\d?)?|0[.,]\d+))`
+
+func parsePlain(text string) float64 {
+	x, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	return x
+}
+
+var rangePattern = regexp.MustCompile(`^` + plainNumber + ` ?(?:to|\.\.\.?|…|-|–) ?` + plainNumber + `$`)
 
 func (s *sheet) writtenRange() (low, high float64) {
 	m := rangePattern.FindStringSubmatch(strings.ReplaceAll(s.text("range"), "−", "-"))
@@ -108,9 +115,7 @@ func (s *sheet) writtenRange() (low, high float64) {
 		s.fault("range", "write %.40q as two plain numbers, such as -50 to 200", s.text("range"))
 		return 0, 0
 	}
-	low, _ = strconv.ParseFloat(strings.Replace(m[1], ",", ".", 1), 64)
-	high, _ = strconv.ParseFloat(strings.Replace(m[2], ",", ".", 1), 64)
-	return low, high
+	return parsePlain(m[1]), parsePlain(m[2])
 }
 
 // joinNumbered makes one kind of like rows named "x 1", "x 2" and so on, in any order.

@@ -208,6 +208,8 @@ func (c *Catalog) Validate() error {
 			faults.add("model %q: a model's name is used once, and holds no comma or semicolon", m.Name)
 		} else if len(m.Kinds) == 0 || !rising(m.Kinds) || int(slices.Max(m.Kinds)) >= len(c.Kinds) {
 			faults.add("model %q must list one or more of the catalogue's kinds, in rising order", m.Name)
+		} else if reason := curveFault(m.PowerCurve); reason != "" {
+			faults.add("model %q: %s", m.Name, reason)
 		}
 	}
 	for i := range c.Farms {

@@ -19,6 +19,7 @@ var calculations = map[string]func(*step){
 	"minus":               (*step).pair,
 	"difference from":     (*step).pair,
 	"compare with":        (*step).compare,
+	"band":                (*step).band,
 }
 
 var functions = map[string]plan.Func{
@@ -299,6 +300,11 @@ func (s *step) inPercent() {
 
 func (s *step) compare() {
 	s.skip("the", "its")
+	if _, n := s.match(curveWords, 0); n > s.nameLength() {
+		s.at += n
+		s.powerCurve()
+		return
+	}
 	peers, n := s.match(peerWords, 0)
 	if n == 0 || !s.endsName(n) && s.seesName() {
 		if near, at := s.misspelt(peerWords); near != "" && !s.seesName() {

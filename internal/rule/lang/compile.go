@@ -112,6 +112,7 @@ func (c *checker) compile() {
 	c.questionEveryFarm()
 	each((*step).pickBit, "bit")
 	each((*step).while, "only while")
+	each((*step).within, "only within")
 	c.findWatched()
 	for _, s := range steps {
 		if calculate := calculations[s.head]; calculate != nil {

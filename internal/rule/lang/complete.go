@@ -27,7 +27,7 @@ type Item struct {
 const mostItems = 30
 
 var (
-	stepStarts = []string{"only while", "only farm", "except farm", "group by", "take", "count above", "count below", "rolling", "change over",
+	stepStarts = []string{"only while", "only within", "only farm", "except farm", "group by", "take", "count above", "count below", "band", "rolling", "change over",
 		"rate of change over", "minus", "difference from", "compare with", "warn if", "alert if", "critical if", "clear", "snapshot", "message"}
 	wordStart = regexp.MustCompile(`[^\s,]+`)
 )
@@ -107,7 +107,7 @@ func (x *index) offers(before []string, firstStep bool) []Item {
 	switch {
 	case head == "read" && opening:
 		return append(x.items(), plain("all sensors")...)
-	case head == "only while" && (opening || last == "not"):
+	case head == "only while" && (opening || last == "not"), head == "only within" && last == "after":
 		return append(plain(mapped(x.knownStates(whole(x.inUse)), writtenState)...), x.items()...)
 	case head == "only while" && len(x.find(strings.Join(before[s.at:], " ")).sensors) > 0:
 		return plain("above", "below", "between", "is on", "is one of", "is not", "bit")
@@ -122,7 +122,7 @@ func (x *index) offers(before []string, firstStep bool) []Item {
 	case head == "minus", head == "difference from":
 		return x.items()
 	case head == "compare with":
-		return append(plain(peerWords.names...), x.items()...)
+		return slices.Concat(plain(peerWords.names...), plain(curveWords.names...), x.items())
 	}
 	return plain(map[string][]string{
 		"group by": groupWords.names, "take": takeWords.names, "rolling": rollingWords.names, "count": sideWords.names,

@@ -148,7 +148,7 @@ func (c *checker) checkLimits() {
 		windows += s.Window
 	}
 	for _, g := range c.plan.While {
-		wait = max(wait, g.For)
+		wait = max(wait, g.For+g.Within)
 	}
 	if windows+wait > MaxLookBack {
 		c.stop(c.longestAt, noFix, "A rule looks back %s at most, and this one's windows and waits add up to %s. Shorten one of them.",

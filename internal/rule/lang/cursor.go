@@ -142,7 +142,9 @@ func (s *step) misspelt(v vocabulary) (string, span) {
 			continue
 		}
 		typed := strings.Join(mapped(words, func(t token) string { return t.text }), " ")
-		sameLength := slices.DeleteFunc(slices.Clone(v.phrases), func(p string) bool { return strings.Count(p, " ") != n-1 })
+		sameLength := slices.DeleteFunc(slices.Clone(v.phrases), func(p string) bool {
+			return strings.Count(p, " ") != n-1 || p == "band" // Too many words are near that one, such as "and".
+		})
 		near := nearest(typed, sameLength)
 		rival := nearest(typed, slices.DeleteFunc(sameLength, func(p string) bool { return v.meanings[p] == v.meanings[near] }))
 		tied := rival != "" && distance([]rune(typed), []rune(rival)) == distance([]rune(typed), []rune(near))

@@ -21,6 +21,9 @@ func (c *checker) readBack(cost Cost) string {
 	for _, text := range c.whileTexts() {
 		out = append(out, "It checks a turbine "+text+".")
 	}
+	if last := len(c.plan.While) - 1; last >= 0 && c.plan.While[last].Within > 0 {
+		out = append(out, c.sayWithin(&c.plan.While[last]))
+	}
 	for i, s := range c.plan.Steps {
 		out = append(out, map[bool]string{true: "It ", false: "Then it "}[i == 0]+c.sayStep(s)+".")
 	}
@@ -95,9 +98,12 @@ func (c *checker) sayStep(s plan.Step) string {
 	if s.Group != "" {
 		each = " across each " + string(s.Group)
 	}
-	if s.Peers != "" {
+	switch {
+	case s.Curves != nil:
+		other = "what the turbine's power curve gives for the average " + other + " of the same " + lasting(s.OtherWindow)
+	case s.Peers != "":
 		other = "the median of " + map[plan.Level]string{plan.Farm: "the farm's other turbines", plan.Neighbours: "the turbine's neighbours"}[s.Peers]
-	} else {
+	default:
 		other = "the same turbine's " + other
 	}
 	switch {
@@ -107,6 +113,8 @@ func (c *checker) sayStep(s plan.Step) string {
 		return "takes the " + functionNouns[s.Func] + each
 	case s.Op == plan.Rolling:
 		return "takes the " + functionNouns[s.Func] + " of the last " + lasting(s.Window) + each
+	case s.Op == plan.Band:
+		return "keeps only the vibration of" + strings.TrimPrefix(s.Text, "band") + ", and takes its level (root mean square) from the last " + lasting(s.Window)
 	case s.Op == plan.Change:
 		return "takes the change since " + lasting(s.Window) + " earlier (a fall is negative)"
 	case s.Op == plan.Rate:

@@ -18,8 +18,8 @@ const (
 // refusals name what the language can't do, by the words that people use to ask for it.
 var refusals = []struct{ words, reason string }{
 	{"baseline yesterday week weeks month months year years weekly monthly daily seasonal historical history", longBaselines},
-	{"fft spectrum spectra spectral harmonic harmonics fourier bandpass band-pass band low-pass lowpass high-pass highpass envelope cepstrum",
-		"A rule can't work out a spectrum. Use 'rolling rms' or 'rolling peak' for the level of vibration, and export a snapshot to study its frequencies."},
+	{"fft spectrum spectra spectral harmonic harmonics fourier low-pass lowpass high-pass highpass envelope cepstrum",
+		"A rule can't work out a spectrum. Use 'band 0.25 to 0.35 Hz' for the level of some frequencies, or 'rolling rms' for that of all. A snapshot's page shows its spectrum."},
 	{"fleet fleet-wide", acrossFarms},
 	{"stop shutdown shut curtail derate trip restart feather set command halt", commands},
 	{"email e-mail sms text call phone page", "A rule doesn't choose who is told. An admin can send its alerts to mail, Slack or Teams, with 'windsnap webhooks add'. 'message' adds an instruction."},
@@ -28,7 +28,7 @@ var refusals = []struct{ words, reason string }{
 	{"predict forecast anomaly", "A rule can't predict or learn. Use 'rate of change over' a time to catch a trend early, or 'compare with farm' to find the odd one out."},
 	{"night weekend weekends weekdays daytime o'clock", timeOfDay},
 	{"absolute abs magnitude", "A rule has no absolute value. To test both signs, write 'outside -10 to 10'. 'difference from' a sensor is never negative."},
-	{"curve", "A rule has no power curve of its own. If the turbine gives its expected power, use 'compare with' that sensor 'in %'. Otherwise use 'compare with neighbours in %'."},
+	{"curve percentile usual", "To allow for the wind, use 'rolling mean 10 min | compare with power curve in %'. To allow for load or weather, use 'compare with farm'."},
 }
 
 func refusalFor(word string) string {

@@ -37,6 +37,7 @@ func (s *step) rephrase() {
 		fix := steps + s.head + " if " + test
 		s.stop(s.span(), fix, "%s Did you mean '%s'?", why, fix)
 	}
+	s.offerWithin(text, offer)
 	if m := onSeveral.FindStringSubmatch(text); m != nil && strings.EqualFold(m[1], "farms") {
 		s.stop(s.rest(), noFix, "%s", acrossFarms)
 	} else if m != nil {

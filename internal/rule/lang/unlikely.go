@@ -108,6 +108,10 @@ func (c *checker) questionGates() {
 		wait += s.Window
 	}
 	for _, g := range c.plan.While {
+		if g.Within > 0 {
+			c.questionWithin(&g, wait)
+			continue
+		}
 		v, need := c.valueOf(g.Sensors), wait+g.For
 		if v.swings && need > longestSwing && !g.Passes(g.Sensors[0].Kind, 0) {
 			c.askAboutSwings(c.whileAt, v.subject, need)
@@ -125,7 +129,7 @@ func (c *checker) questionGates() {
 func (c *checker) bandOf(list []plan.Sensors) interval {
 	band := anything
 	for _, g := range c.plan.While {
-		if sameSensors(g.Sensors, list) && g.In == nil && g.InByKind == nil && !g.Not {
+		if sameSensors(g.Sensors, list) && g.In == nil && g.InByKind == nil && !g.Not && g.Within == 0 {
 			band = interval{max(band.low, g.Low), min(band.high, g.High)}
 		}
 	}

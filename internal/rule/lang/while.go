@@ -40,9 +40,13 @@ func (s *step) while() {
 		s.stop(s.look(0).span, noFix, "Conditions are joined by 'and'. For 'or', write two rules. For several states or codes, write the sensor and 'is one of'.")
 	}
 	s.finish(joinWords)
+	s.addGates(gates...)
+}
+
+func (s *step) addGates(gates ...plan.Gate) {
 	all := append(s.plan.While, gates...)
 	slices.SortStableFunc(all, func(a, b plan.Gate) int {
-		return cmp.Or(cmp.Compare(a.For, b.For), cmp.Compare(len(b.In), len(a.In)), cmp.Compare(a.Text, b.Text))
+		return cmp.Or(cmp.Compare(a.Within, b.Within), cmp.Compare(a.For, b.For), cmp.Compare(len(b.In), len(a.In)), cmp.Compare(a.Text, b.Text))
 	})
 	s.plan.While = slices.CompactFunc(all, func(a, b plan.Gate) bool { return a.Text == b.Text && a.For == b.For })
 	for i, a := range s.plan.While {
@@ -60,7 +64,7 @@ func sameSensors(a, b []plan.Sensors) bool {
 
 // exclusive reports whether two gates on the same sensors let no value through.
 func exclusive(a, b plan.Gate) bool {
-	if !sameSensors(a.Sensors, b.Sensors) || a.Mask != b.Mask {
+	if !sameSensors(a.Sensors, b.Sensors) || a.Mask != b.Mask || a.Within+b.Within > 0 {
 		return false
 	}
 	for _, s := range a.Sensors {
@@ -165,8 +169,12 @@ func (c *checker) oneName(list []plan.Sensors, at span) string {
 func (c *checker) whileTexts() []string {
 	var out, texts []string
 	for i, g := range c.plan.While {
+		if g.Within > 0 {
+			out = append(out, g.Step())
+			continue
+		}
 		texts = append(texts, g.Text)
-		if i+1 == len(c.plan.While) || c.plan.While[i+1].For != g.For {
+		if next := c.plan.While[i+1:]; len(next) == 0 || next[0].For != g.For || next[0].Within > 0 {
 			out, texts = append(out, "only while "+strings.Join(texts, " and ")+forText(g.For)), nil
 		}
 	}

@@ -35,6 +35,7 @@ var (
 	stepWords = words(
 		"read|reads|watch|monitor|get|select",
 		"only while|only when|only if|while|when|where",
+		"only within",
 		"only|only on|only for|only at|only in",
 		"except|except for|except on|exclude|excluding|but not|skip",
 		"group by|grouped by|groupby|group per|group|per|by|for each|for every",
@@ -46,6 +47,7 @@ var (
 		"minus|subtract|subtracts",
 		"difference from|difference|difference to|difference with|diff from|diff",
 		"compare with|compare|compare to|compares with|compared with|compared to|compare against|versus|vs",
+		"band|bandpass|band-pass|band pass",
 		"bit",
 		"warn|warning|warns|warnings|raise a warning",
 		"alert|alarm|notify|alerts|alarms|notifies|raise an alert|raise an alarm",
@@ -61,6 +63,8 @@ var (
 	rollingWords = words("mean|average|avg", "max|maximum|highest", "min|minimum|lowest", "rms|root mean square", "peak",
 		"std dev|stddev|stdev|std|std-dev|std. dev.|sd|standard deviation|std deviation")
 	peerWords    = words("farm|whole farm|rest of farm|rest of the farm|other turbines", "neighbours|neighbors|neighbour|neighbor")
+	curveWords   = words("power curve|power curves")
+	afterWords   = words("after|of|from|following")
 	percentWords = words("in %|in percent|in per cent|as %|as percent|as a percentage|%")
 	sideEntries  = []string{
 		"above|over|>|more than|greater than|higher than|exceeds|exceed|exceeding|hotter than|bigger than",

@@ -70,6 +70,16 @@ type Gate struct {
 	InByKind map[sample.KindID][]float64 `cbor:",omitempty"`
 	// Mask, if set, keeps only these bits of the value.
 	Mask int64 `cbor:",omitempty"`
+	// Within, if set, makes it an "only within": it holds while any one sensor passes, and for so long after.
+	Within sample.Time `cbor:",omitempty"`
+}
+
+// Step returns the condition as a step of its own, without its "for".
+func (g *Gate) Step() string {
+	if g.Within > 0 {
+		return "only " + g.Text
+	}
+	return "only while " + g.Text
 }
 
 // Masked returns the part of a value that the gate looks at.
@@ -108,7 +118,8 @@ const (
 	Rate       Op = "rate"    // Change over Window, for each Per.
 	Minus      Op = "minus"   // This value less Other.
 	Difference Op = "difference"
-	Compare    Op = "compare" // This value less the Peers' median, or less Other.
+	Compare    Op = "compare" // This value less the Peers' median, less Other, or less the Curves' power at the wind Other.
+	Band       Op = "band"    // The rms of what lies from Low to High Hz, over Window.
 )
 
 // Func is the sum that a Take or Rolling step does.
@@ -159,6 +170,11 @@ type Step struct {
 	Rounds  bool        `cbor:",omitempty"` // A count takes an input that is within rounding of Limit as at it.
 	Unit    string      `cbor:",omitempty"` // Of the output.
 	Text    string      // As tidied: "rolling mean 10s".
+
+	Low, High float64 `cbor:",omitempty"`
+	Curves    []Curve `cbor:",omitempty"`
+	// OtherWindow is the time over which Other is averaged. It lies within the earlier steps' look-back.
+	OtherWindow sample.Time `cbor:",omitempty"`
 }
 
 // Severity ranks alerts. Zero is no alert.

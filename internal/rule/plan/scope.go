@@ -102,7 +102,7 @@ func (c *Condition) LookBack() sample.Time {
 		steps += c.Reach(i)
 	}
 	for _, g := range c.While {
-		gates = max(gates, g.For+StaleAfter(g.Sensors)+Tick)
+		gates = max(gates, g.For+g.Within+StaleAfter(g.Sensors)+Tick)
 	}
 	return steps + gates
 }

@@ -40,6 +40,16 @@ func checkForRecording(rule lang.Source, recorded, fleet *catalog.Catalog) lang.
 	if r.Outcome == lang.Stop || !hasInputs(recorded, r.Plan, fleet) {
 		return own
 	}
+	for i := range r.Plan.Steps {
+		switch curves := r.Plan.Steps[i].Curves; {
+		case len(curves) == 1:
+			curves[0].Turbines = nil
+		case len(curves) > 1:
+			own.Message = "A recording doesn't say which model's power curve applies. Add 'only model' and its name to the rule."
+			own.Problem.Message = own.Message
+			return own
+		}
+	}
 	r.Plan.Turbines = nil
 	r.Plan.AllowForRates(recorded)
 	return r

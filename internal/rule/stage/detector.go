@@ -187,6 +187,9 @@ func (d *detector) tick(t sample.Time) {
 			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
 		held := d.decide(key, t, silent)
+		if opened > t {
+			d.endWithItsEvent(key, t)
+		}
 		d.unchecked[key] = e.Severity != 0 && (held || opened > t || e.Waits && t <= e.Time)
 		if e.Severity != 0 && t > e.Time && e.Unchecked != d.unchecked[key] {
 			if e.Unchecked {

@@ -30,6 +30,7 @@ const (
 	bytesPerKey    = 150     // At each step, besides its window and outputs.
 	bytesPerPane   = 25
 	bytesPerValue  = 8
+	bytesPerBin    = 56 // Of a band, with its tap.
 	// slack allows for the allocator's rounding.
 	slack = 1.15
 
@@ -38,6 +39,7 @@ const (
 	nsPerSensor  = 100  // For each of its sensors, every tick.
 	nsPerSample  = 8
 	nsPerValue   = 40  // For each value that a step reads at each of its outputs.
+	nsPerTap     = 5   // For each bin of a band's window, every tick.
 	nsPerPeer    = 200 // Instead, in a comparison with other turbines.
 
 	// A group that any rule reads has a channel, which all rules share.
@@ -109,8 +111,13 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 // windowBytes is what one instance of a step remembers of its window.
 func windowBytes(s *plan.Step) float64 {
 	ticks := float64(s.Window / plan.Tick)
-	if s.Op == plan.Rolling {
+	switch {
+	case s.Op == plan.Rolling:
 		return ticks * bytesPerPane
+	case s.Op == plan.Band:
+		return float64(s.Window/binSpacing(s)) * bytesPerBin
+	case s.Curves != nil:
+		return float64(s.OtherWindow/plan.Tick) * bytesPerPane
 	}
 	return ticks * bytesPerValue
 }
@@ -118,6 +125,9 @@ func windowBytes(s *plan.Step) float64 {
 func valueTime(s *plan.Step) float64 {
 	if s.Peers != "" {
 		return nsPerPeer
+	}
+	if s.Op == plan.Band {
+		return nsPerTap * float64(s.Window/binSpacing(s))
 	}
 	return nsPerValue
 }

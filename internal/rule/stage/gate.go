@@ -38,6 +38,7 @@ func newGate(l *layout, turbine int) *gate {
 		c := &term{plan: &l.cond.While[i], gate: g}
 		c.reader = l.newReader(l.sensors(turbine, c.plan.Sensors), c.plan.Sensors)
 		c.sink, c.until = c, filled(max(1, len(c.keys)), never) // A turbine without the sensor never passes.
+		c.inOrder = c.plan.Within > 0
 		g.terms = append(g.terms, c)
 	}
 	return g
@@ -50,8 +51,16 @@ func (g *gate) advance(to sample.Time) {
 	g.closures, g.closes = g.closures[:0], sample.Forever
 	for _, c := range g.terms {
 		c.drain(to)
-		g.closes = min(g.closes, slices.Min(c.until))
+		g.closes = min(g.closes, c.ends())
 	}
+}
+
+// ends returns when the term fails, or failed, unless another sample comes.
+func (c *term) ends() sample.Time {
+	if c.plan.Within > 0 {
+		return slices.Max(c.until)
+	}
+	return slices.Min(c.until)
 }
 
 // tick updates a gate that has members.
@@ -79,6 +88,10 @@ func (g *gate) openSince(t sample.Time) sample.Time {
 }
 
 func (c *term) add(t sample.Time, column int, values []float64, _ bool) {
+	if c.plan.Within > 0 {
+		c.addWithin(t, column, values)
+		return
+	}
 	for i, v := range values {
 		until := &c.until[column+i]
 		if !c.passes(column+i, v) {

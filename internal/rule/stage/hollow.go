@@ -87,7 +87,7 @@ func (g *gate) leap(from, to sample.Time) {
 	for _, c := range g.terms {
 		for column, until := range c.until {
 			if until > from {
-				c.until[column] = to + c.stale[column]
+				c.until[column] = to + c.stale[column] + c.plan.Within
 			}
 		}
 	}

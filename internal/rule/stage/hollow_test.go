@@ -175,7 +175,7 @@ func TestATaskThatRestsGivesTheSameEventsCoverageAndBits(t *testing.T) {
 // restfulCondition draws rules until one can rest.
 func restfulCondition(rng *rand.Rand) *plan.Condition {
 	for cat := smallFleet(); ; {
-		c := randomCondition(rng)
+		c := oneOf(rng, randomCondition, randomCondition, randomWithin)(rng)
 		for i := range c.Tests {
 			c.Tests[i].Low, c.Tests[i].High = c.Tests[i].Low-1.2, c.Tests[i].High+1.2
 		}

@@ -123,6 +123,11 @@ func firstPeriod(c *plan.Condition, hz float64) sample.Time {
 	if slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return onTicks(&s) }) {
 		limit = plan.Tick
 	}
+	return periodFor(hz, limit)
+}
+
+// periodFor returns the longest divisor of a tick, up to a limit, that keeps up with a rate.
+func periodFor(hz float64, limit sample.Time) sample.Time {
 	for _, ms := range [...]sample.Time{100, 50, 25, 20, 10, 5, 4, 2} {
 		if period := ms * sample.Millisecond; period <= limit && float64(ms)*hz <= 1000 {
 			return period

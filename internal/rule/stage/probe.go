@@ -126,14 +126,17 @@ func (t *Task) whyClosed(key plan.Key) string {
 
 func (c *term) whyFalse(t sample.Time) string {
 	if len(c.keys) == 0 {
-		return fmt.Sprintf("no sensor for %q", "only while "+c.plan.Text)
+		return fmt.Sprintf("no sensor for %q", c.plan.Step())
+	}
+	if c.plan.Within > 0 && t < c.ends() {
+		return ""
 	}
 	for column := range c.keys {
 		switch v := c.fresh(column, t); {
 		case !known(v):
-			return fmt.Sprintf("no data for %q", "only while "+c.plan.Text)
+			return fmt.Sprintf("no data for %q", c.plan.Step())
 		case !c.passes(column, v):
-			return fmt.Sprintf("%q is false", "only while "+c.plan.Text)
+			return fmt.Sprintf("%q is false", c.plan.Step())
 		}
 	}
 	return ""
@@ -176,7 +179,12 @@ func (t *Task) whyUnknown(step, column int) string {
 			return fmt.Sprintf("no data from the second sensor of %q", s.Text)
 		}
 	}
+	if c, ok := t.steps[step].calculator.(*curve); ok {
+		return c.whyUnknown(column)
+	}
 	switch {
+	case s.Op == plan.Band:
+		return fmt.Sprintf("%q is waiting for %s of samples with no gap that could hide the band", s.Text, spell(s.Window))
 	case s.Counter:
 		return fmt.Sprintf("%q is waiting for a full window in which the counter has not wrapped or been reset", s.Text)
 	case s.Window > 0:
@@ -215,7 +223,7 @@ func (t *Task) probeSensors(turbine int) []records.Probe {
 	out := t.source.probe("read", turbine, t.now)
 	if g := t.gates[plan.Key{Turbine: turbine}]; g != nil {
 		for _, c := range g.terms {
-			for _, p := range c.probe("only while "+c.plan.Text, turbine, t.now) {
+			for _, p := range c.probe(c.plan.Step(), turbine, t.now) {
 				if known(p.Value) {
 					if p.Note = "met"; !c.plan.Passes(p.Key.Kind, p.Value) {
 						p.Note = "not met"

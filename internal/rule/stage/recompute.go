@@ -94,7 +94,11 @@ func Consumed(c *plan.Condition, cat *catalog.Catalog, farm, step int, key plan.
 			out = append(out, Input{step - 2, members[i], Value, back, always})
 		}
 	}
-	if partner, ok := l.partner(key, s.Other); ok {
+	if s.Curves != nil {
+		for _, sensor := range l.sensors(key.Turbine, s.Other) {
+			out = append(out, Input{Raw, sensor, Partner, s.OtherWindow, always})
+		}
+	} else if partner, ok := l.partner(key, s.Other); ok {
 		out = append(out, Input{Step: Raw, Key: partner, Role: Partner})
 	}
 	if step > 0 && s.Window == 0 {
@@ -103,7 +107,7 @@ func Consumed(c *plan.Condition, cat *catalog.Catalog, farm, step int, key plan.
 	for _, turbine := range l.turbinesOf(key) {
 		for _, g := range c.While {
 			for _, sensor := range l.sensors(turbine, g.Sensors) {
-				out = append(out, Input{Raw, sensor, While, back + g.For, always})
+				out = append(out, Input{Raw, sensor, While, back + g.For + g.Within, always})
 			}
 		}
 	}

@@ -311,6 +311,8 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 			if event.Type, event.Severity, severity = stage.Cleared, severity, 0; limits {
 				event.Value = now[0].Value
 			}
+		case m.tick == 1 && !r.c.Clear.Manual && r.opened(key, m.t) > m.t && r.isOver(key, m.t):
+			event.Type, event.Severity, severity = stage.Cleared, severity, 0
 		case m.tick == 0 || unchecked == closed:
 			continue
 		case closed:

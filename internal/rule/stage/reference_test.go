@@ -17,6 +17,8 @@ type reference struct {
 	shut map[int][]sample.Span // By turbine: its gate is closed from From until just before To.
 	open map[plan.Key]func(sample.Time) sample.Time
 
+	outside map[int]sample.Spans // Like shut, for the rule's one "only within".
+
 	inputs  []map[plan.Key][]sample.Point  // Of each step, and then of the tests.
 	shadows [2]map[plan.Key][]sample.Point // Of the last step so far.
 }
@@ -46,8 +48,14 @@ func latest(points []sample.Point, stale, t sample.Time) float64 {
 
 func newReference(w *world, c *plan.Condition) *reference {
 	r := &reference{world: w, c: c, raw: w.seen(), shut: map[int][]sample.Span{}, open: map[plan.Key]func(sample.Time) sample.Time{}}
+	r.outside = map[int]sample.Spans{}
 	for _, turbine := range c.Watched(w.cat, 1) {
 		for _, g := range c.While {
+			if g.Within > 0 {
+				r.outside[turbine] = r.outsideOf(turbine, &g)
+				r.shut[turbine] = append(r.shut[turbine], r.outside[turbine]...)
+				continue
+			}
 			for _, key := range r.sensors(turbine, g.Sensors) {
 				until := -sample.Forever
 				for i, p := range r.raw[key] {
@@ -224,6 +232,12 @@ func (r *reference) ready(step int, key plan.Key, o *operands, t sample.Time) bo
 	if s.Window > 0 && r.opened(key, t) > t-s.Window {
 		return false
 	}
+	if s.Op == plan.Band {
+		return r.isUnbroken(s, o, key, t)
+	}
+	if s.Curves != nil {
+		return r.hasWind(s, key, t) && r.hasWind(s, key, t-s.OtherWindow)
+	}
 	live := func(t sample.Time) bool {
 		return slices.ContainsFunc(o.members, func(k plan.Key) bool {
 			return slices.ContainsFunc(within(o.in[k], sample.Span{From: max(t-staleAfter(k, step), r.opened(k, t)-1), To: t}), good)
@@ -234,8 +248,13 @@ func (r *reference) ready(step int, key plan.Key, o *operands, t sample.Time) bo
 
 // value is a step's output at t, if it is ready.
 func (r *reference) value(s *plan.Step, key plan.Key, o *operands, t sample.Time) float64 {
+	if s.Curves != nil {
+		return r.againstCurve(s, o, key, t)
+	}
 	var values []float64
 	switch s.Op {
+	case plan.Band:
+		return r.bandLevel(s, o, key, t)
 	case plan.Take:
 		for _, k := range o.members {
 			values = append(values, r.picked(s, o, k, t))

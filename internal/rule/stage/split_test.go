@@ -16,7 +16,7 @@ import (
 // randomSplitRule draws until it has a rule that is split. Some get a merge within the turbine, or one across turbines, to start from.
 func randomSplitRule(rng *rand.Rand, cat *catalog.Catalog) (*plan.Condition, *stage.Prefix) {
 	for {
-		c := oneOf(rng, randomCondition, randomCondition, randomChangeOfAMerge)(rng)
+		c := oneOf(rng, randomCondition, randomCondition, randomChangeOfAMerge, randomWithin, randomBandOrCurve)(rng)
 		if rng.IntN(2) == 0 {
 			leading := randomCondition(rng).Steps
 			c.Steps = append(leading[:min(2, len(leading))], c.Steps...)

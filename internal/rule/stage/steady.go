@@ -64,6 +64,7 @@ func (t *Task) noteInputs(s *stillness) {
 	}
 	for _, g := range t.own {
 		s.note(g.opened)
+		s.note(g.closes)
 		for _, c := range g.closures {
 			s.note(c.to)
 		}

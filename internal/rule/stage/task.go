@@ -123,6 +123,13 @@ func (t *Task) newCalculator(i int, in, out *stream) calculator {
 		return r
 	case s.Op == plan.Change || s.Op == plan.Rate:
 		return newChange(s, in, out)
+	case s.Op == plan.Band:
+		return newBand(s, in, out)
+	case s.Curves != nil:
+		c := newCurve(t.layout, s, in, out)
+		t.partners = append(t.partners, c.wind)
+		t.connect(c.wind)
+		return c
 	case s.Peers != "":
 		return newPeers(t.layout, i, in, out)
 	default:
@@ -296,6 +303,9 @@ func (t *Task) passIdleTime(to sample.Time) bool {
 	}
 	for _, r := range t.readers {
 		last = max(last, r.heard)
+	}
+	for _, g := range t.own {
+		last = max(last, g.closes)
 	}
 	if t.now-last <= t.settling {
 		return false

@@ -192,6 +192,9 @@ func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []
 		if consumed[i].Role == stage.While {
 			reach += (&plan.Condition{While: d.cond.While}).LookBack()
 		}
+		if consumed[i].Role == stage.Partner {
+			reach += d.cond.Steps[step].OtherWindow
+		}
 		for _, m := range d.input(&consumed[i]).lacks {
 			m.Span.To += reach
 			if m.Reason != CauseMissing {

@@ -188,9 +188,13 @@ func (s *Server) admitRules(c *serve.Call, config *records.Config, e *model.Edit
 		s.estimates = newEstimates(config.Catalog)
 	}
 	next = cmp.Or(next, s.estimates)
-	before, after := s.estimates.demands(config.Rules), next.demands(e.Apply(config).Rules)
+	rules := e.Apply(config).Rules
+	before, after := s.estimates.demands(config.Rules), next.demands(rules)
 	for _, farm := range next.cat.Farms {
 		health := fleet.Farm(farm.ID).Health
+		if err := needRelease(rules, next.cat, farm.ID, &health); err != nil {
+			return err
+		}
 		if why := overload(before[farm.ID], after[farm.ID], capacityOf(&health)); why != "" {
 			return serve.Refusal(http.StatusConflict, api.CodeConflict, "farm %d has no room for that: %s", farm.ID, why)
 		}

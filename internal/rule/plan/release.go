@@ -1,0 +1,16 @@
+package plan
+
+// NewStep returns the words of a step that an edge of the previous release would misread, or "".
+func (c *Condition) NewStep() string {
+	for _, g := range c.While {
+		if g.Within > 0 {
+			return g.Step()
+		}
+	}
+	for _, s := range c.Steps {
+		if s.Op == Band || s.Curves != nil {
+			return s.Text
+		}
+	}
+	return ""
+}
