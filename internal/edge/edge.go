@@ -35,7 +35,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// The disk budgets where the settings give none, for a 32 GB disk.
+// The disk budgets where the settings give none, for a 32 GB disk. The log raises the first if an hour takes more.
 const (
 	defaultHoldMB   = 16_000
 	defaultOutboxMB = 12_000
@@ -117,7 +117,7 @@ func Start(opts Options) (*Edge, error) {
 	fs := e.opts.FS
 	logOptions := log.Options{
 		FS: fs, Dir: fs.PathJoin(set.Data, "log"), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
-		Budget: budget(set.HoldMB, defaultHoldMB), PinBudget: budget(set.OutboxMB, defaultOutboxMB),
+		Budget: budget(set.HoldMB, defaultHoldMB), Grows: set.HoldMB == nil, PinBudget: budget(set.OutboxMB, defaultOutboxMB),
 	}
 	if err := e.upgradeFiles(logOptions); err != nil {
 		return nil, fmt.Errorf("upgrade the data folder: %w", err)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -35,11 +36,13 @@ var problemWords = map[records.Reason]string{
 	records.DiskFailed: "The disk is full, failing or damaged.",
 }
 
+const smallDisk = "Its disk is too small for an hour of samples: they take about %s, and there is room for %s. Free some space, fit a larger disk or add an edge."
+
 func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	usage, set := e.log.Usage(), e.opts.Settings
 	out := inspection{Rules: e.runner.Coverage(), Heard: e.sources.Turbines(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
-		HoldBytes: usage.Kept, HoldBudget: budget(set.HoldMB, defaultHoldMB), HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
+		HoldBytes: usage.Kept, HoldBudget: usage.Budget, HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
@@ -48,6 +51,9 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
+	}
+	if set.HoldMB == nil && usage.Room < usage.Hour {
+		out.Health.Problems = append(out.Health.Problems, fmt.Sprintf(smallDisk, api.Size(usage.Hour), api.Size(usage.Room)))
 	}
 	if problem := e.ledger.Problem(); problem != "" {
 		out.Health.Problems = append(out.Health.Problems, problem)

@@ -197,7 +197,7 @@ func (l *Log) room() (r room) {
 	tight := l.freeSpace() < lowSpace+slack
 	keepsEnough := usage.Oldest != 0 && usage.Oldest < now-sample.Time(enough)
 	r.short = tight && !keepsEnough
-	if usage.Dropped && (tight && keepsEnough || usage.Kept > l.opts.Budget-slack) {
+	if usage.Dropped && (tight && keepsEnough || usage.Kept > usage.Budget-slack) {
 		r.from = sample.At(time.Now().Add(-recent))
 		if usage.Oldest != 0 {
 			r.from = min(r.from, usage.Oldest)

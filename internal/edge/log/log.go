@@ -54,7 +54,9 @@ type Options struct {
 	Dir string
 	// Budget is the bytes of disk for entries as they came. PinBudget is for those that pins keep beyond that.
 	Budget, PinBudget int64
-	Log               *slog.Logger
+	// Grows raises Budget to what an hour takes, as far as the disk has room.
+	Grows bool
+	Log   *slog.Logger
 	// Synced, if set, is told whenever more has been synced. It must be quick. It may call the log.
 	Synced func(through Stamp)
 }
@@ -89,6 +91,7 @@ type Log struct {
 	last, synced Stamp
 	closed       bool
 	mishaps      int
+	disk         vfs.DiskUsage // As last measured.
 
 	unsynced, unpacked int64 // Bytes.
 	writeErr, tidyErr  error
@@ -220,6 +223,8 @@ type Usage struct {
 	Oldest               sample.Time // When the oldest entry came, of those that no pin need keep. Zero if there is none.
 	Dropped              bool        // It has let go of entries that came before Oldest.
 	SyncTime             time.Duration
+	// Budget is the one in force. The disk has Room for so much of it, and an hour of entries takes Hour.
+	Budget, Room, Hour int64
 	// Problems has DiskFailed while the disk fails or after damage was found, HoldFull while entries
 	// are dropped that are under an hour old, and OutboxFull while pinned ones are.
 	Problems []records.Reason
@@ -241,6 +246,8 @@ func (l *Log) Usage() Usage {
 			u.Oldest = sample.Time(s.first)
 		}
 	}
+	u.Hour = l.hourSize()
+	u.Budget, u.Room = l.budget(&u)
 	failing := l.writeErr != nil || l.tidyErr != nil
 	for _, reason := range []records.Reason{records.HoldFull, records.OutboxFull, records.DiskFailed} {
 		if time.Since(l.troubledAt[reason]) < news || reason == records.DiskFailed && failing {

@@ -23,7 +23,7 @@ func Open(opts Options) (*Log, error) {
 		opts.Log = slog.New(slog.DiscardHandler)
 	}
 	l := &Log{
-		opts:  opts,
+		opts: opts, disk: unmeasured,
 		hurry: make(chan struct{}, 1), untidy: make(chan struct{}, 1), closing: make(chan struct{}), turn: make(chan struct{}, 1),
 		tidying: make(chan struct{}, 1), carries: map[int]carries{}, troubledAt: map[records.Reason]time.Time{},
 		sifting: make(chan struct{}, 1), forgone: forgone{declined: map[sample.Group]sample.Span{}},

@@ -30,6 +30,7 @@ type rig struct {
 	t                 *testing.T
 	disk              *memdisk.Disk
 	budget, pinBudget int64
+	grows             bool
 	made              uint64
 }
 
@@ -43,7 +44,7 @@ func inBubble(t *testing.T, budget, pinBudget int64, test func(r *rig)) {
 }
 
 func (r *rig) start(disk *memdisk.Disk) {
-	l, err := Open(Options{FS: disk, Dir: dir, Budget: r.budget, PinBudget: r.pinBudget})
+	l, err := Open(Options{FS: disk, Dir: dir, Budget: r.budget, Grows: r.grows, PinBudget: r.pinBudget})
 	if err != nil {
 		r.t.Fatal(err)
 	}

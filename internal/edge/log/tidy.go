@@ -3,7 +3,6 @@ package log
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -157,14 +156,6 @@ func (l *Log) remnants() (list []*segment) {
 	return list
 }
 
-func (l *Log) freeSpace() int64 {
-	usage, err := l.opts.FS.GetDiskUsage(l.opts.Dir)
-	if err != nil {
-		return math.MaxInt64 // Then only the budgets count.
-	}
-	return int64(usage.AvailBytes)
-}
-
 func (l *Log) keepReserve() {
 	free := l.freeSpace()
 	if free < noSpace {
@@ -184,11 +175,11 @@ func (l *Log) keepReserve() {
 
 // makeRoom sifts the oldest block, if the budget or the disk calls for it.
 func (l *Log) makeRoom() (bool, error) {
-	usage, free := l.Usage(), l.freeSpace()
+	free, usage := l.freeSpace(), l.Usage()
 	l.mu.Lock()
 	pinsKnown := l.pins != nil
 	l.mu.Unlock()
-	if !pinsKnown || usage.Kept <= l.opts.Budget && free >= lowSpace {
+	if !pinsKnown || usage.Kept <= usage.Budget && free >= lowSpace {
 		return false, nil
 	}
 	s := l.find(func(s *segment) bool { return !s.isRemnant() })
@@ -211,7 +202,7 @@ func (l *Log) makeRoom() (bool, error) {
 		ranks = held.worst - 1 // Only those get in for which others will go.
 	}
 	did, err := l.sift([]*segment{s}, ranks, 0)
-	if did && usage.Kept <= l.opts.Budget && time.Since(s.touched) < enough {
+	if did && usage.Kept <= usage.Budget && time.Since(s.touched) < enough {
 		l.noteMishap()
 	}
 	return did, err

@@ -1,0 +1,56 @@
+package log
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
+)
+
+// trickle appends a batch each minute.
+func (r *rig) trickle(minutes int) (entries []Entry) {
+	for range minutes {
+		time.Sleep(59 * time.Second)
+		entries = append(entries, r.stream(1)...)
+	}
+	return entries
+}
+
+func withGrowingBudget(t *testing.T, test func(r *rig)) {
+	inBubble(t, 6<<10, unlimited, func(r *rig) {
+		r.stop()
+		r.grows = true
+		r.start(r.disk)
+		r.Pin(nil)
+		test(r)
+	})
+}
+
+func TestAGrowingBudgetKeepsAnHourAndLittleMore(t *testing.T) {
+	withGrowingBudget(t, func(r *rig) {
+		entries := r.trickle(80)
+		found := r.readAll()
+		for i, e := range entries {
+			if kept := has(found.Entries, e, 0); i < 14 && kept || i >= 20 && !kept {
+				r.t.Errorf("of minute %d, kept is %v", i, kept)
+			}
+		}
+		if u := r.Usage(); u.Room < u.Hour || len(u.Problems) > 0 {
+			r.t.Errorf("its usage is %+v", u)
+		}
+	})
+}
+
+func TestADiskTooSmallForAnHourShowsBeforeAnythingIsDropped(t *testing.T) {
+	withGrowingBudget(t, func(r *rig) {
+		r.disk.SetFree(memdisk.Capacity / spareShare / 2)
+		r.trickle(12)
+		if u := r.Usage(); u.Dropped || u.Room >= u.Hour || u.Budget != r.budget {
+			r.t.Errorf("after 12 minutes, its usage is %+v", u)
+		}
+		r.trickle(30)
+		if u := r.Usage(); !u.Dropped || u.Room >= u.Hour {
+			r.t.Errorf("after 42 minutes, its usage is %+v", u)
+		}
+	})
+}
