@@ -70,8 +70,12 @@ func (h *HQ) hasExpired(a *records.Alert) (bool, error) {
 	if !a.Resent || a.Cleared == 0 {
 		return false, nil
 	}
+	return h.isPastRetention(a.Time)
+}
+
+func (h *HQ) isPastRetention(t sample.Time) (bool, error) {
 	last, err := h.lastCutoff()
-	return a.Time <= max(last, h.cutoff(sample.Now())), err
+	return t <= max(last, h.cutoff(sample.Now())), err
 }
 
 func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {

@@ -356,6 +356,9 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.awaitOwnFarm(); err != nil {
 		return err
 	}
+	if err := s.noticeLostRecord(); err != nil {
+		return err
+	}
 	s.admit()
 	have, err := s.have(hello.Wanted)
 	if err != nil {
@@ -366,6 +369,9 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
+	if err := s.recount(); err != nil {
+		return err
+	}
 	if err := s.awaitLists(); err != nil {
 		return err
 	}

@@ -29,15 +29,20 @@ func (a *applier) takeByHand(asked records.Alert) {
 	a.Order = append(a.Order, id)
 	a.Unsent[id] = true
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
-	parts := slices.Clone(asked.ByHand.Parts[1:])
-	for i := range parts {
-		parts[i].Exact = true // They name only groups of their own catalogue, which the farm may never have had.
-	}
+	parts := partsByHand(asked.ByHand)
 	if !alert.Checking && a.owesLate(parts) {
 		alert.Checking = true
 		a.outdate(id, parts)
 	}
 	a.want(asked.Snapshot, want, parts)
+}
+
+func partsByHand(h *records.ByHand) []plan.Part {
+	parts := slices.Clone(h.Parts[1:])
+	for i := range parts {
+		parts[i].Exact = true // They name only groups of their own catalogue, which the farm may never have had.
+	}
+	return parts
 }
 
 // mayHaveForgotten reports whether late samples may have come for a request's time, and reopened no earlier snapshot of it.

@@ -140,6 +140,7 @@ type Command struct {
 	Lost     []Late            `cbor:",omitempty"`
 	Sent     []Sent            `cbor:",omitempty"`
 	Verdicts []records.Verdict `cbor:",omitempty"`
+	Unsaved  []records.AlertID `cbor:",omitempty"`
 	Settled  []Settled         `cbor:",omitempty"`
 	Updated  []Updated         `cbor:",omitempty"`
 	Relay    *records.Relay    `cbor:",omitempty"`
@@ -274,6 +275,7 @@ func (a *applier) hearFromHQ(c *Command) {
 	for _, verdict := range c.Verdicts {
 		a.verdict(verdict)
 	}
+	a.unsave(c.Unsaved)
 	for _, settled := range c.Settled {
 		a.settle(settled)
 	}

@@ -155,6 +155,8 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
 	case ask.Rehearsal != nil:
 		answer.Rehearsed, err = s.Farm.Rehearse(ctx, ask.Rehearsal)
+	case ask.Recount != nil:
+		answer.Receipts, err = s.recount(ctx, ask.Recount)
 	case ask.Version != 0:
 		s.Farm.Read(func(farm *state.State) { answer.Rule, _ = farm.Rule(ask.Rule, ask.Version) })
 	case ask.Catalog != 0:

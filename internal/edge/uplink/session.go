@@ -121,9 +121,13 @@ func (s *session) hello() error {
 	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
 		hello.Wanted = wanted(state.CutList(), sample.Now()-greetsBack)
+		var lastSaved sample.Time
 		for _, id := range state.Order {
 			alert := state.Alerts[id]
 			hello.Oldest = min(cmp.Or(hello.Oldest, alert.Time), alert.Time)
+			if alert.AtHQ && alert.Saved > lastSaved {
+				hello.LastSaved, lastSaved = new(alert.Receipt(id)), alert.Saved
+			}
 			if alert.AtHQ && alert.State != records.Complete {
 				hello.Waiting = append(hello.Waiting, id)
 			}

@@ -34,6 +34,8 @@ type Farm struct {
 	Release  int         `cbor:",omitempty"`
 	// Compared is the floor under which headquarters has last made sure that it has all the farm's kinds.
 	Compared int `cbor:",omitempty"`
+	// Recounted is the time of the last restore whose losses the farm knows of.
+	Recounted sample.Time `cbor:",omitempty"`
 	// Mended is when the farm last made headquarters give out new versions. Clash says why it gets no configuration.
 	Mended sample.Time `cbor:",omitempty"`
 	Clash  string      `cbor:",omitempty"`

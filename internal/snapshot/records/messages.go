@@ -78,6 +78,8 @@ type Hello struct {
 	Waiting []AlertID
 	// Oldest is the time of the earliest alert that the farm remembers. It may have missed revisions of any since.
 	Oldest sample.Time `cbor:",omitempty"`
+	// LastSaved is of the record that the farm last heard of.
+	LastSaved *Receipt `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
@@ -260,6 +262,8 @@ type Ask struct {
 	Replace string `cbor:",omitempty"`
 	// Version asks for that version of the Rule itself, and Catalog for that of the catalogue.
 	Version, Catalog int `cbor:",omitempty"`
+	// Recount is answered with Receipts, and with none at its end.
+	Recount *Recount `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -273,6 +277,7 @@ type Answer struct {
 	Reception *Reception `cbor:",omitempty"`
 	Rehearsed *Rehearsed `cbor:",omitempty"`
 	Error     string     `cbor:",omitempty"`
+	Receipts  []Receipt  `cbor:",omitempty"`
 	// Objection says why replacing the edge may lose samples.
 	Objection string `cbor:",omitempty"`
 	// These are nil if the farm doesn't have what was asked for.
