@@ -43,7 +43,7 @@ func newUplink(e *Edge) *uplink.Uplink {
 	brief := mesh.NewMethod(e.mesh, mesh.Brief, func(_ context.Context, b uplink.Briefing) (uplink.Readiness, error) { return e.uplink.Briefed(b), nil })
 	set := e.opts.Settings
 	return uplink.New(uplink.Options{
-		Self: e.name, HQ: set.HQ, MaxBits: set.LinkMbps * 1e6, Copies: uplink.Copies(set.LinkCopies),
+		Self: e.name, HQ: set.HQ, Standby: set.Standby, MaxBits: set.LinkMbps * 1e6, Copies: uplink.Copies(set.LinkCopies),
 		Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout, brief}, Log: e.opts.Log,
 	})
 }

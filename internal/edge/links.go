@@ -12,7 +12,8 @@ import (
 
 // overLinks returns a dialer whose connections have a path over each link in the settings.
 func overLinks(set *settings.Edge, dial uplink.Dialer) uplink.Dialer {
-	paths := make([][]satlink.Path, len(set.HQ))
+	all := set.AllHQ()
+	paths := make([][]satlink.Path, len(all))
 	for _, l := range set.Links {
 		from, _ := netip.ParseAddr(l.From) // It is valid or empty.
 		turns := satlink.NewTurns(l.Mbps * 1e6)
@@ -21,7 +22,7 @@ func overLinks(set *settings.Edge, dial uplink.Dialer) uplink.Dialer {
 		}
 	}
 	return func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
-		if i := slices.Index(set.HQ, addr); i >= 0 {
+		if i := slices.Index(all, addr); i >= 0 {
 			opts.Paths = paths[i]
 		}
 		return dial(ctx, addr, opts)

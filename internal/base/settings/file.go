@@ -21,17 +21,18 @@ func Load[T Edge | HQ](path string) (T, error) {
 		return s, err
 	}
 	var node *Node
+	var files []*string
 	var err error
 	switch s := any(&s).(type) {
 	case *Edge:
 		node, err = &s.Node, s.validate()
 	case *HQ:
-		node, err = &s.Node, s.validate()
+		node, files, err = &s.Node, []*string{&s.Backup}, s.validate()
 	}
 	if err != nil {
 		return s, fmt.Errorf("%s: %w", path, err)
 	}
-	for _, file := range []*string{&node.Data, &node.WebCert, &node.WebKey} {
+	for _, file := range append(files, &node.Data, &node.WebCert, &node.WebKey) {
 		if *file != "" && !filepath.IsAbs(*file) {
 			*file = filepath.Join(filepath.Dir(path), *file)
 		}
@@ -103,6 +104,9 @@ func (e *Edge) validate() error {
 	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateField(), e.validateLinks())
 	for _, addr := range e.HQ {
 		err = errors.Join(err, address("hq", addr))
+	}
+	for _, addr := range e.Standby {
+		err = errors.Join(err, address("hq_standby", addr))
 	}
 	return err
 }

@@ -15,18 +15,25 @@ type Link struct {
 	Name string `toml:"name"`
 	// From is this machine's address on the link.
 	From string `toml:"from,omitempty"`
-	// HQ replaces Edge.HQ on this link, in the same order.
+	// HQ and Standby replace the edge's on this link, in the same order.
 	HQ      []string `toml:"hq,omitempty"`
+	Standby []string `toml:"hq_standby,omitempty"`
 	Mbps    float64  `toml:"mbps,omitempty"`
 	Metered bool     `toml:"metered,omitempty"`
 }
 
-// Over returns the addresses of headquarters' machines on a link.
+// AllHQ returns the addresses of headquarters' machines, and then the standby ones.
+func (e *Edge) AllHQ() []string { return e.Over(Link{}) }
+
+// Over is AllHQ on a link.
 func (e *Edge) Over(l Link) []string {
-	if len(l.HQ) > 0 {
-		return l.HQ
+	if len(l.HQ) == 0 {
+		l.HQ = e.HQ
 	}
-	return e.HQ
+	if len(l.Standby) == 0 {
+		l.Standby = e.Standby
+	}
+	return slices.Concat(l.HQ, l.Standby)
 }
 
 func (e *Edge) validateLinks() error {
@@ -51,7 +58,9 @@ func (e *Edge) validateLink(l Link, earlier []Link) (err error) {
 		return errors.New("give it a name of at most 64 bytes")
 	case l.From != "" && badFrom != nil:
 		return fmt.Errorf("from must be one of this machine's IP addresses, such as \"10.0.2.5\", and is %q", l.From)
-	case len(e.Over(l)) != len(e.HQ):
+	case len(l.Standby) > 0 && len(l.Standby) != len(e.Standby):
+		return fmt.Errorf("its hq_standby must list the same %d machines as the edge's, in the same order", len(e.Standby))
+	case len(l.HQ) > 0 && len(l.HQ) != len(e.HQ):
 		return fmt.Errorf("its hq must list the same %d machines as the edge's, in the same order", len(e.HQ))
 	case l.Mbps < 0:
 		return errors.New("mbps cannot be below zero")
@@ -64,7 +73,7 @@ func (e *Edge) validateLink(l Link, earlier []Link) (err error) {
 			return fmt.Errorf("it would take the same route as %q: give it its own from or hq", other.Name)
 		}
 	}
-	for _, addr := range l.HQ {
+	for _, addr := range slices.Concat(l.HQ, l.Standby) {
 		err = errors.Join(err, address("hq", addr))
 	}
 	return err

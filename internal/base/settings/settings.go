@@ -30,6 +30,8 @@ type Edge struct {
 	Farm int `toml:"farm"`
 	// HQ lists the Listen addresses of headquarters' machines, as the farm reaches them.
 	HQ []string `toml:"hq"`
+	// Standby lists those at which headquarters would be restored, if its site were lost.
+	Standby []string `toml:"hq_standby,omitempty"`
 	// Ingest is the host:port for gateways that speak the batch protocol.
 	Ingest string `toml:"ingest"`
 	// Influx and MQTT are the host:port for gateways that speak InfluxDB's line protocol
@@ -55,4 +57,6 @@ type Edge struct {
 // HQ is the settings of a headquarters machine.
 type HQ struct {
 	Node
+	// Backup is a file of Bucket settings. With it, the machine takes its turn at backing up.
+	Backup string `toml:"backup,omitempty"`
 }

@@ -32,6 +32,8 @@ type Briefing struct {
 	// Until is a round trip after it was made. From then on, a leader that has gone on may have had more acknowledged,
 	// which must not cross again. It is by the deputy's clock, since one that was frozen reads an old briefing as it wakes.
 	Until sample.Time
+	// AtStandby says that headquarters answers at its standby site.
+	AtStandby bool `cbor:",omitempty"`
 }
 
 // Readiness answers a Briefing.
@@ -43,7 +45,7 @@ type Readiness struct {
 func (s *session) briefing(mayArrive bool) Briefing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b := Briefing{Bits: s.conn.Rate()}
+	b := Briefing{AtStandby: s.atStandby.Load(), Bits: s.conn.Rate()}
 	if s.scheduler != nil {
 		b.Ends = s.scheduler.ends(sample.Now(), mayArrive)
 	}
@@ -91,6 +93,7 @@ func (u *Uplink) Briefed(b Briefing) Readiness {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.briefed, u.briefedAt = b, time.Now()
+	u.atStandby.Store(b.AtStandby)
 	return Readiness{HasSpare: u.spare.Load() != nil, Now: sample.Now()}
 }
 

@@ -90,7 +90,7 @@ func (u *Uplink) connect(ctx context.Context, last string, warn func(error)) (*l
 			return next, from
 		}
 	}
-	return u.dial(ctx, u.HQ, last, u.leads, warn), Briefing{}
+	return u.dialSites(ctx, last, u.leads, warn), Briefing{}
 }
 
 func (u *Uplink) leads() bool { return u.Farm.Leader() == u.Self }
@@ -134,7 +134,7 @@ func (u *Uplink) hold(ctx context.Context, current *line, from *Briefing) (next 
 // does not, or nil when ctx ends. The current connection is kept until then, so silence
 // that is the link's own doing costs only a handshake.
 func (u *Uplink) relief(ctx context.Context, current *line) *line {
-	others := slices.DeleteFunc(slices.Clone(u.HQ), func(addr string) bool { return addr == current.addr })
+	others := u.siteWithout(current.addr)
 	needed := func() bool { return current.Silence() >= quietAfter && u.leads() }
 	for wait := quietAfter; len(others) > 0 && chans.Sleep(ctx, wait); {
 		if wait = quietAfter - current.Silence(); wait > 0 {

@@ -39,7 +39,7 @@ func testsSilence(farm *state.State) bool {
 // and replaces no other, since this edge may only be cut off from a farm that is well.
 func (u *Uplink) carryNews(ctx context.Context) error {
 	needed := func() bool { return u.Farm.Stranded() && (u.Farm.LongUnled() || u.hasNews()) }
-	conn := u.dial(ctx, u.HQ, "", needed, func(error) { u.Farm.SetUnrouted(true) })
+	conn := u.dialSites(ctx, "", needed, func(error) { u.Farm.SetUnrouted(true) })
 	u.Farm.SetUnrouted(false)
 	if conn == nil {
 		return nil

@@ -3,6 +3,7 @@ package uplink
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -66,10 +67,11 @@ func (u *Uplink) hasSession() bool {
 // Scout returns nil if a machine of headquarters takes a message from this edge. It replaces no connection.
 // Each round tries the next of this edge's own addresses, which need not be the leader's.
 func (u *Uplink) Scout(ctx context.Context, round int) error {
-	if len(u.HQ) == 0 {
+	addrs := slices.Concat(u.sites())
+	if len(addrs) == 0 {
 		return errNoAddress
 	}
-	conn, err := u.Dial(ctx, u.HQ[round%len(u.HQ)], satlink.Options{MaxBits: u.MaxBits, Scout: true})
+	conn, err := u.Dial(ctx, addrs[round%len(addrs)], satlink.Options{MaxBits: u.MaxBits, Scout: true})
 	if err != nil {
 		return err
 	}

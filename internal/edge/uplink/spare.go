@@ -52,9 +52,9 @@ func (u *Uplink) spareAddrs() []string {
 	u.mu.Unlock()
 	switch {
 	case s != nil && s.isRoomy():
-		return slices.DeleteFunc(slices.Clone(u.HQ), func(other string) bool { return other == addr })
+		return u.siteWithout(addr)
 	case s == nil && isDeputy:
-		return u.HQ
+		return u.siteWithout("")
 	}
 	return nil
 }

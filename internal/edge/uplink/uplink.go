@@ -74,10 +74,11 @@ type Dialer func(ctx context.Context, addr string, opts satlink.Options) (satlin
 // Options configure an Uplink.
 type Options struct {
 	Self string
-	HQ   []string
-	Dial Dialer
-	Farm Farm
-	Log  *slog.Logger
+	// HQ has the machines of headquarters, and Standby where it may be restored.
+	HQ, Standby []string
+	Dial        Dialer
+	Farm        Farm
+	Log         *slog.Logger
 	// MaxBits is satlink.Options.MaxBits.
 	MaxBits float64
 	Copies  Copies
@@ -92,6 +93,8 @@ type Uplink struct {
 	turns   *satlink.Turns
 	spare   atomic.Pointer[spare]
 	deputy  string // The fellow that this edge briefs when it leads.
+	// atStandby says that headquarters last answered there.
+	atStandby atomic.Bool
 
 	mu          sync.Mutex
 	session     *session
