@@ -181,7 +181,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
-		Commit: e.Commit, Pin: e.pinNow,
+		Read: e.Read, Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
 	e.backlogs = mesh.NewBacklogs(e.mesh, func(ctx context.Context) { e.runner.AwaitPushes(ctx) })
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)

@@ -28,6 +28,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
+| [seed-71400272](seed-71400272.md) | alerts are missed after an old disk is put back | Mended |
 | [seed-71400028](seed-71400028.md) | a true silence is `not_dated`, though no stamp went back | Mended |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |

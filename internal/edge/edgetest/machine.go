@@ -32,6 +32,8 @@ type Machine struct {
 	Arrived func(*log.Entry)
 	// Commit, if set before Start, is given its keeper's commands.
 	Commit func(context.Context, state.Command) error
+	// Read, if set, gives its keeper the ledger's state.
+	Read func(func(*state.State))
 	// Led, if set before Start, says whether it has a leader.
 	Led func() bool
 	// SyncTakes is how many nanoseconds each sync of its disk takes.
@@ -68,7 +70,12 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 		Self: name, Boot: boot, Mesh: m.Mesh, Arrived: func(e *log.Entry) { m.Arrived(e) },
 		Listed: func(context.Context, []int) (uint64, error) { return 0, nil },
 		Commit: func(ctx context.Context, c state.Command) error { return m.Commit(ctx, c) },
-		Pin:    func(context.Context) error { return nil },
+		Read: func(f func(*state.State)) {
+			if m.Read != nil {
+				m.Read(f)
+			}
+		},
+		Pin: func(context.Context) error { return nil },
 	}, m.Log)
 	return m
 }

@@ -17,11 +17,27 @@ type disk struct {
 	Born    sample.Time
 	Checked bool         // The edge knows whether its disk is an old one.
 	Crashes sample.Spans `cbor:",omitempty"`
+	// Stops is the log's, until it is checked. It has no stamp in those.
+	Stops sample.Spans `cbor:",omitempty"`
 }
 
 func (k *Keeper) disk() disk {
 	checked := k.checked.Load() // The check may change Born.
-	return disk{Checked: checked, Born: k.log.Born(), Crashes: k.log.Crashes()}
+	d := disk{Checked: checked, Born: k.log.Born(), Crashes: k.log.Crashes()}
+	if !checked {
+		d.Stops = k.log.Stops()
+	}
+	return d
+}
+
+// isSure reports whether an edge's word on its disk can be taken. It may be given work before it has checked that against the ledger.
+func (k *Keeper) isSure(table *route.Table, edge string, d disk) bool {
+	if d.Checked {
+		return true
+	}
+	var synced sample.Time
+	k.Read(func(farm *state.State) { synced = sample.Time(farm.Audited[edge].Own) })
+	return table.View.Edges[edge].Role != state.Down && !d.Stops.Meets(sample.Span{From: synced - 1, To: synced})
 }
 
 // doubt is how many copies of an entry may be out of reach or gone. An edge that had the only one counts twice.

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -92,7 +91,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		if edges[i] == k.Self {
 			reply.Disk = k.disk()
 		}
-		if errs[i] == nil && (reply.Disk.Checked || table.View.Edges[edges[i]].Role != state.Down) {
+		if errs[i] == nil && k.isSure(table, edges[i], reply.Disk) {
 			disks[edges[i]] = reply.Disk
 		} else {
 			g.Away = append(g.Away, edges[i])

@@ -44,6 +44,8 @@ type Options struct {
 	// Listed returns once the ledger lists all that has so far come late here of some turbines, or of all if nil.
 	// It returns the ledger's index of that.
 	Listed func(ctx context.Context, turbines []int) (lateAt uint64, err error)
+	// Read calls a function with the ledger's state.
+	Read func(func(*state.State))
 	// Commit returns once the ledger has applied a command here.
 	Commit func(context.Context, state.Command) error
 	// Pin returns once the log has been told of all that the ledger wanted kept at the time of the call.
