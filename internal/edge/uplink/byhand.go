@@ -28,6 +28,11 @@ func (sh *shipped) reclaim(span sample.Span) {
 	sh.doubt(sh.byHandDoubted.Clip(span))
 	sh.forgetByHand(spans)
 	sh.startOver(spans)
+	for _, p := range sh.underWay {
+		if p.job.ByHand {
+			p.reclaimed = p.reclaimed.Union(spans)
+		}
+	}
 }
 
 // awaitsHoldings reports whether a job is of a time so old that what headquarters has of it is not known.

@@ -139,6 +139,8 @@ type pull struct {
 	// edition is the least that the piece must have.
 	edition uint64
 	doubted bool
+	// reclaimed is the part that an alert has since taken over. That one's pulls now answer for it.
+	reclaimed sample.Spans
 }
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
@@ -319,7 +321,7 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 
 func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
 	sh := s.group(p.group)
-	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans, at}), min(p.job.wakeAt, at)
+	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans.Minus(p.reclaimed), at}), min(p.job.wakeAt, at)
 }
 
 // failed notes that a pull brought nothing.
@@ -336,7 +338,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	}
 	sh, settled := s.group(p.group), piece.Settled()
 	sh.doubtedThrough = max(sh.doubtedThrough, endOf(sh.doubted))
-	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled())
+	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled().Minus(p.reclaimed))
 	outdated := s.outdated(piece, edition)
 	if len(outdated) > 0 {
 		sh.doubt(outdated)
