@@ -93,7 +93,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		switch {
 		case repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
-		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived):
+		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived, step):
 			originals[first], seen[s.saying()] = i, i
 		default:
 			seen[s.saying()] = i
@@ -102,9 +102,13 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 	return originals
 }
 
-// wasSentAhead reports whether a sample came alone after a pause, just before a later message. A gateway states its latest value so on connecting.
-func wasSentAhead(samples []Sample, i int, message sample.Time) bool {
+// wasSentAhead reports whether a sample came alone after a pause, just before a later message, or leaps ahead at the start of that.
+// A gateway states its latest value so on connecting.
+func wasSentAhead(samples []Sample, i int, message, step sample.Time) bool {
 	came := samples[i].Arrived
+	if came == message {
+		return i > 0 && samples[i-1].Arrived < came && samples[i].Stamp-samples[i-1].Stamp > step*3/2 && samples[i+1].Stamp < samples[i].Stamp
+	}
 	return message-came <= Tolerance && samples[i+1].Arrived > came && (i == 0 || came-samples[i-1].Arrived > steadyWithin)
 }
 

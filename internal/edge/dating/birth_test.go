@@ -1,0 +1,34 @@
+package dating
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A gateway reboots at 35 s, with its clock a minute back. When that shows 36 s, it connects again. Its birth
+// repeats the last sample of the flush that comes with it, and the reboot has left room for that under the old offset.
+func TestABirthInOneEntryWithItsTwinHasThatOnesTime(t *testing.T) {
+	const step, back, reconnects = 100 * sample.Millisecond, sample.Minute, epoch + 96*second
+	var samples []Sample
+	for flush := epoch; flush < epoch+120*second; flush += second {
+		if flush == reconnects {
+			samples = append(samples, Sample{Stamp: flush - back, Arrived: flush, Says: uint64(flush)})
+		}
+		for at := flush - second + step; at <= flush; at += step {
+			if at <= epoch+35*second {
+				samples = append(samples, Sample{Stamp: at, Arrived: flush, Says: uint64(at)})
+			} else if at > epoch+37*second {
+				samples = append(samples, Sample{Stamp: at - back, Arrived: flush, Says: uint64(at)})
+			}
+		}
+	}
+	fresh := Fresh{}
+	fresh.Add(samples)
+	Periodic(samples, step, fresh, Terms{})
+	for _, s := range samples {
+		if s.farm() != sample.Time(s.Says) {
+			t.Errorf("%+v is misdated", s)
+		}
+	}
+}
