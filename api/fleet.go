@@ -140,7 +140,9 @@ type CatalogChange struct {
 	Notes    []string `json:"notes,omitempty"`
 }
 
-// Retention says how long headquarters keeps snapshots that are not on hold.
+// Retention says how long headquarters keeps snapshots that are not on hold, and trends.
 type Retention struct {
 	Days int `json:"days"` // Zero keeps them for ever.
+	// TrendDays is the same for trends. A change that leaves it out keeps it as it is.
+	TrendDays *int `json:"trend_days,omitempty"`
 }

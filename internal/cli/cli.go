@@ -24,7 +24,7 @@ import (
 // Commands returns the verbs.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), catalogCommand(), fleetCommand(), openCommand(),
+		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), catalogCommand(), fleetCommand(), openCommand(),
 		usersCommand(), tokensCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}

@@ -57,7 +57,7 @@ func (h *HQ) heartbeat() {
 
 // problems lists this machine's own.
 func (h *HQ) problems() []string {
-	problems := h.archive.Status().Problems
+	problems := append(h.archive.Status().Problems, h.trends.Problems()...)
 	if misread := h.misread.Load(); misread != nil {
 		problems = append(problems, *misread...)
 	}

@@ -72,6 +72,7 @@ type HQ struct {
 	started sample.Time
 	queues
 	pieceWriter pieceWriter
+	trends      trends
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -148,6 +149,9 @@ func Start(o Options) (*HQ, error) {
 		queues:   newQueues(),
 		sessions: map[int]*session{}, received: map[int]int64{}, unled: map[int]unled{}, asks: map[question]chan *records.Answer{},
 	}
+	if err := h.openTrends(); err != nil {
+		return nil, errors.Join(err, o.Listener.Close())
+	}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	node := o.Settings.Node
 	opened := make(chan struct{})
@@ -171,6 +175,7 @@ func Start(o Options) (*HQ, error) {
 	h.work.Go(h.proveCurrent)
 	h.work.Go(h.accept)
 	h.work.Go(h.heartbeat)
+	h.runTrends()
 	return h, nil
 }
 

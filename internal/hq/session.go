@@ -56,6 +56,7 @@ type session struct {
 	introduce  sync.Once
 	recital    chan *records.Recital
 	lists      chan *records.Lists
+	trends     chan []byte
 
 	budget *semaphore.Weighted // Of workBudget.
 	// admitted is closed once pieces may be stored. earlyBytes counts those that came before.
@@ -102,7 +103,7 @@ func (h *HQ) attend(conn satlink.Conn) {
 	}
 	s := &session{
 		hq: h, log: h.log, farm: conn.Peer().Farm, conn: conn, opened: sample.Now(),
-		told: make(chan func() error), wake: make(chan struct{}, 1),
+		told: make(chan func() error), wake: make(chan struct{}, 1), trends: make(chan []byte, 4),
 		introduced: make(chan struct{}), recital: make(chan *records.Recital, 1), reopener: reopener{turn: make(chan struct{}, 1)},
 		lists: make(chan *records.Lists, 1), budget: semaphore.NewWeighted(workBudget), admitted: make(chan struct{}),
 	}
@@ -203,6 +204,9 @@ func (s *session) handle(data []byte, cost int64) error {
 	}
 	if up.Copy != nil {
 		return s.storeCopy(up.Copy)
+	}
+	if up.Trends != nil {
+		s.passOnTrends(up.Trends)
 	}
 	if len(up.Pieces) > 0 {
 		if err := s.awaitAdmission(cost); err != nil {
@@ -372,6 +376,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	if err := s.recount(); err != nil {
 		return err
 	}
+	s.work.Go(s.tradeTrends)
 	if err := s.awaitLists(); err != nil {
 		return err
 	}

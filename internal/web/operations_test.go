@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"time"
+
 	"github.com/windsnap/windsnap/api"
 )
 
@@ -79,6 +81,9 @@ var operations = []operation{
 	{id: "exportSnapshot", route: "GET /snapshots/{snapshot}/export", summary: "A snapshot's export", query: narrows + "decimal full", media: "application/zip", path: "/snapshots/s1/export?kind=0"},
 	{id: "reviewSnapshot", route: "PATCH /snapshots/{snapshot}/review", summary: "Review all of a snapshot's alerts", where: atHQ, takes: api.ReviewRequest{}, gives: api.Review{}, path: "/snapshots/s1/review", body: `{"verdict":"test"}`},
 
+	{id: "importTrends", route: "POST /trends", summary: "Add ten-minute values from before windsnap", where: atHQ, takes: api.TrendImport{}, gives: api.TrendsImported{}, body: `{"rows":[{"time":"` + yesterday + `T00:10:00Z","farm":1,"turbine":1,"sensor":"power","mean":1500}]}`},
+	{id: "listTrends", route: "GET /trends", summary: "Sensors' mean, extremes, deviation and count in each step of some time", query: "sensor farm turbine since until step format decimal", gives: api.Trends{}, path: "/trends?sensor=power"},
+
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
 	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", query: "lose_data", path: "/machines/hq2"},
 	{id: "showReception", route: "GET /turbines/{turbine}/sensors", summary: "What a turbine's gateways are sending, and what was refused", query: "farm", gives: api.Reception{}, path: "/turbines/1/sensors"},
@@ -119,6 +124,8 @@ var operations = []operation{
 	{id: "showRetention", route: "GET /retention", summary: "How long snapshots are kept", where: atHQ, gives: api.Retention{}},
 }
 
+var yesterday = time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
+
 const downloads = "application/jsonl application/octet-stream"
 
 // parameter is a query parameter's JSON type and meaning.
@@ -132,7 +139,7 @@ var parameters = map[string]parameter{
 	"cursor":       {"string", "Resumes after the batch that had it, as the header Last-Event-ID does."},
 	"decimal":      {"string", "point, or comma."},
 	"farm":         {"integer", "A farm's number."},
-	"format":       {"string", "For samples, jsonl or binary. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. The first is the default."},
+	"format":       {"string", "For samples, jsonl or binary. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. For trends, json, csv, excel or parquet. The first is the default."},
 	"full":         {"boolean", "An export also has reviews, notes, and every farm's layout."},
 	"from":         {"number", "The span's start, in seconds from the alert."},
 	"kind":         {"string", "A kind's name or id."},
@@ -156,6 +163,8 @@ var parameters = map[string]parameter{
 	"verdict":      {"string", "none, for those that have no verdict."},
 	"standing":     {"string", "provisional, confirmed, withdrawn or unjudged."},
 	"state":        {"string", "pending, collecting, partial or complete."},
+	"sensor":       {"string", "A sensor's name or tag, or words for several, such as gearbox temps. It may be repeated."},
+	"step":         {"string", "The length of a row: 10m by default, or a multiple that divides a day, such as 1h or 1d."},
 	"stream":       {"string", "A stream's name. It may be repeated."},
 	"to":           {"number", "The span's end, in seconds from the alert."},
 	"turbine":      {"integer", "A turbine's number."},

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web/pages"
 	"github.com/windsnap/windsnap/internal/web/serve"
 	"github.com/windsnap/windsnap/internal/web/signin"
+	"github.com/windsnap/windsnap/internal/web/trends"
 )
 
 // Route is one thing that the server answers. A Role must be given: a route
@@ -81,6 +82,9 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts.csv", api.Viewer, s.Stream(s.samples.ExportAlerts)},
 		s.v1("PATCH /snapshots/{snapshot}/review", api.Responder, s.atHQ(s.alerts.ReviewSnapshot)),
 		s.v1("PATCH /alerts/review", api.Responder, s.atHQ(s.alerts.ReviewAlerts)),
+
+		{"GET " + api.Prefix + "/trends", api.Viewer, s.Stream(trends.Server{Core: s.Core}.List)},
+		s.v1("POST /trends", api.Admin, s.atHQ(trends.Server{Core: s.Core}.Import)),
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.withQuery("DELETE /machines/{name}", api.Admin, s.retire),

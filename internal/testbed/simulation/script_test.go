@@ -31,6 +31,8 @@ type script struct {
 	links                      []settings.Link // Of every farm, if it has two.
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
 	fresh bool
+	// startsAt is the time of day at which the machines start.
+	startsAt sample.Time
 	// jitter is the most that a message between neighbours is late, and sync the time that a healthy disk takes.
 	jitter, sync time.Duration
 	// gatewayBits, if set, limits what a gateway sends to one edge from the origin on, so that replays take time.

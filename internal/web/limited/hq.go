@@ -29,7 +29,7 @@ func (headquarters) MayReplace(context.Context, int, string, *access.State, bool
 
 func (h headquarters) Policy() model.Policy {
 	whole := h.hq.Policy()
-	return model.Policy{Version: whole.Version, RetentionDays: whole.RetentionDays}
+	return model.Policy{Version: whole.Version, RetentionDays: whole.RetentionDays, TrendsKept: whole.TrendsKept}
 }
 
 func (h headquarters) RuleHistory(ctx context.Context, id int) ([]model.RuleChange, error) {

@@ -13,6 +13,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/listing"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/store"
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
@@ -51,6 +53,8 @@ type Backend interface {
 	Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error)
 	// Probe returns the current value at each step of a rule on one turbine.
 	Probe(ctx context.Context, farm, rule, turbine int) ([]records.Probe, error)
+	// ReadTrends is store.Store.Read, for such a farm.
+	ReadTrends(ctx context.Context, q store.Query, visit func(*trend.Row) error) error
 
 	// Alert returns one alert, or ErrNotFound.
 	Alert(ctx context.Context, id records.AlertID) (Alert, error)
@@ -117,6 +121,8 @@ type Headquarters interface {
 	// Review replaces each alert's review with what change makes of it, unless that fails.
 	// If someone else changes one meanwhile, change is called for it again.
 	Review(ctx context.Context, ids []records.AlertID, change func(Review) (Review, error)) error
+	// ImportTrends stores values, and counts those that it has left out since they were measured.
+	ImportTrends(ctx context.Context, farm int, values []trend.Value) (measured int, err error)
 	Policy() Policy
 	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one.
 	SetPolicy(ctx context.Context, p Policy) error

@@ -15,6 +15,15 @@ type Policy struct {
 	Webhooks      []Webhook
 	Provider      *access.Provider `cbor:",omitempty"`
 	RetentionDays int              // Zero keeps snapshots for ever.
+	TrendsKept    *int             `cbor:",omitempty"`
+}
+
+// TrendDays says for how long trends are kept. Zero is for ever.
+func (p Policy) TrendDays() int {
+	if p.TrendsKept == nil {
+		return 731
+	}
+	return *p.TrendsKept
 }
 
 // Webhook is an address to which headquarters sends events, as in api.Webhook.

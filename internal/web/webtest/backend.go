@@ -14,13 +14,15 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend/store"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Backend is a model.Backend and model.Headquarters. Several servers may share one.
 type Backend struct {
-	feed *model.Feed
+	Trends *store.Store
+	feed   *model.Feed
 
 	mu    sync.Mutex
 	state State
@@ -47,7 +49,7 @@ type State struct {
 
 // NewBackend returns a Backend with no rule and no alert.
 func NewBackend(cat *catalog.Catalog) *Backend {
-	return &Backend{feed: model.NewFeed(), state: State{
+	return &Backend{Trends: newTrends(), feed: model.NewFeed(), state: State{
 		Config: &records.Config{Version: 1, Catalog: cat}, Catalogs: map[int]*catalog.Catalog{cat.Version: cat},
 		Alerts: map[records.AlertID]model.Alert{}, Clocks: map[int][]records.Clock{},
 		Pieces: func(assemble.Place, sample.Span) ([]records.Piece, error) { return nil, nil },

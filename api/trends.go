@@ -1,0 +1,41 @@
+package api
+
+// Trends is what some sensors did in each step of some time.
+type Trends struct {
+	StepSeconds int `json:"step_s"`
+	// Rows go by farm, kind, time, turbine and sensor. A step with no good sample has none.
+	Rows []TrendRow `json:"rows"`
+}
+
+// TrendRow is one step of one sensor.
+type TrendRow struct {
+	Time    Time   `json:"time"` // The step's start.
+	Farm    int    `json:"farm"`
+	Turbine int    `json:"turbine"`
+	Sensor  string `json:"sensor"`
+	Unit    string `json:"unit,omitempty"`
+	// An imported row may lack all but Mean. A direction's Min and Max are the ends of an arc, clockwise.
+	Mean      *float32 `json:"mean,omitempty"`
+	Min       *float32 `json:"min,omitempty"`
+	Max       *float32 `json:"max,omitempty"`
+	Deviation *float32 `json:"deviation,omitempty"`
+	// Count is of good samples or, for a sensor that reports on change, of the seconds in which its value was known.
+	// It is left out if some of the step was Imported.
+	Count    int  `json:"count,omitempty"`
+	Imported bool `json:"imported,omitempty"`
+}
+
+// MaxImportedRows is the most that one TrendImport may have.
+const MaxImportedRows = 50_000
+
+// TrendImport gives ten-minute values from before windsnap. They replace earlier imports, and never what it has measured.
+// A row with no Mean takes an imported one away.
+type TrendImport struct {
+	Rows []TrendRow `json:"rows"`
+}
+
+// TrendsImported counts the rows of an import that were stored, and those that were not since windsnap has its own.
+type TrendsImported struct {
+	Stored   int `json:"stored"`
+	Measured int `json:"measured"`
+}

@@ -1,0 +1,114 @@
+package trending
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	// inMemory is how long the log has an entry at hand.
+	inMemory = 40 * sample.Second
+	// slice is how much is summed at one go, once the group's entries have gone beyond it by slack.
+	slice = 20 * sample.Second
+	slack = 5 * sample.Second
+	// quiet is how long a period must have had no entry before its row is made. None of these times bears on what finally stands.
+	quiet = 15 * sample.Second
+)
+
+// isRipe reports whether it is time to make an account's row, if that takes some calm.
+func (a *account) isRipe(id pageID, now, calm sample.Time) bool {
+	const longestWait = 10 * sample.Minute // A gateway may repeat an old sample without end.
+	end := id.period.End()
+	return now >= end+calm && (now >= a.changed+calm || now >= max(end, a.opened)+longestWait)
+}
+
+// sliceAfter returns the end of the slice that follows a time. Turbines take turns.
+func (id pageID) sliceAfter(t sample.Time) sample.Time {
+	turn := sample.Time(id.turbine*7%10+id.turbine/10) * sample.Time(roundEvery)
+	return min(t+slice-(t+turn)%slice, id.period.Span().To)
+}
+
+// sumLive moves on the tallies of the lanes whose primary this edge is, and stores the rows of those that are done.
+func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
+	var done []*tally
+	for _, id := range m.pageIDs() {
+		began := time.Now()
+		for due := m.nextDue(table, id); len(due) > 0 && ctx.Err() == nil; due = m.nextDue(table, id) {
+			through := id.sliceAfter(due[0].through)
+			found := m.Keeper.Local(query(due, through))
+			if advance(due, through, found.Entries); len(found.Lost) > 0 {
+				m.endTallies(due, nil)
+			}
+		}
+		for _, t := range m.ripe(id) {
+			if t.shape.OnChange && m.sumHeld(ctx, t, m.lateAt()) != nil {
+				m.endTallies([]*tally{t}, nil)
+			} else if t.isDone() {
+				done = append(done, t)
+			}
+		}
+		chans.Sleep(ctx, min(time.Since(began), roundEvery)) // Live samples get their processor back.
+	}
+	versions, _ := m.publish(ctx, done) // Those that have failed are summed again when somebody asks.
+	m.endTallies(done, versions)
+}
+
+func (m *Maker) lateAt() (index uint64) {
+	m.Read(func(farm *state.State) { index = farm.LateAt })
+	return index
+}
+
+// nextDue returns those of a page's periodic tallies that can go on, and are furthest behind.
+func (m *Maker) nextDue(table *route.Table, id pageID) (due []*tally) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := sample.Now()
+	for a := range m.page(id).each {
+		t := a.tally
+		switch {
+		case t == nil:
+		case table.LaneOf(id.group(a.Kind)).Primary != m.Self:
+			a.tally = nil
+		case t.shape.OnChange || t.isDone():
+		case id.sliceAfter(t.through)+slack > a.reached && !a.isRipe(id, now, quiet):
+		case len(due) == 0 || t.through < due[0].through:
+			due = append(due[:0], t)
+		case t.through == due[0].through:
+			due = append(due, t)
+		}
+	}
+	return due
+}
+
+func (m *Maker) ripe(id pageID) (tallies []*tally) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := sample.Now()
+	for a := range m.page(id).each {
+		if a.tally != nil && a.isRipe(id, now, quiet) {
+			tallies = append(tallies, a.tally)
+		}
+	}
+	return tallies
+}
+
+// endTallies takes some from their accounts. Those with a version have rows, which cover what those accounts have.
+func (m *Maker) endTallies(tallies []*tally, versions map[rowID]uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, t := range tallies {
+		a := m.pages[t.pageID].find(t.kind)
+		if a == nil || a.tally != t {
+			continue
+		}
+		a.tally = nil
+		if version, isMade := versions[t.rowID]; isMade {
+			m.made[t.rowID] = proof{version: version, digest: a.Digest, at: sample.Now()}
+		}
+	}
+}

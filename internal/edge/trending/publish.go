@@ -1,0 +1,76 @@
+package trending
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+var errNotYet = errors.New("the source stage has not reached the period's end")
+
+// sumHeld sums a report-on-change group. Only its source stage can say how long each value was known.
+func (m *Maker) sumHeld(ctx context.Context, t *tally, lateAt uint64) error {
+	span := t.period.Span()
+	span.From -= plan.Stale
+	stretch, err := m.Fetch(turns.Patiently(ctx), t.group(t.kind), span, false, lateAt)
+	if err != nil {
+		return err
+	}
+	if stretch.Span.To < span.To {
+		return errNotYet
+	}
+	t.addHeld(&stretch)
+	t.mayLack = t.mayLack || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Reason == records.EdgesAway })
+	isLost := func(h series.Hole) bool { return series.LostByFarm(h.Reason) }
+	var started sample.Time
+	m.Read(func(farm *state.State) { started = farm.Started })
+	t.mayShrink = !slices.ContainsFunc(stretch.Holes, isLost) && span.To > max(started, sample.Now()-state.LateLimit)
+	return nil
+}
+
+// publish stores the rows of tallies that are done, as far as they say anything new. It returns the version that covers
+// each, which is zero if there is nothing to store.
+func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]uint64, error) {
+	versions := map[rowID]uint64{}
+	var rows []trend.Row
+	for _, t := range tallies {
+		row, isNews, err := m.revise(ctx, t)
+		switch {
+		case err != nil:
+			return nil, err
+		case isNews && t.mayLack && row.Base != 0:
+			continue
+		case isNews:
+			rows = append(rows, row)
+		}
+		versions[t.rowID] = row.Version
+	}
+	if err := m.Store.Put(ctx, m.Farm, trend.Chunks(rows)); err != nil {
+		return nil, err
+	}
+	return versions, nil
+}
+
+// revise returns the row that a tally gives, and reports whether it differs from the stored one.
+func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, isNews bool, err error) {
+	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
+	row = t.row()
+	for sensor, stat := range row.Stats {
+		if was := old.Stat(sensor); was.Count > stat.Count && (was.Imported || !t.mayShrink) {
+			row.Stats[sensor] = was
+		}
+	}
+	if row.SaysTheSame(&old) {
+		return old, false, err
+	}
+	row.Version, row.Base = max(uint64(sample.Now()/sample.Millisecond), old.Version+1), old.Version
+	return row, true, err
+}

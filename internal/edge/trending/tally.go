@@ -1,0 +1,222 @@
+package trending
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// tally sums one group's samples of one period, from its start on. One goroutine works on it.
+type tally struct {
+	rowID
+	shape   series.Shape
+	scale   trend.Scale
+	through sample.Time
+	sums    []trend.Sum
+	// mayShrink says that samples have been moved away, or values called into doubt. Otherwise a count that
+	// has fallen shows that the logs no longer have all that they had.
+	mayShrink bool
+	// mayLack says that it has not read all the logs that may have some of its samples. It can give a first row, and replace none.
+	mayLack bool
+}
+
+func newTally(table *route.Table, id rowID) *tally {
+	shape := table.Shape(id.group(id.kind))
+	return &tally{
+		rowID: id, shape: shape, scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]),
+		through: id.period.Span().From, sums: make([]trend.Sum, shape.Sensors),
+	}
+}
+
+// hasPassed reports whether it has summed any time after t.
+func (t *tally) hasPassed(at sample.Time) bool { return t.through > max(at, t.period.Span().From) }
+
+func (t *tally) isDone() bool { return t.through == t.period.Span().To }
+
+func (t *tally) row() trend.Row {
+	row := trend.Row{Group: t.group(t.kind), Period: t.period, Scale: t.scale, Stats: make([]trend.Stat, len(t.sums))}
+	for i := range t.sums {
+		row.Stats[i] = t.sums[i].Stat(t.scale)
+	}
+	return row
+}
+
+func isGood(v float64, q sample.Quality) bool {
+	return q&(sample.Bad|sample.Uncertain) == 0 && math.Abs(v) <= math.MaxFloat64
+}
+
+func (t *tally) add(sensor int, v float64, q sample.Quality) {
+	switch {
+	case !isGood(v, q) || q&sample.Restated != 0:
+	case t.scale == trend.Line:
+		t.sums[sensor].AddOnLine(v)
+	default:
+		t.sums[sensor].Add(t.scale, v, 1)
+	}
+}
+
+func (t *tally) addRun(r *sample.Run) {
+	sensors := min(r.Sensors, len(t.sums)-r.First) // The catalogue may have dropped some.
+	if sensors <= 0 {
+		return
+	}
+	if t.scale != trend.Line || r.Wide || r.Quality != nil {
+		for row := range r.Count {
+			for column := range sensors {
+				t.add(r.First+column, r.Value(row, column), r.QualityAt(row, column))
+			}
+		}
+		return
+	}
+	sums := t.sums[r.First:][:sensors]
+	for row := range r.Count {
+		values := r.Values[4*row*r.Sensors:][:4*sensors]
+		for i := range sums {
+			const notFinite = 0x7f800000
+			if bits := binary.LittleEndian.Uint32(values[4*i:]); bits&notFinite != notFinite {
+				sums[i].AddOnLine(float64(math.Float32frombits(bits)))
+			}
+		}
+	}
+}
+
+// addHeld sums a report-on-change group's whole period, from a stretch that begins plan.Stale before it.
+// Each value weighs by how long it was known to stand.
+func (t *tally) addHeld(stretch *series.Stretch) {
+	period := sample.Span{From: t.period.Start(), To: t.period.End()}
+	last := make([]sample.Point, len(t.sums))
+	end := func(sensor int, at sample.Time) {
+		p := last[sensor]
+		if held := period.Clip(sample.Span{From: p.Time, To: min(at, p.Time+plan.Stale)}); !held.Empty() && p.Time != 0 && isGood(p.Value, p.Quality) {
+			t.sums[sensor].Add(t.scale, p.Value, held.Len().Seconds())
+		}
+	}
+	for r := range sample.Runs(stretch.Runs) {
+		for row := range r.Count {
+			for column := range min(r.Sensors, len(t.sums)-r.First) {
+				end(r.First+column, r.Time(row))
+				last[r.First+column] = sample.Point{Time: r.Time(row), Value: r.Value(row, column), Quality: r.QualityAt(row, column)}
+			}
+		}
+	}
+	for sensor := range last {
+		end(sensor, sample.Forever)
+	}
+	t.through = t.period.Span().To
+}
+
+// pass adds one span to a periodic tally. Most entries follow each other, so that each sample counts as it stands.
+// Any sign of a resend, a moved sample or a clock that went back leaves the span to series.Read.
+type pass struct {
+	*tally
+	span    sample.Span
+	before  []trend.Sum
+	tangled bool
+	latest  []sample.Time // The time of each sensor's last sample.
+}
+
+// query asks for the entries that advance needs.
+func query(tallies []*tally, through sample.Time) log.Query {
+	kinds := make([]sample.KindID, len(tallies))
+	for i, t := range tallies {
+		kinds[i] = t.kind
+	}
+	return log.Query{Turbine: tallies[0].turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: tallies[0].through - series.NudgeRoom, To: through}}
+}
+
+// advance takes periodic tallies of one turbine, by rising kind, that have all come equally far. It sorts the entries, which may have repeats.
+func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
+	slices.SortFunc(entries, func(a, b log.Entry) int {
+		return cmp.Or(cmp.Compare(a.Span.To, b.Span.To), cmp.Compare(a.ID.Taker, b.ID.Taker), cmp.Compare(a.ID.Number, b.ID.Number))
+	})
+	passes := make([]pass, tallies[len(tallies)-1].kind+1)
+	for _, t := range tallies {
+		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
+	}
+	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
+	for i := range entries {
+		e := &entries[i]
+		if i > 0 && e.ID == entries[i-1].ID && e.ID != (log.ID{}) {
+			taken = taken.Or(entries[i-1].Kinds)
+		} else {
+			taken = ""
+		}
+		for kind, section := range e.Sections() {
+			if int(kind) < len(passes) && passes[kind].tally != nil && !passes[kind].tangled && !taken.Has(kind) {
+				passes[kind].take(e, section)
+			}
+		}
+	}
+	for _, t := range tallies {
+		if p := &passes[t.kind]; p.tangled {
+			t.sums = p.before
+			for r := range sample.Runs(series.Read(entries, t.shape, p.span, false).Runs) {
+				t.addRun(r)
+			}
+			t.mayShrink = t.mayShrink || len(series.Emptied(entries, t.kind)) > 0
+		}
+		t.through = through
+	}
+}
+
+func (p *pass) take(e *log.Entry, section []byte) {
+	switch {
+	case e.Flags&^log.Recalled != 0:
+		p.tangled = true
+	case e.Form == log.Batch:
+		p.takeRun(section)
+	case e.Form == log.Field:
+		p.takeReadings(log.SectionBody(section))
+	default:
+		p.tangled = true
+	}
+}
+
+// follows reports whether samples from one time to another come after all that a sensor has had.
+func (p *pass) follows(sensor int, first, last sample.Time) bool {
+	if p.latest == nil {
+		p.latest = make([]sample.Time, len(p.sums))
+	}
+	p.tangled = p.tangled || first <= p.latest[sensor]
+	p.latest[sensor] = last
+	return !p.tangled
+}
+
+func (p *pass) takeRun(section []byte) {
+	var r sample.Run
+	_, _ = r.Parse(section) // It was checked on its way in.
+	first, last := r.Time(0), r.End()
+	for sensor := r.First; sensor < min(r.First+r.Sensors, len(p.sums)); sensor++ {
+		if !p.follows(sensor, first, last) {
+			return
+		}
+	}
+	if !p.span.Has(first) || !p.span.Has(last) {
+		r = r.Clip(p.span)
+	}
+	p.addRun(&r)
+}
+
+func (p *pass) takeReadings(body []byte) {
+	for r := range series.Readings(body) {
+		if !r.IsSample() || int(r.Sensor) >= len(p.sums) {
+			continue
+		}
+		// Samples with no time of their own are resends if they share a source time, whatever their offsets.
+		p.tangled = !r.HasTime() && r.Offset != 0
+		if !p.follows(int(r.Sensor), r.Farm(), r.Farm()) {
+			return
+		}
+		if p.span.Has(r.Farm()) {
+			p.add(int(r.Sensor), r.Value, r.Quality)
+		}
+	}
+}

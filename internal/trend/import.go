@@ -1,0 +1,99 @@
+package trend
+
+import (
+	"errors"
+	"math"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Value is one sensor's Stat of one period.
+type Value struct {
+	Group  sample.Group
+	Sensor int
+	Period Period
+	Scale  Scale
+	Stat
+}
+
+// CellsOf lists those of some values.
+func CellsOf(values []Value) (cells []Cell) {
+	listed := map[Cell]bool{}
+	for _, v := range values {
+		if cell := (Cell{Period: v.Period, Kind: v.Group.Kind}); !listed[cell] {
+			cells, listed[cell] = append(cells, cell), true
+		}
+	}
+	return cells
+}
+
+// Show sets a row's numbers.
+func (s Stat) Show(r *api.TrendRow) {
+	known := func(v *float32) *float32 {
+		if *v != *v {
+			return nil
+		}
+		return v
+	}
+	r.Mean, r.Min, r.Max, r.Deviation = known(&s.Mean), known(&s.Min), known(&s.Max), known(&s.Deviation)
+	if r.Imported = s.Imported; !s.Imported {
+		r.Count = int(s.Count)
+	}
+}
+
+// Importer checks rows from outside against a catalogue.
+type Importer struct {
+	cat   *catalog.Catalog
+	names *catalog.Names
+	found map[modelsName]catalog.Sensor
+}
+
+type modelsName struct {
+	model int
+	name  string
+}
+
+// NewImporter returns one that belongs to one goroutine.
+func NewImporter(cat *catalog.Catalog) *Importer {
+	return &Importer{cat, cat.Names(), map[modelsName]catalog.Sensor{}}
+}
+
+// Value returns what a row says, or why it can't be right. It leaves the unit to the caller. The value weighs as much as a period that lacks no sample.
+func (im *Importer) Value(r *api.TrendRow) (Value, error) {
+	turbine := im.cat.Farm(r.Farm).Turbine(r.Turbine)
+	if turbine == nil {
+		return Value{}, errors.New("the catalogue has no such turbine")
+	}
+	name := modelsName{turbine.Model, r.Sensor}
+	sensor, found := im.found[name]
+	if !found {
+		if sensor, found = im.names.Lookup(turbine, r.Sensor); !found {
+			return Value{}, errors.New("that names no single sensor of the turbine")
+		}
+		im.found[name] = sensor
+	}
+	v := Value{Group: sample.Group{Turbine: r.Turbine, Kind: sensor.Kind}, Sensor: sensor.Index, Period: PeriodOf(sample.Time(r.Time))}
+	if v.Period == 0 || v.Period.Start() != sample.Time(r.Time) {
+		return v, errors.New("its time is not a multiple of ten minutes")
+	}
+	if v.Scale = ScaleOf(&im.cat.Kinds[sensor.Kind]); r.Mean == nil {
+		return v, nil
+	}
+	given := func(v *float32) float32 {
+		if v == nil {
+			return float32(math.NaN())
+		}
+		return *v
+	}
+	kind, hz := &im.cat.Kinds[sensor.Kind], im.cat.Hz(turbine, sensor.Kind)
+	if kind.OnChange {
+		hz = 1
+	}
+	v.Stat = Stat{
+		Mean: float32(v.Scale.Wrap(float64(*r.Mean))), Min: given(r.Min), Max: given(r.Max), Deviation: given(r.Deviation),
+		Count: uint32(max(1, math.Round(hz*Step.Seconds()))), Imported: true,
+	}
+	return v, nil
+}

@@ -1,0 +1,159 @@
+package scada
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/base/csvfile"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+)
+
+// What a column says of its sensor.
+const (
+	mean = iota
+	lowest
+	highest
+	deviation
+	stats
+
+	absent = -1
+)
+
+const statWords = `(?:(mean|average|avg|ave)|(min|minimum)|(max|maximum)|(std|sd|sdv|stdev|std[ _.]*dev|standard[ _]deviation|deviation))`
+
+var (
+	statAlone  = regexp.MustCompile(`(?i)^` + statWords + `$`)
+	statAfter  = regexp.MustCompile(`(?i)[ _,.:-]*` + statWords + `\.?$`)
+	statBefore = regexp.MustCompile(`(?i)^` + statWords + `[ _,.:-]+`)
+	ofTurbines = regexp.MustCompile(`(?i)^((wind[ _]?)?turbine|wtg|station|asset)([ _]?(name|id|number|no))?$`)
+)
+
+// layout is the columns of a file. A long file names a sensor in each line, and a wide one has columns for each.
+type layout struct {
+	farm, turbine, sensor, unit int
+	sensors                     []sensor
+}
+
+type sensor struct {
+	name    string // Empty in a long file.
+	columns [stats]int
+}
+
+func newSensor(name string) sensor { return sensor{name, [stats]int{absent, absent, absent, absent}} }
+
+// cutStat returns a heading without the word that a pattern finds, and what that word stands for.
+func cutStat(pattern *regexp.Regexp, heading string) (name string, stat int) {
+	match := pattern.FindStringSubmatch(heading)
+	if match == nil {
+		return "", absent
+	}
+	return pattern.ReplaceAllString(heading, ""), slices.IndexFunc(match[1:], func(word string) bool { return word != "" })
+}
+
+func (f *File) column(isIt func(name string) bool) int {
+	return slices.IndexFunc(f.table.Columns, func(c csvfile.Column) bool { return isIt(c.Name) })
+}
+
+func named(word string) func(string) bool {
+	return func(name string) bool { return strings.EqualFold(name, word) }
+}
+
+func (f *File) rename(name string) string {
+	if other, given := f.options.Columns[name]; given {
+		return other
+	}
+	return name
+}
+
+func (f *File) readHeadings() error {
+	f.layout = layout{farm: f.column(named("farm")), turbine: f.column(ofTurbines.MatchString), sensor: f.column(named("sensor")), unit: absent}
+	switch {
+	case f.turbine == absent && f.options.Turbine == "":
+		return errors.New(`no column is headed "turbine": say which one the file is of, with --turbine`)
+	case f.turbine != absent && f.options.Turbine != "":
+		return fmt.Errorf("the column %q names the turbines, so leave out --turbine", f.table.Columns[f.turbine].Heading)
+	case f.sensor != absent:
+		f.unit, f.sensors = f.column(named("unit")), []sensor{newSensor("")}
+	}
+	for i := range f.table.Columns {
+		if !f.clock.Has(i) && !slices.Contains([]int{f.farm, f.turbine, f.sensor, f.unit}, i) {
+			if err := f.readHeading(i); err != nil {
+				return err
+			}
+		}
+	}
+	for _, s := range f.sensors {
+		if s.columns[mean] == absent {
+			return fmt.Errorf("no column has the mean of %s", strings.TrimSpace("the sensor "+s.name))
+		}
+	}
+	if len(f.sensors) == 0 {
+		return fmt.Errorf("no heading is the name or tag of a sensor: it has %s. Add those to the catalogue as tags, or use --column", catalog.SomeOf(f.LeftOut))
+	}
+	return nil
+}
+
+func (f *File) readHeading(column int) error {
+	c := f.table.Columns[column]
+	name, stat := cutStat(statAlone, c.Name)
+	if f.sensor == absent {
+		var kinds []*catalog.Kind
+		name, stat, kinds = f.sensorOf(c.Name)
+		if _, inBrackets := cutStat(statAlone, c.Unit); stat == mean && inBrackets != absent {
+			stat, c.Unit = inBrackets, ""
+		}
+		for _, kind := range kinds {
+			if c.Unit != "" && !lang.SameUnit(c.Unit, kind.Unit) {
+				return fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
+			}
+		}
+	}
+	if stat == absent {
+		if c.Heading != "" && f.sensor == absent {
+			f.LeftOut = append(f.LeftOut, c.Heading)
+		}
+		return nil
+	}
+	at := slices.IndexFunc(f.sensors, func(s sensor) bool { return s.name == name || slices.Equal(f.single(s.name), f.single(name)) })
+	if at == absent {
+		at, f.sensors = len(f.sensors), append(f.sensors, newSensor(name))
+	}
+	if other := f.sensors[at].columns[stat]; other != absent {
+		return fmt.Errorf("the columns %q and %q stand for the same thing: leave one out with --column", f.table.Columns[other].Heading, c.Heading)
+	}
+	f.sensors[at].columns[stat] = column
+	return nil
+}
+
+// single returns the one sensor that a name stands for in each model.
+func (f *File) single(name string) (sensors []catalog.Sensor) {
+	for _, s := range f.names.Find(name) {
+		if s.Index != catalog.Whole || f.cat.Kinds[s.Kind].Count == 1 {
+			sensors = append(sensors, catalog.Sensor{Kind: s.Kind, Index: max(0, s.Index)})
+		}
+	}
+	return sensors
+}
+
+// sensorOf reads a wide file's heading. One that is a sensor's name as it stands is that one's mean, whatever it ends in.
+func (f *File) sensorOf(heading string) (name string, stat int, kinds []*catalog.Kind) {
+	for _, pattern := range []*regexp.Regexp{nil, statAfter, statBefore} {
+		if name, stat = heading, mean; pattern != nil {
+			name, stat = cutStat(pattern, heading)
+		}
+		if stat != absent && f.rename(name) == "" {
+			break
+		}
+		for _, s := range f.single(f.rename(name)) {
+			kinds = append(kinds, &f.cat.Kinds[s.Kind])
+		}
+		if kinds != nil {
+			return f.rename(name), stat, kinds
+		}
+	}
+	return "", absent, nil
+}

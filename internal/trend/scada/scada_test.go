@@ -1,0 +1,75 @@
+package scada
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/csvfile"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+func read(text string, o Options) string {
+	cat := catalog.Reference(1, 3)
+	cat.Farms[0].Turbines[1].Name = "R80711"
+	var got []string
+	f, err := Open(strings.NewReader(text), cat, o)
+	if err == nil {
+		got = f.LeftOut
+		err = f.Each(func(r api.TrendRow, v trend.Value) error {
+			got = append(got, fmt.Sprintf("%s T%d %s %v %v %v %v", r.Time.UTC().Format("2 Jan 15:04"), r.Turbine, cat.Kinds[v.Group.Kind].SensorName(v.Sensor), v.Mean, v.Min, v.Max, v.Deviation))
+			return nil
+		})
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return strings.Join(got, "; ")
+}
+
+func TestFilesAsSitesExportThem(t *testing.T) {
+	one := Options{Turbine: "1"}
+	for _, c := range []struct {
+		text    string
+		options Options
+		want    string
+	}{
+		{"time,turbine,power_avg,power_min,power_max,power_std,other\n2024-03-01 00:10,T3,5,4,6,0.5,9\n2024-03-01 00:10,T1,,,,,9\n", Options{}, "other; 1 Mar 00:10 T3 power 5 4 6 0.5"},
+		{"Wind_turbine_name;Date_time;P_avg;P_max\nR80711;2024-03-01T01:00:00+01:00;5,5;7\n", Options{Columns: map[string]string{"P": "power"}}, "1 Mar 00:00 T2 power 5.5 NaN 7 NaN"},
+		{"Date and time,Wind speed (m/s),\"Wind speed, Standard deviation (m/s)\"\n2024-03-01 00:00:00,7,1\n2024-03-01 00:10:00,NaN,NaN\n", one, "1 Mar 00:00 T1 wind speed 7 NaN NaN 1"},
+		{"time,Avg. Gear_Oil_Temp,Gear_Oil_Temp (max),Gear_Bear_Temp_2\n2024-03-01 00:10,60,61,70\n", Options{Turbine: "1", StampedAtEnd: true},
+			"1 Mar 00:00 T1 gearbox oil temp 60 NaN 61 NaN; 1 Mar 00:00 T1 gearbox bearing temp 2 70 NaN NaN NaN"},
+		{"time,turbine,power\n2024-07-01 02:00,1,5\n2024-07-01 02:10,1,6\n2024-07-01 02:00,2,7\n", Options{Options: csvfile.Options{Zone: "Europe/Berlin"}},
+			"1 Jul 00:00 T1 power 5 NaN NaN NaN; 1 Jul 00:10 T1 power 6 NaN NaN NaN; 1 Jul 00:00 T2 power 7 NaN NaN NaN"},
+		{"time,turbine,power\n2024-10-27 02:50,1,1\n2024-10-27 02:50,2,2\n2024-10-27 02:00,1,3\n2024-10-27 02:00,2,4\n", Options{Options: csvfile.Options{Zone: "Europe/Berlin"}},
+			"27 Oct 00:50 T1 power 1 NaN NaN NaN; 27 Oct 00:50 T2 power 2 NaN NaN NaN; 27 Oct 01:00 T1 power 3 NaN NaN NaN; 27 Oct 01:00 T2 power 4 NaN NaN NaN"},
+		{"time,turbine,power\n2024-10-27 02:50,1,1\n2024-10-27 02:00,1,3\n2024-10-27 02:50,2,2\n2024-10-27 02:00,2,4\n", Options{Options: csvfile.Options{Zone: "Europe/Berlin"}},
+			"27 Oct 00:50 T1 power 1 NaN NaN NaN; 27 Oct 01:00 T1 power 3 NaN NaN NaN; 27 Oct 00:50 T2 power 2 NaN NaN NaN; 27 Oct 01:00 T2 power 4 NaN NaN NaN"},
+		{"time,farm,turbine,sensor,unit,mean,min,max,deviation,count,imported\n2024-03-01T00:10:00.000000000Z,1,3,pitch angle 2,°,5,4,6,0.5,6000,false\n", Options{}, "1 Mar 00:10 T3 pitch angle 2 5 4 6 0.5"},
+	} {
+		if got := read(c.text, c.options); got != c.want {
+			t.Errorf("%sgot  %s\nwant %s", c.text, got, c.want)
+		}
+	}
+}
+
+func TestFilesWithTwoReadingsAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"time,power\n2024-03-01 00:10,5\n":                               "--turbine",
+		"time,turbine,power\n2024-03-01 00:15,1,5\n":                     "multiple of ten minutes",
+		"time,turbine,power\n600,1,5\n1200,1,5\n":                        "no dates",
+		"time,turbine,power\n2024-03-01 00:10,9,5\n":                     `no turbine "9"`,
+		"time,turbine,power (MW)\n2024-03-01 00:10,1,5\n":                `in "kW"`,
+		"time,turbine,power,power avg\n2024-03-01 00:10,1,5,5\n":         "the same thing",
+		"time,turbine,power max\n2024-03-01 00:10,1,5\n":                 "no column has the mean",
+		"time,turbine,pitch angle\n2024-03-01 00:10,1,5\n":               "no heading",
+		"time,turbine,sensor,unit,mean\n2024-03-01 00:10,1,power,MW,5\n": `in "kW"`,
+		"time,turbine,sensor,mean\n2024-03-01 00:10,1,no such thing,5\n": "no single sensor",
+	} {
+		if got := read(text, Options{}); !strings.Contains(got, want) {
+			t.Errorf("%sgot  %s\nwant %s", text, got, want)
+		}
+	}
+}

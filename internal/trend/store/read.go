@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// Query asks for one kind on one farm.
+type Query struct {
+	Farm     int
+	Kind     sample.KindID
+	Turbines []int // Rising. Nil is all.
+	Sensors  []int // Nil is all. The others may have no values.
+	// Step divides a day. From and To are multiples of it, and To is left out.
+	From, To, Step trend.Period
+}
+
+// Read gives visit a row for each step and turbine that has any, in that order. The row is good only during the call.
+func (s *Store) Read(ctx context.Context, q Query, visit func(*trend.Row) error) error {
+	for _, b := range slices.Backward(s.booksOf(q.Farm)) {
+		day := q
+		day.From, day.To = max(q.From, b.day), min(q.To, b.day+trend.Day)
+		if day.From >= day.To {
+			continue
+		}
+		var summary map[trend.Period][]trend.Encoded
+		if q.Step%summaryStep == 0 {
+			summary = b.summary(q.Kind)
+		}
+		rowsOf := func(cell trend.Cell) ([]trend.Encoded, error) { return summary[cell.Period], ctx.Err() }
+		if summary == nil {
+			rowsOf = func(cell trend.Cell) ([]trend.Encoded, error) { return s.Rows(ctx, q.Farm, cell) }
+		}
+		if err := day.sum(rowsOf, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// total is what one turbine's rows of a step come to.
+type total struct {
+	scale trend.Scale
+	sums  []trend.Sum
+}
+
+// sum adds up the rows of each step.
+func (q *Query) sum(rowsOf func(trend.Cell) ([]trend.Encoded, error), visit func(*trend.Row) error) error {
+	var row trend.Row
+	totals := map[int]*total{}
+	for p := q.From; p < q.To; p++ {
+		cell := trend.Cell{Period: p, Kind: q.Kind}
+		rows, err := rowsOf(cell)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			if _, wanted := slices.BinarySearch(q.Turbines, rows[i].Turbine); !wanted && q.Turbines != nil {
+				continue
+			}
+			if rows[i].Decode(cell, &row); q.Step == 1 {
+				err = visit(&row)
+			} else {
+				q.add(totals, &row)
+			}
+		}
+		if err == nil && (p+1)%q.Step == 0 {
+			err = q.give(totals, p.Floor(q.Step), &row, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *Query) add(totals map[int]*total, row *trend.Row) {
+	t := totals[row.Group.Turbine]
+	if t == nil {
+		t = &total{scale: row.Scale}
+		totals[row.Group.Turbine] = t
+	}
+	t.sums = append(t.sums, make([]trend.Sum, max(0, len(row.Stats)-len(t.sums)))...)
+	for sensor, stat := range row.Stats {
+		if q.Sensors == nil || slices.Contains(q.Sensors, sensor) {
+			t.sums[sensor].AddStat(t.scale, stat)
+		}
+	}
+}
+
+// give visits a step's totals, and empties them.
+func (q *Query) give(totals map[int]*total, step trend.Period, row *trend.Row, visit func(*trend.Row) error) error {
+	defer clear(totals)
+	for _, turbine := range slices.Sorted(maps.Keys(totals)) {
+		t := totals[turbine]
+		*row = trend.Row{Group: sample.Group{Turbine: turbine, Kind: q.Kind}, Period: step, Version: 1, Scale: t.scale, Stats: row.Stats[:0]}
+		for i := range t.sums {
+			row.Stats = append(row.Stats, t.sums[i].Stat(t.scale))
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

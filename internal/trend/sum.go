@@ -1,0 +1,121 @@
+package trend
+
+import "math"
+
+const radiansPerDegree = math.Pi / 180
+
+// Sum gathers one sensor's values. The zero Sum has none. Give all its methods the same scale.
+type Sum struct {
+	weight, min, max float64
+	// On a line, a and b sum the distances from the first value and their squares, so a large value that
+	// hardly moves keeps its deviation. For directions, they sum sines and cosines.
+	first, a, b float64
+	// Directions have their extremes twice: min and max on the Compass, and these as Signed.
+	signedMin, signedMax float32
+	imported             bool
+}
+
+// AddOnLine is Add for a sample on a Line. It is small enough to be inlined.
+func (s *Sum) AddOnLine(v float64) {
+	if s.weight == 0 {
+		s.first, s.min, s.max = v, v, v
+	}
+	if v < s.min {
+		s.min = v
+	} else if v > s.max {
+		s.max = v
+	}
+	v -= s.first
+	s.weight++
+	s.a += v
+	s.b += v * v
+}
+
+// Add takes a finite value, whose weight must be above zero.
+func (s *Sum) Add(scale Scale, v, weight float64) { s.add(scale, v, v, v, 0, weight) }
+
+// AddStat takes all that a Stat sums up.
+func (s *Sum) AddStat(scale Scale, of Stat) {
+	if of.Count > 0 {
+		s.add(scale, float64(of.Mean), float64(of.Min), float64(of.Max), float64(of.Deviation), float64(of.Count))
+		s.imported = s.imported || of.Imported
+	}
+}
+
+func (s *Sum) add(scale Scale, mean, low, high, deviation, weight float64) {
+	if s.weight == 0 {
+		*s = Sum{first: mean, min: math.Inf(1), max: math.Inf(-1), signedMin: 180, signedMax: -180}
+	}
+	s.weight += weight
+	if scale == Line {
+		s.min, s.max = min(s.min, low), max(s.max, high)
+		s.a += weight * (mean - s.first)
+		s.b += weight * ((mean-s.first)*(mean-s.first) + deviation*deviation)
+		return
+	}
+	s.addArc(low, high)
+	if math.IsNaN(deviation) {
+		s.first, deviation = deviation, 0
+	}
+	sin, cos := math.Sincos(mean * radiansPerDegree)
+	length := max(0, 1-deviation*deviation*(radiansPerDegree*radiansPerDegree/2))
+	s.a += weight * length * sin
+	s.b += weight * length * cos
+}
+
+// addArc widens both pairs of extremes. An arc that crosses the end of a scale fills all of that.
+func (s *Sum) addArc(low, high float64) {
+	from, to := Compass.Wrap(low), Compass.Wrap(high)
+	if from > to || high-low >= 360 {
+		from, to = 0, 360
+	}
+	s.min, s.max = min(s.min, from), max(s.max, to)
+	from, to = Signed.Wrap(low), Signed.Wrap(high)
+	if from > to || high-low >= 360 {
+		from, to = -180, 180
+	}
+	s.signedMin, s.signedMax = min(s.signedMin, float32(from)), max(s.signedMax, float32(to))
+}
+
+// Stat returns what the values come to.
+func (s *Sum) Stat(scale Scale) Stat {
+	if s.weight == 0 {
+		return Stat{}
+	}
+	out := Stat{Count: uint32(min(max(1, math.Round(s.weight)), math.MaxUint32)), Imported: s.imported}
+	if scale == Line {
+		shift := s.a / s.weight
+		out.Mean, out.Min, out.Max = narrow(s.first+shift), narrow(s.min), narrow(s.max)
+		out.Deviation = narrow(math.Sqrt(max(0, s.b/s.weight-shift*shift)))
+		return out
+	}
+	out.Min, out.Max = s.arc(scale)
+	if out.Min == out.Max {
+		out.Mean = out.Min
+		return out
+	}
+	// The rounding has 359 and 1 average to 0, and not to just under 360.
+	out.Mean = float32(scale.Wrap(float64(float32(scale.Wrap(math.Round(math.Atan2(s.a, s.b)/radiansPerDegree*1e9) / 1e9)))))
+	out.Deviation = float32(math.Sqrt(max(0, 2*(1-math.Hypot(s.a, s.b)/s.weight))) / radiansPerDegree)
+	if math.IsNaN(s.first) {
+		out.Deviation = float32(s.first)
+	}
+	return out
+}
+
+// arc returns the narrower pair of extremes.
+func (s *Sum) arc(scale Scale) (low, high float32) {
+	from, to := s.min, s.max
+	if float64(s.signedMax-s.signedMin) < to-from-1e-3 {
+		from, to = float64(s.signedMin), float64(s.signedMax)
+	}
+	switch {
+	case to-from >= 360 && scale == Signed:
+		return -180, 180
+	case to-from >= 360:
+		return 0, 360
+	}
+	return float32(scale.Wrap(from)), float32(scale.Wrap(to))
+}
+
+func narrow(v float64) float32 { return float32(max(-math.MaxFloat32, min(v, math.MaxFloat32))) }

@@ -1,0 +1,69 @@
+package trends
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/web/serve"
+)
+
+const maxImportBytes = 32 << 20
+
+// Import stores old ten-minute values. If any row is wrong, it stores none.
+func (s Server) Import(c *serve.Call) (any, error) {
+	var req api.TrendImport
+	if err := c.ReadUpTo(maxImportBytes, &req); err != nil {
+		return nil, err
+	}
+	if len(req.Rows) == 0 || len(req.Rows) > api.MaxImportedRows {
+		return nil, serve.BadRequest("give from 1 to %d rows", api.MaxImportedRows)
+	}
+	config, err := s.Config()
+	if err != nil {
+		return nil, err
+	}
+	farms, err := s.valuesOf(config.Catalog, req.Rows)
+	if err != nil {
+		return nil, err
+	}
+	var done api.TrendsImported
+	for _, farm := range slices.Sorted(maps.Keys(farms)) {
+		measured, err := s.HQ.ImportTrends(c.Context(), farm, farms[farm])
+		if err != nil {
+			return nil, err
+		}
+		done.Stored, done.Measured = done.Stored+len(farms[farm])-measured, done.Measured+measured
+		s.Audit(c, "imported %s of farm %d", api.Count(len(farms[farm])-measured, "ten-minute value"), farm)
+	}
+	return done, nil
+}
+
+func (s Server) valuesOf(cat *catalog.Catalog, rows []api.TrendRow) (map[int][]trend.Value, error) {
+	farms, importer := map[int][]trend.Value{}, trend.NewImporter(cat)
+	now, days := trend.PeriodOf(sample.Now()), s.HQ.Policy().TrendDays()
+	for i := range rows {
+		r := &rows[i]
+		v, err := importer.Value(r)
+		switch {
+		case err != nil:
+		case v.Period >= now:
+			err = errors.New("its ten minutes are not over")
+		case days > 0 && v.Period < now-trend.Period(days)*trend.Day:
+			err = fmt.Errorf(`trends are kept for %d days, which "windsnap trends keep" changes`, days)
+		case r.Unit != "" && !lang.SameUnit(r.Unit, cat.Kinds[v.Group.Kind].Unit):
+			err = fmt.Errorf("it is in %.20q, and the catalogue has %q", r.Unit, cat.Kinds[v.Group.Kind].Unit)
+		}
+		if err != nil {
+			return nil, serve.BadRequest("%.80q of farm %d, turbine %d, at %s: %s", r.Sensor, r.Farm, r.Turbine, serve.UTC(sample.Time(r.Time)), err)
+		}
+		farms[r.Farm] = append(farms[r.Farm], v)
+	}
+	return farms, nil
+}
