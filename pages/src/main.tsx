@@ -17,6 +17,7 @@ import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
 import { SensorsPage } from "./sensors";
 import { FirstAlert, SnapshotPage } from "./snapshot/page";
+import { TrendsPage } from "./trends/page";
 
 const Brand = () => <a class="brand" href="/"><img src="/assets/icon.svg" alt="" />windsnap</a>;
 
@@ -40,6 +41,7 @@ function SignIn() {
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
   if (section === "admin") return <AdminPage />;
   if (section === "fleet") return <FleetPage />;
+  if (section === "trends") return <TrendsPage search={search} />;
   if (section === "sensors") return <SensorsPage search={search} />;
   if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage search={search} />;
   if (section === "snapshots") return id ? <FirstAlert snapshot={id} /> : <ByHandPage />;
@@ -79,7 +81,7 @@ function Frame({ node }: { node: Node }) {
       <div class="top" ref={measure}>
         <nav>
           <Brand />
-          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
+          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
           <span class="who">

@@ -1,7 +1,7 @@
 // Axes, a cursor and drag to zoom, around whatever paint draws.
 import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
-import { axisLabels, number, offset } from "../lib/words";
+import { axisLabels, clock, day, instant, number, offset } from "../lib/words";
 
 export type Range = [number, number];
 
@@ -24,6 +24,8 @@ interface Props {
   ticks: boolean;
   /** Of the x axis, if that is not seconds. */
   xUnit?: string;
+  /** The x axis is in seconds since the epoch, and shows dates in UTC. */
+  dated?: boolean;
   height: number;
   label: string;
   paint(sheet: Sheet): void;
@@ -52,16 +54,22 @@ function sheetOf(u: uPlot): Sheet {
 
 const tick = (seconds: number) => offset(seconds, Math.max(0, String(Number(seconds.toFixed(6))).split(".")[1]?.length ?? 0));
 
+function date(seconds: number): string {
+  const t = instant(seconds * 1000);
+  return seconds % 86400 ? clock(t).slice(0, 5) : day(t).slice(0, -5);
+}
+
 function options(props: { current: Props }, width: number): uPlot.Options {
-  const { y, height, hover, wholeNumbers, ticks, xUnit } = props.current;
+  const { y, height, hover, wholeNumbers, ticks, xUnit, dated } = props.current;
   const axis: uPlot.Axis = { font, stroke: () => colour("var(--quiet)"), grid: { stroke: () => colour("var(--grid)"), width: 1 }, ticks: { show: false } };
   const exact: uPlot.Range.Function = (_, min, max) => [min, max];
   return {
     width, height, padding: [ticks && !y ? 0 : 6, 26, ticks ? 0 : 6, 0], legend: { show: false },
-    scales: { x: { time: false, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
+    scales: { x: { time: !!dated, range: exact }, y: { range: exact, dir: y && y[0] > y[1] ? -1 : 1 } },
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
     series: [{}, { paths: () => null, points: { show: false } }],
     axes: [
-      { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (!ticks ? "" : xUnit ? `${number(t)} ${xUnit}` : tick(t))) },
+      { ...axis, size: ticks ? 20 : 0, gap: 4, space: 80, values: (_, all) => all.map((t) => (!ticks ? "" : dated ? date(t) : xUnit ? `${number(t)} ${xUnit}` : tick(t))) },
       {
         ...axis, size: 54, gap: 6, space: Math.min(28, height / 5.3), grid: y ? axis.grid : { show: false },
         incrs: wholeNumbers ? [1, 2, 5, 10, 20, 50, 100, 200, 500] : undefined, values: (_, all) => (y ? axisLabels(all) : all.map(() => "")),

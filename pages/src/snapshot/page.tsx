@@ -12,6 +12,7 @@ import { go, useTitle } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
+import { TrendStrip } from "../trends/strip";
 import { useChoices } from "./choices";
 import { CopyLink, Export } from "./export";
 import { legendColumns } from "./legend";
@@ -108,6 +109,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       </header>
       <Status picture={picture} />
       {storm && sequence}
+      <TrendStrip picture={picture} />
       {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
       {!storm && !alert.by_hand && sequence}
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}

@@ -1,0 +1,127 @@
+// The Trends page: one sensor on all of a farm's turbines, over hours or years.
+import type { VNode } from "preact";
+import { useMemo, useState } from "preact/hooks";
+import { prefix, query, useLoad } from "../lib/api";
+import { Card, Field, Problem, useMore } from "../lib/parts";
+import { go, useTitle } from "../lib/router";
+import { useSite } from "../lib/site";
+import { TurbineSelect } from "../lib/turbines";
+import type { Catalog, CatalogFarm, Kind } from "../lib/types";
+import { capital, clock, day, duration, millis, number, shortTurbine } from "../lib/words";
+import type { Range } from "../snapshot/chart";
+import { sensorName, upTo } from "../snapshot/streams";
+import { linesOf, TrendPlot, type Lines } from "./plot";
+import { average, daySeconds, statistics, trendsPath, useTable, utc } from "./table";
+
+const lengths = { 1: "Day", 7: "Week", 30: "30 days", 90: "90 days", 365: "Year", 730: "Two years" };
+const statisticNames = { mean: "Mean", min: "Lowest", max: "Highest", deviation: "Standard deviation" };
+const shownAs = (v?: number): string => (v === undefined || Number.isNaN(v) ? "–" : number(v, 4));
+const signed = (v: number): string => (v > 0 ? "+" : "") + (Number.isNaN(v) ? "–" : number(v, 3));
+const moment = (seconds: number): string => `${day(utc(seconds))} ${clock(utc(seconds)).slice(0, 5)}`;
+
+function sensorsOn(catalog: Catalog, farm: CatalogFarm): Map<string, Kind> {
+  const ids = new Set(farm.turbines.flatMap((t) => catalog.models[t.model].kinds));
+  return new Map(catalog.kinds.filter((k) => ids.has(k.id)).flatMap((k) => upTo(k.count).map((n) => [sensorName(k, n), k])));
+}
+
+/** Lists the turbines by how far they have moved from the median, between the first and the last tenth of what is drawn. */
+function Ranking({ lines, unit, chosen, choose, farm }: { lines: Lines; unit: string; farm: number; chosen: number; choose(turbine: number): void }): VNode {
+  const ranked = useMemo(() => [...lines.apart].map(([id, line]) => {
+    const tenth = Math.ceil(line.length / 10), early = average(line.subarray(0, tenth)), late = average(line.subarray(-tenth));
+    return { id, figures: [late - early, early, late, average(line)] };
+  }), [lines]);
+  const [by, sortBy] = useState(0), size = (r: (typeof ranked)[number]) => Math.abs(r.figures[by]) || 0;
+  const [listed, more] = useMore(ranked.toSorted((a, b) => size(b) - size(a) || a.id - b.id), 10);
+  return (
+    <Card title="Difference from the farm's median" aside={<span class="quiet">{unit && `In ${unit}. `}The largest first.</span>} id="ranking">
+      <table>
+        <thead>
+          <tr>
+            <th>Turbine</th>
+            {["Change", "In the first tenth", "In the last tenth", "Throughout"].map((name, i) => (
+              <th aria-sort={i === by ? "descending" : undefined}><button class="link" onClick={() => sortBy(i)}>{name}{i === by && " ↓"}</button></th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {listed.map(({ id, figures }) => (
+            <tr key={id}>
+              <td><button class="link" aria-pressed={id === chosen} onClick={() => choose(id)}>{shortTurbine(farm, id)}</button></td>
+              {figures.map((v) => <td>{signed(v)}</td>)}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {more}
+    </Card>
+  );
+}
+
+function Readout({ lines, at, farm, chosen }: { lines: Lines; at?: number; farm: number; chosen: number }): VNode {
+  if (at === undefined) {
+    return <span class="readout quiet">A point is {duration(lines.table.step)}. Dashed: the farm's median. Click a line to choose its turbine, drag to zoom, and double-click to go back.</span>;
+  }
+  return (
+    <span class="readout">
+      <b>{moment(lines.table.first + at * lines.table.step)} UTC</b>
+      {chosen > 0 && `${shortTurbine(farm, chosen)} ${shownAs(lines.shown.get(chosen)?.[at])}, `}median {shownAs(lines.median[at])}
+    </span>
+  );
+}
+
+function FarmTrends({ search, catalog, farm }: { search: Record<string, string>; catalog: Catalog; farm: CatalogFarm }): VNode {
+  const { farms, fleet, node } = useSite();
+  const sensors = useMemo(() => sensorsOn(catalog, farm), [catalog, farm]);
+  const sensor = search.sensor ?? sensors.keys().next().value!, kind = sensors.get(sensor), chosen = Number(search.turbine) || 0;
+  const statistic = statistics.find((s) => s === search.show) ?? "mean", days = Number(search.days) || 30;
+  const now = useMemo(() => millis((fleet ?? node).now) / 1000, [sensor, days, farm]);
+  const until = Date.parse(search.until) / 1000 || now, span: Range = [Date.parse(search.since) / 1000 || until - days * daySeconds, until];
+  const asked = { farm: farm.id, sensor, span };
+  const { table, error } = useTable(kind && asked, 400);
+  const lines = useMemo(() => (table?.turbines.size ? linesOf(table, statistic, kind?.class === "direction", !!search.relative) : undefined), [table, statistic, search.relative]);
+  const [at, hover] = useState<number>();
+  const set = (changes: Record<string, string | number>) => go(`/trends${query({ ...Object.fromEntries(new URLSearchParams(location.search)), farm: farm.id, sensor, ...changes })}`);
+  const choose = (turbine: number) => set({ turbine: turbine || "" });
+  const zoom = (to?: Range) => set({ since: to ? utc(to[0]) : "", until: to ? utc(Math.max(to[1], to[0] + 1800)) : "" });
+  useTitle(`Trends of ${sensor}`);
+  return (
+    <>
+      <div class="title">
+        <h1>Trends</h1>
+        <div class="filters" role="search">
+          {farms.length > 1 && <Field label="Farm"><select value={farm.id} onInput={(e) => set({ farm: e.currentTarget.value, turbine: "" })}>{farms.map((f) => <option value={f.id}>Farm {f.id} {f.name}</option>)}</select></Field>}
+          <Field label="Sensor"><input list="sensors" size={28} key={sensor} defaultValue={sensor} onInput={({ currentTarget: { value } }) => sensors.has(value) && !sensors.has(`${value}0`) && set({ sensor: value })} onChange={(e) => set({ sensor: e.currentTarget.value })} /></Field>
+          <datalist id="sensors">{useMemo(() => [...sensors.keys()].map((name) => <option value={name} />), [sensors])}</datalist>
+          <Field label="Turbine"><TurbineSelect farms={[farm.id]} none="None" value={{ farm: farm.id, turbine: chosen }} choose={(to) => choose(to.turbine)} /></Field>
+          <Field label="The last">
+            <select value={search.since || search.until ? "" : days} onInput={(e) => set({ days: e.currentTarget.value, since: "", until: "" })}>
+              <option value="" hidden>As zoomed</option>{Object.entries(lengths).map(([value, name]) => <option value={value}>{name}</option>)}
+            </select>
+          </Field>
+          <Field label="Show"><select value={statistic} onInput={(e) => set({ show: e.currentTarget.value })}>{statistics.map((s) => <option value={s}>{statisticNames[s]}</option>)}</select></Field>
+          <Field label="As"><select value={search.relative ?? ""} onInput={(e) => set({ relative: e.currentTarget.value })}><option value="">Measured</option><option value="true">Less the farm's median</option></select></Field>
+          <span class="buttons last">{kind && ["CSV", "Parquet"].map((name) => <a class="button" href={prefix + trendsPath(asked, 600, name.toLowerCase())} download>{name}</a>)}</span>
+        </div>
+      </div>
+      <Problem error={kind ? error : new Error(`farm ${farm.id} has no sensor named "${sensor}": choose one from the list`)} />
+      {kind && !error && (
+        <Card title={<>{capital(sensor)} <span class="quiet">{kind.unit}</span></>} aside={<span class="quiet">{moment(span[0])} to {moment(span[1])} UTC</span>}>
+          <div class="trend" aria-busy={!table}>
+            {lines && <p><Readout lines={lines} at={at} farm={farm.id} chosen={chosen} /></p>}
+            {lines && <TrendPlot lines={lines} span={span} chosen={chosen} height={380} label={`Trend of ${sensor}`} zoom={zoom} choose={choose} hover={hover} />}
+            {table && !lines && <p>This machine has no trends of it for that time. Each ten minutes' values come a minute or two after they are over, once the farm's link is up. A farm keeps its last 32 days.</p>}
+            {lines && lines.shown.size < 3 && <p class="quiet">A median needs three turbines.</p>}
+          </div>
+        </Card>
+      )}
+      {lines && lines.shown.size >= 3 && <Ranking lines={lines} unit={kind!.unit} farm={farm.id} chosen={chosen} choose={choose} />}
+    </>
+  );
+}
+
+export function TrendsPage({ search }: { search: URLSearchParams }): VNode {
+  const { farms } = useSite(), { data: catalog, error } = useLoad<Catalog>("/catalog");
+  const farm = farms.find((f) => !search.has("farm") || f.id === Number(search.get("farm")));
+  if (catalog && farm) return <FarmTrends search={Object.fromEntries(search)} catalog={catalog} farm={farm} />;
+  return <Problem error={catalog && (farms.length || !catalog.farms?.length) ? new Error("there is no such farm here") : error} />;
+}

@@ -1,0 +1,61 @@
+// One sensor's trends on a farm, as a line for each turbine.
+import { useMemo } from "preact/hooks";
+import { query, useLoad } from "../lib/api";
+import type { Trends } from "../lib/types";
+import { millis } from "../lib/words";
+import type { Range } from "../snapshot/chart";
+
+export const hour = 3600, daySeconds = 24 * hour;
+export const statistics = ["mean", "min", "max", "deviation"] as const;
+export type Statistic = (typeof statistics)[number];
+
+/** Each line has a value for every step from the first, or NaN. Times are in seconds since the epoch. */
+export interface Table { first: number; step: number; turbines: Map<number, Record<Statistic, Float64Array>> }
+
+export interface Asked { farm: number; sensor: string; span: Range }
+
+/** The shortest step that gives at most so many. Those of six hours and more are quick however long the span. */
+export const stepFor = ([from, to]: Range, most: number): number => [600, 1800, hour, 2 * hour, 6 * hour, 12 * hour].find((s) => (to - from) / s <= most) ?? daySeconds;
+
+export const utc = (seconds: number): string => new Date(seconds * 1000).toISOString().replace(/\.\d+/, "");
+
+export const trendsPath = ({ farm, sensor, span }: Asked, step: number, format?: string): string =>
+  `/trends${query({ farm, sensor, since: utc(span[0]), until: utc(span[1]), step: `${step / 60}m`, format })}`;
+
+function tableOf({ rows, step_s: step }: Trends): Table {
+  const times = new Map([...new Set(rows.map((r) => r.time))].map((t) => [t, millis(t) / 1000]));
+  const first = Math.min(...times.values()), steps = (Math.max(...times.values()) - first) / step + 1;
+  const empty = () => new Float64Array(steps).fill(NaN), turbines: Table["turbines"] = new Map();
+  for (const row of rows) {
+    if (!turbines.has(row.turbine)) turbines.set(row.turbine, { mean: empty(), min: empty(), max: empty(), deviation: empty() });
+    const lines = turbines.get(row.turbine)!, at = (times.get(row.time)! - first) / step;
+    for (const name of statistics) lines[name][at] = row[name] ?? NaN;
+  }
+  return { first, step, turbines };
+}
+
+export function useTable(asked: Asked | undefined, mostSteps: number): { table?: Table; error?: Error } {
+  const { data, error } = useLoad<Trends>(asked && trendsPath(asked, stepFor(asked.span, mostSteps)));
+  return { table: useMemo(() => data && tableOf(data), [data]), error };
+}
+
+/** a less b: for directions, the short way round. */
+export const less = (a: number, b: number, wraps: boolean): number => (wraps ? a - b - 360 * Math.round((a - b) / 360) : a - b);
+
+/** It needs three values. Directions are taken along the shortest arc that holds them. */
+function medianOf(values: number[], wraps: boolean): number {
+  let sorted = values.filter((v) => !Number.isNaN(v)).sort((a, b) => a - b);
+  if (wraps) {
+    const gaps = sorted.map((v, i) => v - (i ? sorted[i - 1] : sorted.at(-1)! - 360)), start = gaps.indexOf(Math.max(...gaps));
+    sorted = [...sorted.slice(start), ...sorted.slice(0, start)];
+  }
+  const low = sorted[(sorted.length - 1) >> 1];
+  return sorted.length < 3 ? NaN : low + less(sorted[sorted.length >> 1], low, wraps) / 2;
+}
+
+export const medianLine = (lines: Float64Array[], wraps: boolean): Float64Array => lines[0].map((_, i) => medianOf(lines.map((line) => line[i]), wraps));
+
+export function average(line: Float64Array): number {
+  const known = line.filter((v) => !Number.isNaN(v));
+  return known.reduce((sum, v) => sum + v, 0) / known.length;
+}

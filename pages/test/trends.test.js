@@ -1,0 +1,49 @@
+// An engineer finds which bearing has been warming, and since when.
+import assert from "node:assert/strict";
+import { alerts, fullHistory, page, press, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { until } from "./site.js";
+
+const day = 86_400_000, today = Math.floor(Date.now() / day) * day;
+const chart = () => page.getByRole("img", { name: "Trend of gearbox oil temp" });
+
+setUp("turbines = 5\n");
+
+test("the turbine that has drifted from its farm is listed first", async () => {
+  const rows = [];
+  for (let time = today - 28 * day; time < today; time += day / 24) {
+    for (let turbine = 1; turbine <= 5; turbine++) {
+      const drift = turbine === 4 ? Math.min(5, Math.max(0, (time - today) / day + 10)) : 0;
+      rows.push({ time: new Date(time).toISOString(), farm: 1, turbine, sensor: "gearbox oil temp", mean: 60 + Math.round(8 * Math.sin(time / day)) + drift });
+    }
+  }
+  await site.api("POST", "/trends", { rows });
+  await signIn(page, `${site.hq}/trends`, "ann");
+  await page.getByLabel("Sensor").fill("gearbox oil temp");
+  await shows(page.locator("#ranking tbody tr").first(), /^T4\s+\+5\s+0\s+\+5\s/);
+});
+
+test("the cursor reads its difference from the median, and a drag zooms", async () => {
+  await press("T4");
+  await page.getByRole("combobox", { name: "As", exact: true }).selectOption("Less the farm's median");
+  const { x, y, width } = await chart().locator(".u-over").boundingBox();
+  await page.mouse.move(x + width * 0.5, y + 150);
+  await shows(page.locator(".readout"), /T4 0, median 0/);
+  await page.mouse.down();
+  await page.mouse.move(x + width * 0.9, y + 150);
+  await shows(page.locator(".readout"), /T4 5, median 0/);
+  await page.mouse.up();
+  await page.waitForURL(/since=.*until=/);
+  const csv = await page.evaluate(async (href) => (await fetch(href)).text(), await page.getByRole("link", { name: "CSV" }).getAttribute("href"));
+  const days = (csv.trim().split("\n").length - 1) / 5 / 24;
+  assert.ok(Math.abs(days - 12) < 0.2, `the download has ${days} days`);
+});
+
+test("a snapshot shows the 30 days before it, and leads to them", async () => {
+  await watching((await site.api("POST", "/rules", { name: "hot", text: "read gearbox oil temp | alert if above 95" })).id);
+  await fullHistory;
+  await site.command("overheat 1 4");
+  await page.goto(`${site.hq}/alerts/${(await until("the alert", async () => (await alerts("rule=1"))[0])).id}`);
+  await chart().waitFor();
+  await page.getByRole("link", { name: "Open in Trends" }).click();
+  await soon(async () => assert.equal(await page.getByRole("button", { name: "T4" }).getAttribute("aria-pressed"), "true"));
+});
