@@ -11,4 +11,12 @@ A critical alert was announced once, and woke nobody. The options were weighed o
 
 An incident names one alert as its witness, so an unchanged one costs one read a look. The first draft skipped alerts that had ended by their due time. A two-second overspeed at night would then have woken nobody.
 
-Not built: a farm that is cut off telling receivers of its own.
+## A farm that is cut off
+
+| Option | Outcome |
+|---|---|
+| Send headquarters' webhooks to the farms | Their secrets would be on every edge, and a site's mail server is not headquarters' |
+| The ledger's leader sends, and commits what it has sent | A farm with no quorum would tell nobody |
+| **Receivers in the edge's settings. The first edge in reach sends, and the others copy its list** | Chosen. A blackout repeats a message |
+
+The first draft always left a message to the first edge. One that had just restarted had not heard of an alert, so nobody sent its withdrawal.

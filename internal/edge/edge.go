@@ -26,6 +26,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/receivers"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
@@ -79,6 +80,7 @@ type Edge struct {
 	runner   *flow.Runner
 	notices  *notices
 	uplink   *uplink.Uplink
+	teller   *receivers.Teller
 	web      *web.Server
 	inputs   *field.Inputs
 	readers  *direct.Readers
@@ -169,6 +171,9 @@ func Start(opts Options) (*Edge, error) {
 	if err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
+	if err := e.startTelling(ctx); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
 	return e, nil
 }
 
@@ -197,6 +202,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.notices = newNotices(e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.uplink = newUplink(e)
+	e.teller = e.newTeller()
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
 	e.refusals = mesh.NewMethod(e.mesh, mesh.Refusals, e.answerRefusals)

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
 const (
@@ -86,7 +87,7 @@ func (h *HQ) lead() (resign func()) {
 func (h *HQ) hookConfig() hook.Config {
 	return hook.Config{
 		Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,
-		FarmName: h.farmName, Site: h.server.Site(), Transport: h.opts.Hooks, Log: h.log,
+		Site: h.server.Site(), Sender: notify.NewSender(h.farmName, h.opts.Hooks), Log: h.log,
 	}
 }
 

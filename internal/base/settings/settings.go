@@ -50,8 +50,20 @@ type Edge struct {
 	// HoldMB and OutboxMB are disk budgets. Nil takes the default.
 	HoldMB   *int64 `toml:"hold_mb,omitempty"`
 	OutboxMB *int64 `toml:"outbox_mb,omitempty"`
+	// Receivers are told of alerts that can't reach headquarters.
+	Receivers []Receiver `toml:"receivers,omitempty"`
 	// Faults lets an admin inject faults through the API, for tests.
 	Faults bool `toml:"faults,omitempty"`
+}
+
+// Receiver is a webhook of a farm's own. Its fields are those of api.Webhook.
+type Receiver struct {
+	URL      string   `toml:"url"`
+	Format   string   `toml:"format,omitempty"`
+	Severity string   `toml:"severity,omitempty"`
+	From     string   `toml:"from,omitempty"`
+	To       []string `toml:"to,omitempty"`
+	Secret   string   `toml:"secret,omitempty"`
 }
 
 // HQ is the settings of a headquarters machine.

@@ -88,6 +88,7 @@ const (
 	Connections
 	TrendSettle
 	TrendShare
+	Told
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

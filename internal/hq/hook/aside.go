@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
 // A receiver may refuse one message for what it says, and take all others. Such a message is set
@@ -20,10 +21,7 @@ import (
 // mostAside bounds a webhook's. Beyond it, the next one holds up the rest.
 const mostAside = 64
 
-var (
-	errContent = errors.New("the receiver refuses this message")
-	errBehind  = errors.New("an earlier message about the same alerts was refused")
-)
+var errBehind = errors.New("an earlier message about the same alerts was refused")
 
 func asideKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/aside") }
 
@@ -58,7 +56,9 @@ func (c *Config) sendOrSetAside(ctx context.Context, b *archive.Batch, hook mode
 	return nil
 }
 
-func staysAside(err error) bool { return errors.Is(err, errContent) || errors.Is(err, errBehind) }
+func staysAside(err error) bool {
+	return errors.Is(err, notify.ErrContent) || errors.Is(err, errBehind)
+}
 
 // sendAfter sends a message, unless it would overtake one of some that wait. Nil says that it is done with.
 func (c *Config) sendAfter(ctx context.Context, hook model.Webhook, waiting []post, message *post) error {
@@ -99,7 +99,7 @@ func (c *Config) tendAside(ctx context.Context, hook model.Webhook, pace *asideP
 		*pace = asidePace{}
 		return false
 	}
-	pace.pause = min(max(2*pace.pause, firstRetry), lastRetry)
+	pace.pause = min(max(2*pace.pause, notify.FirstRetry), notify.LastRetry)
 	pace.due = time.Now().Add(pace.pause)
 	if ctx.Err() == nil {
 		c.Log.Warn("some of a webhook's messages are still set aside", "webhook", hook.ID, "retry", pace.pause, "error", err)

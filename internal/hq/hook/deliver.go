@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
 const (
@@ -22,37 +22,23 @@ const (
 	quiet, gatherLimit = sample.Second, 10 * sample.Second
 	// eventsPerMessage bounds the batches of alerts that one message gathers.
 	eventsPerMessage = 4096
-
-	postLimit             = 10 * time.Second
-	firstRetry, lastRetry = time.Second, 5 * time.Minute
 	// giveUp is how long an event is worth delivering.
 	giveUp = 24 * sample.Hour
 )
 
 // Config is what delivery works with.
 type Config struct {
-	Archive   *archive.Archive
-	Policy    func() model.Policy
-	Describe  func(*model.Alert) api.Alert
-	FarmName  func(farm int) string
-	Site      string            // Where people reach the pages, with no final slash.
-	Queued    <-chan struct{}   // Signalled when events are stored.
-	Transport http.RoundTripper // Nil uses the real network.
-	Log       *slog.Logger
-
-	mailServers *sync.Map // By address.
-}
-
-func (c *Config) prepare() {
-	if c.Transport == nil {
-		c.Transport = &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	}
-	c.mailServers = &sync.Map{}
+	Archive  *archive.Archive
+	Policy   func() model.Policy
+	Describe func(*model.Alert) api.Alert
+	Site     string          // Where people reach the pages, with no final slash.
+	Queued   <-chan struct{} // Signalled when events are stored.
+	Sender   *notify.Sender
+	Log      *slog.Logger
 }
 
 // Deliver posts every webhook's messages until ctx ends. A slow one delays no other.
 func Deliver(ctx context.Context, c Config) {
-	c.prepare()
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { c.page(ctx) })
@@ -95,7 +81,7 @@ func Deliver(ctx context.Context, c Config) {
 
 // drain returns once a webhook has nothing waiting, or has been removed.
 func (c *Config) drain(ctx context.Context, id string) {
-	retry := firstRetry
+	retry := notify.FirstRetry
 	var pace asidePace
 	for {
 		hooks := queuesOf(c.Policy().Webhooks...)
@@ -112,12 +98,12 @@ func (c *Config) drain(ctx context.Context, id string) {
 			return
 		case err != nil && !errors.Is(err, archive.ErrConflict):
 			c.Log.Warn("could not deliver a webhook", "webhook", id, "retry", retry, "error", err)
-			pause, retry = retry, min(2*retry, lastRetry)
-			if asked, ok := errors.AsType[pauseError](err); ok {
-				pause = time.Until(asked.until)
+			pause, retry = retry, min(2*retry, notify.LastRetry)
+			if asked, ok := errors.AsType[notify.PauseError](err); ok {
+				pause = time.Until(asked.Until)
 			}
 		default:
-			retry = firstRetry
+			retry = notify.FirstRetry
 		}
 		select {
 		case <-time.After(pause):

@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
 // failure is stored for a queue from a failed attempt until its receiver next answers, so that every machine can tell of it.
@@ -18,12 +18,6 @@ type failure struct {
 	Since     sample.Time
 	Reason    string
 	NotBefore sample.Time `cbor:",omitempty"` // The receiver has asked for a pause until then.
-}
-
-// pauseError is a refusal that says when to try again.
-type pauseError struct {
-	error
-	until time.Time
 }
 
 func failureKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/failure") }
@@ -37,16 +31,16 @@ func (c *Config) attempt(ctx context.Context, hook model.Webhook, message *post)
 	next := failure{Since: sample.Now()}
 	if last := stored.Value; last != nil {
 		if sample.Now() < last.NotBefore {
-			return pauseError{errors.New(last.Reason), last.NotBefore.UTC()}
+			return notify.PauseError{Cause: errors.New(last.Reason), Until: last.NotBefore.UTC()}
 		}
 		next.Since = last.Since
 	}
 	var b archive.Batch
-	switch err = c.send(ctx, hook, message); {
-	case err != nil && !errors.Is(err, errContent):
+	switch err = c.Sender.Send(ctx, hook, message.Body); {
+	case err != nil && !errors.Is(err, notify.ErrContent):
 		next.Reason = fmt.Sprintf("%.300s", err)
-		if pause, ok := errors.AsType[pauseError](err); ok {
-			next.NotBefore = sample.At(pause.until)
+		if pause, ok := errors.AsType[notify.PauseError](err); ok {
+			next.NotBefore = sample.At(pause.Until)
 		}
 		index.Set(&b, stored.Key, next)
 	case stored.Value != nil:

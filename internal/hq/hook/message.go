@@ -12,10 +12,8 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
-
-// listed is how many alerts a message spells out.
-const listed = 20
 
 // post is a message that is ready to go.
 type post struct {
@@ -56,13 +54,13 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	}
 	switch {
 	case e.Farm != 0:
-		message.Link, message.Text = c.Site+"/fleet", c.linkText(e)
+		message.Link, message.Text = c.Site+"/fleet", c.Sender.LinkText(e.Type, e.Farm, e.Since)
 	case message.Count == 0 && e.Incident.ID != "" && e.Type == api.HookAlertCleared:
 		message.Link = c.Site + "/"
 	case message.Count == 0:
 		return nil, nil
 	default:
-		message.Link, message.Text = c.Site+"/alerts/"+message.Alerts[0].ID, c.alertsText(&message)
+		message.Link, message.Text = c.Site+"/alerts/"+message.Alerts[0].ID, c.Sender.AlertsText(&message)
 	}
 	if e.IsReminder {
 		message.Text = "Reminder. " + message.Text
@@ -85,7 +83,7 @@ func keepWorst(rows []*index.Row, row *index.Row) []*index.Row {
 			cmp.Compare(a.Alert.Time, b.Alert.Time), cmp.Compare(a.Alert.ID(), b.Alert.ID()))
 	})
 	rows = slices.Insert(rows, at, row)
-	return rows[:min(len(rows), listed)]
+	return rows[:min(len(rows), notify.Listed)]
 }
 
 func weight(row *index.Row) int {

@@ -14,7 +14,6 @@ import (
 
 // SendTest makes one attempt to give each of a webhook's receivers a test message.
 func SendTest(ctx context.Context, c Config, hook model.Webhook) (err error) {
-	c.prepare()
 	m := api.Delivery{ID: rand.Text(), Event: api.HookTest, Link: c.Site + "/", Alerts: []api.Alert{}}
 	m.Text = "This is a test from windsnap. Nothing is wrong. " + m.Link
 	if hook.IsPager() {
@@ -24,7 +23,7 @@ func SendTest(ctx context.Context, c Config, hook model.Webhook) (err error) {
 		}
 	}
 	for _, lane := range lanesOf(hook) {
-		err = errors.Join(err, c.send(ctx, lane, &post{ID: m.ID, Body: must.Get(json.Marshal(m))}))
+		err = errors.Join(err, c.Sender.Send(ctx, lane, must.Get(json.Marshal(m))))
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package hook
+package notify
 
 import (
 	"slices"
@@ -8,7 +8,7 @@ import (
 )
 
 func TestWordsGiveSeverityCodeMessageAndEnd(t *testing.T) {
-	c := &Config{FarmName: func(int) string { return "Towie" }}
+	c := &Sender{farmName: func(int) string { return "Towie" }}
 	code := api.Alert{
 		Farm: 3, SensorName: "alarm code", Value: 3130, ValueWord: "pitch fault", RuleName: "pitch", Severity: "critical",
 		Standing: api.Confirmed, Message: "Stop it.", Time: 1e9, Cleared: 61e9,
@@ -29,7 +29,7 @@ func TestWordsGiveSeverityCodeMessageAndEnd(t *testing.T) {
 		{api.HookAlertCleared, []api.Alert{code}, []string{"Cleared on " + first + ". It ended at 1970-01-01 00:01:01 UTC (the value recovered)."}},
 	} {
 		m := &api.Delivery{Event: want.event, Count: len(want.alerts), Alerts: want.alerts}
-		m.Text = c.alertsText(m)
+		m.Text = c.AlertsText(m)
 		if got := c.lines(m); !slices.Equal(got, want.lines) {
 			t.Errorf("got %q, want %q", got, want.lines)
 		}

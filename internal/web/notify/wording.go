@@ -1,4 +1,4 @@
-package hook
+package notify
 
 import (
 	"cmp"
@@ -10,8 +10,8 @@ import (
 )
 
 // farm gives "farm 3 (Long Ridge)".
-func (c *Config) farm(id int) string {
-	if name := c.FarmName(id); name != "" {
+func (s *Sender) farm(id int) string {
+	if name := s.farmName(id); name != "" {
 		return fmt.Sprintf("farm %d (%s)", id, name)
 	}
 	return fmt.Sprint("farm ", id)
@@ -19,16 +19,17 @@ func (c *Config) farm(id int) string {
 
 func clock(t sample.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") }
 
-func (c *Config) linkText(e event) string {
-	if e.Type == api.HookLinkLost {
-		return fmt.Sprintf("No link to %s since %s. Either that is down, or half or more of its edge machines are. Its alerts may not be sent here until it is back.", c.farm(e.Farm), clock(e.Since))
+// LinkText words the loss or the return of a link that went down at some time.
+func (s *Sender) LinkText(event string, farm int, since sample.Time) string {
+	if event == api.HookLinkLost {
+		return fmt.Sprintf("No link to %s since %s. Either that is down, or half or more of its edge machines are. Its alerts may not be sent here until it is back.", s.farm(farm), clock(since))
 	}
-	return fmt.Sprintf("The link to %s is back. It had been down since %s.", c.farm(e.Farm), clock(e.Since))
+	return fmt.Sprintf("The link to %s is back. It had been down since %s.", s.farm(farm), clock(since))
 }
 
 // about gives "farm 3 (Long Ridge), turbine 41: oil temp 96.2 °C (hot gearbox, critical) at ...".
-func (c *Config) about(a *api.Alert) string {
-	place := c.farm(a.Farm) + strings.TrimPrefix(a.Place(), fmt.Sprint("farm ", a.Farm))
+func (s *Sender) about(a *api.Alert) string {
+	place := s.farm(a.Farm) + strings.TrimPrefix(a.Place(), fmt.Sprint("farm ", a.Farm))
 	labels := []string{cmp.Or(a.RuleName, fmt.Sprint("rule ", a.Rule)), a.Severity}
 	if a.Standing != api.Confirmed {
 		labels = append(labels, a.Standing)
@@ -39,7 +40,8 @@ func (c *Config) about(a *api.Alert) string {
 // raisedOpenings puts the severity first, where a mail's subject or a phone shows it.
 var raisedOpenings = map[string]string{"warn": "Warning on", "alert": "Alert on", "critical": "Critical alert on"}
 
-func (c *Config) alertsText(m *api.Delivery) string {
+// AlertsText words a message that has alerts.
+func (s *Sender) AlertsText(m *api.Delivery) string {
 	first := &m.Alerts[0]
 	var one, many string
 	switch m.Event {
@@ -64,7 +66,7 @@ func (c *Config) alertsText(m *api.Delivery) string {
 	if m.Count > 1 {
 		opening = fmt.Sprintf(many, m.Count) + ", led by"
 	}
-	return oneLine(fmt.Sprintf("%s %s. %s", opening, c.about(first), detail(m.Event, first)))
+	return oneLine(fmt.Sprintf("%s %s. %s", opening, s.about(first), detail(m.Event, first)))
 }
 
 // detail is what a message says after an alert's time: what to do, or how it ended.
@@ -90,11 +92,11 @@ func detail(event string, a *api.Alert) string {
 func oneLine(text string) string { return strings.Join(strings.Fields(text), " ") }
 
 // lines words a message for people: its text without the link, and then a line for each other alert. No detail comes twice.
-func (c *Config) lines(m *api.Delivery) []string {
+func (s *Sender) lines(m *api.Delivery) []string {
 	lines := []string{strings.TrimSuffix(m.Text, " "+m.Link)}
 	said := map[string]bool{"": true}
 	for i := range m.Alerts {
-		line, more := "Also "+c.about(&m.Alerts[i]), detail(m.Event, &m.Alerts[i])
+		line, more := "Also "+s.about(&m.Alerts[i]), detail(m.Event, &m.Alerts[i])
 		if !said[more] {
 			line, said[more] = line+". "+more, true
 		}

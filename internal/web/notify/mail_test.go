@@ -1,4 +1,4 @@
-package hook
+package notify
 
 import (
 	"errors"
@@ -143,7 +143,7 @@ func TestAServersVerdictOnATextIsAwaitedAndUnderstood(t *testing.T) {
 		err := sendMail(t.Context(), newMailServer(), hook, &api.Delivery{ID: "1"}, []string{"Alert"})
 		server.Close()
 		refusal, _ := errors.AsType[*smtp.SMTPError](session.verdict)
-		if (err == nil) != (refusal == nil) || errors.Is(err, errContent) != (refusal != nil && refusal.Code == 554) {
+		if (err == nil) != (refusal == nil) || errors.Is(err, ErrContent) != (refusal != nil && refusal.Code == 554) {
 			t.Errorf("the verdict %v after %v gave %v", session.verdict, session.takes, err)
 		}
 	}

@@ -1,4 +1,4 @@
-package hook
+package notify
 
 import (
 	"context"
@@ -70,7 +70,7 @@ func (s *mailServer) attempt(ctx context.Context, address *url.URL, message lett
 	close(s.ended)
 	s.ended = make(chan struct{})
 	switch {
-	case err == nil, isAboutRecipient(err), errors.Is(err, errContent), noneEnded && s.open == 0:
+	case err == nil, isAboutRecipient(err), errors.Is(err, ErrContent), noneEnded && s.open == 0:
 		return nil, err
 	case noneEnded:
 		return s.ended, err
@@ -110,7 +110,7 @@ func (s *mailServer) converse(ctx context.Context, address *url.URL, message let
 		return nil
 	}
 	if refusal, ok := errors.AsType[*mail.SendError](err); ok && refusal.Reason == mail.ErrSMTPDataClose && refusal.ErrorCode()/100 == 5 {
-		return fmt.Errorf("%w: %w", errContent, err)
+		return fmt.Errorf("%w: %w", ErrContent, err)
 	}
 	return err
 }

@@ -1,0 +1,92 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/receivers"
+	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
+)
+
+// tellerFarm is the edge as a receivers.Farm.
+type tellerFarm struct {
+	*Edge
+	told *mesh.Method[string, receivers.Told]
+}
+
+func (e *Edge) newTeller() *receivers.Teller {
+	told := mesh.NewMethod(e.mesh, mesh.Told, func(_ context.Context, receiver string) (receivers.Told, error) {
+		return e.teller.Told(receiver), nil
+	})
+	farmName := func(id int) string {
+		if config := e.replica.config.Load(); config != nil && config.Catalog.Farm(id) != nil {
+			return config.Catalog.Farm(id).Name
+		}
+		return ""
+	}
+	return receivers.New(e.name, tellerFarm{e, told}, notify.NewSender(farmName, nil))
+}
+
+// startTelling serves each recipient of mail apart, since a server may refuse any of them.
+func (e *Edge) startTelling(ctx context.Context) error {
+	for i, setting := range e.opts.Settings.Receivers {
+		hook, err := web.Receiver(setting)
+		if err != nil {
+			return fmt.Errorf("receiver %d: %w", i+1, err)
+		}
+		serve := func(one model.Webhook) { e.work.Go(func() { e.teller.Serve(ctx, i+1, one) }) }
+		if len(setting.To) == 0 {
+			serve(hook)
+		}
+		for hook.To = range slices.Chunk(setting.To, 1) {
+			serve(hook)
+		}
+	}
+	return nil
+}
+
+func (f tellerFarm) Stranded(others receivers.Told) (alerts []model.Alert) {
+	r := f.replica
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for id := range r.State.Unsent {
+		if _, isOther := others[id]; !isOther && r.State.Alerts[id] != nil && !r.State.Alerts[id].AtHQ {
+			alerts = append(alerts, shown(r.State.Alerts[id], nil))
+		}
+	}
+	for id := range others {
+		if committed := r.State.Alerts[id]; committed != nil {
+			alerts = append(alerts, shown(committed, nil))
+		}
+	}
+	for id, p := range r.pending {
+		if r.State.Alerts[id] == nil {
+			alerts = append(alerts, shown(nil, p))
+		}
+	}
+	return alerts
+}
+
+func (f tellerFarm) Ask(ctx context.Context, receiver string) map[string]receivers.Told {
+	answers := map[string]receivers.Told{}
+	for edge := range f.mesh.Statuses() {
+		if edge == f.name {
+			continue
+		}
+		call, cancel := context.WithTimeout(ctx, commitPatience)
+		if told, err := f.told.Call(call, edge, receiver); err == nil && told != nil { // Without an answer, it may be told twice.
+			answers[edge] = told
+		}
+		cancel()
+	}
+	return answers
+}
+
+func (f tellerFarm) Describe(a *model.Alert) api.Alert { return f.web.Describe(a) }
+
+func (f tellerFarm) Site() string { return f.web.Site() }
