@@ -28,6 +28,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
+| [seed-24400016](seed-24400016.md) | a record dates a blackout a second too early | Mended |
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
 | [seed-71400272](seed-71400272.md) | alerts are missed after an old disk is put back | Mended |

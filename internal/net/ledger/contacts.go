@@ -78,7 +78,7 @@ func (g *Group) cardFor(name string) card {
 	mine := card{
 		Name: g.cfg.Name, Addr: g.cfg.Peers[g.cfg.Name], Group: g.self.Group, ID: g.self.ID,
 		Boot: g.boot, BootSerial: g.bootSerial, Fresh: g.fresh(), Join: g.cfg.Join, Seeded: g.cfg.Seeded,
-		Eager: g.favour.isEager, Retired: g.removed, Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < 5*time.Second,
+		Eager: g.favour.isEager, Retired: g.removed, Ready: g.ready, Slow: !g.ready || time.Since(g.slowAt) < slowFor,
 	}
 	if c := g.contacts[name]; c != nil {
 		mine.YourBoot, mine.Verdict, mine.Hearing = c.card.Boot, g.judge(c), c.recent()

@@ -29,6 +29,7 @@ type diskQueue struct {
 	bytes    int
 	rewrite  bool      // Start a new file from the snapshot.
 	sync     bool      // Even if only the commit index has changed.
+	commit   uint64    // The commit index in the last fsync.
 	since    time.Time // When the fsync that is under way began.
 	err      error
 }
@@ -105,6 +106,15 @@ func (g *Group) enqueue(m *pb.Message) {
 	g.disk.wake.ring()
 }
 
+// syncCommit has the commit index synced, though no entry follows. Raft can do without, but after a power cut it is all
+// that a member knows of what happened, until there is a quorum. A slow disk is spared, since the next entry would wait.
+func (g *Group) syncCommit() {
+	if g.hard.GetCommit() > g.disk.commit && g.disk.since.IsZero() && time.Since(g.slowAt) >= slowFor {
+		g.disk.sync = true
+		g.disk.wake.ring()
+	}
+}
+
 func (g *Group) runDisk() {
 	file := logFile{fs: g.cfg.FS, path: g.cfg.FS.PathJoin(g.cfg.Dir, logName), version: g.cfg.protocol()}
 	defer file.close()
@@ -136,7 +146,7 @@ func (g *Group) nextWrite(last *record) *write {
 	}
 	if w.sync = w.rewrite || q.sync || len(entries) > 0 || w.record.Term != last.Term || w.record.Vote != last.Vote; w.sync {
 		w.record.Serial++
-		q.since = time.Now()
+		q.since, q.commit = time.Now(), w.record.Commit
 	}
 	q.entries, q.promises, q.bytes, q.rewrite, q.sync = nil, nil, 0, false, false
 	return w

@@ -23,7 +23,8 @@ const (
 	// entryWeight is what an entry costs beyond its data, in memory and in frames.
 	entryWeight = 512
 
-	slowAfter  = 300 * time.Millisecond // A member this far behind is no choice as leader.
+	slowAfter  = 300 * time.Millisecond // A member this far behind is no choice as leader,
+	slowFor    = 5 * time.Second        // for so long.
 	stuckAfter = 2 * time.Second        // A leader this far behind gives way.
 )
 
@@ -246,6 +247,7 @@ func (g *Group) tick() {
 	if behind >= slowAfter {
 		g.slowAt = time.Now()
 	}
+	g.syncCommit()
 	// An election needs an fsync on each side. Time spent waiting for one does not
 	// count, or slow disks would start one election after another.
 	if g.active() && (g.leads() || age(g.disk.since) < tick && g.disk.err == nil) {
