@@ -48,6 +48,8 @@ type Contents struct {
 	Timings []Timing `json:"timings,omitempty"`
 	// Unsure lists the report-on-change values that may be out of date.
 	Unsure []Unsure `json:"unsure,omitempty"`
+	// StatusCodes lists those that OPC UA servers gave to the edges that read them.
+	StatusCodes []StatusCode `json:"status_codes,omitempty"`
 	// CheckedByTiming lists the periodic streams in which only a pause can show a loss. Where times are irregular, a lost sample could hide.
 	CheckedByTiming []TurbineKinds `json:"checked_by_timing,omitempty"`
 	// Numbered lists the streams whose protocol has no sequence numbers. Theirs are windsnap's, and hold only within this revision.

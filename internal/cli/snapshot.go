@@ -194,6 +194,13 @@ func (s *Session) timings(c *api.Contents, alert api.Time) {
 	if len(c.Unsure) > shown {
 		s.field("Values", "and %s more, which --json lists", api.Count(len(c.Unsure)-shown, ""))
 	}
+	for _, code := range c.StatusCodes[:min(shown, len(c.StatusCodes))] {
+		s.field("Status", "%s for %s of farm %d, %s, within %+.1f s to %+.1f s", code.Words(), c.KindNames(code.Sensors), code.Farm,
+			api.Turbines(s.forNames(), code.Farm, code.Turbine), time.Duration(code.After-alert).Seconds(), time.Duration(code.Through-alert).Seconds())
+	}
+	if len(c.StatusCodes) > shown {
+		s.field("Status", "and %s more, which --json lists", api.Count(len(c.StatusCodes)-shown, ""))
+	}
 	if n := len(c.CheckedByTiming); n > 0 {
 		s.field("Gaps", "streams of %s %s", api.Count(n, "turbine"), api.CheckedByTimingWords)
 	}

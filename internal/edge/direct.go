@@ -24,6 +24,7 @@ func (e *Edge) newReaders() *direct.Readers {
 	})
 	client := &opcua.Client{Folder: opcua.FolderIn(e.opts.Settings.Data)}
 	return direct.New(direct.Options{
+		Ledger:    e,
 		Table:     e.table.Load,
 		Protocols: map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll},
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {

@@ -49,6 +49,7 @@ func (m *Manifest) remarks() []string {
 	}
 	remarks = append(remarks, timingRemarks(c)...)
 	remarks = append(remarks, unsureRemarks(c)...)
+	remarks = append(remarks, statusRemarks(c)...)
 	if n := len(c.Numbered); n > 0 {
 		remarks = append(remarks, fmt.Sprintf(
 			"Streams of %s came with no sequence numbers. Theirs are windsnap's, and %s lists them.", api.Count(n, "turbine"), manifestFile))

@@ -24,6 +24,15 @@ const (
 // Overflowed reports whether an OPC UA server has dropped values before the one that has the status.
 func (s Status) Overflowed() bool { return s.Code&(infoType|overflowBit) == dataValue|overflowBit }
 
+// OfValue returns an OPC UA status without the bits that are about its delivery.
+func (s Status) OfValue() uint32 {
+	const limitBits = 0x300
+	if s.Code&infoType == dataValue && s.Code&limitBits != 0 {
+		return s.Code & (0xFFFF0000 | dataValue | limitBits)
+	}
+	return s.Code & 0xFFFF0000
+}
+
 // StatusOf reads an OPC UA status.
 func StatusOf(code uint32) Status { return Status{Quality: severity(code), Code: code} }
 

@@ -16,7 +16,7 @@ type cell struct {
 	quality    sample.Quality
 }
 
-// appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed.
+// appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed, with no Status.
 func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain bool) {
 	plain = true
 	in := openBody(log.SectionBody(section))
@@ -24,7 +24,7 @@ func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain boo
 		if int(in.Sensor) >= sensors {
 			return cells, false
 		}
-		plain = plain && in.Mode == Timed
+		plain = plain && in.Mode == Timed && in.Status == 0
 		if in.HasTime() {
 			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality})
 		}

@@ -98,6 +98,8 @@ type group struct {
 	stalls    map[log.ID]sample.Span
 	emptied   sample.Spans // Of the Void entries.
 	vacancies []vacancy
+	// hasStatuses says that some sample has had a status code.
+	hasStatuses bool
 	// unverified has the end of each entry that dating has marked so.
 	unverified map[log.ID]sample.Time
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
@@ -217,6 +219,7 @@ func (g *group) addReading(l logged) {
 	default:
 		s := g.sensor(l.Sensor)
 		s.add(l)
+		g.hasStatuses = g.hasStatuses || l.Status != 0
 		if g.shape.OnChange {
 			s.addReport(&l)
 		}
@@ -261,7 +264,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
 	out.Runs, out.Silences = g.pack(points), g.silences
-	out.Caveats, out.Emptied = slices.Concat(out.Caveats, g.timings(span), g.unsure).Joined(), g.moved
+	out.Caveats, out.Emptied = slices.Concat(out.Caveats, g.timings(span), g.statuses(span), g.unsure).Joined(), g.moved
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)
 		out.HeardApart = !slices.EqualFunc(points, hearings, isHeardAsServed)

@@ -68,6 +68,7 @@ type State struct {
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
+	Outages   Outages                 `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
 	Imports   []Import                `cbor:",omitempty"` // Oldest first.
 	Dropped   catalog.Dropped         `cbor:",omitempty"`
@@ -134,6 +135,7 @@ type Command struct {
 	Claims   []Claim           `cbor:",omitempty"`
 	Clock    *records.Clock    `cbor:",omitempty"`
 	Birth    *Birth            `cbor:",omitempty"`
+	Outages  Outages           `cbor:",omitempty"`
 	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
 	Notices  []Notice          `cbor:",omitempty"`
@@ -210,6 +212,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	if c.Birth != nil {
 		s.Births = s.Births.With(*c.Birth)
+	}
+	if len(c.Outages) > 0 {
+		s.Outages = s.Outages.With(c.Outages, s.Now)
 	}
 	if c.Report != nil {
 		a.report(c.Report)

@@ -20,7 +20,7 @@ type Caveat struct {
 type caveats struct {
 	// untimed is where field samples came from a farm that gave no timings.
 	untimed sample.Spans
-	// times are those of the pieces whose samples count, and values those of the last piece to have each span.
+	// times are the timings and status codes of the pieces whose samples count, and values those of the last piece to have each span.
 	times, values records.Caveats
 }
 
@@ -32,10 +32,10 @@ func (all *caveats) add(s *Summary, counts sample.Spans) {
 	}
 	untimed := slices.ContainsFunc(s.Lanes, func(l lane) bool { return slices.ContainsFunc(l.Stretches, isField) })
 	for _, c := range records.CaveatsIn(s.Gaps) {
-		switch c.Timing {
-		case "":
+		switch {
+		case c.Unsure != "":
 			all.values = all.values.Append(c)
-		case records.AsSent:
+		case c.Timing == records.AsSent:
 			untimed = false
 		default:
 			for _, c.Span = range counts.Clip(c.Span) {

@@ -30,7 +30,7 @@ var doubtful = []Timing{Arrival, Estimated, Unverified}
 func (t Timing) IsDoubtful() bool { return slices.Contains(doubtful, t) }
 
 // Caveat is what a reader must know of some adjacent sensors of a group, in a span in which they have values.
-// It is either about their times or about their values. A source stage says it, and it goes with the
+// It is about their times, their values or their status. A source stage says it, and it goes with the
 // samples to alerts and records. Nothing on that way decides it again.
 type Caveat struct {
 	First int         `cbor:"1,keyasint,omitempty"` // Counted from 0.
@@ -48,6 +48,10 @@ type Caveat struct {
 	// Unsure is why report-on-change values may be out of date, and Since is from when.
 	Unsure Reason      `cbor:"7,keyasint,omitempty"`
 	Since  sample.Time `cbor:"8,keyasint,omitempty"`
+
+	// Status is the samples' OPC UA status code or, with Some, that of only some of them.
+	Status uint32 `cbor:"11,keyasint,omitempty"`
+	Some   bool   `cbor:"12,keyasint,omitempty"`
 }
 
 // Has reports whether the caveat is about a sensor, counted from 0.
@@ -55,8 +59,11 @@ func (c *Caveat) Has(sensor int) bool { return c.First <= sensor && sensor < c.F
 
 // compareWords orders caveats by what they say. Those that are equal can be joined.
 func compareWords(a, b *Caveat) int {
+	if a.Some != b.Some {
+		return map[bool]int{true: 1, false: -1}[a.Some]
+	}
 	return cmp.Or(cmp.Compare(a.Timing, b.Timing), cmp.Compare(a.Stall.From, b.Stall.From), cmp.Compare(a.Stall.To, b.Stall.To),
-		cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since))
+		cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Unsure, b.Unsure), cmp.Compare(a.Since, b.Since), cmp.Compare(a.Status, b.Status))
 }
 
 // Caveats are those of one group. Only Append and AddTimings change their receiver.
@@ -130,7 +137,7 @@ func (list Caveats) join(across func(a, b *Caveat) int, along func(*Caveat) samp
 
 // Notes returns the caveats in the form in which a piece has them.
 func (list Caveats) Notes() (notes []Gap) {
-	for _, c := range list {
+	for _, c := range list.withFewStatuses() {
 		notes = append(notes, Gap{Caveat: &c})
 	}
 	return notes

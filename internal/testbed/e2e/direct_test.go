@@ -26,6 +26,7 @@ counter,,50,yes,nsu=urn:example:turbine;s=Counter
 door,,1,yes,ns=2;s=Door
 ticks,,50,,ns=2;s=Counter
 sampled,,50,yes,ns=2;s=Sampled
+broken,,1,yes,ns=2;s=Broken
 uptime,s,2,,,input 0,uint16
 `
 
@@ -189,7 +190,17 @@ func TestAServersRestartIsANamedGap(t *testing.T) {
 	f.awaitConnections()
 	back := api.Time(time.Now().UnixNano())
 	time.Sleep(2 * time.Second)
+	for _, edge := range f.Find(launch.Edge, 1) { // Then no process is left that saw the gap.
+		must.Do(f.Do("kill " + edge.Name))
+		must.Do(f.Do("restart " + edge.Name))
+		time.Sleep(time.Second)
+		f.awaitConnections()
+	}
 
+	codes := f.save("broken, door", began).StatusCodes
+	if len(codes) < 3 || slices.ContainsFunc(codes, func(c api.StatusCode) bool { return c.Name != "BadSensorFailure" || c.Code != 0x808C0000 }) {
+		t.Errorf("the status codes are %+v", codes)
+	}
 	named := map[api.Stream]bool{}
 	for _, m := range f.save("counter, door", began).Missing {
 		named[m.Stream] = named[m.Stream] || m.After <= off && off < m.Through && m.Detail == string(direct.ServerRestarted)

@@ -70,7 +70,7 @@ func contentsOf(scope *assemble.Scope, pic *assemble.Picture) api.Contents {
 		out.Clocks = append(out.Clocks, clockOf(clock))
 	}
 	out.Timing, out.Timings = string(pic.Timing), timingsOf(pic)
-	out.Unsure = unsureOf(pic)
+	out.Unsure, out.StatusCodes = unsureOf(pic), statusCodesOf(pic)
 	for _, kinds := range pic.CheckedByTiming() {
 		out.CheckedByTiming = append(out.CheckedByTiming, numberedOf(kinds))
 	}

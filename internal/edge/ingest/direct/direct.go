@@ -50,7 +50,8 @@ type Message struct {
 type Reading struct {
 	Time    sample.Time
 	Value   float64
-	Sensor  int32 // Among the device's.
+	Sensor  int32  // Among the device's.
+	Status  uint32 // Its OPC UA status code.
 	Quality sample.Quality
 	// Lost makes it no sample. It says that the sensor's changes after Time are missing, up to its next reading.
 	Lost bool

@@ -34,9 +34,10 @@ const step = 100 * sample.Millisecond
 // farm is three edges and one turbine, in virtual time.
 type farm struct {
 	*ingesttest.Log
-	t     *testing.T
-	table atomic.Pointer[route.Table]
-	edges map[string]*edge
+	t      *testing.T
+	table  atomic.Pointer[route.Table]
+	edges  map[string]*edge
+	ledger ledger
 	// stampsEachReading says that the server dates a value by when it samples that for a client.
 	stampsEachReading bool
 	began             sample.Time
@@ -79,7 +80,7 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 		e := &edge{Sink: inputs.Sink, phase: phase * sample.Millisecond}
 		inputs.Sink, f.edges[name] = e, e
 		subscribe := func(ctx context.Context, _ *Device, line Line) error { return f.serve(ctx, e, line) }
-		e.readers = New(Options{Inputs: inputs, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
+		e.readers = New(Options{Inputs: inputs, Ledger: &f.ledger, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
 		e.readers.Table = func() *route.Table {
 			if !e.frozen.Load() {
 				e.table.Store(f.table.Load())
@@ -272,7 +273,7 @@ func TestAValueIsUnknownWhileNoEdgeIsConnected(t *testing.T) {
 		outage := sample.Now() - 1200*sample.Millisecond
 		time.Sleep(10 * time.Second)
 		gaps := f.edges["a"].readers.Gaps(sample.Group{Turbine: 1, Kind: door})
-		if got := f.Value(door, outage) + f.Value(door, sample.Now()-sample.Second); got != "?0" || len(gaps) != 2 || !gaps[0].Span.Has(outage) {
+		if got := f.Value(door, outage) + f.Value(door, sample.Now()-sample.Second); got != "?0" || len(gaps) != 1 || !gaps[0].Span.Has(outage) {
 			f.t.Errorf("the door was %s, and the gaps are %+v", got, gaps)
 		}
 	})

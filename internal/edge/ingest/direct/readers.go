@@ -22,6 +22,7 @@ const lookEvery = 150 * time.Millisecond
 // Options describe one edge machine.
 type Options struct {
 	Inputs *field.Inputs
+	Ledger Ledger
 	// Table gives the routing, or nil before there is any.
 	Table     func() *route.Table
 	Protocols map[string]Protocol
@@ -56,6 +57,7 @@ func New(options Options) *Readers {
 // Run reads the devices that are placed on this edge, until ctx ends.
 func (all *Readers) Run(ctx context.Context) {
 	defer all.work.Wait()
+	keepGaps := sync.OnceFunc(func() { all.work.Go(func() { all.keepGaps(ctx) }) })
 	var cat *catalog.Catalog
 	var devices []*Device
 	for chans.Sleep(ctx, lookEvery) {
@@ -74,6 +76,7 @@ func (all *Readers) Run(ctx context.Context) {
 			}
 		}
 		if len(devices) > 0 {
+			keepGaps()
 			all.learnGaps(all.Statuses())
 			all.askPeers(ctx, table)
 		}
@@ -164,40 +167,4 @@ func (all *Readers) Connections() (list []records.Connection) {
 		list = append(list, c)
 	}
 	return list
-}
-
-// Gaps returns those that the connections have had in a group's samples, each with its Cause as its Detail. The vaguest come first.
-func (all *Readers) Gaps(g sample.Group) []records.Gap {
-	if !all.HasDevices() {
-		return nil
-	}
-	id := ID{Turbine: g.Turbine}
-	if kinds := all.Table().Catalog.Kinds; int(g.Kind) < len(kinds) && len(kinds[g.Kind].Nodes) > 0 {
-		id.Protocol = catalog.OPCUA
-	} else if int(g.Kind) < len(kinds) && len(kinds[g.Kind].Registers) > 0 {
-		id.Protocol = catalog.Modbus
-	}
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	var vague, exact []records.Gap
-	for _, gap := range all.gaps[id] {
-		if gap.Detail == string(NotConnected) {
-			vague = append(vague, gap)
-		} else {
-			exact = append(exact, gap)
-		}
-	}
-	return append(vague, exact...)
-}
-
-func (all *Readers) learnGaps(statuses map[ID]Status) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for id, s := range statuses {
-		for _, g := range s.Gaps {
-			list := all.gaps[id]
-			list.learn(g)
-			all.gaps[id] = list
-		}
-	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
+	"github.com/windsnap/windsnap/internal/base/uastatus"
 	"github.com/windsnap/windsnap/internal/catalog"
 )
 
@@ -147,13 +148,7 @@ func (c *Client) explain(err error) error {
 	return plain(err)
 }
 
-// nameOf returns a status as the specification and servers' own tools call it.
-func nameOf(code ua.StatusCode) string {
-	if known, ok := ua.StatusCodes[code&^0xFFFF]; ok {
-		return strings.TrimPrefix(known.Name, "Status")
-	}
-	return fmt.Sprintf("0x%08X", uint32(code))
-}
+func nameOf(code ua.StatusCode) string { return uastatus.Name(uint32(code)) }
 
 // plain rewords the library's errors.
 func plain(err error) error {

@@ -164,7 +164,7 @@ func (sub *subscription) add(n *ua.NotificationMessage) error {
 
 func (sub *subscription) addValue(sensor int32, v value) {
 	it, m := &sub.items[sensor], &sub.message
-	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Quality: v.status.Quality, Initial: it.last.Time == 0}
+	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Status: v.status.OfValue(), Quality: v.status.Quality, Initial: it.last.Time == 0}
 	// A queue of one never says that it has overflowed.
 	mayHaveSkipped := it.granted.RevisedQueueSize <= 1 && m.Span.Len() > max(it.Interval(), sub.interval)+sub.pace
 	if v.status.Overflowed() || mayHaveSkipped {

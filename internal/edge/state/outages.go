@@ -1,0 +1,35 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// MostOutages is how many spans are kept of one Outage.
+const MostOutages = 256
+
+// Outage is one way in which the edges' own connections to a turbine have lacked samples.
+type Outage struct {
+	_               struct{} `cbor:",toarray"`
+	Turbine         int
+	Protocol, Cause string
+}
+
+// Outages has the times of each. It never changes.
+type Outages map[Outage]sample.Spans
+
+// With adds more, and forgets those that are too old for any record.
+func (o Outages) With(more Outages, now sample.Time) Outages {
+	all := maps.Clone(more)
+	for key, spans := range o {
+		all[key] = slices.Clone(spans).Union(slices.Clone(more[key]))
+	}
+	for key, spans := range all {
+		if all[key] = spans[max(0, len(spans)-MostOutages):]; !spans.Meets(sample.Span{From: now - 7*LateLimit, To: sample.Forever}) {
+			delete(all, key)
+		}
+	}
+	return all
+}
