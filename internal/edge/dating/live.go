@@ -64,6 +64,7 @@ type era struct {
 	clocks []records.Clock
 	admin  records.Clock // The last word of one. Its offset takes the place of zero.
 	far    sample.Time
+	step   sample.Time
 	prior  sample.Time // The offset before all the pieces.
 
 	last    *piece // Nil before the first.
@@ -73,7 +74,7 @@ type era struct {
 
 // dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
 func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece) {
-	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: farBack + 2*step, settled: true}
+	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: farBack + 2*step, step: step, settled: true}
 	e.chains = chains
 	for i := range pieces {
 		p := &pieces[i]
@@ -132,7 +133,7 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 		return e.afresh(p, lag), liveAfter, true
 	case OnTime(lag, e.lag) && e.settled && e.isFarBack(lag, was):
 		return Shared(e.clocks, lag), sureAfter, true
-	case (OnTime(lag, e.lag) || OnTime(lag, was)) && !putRight:
+	case (OnTime(lag, e.lag) && !e.plainlyGoesBack(p) || OnTime(lag, was)) && !putRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
 	case e.hasSecondRun(p, lag) && !e.goesBack(p, was):
 		return e.afresh(p, lag), liveAfter, true
@@ -160,6 +161,13 @@ func (e *era) goesBack(p *piece, offset sample.Time) bool {
 		filled := c.pieces.under(e.last.offset)
 		return cameBetween && filled.Has(start) && filled.Has(start+Tolerance) && OnTime(c.pieces.leastLag(), e.last.offset)
 	})
+}
+
+// plainlyGoesBack reports whether the stamps alone show a step back of about Tolerance. Lags are too inexact to decide
+// there, since the one before the step depends on how much is settled.
+func (e *era) plainlyGoesBack(p *piece) bool {
+	back := e.last.chain.pieces.under(0).To + e.step - p.chain.pieces[0].first
+	return p.chain.lastLive == nil && distance(back, Tolerance) <= steadyWithin && distance(p.lag()-e.lag, back) <= 2*steadyWithin
 }
 
 // hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.
