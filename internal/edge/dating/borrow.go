@@ -24,12 +24,7 @@ func borrow(runs, led []run, pieces []piece, terms Terms) []run {
 	if len(runs) == 0 {
 		return led
 	}
-	l := lender{Terms: terms}
-	for i := range pieces {
-		if pieces[i].live {
-			l.live = append(l.live, &pieces[i])
-		}
-	}
+	l := lender{Terms: terms, live: livePieces(pieces)}
 	for _, r := range led {
 		l.add(r)
 	}
@@ -48,6 +43,15 @@ func borrow(runs, led []run, pieces []piece, terms Terms) []run {
 		l.place(r)
 	}
 	return l.runs
+}
+
+func livePieces(pieces []piece) (live []*piece) {
+	for i := range pieces {
+		if pieces[i].live {
+			live = append(live, &pieces[i])
+		}
+	}
+	return live
 }
 
 // neighbours returns the live pieces that came just before and after a run began to. Either may be nil.
@@ -82,7 +86,8 @@ func (l *lender) place(r run) {
 			return
 		}
 	}
-	_, floor := l.offers(r)
+	offers, floor := l.offers(r)
+	prompt := slices.IndexFunc(offers, func(offset sample.Time) bool { return distance(lag, offset) <= steadyWithin })
 	var own sample.Time // The offset that it would have with no neighbour.
 	if InFuture(lag, 0) {
 		own = Shared(l.Clocks, lag)
@@ -91,6 +96,8 @@ func (l *lender) place(r run) {
 	switch {
 	case fits:
 		r.setOffset(offset)
+	case prompt >= 0 && r[0].first == r[len(r)-1].last: // A gateway states its latest sample on connecting, and may send it again.
+		r.setOffset(offers[prompt])
 	case OnTime(lag, 0) && hasRoom(l.filled, r.under(Tolerance)): // A fast clock's run is dated late by its delay.
 		r.setOffset(0)
 	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-farBack):
@@ -143,7 +150,14 @@ func (r run) liesOn(other run) bool {
 	return false
 }
 
-func (l *lender) add(r run) { l.runs, l.filled = append(l.runs, r), l.filled.Add(r.span()) }
+func (l *lender) add(r run) {
+	l.runs = append(l.runs, r)
+	for from, i := 0, 1; i <= len(r); i++ {
+		if i == len(r) || r[i].bridged {
+			l.filled, from = l.filled.Add(r[from:i].span()), i
+		}
+	}
+}
 
 // fit returns the likeliest offset that puts a run neither in the future nor on other samples.
 func (l *lender) fit(r run) (_ sample.Time, found bool) {

@@ -26,6 +26,7 @@ func followsOn(last, next, step sample.Time) bool {
 type joint struct {
 	from, to int
 	missing  sample.Time // How many samples would lie between them.
+	bridges  bool        // It passes over one sample, for which several pieces contend.
 	against  int         // How many of the two have a step on that side of them, in their own message.
 }
 
@@ -46,6 +47,7 @@ func joints(pieces []piece, step sample.Time) []joint {
 	for n, from := range byStamp {
 		end, later := pieces[from].last, byStamp[n+1:]
 		later = later[sort.Search(len(later), func(i int) bool { return pieces[later[i]].first >= end }):]
+		own := len(all)
 		for _, to := range later[:min(len(later), mostRivals)] {
 			if !followsOn(end, pieces[to].first, step) {
 				break
@@ -53,13 +55,33 @@ func joints(pieces []piece, step sample.Time) []joint {
 			if pieces[to].settled && (!pieces[from].settled || pieces[from].offset != pieces[to].offset) {
 				continue // What led up to it may have been left out.
 			}
-			all = append(all, joint{from, to, max(0, pieces[to].first-end-step/2) / step, steps[from+1] + steps[to]})
+			all = append(all, joint{from: from, to: to, missing: max(0, pieces[to].first-end-step/2) / step, against: steps[from+1] + steps[to]})
 		}
+		bridge(all[own:], pieces)
 	}
+	all = slices.DeleteFunc(all, func(j joint) bool { return pieces[j.from].stated && pieces[j.to].stated })
 	slices.SortFunc(all, func(a, b joint) int {
 		return cmp.Or(cmp.Compare(a.missing, b.missing), a.against-b.against, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
 	})
 	return all
+}
+
+// bridge takes the joints from one piece. Its message may leave out the next sample, which was stated ahead of it.
+// If another run has that stamp too, the chain follows the message, and does not guess which of the two is its own.
+func bridge(from []joint, pieces []piece) {
+	contenders := 0
+	for i := range from {
+		switch j := &from[i]; {
+		case j.missing == 0:
+			contenders++
+		case j.missing == 1 && contenders > 1 && j.to == j.from+1 && pieces[j.to].arrived == pieces[j.from].arrived:
+			j.missing, j.bridges = 0, true
+			for _, contender := range from[:contenders] {
+				p := &pieces[contender.to]
+				p.stated = p.first == p.last
+			}
+		}
+	}
 }
 
 // stepsInMessages has 1 for each piece at which the stamps of one arrival go back. If they do so again, they are merely in no order.
@@ -85,7 +107,7 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
 			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
-			pieces[j.to].afterGap = j.missing > 0
+			pieces[j.to].afterGap, pieces[j.to].bridged = j.missing > 0 || j.bridges, j.bridges
 		}
 	}
 	for _, j := range all {

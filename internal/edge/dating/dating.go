@@ -7,7 +7,7 @@
 //  1. Pieces whose stamps follow on are joined into chains (chain.go).
 //  2. A live piece keeps its stamps, unless they lie after its arrival, before the end of what was live
 //     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go).
-//  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go).
+//  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go, unstack.go).
 //  4. A change goes by the periodic samples whose clock it has shared (changes.go).
 //  5. What another offset would fit as well is marked (unverified.go).
 //
@@ -103,6 +103,8 @@ type piece struct {
 	// outOfTurn says that it came after one which lies well after it, or alone before the one that it follows.
 	outOfTurn  bool
 	afterGap   bool // Its chain lacks samples just before it.
+	bridged    bool // That is one sample, which some other piece has.
+	stated     bool // It may be such a sample.
 	unverified bool // Another offset fits it too.
 }
 

@@ -11,10 +11,10 @@ import (
 func beats(pieces []piece) (list []*piece) {
 	const slot = steadyWithin / 2
 	var began sample.Time
+	var farms pacing
 	for i := range pieces {
 		switch p, n := &pieces[i], len(list); {
-		case p.settled:
-		case p.paced && p.lag() > farBack: // A backlog that is read at the clock's own pace keeps one lag too.
+		case farms.mayExplain(p), p.settled:
 		case n == 0 || p.arrived-began >= slot:
 			list, began = append(list, p), p.arrived
 		case p.lag() < list[n-1].lag():

@@ -43,6 +43,12 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 			samples[i].Offset, samples[i].Unverified = pieces[pieceOf[i]].offset, pieces[pieceOf[i]].unverified
 		}
 	}
+	course.unstack(samples, pieces, func(i int) *piece {
+		if !isNew(i) {
+			return nil
+		}
+		return &pieces[pieceOf[i]]
+	})
 	course.dateResends(samples, originals, fresh, settled)
 	return course
 }

@@ -34,6 +34,7 @@ type Watch struct {
 	newest Sent           // By farm time.
 	pauses [2]sample.Time // The last between its stamps, or zero.
 	delay  delay
+	pacing pacing
 	doubt  *doubt
 	// allLate says that nothing has come on time since the watch began. The clock may have stepped back
 	// before that, which only the logs can show. askedLogs says that it has called for that look.
@@ -96,6 +97,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	}
 	wasAllLate, usualDelay := w.allLate, w.delay.usual
 	w.delay.note(&s)
+	s.Paced = w.pacing.mayExplain(&piece{last: s.Last, arrived: s.Arrived, paced: s.Paced}) // The outline is too short to tell.
 	w.allLate = (isFirst || wasAllLate) && !OnTime(s.lag(), s.Offset)
 	if wasAllLate && !w.allLate && s.Offset > before.Offset+Tolerance {
 		w.doubt, w.newest = nil, s // A look has found a step that the outline lacks.
@@ -281,7 +283,8 @@ func (d *doubt) keepsOneLag() bool {
 func (d *doubt) isOver(c *Course) bool {
 	last, head := d.sent[len(d.sent)-1], c.head()
 	if last.repeats(&d.before) && head.span().To == d.before.Last+d.before.Offset {
-		return true // They were resends.
+		// They were resends, unless some ended elsewhere.
+		return !slices.ContainsFunc(c.runs, func(r run) bool { return !r[0].settled && r.under(0).To != d.before.Last })
 	}
 	// One flush may hold both sides of a step, in either order.
 	isLater := !OnTime(head[len(head)-1].lag(), head.offset()) && (c.proved == nil || c.proved.settled)

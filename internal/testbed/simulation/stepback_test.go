@@ -24,3 +24,12 @@ func TestAStepBackIsPutRightIfEachFlushComesNewestFirst(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 60*second)
 	play(t, s, nil, oneAlertNear(60*second))
 }
+
+// Its every message waits for the answer to the last, as a backlog's would.
+func TestASlowClockIsPutRightOnSlowDisks(t *testing.T) {
+	s := loneTurbine(sparkplug, oldestFirst)
+	s.gateways[0].every, s.sync = 500*milli, 400*time.Millisecond
+	s.befall(0, sim.Clock, 10*second, 0, -3600)
+	s.trip(rawLimit, 1, 1, 50*second)
+	play(t, s, lateAfterAStepBack, oneAlertNear(50*second))
+}

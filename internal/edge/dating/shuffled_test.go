@@ -1,0 +1,62 @@
+package dating
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// shuffle sends a backlog from some time on, in messages that are each cut from anywhere in what is left of it.
+func shuffle(r *rand.Rand, backlog []Sample, most int, now sample.Time) (sent []Sample) {
+	for queue := slices.Clone(backlog); len(queue) > 0; now += ms {
+		size := min(len(queue), most)
+		first := r.IntN(len(queue) - size + 1)
+		sent = append(sent, arriving(queue[first:first+size], now)...)
+		queue = slices.Delete(queue, first, first+size)
+	}
+	return sent
+}
+
+// Pieces with the same stamps may change places, but both may not go to one side of the step.
+func TestAStepBackInAShuffledBacklogLeavesNoHole(t *testing.T) {
+	for n := range *gateways {
+		r := rand.New(rand.NewPCG(*firstSeed+n, 3))
+		back := oneOf(r, 5.0, 12, 40)
+		samples, from := story(oneOf(r, after100(0, -back), after100(back, 0)), always(0), sample.Span{})[:1800], oneOf(r, 800, 950, 990)
+		copy(samples[from:], shuffle(r, samples[from:1300], oneOf(r, 3, 10, 25), 130*second+10*ms))
+		Periodic(samples, period, nil, Terms{})
+		slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.farm(), b.farm()) })
+		for i := 1; i < len(samples); i++ {
+			if samples[i].farm()-samples[i-1].farm() > period*3/2 {
+				t.Errorf("seed %d: nothing lies between %+v and %+v", *firstSeed+n, samples[i-1], samples[i])
+				break
+			}
+		}
+	}
+}
+
+// Each attempt to connect states the latest sample, which the backlog then leaves out. Both runs may state the same stamp.
+func TestSamplesThatWereStatedInAnOutageDoNotCrossItsRuns(t *testing.T) {
+	for n := range *gateways {
+		r := rand.New(rand.NewPCG(*firstSeed+n, 4))
+		all := story(oneOf(r, after100(20, 0), after100(0, -20)), always(0), sample.Span{})[:1800]
+		states := []int{805 + 10*r.IntN(19), 703 + 10*r.IntN(59), 707 + 10*r.IntN(59)}
+		states = append(states, states[0]+200)
+		var stated, backlog []Sample
+		for i := 700; i < 1300; i++ {
+			if all[i].Stamp += between(r, 0, 4) * ms; slices.Contains(states, i) {
+				stated = append(stated, arriving(all[i:i+1], sample.Time(all[i].Says)+50*ms)...)
+			} else {
+				backlog = append(backlog, all[i])
+			}
+		}
+		copy(all[700:], append(stated, arriving(backlog, 130*second+10*ms)...))
+		Periodic(all, period, nil, Terms{})
+		if bad := misdated(all); len(bad) > 0 {
+			t.Errorf("seed %d: %d misdated, from %+v", *firstSeed+n, len(bad), bad[0])
+		}
+	}
+}
