@@ -133,7 +133,7 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 		return e.afresh(p, lag), liveAfter, true
 	case OnTime(lag, e.lag) && e.settled && e.isFarBack(lag, was):
 		return Shared(e.clocks, lag), sureAfter, true
-	case (OnTime(lag, e.lag) && !e.plainlyGoesBack(p) || OnTime(lag, was)) && !putRight:
+	case (e.keepsItsLag(p, lag) || OnTime(lag, was)) && !putRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
 	case e.hasSecondRun(p, lag) && !e.goesBack(p, was):
 		return e.afresh(p, lag), liveAfter, true
@@ -163,11 +163,14 @@ func (e *era) goesBack(p *piece, offset sample.Time) bool {
 	})
 }
 
-// plainlyGoesBack reports whether the stamps alone show a step back of about Tolerance. Lags are too inexact to decide
-// there, since the one before the step depends on how much is settled.
-func (e *era) plainlyGoesBack(p *piece) bool {
-	back := e.last.chain.pieces.under(0).To + e.step - p.chain.pieces[0].first
-	return p.chain.lastLive == nil && distance(back, Tolerance) <= steadyWithin && distance(p.lag()-e.lag, back) <= 2*steadyWithin
+// keepsItsLag reports whether a piece's lag is that of the era, but for a step of up to Tolerance. At about that size the stamps
+// decide, if they show the step, since the era's lag depends on how much is settled.
+func (e *era) keepsItsLag(p *piece, lag sample.Time) bool {
+	back := e.last.chain.pieces.under(0).To - p.chain.pieces[0].first
+	if p.chain.lastLive == nil && distance(back+e.step, Tolerance) <= steadyWithin && distance(lag-e.lag, back+e.step) <= 2*steadyWithin {
+		return back < Tolerance
+	}
+	return OnTime(lag, e.lag)
 }
 
 // hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.
