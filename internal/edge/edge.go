@@ -28,6 +28,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/receivers"
 	"github.com/windsnap/windsnap/internal/edge/source"
+	"github.com/windsnap/windsnap/internal/edge/trending"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
@@ -80,6 +81,7 @@ type Edge struct {
 	runner   *flow.Runner
 	notices  *notices
 	uplink   *uplink.Uplink
+	trends   *trending.Maker
 	teller   *receivers.Teller
 	web      *web.Server
 	inputs   *field.Inputs
@@ -132,6 +134,10 @@ func Start(opts Options) (*Edge, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	e.stop = stop
 	e.wire(ctx)
+	if err := e.openTrends(); err != nil {
+		stop()
+		return nil, errors.Join(err, e.log.Close())
+	}
 
 	e.replica = newReplica(set.Farm, e.log, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
@@ -153,7 +159,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
-		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run,
+		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run,
 		e.runLooks, e.runProofs, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })
@@ -186,7 +192,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.keeper = keep.New(keep.Options{
 		Self: e.name, Boot: e.boot, Mesh: e.mesh, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
-		Read: e.Read, Commit: e.Commit, Pin: e.pinNow,
+		Read:   e.Read, Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
 	e.backlogs = mesh.NewBacklogs(e.mesh, func(ctx context.Context) { e.runner.AwaitPushes(ctx) })
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)

@@ -62,6 +62,7 @@ func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 		out.Health.Problems = append(out.Health.Problems, problem)
 	}
 	out.Health.Problems = append(out.Health.Problems, e.aloneProblems()...)
+	out.Health.Problems = append(out.Health.Problems, e.trends.Store.Problems()...)
 	out.Health.Problems = append(out.Health.Problems, e.teller.Problems()...)
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)
 	if presence.WrongClock(e.mesh.Statuses(), e.name) {

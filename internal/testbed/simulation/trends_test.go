@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// Stories of trends: every machine ends up with what an offline calculation over the gateways' samples gives.
+
+const (
+	tenMinutes = 10 * minute
+	// periodEnds is when a period ends in these stories, from the origin.
+	periodEnds = 30 * second
+)
+
+// playTrends plays a script that begins just before a period's end, and checks that period's trends.
+func playTrends(t *testing.T, s *script) {
+	s.startsAt = tenMinutes - periodEnds - setUp
+	play(t, s, nil, func(r *run) { r.violated(r.awaitTrends(r.origin + periodEnds)) })
+}
+
+// awaitTrends waits until the trends up to some time are right on every machine that runs, and returns what is wrong.
+func (r *run) awaitTrends(until sample.Time) (wrong []string) {
+	for limit := max(until, sample.Now()) + deadline; sample.Now() < limit; time.Sleep(15 * time.Second) {
+		wrong = r.audit(false) // That gives the latest samples their farm times.
+		for _, g := range r.groups {
+			for _, m := range g.machines {
+				if m.process != nil && len(wrong) == 0 {
+					wrong = r.checkTrends(m, until)
+				}
+			}
+		}
+		if len(wrong) == 0 {
+			break
+		}
+	}
+	return wrong
+}
+
+type trendPlace struct {
+	time          sample.Time
+	farm, turbine int
+	sensor        string
+}
+
+// weighed is a value, and how many samples or seconds it counts for.
+type weighed struct{ value, weight float64 }
+
+func (r *run) offlineTrends(farm int, until sample.Time) (values map[trendPlace][]weighed, kinds map[string]bool) {
+	r.sent.mu.Lock()
+	defer r.sent.mu.Unlock()
+	values, kinds = map[trendPlace][]weighed{}, map[string]bool{}
+	for _, s := range r.sent.sensors {
+		kinds[s.kind.Name] = true
+		kept := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return !x.kept() || x.at >= until || farm != 0 && s.Farm != farm })
+		add := func(x *reading, at sample.Time, weight float64) {
+			if place := (trendPlace{at - at%tenMinutes, s.Farm, s.Turbine, s.kind.SensorName(s.Sensor - 1)}); x.quality == 0 {
+				values[place] = append(values[place], weighed{float64(x.value), weight})
+			}
+		}
+		for i, x := range kept {
+			if !s.kind.OnChange {
+				add(x, x.at, 1)
+				continue
+			}
+			next := until
+			if i+1 < len(kept) {
+				next = kept[i+1].at
+			}
+			for at := x.at; at < next; at += tenMinutes - at%tenMinutes {
+				add(x, at, min(next-at, tenMinutes-at%tenMinutes).Seconds())
+			}
+		}
+	}
+	return values, kinds
+}
+
+func statsOf(values []weighed) [5]float64 {
+	var count, mean, variance float64
+	for _, v := range values {
+		count, mean = count+v.weight, mean+v.value*v.weight
+	}
+	mean /= count
+	for _, v := range values {
+		variance += (v.value - mean) * (v.value - mean) * v.weight / count
+	}
+	byValue := func(a, b weighed) int { return cmp.Compare(a.value, b.value) }
+	return [...]float64{mean, slices.MinFunc(values, byValue).value, slices.MaxFunc(values, byValue).value, math.Sqrt(variance), math.Round(count)}
+}
+
+func (r *run) checkTrends(m *machine, until sample.Time) (wrong []string) {
+	due, kinds := r.offlineTrends(m.farm, until)
+	if len(due) == 0 {
+		return []string{"trends: no sample was kept"}
+	}
+	got, err := m.api.Trends(r.ctx, client.TrendSearch{Sensors: slices.Sorted(maps.Keys(kinds)), Since: api.Time(r.origin - sample.Hour), Until: api.Time(until)})
+	if err != nil {
+		return []string{fmt.Sprintf("trends, error: %s: %v", m.name, err)}
+	}
+	for _, row := range got.Rows {
+		place := trendPlace{sample.Time(row.Time), row.Farm, row.Turbine, row.Sensor}
+		has := [...]float64{float64(*row.Mean), float64(*row.Min), float64(*row.Max), float64(*row.Deviation), float64(row.Count)}
+		isClose := func(a, b float64) bool { return math.Abs(a-b) <= 0x1p-23*math.Abs(b)+1e-9 }
+		if due[place] == nil {
+			wrong = append(wrong, fmt.Sprintf("trends, invented: %s has %v for %+v", m.name, has, place))
+		} else if want := statsOf(due[place]); !slices.EqualFunc(has[:], want[:], isClose) {
+			wrong = append(wrong, fmt.Sprintf("trends, wrong: %s has %v for %+v, want %v", m.name, has, place, want))
+		}
+		delete(due, place)
+	}
+	for place := range due {
+		wrong = append(wrong, fmt.Sprintf("trends, missing: %s lacks %+v", m.name, place))
+	}
+	slices.Sort(wrong)
+	return wrong
+}
+
+func TestTrendsOfEveryProtocol(t *testing.T) {
+	onEach(t, protocols, func(t *testing.T, s *script) {
+		s.turbines, s.gateways[0].ownStamps = 2, true
+		s.befall(0, badQuality, 4*second, 3*second, 1)
+		s.add(fault{kind: powerOff, at: 10 * second, length: 8 * second, farm: 1, machine: leader})
+		playTrends(t, s)
+	})
+}
+
+func TestBacklogCorrectsTrends(t *testing.T) {
+	onEach(t, protocols[:3], func(t *testing.T, s *script) {
+		s.turbines, s.gateways[0].backlog = 1, newestFirst
+		s.gateways[0].components = append(s.gateways[0].components, tapComponent)
+		s.taps = []tap{{-20 * second, 1}, {20*second + 300*milli, 4}, {20*second + 400*milli, 2}}
+		s.befall(0, sim.Outage, 10*second, 100*second, 0)
+		playTrends(t, s)
+	})
+}
+
+func TestTrendsOutlastFaults(t *testing.T) {
+	const made = periodEnds + 27*second // Their primaries have just stored the rows.
+	for name, faults := range map[string][]fault{
+		"none":                        nil,
+		"an edge dies":                {{kind: powerOff, at: 10 * second, length: never, farm: 1, machine: leader}},
+		"with the only copy of a row": {{kind: wipe, at: made, length: 5 * second, farm: 1, machine: 2}},
+		"a blackout":                  {{kind: blackout, at: periodEnds + 5*second, length: 20 * second, farm: 1}},
+		"an edge is cut off":          {{kind: isolate, at: 10 * second, length: 70 * second, farm: 1, machine: leader}},
+		"a full disk":                 {{kind: fullDisk, at: periodEnds + 10*second, length: 30 * second, farm: 1, machine: 1}},
+		"an outage":                   {{kind: linkDown, at: 5 * second, length: 2 * minute, farm: 1}, {kind: wipe, at: 110 * second, length: second, farm: 1, machine: leader}},
+		"headquarters loses a disk":   {{kind: linkDown, at: 140 * second, length: never, farm: 1}, {kind: wipe, at: 150 * second, length: second, machine: 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small()
+			s.hz, s.taps = 2, []tap{{-20 * second, 1}, {12 * second, 3}}
+			if s.add(faults...); len(faults) > 0 && faults[len(faults)-1].farm == 0 {
+				s.hq = 3
+			}
+			playTrends(t, s)
+		})
+	}
+}
+
+// The backlog's primary dies before it has made the row again.
+func TestLateInputOutlastsItsPrimary(t *testing.T) {
+	s := small()
+	s.hz = 2
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 10 * second, For: 80 * second}}
+	s.add(fault{kind: powerOff, at: 100 * second, length: never, farm: 1, machine: 1}, fault{kind: kill, at: 110 * second, length: second, farm: 1, machine: 2})
+	playTrends(t, s)
+}
+
+func TestTrendsFollowACorrectedClock(t *testing.T) {
+	onEach(t, fieldProtocols[:1], func(t *testing.T, s *script) {
+		s.turbines, s.rules = 1, []rule{rawLimit}
+		s.befall(0, sim.Clock, 20*second, 0, -40)
+		playTrends(t, s)
+	})
+}
