@@ -33,6 +33,8 @@ type Alert struct {
 	Farm int    `json:"farm"`
 	Key
 	TurbineName string `json:"turbine_name,omitempty"` // The site's own, if the layout gives one.
+	// Station says that Turbine is a met mast, substation or the like, which goes by TurbineName.
+	Station     bool   `json:"station,omitempty"`
 	FarmName    string `json:"farm_name,omitempty"`
 	SensorName  string `json:"sensor_name,omitempty"`
 	Rule        int    `json:"rule"`

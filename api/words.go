@@ -38,7 +38,9 @@ func (a *Alert) PlaceIn(cat *Catalog) string {
 		return fmt.Sprintf("farm %d, %s", a.Farm, Turbines(cat, a.Farm, a.ByHand.Turbines...))
 	}
 	place := list([]string{"farm", "feeder", "turbine"}, a.Farm, a.Feeder, a.Turbine)
-	if name := cmp.Or(a.TurbineName, cat.TurbineName(a.Farm, a.Turbine)); name != "" {
+	if name := cmp.Or(a.TurbineName, cat.TurbineName(a.Farm, a.Turbine)); a.Station || cat.IsStation(a.Farm, a.Turbine) {
+		place = fmt.Sprintf("farm %d, %s", a.Farm, name)
+	} else if name != "" {
 		place += " (" + name + ")"
 	}
 	return place
@@ -112,9 +114,21 @@ func Numbered(noun string, numbers []int) string {
 	return runs(noun, numbers, func(int) string { return "" })
 }
 
-// Turbines is Numbered with the names in a catalogue, which may be nil: "turbines 1-3 (A1 to A3), 7 (B1)".
+// Turbines is Numbered with the names in a catalogue, which may be nil: "turbines 1-3 (A1 to A3), 7 (B1), met mast".
 func Turbines(cat *Catalog, farm int, ids ...int) string {
-	return runs("turbine", ids, func(id int) string { return cat.TurbineName(farm, id) })
+	var turbines []int
+	var stations []string
+	for _, id := range ids {
+		if cat.IsStation(farm, id) {
+			stations = append(stations, cat.TurbineName(farm, id))
+		} else {
+			turbines = append(turbines, id)
+		}
+	}
+	if turbines != nil || stations == nil {
+		stations = append([]string{runs("turbine", turbines, func(id int) string { return cat.TurbineName(farm, id) })}, stations...)
+	}
+	return strings.Join(stations, ", ")
 }
 
 // runs follows each run of numbers with the names of its ends, if they have any.

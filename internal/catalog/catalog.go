@@ -70,6 +70,8 @@ type Kind struct {
 	States []StateName `json:"states,omitempty"`
 	// Snapshot says whether alerts save the kind by default. If it is nil, the name decides.
 	Snapshot *bool `json:"snapshot,omitempty"`
+	// OfFarm says that a station has it, for all of its farm.
+	OfFarm bool `json:"of_farm,omitempty"`
 	// Nodes or Registers, if set, have for each sensor where edges read it, on a turbine with an address for that protocol.
 	Nodes     []string   `json:"nodes,omitempty"`
 	Registers []Register `json:"registers,omitempty"`
@@ -91,13 +93,15 @@ type Farm struct {
 	Turbines []Turbine `json:"turbines"` // By rising ID.
 }
 
-// Turbine is one machine of a farm.
+// Turbine is one machine of a farm, or one of its stations.
 type Turbine struct {
 	ID         int    `json:"id"`             // From 1, within the farm.
 	Name       string `json:"name,omitempty"` // The site's own, such as HOT_T10.
 	Model      int    `json:"model"`          // Index into Models.
 	Feeder     int    `json:"feeder"`
 	Neighbours []int  `json:"neighbours,omitempty"`
+	// Station says that it is no turbine, but has sensors of the farm. People know it by its name alone.
+	Station bool `json:"station,omitempty"`
 	// Hz, if set, is the rate of all of this turbine's sensors.
 	Hz float64 `json:"hz,omitempty"`
 	// Addresses are where edges read it themselves, one for each protocol.

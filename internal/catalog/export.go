@@ -7,35 +7,41 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // SensorSheet writes the kinds in use as the CSV that Import reads.
 func (c *Catalog) SensorSheet() []byte {
 	rows := [][]string{{
 		"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max", "states", "snapshot",
-		"node", "register", "register type", "word order", "scale", "offset",
+		"node", "register", "register type", "word order", "scale", "offset", "station",
 	}}
 	inUse := c.InUse()
-	uniform := !slices.ContainsFunc(c.Models, func(m Model) bool { return len(m.Kinds) < len(inUse) })
+	ofTurbines := slices.DeleteFunc(slices.Clone(inUse), func(id sample.KindID) bool { return c.Kinds[id].OfFarm })
+	uniform := !slices.ContainsFunc(c.Models, func(m Model) bool { return !c.isStations(&m) && len(m.Kinds) < len(ofTurbines) })
 	for _, id := range inUse {
 		k := &c.Kinds[id]
 		var models []string
+		var station string
 		for _, m := range c.Models {
-			if !uniform && slices.Contains(m.Kinds, id) {
+			if has := slices.Contains(m.Kinds, id); has && k.OfFarm {
+				station = m.Name
+			} else if has && !uniform {
 				models = append(models, m.Name)
 			}
 		}
 		rows = append(rows, slices.Concat(
 			[]string{k.Name, k.Component, strconv.Itoa(k.Count), k.Unit, cell(k.Hz)}, rangeCells(k.Min, k.Max),
 			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), map[bool]string{true: "yes"}[k.OnChange]},
-			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k)))
+			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k), []string{station}))
 	}
 	return sheetOf(rows)
 }
 
 // LayoutSheet writes the farms and turbines as the CSV that Import reads.
 func (c *Catalog) LayoutSheet() []byte {
-	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name", "address", "certificate", "power curve"}}
+	rows := [][]string{{"farm", "farm name", "turbine", "model", "feeder", "neighbours", "hz", "turbine name", "address", "certificate", "power curve", "station"}}
 	curves := make([]string, len(c.Models)) // Each goes in its model's first row.
 	for i, m := range c.Models {
 		curves[i] = curveCell(m.PowerCurve)
@@ -46,10 +52,14 @@ func (c *Catalog) LayoutSheet() []byte {
 			if t.Hz != 0 {
 				hz = cell(t.Hz)
 			}
+			model, station := c.Models[t.Model].Name, ""
+			if t.Station {
+				model, station = "", model
+			}
 			neighbours := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Neighbours), "[]"), " ", ";")
 			rows = append(rows, []string{
-				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), c.Models[t.Model].Name, strconv.Itoa(t.Feeder), neighbours, hz, t.Name,
-				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"), curves[t.Model],
+				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), model, strconv.Itoa(t.Feeder), neighbours, hz, t.Name,
+				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"), curves[t.Model], station,
 			})
 			curves[t.Model] = ""
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,14 +32,14 @@ func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 	}
 	im := &importer{cat: &Catalog{Version: previous.Version + 1}}
 	im.readSensors(sensors)
-	im.readLayout(layout)
+	im.readLayout(layout, previous)
 	im.checkModelsAreUsed()
 	c, err := im.finish(previous)
 	if err == nil {
 		err = c.Validate()
 	}
 	if err == nil {
-		err = c.movedTags(previous).err()
+		err = cmp.Or(c.checkStations(), c.movedTags(previous).err())
 	}
 	if err != nil {
 		return nil, err
@@ -47,9 +48,10 @@ func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 }
 
 type importer struct {
-	cat    *Catalog
-	rows   []sensorRow
-	faults Faults
+	cat      *Catalog
+	rows     []sensorRow
+	stations []int // The models that are theirs.
+	faults   Faults
 }
 
 func (im *importer) faultAt(f *form, line int, reason string) {
@@ -83,7 +85,11 @@ func (im *importer) checkModelsAreUsed() {
 		for _, m := range r.models {
 			if !used[m] {
 				used[m] = true
-				im.faultAt(&sensorForm, r.line, fmt.Sprintf("no turbine in the layout is of the model %q", im.cat.Models[m].Name))
+				reason := "no turbine in the layout is of the model %q"
+				if r.OfFarm {
+					reason = "no row of the layout has %q under 'station'"
+				}
+				im.faultAt(&sensorForm, r.line, fmt.Sprintf(reason, im.cat.Models[m].Name))
 			}
 		}
 	}
@@ -109,7 +115,7 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 		}
 		c.Kinds[r.ID], lines[r.ID] = r.Kind, r.line
 		for m := range c.Models {
-			if r.models == nil || slices.Contains(r.models, m) {
+			if im.isOf(&r, m) {
 				c.Models[m].Kinds = append(c.Models[m].Kinds, r.ID)
 			}
 		}
@@ -161,10 +167,17 @@ func (im *importer) match(previous *Catalog) []*Kind {
 }
 
 func (im *importer) firstModel(r *sensorRow) string {
-	if r.models == nil {
-		return im.cat.Models[0].Name
+	for m := range im.cat.Models {
+		if im.isOf(r, m) {
+			return im.cat.Models[m].Name
+		}
 	}
-	return im.cat.Models[slices.Min(r.models)].Name
+	return ""
+}
+
+// isOf reports whether a model has a row's sensor.
+func (im *importer) isOf(r *sensorRow, model int) bool {
+	return r.models == nil && !slices.Contains(im.stations, model) || slices.Contains(r.models, model)
 }
 
 // formerNames lists the last few names that a kind had, once it is given a name.

@@ -22,6 +22,9 @@ func (c *Catalog) With(earlier *Catalog) *Catalog {
 				kinds = slices.Concat(kinds, out.Models[turbines[at].Model].Kinds)
 			} else {
 				turbines = slices.Insert(turbines, at, Turbine{ID: was.ID, Feeder: was.Feeder, Hz: was.Hz})
+				if was.Station {
+					turbines[at].Station, turbines[at].Name = true, fmt.Sprintf("%s (v%d)", was.Name, earlier.Version)
+				}
 			}
 			turbines[at].Model = out.modelOf(Model{Kinds: slices.Compact(slices.Sorted(slices.Values(kinds)))}, earlier.Version)
 		}

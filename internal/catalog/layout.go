@@ -17,7 +17,7 @@ var layoutForm = form{
 	columns: []string{
 		"farm|farm id|farm number|farm no|site", "farm name|site name", "turbine|turbine id|turbine number|turbine no|wtg",
 		"model|turbine model|type", "feeder|string|circuit", "neighbours|neighbors|neighbour|neighbor", "hz|rate|rate hz",
-		"turbine name|turbine tag|wtg name", "address|addresses", "certificate|certificates", "power curve",
+		"turbine name|turbine tag|wtg name", "address|addresses", "certificate|certificates", "power curve", "station",
 	},
 	required: []string{"farm", "turbine"},
 }
@@ -111,25 +111,39 @@ func (im *importer) turbineModel(s *sheet, named bool) int {
 	if !named {
 		return im.model(cmp.Or(name, defaultModel))
 	}
-	i := slices.IndexFunc(models, func(m Model) bool { return Fold(m.Name) == Fold(name) || name == "" && len(models) == 1 })
+	first := im.firstModel(&sensorRow{})
+	if name == "" && len(models) == len(im.stations)+1 {
+		name = first
+	}
+	i := slices.IndexFunc(models, func(m Model) bool { return Fold(m.Name) == Fold(name) })
 	if i < 0 {
-		s.fault("model", "the model %.40q is not one that the sensor sheet names under 'models', such as %q: if it is spelt rightly, add it there to any sensor that it has", name, models[0].Name)
+		s.fault("model", "the model %.40q is not one that the sensor sheet names under 'models', such as %q: if it is spelt rightly, add it there to any sensor that it has", name, first)
 	}
 	return max(0, i)
 }
 
-func (im *importer) readLayout(in io.Reader) {
-	farms, lines, named := map[int]*Farm{}, map[[2]int]int{}, len(im.cat.Models) > 0
+// place reads a row's turbine or station. It takes the farm so far, and as it was. Either may be nil.
+func (im *importer) place(s *sheet, farm, previous *Farm, named bool) (t Turbine) {
+	if len(im.stations) > 0 && s.text("station") != "" {
+		t = im.station(s, farm, previous)
+	} else {
+		t = Turbine{ID: s.id("turbine"), Feeder: 1, Model: im.turbineModel(s, named), Name: s.turbineName()}
+	}
+	t.Hz, t.Addresses, t.Certificates = s.number("hz", 0), splitAt(s.text("address"), "; "), ParseCertificates(s.text("certificate"))
+	s.powerCurve(&im.cat.Models[t.Model])
+	if s.has("feeder") && (!t.Station || s.text("feeder") != "") {
+		t.Feeder = max(1, s.id("feeder"))
+	}
+	return t
+}
+
+func (im *importer) readLayout(in io.Reader, previous *Catalog) {
+	farms, lines, named := map[int]*Farm{}, map[[2]int]int{}, len(im.cat.Models) > len(im.stations)
 	before, neighbours := len(im.faults), map[[2]int]string{}
 	s := layoutForm.open(in, &im.faults)
 	for s != nil && s.next() {
 		id := s.id("farm")
-		t := Turbine{ID: s.id("turbine"), Feeder: 1, Model: im.turbineModel(s, named), Name: s.turbineName(), Hz: s.number("hz", 0)}
-		t.Addresses, t.Certificates = splitAt(s.text("address"), "; "), ParseCertificates(s.text("certificate"))
-		s.powerCurve(&im.cat.Models[t.Model])
-		if s.has("feeder") {
-			t.Feeder = max(1, s.id("feeder"))
-		}
+		t := im.place(s, farms[id], previous.Farm(id), named)
 		if line := lines[[2]int{id, t.ID}]; id == 0 || t.ID == 0 {
 			continue
 		} else if line != 0 {
@@ -155,7 +169,7 @@ func (im *importer) readLayout(in io.Reader) {
 			var reason string
 			t.Neighbours, reason = f.readNeighbours(neighbours[[2]int{id, t.ID}])
 			if reason == "" && complete {
-				reason = im.cat.turbineFault(f, t)
+				reason = cmp.Or(f.twinFault(t), im.cat.turbineFault(f, t))
 			}
 			if reason != "" {
 				im.faultAt(&layoutForm, lines[[2]int{id, t.ID}], reason)

@@ -10,7 +10,7 @@ import (
 func (c *Catalog) Notes(previous *Catalog) []string {
 	var notes, directions []string
 	for i := range c.Models {
-		if missing := c.missingRoles(&c.Models[i]); missing != nil {
+		if missing := c.missingRoles(&c.Models[i]); missing != nil && !c.isStations(&c.Models[i]) {
 			notes = append(notes, fmt.Sprintf("Found no sensor of the model %q for: %s. Snapshots save those by default. If the sheet has one under another name, give it that alias, or put yes under 'snapshot'.",
 				c.Models[i].Name, strings.Join(missing, ", ")))
 		}

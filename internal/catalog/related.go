@@ -36,7 +36,7 @@ func (c *Catalog) Related() []sample.KindID {
 		if k.Snapshot != nil {
 			return !*k.Snapshot
 		}
-		return !slices.ContainsFunc(roles, func(r role) bool { return r.isPlayedBy(k) })
+		return k.OfFarm || !slices.ContainsFunc(roles, func(r role) bool { return r.isPlayedBy(k) })
 	})
 }
 

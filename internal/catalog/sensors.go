@@ -18,7 +18,7 @@ var sensorForm = form{
 		"hz|rate|rate hz|sample rate|sampling rate", "min|minimum|range min|low", "max|maximum|range max|high", "range",
 		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
 		"on change|report on change", "usual min", "usual max", "turbine|turbines",
-		"states|state names|codes", "snapshot|in snapshots",
+		"states|state names|codes", "snapshot|in snapshots", "station",
 		"node|nodes|node id", "register|registers", "register type", "word order", "scale", "offset",
 	},
 	required: []string{"name", "unit", "hz"},
@@ -72,6 +72,11 @@ func (im *importer) readSensors(in io.Reader) {
 			if Fold(name) != "all" {
 				row.models = append(row.models, im.model(name))
 			}
+		}
+		if row.OfFarm = s.text("station") != ""; row.OfFarm && row.models != nil {
+			s.fault("station", "a sensor belongs to a station or to turbines: leave 'models' empty")
+		} else if row.OfFarm {
+			row.models = []int{im.stationModel(s.text("station"))}
 		}
 		im.rows = append(im.rows, row)
 	}

@@ -120,6 +120,8 @@ func (c *Catalog) clashes(report func(kind sample.KindID, reason string)) {
 		k := &c.Kinds[id]
 		if other := first[Fold(k.Name)]; other == nil {
 			first[Fold(k.Name)] = k
+		} else if other.OfFarm || k.OfFarm {
+			report(id, fmt.Sprintf("a station's sensor needs a name of its own, and there is another %q: rename one", k.Name))
 		} else if other.Unit != k.Unit || other.Class != k.Class {
 			report(id, fmt.Sprintf("another model has %q with a different unit or kind, so one limit can't suit both: give this one another name", k.Name))
 		}
@@ -231,7 +233,7 @@ func (c *Catalog) validateFarm(i int, faults *Faults) {
 	} else if f.Name != "" && slices.ContainsFunc(c.Farms[:i], func(o Farm) bool { return Fold(o.Name) == Fold(f.Name) }) {
 		faults.add("farm %d: another farm is called %q", f.ID, f.Name)
 	}
-	if len(f.Turbines) == 0 || len(f.Turbines) > MaxTurbines {
+	if f.TurbineCount() == 0 || len(f.Turbines) > MaxTurbines {
 		faults.add("farm %d: a farm has 1 to %d turbines", f.ID, MaxTurbines)
 		return
 	}
@@ -293,7 +295,7 @@ func (c *Catalog) Follows(previous *Catalog) error {
 				i, old.Name, old.Count)
 		}
 	}
-	return c.movedTags(previous).err()
+	return cmp.Or(c.checkStations(), c.movedTags(previous).err())
 }
 
 // Faults is all that is wrong with a catalogue or its sheets, a sentence each.

@@ -139,7 +139,7 @@ func (t *task) ask() (q *question, processes []process) {
 func (a *asking) add(q *question, hurry bool) {
 	a.questions = append(a.questions, q)
 	turbine := q.task.slot.Turbine
-	a.anyOfThem = a.anyOfThem || turbine == 0 || !hurry
+	a.anyOfThem = a.anyOfThem || turbine == 0 || !hurry || q.task.condition().UsesStations()
 	if !a.anyOfThem && !slices.Contains(a.turbines, turbine) {
 		a.turbines = append(a.turbines, turbine)
 	}

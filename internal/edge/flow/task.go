@@ -232,7 +232,7 @@ func (t *task) needsPushes() bool {
 func (t *task) doubt(listed []state.Late) (some bool) {
 	for i := range listed {
 		late := &listed[i]
-		reads := t.kinds.Meets(late.Kinds) && (t.slot.Turbine == 0 || t.slot.Turbine == late.Turbine)
+		reads := t.kinds.Meets(late.Kinds) && (t.slot.Turbine == 0 || slices.ContainsFunc(t.raw, func(g sample.Group) bool { return g.Turbine == late.Turbine }))
 		named := late.Slot != nil && *late.Slot == t.slot || late.Deaf && t.testsSilence
 		if !reads && !named || t.unfit {
 			continue

@@ -169,7 +169,7 @@ func (t *Table) placeLanes(s *state.State, crew crew) {
 
 // subscribe lists a share's edge as a reader of those of its groups that are here. A task that has ended reads on until it has judged all its time.
 func (t *Table) subscribe(s *state.State, share state.Share, duty *state.Duty) {
-	if share.Line == 0 && !slices.ContainsFunc(t.Lanes[share.Turbine], func(lane Lane) bool { return lane.Primary == t.Self }) {
+	if len(duty.Apart) == 0 && !slices.ContainsFunc(t.Lanes[share.Turbine], func(lane Lane) bool { return lane.Primary == t.Self }) {
 		return
 	}
 	for kind, reading := range duty.Reads {

@@ -45,6 +45,10 @@ func sameWork(x, y binding) func(turbine int) bool {
 			byFeeder && was.Feeder != is.Feeder || byNeighbours && !slices.Equal(was.Neighbours, is.Neighbours) ||
 			slices.ContainsFunc(kinds, func(kind sample.KindID) bool { return x.cat.Has(was, kind) != y.cat.Has(is, kind) })
 	}
+	stations := x.cat.StationsWith(x.farm, x.Plan.StationKinds())
+	if !slices.Equal(stations, y.cat.StationsWith(y.farm, y.Plan.StationKinds())) || slices.ContainsFunc(stations, differs) {
+		return func(int) bool { return false }
+	}
 	return func(turbine int) bool {
 		if turbine != 0 {
 			return !differs(turbine)

@@ -121,7 +121,7 @@ func (late *Late) share(want cut.Want) (cut.Want, bool) {
 func (a *applier) unseal(ids []records.AlertID, late *Late) {
 	for _, id := range ids {
 		alert := a.Alerts[id]
-		if alert == nil || alert.Slot.Turbine != 0 && alert.Slot.Turbine != late.Turbine {
+		if alert == nil || alert.Slot.Turbine != 0 && alert.Slot.Turbine != late.Turbine && !a.bindingOf(alert.Watch).Plan.UsesStations() {
 			continue
 		}
 		if _, meets := late.share(cut.Want{Part: a.CausesOf(alert)}); meets {

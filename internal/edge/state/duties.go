@@ -88,7 +88,7 @@ func (s *State) listDuties() map[Share]*Duty {
 			duty = &Duty{Reads: map[sample.KindID]Reading{}}
 			duties[share] = duty
 		}
-		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever {
+		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever || s.bindingOf(t.Watch).Plan.UsesStations() {
 			duty.Apart = append(duty.Apart, slot)
 			continue
 		}

@@ -106,10 +106,10 @@ func (a *applier) missesSomeRule(late *Late) bool {
 		return false
 	}
 	for slot, t := range a.Tasks {
-		rule, _ := a.RuleOf(t.Watch)
+		rule, cat := a.RuleOf(t.Watch)
 		reads := late.Kinds.Meets(sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...))
 		lost := sample.Span{From: t.Began, To: min(t.Span.To, max(t.Span.From, limit))}
-		if reads && (slot.Turbine == 0 || slot.Turbine == late.Turbine) && !lost.Clip(late.Span).Empty() {
+		if reads && (slot.Turbine == 0 || slices.Contains(rule.Plan.WithStations(cat, a.Farm, []int{slot.Turbine}), late.Turbine)) && !lost.Clip(late.Span).Empty() {
 			return true
 		}
 	}

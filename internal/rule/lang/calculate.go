@@ -232,7 +232,7 @@ func (s *step) pair() {
 // pairWith reads the second sensor of a step, which comes from the same turbine.
 func (s *step) pairWith(op plan.Op) {
 	v, from := &s.value, s.at
-	p := plan.Step{Op: op, Other: s.names.merged(s.sensors()), Wraps: v.wraps}
+	p := plan.Step{Op: op, Other: s.shared(s.names.merged(s.sensors())), Wraps: v.wraps}
 	at := s.since(from)
 	name, other := s.oneName(p.Other, at), s.valueOf(p.Other)
 	if p.Percent = op == plan.Compare && s.pick(percentWords) != ""; op == plan.Compare && !p.Percent {
@@ -267,8 +267,8 @@ func (s *step) checkPairing(list []plan.Sensors, other *value, at span) {
 		s.stop(at, noFix, "%s, and %s, so one can't be taken from the other.", v.measuredIn(), lowerFirst(other.measuredIn(), other.subject))
 	}
 	paired := false
-	s.eachWatched(func(_ int, t *catalog.Turbine) {
-		own, theirs := s.names.onModel(s.plan.Read, t.Model), s.names.onModel(list, t.Model)
+	s.eachWatched(func(farm int, t *catalog.Turbine) {
+		own, theirs := s.names.onModel(s.plan.Read, t.Model), s.names.onModel(list, s.holderOf(farm, t, list).Model)
 		if v.level != "" {
 			own = 1
 		}

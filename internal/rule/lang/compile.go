@@ -127,7 +127,9 @@ func (c *checker) compile() {
 	each((*step).clear, "clear")
 	c.questionGates()
 	c.questionAbsentSensors()
+	c.questionAbsentStations()
 	c.relate()
+	c.relateStations()
 	c.checkLimits()
 }
 
@@ -225,7 +227,7 @@ func (c *checker) findWatched() {
 // questionAbsentSensors asks about a condition that no watched turbine could give a value for.
 func (c *checker) questionAbsentSensors() {
 	for _, g := range c.plan.While {
-		found := false
+		found := g.Sensors[0].OfFarm
 		c.eachWatched(func(_ int, t *catalog.Turbine) {
 			found = found || slices.ContainsFunc(g.Sensors, func(s plan.Sensors) bool { return c.cat.Has(t, s.Kind) })
 		})

@@ -37,7 +37,7 @@ func (s *step) powerCurve() {
 
 func (s *step) windSensors() []plan.Sensors {
 	found := s.names.find(windName)
-	list := s.names.merged(found.sensors)
+	list := s.shared(s.names.merged(found.sensors))
 	if len(list) == 0 || found.ambiguous || len(s.names.spell(list)) > 1 {
 		s.stop(s.span(), noFix, "A power curve needs to know which sensor is the '%s'. Give it that alias in the catalogue.", windName)
 	}

@@ -136,7 +136,7 @@ func (x *index) byWords(words []string) (kinds []sample.KindID, ambiguous bool) 
 		func(k sample.KindID) bool { return namedBy(k, nil) },
 		func(k sample.KindID) bool { return namedBy(k, x.component[k]) },
 	} {
-		if kinds = x.where(keep); len(kinds) > 0 && len(words) > 0 {
+		if kinds = x.turbinesFirst(x.where(keep)); len(kinds) > 0 && len(words) > 0 {
 			return kinds, i >= 2 && slices.ContainsFunc(kinds, func(k sample.KindID) bool {
 				return !slices.Equal(x.component[k], x.component[kinds[0]]) && !slices.Equal(x.name[k], x.name[kinds[0]])
 			})

@@ -164,7 +164,7 @@ func (s *step) questionFarmAfter(farm int) {
 
 // questionWholeFarm asks if all is a whole farm, and some is only a part of it.
 func (s *step) questionWholeFarm(farm int, all, some []int) {
-	if len(all) == len(s.cat.Farm(farm).Turbines) && 0 < len(some) && len(some) < len(all) {
+	if len(all) == len(s.subjects(farm)) && 0 < len(some) && len(some) < len(all) {
 		s.ask(s.span(), noFix, "This names all of farm %d, so naming some of its turbines too adds nothing. For just those, write them straight after the farm: 'farm %[1]d turbine %d'. Is it the whole farm that you mean?", farm, some[0])
 	}
 }
@@ -219,7 +219,7 @@ func (s *step) part(farms []int, hasFarm bool) (places, []int, bool) {
 func (c *checker) where(farms []int, keep func(*catalog.Turbine) bool) places {
 	out := places{}
 	for _, id := range farms {
-		for _, t := range c.cat.Farm(id).Turbines {
+		for _, t := range c.subjects(id) {
 			if keep(&t) {
 				out[id] = append(out[id], t.ID)
 			}
@@ -253,7 +253,7 @@ func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool
 	}
 	var exist []int
 	for _, id := range farms {
-		for _, t := range s.cat.Farm(id).Turbines {
+		for _, t := range s.subjects(id) {
 			exist = append(exist, of(&t))
 		}
 	}
@@ -326,7 +326,7 @@ func (c *checker) placesText() string {
 	farmsWith := map[string][]int{}
 	for _, id := range slices.Sorted(maps.Keys(p)) {
 		turbines := ""
-		if len(p[id]) < len(c.cat.Farm(id).Turbines) {
+		if len(p[id]) < len(c.subjects(id)) {
 			turbines = " " + turbinesText(c.cat.Farm(id), p[id])
 		}
 		if farmsWith[turbines] == nil {

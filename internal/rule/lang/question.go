@@ -204,7 +204,7 @@ func (c *checker) needsItsWindow() bool {
 
 func (c *checker) passesNow(farm int, t *catalog.Turbine, g plan.Gate) (passes bool) {
 	for _, s := range g.Sensors {
-		for _, x := range c.latest(farm, t, []plan.Sensors{s}) {
+		for _, x := range c.latest(farm, c.holderOf(farm, t, g.Sensors), []plan.Sensors{s}) {
 			if passes = g.Passes(s.Kind, x); !passes {
 				return false
 			}

@@ -27,6 +27,7 @@ func (c *checker) readBack(cost Cost) string {
 	for i, s := range c.plan.Steps {
 		out = append(out, map[bool]string{true: "It ", false: "Then it "}[i == 0]+c.sayStep(s)+".")
 	}
+	out = append(out, c.sayStations()...)
 	out = append(out, c.sayTests(), c.sayClear())
 	if c.plan.Message != "" {
 		out = append(out, `The alert says "`+c.plan.Message+`".`)
@@ -47,14 +48,18 @@ func (c *checker) readBack(cost Cost) string {
 }
 
 func (c *checker) sayRead() string {
-	sensors, turbines, fleet := 0, 0, 0
+	sensors, turbines, stations, fleet := 0, 0, 0, 0
 	models := map[int]int{}
-	c.eachWatched(func(_ int, t *catalog.Turbine) { models[t.Model]++ })
+	c.eachWatched(func(_ int, t *catalog.Turbine) {
+		if models[t.Model]++; t.Station {
+			stations++
+		}
+	})
 	for model, n := range models {
 		sensors, turbines = sensors+n*c.names.onModel(c.plan.Read, model), turbines+n
 	}
 	for _, f := range c.cat.Farms {
-		fleet += len(f.Turbines)
+		fleet += f.TurbineCount()
 	}
 	what := both(firstFew(c.sayKinds()))
 	if c.spelled(c.plan.Read) == "all sensors" {
@@ -65,9 +70,15 @@ func (c *checker) sayRead() string {
 	} else if v.symbol != "" {
 		what += ", in " + v.symbol + ","
 	}
+	turbines -= stations
 	where := counted(turbines, "turbine")
 	if turbines < fleet {
 		where = thousands(turbines) + " of " + counted(fleet, "turbine")
+	}
+	if turbines == 0 {
+		where = counted(stations, "station")
+	} else if stations > 0 {
+		where += " and " + counted(stations, "station")
 	}
 	if text := c.placesText(); text != "" {
 		where += " (" + text + ")"
@@ -104,7 +115,7 @@ func (c *checker) sayStep(s plan.Step) string {
 	case s.Peers != "":
 		other = "the median of " + map[plan.Level]string{plan.Farm: "the farm's other turbines", plan.Neighbours: "the turbine's neighbours"}[s.Peers]
 	default:
-		other = "the same turbine's " + other
+		other = map[bool]string{false: "the same turbine's ", true: "the farm's "}[c.names.areOfFarm(kindsOf(s.Other))] + other
 	}
 	switch {
 	case s.Op == plan.Take && functionNouns[s.Func] == "":
@@ -201,6 +212,9 @@ func (c *checker) saySaved(cost Cost) string {
 		parts = append(parts, "that turbine's "+both(append(names, "the rest of the input's component")))
 	}
 	for _, s := range c.saves {
+		if s.From != plan.Farms && c.names.areOfFarm(s.Kinds) {
+			s.place = "the farm"
+		}
 		parts = append(parts, both(firstFew(c.savedNames(s.Kinds)))+" from "+s.place)
 	}
 	link := "the satellite link"

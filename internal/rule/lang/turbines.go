@@ -167,7 +167,7 @@ func (c *checker) modelsText(p places) string {
 	wholeFarms := true
 	for id, turbines := range p {
 		farm := c.cat.Farm(id)
-		wholeFarms = wholeFarms && len(turbines) == len(farm.Turbines)
+		wholeFarms = wholeFarms && len(turbines) == len(c.subjects(id))
 		for _, t := range turbines {
 			models = append(models, farm.Turbine(t).Model)
 		}

@@ -44,6 +44,9 @@ func (s *step) while() {
 }
 
 func (s *step) addGates(gates ...plan.Gate) {
+	for i := range gates {
+		gates[i].Sensors = s.shared(gates[i].Sensors)
+	}
 	all := append(s.plan.While, gates...)
 	slices.SortStableFunc(all, func(a, b plan.Gate) int {
 		return cmp.Or(cmp.Compare(a.Within, b.Within), cmp.Compare(a.For, b.For), cmp.Compare(len(b.In), len(a.In)), cmp.Compare(a.Text, b.Text))

@@ -52,6 +52,8 @@ type Sensors struct {
 	Stale sample.Time `cbor:",omitempty"`
 	// ByTurbine says that Stale is only the slowest turbine's. Each has its own, from its own rate.
 	ByTurbine bool `cbor:",omitempty"`
+	// OfFarm says of a gate's or a second sensor that every turbine goes by that of its farm's station.
+	OfFarm bool `cbor:",omitempty"`
 }
 
 // Gate is one condition of "only while", on the turbine's latest values. Where it

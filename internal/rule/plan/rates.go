@@ -32,7 +32,7 @@ func (s *Sensors) StaleOn(cat *catalog.Catalog, t *catalog.Turbine) sample.Time 
 	return min(slowest, staleAt(Interval(cat, t, s.Kind)))
 }
 
-// Samplers returns a watched turbine of each model and rate. Between them, they have all of the rule's rates.
+// Samplers returns a watched turbine, or a station that it goes by, of each model and rate. Between them, they have all of the rule's rates.
 func (c *Condition) Samplers(cat *catalog.Catalog) (out []*catalog.Turbine) {
 	type sort struct {
 		model int
@@ -41,7 +41,7 @@ func (c *Condition) Samplers(cat *catalog.Catalog) (out []*catalog.Turbine) {
 	seen := map[sort]bool{}
 	for i := range cat.Farms {
 		farm := &cat.Farms[i]
-		for _, id := range c.Watched(cat, farm.ID) {
+		for _, id := range c.WithStations(cat, farm.ID, c.Watched(cat, farm.ID)) {
 			if t := farm.Turbine(id); !seen[sort{t.Model, t.Hz}] {
 				out, seen[sort{t.Model, t.Hz}] = append(out, t), true
 			}

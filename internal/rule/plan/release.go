@@ -12,5 +12,8 @@ func (c *Condition) NewStep() string {
 			return s.Text
 		}
 	}
+	if c.UsesStations() {
+		return "a sensor of the farm"
+	}
 	return ""
 }

@@ -250,7 +250,7 @@ func (c *Condition) Causes(cat *catalog.Catalog, farm int, key Key, window sampl
 		}
 	}
 	window.From = min(window.From, max(window.From-c.LookBack(), dataFrom))
-	return Part{Farm: farm, Turbines: turbines, Kinds: c.InputKinds(key, len(c.Steps)), Span: window}
+	return Part{Farm: farm, Turbines: c.WithStations(cat, farm, turbines), Kinds: c.InputKinds(key, len(c.Steps)), Span: window}
 }
 
 // Scope is all the raw data that an alert needs: its causes first, then the
@@ -263,7 +263,7 @@ func (p *Plan) Scope(cat *catalog.Catalog, farm int, key Key, window sample.Span
 			kinds = p.withOwnComponent(cat, key, kinds)
 		}
 		if r.From != Farms {
-			parts = append(parts, Part{Farm: farm, Turbines: widen(cat.Farm(farm), p.keyTurbines(cat, farm, key), r.From), Kinds: kinds, Span: window})
+			parts = append(parts, Part{Farm: farm, Turbines: r.places(cat, farm, p.keyTurbines(cat, farm, key)), Kinds: kinds, Span: window})
 			continue
 		}
 		for _, other := range r.Farms {

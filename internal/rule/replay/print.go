@@ -94,6 +94,9 @@ func (p *Printer) about(key plan.Key) string {
 		return "the farm"
 	}
 	turbine, alone := fmt.Sprint("turbine ", key.Turbine), !p.Source.OfFleet
+	if cat.IsStation(p.Source.Farm, key.Turbine) {
+		turbine = cat.TurbineName(p.Source.Farm, key.Turbine)
+	}
 	switch {
 	case key.Sensor == 0 && alone:
 		return "the turbine"

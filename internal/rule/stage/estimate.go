@@ -155,7 +155,7 @@ func takeCensus(c *plan.Condition, cat *catalog.Catalog, farm int) (n census) {
 		t := cat.Farm(farm).Turbine(id)
 		one, ok := bySort[sort{t.Model, t.Hz}]
 		if !ok {
-			one = turbineCensus(c, cat, t)
+			one = turbineCensus(c, cat, cat.Farm(farm), t)
 			bySort[sort{t.Model, t.Hz}] = one
 		}
 		feeders[t.Feeder] = true
@@ -174,7 +174,7 @@ func takeCensus(c *plan.Condition, cat *catalog.Catalog, farm int) (n census) {
 	return n
 }
 
-func turbineCensus(c *plan.Condition, cat *catalog.Catalog, t *catalog.Turbine) (n census) {
+func turbineCensus(c *plan.Condition, cat *catalog.Catalog, farm *catalog.Farm, t *catalog.Turbine) (n census) {
 	tasks, read := map[string]bool{}, map[sample.KindID]bool{}
 	for _, s := range c.Read {
 		if !cat.Has(t, s.Kind) {
@@ -193,7 +193,8 @@ func turbineCensus(c *plan.Condition, cat *catalog.Catalog, t *catalog.Turbine) 
 		n.tasks = 1
 	}
 	for _, id := range c.InputKinds(plan.Key{}, len(c.Steps)) {
-		if !cat.Has(t, id) {
+		holder := cat.HolderOf(farm, t, id)
+		if holder == nil {
 			continue
 		}
 		sensors, readers := float64(cat.Kinds[id].Count), 1.0
@@ -202,7 +203,7 @@ func turbineCensus(c *plan.Condition, cat *catalog.Catalog, t *catalog.Turbine) 
 			n.others += readers * sensors
 		}
 		n.inputs += readers
-		n.rate += readers * sensors * cat.Hz(t, id)
+		n.rate += readers * sensors * cat.Hz(holder, id)
 	}
 	return n
 }

@@ -136,16 +136,20 @@ func periodFor(hz float64, limit sample.Time) sample.Time {
 	return sample.Millisecond
 }
 
-// sensors lists the selected sensors that a turbine has, by kind and index.
+// sensors lists the selected sensors that a turbine has or goes by, by kind and index.
 func (l *layout) sensors(turbine int, list []plan.Sensors) []plan.Key {
 	var out []plan.Key
 	for _, s := range list {
-		if !l.cat.Has(l.farm.Turbine(turbine), s.Kind) {
+		holder := l.farm.Turbine(turbine)
+		if s.OfFarm {
+			holder = l.cat.HolderOf(l.farm, holder, s.Kind)
+		}
+		if !l.cat.Has(holder, s.Kind) {
 			continue
 		}
 		for i := range l.cat.Kinds[s.Kind].Count {
 			if s.Only == nil || slices.Contains(s.Only, i) {
-				out = append(out, plan.Key{Turbine: turbine, Kind: s.Kind, Sensor: i + 1})
+				out = append(out, plan.Key{Turbine: holder.ID, Kind: s.Kind, Sensor: i + 1})
 			}
 		}
 	}

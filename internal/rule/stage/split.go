@@ -30,7 +30,7 @@ type PrefixID uint64
 // Split returns the prefix of a rule, or nil if the rule runs as one task. docs/stages.md says which do.
 func Split(c *plan.Condition, cat *catalog.Catalog, farm int) *Prefix {
 	testsSilence := slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.Check == plan.Silent })
-	if !c.AcrossTurbines() || testsSilence {
+	if !c.AcrossTurbines() || testsSilence || c.UsesStations() {
 		return nil
 	}
 	period := firstPeriod(c, fastest(c, cat, farm, Partition{}))

@@ -128,7 +128,7 @@ func (r *run) newGateway(farm, turbine, number int) *gateway {
 	}
 	slices.SortStableFunc(g.events, func(a, b sim.Event) int { return cmp.Compare(a.At, b.At) })
 	cat := r.whole
-	for _, id := range cat.Models[0].Kinds {
+	for _, id := range cat.Models[cat.Farm(farm).Turbine(turbine).Model].Kinds {
 		kind := &cat.Kinds[id]
 		if !slices.Contains(g.components, kind.Component) {
 			continue

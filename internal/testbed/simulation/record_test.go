@@ -177,7 +177,7 @@ func (a *audit) checkScope(rec *record, due map[*sensor]sample.Spans) {
 	rule := a.ruleOn(alert.Farm, text)
 	wanted := slices.DeleteFunc(a.inputs(rule, alert.Key), func(s *sensor) bool {
 		isAnothersKind := alert.Sensor != 0 && len(rule.Steps) == 0 && s.Kind != alert.Kind
-		return alert.Turbine != 0 && s.Turbine != alert.Turbine || isAnothersKind
+		return !s.kind.OfFarm && (alert.Turbine != 0 && s.Turbine != alert.Turbine || isAnothersKind)
 	})
 	for _, related := range a.planOf(text).Related {
 		for _, g := range a.sent.gateways {

@@ -29,6 +29,8 @@ type script struct {
 	hz                         float64 // Of every sensor. Zero is 10.
 	holdMB, outboxMB           *int64
 	links                      []settings.Link // Of every farm, if it has two.
+	// substation makes one of each farm's last turbine.
+	substation bool
 	// fresh gateways start with the farm. Otherwise they bring a minute of the past.
 	fresh bool
 	// startsAt is the time of day at which the machines start.
@@ -69,6 +71,9 @@ func (s *script) catalog() *catalog.Catalog {
 		for i := range farm.Turbines {
 			farm.Turbines[i].Hz = cmp.Or(s.hz, 10)
 		}
+	}
+	if s.substation {
+		addSubstations(cat)
 	}
 	return cat
 }

@@ -26,20 +26,17 @@ const (
 	maxNotes   = 50
 )
 
-// siteNames returns what the catalogue in force calls a farm and one of its turbines.
-func (s *Server) siteNames(farmID, turbineID int) (farmName, turbineName string) {
+// namePlace adds what the catalogue in force calls an alert's farm and turbine.
+func (s *Server) namePlace(a *api.Alert) {
 	config := s.Backend.Config()
-	if config == nil {
-		return "", ""
+	if config == nil || config.Catalog.Farm(a.Farm) == nil {
+		return
 	}
-	farm := config.Catalog.Farm(farmID)
-	if farm == nil {
-		return "", ""
+	farm := config.Catalog.Farm(a.Farm)
+	a.FarmName = farm.Name
+	if turbine := farm.Turbine(a.Turbine); turbine != nil {
+		a.TurbineName, a.Station = turbine.Name, turbine.Station
 	}
-	if turbine := farm.Turbine(turbineID); turbine != nil {
-		turbineName = turbine.Name
-	}
-	return farm.Name, turbineName
 }
 
 func (s *Server) AlertOf(a *model.Alert) api.Alert {
@@ -64,7 +61,7 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 	for _, action := range a.Notes() {
 		out.Notes = append(out.Notes, noteOf(action))
 	}
-	out.FarmName, out.TurbineName = s.siteNames(a.Farm, a.Key.Turbine)
+	s.namePlace(&out)
 	if a.ByHand != nil {
 		out.ByHand, out.Value, out.Cleared = byHandOf(a.ByHand), api.Float(math.NaN()), 0
 		return out

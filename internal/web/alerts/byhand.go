@@ -234,8 +234,9 @@ func (s *Server) streamsOf(req *api.SnapshotRequest, from origin, cat *catalog.C
 			return nil, serve.BadRequest("%s", err)
 		}
 	}
+	ofFarm := plan.Part{Turbines: cat.StationsWith(farm, named.Kinds), Kinds: slices.Clone(named.Kinds)}
 	if len(parts) > 0 {
-		return added(parts, named, from, farm), nil
+		return append(added(parts, named, from, farm), ofFarm), nil
 	}
 	switch {
 	case len(named.Kinds) > 0:
@@ -249,7 +250,7 @@ func (s *Server) streamsOf(req *api.SnapshotRequest, from origin, cat *catalog.C
 			named.Turbines = append(named.Turbines, turbine.ID)
 		}
 	}
-	return []plan.Part{named}, nil
+	return []plan.Part{named, ofFarm}, nil
 }
 
 // added gives a snapshot's own turbine the kinds that are named, and the turbines that are named both those and

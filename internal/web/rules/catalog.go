@@ -101,8 +101,8 @@ func (s *Server) CatalogSheet(write func(*catalog.Catalog) []byte) http.Handler 
 func sizeOf(cat *catalog.Catalog) api.CatalogChange {
 	size := api.CatalogChange{Version: cat.Version, Farms: len(cat.Farms)}
 	for _, farm := range cat.Farms {
+		size.Turbines += farm.TurbineCount()
 		for _, turbine := range farm.Turbines {
-			size.Turbines++
 			for _, kind := range cat.Models[turbine.Model].Kinds {
 				size.Sensors += cat.Kinds[kind].Count
 			}

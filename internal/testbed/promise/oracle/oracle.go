@@ -52,6 +52,12 @@ func (r *Rule) Turbines(key api.Key) (ids []int) {
 // Sensors spells out a selection on one turbine.
 func (r *Rule) Sensors(turbine int, list []plan.Sensors) (keys []api.Key) {
 	for _, s := range list {
+		turbine := turbine
+		for i := 0; s.OfFarm && i < len(r.Farm.Turbines); i++ {
+			if t := &r.Farm.Turbines[i]; r.Catalog.Has(t, s.Kind) {
+				turbine = t.ID
+			}
+		}
 		if !r.Catalog.Has(r.Farm.Turbine(turbine), s.Kind) {
 			continue
 		}
@@ -230,9 +236,7 @@ func (r *Run) gate(key api.Key) sample.Spans {
 	}
 	if key.Turbine != 0 {
 		for _, g := range r.While {
-			for _, sensor := range r.Sensors(key.Turbine, g.Sensors) {
-				open = open.Minus(open.Minus(passing(&g, sensor, r.Read(0, sensor), r.stale(0, sensor))))
-			}
+			open = open.Minus(open.Minus(r.holding(&g, key.Turbine)))
 		}
 	} else {
 		var some, closed sample.Spans
@@ -251,6 +255,22 @@ func (r *Run) gate(key api.Key) sample.Spans {
 	}
 	r.gates[key] = open
 	return open
+}
+
+// holding returns the instants at which all of a condition's sensors pass or, for an "only within", any has lately.
+func (r *Run) holding(g *plan.Gate, turbine int) sample.Spans {
+	all, lately := sample.Spans{{From: 0, To: sample.Forever}}, sample.Spans{}
+	for _, sensor := range r.Sensors(turbine, g.Sensors) {
+		passes := passing(g, sensor, r.Read(0, sensor), r.stale(0, sensor))
+		all = all.Minus(all.Minus(passes))
+		for _, s := range passes {
+			lately = lately.Add(sample.Span{From: s.From, To: s.To + g.Within})
+		}
+	}
+	if g.Within > 0 {
+		return lately
+	}
+	return all
 }
 
 // bits keeps the bits of a value that a condition looks at.

@@ -1,0 +1,45 @@
+package lang
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+)
+
+func TestRulesWithSensorsOfTheFarm(t *testing.T) {
+	cat := must.Get(catalog.Import(nil, strings.NewReader(`name,count,unit,hz,kind,station
+wind speed,1,m/s,1,,
+turbine state,1,,1,state,
+mast wind speed,1,m/s,0.1,,met mast
+busbar voltage,3,kV,10,,substation
+breaker state,1,,1,state,substation`), strings.NewReader("farm,turbine,station\n1,1,\n1,2,\n1,3,\n1,,met mast\n1,,substation\n2,1,\n2,,substation")))
+	for _, c := range []struct {
+		rule    string
+		outcome Outcome
+		says    string // In its message, read-back or tidy text.
+		saved   string // For farm 1's first key.
+	}{
+		{"read wind speed | only farm 1 | minus mast wind speed | alert if above 5", OK, "go by its mast wind speed", "[[1 60001] [1]]"},
+		{"read wind speed | minus mast wind speed | alert if above 5", Ask, "no mast wind speed on farm 2", ""},
+		{"read wind speed | only within 10s after busbar voltages below 30 | alert if above 25", OK, "on 4 turbines", "[[1 60002] [1]]"},
+		{"read speeds | only while producing | alert if above 25 | snapshot busbar voltages", OK, "read wind speed |", "[[1] [1] [1] [60002]]"},
+		{"read wind speed | only farm 1 | except farm 1 turbine 3 | alert if above 25", OK, "only farm 1 turbines 1 and 2 |", "[[1] [1]]"},
+		{"read busbar voltages | only farm 1 | alert if below 30 | snapshot wind speed from whole farm", OK, "on 1 station", "[[60002] [60002] [1 2 3 60001 60002]]"},
+		{"read wind speed, mast wind speed | only while busbar voltages above 30 | alert if above 25", Stop, "two rules", ""},
+	} {
+		r := checked(t, c.rule, cat)
+		if said := r.Message + r.ReadBack + r.Tidy; r.Outcome != c.outcome || !strings.Contains(said, c.says) {
+			t.Errorf("%s: %s: %s", c.rule, r.Outcome, said)
+		} else if r.Outcome == OK {
+			t.Log(r.ReadBack)
+			parts := r.Plan.Scope(cat, 1, plan.Key{Turbine: r.Plan.Watched(cat, 1)[0]}, plan.Window(0), 0)
+			if got := fmt.Sprint(mapped(parts, func(p plan.Part) []int { return p.Turbines })); got != c.saved {
+				t.Errorf("%s saves streams of %s", c.rule, got)
+			}
+		}
+	}
+}
