@@ -12,8 +12,11 @@ import (
 
 func rulesTry() *cobra.Command {
 	var req api.TryRequest
-	var last string
+	var last, edited string
 	cmd := Command("try 'TEXT'", "Say how often, and where, a rule would have fired on a farm's past", cobra.MinimumNArgs(1), func(s *Session) error {
+		if edited != "" {
+			return s.tryOnVerdicts(edited)
+		}
 		length, ok := parseLength(last)
 		if !ok {
 			return fmt.Errorf("--last is a length of time, such as 10m or 1h, and not %q", last)
@@ -24,6 +27,9 @@ func rulesTry() *cobra.Command {
 	})
 	cmd.Flags().IntVar(&req.Farm, "farm", 0, "the farm, if there are several")
 	cmd.Flags().StringVar(&last, "last", "1h", "how far back to go")
+	cmd.Flags().StringVar(&edited, "verdicts-of", "", "try it instead on the snapshots of this `rule`'s reviewed alerts")
+	cmd.MarkFlagsMutuallyExclusive("verdicts-of", "farm")
+	cmd.MarkFlagsMutuallyExclusive("verdicts-of", "last")
 	return cmd
 }
 

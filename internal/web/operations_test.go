@@ -44,6 +44,7 @@ var operations = []operation{
 	{id: "layoutSheet", route: "GET /catalog/layout.csv", summary: "The layout sheet", media: "text/csv"},
 
 	{id: "checkRule", route: "POST /rules/check", summary: "Say what a rule's text means", takes: api.CheckRequest{}, gives: api.Check{}, body: `{"text":"read gearbox temps | alert if above 95"}`},
+	{id: "tryOnVerdicts", route: "POST /rules/{rule}/try", where: atHQ, summary: "Say which of a rule's reviewed alerts another text would keep", takes: api.VerdictsRequest{}, gives: api.VerdictsTried{}, path: "/rules/1/try", body: `{"text":"` + hot + `"}`},
 	{id: "tryRule", route: "POST /rules/try", summary: "Say what a rule would have raised on a farm's past", takes: api.TryRequest{}, gives: api.Tried{}, body: `{"text":"` + hot + `"}`},
 	{id: "addRule", route: "POST /rules", summary: "Add a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, body: `{"text":"` + hot + `"}`},
 	{id: "listRules", route: "GET /rules", summary: "The rules, and what each is watching", query: "removed", gives: []api.Rule{}},
@@ -57,6 +58,7 @@ var operations = []operation{
 	{id: "probeRule", route: "GET /rules/{rule}/probe", summary: "The value at each step now", query: "farm turbine", gives: []api.Probe{}, path: "/rules/1/probe?farm=1&turbine=1"},
 
 	{id: "listAlerts", route: "GET /alerts", summary: "Search alerts, newest first", query: searches + "limit page", gives: api.AlertPage{}},
+	{id: "gridReport", route: "GET /grid-report", where: atHQ, summary: "Each turbine's dip and trip in a grid event, as a page or with format=json", query: "at format", path: "/grid-report?format=json&at=2027-01-05T12:00:00Z", gives: api.GridReport{}},
 	{id: "exportAlerts", route: "GET /alerts.csv", summary: "Every alert of a search, as CSV", query: searches + "format decimal", media: "text/csv"},
 	{id: "acknowledge", route: "POST /alerts/ack", summary: "Acknowledge alerts", takes: api.Action{}, gives: api.Done{}, body: `{"alerts":["$alert"],"note":"seen"}`},
 	{id: "clear", route: "POST /alerts/clear", summary: "Clear alerts by hand", takes: api.Action{}, gives: api.Done{}, body: `{"snapshot":"s1"}`},
@@ -137,6 +139,7 @@ var parameters = map[string]parameter{
 	"buckets":      {"integer", "How many equal parts the span is thinned to: 1,000, and at most 4,096."},
 	"component":    {"string", "A component's name."},
 	"cursor":       {"string", "Resumes after the batch that had it, as the header Last-Event-ID does."},
+	"at":           {"string", "An instant."},
 	"decimal":      {"string", "point, or comma."},
 	"farm":         {"integer", "A farm's number."},
 	"format":       {"string", "For samples, jsonl or binary. For an export, csv, excel, parquet or comtrade. For alerts, excel or csv. For trends, json, csv, excel or parquet. The first is the default."},

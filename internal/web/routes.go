@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/web/grid"
 	"github.com/windsnap/windsnap/internal/web/pages"
 	"github.com/windsnap/windsnap/internal/web/serve"
 	"github.com/windsnap/windsnap/internal/web/signin"
@@ -56,6 +57,7 @@ func (s *Server) routes() []Route {
 		s.v1("PATCH /rules/{rule}", api.Operator, s.atHQ(s.rules.ChangeRule)),
 		s.withQuery("DELETE /rules/{rule}", api.Operator, s.atHQ(s.rules.RemoveRule)),
 		s.withQuery("POST /rules/{rule}/undo", api.Operator, s.atHQ(s.rules.UndoRule)),
+		s.v1("POST /rules/{rule}/try", api.Operator, s.atHQ(s.rules.TryOnVerdicts)),
 		s.withQuery("GET /rules/{rule}/probe", api.Viewer, s.rules.Probe),
 
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.Stream(s.alerts.ListAlerts)},
@@ -80,6 +82,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts/{alert}/export", api.Viewer, s.Stream(s.samples.ExportAlert)},
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/export", api.Viewer, s.Stream(s.samples.ExportSnapshot)},
 		{"GET " + api.Prefix + "/alerts.csv", api.Viewer, s.Stream(s.samples.ExportAlerts)},
+		{"GET " + api.Prefix + "/grid-report", api.Viewer, s.Stream(grid.Server{Core: s.Core}.Report)},
 		s.v1("PATCH /snapshots/{snapshot}/review", api.Responder, s.atHQ(s.alerts.ReviewSnapshot)),
 		s.v1("PATCH /alerts/review", api.Responder, s.atHQ(s.alerts.ReviewAlerts)),
 

@@ -77,7 +77,7 @@ func longestStretch(points []sample.Point) (longest []sample.Point) {
 	slices.Sort(intervals)
 	gap, from := intervals[len(intervals)/2]*7/4, 0
 	for i, p := range points {
-		if p.Quality&(sample.Bad|sample.Uncertain) != 0 || math.IsNaN(p.Value) || math.IsInf(p.Value, 0) {
+		if !p.IsGood() {
 			from = i + 1
 		} else if i > from && p.Time-points[i-1].Time > gap {
 			from = i

@@ -2,7 +2,6 @@ package samples
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -54,8 +53,7 @@ func (m *median) add(read stream) {
 			continue
 		}
 		last := read.points[next-1]
-		isGood := last.Quality&(sample.Bad|sample.Uncertain) == 0 && !math.IsNaN(last.Value) && !math.IsInf(last.Value, 0)
-		if isGood && !read.gaps.Meets(sample.Span{From: last.Time, To: at}) {
+		if last.IsGood() && !read.gaps.Meets(sample.Span{From: last.Time, To: at}) {
 			m.values[i] = append(m.values[i], last.Value)
 		}
 	}

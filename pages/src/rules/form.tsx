@@ -12,6 +12,7 @@ import { ReadBack, Starters, useCheck } from "./check";
 import { Editor } from "./editor";
 import { EndsAlerts, EndsAnyAlerts } from "./ending";
 import { TryOnPast } from "./past";
+import { TryOnVerdicts } from "./verdicts";
 
 type Wording = Pick<Rule, "text" | "name" | "trial">;
 
@@ -107,6 +108,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
       {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
       {!text && editable && <Starters start={(starter) => edit({ text: starter })} />}
       {writesRules && text && <TryOnPast text={text} disabled={!current || current.outcome === "stop"} />}
+      {editable && rule && newText && <TryOnVerdicts rule={rule.id} text={text} disabled={!current || current.outcome === "stop"} />}
       {editable ? (
         <>
           <Field label="Name (optional)"><input value={name} maxLength={100} placeholder={rule?.name ?? "Shown with each alert"} onInput={(e) => edit({ name: e.currentTarget.value })} /></Field>

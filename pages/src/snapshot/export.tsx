@@ -57,6 +57,7 @@ function scopesOf(p: Picture, shared: boolean): Scope[] {
 }
 
 export function Export({ picture: p, shared }: { picture: Picture; shared: boolean }): VNode {
+  const { atHQ } = useSite();
   const { state } = p.alert;
   const scopes = scopesOf(p, shared);
   const [chosen, choose] = useState<string>();
@@ -69,6 +70,9 @@ export function Export({ picture: p, shared }: { picture: Picture; shared: boole
       <div class="stack body">
         <div class="buttons">{Object.entries(formats).map(([name, format]) => <a class="button" href={`${prefix}${path}/export${query({ ...format, ...narrowed })}`} download>{name}</a>)}</div>
         <p class="quiet">Raw samples, in a zip with a manifest of the rule, every gap and checksums.{state !== "complete" && <b> This snapshot is not complete, and the manifest says so.</b>}</p>
+        {atHQ && p.kinds.some((k) => /^k?V$/.test(k.unit)) && (
+          <p class="quiet"><a href={`${prefix}/grid-report${query({ at: p.alert.time })}`} download>Grid report</a>: one page with each turbine's dip and trip at this moment, on all farms.</p>
+        )}
       </div>
     </Card>
   );

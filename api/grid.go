@@ -1,0 +1,50 @@
+package api
+
+// What a turbine did in a grid event.
+const (
+	Tripped      = "tripped"
+	RodeThrough  = "kept producing"
+	NotProducing = "was not producing"
+	NotKnown     = "not known"
+)
+
+// GridReport is what the snapshots of one moment show of the grid, on every farm.
+type GridReport struct {
+	At    Time       `json:"at"`
+	Made  Time       `json:"made"`
+	Farms []GridFarm `json:"farms"`
+}
+
+// GridFarm is one farm of a GridReport. It has no turbines if nothing of it was saved then.
+type GridFarm struct {
+	Farm     int           `json:"farm"`
+	Name     string        `json:"name,omitempty"`
+	Turbines []GridTurbine `json:"turbines,omitempty"`
+	// Snapshots are those that its turbines were read from.
+	Snapshots []string `json:"snapshots,omitempty"`
+}
+
+// GridTurbine is one turbine of a GridReport.
+type GridTurbine struct {
+	Turbine int    `json:"turbine"`
+	Name    string `json:"name,omitempty"`
+	// HasVoltage says that enough of a voltage was saved to look for dips.
+	HasVoltage bool     `json:"has_voltage"`
+	Dips       int      `json:"dips"`
+	Deepest    *GridDip `json:"deepest,omitempty"`
+	Outcome    string   `json:"outcome"`
+	TrippedAt  Time     `json:"tripped_at,omitempty"`
+	// Notes say what is missing, and which times or values can't be taken as they stand.
+	Notes []string `json:"notes,omitempty"`
+}
+
+// GridDip lasts from when any phase is under 90% of its earlier level until all are back at 92%.
+type GridDip struct {
+	From    Time    `json:"from"`
+	Seconds float64 `json:"seconds"`
+	// Unfinished says that it had not ended by the last sample.
+	Unfinished bool    `json:"unfinished,omitempty"`
+	Lowest     float64 `json:"lowest"`
+	Unit       string  `json:"unit"`
+	Percent    float64 `json:"percent"` // Of that phase's earlier level.
+}
