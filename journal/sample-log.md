@@ -51,6 +51,10 @@ Neighbours are joined when the older is at most twice the newer, so a day's outa
 **A full disk** can't take the note of what is about to be dropped. So 64 MB are set aside, and given up for that.
 When another program filled an 800 MB tmpfs under the 100 Hz load, the log refused entries for half a second, freed 200 MB, and lost nothing that was pinned.
 
+**The default budget follows the load.** 16 GB held 20 minutes of `dense`, where an hour is promised. It now rises to what the last hour took, and a twentieth more, while a tenth of the disk stays free.
+A share of the disk was the other option. But a quiet farm would then fill 400 GB with times that nothing reads, and every census and scrub walks all of it.
+After ten minutes the hour is extrapolated, so that health can name a small disk before anything is dropped.
+
 ## What failed
 
 A test plays random appends, pins, reads, power cuts and slow and failing disks against a plain list. It found one fault in the design: any later Carry let an entry go.
