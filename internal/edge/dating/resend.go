@@ -65,9 +65,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 	}
 	originals, seen := map[int]int{}, map[saying]int{}
-	leadsOn := func(i int) bool {
-		return i+1 < len(samples) && samples[i].Arrived == samples[i+1].Arrived && followsOn(samples[i].Stamp+1, samples[i+1].Stamp, step)
-	}
+	leadsOn := func(i int) bool { return i+1 < len(samples) && samples[i].leadsTo(&samples[i+1], step) }
 	isOfAnotherRun := func(i int, first *Sample) bool {
 		s := &samples[i]
 		if _, followsResend := originals[i-1]; s.Arrived == first.Arrived {
@@ -80,18 +78,21 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		_, repeats := seen[s.saying()]
 		return !repeats && values[s.Stamp] != s.Says && differs[s.Stamp]
 	}
-	inSecondRun := false
+	inSecondRun, echoesUntil := false, 0
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
 			inSecondRun = false
 			continue
 		}
 		first, repeats := seen[s.saying()]
+		if repeats && !leadsOn(i-1) {
+			echoesUntil = i + echoes(samples[i:], seen, step)
+		}
 		// One message may hold both runs. A sample is of the same as those beside it.
 		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
 		inSecondRun = repeats && carriesOn || isNewValue(&s)
 		switch {
-		case repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
+		case i < echoesUntil, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
 		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived, step):
 			originals[first], seen[s.saying()] = i, i
@@ -102,12 +103,35 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 	return originals
 }
 
-// wasSentAhead reports whether a sample came alone after a pause, just before a later message, or leaps ahead at the start of that.
+// echoes counts the samples at the start of a piece that repeat earlier ones, if their value changes too often for a steady sensor.
+func echoes(samples []Sample, seen map[saying]int, step sample.Time) (n int) {
+	const leastChanges = 4
+	changes := 0
+	for ; n < len(samples) && (n == 0 || samples[n-1].leadsTo(&samples[n], step)); n++ {
+		if _, repeats := seen[samples[n].saying()]; !repeats {
+			break
+		}
+		if n > 0 && samples[n].Says != samples[n-1].Says {
+			changes++
+		}
+	}
+	if changes < leastChanges {
+		return 0
+	}
+	return n
+}
+
+// leadsTo reports whether another follows it in one message.
+func (s *Sample) leadsTo(next *Sample, step sample.Time) bool {
+	return s.Arrived == next.Arrived && followsOn(s.Stamp+1, next.Stamp, step)
+}
+
+// wasSentAhead reports whether a sample came alone after a pause, just before a later message, or leaps ahead within that.
 // A gateway states its latest value so on connecting.
 func wasSentAhead(samples []Sample, i int, message, step sample.Time) bool {
 	came := samples[i].Arrived
 	if came == message {
-		return i > 0 && samples[i-1].Arrived < came && samples[i].Stamp-samples[i-1].Stamp > step*3/2 && samples[i+1].Stamp < samples[i].Stamp
+		return (i == 0 || samples[i].Stamp-samples[i-1].Stamp > step*3/2) && samples[i+1].Stamp < samples[i].Stamp
 	}
 	return message-came <= Tolerance && samples[i+1].Arrived > came && (i == 0 || came-samples[i-1].Arrived > steadyWithin)
 }

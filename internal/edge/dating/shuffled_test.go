@@ -60,3 +60,14 @@ func TestSamplesThatWereStatedInAnOutageDoNotCrossItsRuns(t *testing.T) {
 		}
 	}
 }
+
+// Other sensors show that the message has a second run of those stamps. This one had a gap there.
+func TestAResendBesideASecondRunKeepsItsTime(t *testing.T) {
+	all := story(after100(40, 0), always(0), sample.Span{From: 110 * second, To: 125 * second})[:1600]
+	backlog := arriving(all[790:1250], 140*second+10*ms)
+	samples := slices.Concat(all[:800], backlog, all[1250:])
+	Periodic(samples, period, Fresh{backlog[0].Arrived: {From: epoch + 100*second, To: epoch + 140*second}}, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}

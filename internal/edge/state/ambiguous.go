@@ -32,16 +32,12 @@ func (s *State) inputOf(line *Line) (reads sample.Kinds, turbines []int) {
 	return sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.Watched(cat, s.Farm)
 }
 
-// AmbiguousByRule joins that of each rule's lines. It leaves out turbines whose clocks were never found wrong:
-// half of a shuffled backlog can look like two runs, but with one offset there is no other side.
+// AmbiguousByRule joins that of each rule's lines.
 func (s *State) AmbiguousByRule() map[int][]records.Ambiguous {
 	byRule := map[int][]records.Ambiguous{}
 	for _, line := range s.Lines {
-		for _, one := range line.Ambiguous {
-			one.Turbines = slices.DeleteFunc(slices.Clone(one.Turbines), func(turbine int) bool { return len(s.Clocks[turbine]) == 0 })
-			if len(one.Turbines) > 0 {
-				byRule[line.Rule] = append(byRule[line.Rule], one)
-			}
+		if len(line.Ambiguous) > 0 {
+			byRule[line.Rule] = append(byRule[line.Rule], line.Ambiguous...)
 		}
 	}
 	for rule, list := range byRule {
