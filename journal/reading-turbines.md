@@ -69,6 +69,14 @@ A gap's cause could be a notice in the log. That would outlast the edge, but it 
 So the edge that cuts a piece adds the cause from memory. At first that was only its own connection's, and a run on real processes left one turbine of three unnamed, probably because the lane had moved.
 Now every edge learns the gaps from the others' statuses. The reason stays `source_silent`, which an earlier headquarters understands.
 
+That was still memory, and a restart of each edge in turn lost it. So any edge now puts a gap in the ledger: when it begins, every 10 s while it lasts, and when it ends.
+One entry with no end would be cheaper, but it would name every later silence if its edge died first.
+
+## Status codes
+
+A sample's quality has four spare bits, and OPC UA has over 200 codes. Four more bytes in every run would change the codec, the digests and each export, for a code that is nearly always zero.
+So the log has the code only where it changes, and a record has it as a caveat, with a span. Codes that flicker at 100 Hz would then cost far more than their samples, so a piece has 64 such notes at most.
+
 ## What it costs
 
 `windsnap bench field FORMAT --seed 11 --warm-up 30s --length 15s`: 90 turbines, 10 edges, 1.8 M samples a second. Each is one run on a shared 32-core machine with a load of 25 to 40, so they are rough.
@@ -87,7 +95,3 @@ On 12 turbines and 3 edges, in alternate runs, it took 0.25 and 0.22 M to 0.40 a
 The proper cures are such a hook in the library, or a secure channel of our own, which means cryptographic framing that nobody else has read.
 
 The reference turbine by Modbus, with sensors at 100 Hz, missed polls on that machine, so it has no figure.
-
-## Not built: sensors of the farm
-
-A task within a turbine reads only that turbine: causes, late spans, bindings, seals, prefixes and the checker all assume so. A gate on a met mast changes each of them.

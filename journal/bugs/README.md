@@ -11,6 +11,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71400233](seed-71400233.md) | acknowledged samples cross the link again, after a snapshot by hand | Mended |
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
 | [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
+| [seed-71400351](seed-71400351.md) | an alert is confirmed 40 s early, and then withdrawn | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |

@@ -3,6 +3,7 @@ import { useSite } from "./lib/site";
 import type { VNode } from "preact";
 import { useState } from "preact/hooks";
 import { query, useLoad } from "./lib/api";
+import { isStation } from "./lib/names";
 import { Card, Field, fieldsOf, Problem, Tag, useMore } from "./lib/parts";
 import { go, useTitle } from "./lib/router";
 import type { Connection, Farm, Reception, Refusal, SensorState, Time } from "./lib/types";
@@ -105,7 +106,7 @@ export function SilentTurbines({ farm }: { farm: Farm }): VNode {
   const silent = farm.silent_turbines ?? [], [shown, more] = useMore(silent, 12);
   return (
     <div class="buttons">
-      <Tag tone="warn">{count(silent.length, "turbine")} silent on farm {farm.id}</Tag>
+      <Tag tone="warn">{silent.some((id) => isStation(farm.id, id)) ? count(silent.length) : count(silent.length, "turbine")} silent on farm {farm.id}</Tag>
       {shown.map((turbine) => <a key={turbine} href={`/sensors${query({ farm: farm.id, turbine })}`}>{shortTurbine(farm.id, turbine)}</a>)}
       {more}
     </div>
@@ -128,7 +129,7 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
       <div class="title"><h1>Sensors{farm && ` of farm ${farm}`}</h1></div>
       <form class="card body buttons" onSubmit={show}>
         <Field label="Turbine's number or name"><input key={turbine} name="turbine" defaultValue={turbine} list="turbines" autocomplete="off" required /></Field>
-        <datalist id="turbines">{turbines.map((t) => <option value={t.name ?? t.id}>{t.name && `turbine ${t.id}`}</option>)}</datalist>
+        <datalist id="turbines">{turbines.map((t) => <option value={t.name ?? t.id}>{t.name && !t.station && `turbine ${t.id}`}</option>)}</datalist>
         <button class="primary">Show now</button>
         {troubled?.map((f) => <SilentTurbines key={f.id} farm={f} />)}
       </form>

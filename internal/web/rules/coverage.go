@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -106,7 +107,11 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Turbines, out.Watched, out.WouldFire = out.Turbines+one.Turbines, out.Watched+one.Watched, out.WouldFire+one.WouldFire
 		out.Farms = append(out.Farms, one)
 	}
-	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, "turbine"))
+	noun := "station"
+	if slices.ContainsFunc(rule.Plan.Read, func(s plan.Sensors) bool { return int(s.Kind) >= len(cov.cat.Kinds) || !cov.cat.Kinds[s.Kind].OfFarm }) {
+		noun = "turbine"
+	}
+	out.Summary = fmt.Sprintf("watching %s of %s", api.Count(out.Watched, ""), api.Count(out.Turbines, noun))
 	if out.Partly > 0 {
 		out.Summary += fmt.Sprintf(", %s only in part", api.Count(out.Partly, ""))
 	}

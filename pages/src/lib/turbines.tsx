@@ -25,7 +25,7 @@ interface Props {
 
 /** A name comes first in its option, so that typing it finds the turbine. */
 const Options = ({ farm }: { farm: CatalogFarm }): VNode => (
-  <>{farm.turbines.map((t) => <option key={t.id} value={placeValue({ farm: farm.id, turbine: t.id })}>{t.name ? `${t.name} (${t.id})` : t.id}</option>)}</>
+  <>{farm.turbines.map((t) => <option key={t.id} value={placeValue({ farm: farm.id, turbine: t.id })}>{t.station ? t.name : t.name ? `${t.name} (${t.id})` : t.id}</option>)}</>
 );
 
 export function TurbineSelect({ farms, none, name, value, choose }: Props): VNode {

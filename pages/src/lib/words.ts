@@ -1,5 +1,5 @@
 // Numbers, times and places as people read them. Every time is UTC.
-import { turbineName } from "./names";
+import { isStation, turbineName } from "./names";
 import type { Alert, Float, Time } from "./types";
 
 const grouped = new Intl.NumberFormat("en-GB");
@@ -72,8 +72,12 @@ export function numbered(noun: string, numbers: Iterable<number>, nameOf?: (n: n
   return `${noun}${sorted.length === 1 ? "" : "s"} ${runs.join(", ")}`;
 }
 
-/** "turbine 41 (HOT_T41)", "turbines 1–3, 7". */
-export const turbinesOf = (farm: number | undefined, ids: Iterable<number>): string => numbered("turbine", ids, (id) => turbineName(farm, id));
+/** "turbine 41 (HOT_T41)", "turbines 1–3, 7, met mast". */
+export function turbinesOf(farm: number | undefined, ids: Iterable<number>): string {
+  const { stations = [], turbines = [] } = Object.groupBy(new Set(ids), (id) => (isStation(farm, id) ? "stations" : "turbines"));
+  const own = turbines.length || !stations.length ? [numbered("turbine", turbines, (id) => turbineName(farm, id))] : [];
+  return [...own, ...stations.map((id) => turbineName(farm, id))].join(", ");
+}
 
 /** The same for turbines that may be on several farms. The farm home goes without saying. */
 export function turbinesAmong(places: { farm: number; turbine: number }[], home: number): string {

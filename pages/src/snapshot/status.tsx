@@ -6,6 +6,7 @@ import { between, count, duration, turbinesAmong, when } from "../lib/words";
 import { CameLate } from "./late";
 import { MissingList } from "./missing";
 import { DoubtfulTimes } from "./timings";
+import { StatusCodes } from "./statuscodes";
 import { UnsureValues } from "./unsure";
 
 function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
@@ -49,6 +50,7 @@ export function Status({ picture: p }: { picture: Picture }) {
       {p.missing && <MissingList picture={p} missing={p.missing} />}
       {p.unchecked && !p.at_hq && <p class="reason quiet">Another {count(p.unchecked, "stream")} are not counted here. Headquarters checks them.</p>}
       <UnsureValues picture={p} />
+      <StatusCodes picture={p} />
       <DoubtfulTimes picture={p} />
       {!!p.clocks?.length && (
         <p class="reason"><b>An offset was added to the times</b> of {turbinesAmong(p.clocks, p.alert.farm)}. <a href="#provenance">See by how much</a></p>

@@ -110,15 +110,20 @@ export const choiceOf = (at: Place, kind: Kind): Choice => ({ ...at, kind: kind.
 
 const context = ["wind speed", "power", "rotor speed", "pitch angle"];
 
-/** What an engineer looks at first: the turbine's state and load, then the component at fault, then the rest. */
+/** What an engineer looks at first: any of the farm's sensors that the rule went by, the turbine's state and load, then the component at fault, then the rest. */
 export function firstChoices(p: Picture): Choice[] {
   const at = home(p), kinds = kindsOn(p, at.farm, at.turbine);
   const atFault = p.trigger.inputs.map((name) => kindOf(p, parse(name).kind).component);
   const order = (k: Kind) => [k.class === "state", ...context.map((name) => k.name === name), atFault.includes(k.component), k.component === "vibration", true].indexOf(true);
   const rest = context.length + 3;
-  const compared = p.trigger.inputs.map(parse).find((s) => s.turbine === at.turbine && p.raw[0].turbines.length > 1 && p.alert.turbine);
+  const ofFarm = placesOf(p).filter((s) => s.farm === at.farm && s.turbine !== at.turbine && p.kinds.some((k) => k.of_farm))
+    .flatMap((s) => kindsOn(p, s.farm, s.turbine).filter((k) => k.of_farm).map((k) => choiceOf(s, k)));
+  const isAcross = p.raw[0].turbines.filter((id) => !ofFarm.some((c) => c.turbine === id)).length > 1;
+  const compared = p.trigger.inputs.map(parse).find((s) => s.turbine === at.turbine && isAcross && p.alert.turbine);
   const first = (k: Kind): Choice => (k.id === compared?.kind ? { ...choiceOf(at, k), sensors: [compared.sensor!], neighbours: peersOf(p, at, k) } : choiceOf(at, k));
-  return kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).slice(0, plotsAtFirst).map(first);
+  const own = kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).map(first);
+  const { causes = [], others = [] } = Object.groupBy(ofFarm, (c) => (p.raw[0].kinds.includes(c.kind) ? "causes" : "others"));
+  return [...causes, ...own, ...others].slice(0, plotsAtFirst);
 }
 
 /** The farm's other turbines of which a kind was saved. */
