@@ -40,7 +40,8 @@ type Run struct {
 	Ended  time.Time   `json:"ended,omitzero"` // When the feeds stopped being recorded.
 	Script []sim.Event `json:"script"`
 	// OnHosts says that the nodes run on other machines, with clocks of their own.
-	OnHosts bool `json:"on_hosts,omitempty"`
+	OnHosts    bool        `json:"on_hosts,omitempty"`
+	HostClocks []HostClock `json:"host_clocks,omitempty"`
 	// Generators has each generator's log, by name. One on another host may be missing.
 	Generators map[string][]sim.Record `json:"generators,omitempty"`
 
@@ -97,6 +98,14 @@ type Fault struct {
 	To    time.Time `json:"to,omitzero"` // Zero if it never ended.
 	// Outside says that somebody else injects it, so that its times are only the schedule's.
 	Outside bool `json:"outside,omitempty"`
+}
+
+// HostClock says how far a machine's clock was ahead of the recorder's, give or take Within.
+type HostClock struct {
+	Node   string        `json:"node"`
+	At     time.Time     `json:"at"`
+	Ahead  time.Duration `json:"ahead"`
+	Within time.Duration `json:"within"`
 }
 
 // Sighting is one event of one machine's live feed.

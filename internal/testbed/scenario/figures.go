@@ -39,9 +39,10 @@ type Figures struct {
 	Times
 	Classes map[story.Class]*ClassFigures `json:"classes"`
 	// These two are over all classes.
-	SlowestPicture float64 `json:"slowest_picture_s"`
-	SlowestAtHQ    float64 `json:"slowest_hq_alert_s"`
-	AddRules       float64 `json:"add_rules_s"`
+	SlowestPicture float64    `json:"slowest_picture_s"`
+	SlowestAtHQ    float64    `json:"slowest_hq_alert_s"`
+	AddRules       float64    `json:"add_rules_s"`
+	ClockSpread    [2]float64 `json:"clock_spread_s,omitzero"`
 
 	SamplesSaved int64 `json:"samples_saved"`
 	LinkFigures
@@ -123,6 +124,7 @@ func (r *Run) Figures() (*Figures, error) {
 	if len(rec.Rules) > 0 {
 		f.AddRules = round(rec.Rules[0].InForce.Sub(rec.Rules[0].Added).Seconds()) // All that come before the story come into force together.
 	}
+	f.ClockSpread = clockSpread(rec.HostClocks)
 
 	sent := sendTimes(rec, model)
 	all := classFigures(alerts, sent)

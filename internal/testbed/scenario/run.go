@@ -112,7 +112,9 @@ func (r *Run) Play(ctx context.Context) error {
 	ctx = r.Context(ctx)
 	err := r.setUp(ctx)
 	if err == nil {
+		r.compareClocks(ctx)
 		err = r.play(ctx)
+		r.compareClocks(ctx)
 	}
 	if err == nil {
 		err = r.gather(ctx)

@@ -37,6 +37,8 @@ type Options struct {
 	Farms    int         `json:"farms,omitempty"`
 	Turbines int         `json:"turbines,omitempty"`
 	Length   sample.Time `json:"length,omitempty"`
+	// AsSite wires any story's turbines as those of "site" are.
+	AsSite bool `json:"as_site,omitempty"`
 }
 
 // Story is one scenario for one seed.
@@ -210,6 +212,9 @@ func New(name string, o Options) (*Story, error) {
 	}
 	t := &teller{Story: &Story{Name: name, Seed: o.Seed, Small: o.Small, HQ: 1, Farms: 1}, options: o, episodes: map[alertKey]sample.Spans{}}
 	t.Edges, t.Turbines = size(t, 10, 3), cmp.Or(o.Turbines, size(t, 90, 6))
+	if o.AsSite {
+		t.Wiring = sim.Site
+	}
 	tell(t)
 	if t.Wiring == sim.Site {
 		for i := range t.Alerts {
