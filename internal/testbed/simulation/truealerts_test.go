@@ -120,17 +120,25 @@ func (a *audit) isPredated(farm, rule int, key api.Key, span sample.Span) bool {
 }
 
 // checkPredated wants each turbine that a rule lists for that to have had a field sample of that time come late.
-func (a *audit) checkPredated(farm int, p *api.Predated) {
-	isLate := func(x *reading) bool {
-		return min(x.stamp, x.at) <= sample.Time(p.Through) && x.sent != 0 && (x.acked == 0 || x.acked > min(x.stamp, x.at)+clockTolerance)
-	}
-	late := map[int]bool{}
+// The span must begin with such a sample, and end by the time that the rule began.
+func (a *audit) checkPredated(farm int, began sample.Time, p *api.Predated) {
+	span, late, beginsWithOne := spanOf(p.Span), map[int]bool{}, false
 	for _, g := range a.sent.gateways {
+		if g.farm != farm || g.protocol == batch || !slices.Contains(p.Turbines, g.turbine) {
+			continue
+		}
 		for _, s := range slices.Concat(g.kinds...) {
-			late[g.turbine] = late[g.turbine] || g.farm == farm && g.protocol != batch && slices.ContainsFunc(s.readings, isLate)
+			for _, x := range s.readings {
+				if dated := min(x.stamp, x.at); dated <= span.To && x.sent != 0 && (x.acked == 0 || x.acked > dated+clockTolerance) {
+					late[g.turbine] = true
+					beginsWithOne = beginsWithOne || min(distance(x.stamp, span.From), distance(x.at, span.From)) <= second
+				}
+			}
 		}
 	}
 	if i := slices.IndexFunc(p.Turbines, func(turbine int) bool { return !late[turbine] }); i >= 0 {
-		a.fail("promise 8, unjudged: farm %d lists turbine %d as predated from %s, and its samples came in time", farm, p.Turbines[i], a.relative(spanOf(p.Span)))
+		a.fail("promise 8, unjudged: farm %d lists turbine %d as predated from %s, and its samples came in time", farm, p.Turbines[i], a.relative(span))
+	} else if !beginsWithOne || span.To > began {
+		a.fail("promise 8, unjudged: farm %d lists %s as predated, which is more than from a late sample to its rule's start at %s", farm, a.relative(span), a.when(began))
 	}
 }

@@ -47,7 +47,7 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:
-		if a.edges > 1 && !slices.ContainsFunc(a.faults, func(f fault) bool { return f.farm == g.farm && f.is(retire) && a.origin+f.at < span.To }) {
+		if a.fewestEdges(g.farm, since) > 1 {
 			return false
 		}
 		fallthrough
@@ -55,6 +55,17 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return since <= span.From && a.mayHaveStopped(g.farm).Meets(instant(since))
 	}
 	return false
+}
+
+// fewestEdges returns how few a farm may have had at some time.
+func (a *audit) fewestEdges(farm int, at sample.Time) int {
+	edges := a.edges
+	for _, f := range a.faults {
+		if f.farm == farm && f.is(retire) && a.origin+f.at <= at {
+			edges--
+		}
+	}
+	return edges
 }
 
 // mayHaveStopped returns the times that a farm may take for the start of a stop of all its edges. It knows only what they last wrote.
