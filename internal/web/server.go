@@ -11,15 +11,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/enrolment"
 	"github.com/windsnap/windsnap/internal/web/hangup"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/rules"
 	"github.com/windsnap/windsnap/internal/web/samples"
 	"github.com/windsnap/windsnap/internal/web/serve"
@@ -56,6 +55,9 @@ func Start(o Options) (*Server, error) {
 	core := serve.New(o)
 	s := newServer(core, signin.New(core))
 	s.handler = s.Guard(s.mux())
+	if fellows, ok := o.Backend.(model.Fellows); ok {
+		s.handler = s.shareWith(fellows, s.handler)
+	}
 	if err := s.listen(); err != nil {
 		s.Stop()
 		return nil, fmt.Errorf("serve the API on %s: %w", o.Node.Web, err)
@@ -79,11 +81,8 @@ func (s *Server) listen() (err error) {
 	if err != nil {
 		return errors.Join(err, s.Listener.Close())
 	}
-	s.http = &http.Server{
-		Handler: s.handler, TLSConfig: config,
-		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug),
-	}
+	s.http = newHTTPServer(s.handler, s.Log)
+	s.http.TLSConfig = config
 	watched := hangup.Watch(s.http, s.Listener)
 	s.Work.Go(func() {
 		var err error

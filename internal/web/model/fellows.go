@@ -1,0 +1,14 @@
+package model
+
+import (
+	"context"
+	"net"
+)
+
+// Fellows is a Backend that has others answer for it while it catches up.
+type Fellows interface {
+	// StandIn returns a connection to a machine that is ready, unless this one can answer or none can.
+	StandIn(ctx context.Context) net.Conn
+	// PassedOn accepts the other ends of such connections.
+	PassedOn() net.Listener
+}
