@@ -60,6 +60,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has less than a tenth of its disk free."}
+      - alert: WindsnapBackupOld
+        expr: time() - max(windsnap_backup_timestamp_seconds > 0) > 3 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "Headquarters has not been backed up for three hours."}
       - alert: WindsnapCertificateNotRenewed
         expr: windsnap_certificate_expiry_timestamp_seconds - time() < 300 * 86400
         labels: {severity: warning}

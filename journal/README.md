@@ -12,6 +12,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
 | [reading-turbines](reading-turbines.md) | How do edges read OPC UA and Modbus, and fail over with no loss? |
+| [losing-the-site](losing-the-site.md) | How does a fleet go on when every machine of headquarters is gone? |
 | [listening](listening.md) | How does a farm know when it could have heard a gateway, and whether it is well? |
 | [without-a-quorum](without-a-quorum.md) | How does a farm with no quorum clear alerts, judge backlogs and count silence? |
 | [markers](markers.md) | How do markers decide what is in a snapshot? |

@@ -10,22 +10,28 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/cli"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/backup"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 func init() {
-	root.AddCommand(
-		archiveCommand("backup FOLDER", "Copy all that headquarters has saved into a folder, while it runs", backUp),
-		archiveCommand("restore FOLDER", "Fill a stopped, empty headquarters machine from a backup", restore),
-	)
+	var before time.Time
+	restoreCommand := archiveCommand("restore FOLDER|FILE", "Fill a stopped, empty headquarters machine from a backup in a folder, or in the bucket that a file names",
+		func(ctx context.Context, out io.Writer, s settings.HQ, from string) error {
+			return restore(ctx, out, s, from, before)
+		})
+	cli.BeforeFlag(restoreCommand, &before)
+	root.AddCommand(archiveCommand("backup FOLDER", "Copy all that headquarters has saved into a folder, while it runs", backUp), restoreCommand)
 }
 
 func archiveCommand(use, short string, run func(context.Context, io.Writer, settings.HQ, string) error) *cobra.Command {
@@ -50,7 +56,7 @@ var remotePlace = regexp.MustCompile(`^[^/]*(\D:|:\D|:$)`)
 
 func checkLocal(folder string) error {
 	if !filepath.IsAbs(folder) && remotePlace.MatchString(folder) {
-		return fmt.Errorf("%s looks like an address, and backups are in folders on this machine: mount the store, or copy the folder with its own tool. For a folder of that name, begin it with ./", folder)
+		return fmt.Errorf("%s looks like an address, and not a path on this machine. A bucket is named in a file, for the setting backup. For a folder of that name, begin it with ./", folder)
 	}
 	return nil
 }
@@ -84,12 +90,12 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	return err
 }
 
-func restore(ctx context.Context, out io.Writer, s settings.HQ, folder string) error {
-	made, err := archive.Restore(ctx, durable.Private, folder, filepath.Join(s.Data, "archive"))
+func restore(ctx context.Context, out io.Writer, s settings.HQ, from string, before time.Time) error {
+	made, err := backup.Restore(ctx, durable.Private, from, before, filepath.Join(s.Data, "archive"))
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
-	fmt.Fprintf(out, "Restored every record and %.1f MB of samples.\n", float64(made.PieceBytes)/1e6)
+	fmt.Fprintln(out, made)
 	fmt.Fprintln(out, "If there are other headquarters machines, stop them and move their archive folders away. Then start them all.")
 	fmt.Fprintln(out, `The backup's people and tokens may have been revoked since. Once headquarters runs, check them, and run "windsnap users confirm" as root.`)
 	return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/cli/doctor"
 	"github.com/windsnap/windsnap/internal/cli/install"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
@@ -53,7 +54,14 @@ func (s *Session) nextSteps(m *install.Machine, r install.Result) {
 
 func initCommand() *cobra.Command {
 	var m install.Machine
-	cmd := local("init --address ADDRESS", "Begin a new fleet, with this as its first headquarters machine", &m.Dir, func(s *Session) error {
+	var source install.Source
+	cmd := local("init --address ADDRESS [--from BACKUP]", "Set up the first headquarters machine: of a new fleet, or of one that has lost them all", &m.Dir, func(s *Session) error {
+		if source.From != "" {
+			return s.recover(&m, source)
+		}
+		if source != (install.Source{}) {
+			return errors.New("--before and --signer need --from")
+		}
 		r, err := install.Init(m)
 		if err == nil {
 			s.nextSteps(&m, r)
@@ -62,7 +70,26 @@ func initCommand() *cobra.Command {
 		return err
 	})
 	machineFlags(cmd, &m)
+	cmd.Flags().StringVar(&source.From, "from", "", "go on from a backup: its folder, or the `file` that names its bucket")
+	cmd.Flags().StringVar(&source.Signer, "signer", "", "a copy of the `file` credentials/signer.pem, for a backup in a folder")
+	BeforeFlag(cmd, &source.Before)
 	return cmd
+}
+
+// BeforeFlag lets a command choose an earlier backup.
+func BeforeFlag(cmd *cobra.Command, before *time.Time) {
+	cmd.Flags().TimeVar(before, "before", time.Time{}, []string{time.RFC3339}, "take the bucket's last backup before this `time`, such as 2027-03-01T12:00:00Z")
+}
+
+func (s *Session) recover(m *install.Machine, source install.Source) error {
+	r, restored, err := install.Recover(s.Ctx, *m, source)
+	if err != nil && !errors.Is(err, archive.ErrDamaged) {
+		return err
+	}
+	s.say("%s The earlier headquarters machines are revoked.", restored)
+	s.nextSteps(m, r)
+	s.say("\nThen check the backup's people and tokens, and make them work again:\n\n  windsnap users confirm")
+	return err
 }
 
 func joinCommand() *cobra.Command {
@@ -90,6 +117,7 @@ func joinCommand() *cobra.Command {
 	machineFlags(cmd, &m)
 	cmd.Flags().IntVar(&m.Farm, "farm", 0, "the farm of an edge; leave it out for a headquarters machine")
 	cmd.Flags().StringSliceVar(&hq, "hq", nil, "`addresses` of headquarters' machines; one is enough, unless they are behind NAT")
+	cmd.Flags().StringSliceVar(&m.Standby, "hq-standby", nil, "for an edge, the `addresses` at which headquarters would be restored if its site were lost")
 	cmd.Flags().BoolVar(&replace, "replace", false, "take the place of the machine that has this name, and revoke its certificate")
 	cmd.Flags().BoolVar(&m.LoseData, "lose-data", false, "with --replace, also if that machine may have the only copy of some samples")
 	cobra.CheckErr(cmd.MarkFlagRequired("hq"))

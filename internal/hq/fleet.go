@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/backup"
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
@@ -61,7 +62,7 @@ func (h *HQ) problems() []string {
 	if misread := h.misread.Load(); misread != nil {
 		problems = append(problems, *misread...)
 	}
-	return problems
+	return append(problems, h.backups.Problems()...)
 }
 
 // Fleet returns the latest health of headquarters and of every farm.
@@ -75,6 +76,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		return model.Fleet{}, err
 	}
 	fleet := model.Fleet{Restored: v.lineage.At, Undelivered: undelivered}
+	if fleet.BackedUp, err = backup.Last(h.archive); err != nil {
+		return fleet, err
+	}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {

@@ -26,6 +26,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/backup"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -69,6 +70,7 @@ type HQ struct {
 	archive *archive.Archive
 	server  *web.Server
 	feed    *model.Feed
+	backups *backup.Schedule // Nil if this machine takes none.
 	started sample.Time
 	queues
 	pieceWriter pieceWriter
@@ -166,6 +168,7 @@ func Start(o Options) (*HQ, error) {
 		h.stop()
 		return nil, errors.Join(err, o.Listener.Close())
 	}
+	h.backups = h.newSchedule()
 	h.server, err = web.Start(web.Options{Backend: h, Node: node, FS: o.FS, Creds: o.Creds, Listener: o.WebListener, Log: o.Log})
 	if err != nil {
 		h.stop()
@@ -175,6 +178,9 @@ func Start(o Options) (*HQ, error) {
 	h.work.Go(h.proveCurrent)
 	h.work.Go(h.accept)
 	h.work.Go(h.heartbeat)
+	if h.backups != nil {
+		h.work.Go(func() { h.backups.Run(h.ctx) })
+	}
 	h.runTrends()
 	return h, nil
 }

@@ -120,7 +120,7 @@ func (s *site) start(machines ...*machine) {
 		running.Go(func() {
 			var err error
 			if in.Role == trust.HQ {
-				err = hq.Run(ctx, settings.HQ{Node: in.Node})
+				err = hq.Run(ctx, must.Get(settings.Load[settings.HQ](in.File)))
 			} else {
 				err = edge.Run(ctx, in.Edge)
 			}

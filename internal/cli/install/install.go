@@ -67,6 +67,10 @@ type Machine struct {
 	Dir, Data string
 	// LoseData lets it replace a machine that may have the only copy of some samples.
 	LoseData bool
+	// Standby is where an edge looks for headquarters if its site is lost.
+	Standby []string
+
+	backup string // For settings.HQ.
 }
 
 // Result is a machine that is ready to start.
@@ -96,7 +100,24 @@ func (m *Machine) bind(offset int) string {
 }
 
 // prepare finds all that could go wrong on this machine before a code is spent.
-func (m *Machine) prepare() (err error) {
+func (m *Machine) prepare() error {
+	if err := checkNew(filepath.Join(m.Data, "archive")); err != nil {
+		return err
+	}
+	return m.prepareForRestore()
+}
+
+func checkNew(files ...string) error {
+	for _, file := range files {
+		if _, err := os.Stat(file); err == nil {
+			return fmt.Errorf(`this machine is set up already, since %s exists; "windsnap wipe" makes it new`, file)
+		}
+	}
+	return nil
+}
+
+// prepareForRestore is prepare, but allows an archive.
+func (m *Machine) prepareForRestore() (err error) {
 	m.Name, m.Address = strings.ToLower(strings.TrimSpace(m.Name)), strings.ToLower(strings.TrimSpace(m.Address))
 	for i := range m.Also {
 		m.Also[i] = strings.ToLower(strings.TrimSpace(m.Also[i]))
@@ -115,10 +136,8 @@ func (m *Machine) prepare() (err error) {
 			return err
 		}
 	}
-	for _, file := range []string{SettingsFile(m.Dir, trust.HQ), SettingsFile(m.Dir, trust.Edge), filepath.Join(m.Data, "ledger"), filepath.Join(m.Data, "archive"), trust.NodeFile(m.Data)} {
-		if _, err := os.Stat(file); err == nil {
-			return fmt.Errorf(`this machine is set up already, since %s exists; "windsnap wipe" makes it new`, file)
-		}
+	if err := checkNew(SettingsFile(m.Dir, trust.HQ), SettingsFile(m.Dir, trust.Edge), filepath.Join(m.Data, "ledger"), trust.NodeFile(m.Data)); err != nil {
+		return err
 	}
 	for offset := range enrol.ThirdOffset + 1 {
 		l, err := net.Listen("tcp", m.at(offset))
@@ -158,10 +177,22 @@ func Init(m Machine) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	creds, err := authority.Issue(trust.Identity{Role: trust.HQ, Name: m.Name, Serial: time.Now().Unix()}, m.hosts()...)
+	return m.found(authority, nil)
+}
+
+// found sets up the first machine of a headquarters.
+func (m *Machine) found(authority *trust.Authority, revoked []trust.Revocation) (Result, error) {
+	id := trust.Identity{Role: trust.HQ, Name: m.Name, Serial: time.Now().Unix()}
+	for _, r := range revoked {
+		if r.Role == id.Role && r.Name == id.Name {
+			id.Serial = max(id.Serial, r.Below)
+		}
+	}
+	creds, err := authority.Issue(id, m.hosts()...)
 	if err != nil {
 		return Result{}, err
 	}
+	creds.Revoke(revoked...)
 	if err := authority.Save(m.Data); err != nil {
 		return Result{}, err
 	}
@@ -174,7 +205,13 @@ func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace 
 	if err := m.prepare(); err != nil {
 		return Result{}, err
 	}
-	hq, err := withPorts(hq)
+	if len(hq) == 0 {
+		return Result{}, errors.New("--hq must name a headquarters machine")
+	}
+	hq, err := withPorts("--hq", hq)
+	if err == nil {
+		m.Standby, err = withPorts("--hq-standby", m.Standby)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -205,18 +242,15 @@ func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace 
 	return result, err
 }
 
-func withPorts(hosts []string) (addrs []string, err error) {
+func withPorts(flag string, hosts []string) (addrs []string, err error) {
 	for _, host := range hosts {
 		if host = strings.ToLower(strings.TrimSpace(host)); host == "" || strings.Contains(host, "/") {
-			return nil, fmt.Errorf("--hq takes names or addresses such as hq1.example.com or 10.0.0.5:%d, and not %q", enrol.DefaultPort, host)
+			return nil, fmt.Errorf("%s takes names or addresses such as hq1.example.com or 10.0.0.5:%d, and not %q", flag, enrol.DefaultPort, host)
 		}
 		if _, _, err := net.SplitHostPort(host); err != nil {
 			host = net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(enrol.DefaultPort))
 		}
 		addrs = append(addrs, host)
-	}
-	if addrs == nil {
-		return nil, errors.New("--hq must name a headquarters machine")
 	}
 	return addrs, nil
 }
@@ -243,8 +277,8 @@ func (m *Machine) write(creds *trust.Credentials, admission enrol.Admission, hq 
 	}
 	text, err := render(settings.Edge{
 		Node: settings.Node{Name: m.Name, Data: m.Data, Listen: m.bind(0), Web: m.bind(enrol.WebOffset), Peers: admission.Peers, Join: !admission.Founder},
-		Farm: id.Farm, HQ: hq, Ingest: m.bind(enrol.ThirdOffset),
-	})
+		Farm: id.Farm, HQ: hq, Standby: m.Standby, Ingest: m.bind(enrol.ThirdOffset),
+	}, m.backup)
 	if err != nil {
 		return result, err
 	}

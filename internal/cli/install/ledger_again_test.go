@@ -24,8 +24,18 @@ import (
 
 const influxOffset = 3
 
-// sendLines has an edge take line protocol from its next start, and plays a gateway that keeps no backlog.
+// sendLines plays a gateway that keeps no backlog.
 func (s *site) sendLines(to *machine, lines func(now time.Time) string) {
+	post := s.linePoster(to)
+	go func() {
+		for ; s.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			post(lines(time.Now()))
+		}
+	}()
+}
+
+// linePoster has an edge take line protocol from its next start.
+func (s *site) linePoster(to *machine) (post func(lines string) (taken bool)) {
 	path := install.SettingsFile(to.Dir, trust.Edge)
 	must.Do(os.WriteFile(path, fmt.Appendf(nil, "influx = '%s'\n%s", to.at(influxOffset), must.Get(os.ReadFile(path))), 0o600))
 	token := must.Get(answerTo(s, func() (api.Token, error) {
@@ -34,15 +44,16 @@ func (s *site) sendLines(to *machine, lines func(now time.Time) string) {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(must.Get(os.ReadFile(filepath.Join(to.Dir, install.AuthorityFile))))
 	web := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}}}
-	go func() {
-		for ; s.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
-			request := must.Get(http.NewRequest(http.MethodPost, "https://"+to.at(influxOffset)+"/api/v2/write", strings.NewReader(lines(time.Now()))))
-			request.Header.Set("Authorization", "Token "+token)
-			if answer, err := web.Do(request); err == nil {
-				answer.Body.Close()
-			}
+	return func(lines string) bool {
+		request := must.Get(http.NewRequest(http.MethodPost, "https://"+to.at(influxOffset)+"/api/v2/write", strings.NewReader(lines)))
+		request.Header.Set("Authorization", "Token "+token)
+		answer, err := web.Do(request)
+		if err != nil {
+			return false
 		}
-	}()
+		answer.Body.Close()
+		return answer.StatusCode == http.StatusNoContent
+	}
 }
 
 // alertOf waits for headquarters to have an alert of a turbine that is dated after a time.

@@ -30,7 +30,8 @@ ingest = "{{.Ingest}}"  # Gateways that speak the batch protocol.
 # mqtt   = ":8883"  # Gateways that speak MQTT or Sparkplug B.
 
 # Headquarters' machines: UDP on this port, and TCP two above it for certificates.
-hq = [{{range $i, $addr := .HQ}}{{if $i}}, {{end}}"{{$addr}}"{{end}}]
+hq = {{template "list" .HQ}}
+{{if .Standby}}hq_standby = {{template "list" .Standby}}{{else}}# hq_standby = ["standby.example.com:7400"]{{end}}  # Where it would be restored, if its site were lost.
 # link_mbps = 2  # Caps the farm's use of its link. Set the same on every edge.
 
 # Disk budgets: for the log of all samples, and for older ones that unsent snapshots and slow rules need.
@@ -45,16 +46,21 @@ web    = "{{.Web}}"  # Pages, API and metrics.
 # site     = "https://windsnap.example.com"  # The pages' address, for links in webhooks.
 # web_cert = "site.pem"  # The site's own certificate for the pages.
 # web_key  = "site.key"
+
+{{if .Backup}}backup = {{printf "%q" .Backup}}{{else}}# backup = "/var/lib/windsnap/credentials/backup.toml"{{end}}  # Names the bucket for scheduled backups.
 {{end}}
 # How this machine first finds its fellows. From then on it keeps a list of its own.
 peers = { {{- $comma := ""}}{{range $name, $addr := .Peers}}{{$comma}} "{{$name}}" = "{{$addr}}"{{$comma = ","}}{{end}} }
 join  = {{.Join}}  # False only on the machine that began the group.
-`
+{{define "list"}}[{{range $i, $addr := .}}{{if $i}}, {{end}}"{{$addr}}"{{end}}]{{end}}`
 
 // render writes an edge's settings or, with no farm, a headquarters machine's.
-func render(s settings.Edge) ([]byte, error) {
+func render(s settings.Edge, backup string) ([]byte, error) {
 	var text bytes.Buffer
-	err := template.Must(template.New("").Parse(settingsText)).Execute(&text, s)
+	err := template.Must(template.New("").Parse(settingsText)).Execute(&text, struct {
+		settings.Edge
+		Backup string
+	}{s, backup})
 	return text.Bytes(), err
 }
 

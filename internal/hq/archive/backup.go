@@ -187,6 +187,15 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 	if _, err := disk.Stat(disk.PathJoin(backup, dumpName)); errors.Is(err, fs.ErrNotExist) {
 		return Copy{}, fmt.Errorf("%s is not a finished backup: it has no %s", backup, dumpName)
 	}
+	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
+	return restore(ctx, disk, disk.PathJoin(backup, dumpName), dir, func() error { return nil }, func(_ context.Context, at place, take func([]byte) bool) error {
+		take(from.read(at))
+		return nil
+	})
+}
+
+// restore calls makeDump once it has the folder, and then reads the file dump.
+func restore(ctx context.Context, disk vfs.FS, dump, dir string, makeDump func() error, fetch fetcher) (Copy, error) {
 	to, lock, err := claim(disk, dir)
 	if err != nil {
 		return Copy{}, err
@@ -204,21 +213,20 @@ func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error)
 	if err := setMark(disk, dir, restoringMark); err != nil {
 		return Copy{}, err
 	}
+	if err := makeDump(); err != nil {
+		return Copy{}, err
+	}
 	var seen contents
 	if err := draftIndex(ctx, disk, dir, slog.New(slog.DiscardHandler), func(take func([]Pair) error) error {
-		return readDumpFile(disk, disk.PathJoin(backup, dumpName), &seen, func(c *chunk, _ []byte) error { return errors.Join(ctx.Err(), take(c.Pairs)) })
+		return readDumpFile(disk, dump, &seen, func(c *chunk, _ []byte) error { return errors.Join(ctx.Err(), take(c.Pairs)) })
 	}); err != nil {
-		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
+		return Copy{}, fmt.Errorf("read %s: %w", dump, err)
 	}
-	due, err := readBerths(disk, disk.PathJoin(backup, dumpName))
+	due, err := readBerths(disk, dump)
 	if err != nil {
-		return Copy{}, fmt.Errorf("read %s: %w", backup, err)
+		return Copy{}, fmt.Errorf("read %s: %w", dump, err)
 	}
-	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
-	made, damage, err := copyPacks(ctx, to, &seen, due, nil, func(_ context.Context, at place, take func([]byte) bool) error {
-		take(from.read(at))
-		return nil
-	})
+	made, damage, err := copyPacks(ctx, to, &seen, due, nil, fetch)
 	if errors.Is(err, errOtherHistory) {
 		return Copy{}, fmt.Errorf("%s already holds other samples; move it away first", dir)
 	}

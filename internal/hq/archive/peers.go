@@ -91,11 +91,18 @@ func (a *Archive) placesOf(stem []byte) (places []place) {
 	return places
 }
 
+// pin keeps deleted packs on disk until release is called.
+func (a *Archive) pin() (release func()) {
+	a.locked(func() { a.pins++ })
+	return func() {
+		a.locked(func() { a.pins-- })
+		a.rouse()
+	}
+}
+
 // serveDump sends the index, and keeps its packs until the other end hangs up.
 func (a *Archive) serveDump(raw net.Conn, r request) {
-	a.locked(func() { a.pins++ })
-	defer a.rouse()
-	defer a.locked(func() { a.pins-- })
+	defer a.pin()()
 	behind := false
 	if r.Backup {
 		ctx, cancel := context.WithTimeout(a.ctx, silence/2)

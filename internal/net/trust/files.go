@@ -58,8 +58,11 @@ func Load(dataDir string) (*Credentials, error) {
 func (a *Authority) Save(dataDir string) error { return writePair(SignerFile(dataDir), a.cert) }
 
 // LoadAuthority reads the authority that Save wrote.
-func LoadAuthority(dataDir string) (*Authority, error) {
-	cert, err := readPair(SignerFile(dataDir))
+func LoadAuthority(dataDir string) (*Authority, error) { return ReadAuthority(SignerFile(dataDir)) }
+
+// ReadAuthority reads a copy of a SignerFile.
+func ReadAuthority(path string) (*Authority, error) {
+	cert, err := readPair(path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-// Package peers runs others' servers as turbines, for tests: node-opcua and pymodbus. A test that needs one which is not installed is skipped.
+// Package peers runs others' servers, for tests: node-opcua and pymodbus as turbines, and MinIO. A test that needs one which is not installed is skipped.
 package peers
 
 import (

@@ -225,11 +225,15 @@ func (r registrar) mayJoinHQ(fleet *model.Fleet, req *enrol.JoinRequest) error {
 	return nil
 }
 
-// registerSelf enters the first headquarters machine, which no registrar has admitted.
+// registerSelf enters the first machine of a headquarters, which no registrar has admitted. After a restore, a lost one may have had its name.
 func (s *Server) registerSelf(state *access.State) {
-	if s.Creds != nil && s.HQ != nil && state.FindHolder(0, s.Node.Name) == nil {
-		state.Holders = append(state.Holders, access.Holder{
-			Identity: s.Creds.Identity(), Address: s.Node.Peers[s.Node.Name], Hosts: trust.Hosts(s.Creds.Certificate().Leaf), Joined: sample.Now(),
-		})
+	if s.Creds == nil || s.HQ == nil {
+		return
+	}
+	self := access.Holder{Identity: s.Creds.Identity(), Address: s.Node.Peers[s.Node.Name], Hosts: trust.Hosts(s.Creds.Certificate().Leaf), Joined: sample.Now()}
+	if old := state.FindHolder(0, s.Node.Name); old == nil {
+		state.Holders = append(state.Holders, self)
+	} else if old.Serial < self.Serial {
+		*old = self
 	}
 }

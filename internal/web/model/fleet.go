@@ -13,6 +13,7 @@ type Fleet struct {
 	Farms []Farm               // One that has never been heard from may be left out.
 	// Restored is when headquarters last found that it had gone back, as by a restore, or zero.
 	Restored    sample.Time
+	BackedUp    sample.Time   // The time of the last scheduled backup, or zero.
 	Undelivered []Undelivered // Only at headquarters.
 }
 
