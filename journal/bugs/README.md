@@ -30,6 +30,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
 | [ops-12](ops-12.md) | at an HQ of two machines, a lost one can't be replaced by `join` | Limit |
 | [seed-24400016](seed-24400016.md) | a record dates a blackout a second too early | Mended |
+| [blackout-2](blackout-2.md) | a partial record leaves one lost sample unlisted | Mended |
+| [blackout-1](blackout-1.md) | 191 acknowledged samples seemed lost in a blackout | No wrong answer |
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
 | [seed-71400272](seed-71400272.md) | alerts are missed after an old disk is put back | Mended |

@@ -183,7 +183,7 @@ func (c *checker) holes(filled sample.Spans, told *told) []Hole {
 			}
 			if h, ok := c.between(last, next, span); ok && !c.isExcused(i, last, next, span, told) {
 				out = append(out, h)
-			} else if border, ok := c.besideGap(last, next, span, told.gaps); ok {
+			} else if border, ok := c.besideGap(last, next, span, told); ok {
 				h.Test = Test{After: border, Before: border, Since: -sample.Forever}
 				out = append(out, h)
 			}
@@ -195,15 +195,20 @@ func (c *checker) holes(filled sample.Spans, told *told) []Hole {
 // besideGap reports whether a sample may have been due between a stretch and a gap, and where those two meet.
 // A farm lists only the time in which all of a group's sensors are silent. One that has its own phase and no
 // sequence numbers can have lost a sample just outside that. Only windows that reach into the gap list it.
-func (c *checker) besideGap(last, next *stretch, span sample.Span, gaps sample.Spans) (border sample.Time, ok bool) {
-	if c.exact || c.onChange || span.Len() < max(c.soonest, 1) {
-		return 0, false
-	}
+func (c *checker) besideGap(last, next *stretch, span sample.Span, told *told) (border sample.Time, ok bool) {
+	gapFollows := told.gaps.Meets(sample.Span{From: span.To, To: span.To + 1})
+	gapLeads := told.gaps.Meets(sample.Span{From: span.From - 1, To: span.From})
 	switch {
-	case last != nil && next == nil:
-		return span.To, unnumbered(last.Incarnation) && gaps.Meets(sample.Span{From: span.To, To: span.To + 1})
-	case last == nil && next != nil:
-		return span.From, unnumbered(next.Incarnation) && gaps.Meets(sample.Span{From: span.From - 1, To: span.From})
+	case c.onChange:
+	case last == nil && next == nil && gapFollows: // With no sample on either side, any moment may have had one.
+		return span.To, told.lacksNumbers
+	case last == nil && next == nil:
+		return span.From, told.lacksNumbers && gapLeads
+	case c.exact || span.Len() < max(c.soonest, 1):
+	case next == nil:
+		return span.To, unnumbered(last.Incarnation) && gapFollows
+	case last == nil:
+		return span.From, unnumbered(next.Incarnation) && gapLeads
 	}
 	return 0, false
 }

@@ -19,12 +19,17 @@ type told struct {
 	stepped sample.Spans
 	// judged is where the farm has noted the declared rate, as one does that also notes each short silence.
 	judged sample.Spans
+	// lacksNumbers says that some of its samples have none.
+	lacksNumbers bool
 }
 
 func (t *Track) told() *told {
 	all := &told{paused: t.paused}
 	for _, g := range t.gaps {
 		all.gaps = all.gaps.Add(g.Span)
+	}
+	for _, l := range t.lanes {
+		all.lacksNumbers = all.lacksNumbers || len(l.Stretches) > 0 && unnumbered(l.Stretches[0].Incarnation)
 	}
 	for _, spans := range t.periods {
 		all.judged = all.judged.Union(spans)

@@ -1,9 +1,12 @@
 package assemble_test
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -34,6 +37,32 @@ func TestAGapBetweenConsecutiveSamplesIsNotListed(t *testing.T) {
 		}
 		if isListed != c.isListed || !c.isListed && len(missing) > 0 {
 			t.Errorf("%s: it lacks %q", name, describe(missing))
+		}
+	}
+}
+
+// The last piece before an outage is shorter than a sensor's spacing, and the one before it has not crossed.
+func TestASampleLostInASliverBesideAGapIsListed(t *testing.T) {
+	l := newLone(t, false)
+	outage, gap, sliver := rel(0, 5*second), rel(30*ms, 5*second), rel(-20*ms, 30*ms)
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 7))
+		sent := fieldSensors(rng, l.Window, 10*ms)
+		var kept [][]sample.Point
+		for _, points := range sent {
+			kept = append(kept, slices.DeleteFunc(slices.Clone(points), func(p sample.Point) bool { return outage.Has(p.Time) }))
+		}
+		s := packed(rng, l.place, sliver, kept)
+		s.add(l.place, gapPiece(l, gap, records.SourceSilent, false, 1))
+		s.add(l.place, packed(rng, l.place, sample.Span{From: gap.To, To: l.Window.To}, kept)[l.place]...)
+		p := assembled(t, l.Scope, s)
+		for sensor, points := range sent {
+			for _, point := range points {
+				lists := func(m assemble.Missing) bool { return m.Covers(p.Streams()[sensor].StreamID) && m.Span.Has(point.Time) }
+				if sliver.Has(point.Time) && slices.ContainsFunc(p.Missing, lists) != outage.Has(point.Time) {
+					t.Fatalf("seed %d: sensor %d at %d ms: the record lacks %q", seed, sensor+1, (point.Time-at)/ms, describe(p.Missing))
+				}
+			}
 		}
 	}
 }
