@@ -169,7 +169,7 @@ func Start(o Options) (*HQ, error) {
 		return nil, errors.Join(err, o.Listener.Close())
 	}
 	h.backups = h.newSchedule()
-	h.server, err = web.Start(web.Options{Backend: h, Node: node, FS: o.FS, Creds: o.Creds, Listener: o.WebListener, Log: o.Log})
+	h.server, err = web.Start(web.Options{Backend: h, Fellows: h, Node: node, FS: o.FS, Creds: o.Creds, Listener: o.WebListener, Log: o.Log})
 	if err != nil {
 		h.stop()
 		return nil, errors.Join(err, o.Listener.Close(), h.archive.Close())

@@ -65,8 +65,8 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	}
 	if s.HQ != nil {
 		measureWebhooks(m, s.HQ.Policy().Webhooks, fleet.Undelivered)
-		m.Gauge("backup_timestamp_seconds", "The time of the last scheduled backup, or 0.", fleet.BackedUp.Seconds())
 	}
+	m.Gauge("backup_timestamp_seconds", "The time of the last scheduled backup, or 0.", fleet.BackedUp.Seconds())
 	for i := range fleet.HQ {
 		measureMachine(m, "hq", &fleet.HQ[i])
 	}

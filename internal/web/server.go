@@ -18,7 +18,6 @@ import (
 	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/enrolment"
 	"github.com/windsnap/windsnap/internal/web/hangup"
-	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/rules"
 	"github.com/windsnap/windsnap/internal/web/samples"
 	"github.com/windsnap/windsnap/internal/web/serve"
@@ -55,8 +54,8 @@ func Start(o Options) (*Server, error) {
 	core := serve.New(o)
 	s := newServer(core, signin.New(core))
 	s.handler = s.Guard(s.mux())
-	if fellows, ok := o.Backend.(model.Fellows); ok {
-		s.handler = s.shareWith(fellows, s.handler)
+	if o.Fellows != nil {
+		s.handler = s.shareWith(o.Fellows, s.handler)
 	}
 	if err := s.listen(); err != nil {
 		s.Stop()

@@ -5,7 +5,7 @@ import (
 	"net"
 )
 
-// Fellows is a Backend that has others answer for it while it catches up.
+// Fellows answer for a machine while it catches up.
 type Fellows interface {
 	// StandIn returns a connection to a machine that is ready, unless this one can answer or none can.
 	StandIn(ctx context.Context) net.Conn

@@ -20,6 +20,8 @@ import (
 
 // Options is what a machine gives its API.
 type Options struct {
+	// Fellows is set at headquarters.
+	Fellows model.Fellows
 	Backend model.Backend
 	Node    settings.Node
 	Farm    int  // Zero at headquarters.
