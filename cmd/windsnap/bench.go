@@ -43,6 +43,7 @@ func init() {
 	flags.IntVar(&f.Farms, "farms", 0, "how many farms there are in fleet (14) or many-farms (200)")
 	flags.IntVar(&f.Turbines, "turbines", 0, "how many turbines a farm has (90), for a machine that can't carry them all")
 	flags.BoolVar(&f.AsSite, "as-site", false, "give each turbine the three gateways that it has in site")
+	flags.StringVar((*string)(&f.Read), "read", "", "have the edges read the turbines by this `protocol`, opcua or modbus, in place of gateways")
 	flags.DurationVar(&f.length, "length", 0, "how long the soak scenario lasts (1h)")
 	flags.StringVar(&f.engine, "engine", "", "run the edges and headquarters from this `program`, such as an earlier release")
 	flags.StringVar(&f.dir, "dir", "", "keep the cluster and the run's record in this `folder`")

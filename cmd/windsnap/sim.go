@@ -15,12 +15,13 @@ import (
 
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/controller"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 type simFlags struct {
 	data, only, script, start, recording, wiring string
-	sensors                                      string
+	sensors, listen                              string
 	edges, influx, mqtt                          []string
 	seed                                         uint64
 	farm, turbines                               int
@@ -40,7 +41,8 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&f.data, "data", "", "folder with gateway credentials")
 	flags.StringSliceVar(&f.edges, "edges", nil, "ingest addresses of the farm's edge machines")
-	flags.StringVar(&f.wiring, "wiring", "", "three gateways a turbine: split, on the batch protocol, or site, on three protocols")
+	flags.StringVar(&f.wiring, "wiring", "", "three gateways a turbine: split, on the batch protocol, or site, on three protocols; or none: opcua or modbus")
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:4840", "the `address` at which edges read the turbines, for --wiring opcua or modbus")
 	flags.StringVar(&f.sensors, "sensors", "", "other sensors than the reference turbine's: dense, with 20 at 1 kHz, or few")
 	flags.StringSliceVar(&f.influx, "influx", nil, "the edges' line protocol addresses, for --wiring site")
 	flags.StringSliceVar(&f.mqtt, "mqtt", nil, "the edges' MQTT addresses, for --wiring site")
@@ -100,6 +102,11 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	}
 	if options.Model, err = f.model(options.Start); err != nil {
 		return err
+	}
+	if wiring := options.Model.Wiring(); wiring.IsRead() {
+		if err := (controller.Controller{Wiring: wiring, Folder: f.data}).Serve(ctx, f.listen, options.Model, f.farm); err != nil {
+			return err
+		}
 	}
 	gateways, err := sim.NewGateways(options)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/controller"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 func simServe() *cobra.Command {
@@ -21,7 +22,11 @@ func simServe() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := controller.Serve(cmd.Context(), args[0], listen, model, f.farm); err != nil {
+		turbines := controller.Controller{Wiring: sim.Wiring(args[0]), Folder: filepath.Join(sheets, "server")}
+		if err := turbines.Declare(model.Catalog(), model.Catalog().Farm(f.farm).Turbines, listen); err != nil {
+			return err
+		}
+		if err := turbines.Serve(cmd.Context(), listen, model, f.farm); err != nil {
 			return err
 		}
 		cat, sensors, layout := model.Catalog(), filepath.Join(sheets, "sensors.csv"), filepath.Join(sheets, "layout.csv")

@@ -58,7 +58,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 	for _, farm := range farms {
 		f := fleet.Farm(farm.ID)
 		one := api.Farm{
-			ID: farm.ID, Name: farm.Name, Turbines: len(farm.Turbines),
+			ID: farm.ID, Name: farm.Name, Turbines: farm.TurbineCount(),
 			LinkUp: f.LinkUp, LastContact: api.Time(f.LastContact), Config: f.Config,
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),

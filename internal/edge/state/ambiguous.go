@@ -29,7 +29,7 @@ func (a *applier) noteAmbiguous(samples *Ambiguous) {
 
 func (s *State) inputOf(line *Line) (reads sample.Kinds, turbines []int) {
 	rule, cat := s.RuleOf(line.Latest())
-	return sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.Watched(cat, s.Farm)
+	return sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...), rule.Plan.WithStations(cat, s.Farm, rule.Plan.Watched(cat, s.Farm))
 }
 
 // AmbiguousByRule joins that of each rule's lines.

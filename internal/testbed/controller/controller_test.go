@@ -19,11 +19,13 @@ import (
 
 func TestAnEdgeReadsTheModelsValues(t *testing.T) {
 	client := &opcua.Client{Folder: t.TempDir()}
-	for name, protocol := range map[string]direct.Protocol{OPCUA: client.Subscribe, Modbus: modbus.Poll} {
-		t.Run(name, func(t *testing.T) {
+	for name, protocol := range map[sim.Wiring]direct.Protocol{sim.OPCUA: client.Subscribe, sim.Modbus: modbus.Poll} {
+		t.Run(string(name), func(t *testing.T) {
 			shape := sim.Shape{Seed: 1, Turbines: []int{2}}
 			model := must.Get(sim.New(1, shape.Catalog()))
-			must.Do(Serve(t.Context(), name, peers.FreeHost(t), model, 1))
+			c, host := Controller{name, t.TempDir()}, peers.FreeHost(t)
+			must.Do(c.Declare(model.Catalog(), model.Catalog().Farm(1).Turbines, host))
+			must.Do(c.Serve(t.Context(), host, model, 1))
 			must.Do(model.Catalog().Validate())
 			device, turbine := direct.Devices(&route.Table{Farm: 1, Catalog: model.Catalog()})[1], model.Turbine(1, 2)
 			line := directtest.Connect(t, protocol, device)
@@ -32,7 +34,7 @@ func TestAnEdgeReadsTheModelsValues(t *testing.T) {
 				for _, s := range device.Sensors {
 					r, isSent := g.Readings[s.Name][0], false
 					around := sample.Span{From: r.Time - 1, To: r.Time + 100}
-					if name == Modbus {
+					if name == sim.Modbus {
 						around = sample.Span{From: r.Time - s.Period - 1, To: r.Time + records.OnTime}
 					}
 					for at := turbine.SampleAt(s.Kind, around.From); at <= around.To && !isSent; at += turbine.Step(s.Kind) {

@@ -21,16 +21,21 @@ type device struct {
 	sensors []catalog.Sensor // In the order of their registers.
 }
 
-func declareRegisters(cat *catalog.Catalog) (sensors []catalog.Sensor) {
-	for i := range cat.Kinds {
-		kind := &cat.Kinds[i]
-		kind.Coding = &catalog.Coding{Type: "float32", Scale: 1}
+func sensorsOf(cat *catalog.Catalog) (sensors []catalog.Sensor) {
+	for _, kind := range cat.Kinds {
 		for index := range kind.Count {
-			kind.Registers = append(kind.Registers, catalog.Register{Table: catalog.Input, Address: 2 * len(sensors)})
 			sensors = append(sensors, catalog.Sensor{Kind: kind.ID, Index: index})
 		}
 	}
 	return sensors
+}
+
+func declareRegisters(cat *catalog.Catalog) {
+	for i, s := range sensorsOf(cat) {
+		kind := &cat.Kinds[s.Kind]
+		kind.Coding = &catalog.Coding{Type: "float32", Scale: 1}
+		kind.Registers = append(kind.Registers[:s.Index], catalog.Register{Table: catalog.Input, Address: 2 * i})
+	}
 }
 
 func startDevice(ctx context.Context, host string, d *device) error {

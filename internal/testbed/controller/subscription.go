@@ -21,7 +21,7 @@ const longestNotification = 400 * sample.Millisecond
 func declareNodes(cat *catalog.Catalog) {
 	for i := range cat.Kinds {
 		for index := range cat.Kinds[i].Count {
-			cat.Kinds[i].Nodes = append(cat.Kinds[i].Nodes, fmt.Sprintf("ns=1;s={turbine}/%d/%d", i, index))
+			cat.Kinds[i].Nodes = append(cat.Kinds[i].Nodes[:index], fmt.Sprintf("ns=1;s={turbine}/%d/%d", i, index))
 		}
 	}
 }
@@ -63,7 +63,7 @@ func (sub *subscription) publish(ctx context.Context) *ua.PublishResponse {
 	now := sample.Now()
 	span := sample.Span{From: sub.sent, To: min(now, sub.sent+longestNotification)}
 	message := &ua.NotificationMessage{SequenceNumber: sub.sequence + 1, PublishTime: span.To.UTC()}
-	if sub.sent = span.To; sub.encode(span) > 0 {
+	if sub.sent = span.To; sub.encode(span.Clip(sample.Span{From: sub.model.Start(), To: sample.Forever})) > 0 {
 		sub.sequence++
 		message.NotificationData = []*ua.ExtensionObject{{
 			EncodingMask: ua.ExtensionObjectBinary, TypeID: ua.NewFourByteExpandedNodeID(0, id.DataChangeNotification_Encoding_DefaultBinary), Value: &sub.body,

@@ -16,7 +16,7 @@ import (
 )
 
 // Direct lists the protocols by which the edges read the turbines themselves. They stand in place of a format.
-var Direct = []string{controller.OPCUA, controller.Modbus}
+var Direct = []string{string(sim.OPCUA), string(sim.Modbus)}
 
 // runDirect has no acknowledgements to count. It counts what the turbines make, and fails unless the farm has that.
 func runDirect(ctx context.Context, o Options, model *sim.Model, layout *launch.Layout, program string) (*Figures, error) {
@@ -31,7 +31,11 @@ func runDirect(ctx context.Context, o Options, model *sim.Model, layout *launch.
 	if err != nil {
 		return nil, err
 	}
-	if err := controller.Serve(ctx, o.Format, host, model, 1); err != nil {
+	turbines := controller.Controller{Wiring: sim.Wiring(o.Format), Folder: layout.Path(layout.Find(launch.Generator, 1)[0], "data")}
+	if err := turbines.Declare(model.Catalog(), model.Catalog().Farm(1).Turbines, host); err != nil {
+		return nil, err
+	}
+	if err := turbines.Serve(ctx, host, model, 1); err != nil {
 		return nil, err
 	}
 	hq, err := layout.API(layout.Find(launch.HQ, 0)...)
@@ -69,12 +73,7 @@ func runDirect(ctx context.Context, o Options, model *sim.Model, layout *launch.
 
 func samplesIn(model *sim.Model, turbines int, span sample.Span) (count int) {
 	for id := 1; id <= turbines; id++ {
-		turbine := model.Turbine(1, id)
-		for _, kind := range turbine.Kinds() {
-			for run := range turbine.Layout(kind, span) {
-				count += run.Count * run.Sensors
-			}
-		}
+		count += model.Turbine(1, id).SamplesIn(span)
 	}
 	return count
 }

@@ -62,6 +62,10 @@ func await(ctx context.Context, what string, ready func(context.Context) error) 
 
 // LoadCatalog waits for headquarters, and gives it the fleet's catalogue unless it has one.
 func (l *Layout) LoadCatalog(ctx context.Context) error {
+	cat, err := l.catalog()
+	if err != nil {
+		return err
+	}
 	hq, err := l.API(l.Find(HQ, 0)...)
 	if err != nil {
 		return err
@@ -73,7 +77,7 @@ func (l *Layout) LoadCatalog(ctx context.Context) error {
 		}
 		have, err := hq.Catalog(ctx)
 		if err != nil || have == nil || len(have.Farms) == 0 {
-			_, err = hq.SetCatalog(ctx, l.Fleet.Catalog())
+			_, err = hq.SetCatalog(ctx, cat)
 		}
 		return err
 	})

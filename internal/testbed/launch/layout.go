@@ -177,6 +177,10 @@ func (l *Layout) arrange() error {
 			if f.Wiring == sim.Site {
 				n.Influx, n.MQTT = port(n, f.Relays), port(n, f.Relays)
 			}
+		case Generator:
+			if f.Wiring.IsRead() {
+				n.Ingest = port(n, false)
+			}
 		case Satellite:
 			for range f.HQ {
 				n.ToHQ = append(n.ToHQ, port(n, f.Relays))

@@ -191,6 +191,9 @@ func (l *Layout) arguments(n *Node) []string {
 				args = append(args, "--influx", edge.Influx.Dial, "--mqtt", edge.MQTT.Dial)
 			}
 		}
+		if f.Wiring.IsRead() {
+			args = append(args, "--listen", n.Ingest.Bind)
+		}
 		if f.Wiring != sim.OneGateway {
 			args = append(args, "--wiring", string(f.Wiring))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // stretch is consecutive samples of one stream.
@@ -118,7 +119,7 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 		}
 		d.samples, d.whole[g] = d.samples+int64(r.Count*r.Sensors), nil
 		isCause := slices.Contains(causes, g.kind) && farm == a.Farm
-		if c.model.Wiring().OwnTimes() {
+		if wiring := c.model.Wiring(); wiring.OwnTimes() || wiring.IsRead() {
 			for column := range r.Sensors {
 				c.takeOwnTimes(subject, d, g, r, r.First+column, isCause)
 			}
@@ -156,7 +157,8 @@ func (c *checker) fetch(ctx context.Context, hq Headquarters, request client.Sam
 func (c *checker) checkTimings(subject any, d *download) {
 	for _, t := range d.contents().Timings {
 		isCorrected := t.Timing == api.Measured || t.Timing == api.Estimated
-		if t.Timing != api.Unverified && (!isCorrected || !c.clockWrong(t.Farm, t.Turbine)) {
+		isPolled := t.Timing == api.Arrival && c.model.Wiring() == sim.Modbus
+		if t.Timing != api.Unverified && !isPolled && (!isCorrected || !c.clockWrong(t.Farm, t.Turbine)) {
 			c.broken(Contiguous, subject, "calls the times of turbine %d %s, and they were sent with right ones", t.Turbine, t.Timing)
 		}
 	}

@@ -150,7 +150,9 @@ func (r *Run) begin(ctx context.Context) error {
 	// field gateways: a backlog on those is a story of its own.
 	const lead = time.Duration(story.Lead)
 	now := time.Now()
-	if r.Record.Story.Small && r.Record.Story.Wiring != sim.Site {
+	if r.Record.Story.Wiring.IsRead() {
+		now = now.Add(15 * time.Second) // By then, every owner and standby has connected.
+	} else if r.Record.Story.Small && r.Record.Story.Wiring != sim.Site {
 		return r.beginAfterHistory(ctx, now.Add(-lead))
 	}
 	r.Record.Schedule(now, now.Add(lead))

@@ -133,6 +133,8 @@ func (g *gateway) boot(ctx context.Context, incarnation uint32) error {
 		g.outlet = openField(ctx, g, g.all.MQTT, connectSparkplug)
 	case Line:
 		g.outlet = openField(ctx, g, g.all.Influx, connectLine)
+	case Served:
+		g.outlet = &servedOutlet{gateway: g}
 	}
 	g.incarnation = incarnation
 	g.latest.Store(&life{g.outlet, g.status()})

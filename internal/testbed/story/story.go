@@ -37,6 +37,8 @@ type Options struct {
 	Farms    int         `json:"farms,omitempty"`
 	Turbines int         `json:"turbines,omitempty"`
 	Length   sample.Time `json:"length,omitempty"`
+	// Read, if set, is the protocol by which the edges read the turbines, in place of their gateways.
+	Read sim.Wiring `json:"read,omitempty"`
 	// AsSite wires any story's turbines as those of "site" are.
 	AsSite bool `json:"as_site,omitempty"`
 }
@@ -216,6 +218,9 @@ func New(name string, o Options) (*Story, error) {
 		t.Wiring = sim.Site
 	}
 	tell(t)
+	if err := t.readBy(o.Read); err != nil {
+		return nil, err
+	}
 	if t.Wiring == sim.Site {
 		for i := range t.Alerts {
 			t.Alerts[i].Within += 2 * sim.Jitter
