@@ -82,11 +82,18 @@ func (r *Run) Parse(data []byte) (int, error) {
 }
 
 // Runs ranges over encoded runs that were checked on their way in, giving each
-// with its bytes. The Run is reused from one step to the next.
+// with its bytes. Those of a Frame have none. The Run is reused from one step to the next.
 func Runs(data []byte) iter.Seq2[*Run, []byte] {
 	return func(yield func(*Run, []byte) bool) {
 		var r Run
+		var f Frame
 		for len(data) > 0 {
+			if n, isFrame := f.Parse(data); isFrame {
+				if data = data[n:]; !f.runs(&r, yield) {
+					return
+				}
+				continue
+			}
 			n, err := r.Parse(data)
 			if err != nil {
 				panic(err)
@@ -139,10 +146,15 @@ func (b *Builder) Add(r *Run) {
 	b.data = r.Append(b.data)
 }
 
-// AddAll adds encoded runs that were checked on their way in.
+// AddAll adds encoded runs that were checked on their way in. A Frame stays one.
 func (b *Builder) AddAll(data []byte) {
 	var r Run
+	var f Frame
 	for len(data) > 0 {
+		if n, isFrame := f.Parse(data); isFrame {
+			b.data, b.last.Count, data = append(b.data, data[:n]...), 0, data[n:]
+			continue
+		}
 		n, err := r.Parse(data)
 		if err != nil {
 			panic(err)

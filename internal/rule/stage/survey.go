@@ -26,7 +26,13 @@ func NewSurvey(sensors int, from sample.Time) Survey {
 func (s *Survey) Take(runs []byte, to sample.Time) Range {
 	values, isEven := NoValues(), true
 	var run sample.Run
+	var frame sample.Frame
 	for len(runs) > 0 {
+		if n, isFrame := frame.Parse(runs); isFrame && frame.Sensors <= len(s.heard) {
+			part, allKnown := rangeOf(&sample.Run{Sensors: 1, Count: frame.Count, Wide: frame.Wide, Values: frame.Values})
+			values, isEven, runs = values.Hull(part), s.hearFrame(&frame) && allKnown && isEven, runs[n:]
+			continue
+		}
 		n, err := run.Parse(runs)
 		if err != nil || run.First+run.Sensors > len(s.heard) { // That is left to the tasks.
 			s.Uneven = to
@@ -62,6 +68,18 @@ func (s *Survey) hear(run *sample.Run) bool {
 	end := run.End()
 	for i, heard := range s.heard[run.First:][:run.Sensors] {
 		pause, s.heard[run.First+i] = max(pause, run.Start-heard), end
+	}
+	return pause < plan.Stale
+}
+
+// hearFrame is hear for a frame.
+func (s *Survey) hearFrame(frame *sample.Frame) bool {
+	var pause sample.Time
+	for sensor, heard := range s.heard[:frame.Sensors] {
+		for cell, end := frame.Cells(sensor); cell < end; cell++ {
+			pause, heard = max(pause, frame.Time(cell)-heard), frame.Time(cell)
+		}
+		s.heard[sensor] = heard
 	}
 	return pause < plan.Stale
 }

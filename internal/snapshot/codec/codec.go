@@ -56,7 +56,9 @@ func Encode(runs []byte) []byte {
 
 // EncodeQuickly is Encode for a block that is neither stored nor sent over the link.
 // It is larger, and takes far less work to make and to decode.
-func EncodeQuickly(runs []byte) []byte { return zstdbuf.Encode([]byte{formatZstd}, runs) }
+func EncodeQuickly(runs []byte) []byte {
+	return zstdbuf.Encode([]byte{formatZstd}, sample.WithoutFrames(runs))
+}
 
 // Decode returns encoded runs that hold the same samples as were encoded. They may be
 // divided into runs differently.
