@@ -80,7 +80,7 @@ func (s *Stages) watchLast(c *channel, had ...[]log.Entry) {
 // watchUnread is watchJump for the rest of a turbine's channels.
 func (s *Stages) watchUnread(t *turbine, e *log.Entry) {
 	m := s.misdatedOf(e.Turbine)
-	if e.Form == log.Batch && !e.Kinds.Within(m.batched) {
+	if isBatchGateways(e) && !e.Kinds.Within(m.batched) {
 		m.batched = m.batched.Or(e.Kinds)
 	}
 	if e.Form != log.Field || m.copies[copyKey{e.Arrived, e.Span}] {

@@ -2,12 +2,14 @@ package source
 
 import (
 	"context"
+	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// isUnsent reports whether no gateway has sent anything of a group since its turbine's times came into doubt.
+// isUnsent reports whether no field gateway has sent anything of a group since its turbine's times came into doubt.
 // The farm then holds back none of its samples, and must not say that it has yet to send them.
 func (s *Stages) isUnsent(ctx context.Context, g sample.Group) bool {
 	s.mu.Lock()
@@ -26,5 +28,8 @@ func (s *Stages) isUnsent(ctx context.Context, g sample.Group) bool {
 		}
 	})
 	inDoubt.From -= stepSeenWithin
-	return len(s.entries(ctx, c, inDoubt, true).Entries) == 0 // An earlier primary may have heard it.
+	isFieldGateways := func(e log.Entry) bool { return !isBatchGateways(&e) }
+	return !slices.ContainsFunc(s.entries(ctx, c, inDoubt, true).Entries, isFieldGateways) // An earlier primary may have heard it.
 }
+
+func isBatchGateways(e *log.Entry) bool { return e.Form == log.Batch || e.Flags&log.Unsent != 0 }

@@ -30,3 +30,21 @@ func TestAKindThatNobodySendsWaitsForNoDates(t *testing.T) {
 		})
 	}
 }
+
+// Its gateway measured its own clock, and died before its lane moved. Another gateway's times then go back.
+func TestADeadBatchGatewaysKindWaitsForNoDates(t *testing.T) {
+	story(t, func(f *farm) {
+		f.stream(0, 40)
+		f.runUntil(43)
+		f.raise()
+		f.machines["a"].Stop()
+		f.Evict("a")
+		f.route("b", "c")
+		f.runUntil(75)
+		u := state.Undated{Group: nacelle, Hole: f.span(5, 6), Settled: f.at(44), Until: f.at(130), Reached: f.at(44), Arrived: f.at(70)}
+		f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+		if gap := f.gapIn(f.span(50, 60)); gap.Reason != records.SourceSilent {
+			t.Errorf("it says %+v", gap)
+		}
+	})
+}
