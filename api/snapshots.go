@@ -145,6 +145,8 @@ type Provenance struct {
 	LeadNS int64  `json:"lead_ns,omitempty"`
 	Seals  []Seal `json:"seals,omitempty"`
 	Skips  []Skip `json:"skips,omitempty"` // Only in a record of release 0.1.0. Later alerts have Without.
+	// Trends is set if the rule works on those. They are then its causes, and give RecomputedValue in place of the samples.
+	Trends *TrendCauses `json:"trends,omitempty"`
 	// RecomputedValue is what the snapshot's samples give at the alert's time. In a complete
 	// record it is the alert's value, unless the alert was withdrawn.
 	RecomputedValue *Float `json:"recomputed_value,omitempty"`

@@ -25,6 +25,14 @@ type TrendRow struct {
 	Imported bool `json:"imported,omitempty"`
 }
 
+// TrendCauses names the ten-minute rows of its farm from which an alert's value is calculated.
+type TrendCauses struct {
+	Sensors  []string `json:"sensors"`
+	Turbines []int    `json:"turbines"`
+	Since    Time     `json:"since"`
+	Until    Time     `json:"until"`
+}
+
 // MaxImportedRows is the most that one TrendImport may have.
 const MaxImportedRows = 50_000
 

@@ -113,6 +113,9 @@ func (a *API) TryRule(ctx context.Context, req api.TryRequest) (all api.Tried, e
 			return all, err
 		}
 		all.Farm, all.Places, next = some.Farm, append(all.Places, some.Places...), some.Next
+		if all.Trends, all.Caveats = some.Trends, some.Caveats; some.Trends {
+			all.Farm = req.Farm
+		}
 	}
 	return all, nil
 }

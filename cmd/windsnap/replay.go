@@ -10,9 +10,12 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/export"
 	"github.com/windsnap/windsnap/internal/rule/replay"
+	"github.com/windsnap/windsnap/internal/trend/scada"
 )
 
 func init() {
+	var onTrends bool
+	var trends scada.Options
 	job := replay.Job{Out: os.Stdout, Notes: os.Stderr}
 	var sensors string
 	cmd := &cobra.Command{
@@ -27,6 +30,9 @@ func init() {
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if args[0] == "-" && args[1] == "-" {
 				return errors.New("only one of the two files can be standard input")
+			}
+			if onTrends {
+				job.Trends = &trends
 			}
 			if job.Fleet, err = catalog.Load(sensors, ""); err != nil {
 				return err
@@ -69,5 +75,8 @@ func init() {
 	cmd.Flags().StringVar(&job.Table.Decimal, "decimal", "", "the decimal mark, point or comma, if the file leaves it in doubt")
 	cmd.Flags().StringVar(&job.Table.Dates, "dates", "", "day-first or month-first, if the file leaves it in doubt")
 	cmd.Flags().StringVar(&job.Table.Zone, "zone", "", "the time zone of dates that name none, such as Europe/Berlin; by default UTC")
+	cmd.Flags().BoolVar(&onTrends, "trends", false, `the file has ten-minute values, of any turbines, as "trends import" takes them`)
+	cmd.Flags().IntVar(&trends.Farm, "farm", 0, "with --trends, the catalogue's farm that the file is of; by default its first")
+	cmd.Flags().StringVar(&trends.Turbine, "turbine", "", "with --trends, the turbine, if no column has it")
 	root.AddCommand(cmd)
 }

@@ -128,6 +128,9 @@ func (s *Session) picture(p *api.Picture) {
 	if a.StandingReason != "" {
 		s.field("Standing", "%s: %s", a.Standing, a.StandingReason)
 	}
+	if rows := p.Provenance.Trends; rows != nil {
+		s.field("Causes", "the trends of %s on %s, from %s to %s", strings.Join(rows.Sensors, ", "), api.Count(len(rows.Turbines), "turbine"), when(rows.Since), when(rows.Until))
+	}
 	if a.Timing != "" {
 		s.field("Time", "%s: %s", a.Timing, a.TimingReason)
 	}

@@ -40,7 +40,7 @@ const smallDisk = "Its disk is too small for an hour of samples: they take about
 
 func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
 	usage, set := e.log.Usage(), e.opts.Settings
-	out := inspection{Rules: e.runner.Coverage(), Heard: e.sources.Turbines(), Health: records.EdgeHealth{
+	out := inspection{Rules: append(e.trends.Coverage(), e.runner.Coverage()...), Heard: e.sources.Turbines(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: usage.Budget, HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
@@ -228,6 +228,9 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 }
 
 func (e *Edge) answerProbe(_ context.Context, ask records.Ask) ([]records.Probe, error) {
+	if probes := e.trends.Probe(ask.Rule, ask.Turbine); probes != nil {
+		return probes, nil
+	}
 	return e.runner.Probe(ask.Rule, ask.Turbine)
 }
 
@@ -235,7 +238,13 @@ func (e *Edge) answerProbe(_ context.Context, ask records.Ask) ([]records.Probe,
 func (e *Edge) probeRule(ctx context.Context, rule, turbine int) ([]records.Probe, error) {
 	var owners []string
 	if table := e.table.Load(); table != nil {
-		e.Read(func(s *state.State) { owners = ownersOf(s, table, rule, turbine) })
+		leader := e.verdict().Leader
+		e.Read(func(s *state.State) {
+			isOnTrends := func(r records.Rule) bool { return r.ID == rule && r.Plan.OnTrends }
+			if owners = ownersOf(s, table, rule, turbine); slices.ContainsFunc(s.Config.Rules, isOnTrends) {
+				owners = []string{leader}
+			}
+		})
 	}
 	var probes []records.Probe
 	for _, owner := range owners {

@@ -15,8 +15,9 @@ import (
 func (e *Edge) openTrends() (err error) {
 	set, fs := e.opts.Settings, e.opts.FS
 	e.trends, err = trending.New(trending.Options{
-		Self: e.name, Farm: set.Farm, FS: fs, Dir: fs.PathJoin(set.Data, "trends"), Log: e.opts.Log,
+		Self: e.name, Farm: set.Farm, FS: fs, Dir: store.DirIn(set.Data), Log: e.opts.Log,
 		Mesh: e.mesh, Samples: e.log, Keeper: e.keeper, Table: e.table.Load, Read: e.Read, Fetch: e.sources.Fetch,
+		Commit: e.Commit, Leads: func() bool { return e.verdict().Leader == e.name },
 	})
 	if err != nil {
 		return fmt.Errorf("open the trends: %w", err)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -36,12 +35,9 @@ type trends struct {
 	isFilled atomic.Bool
 }
 
-// TrendsDir returns where a machine with some data folder keeps them.
-func TrendsDir(data string) string { return filepath.Join(data, "trends") }
-
 func (h *HQ) openTrends() (err error) {
 	h.trends.importing = make(chan struct{}, 1)
-	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: TrendsDir(h.opts.Settings.Data), Log: h.log}); err != nil {
+	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: store.DirIn(h.opts.Settings.Data), Log: h.log}); err != nil {
 		return fmt.Errorf("open the trends: %w", err)
 	}
 	return nil
@@ -127,6 +123,8 @@ func (s *session) passOnTrends(message []byte) {
 	default: // At most a question and an answer are on their way.
 	}
 }
+
+func (h *HQ) trendsOf(farm int) trend.Source { return store.Source(h.ctx, h.trends.Read, farm) }
 
 // ReadTrends implements model.Backend.
 func (h *HQ) ReadTrends(ctx context.Context, q store.Query, visit func(*trend.Row) error) error {

@@ -98,6 +98,14 @@ type Row struct {
 	Stats         []Stat // By sensor.
 }
 
+// Source gives one farm's rows of a kind, from one period up to but not including another. A row is good only during its visit.
+type Source func(kind sample.KindID, from, to Period, visit func(*Row) error) error
+
+// IsGood reports whether a sample counts.
+func IsGood(v float64, q sample.Quality) bool {
+	return q&(sample.Bad|sample.Uncertain) == 0 && math.Abs(v) <= math.MaxFloat64
+}
+
 // Stat returns a sensor's, which is empty if the row is nil or lacks it.
 func (r *Row) Stat(sensor int) Stat {
 	if r == nil || sensor >= len(r.Stats) {

@@ -145,6 +145,7 @@ func (a *applier) configure(c *records.Config) {
 		a.Lines[id].Span.To = max(a.now, a.Lines[id].Span.From)
 	}
 	a.endTasks()
+	a.endTrendAlerts()
 	a.now = commanded
 	a.forgetRules()
 	a.Changes.Routing = true
@@ -207,7 +208,7 @@ func (a *applier) startWatch(rule *records.Rule, oldLine int) (goesOn bool) {
 		return false
 	}
 	partitions := stage.Partitions(&rule.Plan.Condition, a.Catalog(), a.Farm)
-	if len(partitions) == 0 {
+	if len(rule.Plan.Watched(a.Catalog(), a.Farm)) == 0 {
 		return false
 	}
 	a.LastWatch++

@@ -16,7 +16,7 @@ func (a *applier) act(action records.Action) {
 	if alert == nil {
 		return
 	}
-	if action.Clear && alert.Cleared == 0 && a.Tasks[alert.Slot] != nil {
+	if action.Clear && alert.Cleared == 0 && (a.Tasks[alert.Slot] != nil || a.IsOnTrends(alert)) {
 		a.clearByHand(alert, action)
 	}
 	if !a.Alerts[action.Alert].Shows(action) {
@@ -28,14 +28,15 @@ func (a *applier) act(action records.Action) {
 // Any other stays, and so does the episode: the person may never have seen that.
 func (a *applier) clearByHand(named *Alert, action records.Action) {
 	at := max(named.Time, min(action.At, a.now), a.now-backdateLimit)
-	for _, dated := range a.Tasks[named.Slot].Alerts {
-		alert := a.Alerts[dated.ID]
+	for _, alert := range a.episodeOf(named) {
 		isGraver := alert.Severity > named.Severity
 		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 && !isGraver {
-			a.revise(dated.ID, func(alert *Alert) { alert.stop(at, action.By) })
+			a.revise(alert.ID(), func(alert *Alert) { alert.stop(at, action.By) })
 		}
 	}
-	a.doubt(a.slotAt(named, at), at)
+	if !a.IsOnTrends(named) {
+		a.doubt(a.slotAt(named, at), at)
+	}
 }
 
 func (a *applier) shelve(shelf records.Shelf) {

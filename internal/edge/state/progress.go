@@ -253,7 +253,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	if alert.Checking = p.isOwed; p.isOwed {
 		a.outdate(id, p.parts)
 	}
-	if len(rule.Plan.Steps) > 0 {
+	if len(rule.Plan.LiveSteps()) > 0 {
 		p.past.Stepped = append(p.past.Stepped, id)
 		a.Unsealed[id] = 0
 		a.Changes.Sealing = true

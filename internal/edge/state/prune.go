@@ -137,5 +137,5 @@ func (a *applier) pruneTasks() {
 		a.regroup()
 		a.Changes.Routing = true
 	}
-	maps.DeleteFunc(a.Lines, func(id int, _ *Line) bool { return !used[id] })
+	maps.DeleteFunc(a.Lines, func(id int, line *Line) bool { return !used[id] && line.Span.To != sample.Forever })
 }

@@ -149,6 +149,7 @@ type Command struct {
 	Actions  []records.Action  `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
+	Trends   *TrendFindings    `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
 	Ambiguous *Ambiguous `cbor:",omitempty"`
 	// Release moves a share to its first choice.
@@ -221,6 +222,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	if c.Progress != nil {
 		a.progress(c.Progress)
+	}
+	if c.Trends != nil {
+		a.findOnTrends(c.Trends)
 	}
 	for _, late := range c.Lost {
 		a.noteLost(late)

@@ -49,13 +49,9 @@ func (t *tally) row() trend.Row {
 	return row
 }
 
-func isGood(v float64, q sample.Quality) bool {
-	return q&(sample.Bad|sample.Uncertain) == 0 && math.Abs(v) <= math.MaxFloat64
-}
-
 func (t *tally) add(sensor int, v float64, q sample.Quality) {
 	switch {
-	case !isGood(v, q) || q&sample.Restated != 0:
+	case !trend.IsGood(v, q) || q&sample.Restated != 0:
 	case t.scale == trend.Line:
 		t.sums[sensor].AddOnLine(v)
 	default:
@@ -95,7 +91,7 @@ func (t *tally) addHeld(stretch *series.Stretch) {
 	last := make([]sample.Point, len(t.sums))
 	end := func(sensor int, at sample.Time) {
 		p := last[sensor]
-		if held := period.Clip(sample.Span{From: p.Time, To: min(at, p.Time+plan.Stale)}); !held.Empty() && p.Time != 0 && isGood(p.Value, p.Quality) {
+		if held := period.Clip(sample.Span{From: p.Time, To: min(at, p.Time+plan.Stale)}); !held.Empty() && p.Time != 0 && trend.IsGood(p.Value, p.Quality) {
 			t.sums[sensor].Add(t.scale, p.Value, held.Len().Seconds())
 		}
 	}

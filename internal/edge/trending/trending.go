@@ -10,12 +10,15 @@
 //  3. Otherwise the primary sums the period again, from all the farm's logs (redo.go).
 //
 // So late input, a failover and an entry that went to the wrong edge are one case. A restart opens the accounts again from the log.
+//
+// The leader also judges the rules that are on trends (rules.go).
 package trending
 
 import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,7 +54,10 @@ type Options struct {
 	// Table returns the routing, or nil.
 	Table func() *route.Table
 	// Read calls f with the ledger's state.
-	Read func(f func(*state.State))
+	Read   func(f func(*state.State))
+	Commit func(context.Context, state.Command) error
+	// Leads reports whether this edge is the ledger's leader.
+	Leads func() bool
 	// Fetch is that of the source stages.
 	Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
 }
@@ -64,6 +70,9 @@ type Maker struct {
 	settle *mesh.Method[claim, []uint64]
 	share  *mesh.Method[share.Ask, share.Answer]
 	redoes chan struct{}
+	// pulledAt is when the store last began to take all that the edges in reach had, and then did.
+	pulledAt atomic.Int64
+	verdicts verdicts
 
 	mu    sync.Mutex
 	pages map[pageID]*page
@@ -95,6 +104,7 @@ func (m *Maker) Run(ctx context.Context) {
 	work.Go(func() { m.runRedoing(ctx) })
 	work.Go(func() { m.runSettling(ctx) })
 	work.Go(func() { m.runPulling(ctx) })
+	work.Go(func() { m.runRules(ctx) })
 	for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
 		if table := m.Table(); table != nil {
 			m.enterNew(ctx, table)
@@ -110,8 +120,9 @@ func (m *Maker) runPulling(ctx context.Context) {
 		if table == nil {
 			continue
 		}
+		began, hasAll := sample.Now(), true
 		for _, edge := range table.Edges() {
-			if edge == m.Self || !m.Mesh.Reachable(edge) {
+			if edge == m.Self || !m.Mesh.Reachable(edge) && table.View.Edges[edge].Role == state.Down {
 				continue
 			}
 			if pullers[edge] == nil {
@@ -120,7 +131,10 @@ func (m *Maker) runPulling(ctx context.Context) {
 				}}
 			}
 			// The next round tries again, and health tells of an edge that is away or a disk that fails.
-			_ = pullers[edge].Pull(ctx, trend.PeriodOf(sample.Now())-trend.FarmKeeps)
+			hasAll = pullers[edge].Pull(ctx, trend.PeriodOf(began)-trend.FarmKeeps) == nil && hasAll
+		}
+		if hasAll {
+			m.pulledAt.Store(int64(began))
 		}
 	}
 }

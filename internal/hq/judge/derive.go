@@ -19,6 +19,7 @@ type derived struct {
 	version    int          // The job's wholeVersion if it is whole, and else its derivedVersion.
 	whole      bool         // Neither it nor its causes lack anything.
 	awaits     bool         // Some of what it lacks may yet come.
+	againAt    sample.Time  // When to look again for the trends that it lacks.
 	basis      *index.Basis // What it was checked against.
 	index.Blob              // Without its Value once that is stored. It has no Key if there is nothing to store.
 	// causes is the sheet that it was made from, if a record was due then, until that is saved.
@@ -62,7 +63,7 @@ func (j *judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 		var ahead []index.Blob
 		if err := j.compute(crowd, func() error {
 			for i, result := range results {
-				d, err := assemble.Derive(&scopes[i], causes.sheet, causes.read)
+				d, err := j.deriveOne(&scopes[i], causes)
 				if err != nil {
 					return err
 				}

@@ -140,7 +140,7 @@ func (job *job) sealed() bool {
 		return false
 	}
 	seals := job.row.Value.Alert.Seals
-	for i := range job.scope.Rule.Plan.Steps {
+	for i := range job.scope.Rule.Plan.LiveSteps() {
 		if i >= len(seals) || len(seals[i].Unmarked) > 0 || seals[i].Through < job.scope.Window.To && !seals[i].Ended {
 			return false
 		}
@@ -182,7 +182,7 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 		job.standing = max(job.standing, mayCome)
 	}
 	job.awaitLateSamples(now)
-	sealed := job.sealed()
+	sealed, again := job.sealed(), job.awaitTrends(now)
 	at := job.recordAt(now, sealed, waiting)
 	// Causes that keep arriving would outdate every result, and the record would never come.
 	overtaken := job.derived != nil && job.derived.causes != nil && (!sealed || job.standing > lost)
@@ -192,13 +192,13 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 	case job.needsDeriving() && (at <= now || sealed && causes <= lost || job.canCheckEarly()):
 		return deriveSteps, at
 	}
-	return wait, at
+	return wait, min(at, again)
 }
 
 // canCheckEarly reports whether the job needs only its value checked, and has the samples for that.
 // They come long before the window ends, so a storm's records need not wait for their decoding.
 func (job *job) canCheckEarly() bool {
-	return len(job.scope.Rule.Plan.Steps) == 0 && job.blocks[0].fills(job.scope.DerivedFrom())
+	return len(job.scope.Rule.Plan.LiveSteps()) == 0 && job.blocks[0].fills(job.scope.DerivedFrom())
 }
 
 // decidePending is decide for an alert with no snapshot id. It gets one record, by its deadline.

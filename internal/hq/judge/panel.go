@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
 )
 
 // maxBehind is how many rows and pieces may wait. A panel that is further behind starts afresh.
@@ -29,6 +30,7 @@ type Config struct {
 	// Scope fails only if the archive does.
 	Scope   func(*records.Alert) (*assemble.Scope, error)
 	Explain assemble.Explain
+	Trends  func(farm int) trend.Source
 	// Saving may add to a batch that saves records of these rows.
 	Saving func(*archive.Batch, []*index.Row)
 	// TakeSnapshot stores a request for a snapshot by hand, unless it is stored.

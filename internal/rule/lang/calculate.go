@@ -140,7 +140,7 @@ func (s *step) take() {
 // window reads how far back a step looks.
 func (s *step) window() sample.Time {
 	t, at := s.duration()
-	if t > MaxLookBack {
+	if t > MaxTrendLookBack {
 		s.stop(at, noFix, "%s", longBaselines)
 	}
 	if t%plan.Tick != 0 {

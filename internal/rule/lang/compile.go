@@ -31,6 +31,7 @@ type checker struct {
 	namesFarm []*step     // The "only" steps that name a farm.
 	longest   sample.Time // The longest time in the rule, and where it stands.
 	longestAt span
+	times     []typedTime
 	notes     []string
 	doubts    []*Problem
 	shortened []string // Each converted limit that is too long to read, and then its short form.
@@ -38,7 +39,13 @@ type checker struct {
 	bare, converted []typedLimit
 }
 
+type typedTime struct {
+	length sample.Time
+	at     span
+}
+
 func (c *checker) noteTime(t sample.Time, at span) {
+	c.times = append(c.times, typedTime{t, at})
 	if t > c.longest {
 		c.longest, c.longestAt = t, at
 	}

@@ -150,9 +150,9 @@ func (c *checker) checkLimits() {
 	for _, g := range c.plan.While {
 		wait = max(wait, g.For+g.Within)
 	}
-	if windows+wait > MaxLookBack {
-		c.stop(c.longestAt, noFix, "A rule looks back %s at most, and this one's windows and waits add up to %s. Shorten one of them.",
-			lasting(MaxLookBack), lasting(windows+wait))
+	if windows+wait > MaxLookBack || c.longest > MaxHold {
+		c.putOnTrends(windows)
+		return
 	}
 	kinds := c.plan.InputKinds(plan.Key{}, len(c.plan.Steps))
 	rates, byModel, fastest := map[int]float64{}, map[[2]float64]float64{}, 0.0

@@ -19,13 +19,14 @@ import (
 
 // The stated limits of one rule.
 const (
-	MaxLength   = 4000 // Characters, as typed and as tidied.
-	MaxSteps    = 24
-	MaxMessage  = 300              // Characters.
-	MaxLookBack = sample.Hour      // Windows and the wait of "only while", added up.
-	MaxHold     = 24 * sample.Hour // Any one "for", "times in" or "clear after".
-	MaxMemory   = 1 << 30          // Bytes that its steps hold on one farm.
-	MaxReplay   = 1 << 30          // Bytes of raw input that one farm reads to start it again.
+	MaxLength        = 4000 // Characters, as typed and as tidied.
+	MaxSteps         = 24
+	MaxMessage       = 300                   // Characters.
+	MaxLookBack      = sample.Hour           // Windows and the wait of "only while", added up.
+	MaxHold          = 24 * sample.Hour      // Any one "for", "times in" or "clear after".
+	MaxTrendLookBack = 30 * 24 * sample.Hour // A rule that is beyond those two works on trends. This is for its times, added up.
+	MaxMemory        = 1 << 30               // Bytes that its steps hold on one farm.
+	MaxReplay        = 1 << 30               // Bytes of raw input that one farm reads to start it again.
 )
 
 // Outcome is the verdict on a rule.

@@ -307,7 +307,7 @@ func TestStatedLimits(t *testing.T) {
 		strings.Repeat("read ", 1<<20):                              "4,000 characters",
 		"read power" + strings.Repeat(" | rolling mean 1s", 24):     "24 steps",
 		firstRule + ` | message "` + strings.Repeat("x", 301) + `"`: "300 characters",
-		firstRule + " for 25 hours":                                 "24 hours",
+		firstRule + " for 31 days":                                  "30 days",
 		" # nothing\n":                                              "empty",
 	} {
 		if r := checked(t, rule, fleet); r.Outcome != Stop || !strings.Contains(r.Message, want) {

@@ -77,6 +77,8 @@ func lasting(t sample.Time) string {
 	switch {
 	case t == sample.Hour:
 		return "1 hour"
+	case t > 24*sample.Hour && t%(24*sample.Hour) == 0:
+		return fmt.Sprintf("%d days", t/(24*sample.Hour))
 	case t > 0 && t%sample.Hour == 0:
 		return fmt.Sprintf("%d hours", t/sample.Hour)
 	case t > 0 && t%sample.Minute == 0:

@@ -164,7 +164,7 @@ func offerOne(readings []string) (fix, question string) {
 // held steady, and those whose values are known. It knows none for a rule that
 // needs more than one moment of one turbine. It notes the farms of which it knows nothing.
 func (c *checker) alertingNow(t plan.Test) (alerting, known int) {
-	if c.live == nil || c.plan.AcrossTurbines() || c.value.derived || c.value.wraps || c.needsItsWindow() {
+	if c.live == nil || c.longest > MaxLookBack || c.plan.AcrossTurbines() || c.value.derived || c.value.wraps || c.needsItsWindow() {
 		return 0, 0
 	}
 	heard := map[int]bool{}

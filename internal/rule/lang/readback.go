@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 )
 
@@ -18,6 +19,9 @@ var functionNouns = map[plan.Func]string{
 // readBack says the rule in plain words.
 func (c *checker) readBack(cost Cost) string {
 	out := []string{c.sayRead()}
+	if c.plan.OnTrends {
+		out = append(out, sayTrends(&c.plan.Condition))
+	}
 	for _, text := range c.whileTexts() {
 		out = append(out, "It checks a turbine "+text+".")
 	}
@@ -197,6 +201,8 @@ func (c *checker) sayClear() string {
 		return "The alert ends when the value is " + strings.TrimPrefix(c.clearText(), "clear ") + "."
 	case slices.ContainsFunc(c.plan.Tests, func(t plan.Test) bool { return t.Times > 0 }):
 		return "The alert ends once the count is under that number and the value is normal, for " + lasting(clear.For) + "."
+	case c.plan.OnTrends:
+		return "The alert ends after " + lasting(ontrends.Periods(clear.For).Start()) + " back to normal."
 	default:
 		return "The alert ends after " + lasting(clear.For) + " back to normal."
 	}
@@ -204,6 +210,9 @@ func (c *checker) sayClear() string {
 
 func (c *checker) saySaved(cost Cost) string {
 	parts := []string{"the rule's inputs and results"}
+	if c.plan.OnTrends {
+		parts[0] = "the sensors that it is about"
+	}
 	if c.savesDefaults() {
 		var names []string
 		if kinds := c.names.related; len(kinds) > 0 {

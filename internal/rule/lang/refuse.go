@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	longBaselines = "A rule looks back 1 hour at most, so it can't use a baseline of days or months. " +
+	longBaselines = "A rule looks back 30 days at most. For a baseline of about a month, write 'rolling mean 1 day | change over 29 days'. " +
 		"To allow for the season, use 'compare with farm' or 'minus' the ambient temperature."
 	acrossFarms = "A condition can't span farms: each farm decides its own alerts, also with its link down. " +
 		"Use 'group by farm' for an alert from each, and 'snapshot ... from all farms' to see them together."

@@ -123,8 +123,8 @@ func (s *step) refuseBareRest(from int, last sample.Time) {
 func (s *step) hold() sample.Time {
 	s.skip("at", "least", "more", "longer", "than")
 	t, at := s.duration()
-	if t > MaxHold {
-		s.stop(at, noFix, "A rule can wait %s at most.", lasting(MaxHold))
+	if t > MaxTrendLookBack {
+		s.stop(at, noFix, "A rule can wait %s at most.", lasting(MaxTrendLookBack))
 	}
 	s.noteTime(t, at)
 	return t

@@ -28,6 +28,8 @@ type Condition struct {
 	Tests    []Test        // By rising severity.
 	Clear    Clear
 	Unit     string `cbor:",omitempty"` // Of the tested value.
+	// OnTrends says that it works on ten-minute values, and not on samples. It then has no tasks.
+	OnTrends bool `cbor:",omitempty"`
 }
 
 // SilentAt reports whether only "silent" tests raise alerts of a severity.

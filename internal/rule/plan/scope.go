@@ -98,7 +98,7 @@ func (c *Condition) Reach(step int) sample.Time {
 // LookBack is how far before its own time the tested value depends on raw samples.
 func (c *Condition) LookBack() sample.Time {
 	var steps, gates sample.Time
-	for i := range c.Steps {
+	for i := range c.LiveSteps() {
 		steps += c.Reach(i)
 	}
 	for _, g := range c.While {
@@ -242,7 +242,7 @@ func widen(farm *catalog.Farm, turbines []int, level Level) []int {
 // No task reads anything up to dataFrom, when its rule came into force.
 func (c *Condition) Causes(cat *catalog.Catalog, farm int, key Key, window sample.Span, dataFrom sample.Time) Part {
 	turbines := c.keyTurbines(cat, farm, key)
-	for _, s := range c.Steps {
+	for _, s := range c.LiveSteps() {
 		if s.Peers != "" {
 			watched := c.Watched(cat, farm)
 			turbines = slices.DeleteFunc(widen(cat.Farm(farm), turbines, s.Peers),

@@ -13,8 +13,10 @@ import (
 	"github.com/windsnap/windsnap/internal/base/csvfile"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/replay/recording"
+	"github.com/windsnap/windsnap/internal/trend/scada"
 )
 
 // ErrRefused says that a rule was refused, and that Notes has been told why.
@@ -33,6 +35,7 @@ type Job struct {
 	Source         Source // If set, it gives the samples, and Samples only their name.
 	Fleet          *catalog.Catalog
 	Table          csvfile.Options
+	Trends         *scada.Options // If set, Samples has ten-minute values.
 	JSON           bool
 	Out            io.Writer // Events and the summary.
 	Notes          io.Writer // Refusals, doubts and progress.
@@ -66,10 +69,20 @@ func (j *Job) Run(ctx context.Context) error {
 	}
 	for i, r := range printer.Rules {
 		fmt.Fprintf(j.Notes, "Rule %d: %s\n", i+1, r.Tidy)
+		if j.Trends == nil {
+			continue
+		}
+		if part := ontrends.NeedsSamples(&r.Plan.Condition); part != "" {
+			return fmt.Errorf("ten-minute values show nothing of '%s'", part)
+		}
+		for _, caveat := range ontrends.Caveats(&r.Plan.Condition, false) {
+			fmt.Fprintln(j.Notes, caveat)
+		}
 	}
 
 	shown := time.Now()
 	sum, err := Play(ctx, source, plans, func(events []Event, sum Summary) error {
+		printer.Source.Start = sum.Span.From
 		for i := range events {
 			if err := printer.Event(&events[i]); err != nil {
 				return err
@@ -93,6 +106,10 @@ func (j *Job) Run(ctx context.Context) error {
 func (j *Job) open(in io.Reader) (Source, error) {
 	if j.Source != nil {
 		return j.Source, nil
+	}
+	if j.Trends != nil {
+		j.Trends.Options = j.Table
+		return FromTrends(in, j.Fleet, *j.Trends)
 	}
 	r, err := recording.Open(in, j.Fleet, j.Table)
 	if err != nil {

@@ -1,5 +1,5 @@
 // Package replay runs rules over saved samples with the engine's own stages, and
-// gives the alerts that they would have raised. Memory does not grow with the input.
+// gives the alerts that they would have raised. Memory does not grow with the input, but for the ten-minute values of rules on trends.
 package replay
 
 import (
@@ -79,7 +79,20 @@ type task struct {
 // Play runs plans, which must suit the source's catalogue, over all of the source.
 // After each stretch it calls found with the new events, by rising time.
 func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]Event, Summary) error) (Summary, error) {
-	d := source.Describe()
+	d, slow := source.Describe(), trendsOf(source, plans)
+	finish := func(sum Summary, err error) (Summary, error) {
+		var events []Event
+		if err == nil {
+			events, err = slow.judge(&sum)
+		}
+		if err == nil && len(events) > 0 {
+			err = found(events, sum)
+		}
+		return sum, err
+	}
+	if file, ok := source.(*scadaSource); ok {
+		return finish(file.fill(slow))
+	}
 	var tasks []task
 	readers := map[sample.Group][]*stage.Task{}
 	for rule, p := range plans {
@@ -92,7 +105,7 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 			}
 		}
 	}
-	source.Select(slices.Collect(maps.Keys(readers)))
+	source.Select(slices.AppendSeq(slices.Collect(maps.Keys(readers)), maps.Keys(slow.groups)))
 
 	sum := Summary{Span: sample.Span{From: d.Start, To: d.Start}}
 	through := d.Start - 1
@@ -118,6 +131,7 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 		}
 		for i := range s.Runs {
 			r := &s.Runs[i]
+			slow.feed(r, source)
 			for _, t := range readers[sample.Group{Turbine: r.Turbine, Kind: r.Kind}] {
 				t.Feed(r.Turbine, &r.Run)
 			}
@@ -133,7 +147,7 @@ func Play(ctx context.Context, source Source, plans []*plan.Plan, found func([]E
 		}
 		if end {
 			sum.Untested = untested(tasks, len(plans))
-			return sum, nil
+			return finish(sum, nil)
 		}
 	}
 	return sum, ctx.Err()

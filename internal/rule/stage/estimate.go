@@ -76,7 +76,7 @@ type census struct {
 // It takes microseconds, whatever the rule.
 func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 	n := takeCensus(c, cat, farm)
-	if n.turbines == 0 {
+	if n.turbines == 0 || c.OnTrends {
 		return Load{}
 	}
 	bytes := n.tasks*bytesPerTask + n.inputs*bytesPerInput + (n.sensors+n.others)*bytesPerSensor

@@ -24,6 +24,9 @@ type Partition struct {
 
 // Partitions lists the tasks that a rule needs on a farm.
 func Partitions(c *plan.Condition, cat *catalog.Catalog, farm int) []Partition {
+	if c.OnTrends {
+		return nil
+	}
 	watched := c.Watched(cat, farm)
 	if len(watched) > 0 && c.AcrossTurbines() {
 		return []Partition{{}}

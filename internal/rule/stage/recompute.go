@@ -15,7 +15,7 @@ import (
 func Recompute(c *plan.Condition, cat *catalog.Catalog, farm int, key plan.Key, window sample.Span,
 	dataFrom sample.Time, read func(sample.Group) []byte, skips []records.Skip,
 ) [][]Stream {
-	if len(c.Steps) == 0 {
+	if len(c.LiveSteps()) == 0 {
 		return nil
 	}
 	t := newTask(keyLayout(c, cat, farm, key), max(window.From-c.LookBack(), dataFrom))

@@ -19,7 +19,7 @@ import (
 // read gives a group's encoded runs over at least scope.DerivedFrom. It is called from
 // several goroutines at once.
 func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Derived, error) {
-	if !scope.NeedsDeriving(scope.Alert) {
+	if !scope.NeedsDeriving(scope.Alert) || scope.Rule.Plan.OnTrends {
 		return nil, nil
 	}
 	d := &deriver{

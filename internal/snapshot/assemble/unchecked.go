@@ -10,7 +10,7 @@ import (
 func unchecked(scope *Scope) *Derived {
 	a, cond := scope.Alert, &scope.Rule.Plan.Condition
 	missing := Missing{Streams: 1, Reason: NotChecked, Detail: Words(NotChecked), Open: true}
-	if len(cond.Steps) == 0 {
+	if len(cond.LiveSteps()) == 0 {
 		missing.StreamID, missing.Span = StreamID{a.Farm, 0, a.Key}, sample.Span{From: a.Time, To: a.Time}
 		return &Derived{Missing: []Missing{missing}}
 	}

@@ -22,10 +22,10 @@ func (s *Scope) NeedsDeriving(a *records.Alert) bool {
 
 // DerivedFrom is the span of the causes that Derive needs. With no steps it only checks the alert's value.
 func (s *Scope) DerivedFrom() sample.Span {
-	if len(s.Rule.Plan.Steps) == 0 && s.Alert.Lead > plan.Lead {
+	if len(s.Rule.Plan.LiveSteps()) == 0 && s.Alert.Lead > plan.Lead {
 		return sample.Span{From: s.Parts[0].Span.From, To: s.Alert.Time}
 	}
-	if len(s.Rule.Plan.Steps) == 0 {
+	if len(s.Rule.Plan.LiveSteps()) == 0 {
 		return sample.Span{From: s.Window.From, To: s.Alert.Time}
 	}
 	return s.Parts[0].Span
@@ -96,7 +96,7 @@ func (p *Picture) Recomputed() (float64, bool) {
 	if p.derived != nil && p.derived.Value != nil {
 		return *p.derived.Value, true
 	}
-	if p.Alert == nil || !checksValue(p.Alert) || !p.Complete() {
+	if p.Alert == nil || !checksValue(p.Alert) || !p.Complete() || p.Rule.Plan.OnTrends {
 		return 0, false
 	}
 	return p.Alert.Value, !stage.IsSilence(&p.Rule.Plan.Condition, p.Alert.Severity, p.Alert.Value)

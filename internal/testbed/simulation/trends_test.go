@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"flag"
 	"fmt"
 	"maps"
 	"math"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -22,6 +24,18 @@ const (
 	// periodEnds is when a period ends in these stories, from the origin.
 	periodEnds = 30 * second
 )
+
+var trendSeeds = flag.String("trend-seeds", "88000001-88000002", "the range of seeds whose trends are checked")
+
+func TestTrendsOfDrawnScripts(t *testing.T) {
+	var first, last uint64
+	if _, err := fmt.Sscanf(*trendSeeds, "%d-%d", &first, &last); err != nil {
+		t.Fatal(err)
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playTrends(t, draw(seed, must.Get(parseKinds(*kinds)))) })
+	}
+}
 
 // playTrends plays a script that begins just before a period's end, and checks that period's trends.
 func playTrends(t *testing.T, s *script) {
@@ -56,17 +70,23 @@ type trendPlace struct {
 // weighed is a value, and how many samples or seconds it counts for.
 type weighed struct{ value, weight float64 }
 
-func (r *run) offlineTrends(farm int, until sample.Time) (values map[trendPlace][]weighed, kinds map[string]bool) {
+func (r *run) offlineTrends(farm int, until sample.Time) (values map[trendPlace][]weighed, kinds map[string]bool, doubts map[trendPlace]float64) {
 	r.sent.mu.Lock()
 	defer r.sent.mu.Unlock()
-	values, kinds = map[trendPlace][]weighed{}, map[string]bool{}
+	values, kinds, doubts = map[trendPlace][]weighed{}, map[string]bool{}, map[trendPlace]float64{}
 	for _, s := range r.sent.sensors {
 		kinds[s.kind.Name] = true
 		kept := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return !x.kept() || x.at >= until || farm != 0 && s.Farm != farm })
+		placeOf := func(at sample.Time) trendPlace {
+			return trendPlace{at - at%tenMinutes, s.Farm, s.Turbine, s.kind.SensorName(s.Sensor - 1)}
+		}
 		add := func(x *reading, at sample.Time, weight float64) {
-			if place := (trendPlace{at - at%tenMinutes, s.Farm, s.Turbine, s.kind.SensorName(s.Sensor - 1)}); x.quality == 0 {
-				values[place] = append(values[place], weighed{float64(x.value), weight})
+			if x.quality == 0 {
+				values[placeOf(at)] = append(values[placeOf(at)], weighed{float64(x.value), weight})
 			}
+		}
+		if r.kinds != nil {
+			s.doubt(until, func(at sample.Time, count float64) { doubts[placeOf(at)] += count })
 		}
 		for i, x := range kept {
 			if !s.kind.OnChange {
@@ -82,7 +102,21 @@ func (r *run) offlineTrends(farm int, until sample.Time) (values map[trendPlace]
 			}
 		}
 	}
-	return values, kinds
+	return values, kinds, doubts
+}
+
+// doubt tells by how much a count may differ, for all that a drawn script's gateways can know. Only that is then checked.
+func (s *sensor) doubt(until sample.Time, tell func(at sample.Time, count float64)) {
+	if s.kind.OnChange || s.gateway.untimed { // They don't know when the farm knew a value, or had a sample.
+		tell(until-1, math.Inf(1))
+	}
+	seen := map[twin]bool{}
+	for _, x := range s.readings {
+		if x.inDoubt() || seen[x.twin()] || x.at < until && x.latest() >= until {
+			tell(x.at, 1)
+		}
+		seen[x.twin()] = true
+	}
 }
 
 func statsOf(values []weighed) [5]float64 {
@@ -99,7 +133,7 @@ func statsOf(values []weighed) [5]float64 {
 }
 
 func (r *run) checkTrends(m *machine, until sample.Time) (wrong []string) {
-	due, kinds := r.offlineTrends(m.farm, until)
+	due, kinds, doubts := r.offlineTrends(m.farm, until)
 	if len(due) == 0 {
 		return []string{"trends: no sample was kept"}
 	}
@@ -111,15 +145,21 @@ func (r *run) checkTrends(m *machine, until sample.Time) (wrong []string) {
 		place := trendPlace{sample.Time(row.Time), row.Farm, row.Turbine, row.Sensor}
 		has := [...]float64{float64(*row.Mean), float64(*row.Min), float64(*row.Max), float64(*row.Deviation), float64(row.Count)}
 		isClose := func(a, b float64) bool { return math.Abs(a-b) <= 0x1p-23*math.Abs(b)+1e-9 }
+		if doubts[place] > 0 && math.Abs(has[4]-float64(len(due[place]))) <= doubts[place] {
+			delete(due, place)
+			continue
+		}
 		if due[place] == nil {
 			wrong = append(wrong, fmt.Sprintf("trends, invented: %s has %v for %+v", m.name, has, place))
 		} else if want := statsOf(due[place]); !slices.EqualFunc(has[:], want[:], isClose) {
-			wrong = append(wrong, fmt.Sprintf("trends, wrong: %s has %v for %+v, want %v", m.name, has, place, want))
+			wrong = append(wrong, fmt.Sprintf("trends, wrong: %s has %.8g for %v, want %.8g", m.name, has, place, want))
 		}
 		delete(due, place)
 	}
-	for place := range due {
-		wrong = append(wrong, fmt.Sprintf("trends, missing: %s lacks %+v", m.name, place))
+	for place, values := range due {
+		if float64(len(values)) > doubts[place] {
+			wrong = append(wrong, fmt.Sprintf("trends, missing: %s lacks %+v", m.name, place))
+		}
 	}
 	slices.Sort(wrong)
 	return wrong

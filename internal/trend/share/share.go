@@ -41,6 +41,7 @@ type Answer struct {
 	Cells   []store.CellDigest `cbor:"2,keyasint,omitempty"`
 	// Chunks has one for each of the first wants, as far as there was room.
 	Chunks []trend.Chunk `cbor:"3,keyasint,omitempty"`
+	Farms  []int         `cbor:"4,keyasint,omitempty"`
 }
 
 // Peer asks another machine.

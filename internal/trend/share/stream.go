@@ -19,10 +19,11 @@ const (
 	maxFrame = 64 << 20
 )
 
-// request is an Ask or, if Given is set, rows of its farm to store.
+// request is an Ask or, if Given is set, rows of its farm to store. Farms asks only which the machine has.
 type request struct {
 	Ask   Ask           `cbor:"1,keyasint"`
 	Given []trend.Chunk `cbor:"2,keyasint,omitempty"`
+	Farms bool          `cbor:"3,keyasint,omitempty"`
 }
 
 // Serve answers a connection to the Service, until that fails.
@@ -35,7 +36,9 @@ func Serve(ctx context.Context, s *store.Store, raw net.Conn) {
 			return
 		}
 		reply := message{Answer: &Answer{}}
-		if len(r.Given) > 0 {
+		if r.Farms {
+			reply.Answer.Farms = s.Farms()
+		} else if len(r.Given) > 0 {
 			err = s.Put(ctx, r.Ask.Farm, r.Given)
 		} else {
 			*reply.Answer, err = Reply(ctx, s, r.Ask, NearbyBytes)

@@ -35,6 +35,7 @@ type book struct {
 	busy   chan struct{}
 	index  atomic.Pointer[index] // Nil unless it has lately been used.
 	digest atomic.Uint64
+	parts  atomic.Pointer[[]Part] // As they were last listed.
 
 	// tidied is the digest when it was last tidied, and looked that at the last look. They belong to Store.Run.
 	tidied, looked uint64
@@ -180,9 +181,10 @@ func (o *openBook) rows(cell trend.Cell) (rows []trend.Encoded, err error) {
 	if digest := digestOf(cell, rows); digest != c.digest {
 		o.book.noteDamage()
 		was := *o.index
-		err = o.write(&was, nil, o.appendNext(nil, cell, nil, digest))
+		_ = o.write(&was, nil, o.appendNext(nil, cell, nil, digest)) // If that fails, the damage is found again.
+		o.book.digest.Store(o.digest)
 	}
-	return rows, err
+	return rows, nil
 }
 
 func (o *openBook) put(chunks []trend.Chunk) error {

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +37,9 @@ const (
 
 // ErrFull says that rows were refused for want of disk space.
 var ErrFull = errors.New("the disk has too little room for trends")
+
+// DirIn returns where the trends are in a machine's data folder, or in a backup.
+func DirIn(folder string) string { return filepath.Join(folder, "trends") }
 
 // Options say where a store is.
 type Options struct {

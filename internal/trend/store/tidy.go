@@ -34,8 +34,8 @@ func (s *Store) Run(ctx context.Context, keeps func() trend.Period) {
 		var all []*book
 		var failures error
 		for _, farm := range s.Farms() {
-			books := s.booksOf(farm)
-			all, failures = append(all, books...), errors.Join(failures, s.look(ctx, books, keeps()))
+			failures = errors.Join(failures, s.look(ctx, farm, keeps()))
+			all = append(all, s.booksOf(farm)...)
 		}
 		if every := max(lookEvery, scrubRound/time.Duration(len(all)+1)); len(all) > 0 && time.Since(scrubbed) >= every-lookEvery/2 {
 			scrubbed = time.Now() // The clock picks the book, so that a restart doesn't begin the round again.
@@ -48,19 +48,38 @@ func (s *Store) Run(ctx context.Context, keeps func() trend.Period) {
 }
 
 // look goes through a farm's books. Age counts from the newest of them, so that a clock which leaps ahead deletes nothing.
-func (s *Store) look(ctx context.Context, books []*book, keeps trend.Period) (failures error) {
+func (s *Store) look(ctx context.Context, farm int, keeps trend.Period) (failures error) {
 	now := trend.PeriodOf(sample.Now())
-	for _, b := range books {
+	if books := s.booksOf(farm); len(books) > 0 {
+		failures = s.DropBefore(ctx, farm, min(now, books[0].day+trend.Day)-keeps)
+	}
+	for _, b := range s.booksOf(farm) {
 		digest := b.digest.Load()
-		atRest := digest == b.looked && b.day+trend.Day+trend.Hour < now
-		switch b.looked = digest; {
-		case b.day+trend.Day <= min(now, books[0].day+trend.Day)-keeps:
-			failures = errors.Join(failures, b.drop(ctx))
-		case atRest && digest != b.tidied:
+		if atRest := digest == b.looked && b.day+trend.Day+trend.Hour < now; atRest && digest != b.tidied {
 			failures = errors.Join(failures, b.tidy(ctx, digest))
 		}
+		b.looked = digest
 	}
 	return failures
+}
+
+// DropBefore deletes a farm's days before one.
+func (s *Store) DropBefore(ctx context.Context, farm int, day trend.Period) (err error) {
+	for _, b := range s.booksOf(farm) {
+		if b.day+trend.Day <= day {
+			err = errors.Join(err, b.drop(ctx))
+		}
+	}
+	return err
+}
+
+// Scrub reads every row, which brings any damage to light.
+func (s *Store) Scrub(ctx context.Context) error {
+	parts, err := s.Parts(ctx)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		_, err = s.ReadPart(ctx, parts[i])
+	}
+	return err
 }
 
 func (b *book) drop(ctx context.Context) error {
@@ -165,10 +184,7 @@ func (b *book) writePacked(ctx context.Context, packed *index) (entries []byte, 
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	var chunk []byte
 	err = b.eachCell(ctx, func(cell trend.Cell, rows []trend.Encoded) error {
-		chunk = chunk[:0]
-		for i := range rows {
-			chunk = append(chunk, rows[i].Bytes...)
-		}
+		chunk = appendRows(chunk[:0], rows)
 		entries = packed.appendNext(entries, cell, chunk, digestOf(cell, rows))
 		_, err := f.Write(chunk)
 		return err

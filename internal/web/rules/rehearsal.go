@@ -26,18 +26,26 @@ func (s *Server) TryRule(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if req.Farm, err = s.FindFarm(config, req.Farm); err != nil {
-		return nil, err
-	}
-	span, err := spanToTry(&req)
-	if err != nil {
-		return nil, err
-	}
 	rule := records.Rule{Text: req.Text}
 	if err := s.Compute(c, func() error {
 		_, err := compile(&rule, s.Names.Of(config.Catalog), true)
 		return err
 	}); err != nil {
+		return nil, err
+	}
+	if req.Trends || rule.Plan.OnTrends {
+		var tried api.Tried
+		err := s.Compute(c, func() (err error) {
+			tried, err = s.tryOnTrends(c.Context(), config, req, &rule.Plan)
+			return err
+		})
+		return tried, err
+	}
+	if req.Farm, err = s.FindFarm(config, req.Farm); err != nil {
+		return nil, err
+	}
+	span, err := spanToTry(&req)
+	if err != nil {
 		return nil, err
 	}
 	ask := records.Rehearsal{Condition: rule.Plan.Condition, Catalog: rule.Catalog, Span: span, From: req.FromTurbine}

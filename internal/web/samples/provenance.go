@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/alerts"
@@ -25,6 +26,13 @@ func provenanceOf(scope *assemble.Scope, pic *assemble.Picture) api.Provenance {
 		skips = seal.Skips
 	}
 	out.Skips = alerts.SkipsOf(skips)
+	if a, p := scope.Alert, &scope.Rule.Plan; p.OnTrends {
+		rows := ontrends.Causes(&p.Condition, scope.Catalog, a.Farm, a.Key, a.Time)
+		out.Trends = &api.TrendCauses{Turbines: rows.Turbines, Since: api.Time(rows.Span.From), Until: api.Time(rows.Span.To)}
+		for _, kind := range rows.Kinds {
+			out.Trends.Sensors = append(out.Trends.Sensors, scope.Catalog.Kinds[kind].Name)
+		}
+	}
 	if pic == nil {
 		return out
 	}

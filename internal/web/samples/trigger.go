@@ -13,7 +13,7 @@ import (
 func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 	p, a := &scope.Rule.Plan, scope.Alert
 	out := api.Trigger{Inputs: inputsOf(scope), Tested: []api.Stream{}, Limits: []api.Limit{}}
-	if len(p.Steps) == 0 {
+	if len(p.Steps) == 0 && !p.OnTrends {
 		out.Tested = out.Inputs
 	}
 	for _, d := range derived {
@@ -21,7 +21,7 @@ func triggerOf(scope *assemble.Scope, derived []api.Derived) api.Trigger {
 			out.Tested = append(out.Tested, d.Stream)
 		}
 	}
-	out.SameScale = !slices.ContainsFunc(p.Steps, func(s plan.Step) bool {
+	out.SameScale = !p.OnTrends && !slices.ContainsFunc(p.Steps, func(s plan.Step) bool {
 		return !slices.Contains([]plan.Func{plan.Mean, plan.Max, plan.Min, plan.RMS, plan.Peak}, s.Func)
 	})
 	for _, test := range p.Tests {

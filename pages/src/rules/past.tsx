@@ -1,4 +1,4 @@
-// Trying a rule's text on a farm's last hour, before it is saved.
+// Trying a rule's text on a farm's last hour, or on every farm's last month, before it is saved.
 import type { VNode } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { call } from "../lib/api";
@@ -7,17 +7,17 @@ import { useSite } from "../lib/site";
 import type { Tried, TriedPlace, TryRequest } from "../lib/types";
 import { between, capital, count, duration, number, turbinesOf, when } from "../lib/words";
 
-interface Progress { places: TriedPlace[]; done: boolean; error?: Error }
+interface Progress { places: TriedPlace[]; done: boolean; trends?: boolean; caveats?: string[]; error?: Error }
 
-/** A farm answers for some turbines at a time. */
+/** A farm answers for some turbines at a time. With no farm, it asks for the trends of each. */
 function useTried(text: string, farm: number): Progress {
   const [progress, setProgress] = useState<Progress>({ places: [], done: false });
   useEffect(() => {
     let wanted = true;
     const askAll = async (): Promise<void> => {
-      for (let request: TryRequest | undefined = { text, farm }; request && wanted; ) {
-        const { places, next }: Tried = await call<Tried>("POST", "/rules/try", request);
-        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next }));
+      for (let request: TryRequest | undefined = { text, farm, trends: !farm }; request && wanted; ) {
+        const { places, next, trends, caveats }: Tried = await call<Tried>("POST", "/rules/try", request);
+        setProgress((sofar) => ({ places: [...sofar.places, ...places], done: !next, trends, caveats }));
         request = next;
       }
     };
@@ -35,35 +35,38 @@ function firstOf(place: TriedPlace): string {
 }
 
 /** Gives a count only of what could be judged. */
-function verdictOf(places: TriedPlace[], farm: number, alerts: string): string {
+function verdictOf(places: TriedPlace[], past: string, alerts: string): string {
   const untested = places.filter((place) => !place.tested).length;
-  if (untested === places.length) return `It could not be tried on farm ${farm}${untested ? ": there was too little to judge" : ""}.`;
-  return `On farm ${farm} it would have raised ${alerts}.${untested ? ` It could not be tried on ${untested} of ${count(places.length, "turbine")}.` : ""}`;
+  if (untested === places.length) return `It could not be tried on ${past}${untested ? ": there was too little to judge" : ""}.`;
+  return `On ${past} it would have raised ${alerts}.${untested ? ` It could not be tried on ${untested} of ${count(places.length, "turbine")}.` : ""}`;
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
-  const { places, done, error } = useTried(text, farm);
-  const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts || (b.already_active ?? 0) - (a.already_active ?? 0)), 5);
+  const { places, done, error, trends, caveats } = useTried(text, farm);
+  const past = (farm ? `farm ${farm}` : "every farm") + (trends ? "'s last 30 days" : ""), hasPossible = places.some((place) => place.possible);
+  const [shown, more] = useMore(places.toSorted((a, b) => b.alerts - a.alerts || (b.already_active ?? 0) - (a.already_active ?? 0) || (b.possible ?? 0) - (a.possible ?? 0)), 5);
   const alerts = count(places.reduce((sum, place) => sum + place.alerts, 0), "alert");
   const active = places.reduce((sum, place) => sum + (place.already_active ?? 0), 0);
   const sofar = `${alerts} so far, on ${count(places.length, "turbine")}`;
-  const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on farm ${farm}.`;
+  const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on ${past}.`;
   return (
     <div class="stack">
-      <p role="status"><b>{done ? verdictOf(places, farm, alerts) : error ? stopped : `Trying: ${sofar}.`}</b></p>
+      <p role="status"><b>{done ? verdictOf(places, past, alerts) : error ? stopped : `Trying: ${sofar}.`}</b></p>
       {active > 0 && <p><b>Besides, {count(active, "alert")} would have been active already when the span began.</b></p>}
+      {caveats && <p class="quiet">{caveats.join(" ")}</p>}
       <Problem error={error} />
       {done && places.length === 0 && <p>It watches none of that farm's turbines.</p>}
       {places.length > 0 && (
         <table>
-          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">Input</th><th class="num">Alerts</th><th>The first</th></tr></thead>
+          <thead><tr><th>Where</th><th class="num">Tried on</th><th class="num">Input</th><th class="num">Alerts</th>{hasPossible && <th class="num">Possible</th>}<th>The first</th></tr></thead>
           <tbody>
             {shown.map((place) => (
-              <tr key={place.turbine}>
-                <td>{place.turbine ? capital(turbinesOf(farm, [place.turbine])) : "The farm"}</td>
+              <tr key={`${place.farm}.${place.turbine}`}>
+                <td>{capital((farm ? "" : `farm ${place.farm}, `) + (place.turbine ? turbinesOf(place.farm ?? farm, [place.turbine]) : "the farm"))}</td>
                 <td class="num">{duration(between(place.after, place.through))}</td>
                 <td class="num">{Math.floor(100 * place.input_share)}%</td>
                 <td class="num">{count(place.alerts)}</td>
+                {hasPossible && <td class="num">{count(place.possible ?? 0)}</td>}
                 <td>{firstOf(place)}</td>
               </tr>
             ))}
@@ -89,6 +92,7 @@ export function TryOnPast({ text, disabled }: { text: string; disabled: boolean 
             {farms.map((f) => <option key={f.id} value={f.id}>Farm {f.id} {f.name}</option>)}
           </select>
         )}
+        <button disabled={disabled} onClick={() => ask({ text, farm: 0, at: Date.now() })}>Try on last month</button>
       </div>
       {asked?.text === text && <Result key={asked.at} text={text} farm={asked.farm} />}
     </>

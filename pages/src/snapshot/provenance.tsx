@@ -8,6 +8,11 @@ import { clockOffset, kindOf, sensorsOf, spanIn } from "./streams";
 function causeCheck({ alert, derived, missing = [], provenance }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
   if (alert.by_hand) return "Nothing is calculated in a snapshot by hand.";
+  if (provenance.trends) {
+    const { sensors, turbines, since, until } = provenance.trends, again = provenance.recomputed_value;
+    const outcome = again === undefined ? "Headquarters checks its value as it saves the record." : `Calculated again from those at headquarters, its value ${again === alert.value ? "is the same" : "differs"}.`;
+    return `Its causes are not the samples here, but the ten-minute trends of ${sensors.join(", ")} on ${count(turbines.length, "turbine")}, from ${when(since)} to ${when(until)} UTC. ${outcome}`;
+  }
   if (!derived.length) return "The rule calculates nothing: it tests the samples as they were sent.";
   if (unproved) return `Part of ${unproved} of the ${count(derived.length, "calculated stream")} can't be proved from the samples here, and is left out.`;
   if (provenance.seals?.some((s) => s.rebuilt)) return "Every step was calculated from the samples here. After a failover the farm had no checksum for some, so those could not be compared.";
@@ -51,7 +56,7 @@ function Firing({ picture: p }: { picture: Picture }): VNode {
       <dt>Standing</dt>
       <dd>
         {capital(a.standing ?? "confirmed")}. {a.standing_reason && sentence(a.standing_reason)}
-        {differs && <p><b>The samples here give {valueOf({ ...a, value: recomputed, value_word: undefined })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
+        {differs && <p><b>The {p.provenance.trends ? "trends" : "samples"} here give {valueOf({ ...a, value: recomputed, value_word: undefined })} at the alert's time.</b> The alert had {valueOf(a)}.</p>}
         {a.without && <Skips picture={p} skips={a.without} lead="It was judged without" />}
       </dd>
     </>

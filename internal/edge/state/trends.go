@@ -1,0 +1,83 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A rule on trends has a line and no tasks. The leader judges it.
+
+// TrendFindings is where one version of such a rule differs from the ledger.
+type TrendFindings struct {
+	Line, Watch int
+	Findings    []Finding
+}
+
+var trendReasons = map[records.Standing]string{
+	records.Confirmed: "It goes by ten-minute trends. For a day, late samples or an import that change those can change it too.",
+	records.Withdrawn: "Judged again on the trends that the farm now has, the rule raises no alert at this time.",
+}
+
+func (a *applier) findOnTrends(found *TrendFindings) {
+	line := a.Lines[found.Line]
+	if line == nil || line.Span.To != sample.Forever || line.Latest() != found.Watch {
+		return
+	}
+	for i := range found.Findings {
+		f := &found.Findings[i]
+		raised := &Alert{Alert: f.Alert(a.Farm, a.Rules[found.Watch], line.DataFrom), Watch: found.Watch}
+		switch id := raised.ID(); {
+		case a.Alerts[id] == nil && f.Standing != records.Withdrawn && f.Time > a.ForgotThrough:
+			a.raise(raised, f)
+			raised.StandingReason = trendReasons[f.Standing]
+		case a.Alerts[id] != nil && a.Alerts[id].Differs(f):
+			a.count(line, a.Alerts[id], -1)
+			a.revise(id, func(alert *Alert) {
+				alert.take(f, a.now)
+				alert.StandingReason = trendReasons[f.Standing]
+			})
+			a.count(line, a.Alerts[id], +1)
+		}
+	}
+}
+
+// IsOnTrends reports whether an alert's rule is.
+func (s *State) IsOnTrends(alert *Alert) bool {
+	rule := s.Rules[alert.Watch]
+	return rule != nil && rule.Plan.OnTrends
+}
+
+// TrendAlerts lists those of a line that is on trends, or with zero of all such, in the order of their commitment.
+func (s *State) TrendAlerts(line int) (alerts []*Alert) {
+	for _, id := range s.Order {
+		if alert := s.Alerts[id]; (line == 0 || alert.Slot.Line == line) && s.IsOnTrends(alert) {
+			alerts = append(alerts, alert)
+		}
+	}
+	return alerts
+}
+
+// endTrendAlerts ends the active ones whose keys no rule watches any more.
+func (a *applier) endTrendAlerts() {
+	for _, alert := range slices.DeleteFunc(a.TrendAlerts(0), func(alert *Alert) bool { return alert.Cleared != 0 }) {
+		if line := a.Lines[alert.Slot.Line]; line != nil && line.Span.To == sample.Forever {
+			if rule, cat := a.RuleOf(line.Latest()); rule.Plan.Watches(cat, a.Farm, alert.Key) {
+				continue
+			}
+		}
+		a.revise(alert.ID(), func(alert *Alert) { alert.stop(a.now, RuleGone) })
+	}
+}
+
+// episodeOf lists the alerts that may share one with an alert.
+func (s *State) episodeOf(named *Alert) (alerts []*Alert) {
+	if s.IsOnTrends(named) {
+		return s.TrendAlerts(named.Slot.Line)
+	}
+	for _, dated := range s.Tasks[named.Slot].Alerts {
+		alerts = append(alerts, s.Alerts[dated.ID])
+	}
+	return alerts
+}

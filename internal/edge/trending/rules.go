@@ -1,0 +1,176 @@
+package trending
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/share"
+	"github.com/windsnap/windsnap/internal/trend/store"
+)
+
+const (
+	// judgedAfter is when a period's rows have normally reached every edge, and headquarters too.
+	judgedAfter = 2 * sample.Minute
+	// findingsACommand keeps the ledger's entries short.
+	findingsACommand = 200
+	lacksTrends      = "its trends don't yet have enough values for the rule's windows"
+)
+
+// verdict is what the leader last found of one version of a rule.
+type verdict struct {
+	period trend.Period
+	// history is the store's digests of the days before that period's, which an import changes.
+	history uint64
+	status  records.RuleStatus
+	values  []records.Probe
+}
+
+// verdicts has them by watch.
+type verdicts struct {
+	sync.Mutex
+	byWatch map[int]*verdict
+}
+
+// runRules judges the rules on trends, for as long as this edge leads. It keeps nothing that a successor needs.
+func (m *Maker) runRules(ctx context.Context) {
+	for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
+		next := map[int]*verdict{}
+		// Rows that this edge has yet to copy would pass for missing ones.
+		if pulled := sample.Time(m.pulledAt.Load()); m.Leads() && pulled != 0 {
+			last := ontrends.JudgedAt(pulled - judgedAfter)
+			for _, c := range m.cases() {
+				v := m.verdicts.byWatch[c.watch]
+				if history := m.historyOf(last); v == nil || v.period != last || v.history != history {
+					v = m.judge(ctx, c, last)
+					v.history = history
+				}
+				next[c.watch] = v
+			}
+		}
+		m.verdicts.Lock()
+		m.verdicts.byWatch = next
+		m.verdicts.Unlock()
+	}
+}
+
+func (m *Maker) historyOf(last trend.Period) (sum uint64) {
+	for _, day := range m.Store.Days(m.Farm, 0) {
+		if day.Period+trend.Day <= last {
+			sum += day.Sum
+		}
+	}
+	return sum
+}
+
+// cases lists the rules on trends that are in force.
+func (m *Maker) cases() (all []*ruleCase) {
+	m.Read(func(farm *state.State) {
+		for id, line := range farm.Lines {
+			if rule, cat := farm.RuleOf(line.Latest()); rule.Plan.OnTrends && line.Span.To == sample.Forever {
+				job := ontrends.Job{Condition: &rule.Plan.Condition, Catalog: cat, Farm: m.Farm}
+				all = append(all, &ruleCase{Job: job, rule: rule, line: id, watch: line.Latest(), since: line.Since(), forgotten: farm.ForgotThrough})
+			}
+		}
+	})
+	slices.SortFunc(all, func(a, b *ruleCase) int { return a.watch - b.watch })
+	return all
+}
+
+// judge brings the ledger up to date with a rule, through some period. If that fails, the verdict has no period.
+func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verdict {
+	v, began := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}, time.Now()
+	m.Read(func(farm *state.State) { c.alerts = farm.TrendAlerts(c.line) })
+	c.Source = store.Source(ctx, m.Store.Read, m.Farm)
+	findings, lines, err := c.find(last, sample.Now())
+	_ = store.Rest(ctx, began) // If ctx has ended, so does the commit.
+	if len(findings) > 0 {
+		m.awaitSecondCopy(ctx)
+	}
+	for some := range slices.Chunk(findings, findingsACommand) {
+		if err == nil {
+			err = m.Commit(ctx, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Findings: some}})
+		}
+	}
+	if err != nil {
+		v.status.Blind["the rule could not be judged: "+err.Error()] = c.Watched(c.Catalog, m.Farm)
+		return v
+	}
+	v.period = last
+	v.describe(c, lines)
+	return v
+}
+
+// awaitSecondCopy returns once another edge has all the rows, so that the next leader finds the same. An alert doesn't wait long for that.
+func (m *Maker) awaitSecondCopy(ctx context.Context) {
+	hasAll := func(edge string) bool {
+		theirs, _ := m.share.Call(ctx, edge, share.Ask{Farm: m.Farm}) // One that fails has none.
+		return edge != m.Self && slices.Equal(theirs.Digests, m.Store.Days(m.Farm, 0))
+	}
+	edges, began := m.Table().Edges(), time.Now()
+	for len(edges) > 1 && !slices.ContainsFunc(edges, hasAll) && time.Since(began) < 3*pullEvery && ctx.Err() == nil {
+		chans.Sleep(ctx, roundEvery)
+	}
+}
+
+func (v *verdict) describe(c *ruleCase, lines []ontrends.Line) {
+	for _, l := range lines {
+		probe := records.Probe{Step: "the tested value", Key: l.Key, Time: v.period.End(), Value: l.Values[len(l.Values)-1]}
+		if math.IsNaN(probe.Value) {
+			probe.Note = lacksTrends
+		}
+		v.values = append(v.values, probe)
+	}
+	v.status.Sensors = records.SensorCounts{}
+	for _, id := range c.Watched(c.Catalog, c.Farm) {
+		var count records.SensorCount
+		for _, probe := range v.of(id, c.Catalog.Farm(c.Farm).Turbine(id).Feeder) {
+			if count.All++; probe.Note != "" {
+				count.Unknown++
+			}
+		}
+		reason := ""
+		if v.status.Sensors[id] = count; count.Unknown == count.All {
+			reason = lacksTrends
+		}
+		v.status.Blind[reason] = append(v.status.Blind[reason], id)
+	}
+}
+
+// of returns the values that a turbine has a part in.
+func (v *verdict) of(turbine, feeder int) []records.Probe {
+	return slices.DeleteFunc(slices.Clone(v.values), func(p records.Probe) bool {
+		return p.Key.Turbine != 0 && p.Key.Turbine != turbine || p.Key.Feeder != 0 && p.Key.Feeder != feeder
+	})
+}
+
+// Coverage says what the rules that this edge judges are watching. Those turbines are under the empty reason.
+func (m *Maker) Coverage() (statuses []records.RuleStatus) {
+	m.verdicts.Lock()
+	defer m.verdicts.Unlock()
+	for _, watch := range slices.Sorted(maps.Keys(m.verdicts.byWatch)) {
+		statuses = append(statuses, m.verdicts.byWatch[watch].status)
+	}
+	return statuses
+}
+
+// Probe returns a rule's last tested values on a turbine, or nil if this edge has not judged it.
+func (m *Maker) Probe(rule, turbine int) []records.Probe {
+	m.verdicts.Lock()
+	defer m.verdicts.Unlock()
+	for _, v := range m.verdicts.byWatch {
+		if t := m.Table().Catalog.Farm(m.Farm).Turbine(turbine); v.status.Rule == rule && t != nil {
+			return v.of(turbine, t.Feeder)
+		}
+	}
+	return nil
+}

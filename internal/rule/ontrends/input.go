@@ -1,0 +1,106 @@
+package ontrends
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// input reads the watched turbines' rows.
+type input struct {
+	*Job
+	watched []int
+	closed  map[int][]bool // By turbine: the periods in which its "only while" did not hold throughout.
+}
+
+func (j *Job) open() (*input, error) {
+	in := &input{j, j.Watched(j.Catalog, j.Farm), map[int][]bool{}}
+	for _, id := range in.watched {
+		in.closed[id] = make([]bool, j.To-j.From)
+	}
+	for i := range j.While {
+		g := &j.While[i]
+		lines, err := in.read(g.Sensors, func(l *Line, at int, s trend.Stat) {
+			if holds(g, l.Key, s) {
+				l.Values[at] = 1
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range in.watched {
+			own := slices.DeleteFunc(slices.Clone(lines), func(l Line) bool { return l.Key.Turbine != id })
+			for at := range in.closed[id] {
+				in.closed[id][at] = len(own) == 0 || slices.ContainsFunc(own, func(l Line) bool { return !isKnown(l.Values[at]) })
+			}
+		}
+	}
+	return in, nil
+}
+
+// holds reports whether every sample of a period must have passed. An imported period with no extremes goes by its mean.
+func holds(g *plan.Gate, key plan.Key, s trend.Stat) bool {
+	low, high := float64(s.Min), float64(s.Max)
+	if !isKnown(low + high) {
+		low, high = float64(s.Mean), float64(s.Mean)
+	}
+	isRange := g.In == nil && g.InByKind == nil && g.Mask == 0
+	staysOnOneSide := low == high || isRange && low < high && (!g.Not || high <= g.Low || low >= g.High)
+	wrapsOutside := isRange && g.Not && low >= g.High && high <= g.Low
+	return (staysOnOneSide || wrapsOutside) && g.Passes(key.Kind, low) && g.Passes(key.Kind, high)
+}
+
+// read returns a line for each of some sensors on each watched turbine, in which take has set the open periods that have rows.
+func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.Stat)) (lines []Line, err error) {
+	for _, sensors := range list {
+		byTurbine := map[int][]Line{}
+		for _, id := range in.watched {
+			for i := range in.Catalog.Kinds[sensors.Kind].Count {
+				if in.Catalog.Has(in.Catalog.Farm(in.Farm).Turbine(id), sensors.Kind) && (sensors.Only == nil || slices.Contains(sensors.Only, i)) {
+					byTurbine[id] = append(byTurbine[id], Line{Key: plan.Key{Turbine: id, Kind: sensors.Kind, Sensor: i + 1}, Values: unknowns(int(in.To - in.From))})
+				}
+			}
+		}
+		if err := in.Source(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
+			own, at := byTurbine[r.Group.Turbine], int(r.Period-in.From)
+			for i := range own {
+				if s := r.Stat(own[i].Key.Sensor - 1); s.Count > 0 && !in.closed[r.Group.Turbine][at] {
+					take(&own[i], at, s)
+				}
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		for _, id := range in.watched {
+			lines = append(lines, byTurbine[id]...)
+		}
+	}
+	return lines, nil
+}
+
+// load reads what a function needs of each period. With none, that is the mean.
+func (in *input) load(list []plan.Sensors, fn plan.Func) ([]Line, error) {
+	return in.read(list, func(l *Line, at int, s trend.Stat) {
+		switch l.Values[at] = float64(s.Mean); fn {
+		case plan.Max:
+			l.Values[at] = float64(s.Max)
+		case plan.Min:
+			l.Values[at] = float64(s.Min)
+		case plan.Peak:
+			l.Values[at] = max(math.Abs(float64(s.Min)), math.Abs(float64(s.Max)))
+		case plan.RMS, plan.StdDev:
+			if l.deviations == nil {
+				l.deviations = make([]float64, len(l.Values))
+			}
+			if l.deviations[at] = float64(s.Deviation); !isKnown(l.deviations[at]) {
+				l.Values[at] = math.NaN()
+			}
+		}
+		if in.Extreme != "" && !isKnown(l.Values[at]) {
+			l.Values[at] = float64(s.Mean)
+		}
+	})
+}

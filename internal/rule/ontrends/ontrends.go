@@ -1,0 +1,109 @@
+// Package ontrends runs a rule over ten-minute values. Farms judge long windows with it, headquarters checks their alerts,
+// and people try rules on the past.
+//
+// A period's result depends only on the rows that its windows hold, and has the same bits wherever the calculation began.
+// So every product is converted to float64, which forbids fusing it into a sum. It reads no clock.
+package ontrends
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// Rejudged is how far back a farm judges again, in case late samples have changed its trends.
+const Rejudged = trend.Day
+
+// Line is one key's value in each period, or NaN.
+type Line struct {
+	Key    plan.Key
+	Values []float64
+	// deviations is set while a first step needs those too.
+	deviations []float64
+}
+
+// Job is one rule on one farm, from one period up to but not including another.
+type Job struct {
+	*plan.Condition
+	Catalog  *catalog.Catalog
+	Farm     int
+	From, To trend.Period
+	Source   trend.Source
+	// Extreme, if it is plan.Max or plan.Min, takes that of each period in place of its mean, unless an import lacks it.
+	Extreme plan.Func
+}
+
+// Periods returns how many it takes to fill a length of time.
+func Periods(t sample.Time) trend.Period { return trend.PeriodOf(t + trend.Step - 1) }
+
+// LookBack returns how many earlier periods a result depends on.
+func LookBack(c *plan.Condition) (back trend.Period) {
+	for _, s := range c.Steps {
+		switch s.Op {
+		case plan.Rolling:
+			back += Periods(s.Window) - 1
+		case plan.Change, plan.Rate:
+			back += Periods(s.Window)
+		default:
+			back = max(back, Periods(s.OtherWindow)-1)
+		}
+	}
+	return back
+}
+
+// JudgedAt returns the period whose result raises an alert at some time: the last that is over.
+func JudgedAt(t sample.Time) trend.Period { return trend.PeriodOf(t) - 1 }
+
+// ValueAt returns what a key's alert at some time should have as its value.
+func (j Job) ValueAt(key plan.Key, t sample.Time) (float64, error) {
+	j.From, j.To = JudgedAt(t), JudgedAt(t)+1
+	lines, err := j.Calculate()
+	if i := slices.IndexFunc(lines, func(l Line) bool { return l.Key == key }); i >= 0 {
+		return lines[i].Values[0], nil
+	}
+	return math.NaN(), err
+}
+
+// Calculate returns the tested values.
+func (j Job) Calculate() ([]Line, error) {
+	back := LookBack(j.Condition)
+	j.From -= back
+	in, err := j.open()
+	if err != nil {
+		return nil, err
+	}
+	first := j.Extreme
+	if len(j.Steps) > 0 && j.Steps[0].Op == plan.Rolling && first == "" {
+		first = j.Steps[0].Func
+	}
+	lines, err := in.load(j.Read, first)
+	for i := 0; i < len(j.Steps) && err == nil; i++ {
+		switch s := &j.Steps[i]; {
+		case s.Op == plan.Rolling:
+			lines = j.merge(lines, s.Group, func(members []Line) []float64 { return j.rolling(i, members, Periods(s.Window)) })
+		case s.Op == plan.Take:
+			lines = j.merge(lines, s.Group, func(members []Line) []float64 { return j.take(i, members) })
+		case s.Op == plan.Change || s.Op == plan.Rate:
+			change(s, lines)
+		case s.Peers != "":
+			j.compare(s, lines)
+		default:
+			lines, err = in.pair(s, lines)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range lines {
+		lines[i] = Line{Key: lines[i].Key, Values: slices.Clone(lines[i].Values[back:])}
+	}
+	return lines, nil
+}
+
+func unknowns(periods int) []float64 { return slices.Repeat([]float64{math.NaN()}, periods) }
+
+func isKnown(v float64) bool { return !math.IsNaN(v) }

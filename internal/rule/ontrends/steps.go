@@ -1,0 +1,195 @@
+package ontrends
+
+import (
+	"math"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+)
+
+// leastPeers is how many other turbines a comparison needs.
+const leastPeers = 3
+
+// groups returns the lines that share each name, in the order of their first.
+func groups[Name comparable](lines []Line, nameOf func(plan.Key) Name) (all [][]Line) {
+	places := map[Name]int{}
+	for _, l := range lines {
+		at, found := places[nameOf(l.Key)]
+		if !found {
+			at, places[nameOf(l.Key)], all = len(all), len(all), append(all, nil)
+		}
+		all[at] = append(all[at], l)
+	}
+	return all
+}
+
+// merge makes one line of each group at a level. With no level, each line is a group.
+func (j *Job) merge(lines []Line, level plan.Level, combine func([]Line) []float64) (merged []Line) {
+	keyOf := func(k plan.Key) plan.Key {
+		switch level {
+		case plan.Turbine:
+			return plan.Key{Turbine: k.Turbine}
+		case plan.Feeder:
+			return plan.Key{Feeder: j.Catalog.Farm(j.Farm).Turbine(k.Turbine).Feeder}
+		case plan.Farm:
+			return plan.Key{}
+		}
+		return k
+	}
+	for _, members := range groups(lines, keyOf) {
+		merged = append(merged, Line{Key: keyOf(members[0].Key), Values: combine(members)})
+	}
+	return merged
+}
+
+// knownAt appends the values that some lines have in a period, but for one turbine's.
+func knownAt(values []float64, lines []Line, at, but int) []float64 {
+	for i := range lines {
+		if v := lines[i].Values[at]; isKnown(v) && lines[i].Key.Turbine != but {
+			values = append(values, v)
+		}
+	}
+	return values
+}
+
+// take has no total or count while a member has no value, since that would look like a fall.
+func (j *Job) take(step int, members []Line) []float64 {
+	s := &j.Steps[step]
+	if !s.Adds() && s.Func != plan.Spread {
+		return j.rolling(step, members, 1)
+	}
+	out := unknowns(len(members[0].Values))
+	var values []float64
+	for at := range out {
+		switch values = knownAt(values[:0], members, at, -1); {
+		case s.Func == plan.Spread && len(values) > 1:
+			stage.Sort(values, s.Wraps)
+			out[at] = values[len(values)-1] - values[0]
+		case s.Adds() && len(values) == len(members):
+			out[at] = 0
+			for _, v := range values {
+				if s.Func == plan.Total {
+					out[at] += v
+				} else if s.Func == plan.CountAbove && v > s.Limit || s.Func == plan.CountBelow && v < s.Limit {
+					out[at]++
+				}
+			}
+		}
+	}
+	return out
+}
+
+func change(s *plan.Step, lines []Line) {
+	back := int(Periods(s.Window))
+	for _, l := range lines {
+		before, last, fell := slices.Clone(l.Values), math.Inf(-1), 0
+		for at, v := range before {
+			if s.Counter && v < last {
+				fell = at
+			}
+			if l.Values[at] = math.NaN(); isKnown(v) {
+				last = v
+			}
+			if at-back >= fell {
+				l.Values[at] = stage.Subtract(v, before[at-back], s.Wraps)
+			}
+			if s.Op == plan.Rate {
+				l.Values[at] /= float64(s.Window) / float64(s.Per)
+			}
+		}
+	}
+}
+
+// against returns what a step makes of a value and its reference.
+func against(s *plan.Step, v, reference float64) float64 {
+	switch v = stage.Subtract(v, reference, s.Wraps); {
+	case s.Op == plan.Difference:
+		return math.Abs(v)
+	case !s.Percent:
+		return v
+	case reference == 0:
+		return math.NaN()
+	}
+	return float64(100*v) / math.Abs(reference)
+}
+
+// medianWithout is that of some sorted values, less the one at an index, which may be beyond them.
+func medianWithout(sorted []float64, index int) float64 {
+	count := len(sorted)
+	if index < count {
+		count--
+	}
+	if count < leastPeers {
+		return math.NaN()
+	}
+	nth := func(n int) float64 {
+		if n >= index {
+			n++
+		}
+		return sorted[n]
+	}
+	return (nth((count-1)/2) + nth(count/2)) / 2
+}
+
+func (j *Job) compare(s *plan.Step, lines []Line) {
+	nameOf := func(k plan.Key) string {
+		if k.Sensor == 0 {
+			return ""
+		}
+		return j.Catalog.Kinds[k.Kind].SensorName(k.Sensor - 1)
+	}
+	for _, alike := range groups(lines, nameOf) {
+		peers := make([][]Line, len(alike))
+		for i, l := range alike {
+			neighbours := j.Catalog.Farm(j.Farm).Turbine(l.Key.Turbine).Neighbours
+			peers[i] = slices.DeleteFunc(slices.Clone(alike), func(o Line) bool { return s.Peers == plan.Neighbours && !slices.Contains(neighbours, o.Key.Turbine) })
+		}
+		var sorted []float64
+		medians := make([]float64, len(alike))
+		for at := range alike[0].Values {
+			sorted = knownAt(sorted[:0], alike, at, -1)
+			slices.Sort(sorted)
+			for i, l := range alike {
+				own, _ := slices.BinarySearch(sorted, l.Values[at])
+				if s.Wraps || s.Peers == plan.Neighbours { // Each then has an order of its own.
+					sorted = knownAt(sorted[:0], peers[i], at, l.Key.Turbine)
+					stage.Sort(sorted, s.Wraps)
+					own = len(sorted)
+				}
+				medians[i] = medianWithout(sorted, own)
+			}
+			for i, l := range alike {
+				l.Values[at] = against(s, l.Values[at], medians[i])
+			}
+		}
+	}
+}
+
+// pair leaves out the lines whose turbines have no second sensor for them.
+func (in *input) pair(s *plan.Step, lines []Line) (paired []Line, err error) {
+	loaded, err := in.load(s.Other, "")
+	others := map[int][]Line{}
+	for _, l := range loaded {
+		if s.OtherWindow > 0 {
+			l.Values = window{fn: plan.Mean, length: int(Periods(s.OtherWindow)), share: LeastShare(in.Condition)}.over([]Line{l}, in.From)
+		}
+		curve := s.CurveOf(in.Farm, l.Key.Turbine)
+		for at, v := range l.Values {
+			if l.Values[at] = float64(v*s.Scale) + s.Shift; s.Curves != nil {
+				l.Values[at] = stage.PowerAt(curve, v)
+			}
+		}
+		others[l.Key.Turbine] = append(others[l.Key.Turbine], l)
+	}
+	for _, own := range groups(lines, func(k plan.Key) int { return k.Turbine }) {
+		theirs := others[own[0].Key.Turbine]
+		for i := 0; i < len(own) && (len(theirs) == 1 || len(theirs) == len(own)); i++ {
+			for at, reference := range theirs[i%len(theirs)].Values {
+				own[i].Values[at] = against(s, own[i].Values[at], reference)
+			}
+			paired = append(paired, own[i])
+		}
+	}
+	return paired, err
+}
