@@ -179,7 +179,7 @@ func (l *Layout) arrange() error {
 			}
 		case Generator:
 			if f.Wiring.IsRead() {
-				n.Ingest = port(n, false)
+				n.Ingest = port(n, f.Relays)
 			}
 		case Satellite:
 			for range f.HQ {

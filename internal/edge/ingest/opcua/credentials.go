@@ -42,9 +42,10 @@ type Identity struct {
 	Key         *rsa.PrivateKey
 }
 
-// NewIdentity makes a self-signed one. The fleet's own certificates can't serve, since OPC UA's usual policies need RSA.
-func NewIdentity(name string) (*Identity, error) {
-	key, err := rsa.GenerateKey(rand.Reader, 2048)
+// newIdentity makes a self-signed one. The fleet's own certificates can't serve, since OPC UA's usual policies need RSA.
+func newIdentity(bits int) (*Identity, error) {
+	const name = "windsnap"
+	key, err := rsa.GenerateKey(rand.Reader, bits)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func (c *Client) Identity() (*Identity, error) {
 }
 
 func (c *Client) makeIdentity() (*Identity, error) {
-	id, err := NewIdentity("windsnap")
+	id, err := newIdentity(2048)
 	if err != nil {
 		return nil, err
 	}

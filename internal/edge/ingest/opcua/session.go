@@ -1,6 +1,6 @@
 // Package opcua subscribes to a turbine's OPC UA server, and browses one.
 //
-// It takes the secure channel, the session and the messages from gopcua. It runs the subscription itself,
+// It takes the messages and the cryptography from gopcua. It runs the subscription itself,
 // since it must know of every notification that is missed, and may not carry on as if none had been.
 package opcua
 
@@ -14,18 +14,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
-	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
 	"github.com/windsnap/windsnap/internal/base/uastatus"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
 )
 
 const (
-	dialPatience, answerPatience = 3 * time.Second, 10 * time.Second
 	// keptFor is how long a server is asked to keep a session, and its samples, for a client that is away.
 	keptFor = 30 * time.Second
 	// perRequest is how many nodes one request names. A server that allows fewer is asked again for half as many.
@@ -50,33 +50,37 @@ func (e *UntrustedError) Error() string {
 	return fmt.Sprintf("the server's certificate is not trusted: if the turbine itself shows the SHA-256 fingerprint %s, put that under 'certificate' in the layout sheet", e.Fingerprint)
 }
 
+// secureChannel is a channel.Channel.
+type secureChannel interface {
+	Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error
+	Close(token *ua.NodeID)
+}
+
 // session is a client's with one server.
 type session struct {
+	channel.Security
 	address    string
-	options    []opcua.Option
-	channel    *opcua.Client
-	own        *opcua.Session
+	user       login
+	userPolicy *ua.UserTokenPolicy
+	channel    secureChannel
+	token      *ua.NodeID // Nil until the server has made the session.
+	nonce      []byte     // The server's last.
 	namespaces []string
 	started    time.Time // When the server did, if it says.
 }
 
 // open takes the fingerprints of the certificates that the server may show, or else catalog.Unsecured.
 func (c *Client) open(ctx context.Context, address catalog.Address, certificates []string) (*session, error) {
-	s := &session{address: address.String(), options: []opcua.Option{
-		opcua.DialTimeout(dialPatience), opcua.RequestTimeout(answerPatience), opcua.SessionTimeout(keptFor), opcua.AutoReconnect(false),
-		opcua.ApplicationName("windsnap"), opcua.ApplicationURI("urn:windsnap"), opcua.ProductURI("urn:windsnap"), opcua.SessionName("windsnap"),
-	}}
-	ctx, cancel := context.WithTimeout(ctx, 2*answerPatience)
+	ctx, cancel := context.WithTimeout(ctx, 2*channel.AnswerPatience)
 	defer cancel()
-	endpoints, err := opcua.GetEndpoints(ctx, s.address, s.options...)
+	endpoints, err := endpointsOf(ctx, address.String())
 	if err != nil {
 		return nil, plain(err)
 	}
-	security, err := c.security(address, endpoints, certificates)
+	s, err := c.choose(address, endpoints, certificates)
 	if err != nil {
 		return nil, err
 	}
-	s.options = append(s.options, security...)
 	if err = s.connect(ctx); err == nil {
 		err = s.readServer(ctx)
 	}
@@ -87,14 +91,25 @@ func (c *Client) open(ctx context.Context, address catalog.Address, certificates
 	return s, nil
 }
 
-// security never settles for less than signing and encryption, whatever the endpoints offer: anybody may have written their list.
-func (c *Client) security(address catalog.Address, endpoints []*ua.EndpointDescription, certificates []string) ([]opcua.Option, error) {
+func endpointsOf(ctx context.Context, address string) ([]*ua.EndpointDescription, error) {
+	unsecured, err := channel.Open(ctx, address, channel.Security{Policy: ua.SecurityPolicyURINone})
+	if err != nil {
+		return nil, err
+	}
+	defer unsecured.Close(nil)
+	answer, err := ask[ua.GetEndpointsResponse](ctx, &session{channel: unsecured}, &ua.GetEndpointsRequest{EndpointURL: address})
+	return answer.Endpoints, err
+}
+
+// choose never settles for less than signing and encryption, whatever the endpoints offer: anybody may have written their list.
+func (c *Client) choose(address catalog.Address, endpoints []*ua.EndpointDescription, certificates []string) (*session, error) {
+	s := &session{address: address.String()}
 	if slices.Contains(certificates, catalog.Unsecured) {
-		endpoint := pick(endpoints, ua.MessageSecurityModeNone, ua.SecurityPolicyURINone)
-		if endpoint == nil || !takes(endpoint, ua.UserTokenTypeAnonymous) {
+		s.Policy = ua.SecurityPolicyURINone
+		if s.userPolicy = userPolicyOf(pick(endpoints, ua.MessageSecurityModeNone, s.Policy), ua.UserTokenTypeAnonymous); s.userPolicy == nil {
 			return nil, errors.New("the server takes no anonymous, unsecured client, and a password is sent only encrypted: give its certificate in place of \"unsecured\"")
 		}
-		return []opcua.Option{opcua.SecurityFromEndpoint(endpoint, ua.UserTokenTypeAnonymous)}, nil
+		return s, nil
 	}
 	own, err := c.Identity()
 	if err != nil {
@@ -108,17 +123,17 @@ func (c *Client) security(address catalog.Address, endpoints []*ua.EndpointDescr
 		return nil, &UntrustedError{shown}
 	}
 	host, _, _ := net.SplitHostPort(address.Host)
-	who, err := c.login(host)
-	if err != nil {
+	if s.user, err = c.login(host); err != nil {
 		return nil, err
 	}
-	options, token := []opcua.Option{opcua.Certificate(own.Certificate), opcua.PrivateKey(own.Key)}, ua.UserTokenTypeAnonymous
-	if who.User != "" && takes(endpoint, ua.UserTokenTypeUserName) {
-		options, token = append(options, opcua.AuthUsername(who.User, who.Password)), ua.UserTokenTypeUserName
-	} else if !takes(endpoint, token) {
+	s.Security = channel.Security{Policy: endpoint.SecurityPolicyURI, Certificate: own.Certificate, Key: own.Key, Server: endpoint.ServerCertificate}
+	if s.userPolicy = userPolicyOf(endpoint, ua.UserTokenTypeUserName); s.user.User == "" || s.userPolicy == nil {
+		s.userPolicy = userPolicyOf(endpoint, ua.UserTokenTypeAnonymous)
+	}
+	if s.userPolicy == nil {
 		return nil, fmt.Errorf("the server needs a user and a password: put them in %s", filepath.Join(c.Folder, loginFile))
 	}
-	return append(options, opcua.SecurityFromEndpoint(endpoint, token)), nil
+	return s, nil
 }
 
 func pick(endpoints []*ua.EndpointDescription, mode ua.MessageSecurityMode, policies ...string) *ua.EndpointDescription {
@@ -132,8 +147,17 @@ func pick(endpoints []*ua.EndpointDescription, mode ua.MessageSecurityMode, poli
 	return nil
 }
 
-func takes(endpoint *ua.EndpointDescription, token ua.UserTokenType) bool {
-	return slices.ContainsFunc(endpoint.UserIdentityTokens, func(p *ua.UserTokenPolicy) bool { return p.TokenType == token })
+// userPolicyOf returns nil unless an endpoint, which may be nil, takes such users. It prefers a policy with the endpoint's own algorithms.
+func userPolicyOf(endpoint *ua.EndpointDescription, sort ua.UserTokenType) (best *ua.UserTokenPolicy) {
+	if endpoint == nil {
+		return nil
+	}
+	for _, p := range endpoint.UserIdentityTokens {
+		if p.TokenType == sort && (best == nil || p.SecurityPolicyURI == "" || p.SecurityPolicyURI == endpoint.SecurityPolicyURI) {
+			best = p
+		}
+	}
+	return best
 }
 
 // explain says what to do about a server that has listed its endpoints, and then refused a session.
@@ -142,7 +166,7 @@ func (c *Client) explain(err error) error {
 	switch name := nameOf(code); {
 	case code == ua.StatusBadUserAccessDenied || strings.HasPrefix(name, "BadIdentityToken"):
 		return fmt.Errorf("the server refuses the user or the password (%s): check %s", name, filepath.Join(c.Folder, loginFile))
-	case code == ua.StatusBadSecurityChecksFailed || strings.HasPrefix(name, "BadCertificate") || errors.Is(err, io.EOF):
+	case code == ua.StatusBadSecurityChecksFailed || strings.HasPrefix(name, "BadCertificate") || hasHungUp(err):
 		return fmt.Errorf("the server does not seem to trust this client (%w): have it trust %s", plain(err), filepath.Join(c.Folder, certificateFile))
 	}
 	return plain(err)
@@ -150,10 +174,14 @@ func (c *Client) explain(err error) error {
 
 func nameOf(code ua.StatusCode) string { return uastatus.Name(uint32(code)) }
 
+func hasHungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+}
+
 // plain rewords the library's errors.
 func plain(err error) error {
 	switch code, isStatus := errors.AsType[ua.StatusCode](err); {
-	case errors.Is(err, io.EOF):
+	case hasHungUp(err):
 		return errors.New("the server hung up")
 	case code == ua.StatusBadTimeout || errors.Is(err, context.DeadlineExceeded):
 		return errors.New("the server does not answer")
@@ -161,34 +189,6 @@ func plain(err error) error {
 		return errors.New("the server answers " + nameOf(code))
 	}
 	return err
-}
-
-// connect opens a secure channel, and moves the session to that. The first time, it makes one.
-func (s *session) connect(ctx context.Context) (err error) {
-	if s.channel != nil {
-		_, _ = s.channel.DetachSession(ctx) // It never fails.
-		s.close()
-	}
-	if s.channel, err = opcua.NewClient(s.address, s.options...); err != nil {
-		return err
-	}
-	if s.own == nil {
-		err = s.channel.Connect(ctx)
-		s.own = s.channel.Session()
-		return err
-	}
-	if err := s.channel.Dial(ctx); err != nil {
-		return err
-	}
-	return s.channel.ActivateSession(ctx, s.own)
-}
-
-func (s *session) close() {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	if s.channel != nil {
-		_ = s.channel.Close(ctx) // The server ends the session by itself in time.
-	}
 }
 
 func (s *session) readServer(ctx context.Context) error {
@@ -240,19 +240,13 @@ func inParts[Thing, Answer any](things []Thing, request func([]Thing) ([]Answer,
 }
 
 // ask is the only way by which a request of this package's reaches a server. It sends none that could change a turbine.
-func ask[Answer any](ctx context.Context, s *session, request ua.Request) (answer *Answer, err error) {
+func ask[Answer any](ctx context.Context, s *session, request ua.Request) (*Answer, error) {
+	answer := new(Answer)
 	switch request.(type) {
-	case *ua.ReadRequest, *ua.BrowseRequest, *ua.BrowseNextRequest,
+	case *ua.GetEndpointsRequest, *ua.CreateSessionRequest, *ua.ActivateSessionRequest, *ua.ReadRequest, *ua.BrowseRequest, *ua.BrowseNextRequest,
 		*ua.CreateSubscriptionRequest, *ua.CreateMonitoredItemsRequest, *ua.PublishRequest, *ua.RepublishRequest:
 	default:
-		return nil, fmt.Errorf("windsnap only reads, and sends no %T", request)
+		return answer, fmt.Errorf("windsnap only reads, and sends no %T", request)
 	}
-	err = s.channel.Send(ctx, request, func(response ua.Response) error {
-		var ok bool
-		if answer, ok = any(response).(*Answer); !ok {
-			return fmt.Errorf("the server answers a %T with a %T", request, response)
-		}
-		return nil
-	})
-	return answer, err
+	return answer, s.channel.Call(ctx, s.token, request, answer)
 }

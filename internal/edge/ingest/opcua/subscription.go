@@ -6,10 +6,12 @@ import (
 	"math"
 	"time"
 
+	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -62,7 +64,7 @@ func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) err
 		return err
 	}
 	pace := answer.RevisedPublishingInterval * float64(max(1, answer.RevisedMaxKeepAliveCount))
-	if !(pace >= 0 && pace < millis(sample.Time(answerPatience))) {
+	if !(pace >= 0 && pace < millis(sample.Time(channel.AnswerPatience))) {
 		return errors.New("the server would be silent for 10 s or more at a time: let it publish, and send keep-alives, more often")
 	}
 	sub.id, sub.interval = answer.SubscriptionID, sample.Time(answer.RevisedPublishingInterval)*sample.Millisecond
@@ -73,7 +75,7 @@ func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) err
 // run outlasts a broken connection, for as long as the server may have kept the session.
 func (sub *subscription) run(ctx context.Context) error {
 	for heard := time.Now(); ; {
-		answer, err := ask[ua.PublishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: sub.unacknowledged})
+		answer, err := ask[publishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: sub.unacknowledged})
 		if err == nil {
 			heard, sub.unacknowledged = time.Now(), nil
 			if err := sub.take(ctx, answer); err != nil {
@@ -87,7 +89,7 @@ func (sub *subscription) run(ctx context.Context) error {
 			if sub.line.Interrupted(plain(err)); !chans.Sleep(ctx, wait) {
 				return err
 			}
-			again, cancel := context.WithTimeout(ctx, answerPatience)
+			again, cancel := context.WithTimeout(ctx, channel.AnswerPatience)
 			err = sub.connect(again)
 			cancel()
 		}
@@ -100,14 +102,14 @@ func isChannels(err error) bool {
 	return !isStatus || code == ua.StatusBadTimeout || code == ua.StatusBadSecureChannelClosed || code == ua.StatusBadSecureChannelIDInvalid
 }
 
-func (sub *subscription) take(ctx context.Context, answer *ua.PublishResponse) error {
-	n := answer.NotificationMessage
+func (sub *subscription) take(ctx context.Context, answer *publishResponse) error {
+	n := &answer.Notification
 	for count := 0; sub.next != n.SequenceNumber; count++ { // A keep-alive has the number that is to come.
-		again, err := ask[ua.RepublishResponse](ctx, sub.session, &ua.RepublishRequest{SubscriptionID: sub.id, RetransmitSequenceNumber: sub.next})
-		if err != nil || count == mostRepublished || again.NotificationMessage.SequenceNumber != sub.next {
+		again, err := ask[republishResponse](ctx, sub.session, &ua.RepublishRequest{SubscriptionID: sub.id, RetransmitSequenceNumber: sub.next})
+		if err != nil || count == mostRepublished || again.Notification.SequenceNumber != sub.next {
 			return direct.MessageMissed
 		}
-		if err := sub.add(again.NotificationMessage); err != nil {
+		if err := sub.add(&again.Notification); err != nil {
 			return err
 		}
 	}
@@ -115,7 +117,7 @@ func (sub *subscription) take(ctx context.Context, answer *ua.PublishResponse) e
 		return err
 	}
 	// Until a backlog ends, some items' queues have not been read at all.
-	if isWhole := !answer.MoreNotifications; isWhole || len(sub.message.Readings) >= perMessage {
+	if isWhole := !answer.More; isWhole || len(sub.message.Readings) >= perMessage {
 		sub.deliver(isWhole)
 	}
 	return nil
@@ -134,35 +136,32 @@ func (sub *subscription) deliver(isWhole bool) {
 }
 
 // add takes the notification that is due.
-func (sub *subscription) add(n *ua.NotificationMessage) error {
+func (sub *subscription) add(n *notification) error {
 	span := &sub.message.Span
 	if span.To = timeOf(n.PublishTime, sample.Now()); span.From == 0 || span.From >= span.To || span.Len() > sample.Hour {
 		span.From = span.To - 1 // It is the first, or the server's clock has stepped.
 	}
-	if len(n.NotificationData) == 0 {
+	if len(n.Data) == 0 {
 		return nil
 	}
 	sub.unacknowledged = append(sub.unacknowledged, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: sub.next})
 	sub.next = sub.next%math.MaxUint32 + 1
-	for _, data := range n.NotificationData {
-		switch data := data.Value.(type) {
-		case *ua.DataChangeNotification:
-			for _, change := range data.MonitoredItems {
-				if change.ClientHandle < 1 || int(change.ClientHandle) > len(sub.items) {
-					return errors.New("the server reports a node that it was not asked for")
-				}
-				sub.addValue(int32(change.ClientHandle-1), valueOf(change.Value, span.To))
+	for _, data := range n.Data {
+		switch data.Type.IntID() {
+		case id.DataChangeNotification_Encoding_DefaultBinary:
+			if err := sub.addChanges(data.Body, span.To); err != nil {
+				return err
 			}
-		case *ua.StatusChangeNotification:
-			return errors.New("the server has ended the subscription: " + nameOf(data.Status))
+		case id.StatusChangeNotification_Encoding_DefaultBinary:
+			return errors.New("the server has ended the subscription: " + nameOf(ua.StatusCode(ua.NewBuffer(data.Body).ReadUint32())))
 		default:
-			return errors.New("the server has sent a notification that can't be read")
+			return errUnreadable
 		}
 	}
 	return nil
 }
 
-func (sub *subscription) addValue(sensor int32, v value) {
+func (sub *subscription) addValue(sensor int32, v *value) {
 	it, m := &sub.items[sensor], &sub.message
 	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Status: v.status.OfValue(), Quality: v.status.Quality, Initial: it.last.Time == 0}
 	// A queue of one never says that it has overflowed.

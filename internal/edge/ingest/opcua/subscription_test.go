@@ -1,12 +1,12 @@
 package opcua
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/gopcua/opcua"
 	"github.com/gopcua/opcua/ua"
 
 	"github.com/windsnap/windsnap/internal/base/must"
@@ -34,28 +34,39 @@ func (l *transcript) Deliver(m direct.Message) {
 	l.WriteString(string(m.Lacks))
 }
 
+type deaf struct{ secureChannel }
+
+func (deaf) Call(context.Context, *ua.NodeID, ua.Request, any) error { return ua.StatusBadTimeout }
+
+// asRead sends an answer from the library's encoder to this package's types.
+func asRead(n *ua.NotificationMessage) *publishResponse {
+	sent, got := &ua.PublishResponse{ResponseHeader: &ua.ResponseHeader{ServiceDiagnostics: &ua.DiagnosticInfo{}}, NotificationMessage: n}, new(publishResponse)
+	must.Get(ua.Decode(must.Get(ua.Encode(sent)), got))
+	return got
+}
+
 // subscribed has one report-on-change item with a queue, and a server that answers no request.
 func subscribed(queue uint32) (*subscription, *transcript) {
 	device, line := directtest.Device("name,unit,hz,on change,node\ndoor,,1,yes,i=1", "opc.tcp://plc", ""), new(transcript)
 	door := item{Sensor: &device.Sensors[0], granted: ua.MonitoredItemCreateResult{RevisedQueueSize: queue}}
-	return &subscription{session: &session{channel: must.Get(opcua.NewClient("opc.tcp://plc"))}, line: line, next: 1, items: []item{door}}, line
+	return &subscription{session: &session{channel: deaf{}}, line: line, next: 1, items: []item{door}}, line
 }
 
-func published(sequence uint32, second time.Duration, status ua.StatusCode, count int) *ua.PublishResponse {
+func published(sequence uint32, second time.Duration, status ua.StatusCode, count int) *publishResponse {
 	at, data := noon.Add(second*time.Second), new(ua.DataChangeNotification)
 	for range count {
 		value := &ua.DataValue{Value: ua.MustVariant(float32(sequence)), SourceTimestamp: at, ServerTimestamp: at, Status: status}
 		value.UpdateMask()
 		data.MonitoredItems = append(data.MonitoredItems, &ua.MonitoredItemNotification{ClientHandle: 1, Value: value})
 	}
-	return &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: sequence, PublishTime: at, NotificationData: []*ua.ExtensionObject{ua.NewExtensionObject(data)}}}
+	return asRead(&ua.NotificationMessage{SequenceNumber: sequence, PublishTime: at, NotificationData: []*ua.ExtensionObject{ua.NewExtensionObject(data)}})
 }
 
 func TestAnOverflowLosesOnlyTheTimeSinceTheLastNotification(t *testing.T) {
 	for queue, status := range map[uint32]ua.StatusCode{10: 0x480, 1: 0} {
 		sub, line := subscribed(queue)
-		keepAlive := &ua.PublishResponse{NotificationMessage: &ua.NotificationMessage{SequenceNumber: 2, PublishTime: noon.Add(time.Minute)}}
-		for _, answer := range []*ua.PublishResponse{published(1, 0, 0, 1), keepAlive, published(2, 80, status, 1)} {
+		keepAlive := asRead(&ua.NotificationMessage{SequenceNumber: 2, PublishTime: noon.Add(time.Minute)})
+		for _, answer := range []*publishResponse{published(1, 0, 0, 1), keepAlive, published(2, 80, status, 1)} {
 			must.Do(sub.take(t.Context(), answer))
 		}
 		if want := "1 at 0, lost after 60, 2 at 80, " + string(direct.QueueOverflowed); line.String() != want {
@@ -84,10 +95,10 @@ func TestNoRequestThatChangesATurbineCanBeSent(t *testing.T) {
 func BenchmarkANotification(b *testing.B) {
 	const samples = 2000
 	sub, _ := subscribed(10)
-	encoded := must.Get(ua.Encode(published(1, 0, 0, samples).NotificationMessage))
+	encoded := must.Get(ua.Encode(published(1, 0, 0, samples).Notification))
 	b.ReportAllocs()
 	for b.Loop() {
-		var n ua.NotificationMessage
+		var n notification
 		must.Get(ua.Decode(encoded, &n))
 		sub.message.Readings = sub.message.Readings[:0]
 		must.Do(sub.add(&n))

@@ -50,14 +50,15 @@ func numberOf(content any) (float64, error) {
 	return 0, nil
 }
 
+const furthestSecond = 9e9
+
 // timeOf takes a time that may be null. One that no sample.Time can hold stays far enough out to be refused.
 func timeOf(t time.Time, otherwise sample.Time) sample.Time {
-	const furthest = 9e9
 	switch seconds := t.Unix(); {
 	case t.IsZero():
 		return otherwise
-	case seconds <= 0 || seconds > furthest:
-		return sample.Time(min(max(seconds, 1), furthest)) * sample.Second
+	case seconds <= 0 || seconds > furthestSecond:
+		return sample.Time(min(max(seconds, 1), furthestSecond)) * sample.Second
 	}
 	return sample.At(t)
 }

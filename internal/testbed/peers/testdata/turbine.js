@@ -42,7 +42,8 @@ async function serve(port, folder) {
   ua.MonitoredItem.minimumSamplingInterval = 20;
   const server = new ua.OPCUAServer({
     port, host: "127.0.0.1", hostname: "127.0.0.1",
-    securityModes: [ua.MessageSecurityMode.SignAndEncrypt], securityPolicies: [ua.SecurityPolicy.Basic256Sha256],
+    securityModes: [ua.MessageSecurityMode.SignAndEncrypt],
+    securityPolicies: [ua.SecurityPolicy.Basic256Sha256, ua.SecurityPolicy.Aes256_Sha256_RsaPss, ua.SecurityPolicy.Aes128_Sha256_RsaOaep],
     allowAnonymous: false, userManager: { isValidUser: (user, password) => user === "reader" && password === "tall tower" },
     serverCertificateManager: new ua.OPCUACertificateManager({ rootFolder: folder }),
     userCertificateManager: new ua.OPCUACertificateManager({ rootFolder: `${folder}/users` }),

@@ -1,0 +1,201 @@
+// Package channel is a client's end of an OPC UA secure channel, as OPC 10000-6, section 6.7, describes it.
+//
+// It frames messages, and leaves the handshake of the connection, all cryptography and the encoding to gopcua.
+// That library's own channel decodes every answer by reflection, which costs more than all else that a farm does with a sample.
+// This one gives the answer's bytes. It has one request open at a time, and belongs to one goroutine.
+package channel
+
+import (
+	"context"
+	"crypto/rsa"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/gopcua/opcua/ua"
+	"github.com/gopcua/opcua/uacp"
+	"github.com/gopcua/opcua/uapolicy"
+)
+
+// AnswerPatience is how long a server may take over a request.
+const AnswerPatience = 10 * time.Second
+
+const dialPatience, keysLast = 3 * time.Second, time.Hour
+
+// Security says how a channel is signed and encrypted. With the policy None it is neither, and the rest is empty.
+type Security struct {
+	Policy      string
+	Certificate []byte
+	Key         *rsa.PrivateKey
+	// Server is the certificate that the caller trusts. Whatever the server shows, only this one's key can answer.
+	Server []byte
+}
+
+// IsNone reports whether the channel is in the clear.
+func (s *Security) IsNone() bool { return s.Policy == ua.SecurityPolicyURINone }
+
+// Asymmetric returns a policy's algorithms for the two certificates' keys.
+func (s *Security) Asymmetric(policy string) (*uapolicy.EncryptionAlgorithm, error) {
+	if s.IsNone() {
+		return uapolicy.Asymmetric(s.Policy, nil, nil)
+	}
+	server, err := uapolicy.PublicKey(s.Server)
+	if err != nil {
+		return nil, err
+	}
+	return uapolicy.Asymmetric(policy, s.Key, server)
+}
+
+// Channel is open until it is closed, or a call fails other than by the server's own word.
+type Channel struct {
+	Security
+	conn      net.Conn
+	chunkSize int // The most that the server takes.
+	in        []byte
+
+	id                uint32
+	opening           keys
+	current, previous keys
+	renewAt           time.Time
+	// The last numbers of chunks each way, and of requests.
+	sent, got, request uint32
+}
+
+// Open connects to an address such as opc.tcp://plc:4840.
+func Open(ctx context.Context, address string, security Security) (*Channel, error) {
+	asymmetric, err := security.Asymmetric(security.Policy)
+	if err != nil {
+		return nil, err
+	}
+	dialling, cancel := context.WithTimeout(ctx, AnswerPatience)
+	defer cancel()
+	limits := &uacp.Acknowledge{ReceiveBufSize: largestChunk, SendBufSize: largestChunk}
+	conn, err := (&uacp.Dialer{Dialer: &net.Dialer{Timeout: dialPatience}, ClientACK: limits}).Dial(dialling, address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Channel{Security: security, conn: conn, chunkSize: int(min(conn.SendBufSize(), conn.ReceiveBufSize(), largestChunk)), opening: keys{EncryptionAlgorithm: asymmetric}}
+	if err := c.getKeys(ctx, ua.SecurityTokenRequestTypeIssue); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) error {
+	nonce, err := c.opening.MakeNonce()
+	if err != nil {
+		return err
+	}
+	request := &ua.OpenSecureChannelRequest{RequestType: how, SecurityMode: ua.MessageSecurityModeSignAndEncrypt, ClientNonce: nonce, RequestedLifetime: uint32(keysLast.Milliseconds())}
+	if c.IsNone() {
+		request.SecurityMode = ua.MessageSecurityModeNone
+	}
+	var answer ua.OpenSecureChannelResponse
+	if err := c.call(ctx, opening, nil, request, &answer); err != nil {
+		return err
+	}
+	if len(answer.ServerNonce) < len(nonce) {
+		return ua.StatusBadNonceInvalid
+	}
+	symmetric, err := uapolicy.Symmetric(c.Policy, nonce, answer.ServerNonce)
+	if err != nil {
+		return err
+	}
+	token := answer.SecurityToken
+	c.id, c.previous, c.current = token.ChannelID, c.current, keys{symmetric, token.TokenID}
+	c.renewAt = time.Now().Add(time.Duration(token.RevisedLifetime) * time.Millisecond * 3 / 4)
+	return nil
+}
+
+// Renew gets new keys. Call does so when they are due.
+func (c *Channel) Renew(ctx context.Context) error {
+	return c.getKeys(ctx, ua.SecurityTokenRequestTypeRenew)
+}
+
+// Call sends a request, of the session that has a token unless that is nil, and decodes the answer's first fields into a struct.
+func (c *Channel) Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error {
+	if time.Now().After(c.renewAt) {
+		if err := c.Renew(ctx); err != nil {
+			return err
+		}
+	}
+	return c.call(ctx, ordinary, token, request, answer)
+}
+
+func (c *Channel) call(ctx context.Context, sort string, token *ua.NodeID, request ua.Request, answer any) error {
+	_ = c.conn.SetDeadline(time.Now().Add(AnswerPatience)) // If it is closed, sending says so.
+	defer context.AfterFunc(ctx, func() { _ = c.conn.SetDeadline(time.Now()) })()
+	body, err := c.exchange(sort, token, request)
+	switch {
+	case err == nil:
+		return decode(body, request, answer)
+	case ctx.Err() != nil: // The session can still be closed.
+		return ctx.Err()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = ua.StatusBadTimeout
+	}
+	c.conn.Close()
+	return err
+}
+
+func (c *Channel) exchange(sort string, token *ua.NodeID, request ua.Request) ([]byte, error) {
+	if err := c.send(sort, token, request); err != nil {
+		return nil, err
+	}
+	return c.receive(sort)
+}
+
+func (c *Channel) send(sort string, token *ua.NodeID, request ua.Request) error {
+	if c.request++; token == nil {
+		token = ua.NewTwoByteNodeID(0)
+	}
+	request.SetHeader(&ua.RequestHeader{AuthenticationToken: token, Timestamp: time.Now(), RequestHandle: c.request, TimeoutHint: uint32(AnswerPatience.Milliseconds())})
+	message := ua.NewBuffer(nil)
+	message.WriteStruct(ua.NewFourByteNodeID(0, ua.ServiceTypeID(request)))
+	if message.WriteStruct(request); message.Error() != nil {
+		return message.Error()
+	}
+	parts := slices.Collect(slices.Chunk(message.Bytes(), c.chunkSize-framing))
+	for i, part := range parts {
+		if err := c.write(sort, part, i+1 == len(parts)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decode(body []byte, request ua.Request, answer any) error {
+	const toAnswer = 3 // From the number of a request's encoding to that of its answer's.
+	var sort ua.NodeID
+	var header ua.ResponseHeader
+	start, err := sort.Decode(body)
+	if err != nil {
+		return err
+	}
+	if _, err := ua.Decode(body[start:], &header); err != nil {
+		return err
+	}
+	if header.ServiceResult&ua.StatusBad != 0 {
+		return header.ServiceResult
+	}
+	if sort.IntID() != uint32(ua.ServiceTypeID(request))+toAnswer {
+		return fmt.Errorf("the server answers a %T with a message of the type %d", request, sort.IntID())
+	}
+	_, err = ua.Decode(body[start:], answer)
+	return err
+}
+
+// Close also ends the session that has a token, unless that is nil. It waits a moment for the server to take that in.
+// A server that doesn't ends both by itself in time.
+func (c *Channel) Close(token *ua.NodeID) {
+	defer c.conn.Close()
+	_ = c.conn.SetDeadline(time.Now().Add(time.Second))
+	if token != nil {
+		_, _ = c.exchange(ordinary, token, &ua.CloseSessionRequest{DeleteSubscriptions: true})
+	}
+	_ = c.send(closing, nil, &ua.CloseSecureChannelRequest{})
+}
