@@ -103,6 +103,10 @@ func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span, 
 	return f.sources.Pull(ctx, g, span, edition)
 }
 
+func (f uplinkFarm) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) ([]records.Piece, []records.Mark) {
+	return f.sources.PullCopies(ctx, turbine, kinds, span)
+}
+
 func (f uplinkFarm) Rate(g sample.Group) float64 {
 	if table := f.table.Load(); table != nil {
 		return table.Rate(g)

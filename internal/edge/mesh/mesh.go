@@ -89,6 +89,8 @@ const (
 	TrendSettle
 	TrendShare
 	Told
+	KeepUnanswered
+	SourceStandIn
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

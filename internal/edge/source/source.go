@@ -84,6 +84,9 @@ type Stages struct {
 	fetch *mesh.Method[fetchRequest, series.Stretch]
 	pull  *mesh.Method[pullRequest, pullReply]
 
+	standIn *mesh.Method[standInRequest, []pullReply]
+	rescuer *keep.Rescuer
+
 	mu       sync.Mutex // Guards what follows, and orders each channel's data and markers.
 	table    *route.Table
 	turbines map[int]*turbine
@@ -134,6 +137,7 @@ func New(opts Options) *Stages {
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
 	s.pull = mesh.NewMethod(s.Mesh, mesh.SourcePull, s.answerPull)
+	s.standIn, s.rescuer = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn), keep.NewRescuer(s.Keeper)
 	return s
 }
 

@@ -25,6 +25,8 @@ const (
 	AllCopies Copies = "always"
 )
 
+func (c Copies) usesStandbys() bool { return c != NoCopies }
+
 const (
 	// overdueAfter is how late a machine's answer to a packet may be, before it counts as late. It takes up to 25 ms over one.
 	overdueAfter = 100 * time.Millisecond

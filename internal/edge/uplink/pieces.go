@@ -50,6 +50,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		for _, p := range s.scheduler.takePromoted() {
 			s.conn.Promote(p.message, p.flaggedClass(), p.rank)
 		}
+		s.watchEndings(ctx, pulls)
 		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()
 		if len(inquiry) > 0 {

@@ -187,6 +187,10 @@ func (r *rig) greeted() []string {
 
 func (r *rig) Leader() string { return "edge" }
 
+func (r *rig) PullCopies(context.Context, int, sample.Kinds, sample.Span) ([]records.Piece, []records.Mark) {
+	return nil, nil
+}
+
 func (r *rig) Fellows() []string { return nil }
 
 func (r *rig) Hearing() int { return int(r.hearing.Load()) }

@@ -104,6 +104,9 @@ type shipped struct {
 	gapped  sample.Spans  // Where a piece of those last had gaps.
 	told    []records.Gap // Open gaps that have been sent.
 	open    sample.Spans  // Those of them that headquarters has saved.
+	// endedThrough is the last end of a window that has been watched for lateness.
+	endedThrough sample.Time
+
 	seams   []seam
 	retries []retry // Parts of taken that will be asked for again.
 	// doubtedThrough is the end of what has left doubted to be checked. Headquarters may have it, though it is not in saved.

@@ -49,6 +49,8 @@ type Farm interface {
 	Commit(ctx context.Context, c state.Command) error
 	// Pull takes a span from its recorder, in at least some edition. The piece may be of only the start of a long span.
 	Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error)
+	// PullCopies takes what it can of a span from the standbys of a turbine's kinds. Those pieces may only go as copies.
+	PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) ([]records.Piece, []records.Mark)
 	// Rate returns a group's declared samples a second.
 	Rate(g sample.Group) float64
 	// Inspect returns the state of the farm's machines and rules.

@@ -1,0 +1,11 @@
+package mesh
+
+// lateAfter is the fewest beats of silence that a peer which works seldom has.
+const lateAfter = 2
+
+// IsLate reports whether a peer should have been heard by now. That is often so of one that is only busy,
+// so it is a reason to do something twice, and never to give up.
+func (m *Mesh) IsLate(name string) bool {
+	p := (*m.peers.Load())[name]
+	return name != m.self && (p == nil || p.missed.Load() >= lateAfter || !p.reachable.Load())
+}

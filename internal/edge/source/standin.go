@@ -1,0 +1,139 @@
+package source
+
+import (
+	"context"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/codec"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// When a window's end is late, the lane's standby sends it down a passing channel of its own, between markers.
+// It does so only where batches fill the span. Those say themselves that nothing is missing, so any edge records the same.
+
+type standInRequest struct {
+	_       struct{} `cbor:",toarray"`
+	Turbine int
+	Kinds   sample.Kinds // Of one lane.
+	Span    sample.Span
+	// IsPrimaryLate says that some batches may have got no further than their taker.
+	IsPrimaryLate bool
+}
+
+// PullCopies returns what can be had of a span without waiting for a holder that is late. The pieces
+// take no account of late samples, so they may settle nothing.
+func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) (pieces []records.Piece, marks []records.Mark) {
+	for _, lane := range s.lanesOf(turbine) {
+		request := standInRequest{Turbine: turbine, Kinds: kinds.And(lane.Kinds), Span: span, IsPrimaryLate: s.Mesh.IsLate(lane.Primary)}
+		holder := lane.Standby
+		if s.Mesh.IsLate(holder) {
+			holder = lane.Primary
+		}
+		if !kinds.Meets(lane.Kinds) || lane.Standby == "" || s.Mesh.IsLate(holder) {
+			continue
+		}
+		replies, _ := s.standIn.Call(ctx, holder, request) // The primary is being asked too.
+		for _, reply := range replies {
+			s.annotate(&reply.Piece)
+			s.noteCounts(&reply.Piece)
+			pieces, marks = append(pieces, reply.Piece), append(marks, reply.Mark)
+		}
+	}
+	return pieces, marks
+}
+
+func (s *Stages) lanesOf(turbine int) []route.Lane {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.table == nil {
+		return nil
+	}
+	return s.table.Lanes[turbine]
+}
+
+func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (replies []pullReply, _ error) {
+	channels, span := s.passingChannels(request), request.Span
+	query := log.Query{Turbine: request.Turbine}
+	for _, c := range channels {
+		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
+	}
+	if len(channels) == 0 {
+		return nil, nil
+	}
+	had := s.Keeper.Local(query).Entries
+	if slices.ContainsFunc(had, func(e log.Entry) bool { return e.Form != log.Batch }) {
+		return nil, nil
+	}
+	if lacking := unbatched(had, query.Kinds, span); !lacking.Empty() && request.IsPrimaryLate {
+		s.rescuer.Rescue(ctx, log.Query{Turbine: query.Turbine, Kinds: query.Kinds, Span: lacking})
+		had = s.Keeper.Local(query).Entries
+	}
+	for _, c := range channels {
+		if reply, isWhole := s.recordWhole(c, had, span); isWhole {
+			replies = append(replies, reply)
+		}
+	}
+	if len(replies) == 0 {
+		return nil, nil
+	}
+	had = slices.DeleteFunc(had, func(e log.Entry) bool { return e.Span.Clip(span).Empty() })
+	if err := s.rescuer.Shelter(ctx, had, query.Kinds); err != nil {
+		return nil, err
+	}
+	return replies, nil
+}
+
+// passingChannels makes one for each periodic group of which a cut wants the span.
+func (s *Stages) passingChannels(request standInRequest) (channels []*channel) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for kind := range request.Kinds.All() {
+		g := sample.Group{Turbine: request.Turbine, Kind: kind}
+		if s.table == nil || int(kind) >= len(s.table.Catalog.Kinds) || !s.wanted[g].Covers(request.Span) {
+			continue
+		}
+		if c := s.newChannel(g, route.Tenure{}); !c.shape.OnChange {
+			channels = append(channels, c)
+		}
+	}
+	return channels
+}
+
+// unbatched returns the part of a span, from first to last, in which some of the kinds have no batch.
+func unbatched(entries []log.Entry, kinds sample.Kinds, span sample.Span) (lacking sample.Span) {
+	for kind := range kinds.All() {
+		var filled sample.Spans
+		for i := range entries {
+			if e := &entries[i]; e.Form == log.Batch && e.Flags&log.Unsent == 0 && e.Kinds.Has(kind) {
+				filled = filled.Add(e.Span)
+			}
+		}
+		for _, hole := range filled.Holes(span) {
+			lacking = lacking.Hull(hole)
+		}
+	}
+	return lacking
+}
+
+// recordWhole sends a span through the recorder, unless there is anything to explain of it. That is the primary's job.
+func (s *Stages) recordWhole(c *channel, entries []log.Entry, span sample.Span) (_ pullReply, isWhole bool) {
+	if !unbatched(entries, sample.KindsOf(c.group.Kind), span).Empty() {
+		return pullReply{}, false
+	}
+	stretch := c.rates.Read(entries, c.shape, span, false)
+	p := c.partOf(&stretch, span)
+	if len(stretch.Holes)+len(p.gaps) > 0 || len(p.runs) == 0 {
+		return pullReply{}, false
+	}
+	s.mu.Lock()
+	s.record(c, s.open(c, span.From), p, 0, true)
+	taken, _ := s.recorder.Take(c.group, span, 0)
+	s.mu.Unlock()
+	if taken == nil {
+		return pullReply{}, false
+	}
+	return pullReply{Piece: records.Piece{Group: c.group, Span: span, Data: codec.Encode(taken.Runs)}, Mark: taken.Mark}, true
+}

@@ -1,0 +1,111 @@
+package uplink
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A lone window's end that is late is also taken from its lane's standby, and sent as a copy. So a picture
+// doesn't wait until a failed edge has been given up, or a lane that has moved has started. The pull goes on as ever.
+
+const (
+	// An end is late after endLate: a gateway's batch, and two disks' syncs.
+	endLate = 150 * sample.Millisecond
+	// The standby is asked every endAskedEvery, until endAskedFor after the end.
+	endAskedEvery = 40 * time.Millisecond
+	endAskedFor   = 1500 * sample.Millisecond
+)
+
+// ending is the pulls that end one window on one turbine.
+type ending []*pull
+
+// endings sorts out those of some pulls that end a lone window for the first time.
+func (s *scheduler) endings(pulls []*pull) (list []ending) {
+	for _, p := range pulls {
+		sh := s.group(p.group)
+		if !p.job.isLone() || p.span.To != p.job.Span.To || p.class != satlink.Tail || p.edition != 0 || p.span.To <= sh.endedThrough {
+			continue
+		}
+		sh.endedThrough = p.span.To
+		i := slices.IndexFunc(list, func(e ending) bool { return e[0].span == p.span && e[0].group.Turbine == p.group.Turbine })
+		if i < 0 {
+			i, list = len(list), append(list, nil)
+		}
+		list[i] = append(list[i], p)
+	}
+	return list
+}
+
+// isOwed reports whether nothing of a span has been sent, and no late samples bear on it.
+func (s *scheduler) isOwed(g sample.Group, span sample.Span) bool {
+	sh := s.group(g)
+	return !sh.filled.Meets(span) && !sh.saved.Meets(span) && s.editionOf(g, span) == 0
+}
+
+// watchEndings needs s.mu held.
+func (s *session) watchEndings(ctx context.Context, pulls []*pull) {
+	if !s.Copies.usesStandbys() || s.conn.Rate() < roomyBits {
+		return
+	}
+	for _, e := range s.scheduler.endings(pulls) {
+		s.work.Go(func() error { return s.copyIfLate(ctx, e) })
+	}
+}
+
+func (s *session) copyIfLate(ctx context.Context, e ending) error {
+	span, now := e[0].span, sample.Now()
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(span.To+endAskedFor-now))
+	defer cancel()
+	for wait := time.Duration(span.To + endLate - now); chans.Sleep(ctx, max(wait, endAskedEvery)); wait = 0 {
+		kinds := s.owedKinds(e)
+		if len(kinds) == 0 {
+			break
+		}
+		pieces, marks := s.Farm.PullCopies(ctx, e[0].group.Turbine, sample.KindsOf(kinds...), span)
+		if err := s.sendEnds(e[0], pieces, marks); err != nil {
+			return err
+		}
+		for i := range pieces {
+			e = slices.DeleteFunc(e, func(p *pull) bool { return p.group == pieces[i].Group })
+		}
+	}
+	return nil
+}
+
+func (s *session) owedKinds(e ending) (kinds []sample.KindID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range e {
+		if s.scheduler.isOwed(p.group, p.span) {
+			kinds = append(kinds, p.group.Kind)
+		}
+	}
+	return kinds
+}
+
+// sendEnds sends a copy of those pieces that are still owed, with a pull's rank.
+func (s *session) sendEnds(like *pull, pieces []records.Piece, marks []records.Mark) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var up records.Up
+	for i, piece := range pieces {
+		if s.scheduler.isOwed(piece.Group, piece.Span) {
+			up.Pieces, up.Marks = append(up.Pieces, piece), append(up.Marks, marks[i])
+		}
+	}
+	if len(up.Pieces) == 0 {
+		return nil
+	}
+	s.Log.Debug("a window's end is late, so a copy goes", "turbine", like.group.Turbine, "from", up.Marks[0].By, "groups", len(up.Pieces))
+	conn, isCopying := s.conn.(copying)
+	if !isCopying {
+		conn = copying{s.conn}
+	}
+	return conn.Send(records.Marshal(up), satlink.Tail, like.rank)
+}
