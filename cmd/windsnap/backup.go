@@ -22,6 +22,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/trend/share"
 )
 
 func init() {
@@ -81,6 +82,9 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
+	err = errors.Join(err, share.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
+		return mtls.DialTLS(ctx, creds, addr, share.Service)
+	}, addrs, durable.Private, folder))
 	saved := "every record"
 	if made.Behind {
 		saved = "the records"

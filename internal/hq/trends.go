@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -87,14 +89,14 @@ func (h *HQ) pullTrends() {
 	pullers := map[source]*share.Puller{}
 	for pause := time.Duration(0); chans.Sleep(h.ctx, pause); {
 		config := h.Config()
-		if pause = trendsEvery; config == nil || config.Catalog == nil {
+		if pause = trendsEvery; config == nil {
 			pause = time.Second
 			continue
 		}
 		for _, m := range h.fellows() {
 			// The next round tries again, and health tells of a machine that is away or a disk that fails.
 			_ = h.withFellow(h.ctx, m, func(remote share.Remote) (err error) {
-				for _, farm := range config.Catalog.Farms {
+				for _, farm := range cmp.Or(config.Catalog, &catalog.Catalog{}).Farms {
 					from := source{m.ID, farm.ID}
 					if pullers[from] == nil {
 						pullers[from] = &share.Puller{Store: h.trends.Store, Farm: farm.ID}

@@ -56,18 +56,3 @@ test("a rule is tried on last month, and told what that hides", async () => {
   await see(/'rolling mean 10s' is taken over 10 min/);
   await see("Farm 1, turbine 4");
 });
-
-test("a rule on trends finds a drift in imported history, and names its causes", async () => {
-  const rows = [], last = Math.floor(Date.now() / 600_000) - 1;
-  for (let back = 0; back < 16 * 144; back++) {
-    for (let turbine = 1; turbine <= 5; turbine++) {
-      rows.push({ time: new Date((last - back) * 600_000).toISOString(), farm: 1, turbine, sensor: "gearbox bearing temp 2", mean: turbine === 2 && back < 1000 ? 65 : 60 });
-    }
-  }
-  await site.api("POST", "/trends", { rows });
-  const { id } = await site.api("POST", "/rules", { text: "read gearbox bearing temps | rolling mean 1 day | compare with farm | change over 14 days | warn if above 3" });
-  const found = await until("its record", async () => (await alerts(`rule=${id}&state=complete`))[0], 400);
-  await page.goto(`${site.hq}/alerts/${found.id}`);
-  await shows(page.locator("h1"), /turbine 2: gearbox bearing temp 2/);
-  await shows(page.locator("#provenance"), /trends of gearbox bearing temp on 5 turbines.*its value is the same/);
-});

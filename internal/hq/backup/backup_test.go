@@ -95,7 +95,7 @@ func newRig(t *testing.T, machines int, bucket *Bucket) *rig {
 		log := slog.New(slog.DiscardHandler)
 		a := must.Get(archive.Open(archive.Config{Name: name, Peers: addrs, Dir: "/archive", FS: memdisk.New(), Net: world.Host(addr, trust.Identity{Role: trust.HQ, Name: name}), Log: log}))
 		t.Cleanup(func() { a.Close() })
-		r.machines = append(r.machines, &Schedule{Machine: name, Archive: a, Log: log, Open: func() (*Bucket, *trust.Authority, error) { return bucket, r.authority, nil }})
+		r.machines = append(r.machines, &Schedule{Machine: name, Archive: a, Trends: trendsOn(memdisk.New()), HasTrends: a.Ready, Log: log, Open: func() (*Bucket, *trust.Authority, error) { return bucket, r.authority, nil }})
 	}
 	for !r.machines[0].Archive.Ready() {
 		time.Sleep(50 * time.Millisecond)
@@ -117,7 +117,7 @@ func (r *rig) set(value string) {
 
 func (r *rig) save(value string) time.Time {
 	r.set(value)
-	return must.Get(r.bucket.Save(r.Context(), r.machines[0].Archive, r.authority))
+	return must.Get(r.bucket.Save(r.Context(), r.machines[0].Archive, r.machines[0].Trends, r.authority))
 }
 
 // restores wants a backup to have a value, or the restore to fail with those words.
@@ -213,7 +213,7 @@ func TestARealBucket(t *testing.T) {
 	if _, err := r.bucket.Store.Get(t.Context(), "absent"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("an object that is absent: %v", err)
 	}
-	if _, err := r.bucket.Save(t.Context(), r.machines[0].Archive, must.Get(trust.NewAuthority())); err == nil {
+	if _, err := r.bucket.Save(t.Context(), r.machines[0].Archive, r.machines[0].Trends, must.Get(trust.NewAuthority())); err == nil {
 		t.Error("another fleet backed up into the same folder")
 	}
 	r.bucket.Passphrase += "x"

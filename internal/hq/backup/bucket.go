@@ -1,7 +1,7 @@
 // Package backup keeps headquarters' backups in S3-compatible storage, and takes them on a schedule.
 //
 //	backups/TIME_FLEET_KEY   one backup: its parts' names, and the fleet's authority
-//	parts/KEY/NAME           a run of the index, or a pack
+//	parts/KEY/NAME           a run of the index, a pack, or six hours of a farm's trends
 //
 // No object ever changes, and each is encrypted. A backup is stored after all its parts, so one that is
 // cut short spoils nothing. FLEET is a digest of the authority, and KEY tells one passphrase from another.
@@ -29,6 +29,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/zstdbuf"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
 const (
@@ -67,7 +68,8 @@ func (l label) name() string {
 
 // contents is a backup's own object.
 type contents struct {
-	Parts archive.Parts
+	Parts  archive.Parts
+	Trends []store.Part `cbor:",omitempty"`
 	// Authority and AuthorityKey let a machine at another site be trusted by the farms.
 	Authority, AuthorityKey []byte
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/trend/share"
 )
 
 // Restored describes a backup that has been restored.
@@ -45,7 +46,7 @@ func Restore(ctx context.Context, disk vfs.FS, from string, before time.Time, di
 		return r, errors.New("a folder has only one backup, so leave out --before")
 	}
 	r.Copy, err = archive.Restore(ctx, disk, from, dir)
-	return r, err
+	return r, thenTrends(err, func() error { return share.Restore(ctx, disk, from, disk.PathDir(dir)) })
 }
 
 // Restore is the function of that name, for one bucket.
@@ -81,7 +82,7 @@ func (b *Bucket) Restore(ctx context.Context, disk vfs.FS, before time.Time, dir
 	defer cancel()
 	r.At = last.at
 	r.Copy, err = archive.RestoreParts(ctx, disk, c.Parts, s.readAhead(ctx, c.Parts.Names()), dir)
-	return r, err
+	return r, thenTrends(err, func() error { return s.restoreTrends(ctx, disk, c.Trends, disk.PathDir(dir)) })
 }
 
 // readAhead returns a function that gets a part, and begins on those that follow it.

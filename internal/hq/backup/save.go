@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 )
 
 // Save stores a backup, and returns its time unless that has failed. With archive.ErrDamaged, it lacks some samples.
-func (b *Bucket) Save(ctx context.Context, from *archive.Archive, authority *trust.Authority) (time.Time, error) {
+func (b *Bucket) Save(ctx context.Context, from *archive.Archive, trends *store.Store, authority *trust.Authority) (time.Time, error) {
 	made := label{at: time.Now(), fleet: fleetOf(authority)}
 	labels, err := b.labels(ctx)
 	if err != nil {
@@ -39,8 +40,8 @@ func (b *Bucket) Save(ctx context.Context, from *archive.Archive, authority *tru
 	if c.AuthorityKey, err = authority.Key(); err != nil {
 		return time.Time{}, err
 	}
-	var damage error
-	if c.Parts, damage = s.takeParts(ctx, from); damage != nil && !errors.Is(damage, archive.ErrDamaged) {
+	damage := s.takeParts(ctx, from, trends, &c)
+	if damage != nil && !errors.Is(damage, archive.ErrDamaged) {
 		return time.Time{}, damage
 	}
 	named := made
@@ -58,16 +59,18 @@ func fleetOf(authority *trust.Authority) string {
 	return hex.EncodeToString(sum[:8])
 }
 
-func (s *safe) takeParts(ctx context.Context, from *archive.Archive) (archive.Parts, error) {
+func (s *safe) takeParts(ctx context.Context, from *archive.Archive, trends *store.Store, c *contents) error {
 	stored, err := s.store.List(ctx, s.partsFolder())
 	if err != nil {
-		return archive.Parts{}, err
+		return err
 	}
 	u := &upload{safe: s, stored: stored}
 	u.work, u.ctx = errgroup.WithContext(ctx)
 	u.work.SetLimit(transfers)
-	parts, err := from.GiveParts(u.ctx, u)
-	return parts, cmp.Or(u.work.Wait(), err)
+	if c.Trends, err = giveTrends(u.ctx, trends, u); err == nil {
+		c.Parts, err = from.GiveParts(u.ctx, u)
+	}
+	return cmp.Or(u.work.Wait(), err)
 }
 
 // upload is an archive.PartTaker.
@@ -112,7 +115,7 @@ func (b *Bucket) Prune(ctx context.Context, authority *trust.Authority) error {
 		if err != nil && !errors.Is(err, errUnreadable) {
 			return err
 		}
-		for _, part := range c.Parts.Names() {
+		for _, part := range append(c.Parts.Names(), namesOf(c.Trends)...) {
 			delete(unused, s.fileOf(part))
 		}
 	}

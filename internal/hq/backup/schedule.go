@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
 const (
@@ -51,6 +52,9 @@ func Last(from index.Reader) (sample.Time, error) {
 type Schedule struct {
 	Machine string
 	Archive *archive.Archive
+	Trends  *store.Store
+	// HasTrends reports whether this machine has copied those of the others.
+	HasTrends func() bool
 	// Open is called for each backup, so new keys need no restart.
 	Open func() (*Bucket, *trust.Authority, error)
 	Log  *slog.Logger
@@ -121,7 +125,7 @@ func (s *Schedule) next(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for !s.claim(ctx, bucket.Every) {
+	for !s.HasTrends() || !s.claim(ctx, bucket.Every) {
 		if !chans.Sleep(ctx, lookEvery) {
 			return ctx.Err()
 		}
@@ -143,7 +147,7 @@ func (s *Schedule) take(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	at, damage := bucket.Save(ctx, s.Archive, authority)
+	at, damage := bucket.Save(ctx, s.Archive, s.Trends, authority)
 	if at.IsZero() {
 		return damage
 	}

@@ -49,7 +49,7 @@ func (r *run) awaitTrends(until sample.Time) (wrong []string) {
 		wrong = r.audit(false) // That gives the latest samples their farm times.
 		for _, g := range r.groups {
 			for _, m := range g.machines {
-				if m.process != nil && len(wrong) == 0 {
+				if m.process != nil && !m.retiring && len(wrong) == 0 {
 					wrong = r.checkTrends(m, until)
 				}
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/store"
 )
@@ -30,7 +31,7 @@ func Backup(ctx context.Context, dial func(ctx context.Context, addr string) (ne
 			err = Remote{conn}.mirror(ctx, s, oldest)
 			conn.Close()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, mtls.ErrRefused) { // That is from a release which has no trends.
 			failures = append(failures, fmt.Errorf("%s: %w", addr, err))
 		}
 	}

@@ -165,11 +165,11 @@ func (s *Store) Put(ctx context.Context, farm int, chunks []trend.Chunk) (err er
 }
 
 func (s *Store) checkRoom(bytes int64) error {
-	usage, err := s.FS.GetDiskUsage(s.FS.PathDir(s.Dir))
+	usage, err := s.FS.GetDiskUsage(s.FS.PathDir(s.Dir)) // If that can't be told, the write shows it.
 	if err == nil && usage.AvailBytes < min(leaveFree, usage.TotalBytes/5)+uint64(bytes) {
 		return ErrFull
 	}
-	return err
+	return nil
 }
 
 // Digest is that of a day or a period. It is zero if that has no rows.
