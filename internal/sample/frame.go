@@ -42,10 +42,15 @@ func AppendFrame(dst []byte, kind KindID, offset Time, ends []uint32, times []Ti
 	for _, end := range ends {
 		dst = le.AppendUint32(dst, end)
 	}
+	return AppendValues(AppendTimes(dst, times), values, width == 8)
+}
+
+// AppendTimes appends the encoding of some.
+func AppendTimes(dst []byte, times []Time) []byte {
 	for _, t := range times {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
-	return AppendValues(dst, values, width == 8)
+	return dst
 }
 
 // IsWide reports whether a float32 would lose some of a value's bits.

@@ -29,7 +29,7 @@ type Feed struct {
 	group  group
 	steady steady
 	// unread is steady entries that the group has not been given. It takes them only if it is needed.
-	unread  []log.Entry
+	unread  parts
 	through sample.Time
 	holed   sample.Time // The end of the last hole that it left.
 	spanned sample.Time // The latest end of a batch, or of a sign of life.
@@ -72,7 +72,10 @@ func (f *Feed) AddMissed(entries []log.Entry) {
 
 // Add takes an entry, and may keep its data. It reports whether the entry may bear on what lies
 // behind the frontier, which is not given again: News can tell.
-func (f *Feed) Add(e *log.Entry) (behind bool) {
+func (f *Feed) Add(e *log.Entry) (behind bool) { return f.AddPart(new(*e), e.Data) }
+
+// AddPart is Add for an entry that it may keep, and whose sections of the feed's kind have been found.
+func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 	g := &f.group
 	f.confined = sample.Span{}
 	if !e.Kinds.Has(g.shape.Kind) {
@@ -93,15 +96,21 @@ func (f *Feed) Add(e *log.Entry) (behind bool) {
 		f.spanned = e.Span.To
 	}
 	wasSteady, known := f.isSteady(), f.steady.known
-	first, extends := f.steady.add(e)
+	first, extends := f.steady.add(part{e, sections})
 	if extends && !known.Empty() {
 		f.confined = sample.Span{From: e.Span.From - g.shape.margin(), To: e.Span.To + g.shape.longestClearance()}
 	}
 	if extends && first > f.steady.outside.end && (wasSteady || first <= f.through) {
-		f.unread = append(f.unread, *e)
+		f.unread.add(part{e, sections})
 		f.samples.note(e.Arrived, first)
 		return first <= f.through
 	}
+	return f.addUnsteady(part{e, sections}.entry(), carriesOn, sign)
+}
+
+// addUnsteady is told whether an entry starts where the last batch or sign of life ended, and whether it is such a sign.
+func (f *Feed) addUnsteady(e *log.Entry, carriesOn, sign bool) (behind bool) {
+	g := &f.group
 	f.readUnread()
 	if e.Flags&log.Void != 0 {
 		g.add(e)
@@ -133,14 +142,10 @@ func (f *Feed) Confined() sample.Span { return f.confined }
 func (f *Feed) isSteady() bool { return f.steady.covers(sample.Span{From: f.through, To: f.through}) }
 
 func (f *Feed) readUnread() {
-	if len(f.unread) == 0 {
-		return
+	if len(f.unread.all) > 0 {
+		f.group.addParts(f.unread.list())
+		f.unread = parts{}
 	}
-	for i := range f.unread {
-		f.group.add(&f.unread[i])
-	}
-	f.group.settle()
-	f.unread = nil
 }
 
 // nearHole reports whether the frontier lies in a hole, or has only just left one.
@@ -254,8 +259,11 @@ func (f *Feed) forget() {
 	heard := f.forgetArrivals()
 	f.steady.forget(f.through, heard)
 	old := f.through - f.group.shape.memory()
-	for len(f.unread) > 0 && f.unread[0].Span.To < old && f.unread[0].Arrived <= heard {
-		f.unread = f.unread[1:]
+	for _, e := range f.unread.list() {
+		if e.Span.To >= old || e.Arrived > heard {
+			break
+		}
+		f.unread.dropFirst()
 	}
 }
 

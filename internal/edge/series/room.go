@@ -14,6 +14,11 @@ type room struct {
 	packer  column.Packer
 	runs    []byte
 	cells   []cell
+	// served and heard are a span's samples and hearings. rows and bytes are for encoding them.
+	served, heard frame
+	hearings      []cell
+	rows          []float64
+	bytes         []byte
 	// These are for sorted.
 	points []sample.Point
 	views  [][]sample.Point

@@ -15,7 +15,7 @@ import (
 // A span inside a chain is copied straight out of its samples, which gives what a group would, for far less work.
 type steady struct {
 	shape   Shape
-	entries []log.Entry
+	entries []part
 	// cells is their samples, decoded once. newest is those of the last entry, until any are forgotten.
 	cells, newest []cell
 	sensors       []progress
@@ -27,6 +27,8 @@ type steady struct {
 	all, outside struct{ end, arrived sample.Time }
 	// known is the span in which the chain has every sample that is due.
 	known sample.Span
+	// Every sensor has come as far as slowest, and none has another sample by due.
+	slowest, due sample.Time
 	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
 	others     func() *group
 	around     []log.Entry // Those entries.
@@ -58,7 +60,7 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
 	for _, e := range near {
 		before := current
-		if _, extends := current.add(e); !extends && !before.known.Empty() {
+		if _, extends := current.add(partOf(e)); !extends && !before.known.Empty() {
 			chains = append(chains, before)
 		}
 		if !heard {
@@ -98,7 +100,7 @@ func readBetween(entries []log.Entry, shape Shape, span, context sample.Span, he
 func arrivalOf(e *log.Entry) *logged { return &logged{arrived: e.Arrived, entry: e.ID} }
 
 // add takes an entry of the chain's kind, and returns its earliest time. One that doesn't extend the chain ends it.
-func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
+func (s *steady) add(e part) (earliest sample.Time, extends bool) {
 	s.all.end = max(s.all.end, e.Span.To)
 	s.all.arrived = max(s.all.arrived, e.Arrived)
 	if !s.follow(e) {
@@ -107,19 +109,21 @@ func (s *steady) add(e *log.Entry) (earliest sample.Time, extends bool) {
 		s.entries, s.latest, s.known, s.outside = nil, logged{}, sample.Span{}, s.all
 		return 0, false
 	}
-	s.entries, s.latest = append(s.entries, *e), *arrivalOf(e)
+	s.entries, s.latest = append(s.entries, e), *arrivalOf(e.Entry)
 	s.known = sample.Span{From: max(s.outside.end+s.shape.margin(), s.outside.arrived), To: sample.Forever}
+	s.slowest, s.due = sample.Forever, sample.Forever
 	for _, p := range s.sensors {
 		s.known.From = max(s.known.From, cmp.Or(p.first, sample.Forever))
-		s.known.To = min(s.known.To, p.last+sample.Clearance(s.shape.Period))
+		s.slowest, s.due = min(s.slowest, p.last), min(s.due, p.last+sample.Clearance(min(p.step, s.shape.Period)))
 	}
+	s.known.To = s.slowest + sample.Clearance(s.shape.Period)
 	return s.earliest, true
 }
 
 // follow moves each sensor's progress through an entry, as long as that is steady.
-func (s *steady) follow(e *log.Entry) bool {
+func (s *steady) follow(e part) bool {
 	plain := e.Form == log.Field && e.Flags == 0 && !s.shape.OnChange
-	if !plain || byArrival(arrivalOf(e), &s.latest) <= 0 {
+	if !plain || byArrival(arrivalOf(e.Entry), &s.latest) <= 0 {
 		return false
 	}
 	if s.sensors == nil {
@@ -127,7 +131,7 @@ func (s *steady) follow(e *log.Entry) bool {
 	}
 	s.earliest = sample.Forever
 	had := len(s.cells)
-	for kind, section := range e.FieldSections {
+	for kind, section := range (&log.Entry{Data: e.data}).FieldSections {
 		if kind == s.shape.Kind && plain {
 			s.cells, plain = appendCells(s.cells, section, len(s.sensors))
 		}
@@ -179,13 +183,7 @@ func (s *steady) covers(span sample.Span) bool {
 }
 
 // whole is Feed.periodicWhole, for a frontier that the chain covers.
-func (s *steady) whole(limit sample.Time) sample.Time {
-	whole := sample.Forever
-	for _, p := range s.sensors {
-		whole = min(whole, quietThrough(p.last, min(p.step, s.shape.Period), limit))
-	}
-	return whole
-}
+func (s *steady) whole(limit sample.Time) sample.Time { return max(s.slowest, min(limit, s.due)) }
 
 // forget drops the entries that have nothing to say of the time after t, but for the last.
 func (s *steady) forget(t, heard sample.Time) {
@@ -217,44 +215,52 @@ func (s *steady) cellsOf(e *log.Entry) []cell {
 func (s *steady) read(span sample.Span, heard bool) Stretch {
 	own := rooms.Get().(*room)
 	defer rooms.Put(own)
-	columns := own.sorted(s.cells, s.shape.Sensors, span)
-	anyLate := false
-	for i := range s.entries {
-		anyLate = anyLate || s.entries[i].Span.From < timelyFor(s.entries[i].Arrived).From
+	out, served := Stretch{Span: span}, &own.served
+	isFrame := served.fill(s.cells, s.shape.Sensors, span)
+	if isFrame {
+		out.Runs = served.encode(s.shape.Kind, own)
+		out.Caveats = s.timings(span, served.offset != 0 && len(served.times) > 0, served.hasEverySensor())
+	} else {
+		columns := own.sorted(s.cells, s.shape.Sensors, span)
+		out.Runs = own.pack(s.shape.Kind, columns)
+		hasOffset := slices.ContainsFunc(own.points, func(p sample.Point) bool { return p.Offset != 0 })
+		out.Caveats = s.timings(span, hasOffset, !slices.ContainsFunc(columns, func(points []sample.Point) bool { return len(points) == 0 }))
 	}
-	out := Stretch{Span: span, Runs: own.pack(s.shape.Kind, columns)}
-	out.Caveats = s.timings(span, out.Runs)
-	if !heard || !anyLate {
+	if !heard || !slices.ContainsFunc(s.entries, func(e part) bool { return e.Span.From < timelyFor(e.Arrived).From }) {
 		return out
 	}
-	other := rooms.Get().(*room)
-	defer rooms.Put(other)
-	hearings := s.hearings(span, other)
-	out.HeardApart = !slices.EqualFunc(columns, hearings, isHeardAsServed)
-	if out.HeardApart {
-		out.Heard = other.pack(s.shape.Kind, hearings)
+	if !isFrame {
+		own.hearings = own.hearings[:0]
+		for _, c := range s.cells {
+			own.hearings = append(own.hearings, cell{at: c.at, sensor: c.sensor})
+		}
+		served.fill(own.hearings, s.shape.Sensors, span)
+	}
+	s.hear(span, own)
+	if out.HeardApart = !slices.Equal(served.ends, own.heard.ends) || !slices.Equal(served.times, own.heard.times); out.HeardApart {
+		out.Heard = own.heard.encode(s.shape.Kind, own)
 	}
 	return out
 }
 
-// hearings is group.hearings.
-func (s *steady) hearings(span sample.Span, room *room) [][]sample.Point {
-	columns := room.emptyColumns(s.shape.Sensors)
-	for i := range s.entries {
-		e := &s.entries[i]
+// hear puts what group.hearings gives in a room's frame for those.
+func (s *steady) hear(span sample.Span, own *room) {
+	own.hearings = own.hearings[:0]
+	for _, e := range s.entries {
 		timely := timelyFor(e.Arrived)
 		if !span.Has(e.Arrived) && e.Span.Clip(timely).Clip(span).Empty() {
 			continue
 		}
-		for r := range readingsOf(e, s.shape.Kind) {
-			at := e.Arrived
+		for r := range readingsOf(e.entry(), s.shape.Kind) {
+			c := cell{at: e.Arrived, sensor: r.Sensor}
 			if timely.Has(r.Farm()) {
-				at = r.Farm()
+				c.at = r.Farm()
 			}
-			if span.Has(at) {
-				columns[r.Sensor] = append(columns[r.Sensor], hearing(at))
+			if n := len(own.hearings); span.Has(c.at) && (n == 0 || own.hearings[n-1] != c) {
+				own.hearings = append(own.hearings, c)
 			}
 		}
 	}
-	return inOrder(columns)
+	own.heard.fill(own.hearings, s.shape.Sensors, span)
+	own.heard.sortTimes()
 }

@@ -16,6 +16,7 @@ func drawSteady(seed uint64) *drawer {
 	d.shape = Shape{Kind: kind, Sensors: 1 + d.IntN(3), Period: pick(d, 100*ms, 100*ms, second)}
 	step := pick(d, d.shape.Period, d.shape.Period, d.shape.Period/2, d.shape.Period*7/5)
 	flush, jitter, phase, lag := pick(d, 0, 300*ms, 5*second), pick(d, ms, step/10), pick(d, 0, 7*ms), pick(d, 0, 0, 400*ms)
+	worst := pick(d, 0, sample.Bad)
 	var message []Reading
 	var flushed, skew, offset sample.Time
 	for t := sample.Time(0); t < storyLength; t += step {
@@ -29,7 +30,7 @@ func drawSteady(seed uint64) *drawer {
 		}
 		for sensor := range d.shape.Sensors {
 			r := says(t+skew-sample.Time(sensor)*phase-d.upTo(jitter), float64(d.IntN(3)))
-			r.Sensor, r.Offset, r.Quality = uint16(sensor), offset, pick(d, 0, 0, sample.Bad)
+			r.Sensor, r.Offset, r.Quality = uint16(sensor), offset, pick(d, 0, 0, worst)
 			if !d.oneIn(500) {
 				message = append(message, r)
 			}

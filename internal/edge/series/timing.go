@@ -128,17 +128,13 @@ func (s *sensor) heldBy(i int, shape Shape) sample.Span {
 	return held
 }
 
-// timings is group.timings, for the runs that a chain has in a span. It reads no entry again if all came on time, with no offset.
-func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
-	plain := !slices.ContainsFunc(s.entries, func(e log.Entry) bool {
-		part := e.Span.Clip(span)
-		return !part.Empty() && (e.Timing != "" || part.From < e.Arrived-records.OnTime || part.To > e.Arrived+records.OnTime)
+// timings is group.timings, for the samples that a chain has in a span. It reads no entry again if all came on time, with no offset.
+func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) records.Caveats {
+	plain := !hasOffset && !slices.ContainsFunc(s.entries, func(e part) bool {
+		own := e.Span.Clip(span)
+		return !own.Empty() && (e.Timing != "" || own.From < e.Arrived-records.OnTime || own.To > e.Arrived+records.OnTime)
 	})
-	var columns int
-	for r := range sample.Runs(runs) {
-		plain, columns = plain && r.Offset == 0, columns+r.Sensors
-	}
-	if plain && (columns >= s.shape.Sensors || !s.hadCaveats) {
+	if plain && (hasEverySensor || !s.hadCaveats) {
 		s.hadCaveats = false
 		return nil
 	}
@@ -150,8 +146,9 @@ func (s *steady) timings(span sample.Span, runs []byte) records.Caveats {
 	if s.others != nil {
 		g = s.others()
 	} else {
-		old := slices.IndexFunc(s.entries, func(e log.Entry) bool { return e.Span.To > span.From-s.shape.margin() })
-		g = gather(s.entries[max(0, old):], s.shape)
+		old := slices.IndexFunc(s.entries, func(e part) bool { return e.Span.To > span.From-s.shape.margin() })
+		g = &group{shape: s.shape}
+		g.addParts(s.entries[max(0, old):])
 	}
 	list := g.timings(span)
 	s.hadCaveats = len(list) > 0
@@ -164,18 +161,17 @@ func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
 	mayProve := func(e log.Entry) bool {
 		return e.Span.To > span.From-s.shape.margin() && e.Span.To >= e.Arrived-records.OnTime
 	}
-	if span.Empty() || slices.ContainsFunc(s.entries, mayProve) || slices.ContainsFunc(s.around, mayProve) {
+	if span.Empty() || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
 		return late, false
 	}
 	late = records.Caveat{Count: s.shape.Sensors, Span: span, Timing: records.Unverified, LeastLag: sample.Forever}
 	count := func(lag sample.Time) { late.LeastLag, late.Lag = min(late.LeastLag, lag), max(late.Lag, lag) }
 	atStart := make([]sample.Time, s.shape.Sensors) // The lag of each sensor's sample that holds there.
-	for i := range s.entries {
-		e := &s.entries[i]
+	for _, e := range s.entries {
 		if e.Span.From >= span.To || e.Span.To <= span.From-s.shape.margin() {
 			continue
 		}
-		for r := range readingsOf(e, s.shape.Kind) {
+		for r := range readingsOf(e.entry(), s.shape.Kind) {
 			switch {
 			case r.Offset != 0:
 				return late, false
