@@ -18,8 +18,10 @@ import (
 // The link counts ticks, not time. A ticker drops the ticks that a paused process
 // misses, so the gateway never blames an edge for its own pause.
 const (
-	watchEvery  = 100 * time.Millisecond
-	silentTicks = 6
+	watchEvery = 100 * time.Millisecond
+	// An edge speaks at least every 250 ms. Leaving one in vain costs only a handshake, and a few batches sent twice.
+	silentTicks    = 4
+	unhealthyTicks = 2 // The edge has already taken half a second to find that out.
 	// An edge that answers late is short of processor time, and probably so are the others.
 	// Moving only costs more late answers, so for a while the gateway allows twice that delay.
 	slowFor, maxSilentTicks = 10 * sample.Second, 60
@@ -189,7 +191,7 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		switch {
 		case silent >= l.silentLimit() && s.heard.Load() == heard:
 			return errEdgeSilent
-		case unhealthy >= silentTicks:
+		case unhealthy >= unhealthyTicks:
 			return errEdgeUnhealthy
 		case stalled >= max(l.patience, 2*l.silentLimit()):
 			return errEdgeStalled

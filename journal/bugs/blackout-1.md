@@ -7,7 +7,7 @@ So it shows only if the batch gateway is furthest behind at the cut, and is answ
 
 **Shown** on real processes, with throwaway generators that held one turbine's gateways back in that way: by 7.1, 4.2 and 3.0 s. Both checkers judged that one run.
 The old one gave the same two violations, of the same rule and stream, with 2,290 samples. Today's gave none, and the record had all that the gateway had been acknowledged.
-The first run's own figures are gone, so this shows that the cause gives that report, and no more.
+The first run's own figures are gone, so this shows that the cause gives that report, and no more. An unchanged run on one core lost nothing.
 
 **Fix.** Each gateway goes by its own figure.
 
