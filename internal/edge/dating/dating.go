@@ -6,7 +6,7 @@
 //
 //  1. Pieces whose stamps follow on are joined into chains (chain.go).
 //  2. A live piece keeps its stamps, unless they lie after its arrival, before the end of what was live
-//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go).
+//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go, takeover.go).
 //  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go, unstack.go).
 //  4. A change goes by the periodic samples whose clock it has shared (changes.go).
 //  5. What another offset would fit as well is marked (unverified.go).
@@ -94,7 +94,8 @@ type piece struct {
 	first, last, arrived sample.Time
 	offset               sample.Time // It is given if the piece is settled, and else worked out.
 	settled              bool
-	paced                bool // The farm decided when it came.
+	flushed              sample.Time // If set, it came then, and arrived is when a flush that ended with it would have.
+	paced                bool        // The farm decided when it came.
 
 	live  bool // Its offset is its own, and not its chain's or borrowed.
 	chain *chain

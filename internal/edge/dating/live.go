@@ -108,6 +108,7 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 			proved = p
 		}
 	}
+	e.takeOver(pieces)
 	return proved
 }
 

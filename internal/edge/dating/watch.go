@@ -42,9 +42,10 @@ type Watch struct {
 }
 
 type doubt struct {
-	before Sent   // The newest that is settled, if it has arrived.
-	sent   []Sent // Those since, each with the offset that it was last found to need.
-	hole   sample.Span
+	before  Sent        // The newest that is settled, if it has arrived.
+	flushed sample.Time // When that truly came.
+	sent    []Sent      // Those since, each with the offset that it was last found to need.
+	hole    sample.Span
 	// All that had arrived by one time is settled. The sensor was last heard at another.
 	settled, heard sample.Time
 	// It began at one time, and was last dated at another. It has had news since if isStale is set.
@@ -114,9 +115,9 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 		if isFirst && OnTime(s.lag(), s.Offset) || follows && !w.needsLogs() && !mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
 			return
 		}
-		before.Arrived = min(before.Arrived, reached+usualDelay)
 		start := s.First + s.Offset - 1
-		w.doubt = &doubt{before: before, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		w.doubt = &doubt{before: before, flushed: before.Arrived, settled: s.Arrived - 1, began: now, leastLag: sample.Forever, hole: sample.Span{From: max(reached, start-sample.Hour), To: start}}
+		w.doubt.before.Arrived = min(before.Arrived, reached+usualDelay)
 		if isFirst || w.needsLogs() {
 			w.doubt.settled -= sureAfter // Some may have come before the watch began.
 		}
@@ -145,6 +146,9 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	}
 	if mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
 		d.heldUntil = max(d.heldUntil, now+briefly) // If that goes on, all will move.
+	}
+	if n := len(d.sent); n > 0 && s.Last < d.sent[n-1].First && s.lag()-s.Offset > liveAfter {
+		d.heldUntil = max(d.heldUntil, now+briefly) // A backlog in no order gains nothing on the clock, and may hide a step.
 	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
 	d.settled, d.heard = min(d.settled, s.Arrived-1), now
@@ -249,7 +253,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 	d.sent = kept
 	pieces := make([]piece, 0, len(d.sent)+1)
 	if b := d.before; b.Arrived != 0 {
-		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), offset: b.Offset, settled: true})
+		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), flushed: d.flushed, offset: b.Offset, settled: true})
 	}
 	for _, s := range d.sent {
 		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, paced: s.Paced}

@@ -48,3 +48,21 @@ func TestAStepBackInASlowBacklogStaysInDoubtUntilItIsLive(t *testing.T) {
 		}
 	}
 }
+
+// Until the sensor is live, its clock may have stepped in the backlog, and any gap may be where some of that belongs.
+func TestSnapshotsWaitForAShuffledBacklog(t *testing.T) {
+	w := Watch{Period: period}
+	add := func(last, now sample.Time) {
+		w.Add(Sent{First: epoch + last - second + period, Last: epoch + last, Arrived: epoch + now}, epoch+now)
+		w.Check(nil, epoch+now)
+	}
+	add(10*second, 10*second)
+	add(11*second, 11*second)
+	add(100*second, 100*second)
+	for n := sample.Time(1); n <= 20; n++ {
+		add((20+n*37%50)*second, (100+n)*second)
+	}
+	if _, until := w.Doubt(); until <= epoch+120*second {
+		t.Errorf("they wait until %v s", (until - epoch).Seconds())
+	}
+}

@@ -1,0 +1,44 @@
+package dating
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A clock that steps back within a flush shows that at once. The first run ends early, and the second is just as long
+// as the time that this leaves. Late samples of a right clock leave no such time, since its live ones go on.
+//
+//	stamps    45..50    50..51  11..15
+//	arrivals  50        55      55
+//	offset    0         0       40
+
+// takeOver gives the last piece to come a first answer, if its chain is such a second run.
+func (e *era) takeOver(pieces []piece) {
+	const leastSteps = 3
+	if e.last == nil || len(pieces) < 2 {
+		return
+	}
+	p := &pieces[len(pieces)-1]
+	if before := &pieces[len(pieces)-2]; p.chain == e.last.chain && before.arrived == p.arrived {
+		p = before // A message may be in order of stamps.
+	}
+	first, second := e.last.chain.pieces, p.chain.pieces
+	end := first[len(first)-1]
+	back, length := end.last+e.step-second[0].first, second.under(0).Len()+e.step
+	inOneFlush := distance(max(end.arrived, end.flushed), second[0].arrived) <= steadyWithin/2
+	if p.chain.lastLive != nil || !inOneFlush || back <= Tolerance+steadyWithin || length < max(steadyWithin, leastSteps*e.step) {
+		return
+	}
+	if slices.ContainsFunc(pieces, func(o piece) bool {
+		return o.arrived >= second[0].arrived-steadyWithin && o.chain != p.chain && o.chain != end.chain
+	}) {
+		return // It may be a shuffled backlog.
+	}
+	expected := e.lag + back
+	fits := func(lag sample.Time) bool { return distance(lag, expected) <= min(steadyWithin, length/3) }
+	if fits(p.lag()) && fits(second.leastLag()) {
+		p.offset = e.afresh(p, min(expected, p.lag()))
+		p.live, p.chain.lastLive = true, p
+	}
+}

@@ -1,0 +1,34 @@
+package dating
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestAStepBackWithinAFlushHasAnAnswerFromThatFlushOn(t *testing.T) {
+	for _, errors := range [][2]float64{{0, -5}, {0, -40}, {0, -3600}, {12, 0}} {
+		for flushes := 21; flushes <= 25; flushes++ {
+			ahead := func(t float64) float64 { return after100(errors[0], errors[1])(t - 1) }
+			samples := inFlushesOf5(story(ahead, always(0), sample.Span{})[:flushes*50])
+			Periodic(samples, period, nil, Terms{})
+			if bad := misdated(samples); len(bad) > 0 {
+				t.Errorf("with %v and %d flushes, %d are misdated, from %+v", errors, flushes, len(bad), bad[0])
+			}
+		}
+	}
+}
+
+func TestOldSamplesBesideOrBetweenLiveFlushesStay(t *testing.T) {
+	for count := 1; count <= 60; count++ {
+		for after := sample.Time(0); after < 5*second; after += period {
+			all := inFlushesOf5(story(always(0), always(0), sample.Span{})[:1000])
+			samples := slices.Concat(all[:300], all[500:], arriving(all[350:350+count], 100*second+after))
+			Periodic(samples, period, nil, Terms{})
+			if bad := misdated(samples); len(bad) > 0 {
+				t.Fatalf("%d samples that come %v s after a flush are moved", count, after.Seconds())
+			}
+		}
+	}
+}
