@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,13 +11,49 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// checkAmbiguous wants each turbine that a rule lists for that to have a field gateway with a wrong clock.
+// checkAmbiguous wants a span that a rule lists for that to begin and end at samples whose times may have been a choice, and each of its turbines to have some.
 func (a *audit) checkAmbiguous(farm int, listed api.Ambiguous) {
+	span := spanOf(listed.Span)
+	var all sample.Spans
 	for _, turbine := range listed.Turbines {
-		if !slices.ContainsFunc(a.sent.gateways, func(g *gateway) bool { return g.farm == farm && g.turbine == turbine && g.isDatedByFarm() }) {
-			a.fail("promise 8, unjudged: farm %d lists turbine %d as ambiguous from %s, and its clocks are right", farm, turbine, a.relative(spanOf(listed.Span)))
+		var own sample.Spans
+		for _, g := range a.sent.gateways {
+			if g.farm == farm && g.turbine == turbine && g.isDatedByFarm() {
+				for _, s := range slices.Concat(g.kinds...) {
+					own = own.Union(s.choices())
+				}
+			}
+		}
+		if all = all.Union(own); !own.Meets(span) {
+			a.fail("promise 8, unjudged: farm %d lists turbine %d as ambiguous from %s, and its clocks were right or live there", farm, turbine, a.relative(span))
 		}
 	}
+	if !all.Meets(instant(span.From+1)) || !all.Meets(instant(span.To)) {
+		a.fail("promise 8, unjudged: farm %d lists %s as ambiguous, and only %v can be", farm, a.relative(span), all)
+	}
+}
+
+// choices returns the times that each of its clock's errors would give those samples which were not live: those of a backlog, or near a break.
+func (s *sensor) choices() (spans sample.Spans) {
+	unproved := 10*second + 2*s.gateway.every // As docs/gateways.md says.
+	errors := map[sample.Time]bool{0: true}
+	var loose sample.Spans
+	all := slices.SortedStableFunc(slices.Values(s.readings), func(x, y *reading) int { return cmp.Compare(x.taken, y.taken) })
+	for i, x := range all {
+		errors[x.stamp-x.taken] = true
+		if i == 0 || !x.follows(all[i-1]) || !x.isPrompt() || s.kind.OnChange {
+			loose = loose.Add(sample.Span{From: x.taken - unproved, To: x.taken + unproved})
+		}
+	}
+	for _, x := range all {
+		if x.sent == 0 || !loose.Meets(instant(x.taken)) {
+			continue
+		}
+		for ahead := range errors {
+			spans = spans.Add(sample.Span{From: x.stamp - ahead - nearEnough, To: min(x.stamp-ahead, cmp.Or(x.acked, never)) + nearEnough})
+		}
+	}
+	return spans
 }
 
 // isAmbiguous reports whether a late reading has taken the place of another with its stamp, and its rule says that it may have.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -41,5 +42,5 @@ func (d *drawer) anyClocks() {
 	}
 }
 
-// lateAfterAStepBack is for a story whose alert waits until a clock's second run has been dated, which breaks promise 7.
-func lateAfterAStepBack(r *run) { r.lateBug = "clock-11" }
+// clockShownAt is for a story whose clock steps back where no flush shows that. Its input is whole only at some time, when the second run has shown its pace.
+func clockShownAt(at sample.Time) func(*run) { return func(r *run) { r.clockShown = r.origin + at } }

@@ -44,7 +44,7 @@ func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) str
 	case "not_arrived":
 		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways() || a.mayAwaitDates(stream, saved), "nothing had held it up")
 	case "not_dated":
-		return a.unlessWentBack(stream, saved)
+		return a.unlessWentBack(stream, span, saved)
 	case "farm_unreachable":
 		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
 	case "digest_mismatch":

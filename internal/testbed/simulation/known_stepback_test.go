@@ -8,12 +8,10 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// This is expected to fail: see known/README.md. The fault is in the first flush after the step.
+// This is expected to fail: see known/README.md. The fault is in the first flush after a reboot, which has nothing of the first run.
 func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
-	s := loneTurbine(mqttJSON, oldestFirst)
-	s.gateways[0].every = 5 * second
-	s.befall(0, sim.Clock, 51*second, 0, -40)
-	s.trip(rawLimit, 1, 1, 54*second)
+	s := stepsBack(mqttJSON, 51*second, 40)
+	s.befall(0, sim.Reboot, 51*second, second, 0)
 	play(t, s, nil, func(r *run) {
 		oneAlertNear(54 * second)(r)
 		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 55*second; wait > second {

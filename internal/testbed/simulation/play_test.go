@@ -43,6 +43,7 @@ type run struct {
 	changes          changes
 	feeds            feeds
 	steps            []step
+	clockShown       sample.Time // See clockShownAt.
 	// listed is what headquarters lists as of the last audit, by rising time. alerts is those of them that stand.
 	listed, alerts []api.Alert
 }

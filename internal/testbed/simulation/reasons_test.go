@@ -101,7 +101,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 		return "promise 10, lost", "a disk that took it survives: " + a.tell(x)
 	}
 	if m.Reason == "not_dated" {
-		return falseReason, a.unlessWentBack(stream, sample.Forever)
+		return falseReason, a.unlessWentBack(stream, span, sample.Forever)
 	}
 	if !slices.Contains(ofTheSource, m.Reason) {
 		return falseReason, "no sample of that span was ever acknowledged"

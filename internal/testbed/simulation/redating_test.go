@@ -207,5 +207,5 @@ func TestClockStepsBackByTheLengthOfAFlush(t *testing.T) {
 	s.gateways[0].every = 5 * second
 	s.befall(0, sim.Clock, 35*second+300*milli, 0, -5)
 	s.trip(rawLimit, 1, 1, 45*second)
-	play(t, s, lateAfterAStepBack, oneAlertNear(45*second))
+	play(t, s, nil, oneAlertNear(45*second))
 }

@@ -29,13 +29,10 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("-seeds has %q, which is not a seed or a range of them", part)
 		}
 		for seed := first; seed <= last; seed++ {
-			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), knownLate[seed], nil) })
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { play(t, draw(seed, allowed), nil, nil) })
 		}
 	}
 }
-
-// knownLate has the seeds of once_failed.txt that an open bug makes late in some orders. Every other check binds them.
-var knownLate = map[uint64]func(*run){32000253: lateAfterAStepBack}
 
 // These seeds found faults while they drew only some kinds of story.
 func TestSeedsOfFieldGateways(t *testing.T) { playFieldSeeds(t, 1200037, 1200053, 1200373) }

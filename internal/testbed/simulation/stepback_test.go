@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -14,7 +15,7 @@ func TestAStepBackInASlowBacklogIsPutRight(t *testing.T) {
 	s.befall(0, sim.Outage, 20*second, 70*second, 0)
 	s.befall(0, sim.Clock, 22*second, 0, -12)
 	s.trip(rawLimit, 1, 1, 50*second)
-	play(t, s, lateAfterAStepBack, oneAlertNear(50*second))
+	play(t, s, clockShownAt(99*second), oneAlertNear(50*second))
 }
 
 func TestAStepBackIsPutRightIfEachFlushComesNewestFirst(t *testing.T) {
@@ -30,6 +31,40 @@ func TestASlowClockIsPutRightOnSlowDisks(t *testing.T) {
 	s := loneTurbine(sparkplug, oldestFirst)
 	s.gateways[0].every, s.sync = 500*milli, 400*time.Millisecond
 	s.befall(0, sim.Clock, 10*second, 0, -3600)
+	s.befall(0, sim.Reboot, 10*second, 2*second, 0)
 	s.trip(rawLimit, 1, 1, 50*second)
-	play(t, s, lateAfterAStepBack, oneAlertNear(50*second))
+	play(t, s, clockShownAt(12*second+90*second+10*second), oneAlertNear(50*second))
+}
+
+// stepsBack has a gateway flush every 5 s. Its clock steps back at some time, and a fault follows before the flush at 55 s.
+func stepsBack(p protocol, at sample.Time, by float64) *script {
+	s := loneTurbine(p, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.befall(0, sim.Clock, at, 0, -by)
+	s.trip(rawLimit, 1, 1, 54*second)
+	return s
+}
+
+func TestAnAlertInTheFlushOfAStepBackIsPrompt(t *testing.T) {
+	for p, by := range map[protocol]float64{mqttJSON: 40, line: 5, sparkplug: 3600} {
+		t.Run(string(p), func(t *testing.T) { play(t, stepsBack(p, 51*second, by), nil, oneAlertNear(54*second)) })
+	}
+}
+
+func TestChecksBoundTheWaitForAClock(t *testing.T) {
+	play(t, stepsBack(line, 51*second, 40), clockShownAt(60*second), func(r *run) {
+		h := r.feeds.alerts[r.alerts[0].ID]
+		for shown, isLate := range map[sample.Time]bool{r.origin + 61*second: false, r.origin + 62*second: true, 0: true} {
+			r.feeds.mu.Lock()
+			h.atFarm = shown
+			r.feeds.mu.Unlock()
+			r.sent.mu.Lock()
+			a := r.newAudit()
+			a.checkTimes()
+			r.sent.mu.Unlock()
+			if isLate != (len(a.violations) > 0) {
+				r.Errorf("if it is shown at %s, the checks find %q", r.when(shown), a.violations)
+			}
+		}
+	})
 }

@@ -48,5 +48,5 @@ func TestAlertBetweenAStepBackAndABlackout(t *testing.T) {
 	s.add(fault{kind: blackout, at: 32 * second, length: 70 * second, farm: 1})
 	s.trip(rawLimit, 1, 1, 30*second+200*milli)
 	s.trip(rawLimit, 1, 1, 125*second)
-	play(t, s, lateAfterAStepBack, standing(2))
+	play(t, s, nil, standing(2))
 }

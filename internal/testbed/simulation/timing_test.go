@@ -135,7 +135,7 @@ func (r *run) mayStop(f fault, edge *machine) bool {
 // Worse faults can put that off.
 func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 	at, rule := sample.Time(alert.Time), a.ruleOn(alert.Farm, a.rules[alert.Rule-1].text)
-	due := a.inputSent(rule, alert) + second + 4*sample.Time(a.sync+a.jitter)
+	due := max(a.inputSent(rule, alert), a.clockShown) + second + 4*sample.Time(a.sync+a.jitter)
 	if change := a.changeOf(alert.Farm, alert.Rule); change != nil && change.Has(at-restartSlack) {
 		due = max(due, change.To+second)
 	}

@@ -14,5 +14,5 @@ func TestASecondRunInALongBacklogIsPutRight(t *testing.T) {
 	s.befall(0, sim.Clock, 20*second, 0, -20)
 	s.befall(0, sim.Outage, 40500*milli, 90*second, 0)
 	s.trip(rawLimit, 1, 1, 25*second)
-	play(t, s, lateAfterAStepBack, oneAlertNear(25*second))
+	play(t, s, clockShownAt(135*second), oneAlertNear(25*second))
 }

@@ -14,8 +14,6 @@ type verdict struct {
 
 	mu       sync.Mutex
 	failures []string
-	// lateBug names an open bug that makes a story's alerts late. If that is all, the story is skipped as an expected failure.
-	lateBug string
 }
 
 func (v *verdict) Error(args ...any)                 { v.violated([]string{"story: " + fmt.Sprint(args...)}) }
@@ -46,9 +44,6 @@ func (v *verdict) conclude() {
 	const shown = 3
 	if len(v.failures) > 0 && v.isRight() {
 		v.Log("verdict: late only") // The seeds command counts these.
-		if v.lateBug != "" {
-			v.Skipf("EXPECTED FAILURE, %s: %s", v.lateBug, v.failures[0])
-		}
 	}
 	counts := map[string]int{}
 	var sorts []string
