@@ -34,6 +34,7 @@ type connection struct {
 	ctx   context.Context
 	log   *slog.Logger
 	inbox chan *received
+	rooms chan []Reading // Of messages that have been let go.
 
 	mu               sync.Mutex
 	connected, heard sample.Time // The first is zero between connections.
@@ -95,6 +96,26 @@ func (c *connection) Deliver(m Message) {
 	r := &received{Message: m, read: now, at: at, connected: c.connected}
 	c.mu.Unlock()
 	c.inbox <- r
+}
+
+func (c *connection) Room() []Reading {
+	select {
+	case room := <-c.rooms:
+		return room
+	default:
+		return nil
+	}
+}
+
+// giveBack takes the readings of a message that has been let go, unless they have the room of a backlog's.
+func (c *connection) giveBack(readings []Reading) {
+	if cap(readings) > 2*len(readings) {
+		return
+	}
+	select {
+	case c.rooms <- readings[:0]:
+	default:
+	}
 }
 
 func (c *connection) Interrupted(err error) {

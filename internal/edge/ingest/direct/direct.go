@@ -25,6 +25,8 @@ type Protocol func(ctx context.Context, d *Device, line Line) error
 type Line interface {
 	// Deliver takes the message as its own. It waits while the farm is behind.
 	Deliver(Message)
+	// Room returns an empty list for a message's readings, which may have no room yet.
+	Room() []Reading
 	// Interrupted says that messages have stopped, but may yet go on with none missed.
 	Interrupted(error)
 	// Warn replaces the list of what is wrong with some sensors, in plain sentences.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -41,7 +42,9 @@ type reader struct {
 	*Device
 	all        *Readers
 	names      [][]byte
-	hasChanges bool // Some sensor reports on change.
+	isPeriodic []bool
+	memos      []field.Memo // Of the names.
+	hasChanges bool         // Some sensor reports on change.
 	line       *connection
 	hangUp     context.CancelFunc
 	place      *ingest.Place
@@ -67,11 +70,13 @@ type reader struct {
 
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
-	r.line = &connection{inbox: make(chan *received, 16), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
+	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.line.ctx, r.hangUp = context.WithCancel(ctx)
 	for _, s := range d.Sensors {
 		r.names, r.hasChanges = append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
+		r.isPeriodic = append(r.isPeriodic, !s.OnChange)
 	}
+	r.memos = make([]field.Memo, len(d.Sensors))
 	r.lastChange, r.disputes = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors))
 	return r
 }
@@ -200,12 +205,24 @@ func (r *reader) release(now sample.Time) {
 	if n < 0 {
 		n = len(r.held)
 	}
+	r.noteLatest(r.held[:n])
 	for _, m := range r.held[:n] {
-		for _, reading := range m.Readings {
-			r.latest[reading.Sensor] = latest{reading, m.connected}
-		}
+		r.line.giveBack(m.Readings)
 	}
 	r.held = slices.Delete(r.held, 0, n)
+}
+
+// noteLatest goes back only until it has met every sensor, which is usually in the last message.
+func (r *reader) noteLatest(messages []*held) {
+	isMet, left := make([]bool, len(r.Sensors)), len(r.Sensors)
+	for _, m := range slices.Backward(messages) {
+		for i := len(m.Readings) - 1; i >= 0 && left > 0; i-- {
+			if reading := &m.Readings[i]; !isMet[reading.Sensor] {
+				isMet[reading.Sensor], r.latest[reading.Sensor] = true, latest{*reading, m.connected}
+				left--
+			}
+		}
+	}
 }
 
 // await notes how a write of some messages ends.

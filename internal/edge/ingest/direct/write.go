@@ -106,7 +106,14 @@ func (b *batch) confirm(m *held) {
 // writeNext writes a message that follows the last one written.
 func (r *reader) writeNext(ctx context.Context, m *held) {
 	b := r.newBatch(ctx)
-	for _, reading := range m.Readings {
+	usual := field.Reading{Session: b.session}
+	for i := range m.Readings {
+		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
+			usual.Time, usual.Value, usual.Quality, usual.Status = one.Time, one.Value, one.Quality, one.Status
+			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
+			continue
+		}
+		reading := m.Readings[i]
 		switch last := &r.lastChange[reading.Sensor]; {
 		case !r.Sensors[reading.Sensor].OnChange || reading.Lost:
 			b.add(reading, field.Live, 0)

@@ -85,7 +85,7 @@ func poll(ctx context.Context, c client, sensors []direct.Sensor, line direct.Li
 		if now-p.message.Span.From >= shortestPace || now < p.message.Span.From {
 			p.message.Span.To, p.message.Pace, p.message.Confirms = now, min(longestPace+now-began, records.OnTime), true
 			line.Deliver(p.message)
-			p.message = direct.Message{Span: sample.Span{From: now}}
+			p.message = direct.Message{Span: sample.Span{From: now}, Readings: line.Room()}
 		}
 		next := now + longestPace
 		for _, b := range p.blocks {

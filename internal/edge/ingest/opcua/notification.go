@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gopcua/opcua/ua"
@@ -48,6 +49,7 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 		return errUnreadable
 	}
 	count, rest := int32(le.Uint32(body)), body[numberSize:]
+	sub.message.Readings = slices.Grow(sub.message.Readings, min(max(0, int(count)), perNotification))
 	var v value
 	for range count {
 		if len(rest) <= numberSize {

@@ -128,7 +128,7 @@ func (sub *subscription) deliver(isWhole bool) {
 		sub.line.Warn(sub.warnings())
 	}
 	m := sub.message
-	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: make([]direct.Reading, 0, min(len(m.Readings)*9/8, perNotification))}
+	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: sub.line.Room()}
 	if m.Confirms = isWhole; isWhole {
 		sub.message.Span.From = m.Span.To
 	}

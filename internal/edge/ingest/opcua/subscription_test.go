@@ -23,6 +23,8 @@ type transcript struct {
 	strings.Builder
 }
 
+func (*transcript) Room() []direct.Reading { return nil }
+
 func (l *transcript) Deliver(m direct.Message) {
 	for _, r := range m.Readings {
 		if seconds := (r.Time - sample.At(noon)).Seconds(); r.Lost {

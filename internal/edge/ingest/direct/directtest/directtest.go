@@ -102,6 +102,9 @@ func (l *Line) Deliver(m direct.Message) {
 	})
 }
 
+// Room implements direct.Line.
+func (*Line) Room() []direct.Reading { return nil }
+
 // Interrupted implements direct.Line.
 func (l *Line) Interrupted(error) { l.Look(func(g *Got) { g.Interruptions++ }) }
 
