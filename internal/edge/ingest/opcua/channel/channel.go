@@ -54,7 +54,8 @@ type Channel struct {
 	Security
 	conn      net.Conn
 	chunkSize int // The most that the server takes.
-	in        []byte
+	// The last chunk, and the last answer to a PublishRequest.
+	in, published []byte
 
 	id                uint32
 	opening           keys
@@ -101,12 +102,12 @@ func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) 
 	if len(answer.ServerNonce) < len(nonce) {
 		return ua.StatusBadNonceInvalid
 	}
-	symmetric, err := uapolicy.Symmetric(c.Policy, nonce, answer.ServerNonce)
+	token := answer.SecurityToken
+	next, err := newKeys(c.Policy, token.TokenID, nonce, answer.ServerNonce)
 	if err != nil {
 		return err
 	}
-	token := answer.SecurityToken
-	c.id, c.previous, c.current = token.ChannelID, c.current, keys{symmetric, token.TokenID}
+	c.id, c.previous, c.current = token.ChannelID, c.current, next
 	c.renewAt = time.Now().Add(time.Duration(token.RevisedLifetime) * time.Millisecond * 3 / 4)
 	return nil
 }
@@ -117,6 +118,7 @@ func (c *Channel) Renew(ctx context.Context) error {
 }
 
 // Call sends a request, of the session that has a token unless that is nil, and decodes the answer's first fields into a struct.
+// The bytes in the answer to a PublishRequest are good until the next such.
 func (c *Channel) Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error {
 	if time.Now().After(c.renewAt) {
 		if err := c.Renew(ctx); err != nil {
@@ -142,11 +144,15 @@ func (c *Channel) call(ctx context.Context, sort string, token *ua.NodeID, reque
 	return err
 }
 
-func (c *Channel) exchange(sort string, token *ua.NodeID, request ua.Request) ([]byte, error) {
+func (c *Channel) exchange(sort string, token *ua.NodeID, request ua.Request) (_ []byte, err error) {
 	if err := c.send(sort, token, request); err != nil {
 		return nil, err
 	}
-	return c.receive(sort)
+	if _, isPublish := request.(*ua.PublishRequest); !isPublish {
+		return c.receive(sort, nil)
+	}
+	c.published, err = c.receive(sort, c.published[:0])
+	return c.published, err
 }
 
 func (c *Channel) send(sort string, token *ua.NodeID, request ua.Request) error {

@@ -32,12 +32,6 @@ var (
 	errTooLarge = errors.New("the server's answer is too large")
 )
 
-// keys are those of one token or, with none, of the certificates.
-type keys struct {
-	*uapolicy.EncryptionAlgorithm
-	token uint32
-}
-
 // countSize is how many bytes give the length of the padding, where the ciphertext has blocks of some size.
 func countSize(block int) int {
 	if block > 256 {
@@ -93,9 +87,8 @@ func (c *Channel) seal(k keys, chunk []byte, secretAt int) ([]byte, error) {
 	return slices.Concat(chunk[:secretAt], secret), err
 }
 
-// receive returns the answer to the last request. It passes over those to earlier ones, which were given up.
-func (c *Channel) receive(sort string) ([]byte, error) {
-	var parts [][]byte
+// receive appends the answer to the last request. It passes over those to earlier ones, which were given up.
+func (c *Channel) receive(sort string, message []byte) ([]byte, error) {
 	for size := 0; ; {
 		chunk, err := c.read()
 		if err != nil {
@@ -110,13 +103,11 @@ func (c *Channel) receive(sort string) ([]byte, error) {
 			return nil, err
 		case request != c.request:
 		case last == 'C':
-			parts = append(parts, body)
+			message = append(message, body...)
 		case last != 'F':
 			return nil, statusIn(body)
-		case parts == nil:
-			return body, nil
 		default:
-			return slices.Concat(append(parts, body)...), nil
+			return append(message, body...), nil
 		}
 	}
 }
@@ -173,12 +164,12 @@ func (c *Channel) check(sort string, chunk []byte) (request uint32, body []byte,
 	return binary.LittleEndian.Uint32(plain[4:]), plain[numbersSize:], nil
 }
 
-// unseal is the reverse of seal, and returns a copy of what was encrypted. That is nil unless the signature is right.
+// unseal is the reverse of seal, and returns what was encrypted. That is nil unless the signature is right.
 func (c *Channel) unseal(k keys, chunk []byte, secretAt int) []byte {
 	if c.IsNone() {
-		return slices.Clone(chunk[secretAt:])
+		return chunk[secretAt:]
 	}
-	plain, err := k.Decrypt(chunk[secretAt:])
+	plain, err := k.decrypt(chunk[secretAt:])
 	signed, count := len(plain)-k.RemoteSignatureLength(), countSize(k.SignatureLength())
 	if err != nil || signed < count || k.VerifySignature(append(chunk[:secretAt], plain[:signed]...), plain[signed:]) != nil {
 		return nil
@@ -188,16 +179,4 @@ func (c *Channel) unseal(k keys, chunk []byte, secretAt int) []byte {
 		padding += int(plain[signed-1]) << 8
 	}
 	return plain[:max(0, signed-count-padding)]
-}
-
-// keysOf returns none for a token that is not in force. The one before lasts until the server has used its successor.
-func (c *Channel) keysOf(token uint32) keys {
-	switch token {
-	case c.current.token:
-		c.previous = keys{}
-		return c.current
-	case c.previous.token:
-		return c.previous
-	}
-	return keys{}
 }
