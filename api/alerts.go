@@ -51,6 +51,7 @@ type Alert struct {
 	ValueName string `json:"value_name,omitempty"`
 	ValueWord string `json:"value_word,omitempty"` // The catalogue's word for Value, if that is a state or an alarm code.
 	Silent    bool   `json:"silent,omitempty"`     // Value is how long the sensors had been silent.
+	OnTrends  bool   `json:"on_trends,omitempty"`  // Its rule is judged every ten minutes, a few minutes later.
 
 	Time     Time `json:"time"`               // Of the sample that made the rule true.
 	Raised   Time `json:"raised"`             // When the farm's detector fired.

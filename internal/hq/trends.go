@@ -24,6 +24,8 @@ import (
 
 const (
 	trendsEvery = 10 * time.Second
+	// leftByTrends is twice the room below which the archive refuses samples.
+	leftByTrends = 1 << 30
 	// firstWithTrends is the first release whose farms have them.
 	firstWithTrends = 4
 )
@@ -39,7 +41,7 @@ type trends struct {
 
 func (h *HQ) openTrends() (err error) {
 	h.trends.importing = make(chan struct{}, 1)
-	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: store.DirIn(h.opts.Settings.Data), Log: h.log}); err != nil {
+	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: store.DirIn(h.opts.Settings.Data), Log: h.log, LeaveFree: leftByTrends}); err != nil {
 		return fmt.Errorf("open the trends: %w", err)
 	}
 	return nil

@@ -16,7 +16,7 @@ func (a *applier) act(action records.Action) {
 	if alert == nil {
 		return
 	}
-	if action.Clear && alert.Cleared == 0 && (a.Tasks[alert.Slot] != nil || a.IsOnTrends(alert)) {
+	if action.Clear && alert.Cleared == 0 && (a.Tasks[alert.Slot] != nil || alert.OnTrends) {
 		a.clearByHand(alert, action)
 	}
 	if !a.Alerts[action.Alert].Shows(action) {
@@ -34,7 +34,7 @@ func (a *applier) clearByHand(named *Alert, action records.Action) {
 			a.revise(alert.ID(), func(alert *Alert) { alert.stop(at, action.By) })
 		}
 	}
-	if !a.IsOnTrends(named) {
+	if !named.OnTrends {
 		a.doubt(a.slotAt(named, at), at)
 	}
 }

@@ -28,6 +28,7 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 	for i := range found.Findings {
 		f := &found.Findings[i]
 		raised := &Alert{Alert: f.Alert(a.Farm, a.Rules[found.Watch], line.DataFrom), Watch: found.Watch}
+		raised.OnTrends = true
 		switch id := raised.ID(); {
 		case a.Alerts[id] == nil && f.Standing != records.Withdrawn && f.Time > a.ForgotThrough:
 			a.raise(raised, f)
@@ -43,16 +44,10 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 	}
 }
 
-// IsOnTrends reports whether an alert's rule is.
-func (s *State) IsOnTrends(alert *Alert) bool {
-	rule := s.Rules[alert.Watch]
-	return rule != nil && rule.Plan.OnTrends
-}
-
 // TrendAlerts lists those of a line that is on trends, or with zero of all such, in the order of their commitment.
 func (s *State) TrendAlerts(line int) (alerts []*Alert) {
 	for _, id := range s.Order {
-		if alert := s.Alerts[id]; (line == 0 || alert.Slot.Line == line) && s.IsOnTrends(alert) {
+		if alert := s.Alerts[id]; (line == 0 || alert.Slot.Line == line) && alert.OnTrends {
 			alerts = append(alerts, alert)
 		}
 	}
@@ -73,7 +68,7 @@ func (a *applier) endTrendAlerts() {
 
 // episodeOf lists the alerts that may share one with an alert.
 func (s *State) episodeOf(named *Alert) (alerts []*Alert) {
-	if s.IsOnTrends(named) {
+	if named.OnTrends {
 		return s.TrendAlerts(named.Slot.Line)
 	}
 	for _, dated := range s.Tasks[named.Slot].Alerts {

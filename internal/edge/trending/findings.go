@@ -32,7 +32,7 @@ type alertName struct {
 func (c *ruleCase) timeOf(p trend.Period) sample.Time { return max(p.End(), c.since) }
 
 // find judges the last day, as far as the version has been in force, and returns where that differs from the ledger.
-func (c *ruleCase) find(last trend.Period, now sample.Time) (findings []state.Finding, lines []ontrends.Line, err error) {
+func (c *ruleCase) find(last trend.Period) (findings []state.Finding, lines []ontrends.Line, err error) {
 	first := max(ontrends.JudgedAt(c.since), last+1-ontrends.Rejudged)
 	if c.timeOf(first) <= c.forgotten {
 		first = ontrends.JudgedAt(c.forgotten) + 1
@@ -57,7 +57,7 @@ func (c *ruleCase) find(last trend.Period, now sample.Time) (findings []state.Fi
 	}
 	for _, a := range alerts {
 		f := state.Finding{
-			Slot: state.Slot{Line: c.line}, Key: a.Key, Severity: a.Severity, Time: c.timeOf(a.Period), Found: now,
+			Slot: state.Slot{Line: c.line}, Key: a.Key, Severity: a.Severity, Time: c.timeOf(a.Period),
 			Value: a.Value, Unchecked: a.Unchecked, Standing: records.Confirmed,
 		}
 		if a.Ended != 0 {

@@ -40,7 +40,7 @@ func (m *Maker) runRedoing(ctx context.Context) {
 			m.mu.Lock()
 			kinds := m.redo[id]
 			m.mu.Unlock()
-			if table := m.Table(); table != nil {
+			if table := m.Table(); table != nil && m.Store.HasRoom() {
 				_ = m.sumAgain(ctx, table, id, kinds) // Whoever has asked does so again.
 			}
 			m.mu.Lock()

@@ -91,10 +91,13 @@ func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verd
 	v, began := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}, time.Now()
 	m.Read(func(farm *state.State) { c.alerts = farm.TrendAlerts(c.line) })
 	c.Source = store.Source(ctx, m.Store.Read, m.Farm)
-	findings, lines, err := c.find(last, sample.Now())
+	findings, lines, err := c.find(last)
 	_ = store.Rest(ctx, began) // If ctx has ended, so does the commit.
 	if len(findings) > 0 {
 		m.awaitSecondCopy(ctx)
+	}
+	for i := range findings {
+		findings[i].Found = sample.Now()
 	}
 	for some := range slices.Chunk(findings, findingsACommand) {
 		if err == nil {

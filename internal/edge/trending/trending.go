@@ -39,6 +39,8 @@ import (
 const (
 	roundEvery = 2 * time.Second
 	pullEvery  = 20 * time.Second
+	// leaveFree is so little that the log first drops its oldest samples, and so much that it keeps those of snapshots.
+	leaveFree = 128 << 20
 )
 
 // Options are what a Maker needs of its edge.
@@ -85,7 +87,7 @@ type Maker struct {
 func New(opts Options) (*Maker, error) {
 	m := &Maker{Options: opts, redoes: make(chan struct{}, 1), pages: map[pageID]*page{}, made: map[rowID]proof{}, redo: map[pageID]sample.Kinds{}}
 	var err error
-	if m.Store, err = store.Open(store.Options{FS: opts.FS, Dir: opts.Dir, Log: opts.Log, Clash: m.noteClash}); err != nil {
+	if m.Store, err = store.Open(store.Options{FS: opts.FS, Dir: opts.Dir, Log: opts.Log, LeaveFree: leaveFree, Clash: m.noteClash}); err != nil {
 		return nil, err
 	}
 	m.read = m.loadSettled()

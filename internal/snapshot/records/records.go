@@ -59,6 +59,8 @@ type Alert struct {
 	ByHand        *ByHand     `cbor:",omitempty"` // Set if it is no alert, but a request for a snapshot.
 	// SilentSince, for a silence, is when its last sample arrived, or when its count began afresh after that.
 	SilentSince sample.Time `cbor:",omitempty"`
+	// OnTrends says that its rule is, and so raises it minutes after its Time.
+	OnTrends bool `cbor:",omitempty"`
 	// Twin says that a cut-off edge had raised the same key at the same time, under a version that was no longer in force.
 	Twin bool `cbor:",omitempty"`
 	// Shelved is not the ledger's to decide. Each machine that shows the alert works it out, with Shelves.Cover.

@@ -28,12 +28,8 @@ import (
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
-const (
-	// leaveFree is the room that trends leave to samples and records, which are in trouble at half of it.
-	leaveFree = 1 << 30
-	// mostLoaded bounds the books whose indexes are in memory.
-	mostLoaded = 48
-)
+// mostLoaded bounds the books whose indexes are in memory.
+const mostLoaded = 48
 
 // ErrFull says that rows were refused for want of disk space.
 var ErrFull = errors.New("the disk has too little room for trends")
@@ -46,6 +42,8 @@ type Options struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
+	// LeaveFree is the bytes of disk that it leaves to others, or a fifth of the disk if that is less.
+	LeaveFree uint64
 	// Clash, if set, is told of two rows that differ, of which the one that counts was made in ignorance of the other. It must be quick.
 	Clash func(sample.Group, trend.Period)
 }
@@ -164,9 +162,12 @@ func (s *Store) Put(ctx context.Context, farm int, chunks []trend.Chunk) (err er
 	return nil
 }
 
+// HasRoom reports whether Put would take rows.
+func (s *Store) HasRoom() bool { return s.checkRoom(0) == nil }
+
 func (s *Store) checkRoom(bytes int64) error {
 	usage, err := s.FS.GetDiskUsage(s.FS.PathDir(s.Dir)) // If that can't be told, the write shows it.
-	if err == nil && usage.AvailBytes < min(leaveFree, usage.TotalBytes/5)+uint64(bytes) {
+	if err == nil && usage.AvailBytes < min(s.LeaveFree, usage.TotalBytes/5)+uint64(bytes) {
 		return ErrFull
 	}
 	return nil

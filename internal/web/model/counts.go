@@ -38,11 +38,13 @@ func newAlertCounts() *alertCounts {
 func (a *alertCounts) count(before, after *Alert) {
 	if before == nil {
 		a.raised.WithLabelValues(after.Severity.String()).Inc()
+	}
+	if before == nil && !after.OnTrends {
 		a.detect.Observe(max(0, after.Raised-after.Time).Seconds())
 	}
 	if HasRecord(after) && (before == nil || before.State != after.State) {
 		a.saved.WithLabelValues(string(after.State)).Inc()
-		if after.State == records.Complete {
+		if after.State == records.Complete && !after.OnTrends {
 			a.picture.Observe(max(0, after.Saved-after.Time-plan.After).Seconds())
 		}
 	}

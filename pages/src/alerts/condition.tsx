@@ -10,7 +10,7 @@ const unsureEnd = "It cleared while some of the rule's input was missing. If tho
 
 export function Late({ alert: a }: { alert: Alert }): VNode | null {
   const arrived = a.received ?? a.raised, late = between(a.time, arrived);
-  return late > lateSeconds ? <Tag tone="warn" title={`It happened at ${when(a.time)} and arrived at ${when(arrived)} UTC.`}>Arrived {duration(late)} late</Tag> : null;
+  return late > lateSeconds + (a.on_trends ? 600 : 0) ? <Tag tone="warn" title={`It happened at ${when(a.time)} and arrived at ${when(arrived)} UTC.`}>Arrived {duration(late)} late</Tag> : null;
 }
 
 /** Whether this machine has lost touch with a farm, whose alerts may have changed since. */
