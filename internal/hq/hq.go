@@ -74,6 +74,7 @@ type HQ struct {
 	started sample.Time
 	queues
 	pieceWriter pieceWriter
+	lists       fleetLists
 	trends      trends
 
 	ctx  context.Context
@@ -148,7 +149,7 @@ func Start(o Options) (*HQ, error) {
 	}
 	h := &HQ{
 		opts: o, log: o.Log, feed: model.NewFeed(), started: sample.Now(), hookEvents: make(chan struct{}, 1),
-		queues:   newQueues(),
+		queues: newQueues(), lists: newFleetLists(),
 		sessions: map[int]*session{}, received: map[int]int64{}, unled: map[int]unled{}, asks: map[question]chan *records.Answer{},
 	}
 	if err := h.openTrends(); err != nil {

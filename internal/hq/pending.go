@@ -27,13 +27,10 @@ func (s *session) handBackPending() error {
 		s.tendLostRules()
 		var alerts []records.Alert
 		due := sample.Now() - sample.Time(handBackEvery)
-		err := index.Each(s.hq.archive, index.Pending, sample.Forever, func(rows []index.Record[index.Row]) error {
-			for _, row := range rows {
-				if row.Value.Alert.Farm == s.farm && row.Value.Received < due && len(alerts) < handBackMost {
-					alerts = append(alerts, row.Value.Alert)
-				}
+		err := s.eachRow(s.hq.lists.pending, func(row *index.Row) {
+			if row.Received < due && len(alerts) < handBackMost {
+				alerts = append(alerts, row.Alert)
 			}
-			return nil
 		})
 		if err != nil {
 			return err

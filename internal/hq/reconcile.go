@@ -8,7 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -26,17 +25,12 @@ const (
 func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
 	lacking := maps.Clone(atFarm)
 	var differing []records.AlertID
-	err := index.Each(s.hq.archive, index.Active, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			if a := &row.Value.Alert; a.Farm == s.farm {
-				rev, active := atFarm[a.ID()]
-				if !active || a.Rev < rev {
-					differing = append(differing, a.ID())
-				}
-				delete(lacking, a.ID())
-			}
+	err := s.eachRow(s.hq.lists.active, func(row *index.Row) {
+		id := row.Alert.ID()
+		if rev, active := atFarm[id]; !active || row.Alert.Rev < rev {
+			differing = append(differing, id)
 		}
-		return nil
+		delete(lacking, id)
 	})
 	differing = append(differing, slices.Sorted(maps.Keys(lacking))...)
 	if err == nil && len(differing) > 0 {

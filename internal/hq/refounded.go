@@ -35,13 +35,10 @@ func (s *session) noteRefounded(config int) error {
 
 // openRows lists the farm's committed alerts that came before some time, and whose records may yet change.
 func (s *session) openRows(before sample.Time) (open []*index.Row, err error) {
-	err = index.Each(s.hq.archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			if row.Value.Alert.Farm == s.farm && row.Value.Committed() && row.Value.Received < before {
-				open = append(open, row.Value)
-			}
+	err = s.eachRow(s.hq.lists.open, func(row *index.Row) {
+		if row.Committed() && row.Received < before {
+			open = append(open, row)
 		}
-		return nil
 	})
 	return open, err
 }

@@ -162,27 +162,23 @@ func EachBetween(from Reader, list Term, since, until sample.Time, visit func([]
 	const pageSize = 512
 	keys := archive.Range{From: list.key(listing.Position{Time: since}), To: list.key(listing.Position{Time: until + 1})}
 	for {
-		var page []listing.Position
+		var page []records.AlertID
+		var last listing.Position
 		err := from.Scan(keys, func(key, _ []byte) bool {
-			page = append(page, positionOf(key))
+			last = positionOf(key)
+			page = append(page, last.ID)
 			return len(page) < pageSize
 		})
 		if err != nil || len(page) == 0 {
 			return err
 		}
-		var rows []Record[Row]
-		for _, at := range page {
-			row, err := GetRow(from, at.ID)
-			if err != nil {
-				return err
-			}
-			if row.Value != nil {
-				rows = append(rows, row)
-			}
+		rows, err := GetRows(from, page)
+		if err != nil {
+			return err
 		}
 		if err := visit(rows); err != nil || len(page) < pageSize {
 			return err
 		}
-		keys.From = append(list.key(page[pageSize-1]), 0)
+		keys.From = append(list.key(last), 0)
 	}
 }

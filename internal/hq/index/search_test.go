@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,7 +24,11 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
-var stored = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
+var (
+	stored = flag.Int("alerts", 200_000, "how many alerts BenchmarkSearch stores")
+	farms  = flag.Int("farms", 14, "how many farms they are of")
+	folder = flag.String("folder", "", "where it keeps them, for later runs with -alerts 0")
+)
 
 const (
 	start = 1_800_000_000 * sample.Second
@@ -49,10 +54,10 @@ func skewed(rng *rand.Rand, n int) int {
 	return 1 + int(f*f*f*float64(n))
 }
 
-// row is one of a year's alerts on 14 farms. One in rare has each unusual property.
+// row is one of a year's alerts. One in rare has each unusual property.
 func row(rng *rand.Rand, at sample.Time, rare int) *index.Row {
 	unusual := func() bool { return rng.IntN(rare) == 0 }
-	farm := 1 + rng.IntN(14)
+	farm := 1 + rng.IntN(*farms)
 	r := &index.Row{Received: at, Due: at, Alert: records.Alert{
 		Farm: farm, Rule: skewed(rng, 500), Version: 1, Key: plan.Key{Turbine: skewed(rng, 90), Sensor: 1 + rng.IntN(1000)},
 		Severity: plan.Severity(skewed(rng, 3)), Time: at, Raised: at, Value: rng.Float64(),
@@ -86,6 +91,7 @@ func put(t testing.TB, a *archive.Archive, rows map[records.AlertID]*index.Row) 
 		}
 		index.PutRow(&b, before, row)
 	}
+	index.SortLists(&b)
 	if _, err := a.Write(t.Context(), &b); err != nil {
 		t.Error(err)
 	}
@@ -99,7 +105,7 @@ func query(rng *rand.Rand) listing.Query {
 			set()
 		}
 	}
-	sometimes(2, func() { q.Farm = 1 + rng.IntN(14) })
+	sometimes(2, func() { q.Farm = 1 + rng.IntN(*farms) })
 	sometimes(3, func() { q.Turbine = skewed(rng, 90) })
 	sometimes(3, func() { q.Rule = skewed(rng, 500) })
 	sometimes(3, func() { q.Since = start + sample.Time(rng.Int64N(int64(year))) })
@@ -157,7 +163,7 @@ func TestSearchAgreesWithLookingAtEveryAlert(t *testing.T) {
 // BenchmarkSearch has 50 people each search about once a second, on the real disk.
 func BenchmarkSearch(b *testing.B) {
 	const batch, people = 2000, 50
-	a := open(b, vfs.Default, b.TempDir())
+	a := open(b, vfs.Default, cmp.Or(*folder, b.TempDir()))
 	var writers errgroup.Group
 	writers.SetLimit(4)
 	for from := 0; from < *stored; from += batch {
