@@ -14,6 +14,12 @@ type Census struct {
 // NewCensus starts with no sensor seen.
 func NewCensus(shape Shape) *Census { return &Census{seen: make([]bool, shape.Sensors)} }
 
+// Reset starts again.
+func (c *Census) Reset() {
+	clear(c.seen)
+	c.count = 0
+}
+
 // Count returns how many sensors have been seen.
 func (c *Census) Count() int { return c.count }
 

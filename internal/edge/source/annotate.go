@@ -12,9 +12,7 @@ const unsynced = sample.Second
 
 // annotate adds to a piece what the ledger knows of its time: the declared rates, and why the farm could take no samples.
 func (s *Stages) annotate(piece *records.Piece) {
-	s.mu.Lock()
-	table := s.table
-	s.mu.Unlock()
+	table := s.table.Load()
 	if int(piece.Group.Kind) >= len(table.Catalog.Kinds) {
 		return
 	}

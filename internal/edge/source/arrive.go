@@ -23,42 +23,51 @@ func (s *Stages) Arrived(e *log.Entry) {
 	if e.Flags&(log.Carry|log.Void) == 0 {
 		s.Presence.HearGateway(sample.Now())
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t := s.turbines[e.Turbine]
-	if t == nil {
+	l := s.lane(e.Turbine)
+	if l == nil {
 		return
 	}
-	s.arrived = time.Now()
-	s.beginStep()
-	defer s.endStep()
-	var behind landing
-	if e.Span.From < t.served {
-		behind.unsure = t.servedUnfed(e)
+	l.lock()
+	defer l.unlock()
+	if len(l.all) > 0 {
+		l.arrive(time.Now(), new(*e))
 	}
-	s.watchUnread(t, e)
-	t.share(e)
-	for _, c := range t.fed {
+}
+
+// arrive is a lane's step for an entry, which all its feeds share.
+func (l *lane) arrive(now time.Time, e *log.Entry) {
+	var behind landing
+	if e.Span.From < l.unfedServed {
+		behind.unsure = l.servedUnfed(e)
+	}
+	at, isWatched := sample.At(now), l.dates.note(e)
+	if isWatched {
+		l.watchUnread(e, at)
+	}
+	l.share(e)
+	for _, c := range l.fed {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
-		w := s.watchFor(c, e)
-		c.add(e, &behind)
-		s.watchJump(w, c, e, sample.At(s.arrived))
+		isWatched := isWatched && c.beginWatch()
+		c.take(e, &behind)
+		if isWatched {
+			c.watchJump(e, at)
+		}
 		if c.isAwaited() {
-			s.advance(c, sample.At(s.arrived), false)
+			c.advance(at, false)
 		}
 	}
 	if e.Flags&log.Carry == 0 {
-		s.noteHeard(t, e)
-		s.noteLanding(t, e, &behind)
+		l.noteHeard(now, e)
+		l.noteLanding(e, &behind)
 	}
 }
 
 // servedUnfed lists an entry's kinds that have no feed, and of which somebody may have read what it changes.
-func (t *turbine) servedUnfed(e *log.Entry) (kinds []sample.KindID) {
-	for _, c := range t.byKind {
-		if c != nil && c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) {
+func (l *lane) servedUnfed(e *log.Entry) (kinds []sample.KindID) {
+	for _, c := range l.all {
+		if c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) {
 			kinds = append(kinds, c.group.Kind)
 		}
 	}
@@ -74,12 +83,12 @@ func (c *channel) bearsOnServed(e *log.Entry) bool {
 }
 
 // share hands each channel that has a feed its sections of an entry.
-func (t *turbine) share(e *log.Entry) {
-	if len(t.fed) == 0 {
+func (l *lane) share(e *log.Entry) {
+	if len(l.fed) == 0 {
 		return
 	}
 	for kind, section := range e.Sections() {
-		switch c := t.channel(kind); {
+		switch c := l.channel(kind); {
 		case c == nil || c.feed == nil:
 		case c.data == nil:
 			c.data = slices.Clip(section)
@@ -89,12 +98,11 @@ func (t *turbine) share(e *log.Entry) {
 	}
 }
 
-// add gives a channel's feed its share of an entry.
-func (c *channel) add(e *log.Entry, behind *landing) {
-	part := *e
-	part.Data, c.data = c.data, nil
+// take gives a channel's feed its share of an entry.
+func (c *channel) take(e *log.Entry, behind *landing) {
 	c.early = c.early.Note(e)
-	isBehind := c.feed.Add(&part)
+	isBehind := c.feed.AddPart(e, c.data)
+	c.data = nil
 	if !isBehind && !c.bearsOnServed(e) {
 		return
 	}
@@ -109,21 +117,21 @@ func (c *channel) add(e *log.Entry, behind *landing) {
 }
 
 // noteLanding has what came late reported.
-func (s *Stages) noteLanding(t *turbine, e *log.Entry, behind *landing) {
+func (l *lane) noteLanding(e *log.Entry, behind *landing) {
 	if len(behind.plain) > 0 {
 		late := state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(behind.plain...), Span: behind.span, Replaces: true}
-		s.plainlyLate = keep.AddLate(s.plainlyLate, late)
-		s.oweReport(e.Turbine)
+		l.plainlyLate = keep.AddLate(l.plainlyLate, late)
+		l.oweReport()
 	}
 	if len(behind.unsure) > 0 {
-		s.suspects = append(s.suspects, suspect{*e, sample.KindsOf(behind.unsure...)})
-		s.oweReport(e.Turbine)
+		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...)})
+		l.oweReport()
 	}
 	if e.Flags&log.Changes == 0 {
 		return
 	}
 	for _, kind := range behind.unsure {
-		c := t.channel(kind)
+		c := l.channel(kind)
 		c.changedThrough = max(c.changedThrough, series.Around(c.shape, e.Span).To)
 	}
 }

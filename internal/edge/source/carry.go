@@ -38,9 +38,9 @@ type setting struct {
 	lostThrough sample.Time
 }
 
-// setting is called with s.mu held.
-func (s *Stages) setting() setting {
-	return setting{s.table.Catalog.Version, s.table.Census.LostThrough}
+// setting is called with the lane's lock held.
+func (l *lane) setting() setting {
+	return setting{l.table.Catalog.Version, l.table.Census.LostThrough}
 }
 
 // addElsewhere notes that other edges may have entries of a span that this one lacks. A change
@@ -54,8 +54,8 @@ func (c *channel) addElsewhere(span sample.Span) {
 	c.elsewhere = c.elsewhere.Add(span)
 }
 
-func (s *Stages) isCarryDue(c *channel, now sample.Time) bool {
-	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || c.carriedUnder != s.setting())
+func (c *channel) isCarryDue(now sample.Time) bool {
+	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || c.carriedUnder != c.setting())
 }
 
 func (s *Stages) runCarries(ctx context.Context) {
@@ -71,40 +71,52 @@ func (s *Stages) runCarries(ctx context.Context) {
 		s.Ledger.Read(func(farm *state.State) { vouched = farm.Vouched })
 		s.mu.Lock()
 		s.vouched = vouched
-		s.watchTakers(now)
-		due := s.channels(func(c *channel) bool { return s.isCarryDue(c, now) })
 		s.mu.Unlock()
+		s.watchTakers(s.table.Load(), now)
+		takersChanged := s.takers.changed.Swap(false)
+		var due []*channel
+		for l := range s.each {
+			l.vouched = vouched
+			for _, c := range l.all {
+				if takersChanged { // An edge has come or gone.
+					c.carriedAt = 0
+				}
+				if c.isCarryDue(now) {
+					due = append(due, c)
+				}
+			}
+		}
 		for _, c := range due {
-			s.carry(ctx, c)
+			c.carry(ctx)
 		}
 	}
 }
 
 // carry logs a report-on-change group's last values again, so that no later read has to look further
 // back, or on other edges.
-func (s *Stages) carry(ctx context.Context, c *channel) {
+func (c *channel) carry(ctx context.Context) {
 	c.carrying <- struct{}{}
 	defer func() { <-c.carrying }()
 	now := sample.Now()
-	s.mu.Lock()
-	if s.channel(c.group) != c {
-		s.mu.Unlock()
+	c.lock()
+	if c.hasEnded() {
+		c.unlock()
 		return
 	}
 	// A change that lands behind the carry from now on is reported as late, which brings another carry.
-	at := max(s.furthestCarry(c, now), c.carriedThrough)
-	s.serve(c, at)
-	since, noted, under := c.carryFrom, c.othersNoted, s.setting()
+	at := max(c.furthestCarry(now), c.carriedThrough)
+	c.serve(at)
+	since, noted, under := c.carryFrom, c.othersNoted, c.setting()
 	if c.hasValues && !c.lateSigns.Empty() {
 		since = min(since, c.lateSigns.From)
 	}
 	c.carryFrom, c.lateSigns, c.summing = sample.Forever, sample.Span{}, c.lateSigns
-	s.mu.Unlock()
+	c.unlock()
 
-	s.logLapses(ctx, c)
-	through, logged := s.logCarry(ctx, c, sample.Span{From: min(since, at) - 1, To: at}, now)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	c.logLapses(ctx)
+	through, logged := c.logCarry(ctx, sample.Span{From: min(since, at) - 1, To: at}, now)
+	c.lock()
+	defer c.unlock()
 	if !logged || through < at {
 		c.lateSigns = c.lateSigns.Hull(c.summing)
 	}
@@ -125,27 +137,27 @@ func (s *Stages) carry(ctx context.Context, c *channel) {
 }
 
 // logCarry logs the values that are in force at a span's end, or as near to that as it may go, and reports whether it could.
-func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now sample.Time) (through sample.Time, logged bool) {
-	had := s.entries(ctx, c, span, false)
+func (c *channel) logCarry(ctx context.Context, span sample.Span, now sample.Time) (through sample.Time, logged bool) {
+	had := c.entries(ctx, span, false)
 	if had.unsure {
 		return 0, false // It would hide the values that it lacks.
 	}
-	doubted, through := s.doubtOrphans(ctx, c, had.Entries, span)
+	doubted, through := c.doubtOrphans(ctx, had.Entries, span)
 	if span.To = through; span.Empty() { // No carry so far hides anything of it.
 		return through, true
 	}
 	if doubted {
-		if had = s.entries(ctx, c, span, false); had.unsure {
+		if had = c.entries(ctx, span, false); had.unsure {
 			return 0, false
 		}
 	}
-	s.revise(c, had)
-	s.addSigns(ctx, c, had, span)
+	c.revise(had)
+	c.addSigns(ctx, had, span)
 	var section []byte
-	s.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
-	s.mu.Lock()
+	c.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
+	c.lock()
 	c.hasValues = section != nil
-	s.mu.Unlock()
+	c.unlock()
 	if section == nil {
 		return through, true
 	}
@@ -153,5 +165,5 @@ func (s *Stages) logCarry(ctx context.Context, c *channel, span sample.Span, now
 		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Carry | log.Changes, Arrived: now, Span: span,
 		Kinds: sample.KindsOf(c.group.Kind), Data: section,
 	}
-	return through, s.Keeper.Keep(ctx, e, func() {}) == nil
+	return through, c.Keeper.Keep(ctx, e, func() {}) == nil
 }

@@ -21,8 +21,9 @@ const (
 	beatsASecond = int(time.Second / mesh.Beat)
 )
 
-// channel is one group's source stage, for one tenure. The stages' mutex guards it.
+// channel is one group's source stage, for one tenure. Its lane's lock guards it.
 type channel struct {
+	*lane
 	group   sample.Group
 	shape   series.Shape
 	rates   series.Rates
@@ -30,12 +31,13 @@ type channel struct {
 	began   time.Time
 	readers []string
 	hearing hearing
-	present int // How many of its periodic sensors the last roll call found sending.
+	roll    rollCall
 	valued  valued
 	reached sample.Time // The latest end of its gateways' entries.
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed  *series.Feed
+	watch *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
 	early series.EarlySpans // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
@@ -59,15 +61,15 @@ type channel struct {
 	data  []byte // The group's share of the entry at hand.
 }
 
-func (s *Stages) newChannel(g sample.Group, tenure route.Tenure) *channel {
+func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
-	takeover := sample.Now() + s.Mesh.Ahead()
-	c := &channel{group: g, shape: s.table.Shape(g), rates: s.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
+	takeover := sample.Now() + l.Mesh.Ahead()
+	c := &channel{lane: l, group: g, shape: l.table.Shape(g), rates: l.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
 	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
-	c.wanted, c.heldFrom = s.wanted[g], sample.Forever
+	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
 	c.changedThrough, c.eagerFrom = takeover, takeover
-	if stood := s.standingBy[g.Turbine]; stood.kinds.Has(g.Kind) {
+	if stood := l.standingBy; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since
 	}
 	return c
@@ -94,64 +96,68 @@ func (c *channel) needsFeed(now sample.Time) bool {
 func (c *channel) isAwaited() bool { return len(c.readers) > 0 || len(c.marks) > 0 || c.moved != nil }
 
 // hurry moves a channel on now, if somebody asks for more than it has brought.
-func (s *Stages) hurry(c *channel, through sample.Time) {
+func (c *channel) hurry(through sample.Time) {
 	if c.feed != nil && c.feed.Through() < through {
-		s.advance(c, sample.Now(), false)
+		c.advance(sample.Now(), false)
 	}
 }
 
-// goOn moves on the frontiers whose sources have fallen behind.
-func (s *Stages) goOn(beat int) {
+// beat gives each lane its own.
+func (s *Stages) beat(number int) {
 	unread := s.Backlogs.Unread()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	farm := s.Presence.Verdict(now)
-	s.endFaults()
-	s.beginStep()
-	defer s.endStep()
-	for id, t := range s.turbines {
-		hasTurn := (beat+id)%beatsASecond == 0
-		for _, c := range t.fed {
-			s.waitForUnread(c, unread)
-			if !hasTurn && !c.isAwaited() {
-				continue
-			}
-			// A source that had stopped before the disturbance is not finding its way.
-			stoppedBefore := farm.Lead == presence.Led && c.feed.HadStopped(farm.Calm)
-			s.advance(c, sample.At(now), stoppedBefore || farm.MayGoOn && now.Sub(c.began) > presence.Settling)
+	for l := range s.each {
+		if l.endFaults(); len(l.all) > 0 {
+			now := time.Now()
+			l.beat(now, (number+l.turbine)%beatsASecond == 0, s.Presence.Verdict(now), unread)
 		}
+	}
+}
+
+// beat moves on the frontiers whose sources have fallen behind. Once a second, the lane has its turn for the rest.
+func (l *lane) beat(now time.Time, hasTurn bool, farm presence.Verdict, unread mesh.Unread) {
+	for _, c := range l.fed {
+		c.waitForUnread(unread)
+		if !hasTurn && !c.isAwaited() {
+			continue
+		}
+		// A source that had stopped before the disturbance is not finding its way.
+		stoppedBefore := farm.Lead == presence.Led && c.feed.HadStopped(farm.Calm)
+		c.advance(sample.At(now), stoppedBefore || farm.MayGoOn && now.Sub(c.began) > presence.Settling)
+	}
+	if hasTurn {
+		l.flush()
+		l.callRoll(now)
 	}
 }
 
 // advance sends what a channel's feed has ready.
-func (s *Stages) advance(c *channel, now sample.Time, goOn bool) {
-	for !s.needsFreshFeed(c) {
+func (c *channel) advance(now sample.Time, goOn bool) {
+	for !c.needsFreshFeed() {
 		stretch, ok := c.feed.Take(now, goOn)
 		if !ok {
 			return
 		}
-		s.outOfReach(stretch.Holes, c.blind)
+		c.outOfReach(stretch.Holes, c.blind)
 		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
 			mistrust(&stretch)
 		}
 		stretch.Early = c.early.Take(stretch.Span)
-		if stops := s.unsureStops(c); stops != nil {
+		if stops := c.unsureStops(); stops != nil {
 			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
 		}
-		s.creditAdmins(c, &stretch)
-		s.push(c, &stretch)
-		s.recordLive(c, &stretch)
-		s.markPassed(c)
+		c.creditAdmins(&stretch)
+		c.push(&stretch)
+		c.recordLive(&stretch)
+		c.markPassed()
 		c.wake()
 	}
-	chans.Signal(s.starting)
+	chans.Signal(c.feedsDue)
 }
 
 // outOfReach says of open holes that their samples may be on edges that this one can't reach: if it has no
 // leader, or is blind to a report-on-change group's last values.
-func (s *Stages) outOfReach(holes []series.Hole, blind bool) {
-	if len(holes) == 0 || !blind && s.Ledger.Led() {
+func (l *lane) outOfReach(holes []series.Hole, blind bool) {
+	if len(holes) == 0 || !blind && l.Ledger.Led() {
 		return
 	}
 	for i := range holes {

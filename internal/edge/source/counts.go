@@ -8,9 +8,7 @@ import (
 // noteCounts says in a piece until when its kind had fewer sensors. The note is of all time before
 // that, since pieces that were sent before the import could not say so.
 func (s *Stages) noteCounts(piece *records.Piece) {
-	s.mu.Lock()
-	table := s.table
-	s.mu.Unlock()
+	table := s.table.Load()
 	if int(piece.Group.Kind) >= len(table.Catalog.Kinds) {
 		return
 	}

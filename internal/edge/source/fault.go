@@ -26,41 +26,48 @@ func (s *Stages) SuppressMarkers(turbine int, component string, d time.Duration)
 func (s *Stages) inject(f fault) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.faults = append(s.faults, f)
+	s.faults = append(slices.DeleteFunc(s.faults, fault.isOver), f)
+	for l := range s.each {
+		l.faults = append(l.faults, f)
+	}
 }
 
-func (s *Stages) faulty(c *channel, dropsMarkers bool) bool {
-	return slices.ContainsFunc(s.faults, func(f fault) bool {
+func (f fault) isOver() bool { return time.Now().After(f.until) }
+
+func (c *channel) faulty(dropsMarkers bool) bool {
+	return slices.ContainsFunc(c.faults, func(f fault) bool {
 		return f.dropsMarkers == dropsMarkers && (f.turbine == 0 || f.turbine == c.group.Turbine) &&
-			(f.component == "" || f.component == s.table.Catalog.Kinds[c.group.Kind].Component)
+			(f.component == "" || f.component == c.table.Catalog.Kinds[c.group.Kind].Component)
 	})
 }
 
-func (s *Stages) stalled(c *channel) bool { return len(s.faults) > 0 && s.faulty(c, false) }
+func (c *channel) stalled() bool { return len(c.faults) > 0 && c.faulty(false) }
 
 // emit sends something down a channel, behind all that is queued in it.
-func (s *Stages) emit(c *channel, send func()) {
-	if s.stalled(c) {
+func (c *channel) emit(send func()) {
+	if c.stalled() {
 		c.queued = append(c.queued, send)
 		return
 	}
 	send()
 }
 
-func (s *Stages) emitMarker(c *channel, send func()) {
-	if !s.faulty(c, true) {
-		s.emit(c, send)
+func (c *channel) emitMarker(send func()) {
+	if !c.faulty(true) {
+		c.emit(send)
 	}
 }
 
 // endFaults lets go of what the faults that are over have held back.
-func (s *Stages) endFaults() {
-	before := len(s.faults)
-	s.faults = slices.DeleteFunc(s.faults, func(f fault) bool { return time.Now().After(f.until) })
-	if len(s.faults) == before {
+func (l *lane) endFaults() {
+	before := len(l.faults)
+	if l.faults = slices.DeleteFunc(l.faults, fault.isOver); len(l.faults) == before {
 		return
 	}
-	for _, c := range s.channels(func(c *channel) bool { return !s.stalled(c) }) {
+	for _, c := range l.all {
+		if c.stalled() {
+			continue
+		}
 		for _, send := range c.queued {
 			send()
 		}

@@ -38,12 +38,10 @@ func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, he
 }
 
 func (s *Stages) primary(g sample.Group) string {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.table == nil {
-		return ""
+	if table := s.table.Load(); table != nil {
+		return table.LaneOf(g).Primary
 	}
-	return s.table.LaneOf(g).Primary
+	return ""
 }
 
 func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.Stretch, error) {
@@ -51,25 +49,27 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 		ctx = turns.Patiently(ctx)
 	}
 	s.feedFor(ctx, request.Group, request.Span.To)
-	span, hasSeen := request.Span, s.awaitSeen(ctx, request.Group, request.Seen)
-	s.mu.Lock()
-	c := s.channel(request.Group)
-	ready := c != nil && hasSeen && !s.stalled(c)
+	span, c := request.Span, s.channel(request.Group)
+	if c == nil || !c.awaitSeen(ctx, request.Seen) {
+		return series.Stretch{}, ErrNotYet
+	}
+	c.lock()
+	ready := !c.hasEnded() && !c.stalled()
 	if ready {
-		s.hurry(c, span.To)
+		c.hurry(span.To)
 		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))
 		if c.feed == nil {
-			s.serve(c, span.To)
+			c.serve(span.To)
 		}
 	}
-	s.mu.Unlock()
+	c.unlock()
 	switch {
 	case !ready:
 		return series.Stretch{}, ErrNotYet
 	case span.Empty():
 		return series.Stretch{Span: span}, nil
 	}
-	return s.read(ctx, c, span, request.Heard), nil
+	return c.read(ctx, span, request.Heard), nil
 }
 
 // around returns the span whose entries bear on a span.
@@ -78,18 +78,18 @@ func (c *channel) around(span sample.Span) sample.Span {
 }
 
 // entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
-func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arrived bool) *found {
+func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *found {
 	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: c.around(span), Arrived: arrived}
-	s.mu.Lock()
+	c.lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
-	s.mu.Unlock()
+	c.unlock()
 	if !elsewhere {
-		if local := s.Keeper.Local(query); len(local.Lost) == 0 {
+		if local := c.Keeper.Local(query); len(local.Lost) == 0 {
 			return &found{Gathered: local}
 		}
 	}
 	gather := func() *found {
-		had := &found{Gathered: s.Keeper.Gather(ctx, query)}
+		had := &found{Gathered: c.Keeper.Gather(ctx, query)}
 		if had.restsOn(c.shape, span) >= c.heldFrom {
 			had.Vouch()
 		}
@@ -108,29 +108,29 @@ func (s *Stages) entries(ctx context.Context, c *channel, span sample.Span, arri
 }
 
 // read returns a span of a channel, with the true reason for each hole.
-func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard bool) series.Stretch {
-	had := s.entries(ctx, c, span, heard)
+func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series.Stretch {
+	had := c.entries(ctx, span, heard)
 	var unheard []series.Hole
 	if heard {
 		unheard = lostArrivals(had.Gathered, c.group.Kind, span)
 		unheard = append(unheard, unhear(had.Gathered, c.group.Kind, span)...)
-		unheard = append(unheard, s.heardElsewhere(had.Gathered, span)...)
+		unheard = append(unheard, c.heardElsewhere(had.Gathered, span)...)
 		slices.SortFunc(unheard, byStart)
 	}
-	s.addSigns(ctx, c, had, span)
+	c.addSigns(ctx, had, span)
 	var stretch series.Stretch
-	s.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
+	c.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
 	if len(stretch.Caveats) > 0 {
-		s.mu.Lock()
-		s.creditAdmins(c, &stretch)
-		s.mu.Unlock()
+		c.lock()
+		c.creditAdmins(&stretch)
+		c.unlock()
 	}
 	if heard {
 		stretch.Early = series.EarlyIn(had.Entries, span)
 	}
-	s.mu.Lock()
-	stops := s.unsureStops(c)
-	s.mu.Unlock()
+	c.lock()
+	stops := c.unsureStops()
+	c.unlock()
 	if stops != nil {
 		stretch.Caveats = append(stretch.Caveats, series.Unreported(had.Entries, c.shape, stops, span)...).Joined()
 	}
@@ -142,15 +142,15 @@ func (s *Stages) read(ctx context.Context, c *channel, span sample.Span, heard b
 		stretch.Holes = unheard
 		return stretch
 	}
-	s.mu.Lock()
+	c.lock()
 	elsewhere := c.elsewhere
-	s.mu.Unlock()
+	c.unlock()
 	var holes []series.Hole
 	losses := had.Explain(c.group.Kind)
 	for _, hole := range stretch.Holes {
 		holes = append(holes, explain(hole, c.group.Kind, had.Gathered, losses, elsewhere)...)
 	}
-	s.outOfReach(holes, had.unsure)
+	c.outOfReach(holes, had.unsure)
 	stretch.Holes = append(holes, unheard...)
 	slices.SortFunc(stretch.Holes, byStart)
 	return stretch
@@ -176,9 +176,9 @@ func unhear(had *keep.Gathered, kind sample.KindID, span sample.Span) (holes []s
 }
 
 // heardElsewhere returns, as holes, the times without a quorum in which an edge that is away may have heard what the others did not.
-func (s *Stages) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []series.Hole) {
+func (h *host) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []series.Hole) {
 	var singly sample.Spans
-	s.Ledger.Read(func(farm *state.State) { singly = farm.HeardSingly(span) })
+	h.Ledger.Read(func(farm *state.State) { singly = farm.HeardSingly(span) })
 	if len(had.Away) == 0 {
 		return holes
 	}

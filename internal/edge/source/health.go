@@ -2,11 +2,9 @@ package source
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -36,29 +34,31 @@ func reachOf(shape series.Shape) sample.Time { return max(lately, missedSamples*
 // Sensors counts the sensors whose source stages are on this edge, and those of them that are sending.
 // A report-on-change sensor counts while its value holds, unless periodic sensors show that all has fallen silent.
 func (s *Stages) Sensors() (seen, due int) {
-	s.mu.Lock()
-	table, overdue, now := s.table, s.overdue, time.Now()
-	shapes, hasPeriodic := map[alike][]series.Shape{}, false
+	now, hasPeriodic := time.Now(), false
+	shapes, overdue := map[alike][]series.Shape{}, map[sample.Group][]int{}
 	var uncounted []*channel
-	for _, c := range s.channels(func(c *channel) bool { return inCatalog(table.Catalog, table.Farm, c.group) }) {
-		due += c.shape.Sensors
-		hasPeriodic = hasPeriodic || !c.shape.OnChange
-		switch reach := reachOf(c.shape); {
-		case c.shape.OnChange && sample.At(now) < c.valued.until:
-			seen += c.valued.count
-		case c.shape.OnChange:
-			uncounted = append(uncounted, c)
-		case c.hasStopped(now):
-		case now.Sub(c.began) > time.Duration(reach):
-			seen += c.present
-		default: // Only the log has what came before its lane did.
-			key := alike{c.group.Turbine, reach}
-			shapes[key] = append(shapes[key], c.shape)
+	for l := range s.each {
+		for _, c := range l.all {
+			if !c.isInCatalog() {
+				continue
+			}
+			due += c.shape.Sensors
+			hasPeriodic = hasPeriodic || !c.shape.OnChange
+			switch reach := reachOf(c.shape); {
+			case c.shape.OnChange && sample.At(now) < c.valued.until:
+				seen += c.valued.count
+			case c.shape.OnChange:
+				uncounted = append(uncounted, c)
+			case c.hasStopped(now):
+			case now.Sub(c.began) > time.Duration(reach):
+				seen += c.roll.present
+			default: // Only the log has what came before its lane did.
+				key := alike{c.group.Turbine, reach}
+				shapes[key], overdue[c.group] = append(shapes[key], c.shape), c.roll.overdue
+			}
 		}
 	}
-	allSilent := hasPeriodic && s.allSilent(now)
-	s.mu.Unlock()
-	if allSilent {
+	if hasPeriodic && s.allSilent(now) {
 		return 0, due
 	}
 	for key, list := range shapes {
@@ -86,17 +86,17 @@ func (s *Stages) holding(channels []*channel) (total int) {
 		if count < c.shape.Sensors {
 			until = min(until, now+recountAfter)
 		}
-		s.mu.Lock()
+		c.lock()
 		c.valued = valued{count, until}
-		s.mu.Unlock()
+		c.unlock()
 		total += count
 	}
 	return total
 }
 
-func inCatalog(cat *catalog.Catalog, farm int, g sample.Group) bool {
-	turbine := cat.Farm(farm).Turbine(g.Turbine)
-	return turbine != nil && cat.Has(turbine, g.Kind)
+func (c *channel) isInCatalog() bool {
+	turbine := c.table.Catalog.Farm(c.table.Farm).Turbine(c.turbine)
+	return turbine != nil && c.table.Catalog.Has(turbine, c.group.Kind)
 }
 
 // sending counts the periodic sensors that have a value, in the groups of which something has arrived within some time.
@@ -147,20 +147,18 @@ func (s *Stages) sending(turbine int, shapes []series.Shape, reach sample.Time, 
 func (s *Stages) Problems() (problems []string) {
 	const steadilyLate = 15 * sample.Second
 	unread := s.Backlogs.Unread()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(s.turbines)) {
+	for l := range s.each {
 		var lag sample.Time
 		var kind string
-		for _, c := range s.turbines[id].fed {
+		for _, c := range l.fed {
 			if c.feed.Lateness() > lag {
-				lag, kind = c.feed.Lateness(), s.table.Catalog.Kinds[c.group.Kind].Name
+				lag, kind = c.feed.Lateness(), l.table.Catalog.Kinds[c.group.Kind].Name
 			}
 		}
-		if _, isFarms := unread[id]; lag >= steadilyLate && !isFarms {
+		if _, isFarms := unread[l.turbine]; lag >= steadilyLate && !isFarms {
 			problems = append(problems, fmt.Sprintf(
 				"Turbine %s: %s keeps arriving %.0f s after its time, so its alerts are that late. Its gateway is behind, or its clock is slow.",
-				s.table.Catalog.TurbineLabel(s.table.Farm, id), kind, lag.Seconds()))
+				l.table.Catalog.TurbineLabel(l.table.Farm, l.turbine), kind, lag.Seconds()))
 		}
 	}
 	return problems

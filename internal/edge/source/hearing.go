@@ -49,44 +49,48 @@ func (h *hearing) hasStopped(now time.Time, period sample.Time) bool {
 
 func (c *channel) hasStopped(now time.Time) bool { return c.hearing.hasStopped(now, c.shape.Period) }
 
-// allSilent reports whether nothing has come lately, though something periodic was due. The caller holds s.mu.
+// allSilent reports whether nothing has come lately, though something periodic was due.
 func (s *Stages) allSilent(now time.Time) bool {
-	if now.Sub(s.lastHeard) < shortestSilence {
-		return false
+	var lastHeard time.Time
+	for l := range s.each {
+		if now.Sub(l.lastHeard) < shortestSilence {
+			return false
+		}
+		if l.lastHeard.After(lastHeard) {
+			lastHeard = l.lastHeard
+		}
 	}
-	awaited := s.channels(func(c *channel) bool {
-		return !c.shape.OnChange && !c.hearing.last.IsZero() && !c.hasStopped(s.lastHeard)
-	})
-	return len(awaited) == 0 || slices.ContainsFunc(awaited, func(c *channel) bool { return c.hasStopped(now) })
+	isAwaited := func(c *channel) bool {
+		return !c.shape.OnChange && !c.hearing.last.IsZero() && !c.hasStopped(lastHeard)
+	}
+	return s.channels(isAwaited) == nil || s.channels(func(c *channel) bool { return isAwaited(c) && c.hasStopped(now) }) != nil
 }
 
-// noteHeard takes an entry from a gateway. The caller holds s.mu.
-func (s *Stages) noteHeard(t *turbine, e *log.Entry) {
-	s.lastHeard = s.arrived
-	s.uncalled = append(s.uncalled, *e)
-	for kind := range e.Kinds.All() {
-		if c := t.channel(kind); c != nil {
-			if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Sensors {
-				c.valued.until = 0
-			}
-			c.hearing.heard(s.arrived)
-			c.reached = max(c.reached, min(e.Span.To, sample.At(s.arrived)))
+// noteHeard takes an entry from a gateway.
+func (l *lane) noteHeard(now time.Time, e *log.Entry) {
+	l.lastHeard, l.uncalled = now, append(l.uncalled, e)
+	for _, c := range l.all {
+		if !e.Kinds.Has(c.group.Kind) {
+			continue
 		}
+		if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Sensors {
+			c.valued.until = 0
+		}
+		c.hearing.heard(now)
+		c.reached = max(c.reached, min(e.Span.To, sample.At(now)))
 	}
 }
 
 // Hearing counts the periodic sensors that have not stopped arriving. It is far quicker than Sensors, and changes when that does.
 func (s *Stages) Hearing() (sensors int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	now := time.Now()
 	if s.allSilent(now) {
 		return 0
 	}
-	for _, t := range s.turbines {
-		for _, c := range t.byKind {
-			if c != nil && !c.shape.OnChange && !c.hasStopped(now) {
-				sensors += c.shape.Sensors - len(s.overdue[c.group])
+	for l := range s.each {
+		for _, c := range l.all {
+			if !c.shape.OnChange && !c.hasStopped(now) {
+				sensors += c.shape.Sensors - len(c.roll.overdue)
 			}
 		}
 	}
@@ -95,11 +99,13 @@ func (s *Stages) Hearing() (sensors int) {
 
 // Turbines says, of each turbine that has periodic sensors on this edge, whether any of them is still arriving.
 func (s *Stages) Turbines() map[int]bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	now, heard := time.Now(), map[int]bool{}
-	for _, c := range s.channels(func(c *channel) bool { return !c.shape.OnChange && inCatalog(s.table.Catalog, s.table.Farm, c.group) }) {
-		heard[c.group.Turbine] = heard[c.group.Turbine] || !c.hearing.last.IsZero() && !c.hasStopped(now)
+	for l := range s.each {
+		for _, c := range l.all {
+			if !c.shape.OnChange && c.isInCatalog() {
+				heard[l.turbine] = heard[l.turbine] || !c.hearing.last.IsZero() && !c.hasStopped(now)
+			}
+		}
 	}
 	return heard
 }

@@ -10,17 +10,17 @@ import (
 // untoldLagging is the samples that a slow clock may have hidden from a new rule, until the ledger knows of them.
 type untoldLagging struct {
 	list   []state.Lagging
-	report int // The last that had them.
+	report int64 // The last that had them.
 }
 
 // forReport returns what a report is to say.
-func (u *untoldLagging) forReport(s *Stages, number int) []state.Lagging {
+func (u *untoldLagging) forReport(s *Stages, number int64) []state.Lagging {
 	s.mu.Lock()
 	if s.lastReported >= u.report {
 		u.list = nil
 	}
-	u.list, u.report = s.appendLagging(u.list), number
 	s.mu.Unlock()
+	u.list, u.report = s.appendLagging(u.list), number
 	s.Ledger.Read(func(farm *state.State) {
 		u.list = slices.DeleteFunc(u.list, func(l state.Lagging) bool { return !farm.SomeLineBeganIn(l.Span) })
 	})
@@ -28,11 +28,11 @@ func (u *untoldLagging) forReport(s *Stages, number int) []state.Lagging {
 }
 
 // appendLagging adds what the feeds have found. A turbine's spans that meet become one, so that the list stays short without a quorum.
-// The caller holds s.mu.
 func (s *Stages) appendLagging(list []state.Lagging) []state.Lagging {
 	now := sample.Now()
-	for id, t := range s.turbines {
-		for _, c := range t.fed {
+	for lane := range s.each {
+		id := lane.turbine
+		for _, c := range lane.fed {
 			spans, onset := c.feed.TakeLagging(now)
 			for _, span := range spans {
 				i := slices.IndexFunc(list, func(l state.Lagging) bool { return l.Turbine == id && !l.Span.Clip(span).Empty() })

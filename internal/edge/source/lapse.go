@@ -27,18 +27,18 @@ func lapsesOf(farm *state.State, g sample.Group) []series.Reading {
 }
 
 // logLapses is called with c.carrying held.
-func (s *Stages) logLapses(ctx context.Context, c *channel) {
+func (c *channel) logLapses(ctx context.Context) {
 	var lapses []series.Reading
-	s.Ledger.Read(func(farm *state.State) { lapses = lapsesOf(farm, c.group) })
+	c.Ledger.Read(func(farm *state.State) { lapses = lapsesOf(farm, c.group) })
 	for _, lapse := range lapses {
 		at := lapse.Time
 		if at == 0 || slices.Contains(c.lapsesLogged, at) {
 			continue
 		}
-		had := s.entries(ctx, c, sample.Span{From: at - 1, To: at}, false)
+		had := c.entries(ctx, sample.Span{From: at - 1, To: at}, false)
 		var notices []series.Reading
-		s.Background.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
-		if s.logNotices(ctx, c, notices) == nil && !had.unsure {
+		c.Background.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
+		if c.logNotices(ctx, notices) == nil && !had.unsure {
 			c.lapsesLogged = append(c.lapsesLogged, at)
 		}
 	}

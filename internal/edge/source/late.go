@@ -34,6 +34,14 @@ type suspect struct {
 	kinds sample.Kinds
 }
 
+// lateInput is what has landed behind a lane's frontiers, and no report has taken yet.
+type lateInput struct {
+	suspects    []suspect
+	plainlyLate []state.Late // It needs no sifting.
+	// reportOwed is the number of the report by which the ledger will list all that is late.
+	reportOwed int64
+}
+
 // runReports tells the ledger what has come late into this edge's log: at once, and else every second.
 func (s *Stages) runReports(ctx context.Context) {
 	seconds := chans.Every(ctx, time.Second)
@@ -44,12 +52,11 @@ func (s *Stages) runReports(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-seconds:
-		case <-s.suspected:
+		case <-s.reportDue:
 			chans.Sleep(ctx, reportPause)
 		}
 		s.mu.Lock()
-		s.reports++
-		table, number := s.table, s.reports
+		table, number := s.table.Load(), s.reports.Add(1)
 		s.mu.Unlock()
 		if table == nil || !s.Ledger.Led() {
 			late = s.siftUnlisted(ctx, late)
@@ -73,7 +80,7 @@ func (s *Stages) runReports(ctx context.Context) {
 }
 
 // commitReport returns what is still to be reported. If the ledger is slow, tasks are told without it.
-func (s *Stages) commitReport(ctx context.Context, report *state.Report, number int) (late []state.Late) {
+func (s *Stages) commitReport(ctx context.Context, report *state.Report, number int64) (late []state.Late) {
 	try, cancel := context.WithTimeout(ctx, reportPatience)
 	defer cancel()
 	tellTasks := sync.OnceFunc(func() { s.Unlisted(report.Late) })
@@ -100,30 +107,34 @@ func (s *Stages) siftUnlisted(ctx context.Context, late []state.Late) []state.La
 	return late
 }
 
-// oweReport has the next report made soon, for a turbine's sake. The caller holds s.mu.
-func (s *Stages) oweReport(turbine int) {
-	s.owed[turbine] = s.reports + 1
-	chans.Signal(s.suspected)
+// oweReport has the next report made soon, for the lane's sake. It needs its lock.
+func (l *lane) oweReport() {
+	l.reportOwed = l.reports.Load() + 1
+	chans.Signal(l.reportDue)
 }
 
-func (s *Stages) noteReported(number int) {
+func (s *Stages) noteReported(number int64) {
+	for l := range s.each {
+		l.waits.noteReported(number)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.owed, func(_, awaited int) bool { return awaited <= number })
-	s.jumps.noteReported(number)
 	close(s.reported)
 	s.reported, s.lastReported = make(chan struct{}), number
 }
 
 // AwaitReport is keep.Options.Listed.
 func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64, err error) {
-	s.mu.Lock()
-	awaited := 0
-	for turbine, number := range s.owed {
-		if turbine == 0 || turbines == nil || slices.Contains(turbines, turbine) {
-			awaited = max(awaited, number)
+	var awaited int64
+	for _, l := range *s.lanes.Load() {
+		if turbines == nil || slices.Contains(turbines, l.turbine) {
+			l.lock()
+			awaited = max(awaited, l.reportOwed)
+			l.unlock()
 		}
 	}
+	s.mu.Lock()
+	awaited = max(awaited, s.auditOwed)
 	for s.lastReported < awaited {
 		reported := s.reported
 		s.mu.Unlock()
@@ -142,24 +153,26 @@ func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64
 // sift adds to a list the suspects that really change what their channels have brought.
 // That only saves work, so those that it has no time for are listed whole.
 func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
-	s.mu.Lock()
-	suspects := s.suspects
-	for _, plain := range s.plainlyLate {
-		late = keep.AddLate(late, plain)
+	var suspects []suspect
+	for l := range s.each {
+		for _, plain := range l.plainlyLate {
+			late = keep.AddLate(late, plain)
+		}
+		suspects, l.suspects, l.plainlyLate = append(suspects, l.suspects...), nil, nil
 	}
-	s.suspects, s.plainlyLate = nil, nil
-	s.mu.Unlock()
+	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Compare(a.entry.Arrived, b.entry.Arrived) })
 	if len(suspects) == 0 {
 		return late
 	}
 	s.Background.Do(ctx, func() {
 		began := time.Now()
 		for i := range suspects {
+			l := s.lane(suspects[i].entry.Turbine)
 			voids := suspects[i].entry.Flags&log.Void != 0 // What it voids may be on other edges.
 			if !voids && i < mostSifted && time.Since(began) < siftFor {
-				late = s.siftOne(late, &suspects[i])
+				late = l.siftOne(late, &suspects[i])
 			} else {
-				late = s.addUnsifted(late, &suspects[i])
+				late = l.addUnsifted(late, &suspects[i])
 			}
 		}
 	})
@@ -167,9 +180,9 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 }
 
 // addUnsifted lists all that a suspect could change.
-func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
+func (l *lane) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
-	shapes, read := s.readSoFar(e.Turbine, one.kinds)
+	shapes, read := l.readSoFar(one.kinds)
 	var hull sample.Span
 	for i, shape := range shapes {
 		span := series.Around(shape, e.Span)
@@ -184,14 +197,14 @@ func (s *Stages) addUnsifted(late []state.Late, one *suspect) []state.Late {
 
 // plainNews is a quick way for the commonest suspects, which need none of their neighbours' samples read:
 // a batch that is resent, and one that carries straight on into a hole.
-func (s *Stages) plainNews(one *suspect) (span sample.Span, isPlain bool) {
+func (l *lane) plainNews(one *suspect) (span sample.Span, isPlain bool) {
 	e := &one.entry
 	if e.Form != log.Batch {
 		return sample.Span{}, false
 	}
 	var follows, mixed bool
 	touching := sample.Span{From: e.Span.From - 1, To: e.Span.To}
-	for _, other := range s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: touching}).Entries {
+	for _, other := range l.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: touching}).Entries {
 		isAlike := other.Form == log.Batch && one.kinds.Within(other.Kinds)
 		cameFirst := isAlike && other.Span == e.Span && other.Before == e.Before && other.Arrived < e.Arrived
 		if cameFirst && bytes.Equal(other.Only(one.kinds).Data, e.Only(one.kinds).Data) {
@@ -203,17 +216,17 @@ func (s *Stages) plainNews(one *suspect) (span sample.Span, isPlain bool) {
 	return e.Span, follows && !mixed
 }
 
-func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
+func (l *lane) siftOne(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
-	if span, isPlain := s.plainNews(one); isPlain {
+	if span, isPlain := l.plainNews(one); isPlain {
 		return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: span})
 	}
-	shapes, read := s.readSoFar(e.Turbine, one.kinds)
+	shapes, read := l.readSoFar(one.kinds)
 	var around sample.Span
 	for _, shape := range shapes {
 		around = around.Hull(series.Around(shape, e.Span))
 	}
-	had := s.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around})
+	had := l.Keeper.Local(log.Query{Turbine: e.Turbine, Kinds: one.kinds, Span: around})
 	others := slices.DeleteFunc(had.Entries, func(other log.Entry) bool { return other.ID == e.ID })
 	othersByKind, own := byKind(others, one.kinds), byKind([]log.Entry{*e}, one.kinds)
 	for i, shape := range shapes {
@@ -223,17 +236,17 @@ func (s *Stages) siftOne(late []state.Late, one *suspect) []state.Late {
 		// And headquarters may still hold what was restated there, before it came into doubt.
 		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })
 		// Or a note that some of several sensors were silent.
-		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || s.mayLack(sample.Group{Turbine: e.Turbine, Kind: shape.Kind}, around))
+		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || l.mayLack(shape.Kind, around))
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late
 }
 
 // mayLack reports whether other edges may have entries for a span that this one has not.
-func (s *Stages) mayLack(g sample.Group, span sample.Span) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.channel(g)
+func (l *lane) mayLack(kind sample.KindID, span sample.Span) bool {
+	l.lock()
+	defer l.unlock()
+	c := l.channel(kind)
 	return c == nil || c.elsewhere.Meets(span)
 }
 
@@ -254,16 +267,15 @@ func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Spa
 }
 
 // readSoFar returns the shapes of some groups, and how far each may have been read.
-func (s *Stages) readSoFar(turbine int, kinds sample.Kinds) (shapes []series.Shape, read []sample.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (l *lane) readSoFar(kinds sample.Kinds) (shapes []series.Shape, read []sample.Time) {
+	l.lock()
+	defer l.unlock()
 	for kind := range kinds.All() {
-		g := sample.Group{Turbine: turbine, Kind: kind}
-		through := sample.Now() // If its lane has moved, the audit reports the entry as well.
-		if c := s.channel(g); c != nil {
+		through := sample.Now() // If it has moved, the audit reports the entry as well.
+		if c := l.channel(kind); c != nil {
 			through = max(c.served, c.frontier(through))
 		}
-		shapes, read = append(shapes, s.table.Shape(g)), append(read, through)
+		shapes, read = append(shapes, l.table.Shape(sample.Group{Turbine: l.turbine, Kind: kind})), append(read, through)
 	}
 	return shapes, read
 }

@@ -57,16 +57,21 @@ func (s *Stages) takeListed(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen = index
+	strayed := map[int]bool{}
 	for i := range listed {
-		s.suspectDates(&listed[i])
+		strayed[listed[i].Turbine] = strayed[listed[i].Turbine] || listed[i].Stray
 	}
-	s.takeWanted()
-	for _, t := range s.turbines {
-		for _, c := range t.byKind {
-			if c != nil {
-				s.markPassed(c)
-				c.wake()
-			}
+	hasNewWants := s.takeWanted()
+	for l := range s.each {
+		if l.seen = index; strayed[l.turbine] {
+			l.dates.lookAgain(sample.Now())
+		}
+		if hasNewWants {
+			l.setWanted(s.cutsWant)
+		}
+		for _, c := range l.all {
+			c.markPassed()
+			c.wake()
 		}
 	}
 }
@@ -78,20 +83,20 @@ func (s *Stages) Seen() uint64 {
 	return s.seen
 }
 
-// awaitSeen reports whether a group can be read here with all that the ledger lists as late up to an index, and waits a moment for that.
+// awaitSeen reports whether a channel can be read with all that the ledger lists as late up to an index, and waits a moment for that.
 // While backlogs come, the ledger lists more during each round of repairs, so the stages as a whole are never up to date.
-func (s *Stages) awaitSeen(ctx context.Context, g sample.Group, index uint64) bool {
+func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 	const patience = 2 * time.Second
 	for ends := time.Now().Add(patience); ; {
-		s.mu.Lock()
-		c, seen := s.channel(g), s.seen
-		if c == nil || seen >= index {
-			s.mu.Unlock()
-			return c != nil
+		c.lock()
+		seen, hasEnded := c.seen, c.hasEnded()
+		if hasEnded || seen >= index {
+			c.unlock()
+			return !hasEnded
 		}
 		moved := c.whenMoved()
-		s.mu.Unlock()
-		if s.needsNoRepair(c, seen, index) {
+		c.unlock()
+		if c.needsNoRepair(seen, index) {
 			return true
 		}
 		select {
@@ -105,8 +110,8 @@ func (s *Stages) awaitSeen(ctx context.Context, g sample.Group, index uint64) bo
 }
 
 // needsNoRepair reports whether all that the ledger lists of a channel between two indexes is plain samples in this edge's own log.
-func (s *Stages) needsNoRepair(c *channel, after, through uint64) (plain bool) {
-	s.Ledger.Read(func(farm *state.State) {
+func (c *channel) needsNoRepair(after, through uint64) (plain bool) {
+	c.Ledger.Read(func(farm *state.State) {
 		plain = farm.LateAt >= through && !slices.ContainsFunc(farm.LateAfter(after), func(late state.Late) bool {
 			isOwn := late.Index <= through && late.Turbine == c.group.Turbine && late.Kinds.Has(c.group.Kind)
 			return isOwn && (late.Stray || late.Lost || c.shape.OnChange)
@@ -125,12 +130,15 @@ type repair struct {
 
 // noteLate tells the channels of some late spans, and returns the work that is left.
 func (s *Stages) noteLate(listed []state.Late) (repairs []*repair) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	byChannel := map[*channel]*repair{}
 	for i := range listed {
+		l := s.lane(listed[i].Turbine)
+		if l == nil {
+			continue
+		}
+		l.lock()
 		for kind := range listed[i].Kinds.All() {
-			c := s.channel(sample.Group{Turbine: listed[i].Turbine, Kind: kind})
+			c := l.channel(kind)
 			if c == nil {
 				continue
 			}
@@ -140,6 +148,7 @@ func (s *Stages) noteLate(listed []state.Late) (repairs []*repair) {
 			}
 			byChannel[c].note(&listed[i])
 		}
+		l.unlock()
 	}
 	return repairs
 }
@@ -172,27 +181,27 @@ func (s *Stages) repair(ctx context.Context, r *repair) {
 		s.Keeper.NoteLost(c.group, span)
 	}
 	if c.shape.OnChange && r.needsCarry {
-		s.carry(ctx, c)
+		c.carry(ctx)
 	}
 	if r.strayed.Empty() {
 		return
 	}
-	missed := s.entries(ctx, c, r.strayed, false).OnlyElsewhere()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.channel(c.group) != c {
+	missed := c.entries(ctx, r.strayed, false).OnlyElsewhere()
+	c.lock()
+	defer c.unlock()
+	if c.hasEnded() {
 		return
 	}
-	s.reportMissedChanges(c, missed, r.strayed)
+	c.reportMissedChanges(missed, r.strayed)
 	if c.feed != nil {
 		c.feed.AddMissed(missed)
-		s.advance(c, sample.Now(), false)
+		c.advance(sample.Now(), false)
 	}
 }
 
 // reportMissedChanges lists all that a channel has brought since a change that it missed. The edge that
 // reported the change could not know how long the old value had gone on here.
-func (s *Stages) reportMissedChanges(c *channel, missed []log.Entry, strayed sample.Span) {
+func (c *channel) reportMissedChanges(missed []log.Entry, strayed sample.Span) {
 	span := sample.Span{From: sample.Forever, To: max(c.served, c.frontier(sample.Now()))}
 	for i := range missed {
 		e := &missed[i]
@@ -205,6 +214,6 @@ func (s *Stages) reportMissedChanges(c *channel, missed []log.Entry, strayed sam
 		return
 	}
 	late := state.Late{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span, Replaces: true}
-	s.plainlyLate = keep.AddLate(s.plainlyLate, late)
-	s.oweReport(c.group.Turbine)
+	c.plainlyLate = keep.AddLate(c.plainlyLate, late)
+	c.oweReport()
 }

@@ -60,7 +60,7 @@ type reader struct {
 }
 
 // markPassed sends the marks that are due, right behind the channel's data.
-func (s *Stages) markPassed(c *channel) {
+func (c *channel) markPassed() {
 	if len(c.marks) == 0 {
 		return
 	}
@@ -71,7 +71,7 @@ func (s *Stages) markPassed(c *channel) {
 		closes := frontier >= plan.Window(m.Time).To
 		// The opening marker goes on once the stage has recorded its own window so far.
 		opens := !m.opened && c.hasRecorded(m.Time)
-		if m.closed || !opens && !closes || s.seen < m.Edition {
+		if m.closed || !opens && !closes || c.seen < m.Edition {
 			continue
 		}
 		m.opened, m.closed = true, closes
@@ -83,14 +83,14 @@ func (s *Stages) markPassed(c *channel) {
 		due[m.to] = append(due[m.to], sent)
 	}
 	for to, marks := range due {
-		s.flush()
 		marker := Marker{Group: c.group, Marks: marks, ForPrefix: to.prefix}
-		s.emitMarker(c, func() {
-			if to.edge == s.Self {
-				s.reader.Marker(marker)
+		c.emitMarker(func() {
+			c.flush()
+			if to.edge == c.Self {
+				c.reader.Marker(marker)
 				return
 			}
-			s.Mesh.SendRecord(to.edge, mesh.SourceMarker, marker)
+			c.Mesh.SendRecord(to.edge, mesh.SourceMarker, marker)
 		})
 	}
 }
@@ -98,13 +98,14 @@ func (s *Stages) markPassed(c *channel) {
 // repeatMarkers sends closing markers again whose seals the ledger still lacks. If there are many, they take turns.
 // An alert's turn follows from its id and the clock, so it comes on all its channels together.
 func (s *Stages) repeatMarkers() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	channels := s.channels(func(c *channel) bool { return len(c.marks) > 0 && !s.stalled(c) })
 	owed := 0
-	for _, c := range channels {
+	channels := s.channels(func(c *channel) bool {
+		if len(c.marks) == 0 || c.stalled() {
+			return false
+		}
 		owed += len(c.marks)
-	}
+		return true
+	})
 	// With powers of two, the turns of edges that owe more fall on turns of those that owe less.
 	turns := 1
 	for owed > turns*mostRepeated {
@@ -112,12 +113,16 @@ func (s *Stages) repeatMarkers() {
 	}
 	second := uint64(sample.Now() / sample.Second)
 	for _, c := range channels {
+		c.lock()
 		for i := range c.marks {
 			if m := &c.marks[i]; (uint64(m.Alert)+second)%uint64(turns) == 0 {
 				m.closed = false
 			}
 		}
-		s.markPassed(c)
+		if !c.hasEnded() {
+			c.markPassed()
+		}
+		c.unlock()
 	}
 }
 

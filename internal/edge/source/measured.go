@@ -7,12 +7,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// creditAdmins calls the offsets measured that an admin has set. The log doesn't say who chose an offset. The caller holds s.mu.
-func (s *Stages) creditAdmins(c *channel, stretch *series.Stretch) {
+// creditAdmins calls the offsets measured that an admin has set. The log doesn't say who chose an offset. It needs the lane's lock.
+func (c *channel) creditAdmins(stretch *series.Stretch) {
 	for i := range stretch.Caveats {
 		caveat := &stretch.Caveats[i]
 		isIts := func(clock records.Clock) bool { return clock.ForAll() && clock.Offset == caveat.Offset }
-		if caveat.Timing == records.Estimated && slices.ContainsFunc(s.misdatedOf(c.group.Turbine).clocks, isIts) {
+		if caveat.Timing == records.Estimated && slices.ContainsFunc(c.dates.clocks, isIts) {
 			caveat.Timing = records.Measured
 		}
 	}

@@ -16,10 +16,10 @@ type Push struct {
 	series.Stretch
 }
 
-// An encoded push is this header, its runs, and then a pushExtra if it has any of that:
+// A message has all of a step's pushes to one edge. Each is this header, its runs, and then a pushExtra if it has any of that:
 //
-//	turbine u32, kind u16, from i64, to i64, size of the runs u32
-const pushHeader = 26
+//	turbine u32, kind u16, from i64, to i64, size of the runs u32, size of the extra u32
+const pushHeader = 30
 
 type pushExtra struct {
 	_          struct{} `cbor:",toarray"`
@@ -38,85 +38,90 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.From))
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
-	dst = append(dst, p.Runs...)
+	var extra []byte
 	if len(p.Holes)+len(p.Caveats)+len(p.Early) > 0 || p.HeardApart {
-		dst = append(dst, records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, Early: p.Early})...)
+		extra = records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, Early: p.Early})
+	}
+	return append(append(le.AppendUint32(dst, uint32(len(extra))), p.Runs...), extra...)
+}
+
+// parsePush reads a message's first, and returns the rest.
+func parsePush(body []byte) (p Push, rest []byte, ok bool) {
+	if len(body) < pushHeader {
+		return p, nil, false
+	}
+	runsEnd := pushHeader + int(le.Uint32(body[22:]))
+	end := runsEnd + int(le.Uint32(body[26:]))
+	if end > len(body) {
+		return p, nil, false
+	}
+	p.Group = sample.Group{Turbine: int(le.Uint32(body)), Kind: sample.KindID(le.Uint16(body[4:]))}
+	p.Span = sample.Span{From: sample.Time(le.Uint64(body[6:])), To: sample.Time(le.Uint64(body[14:]))}
+	p.Runs = body[pushHeader:runsEnd:runsEnd]
+	if end == runsEnd {
+		return p, body[end:], true
+	}
+	var extra pushExtra
+	err := records.Unmarshal(body[runsEnd:end], &extra)
+	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.Early = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.Early
+	return p, body[end:], err == nil
+}
+
+// outbox holds the pushes of a lane's step. They leave together, so each reader wakes once.
+type outbox []addressed
+
+type addressed struct {
+	edge   string
+	pushes []Push
+}
+
+// push sends a stretch down a channel, to each edge whose tasks read it.
+func (c *channel) push(stretch *series.Stretch) {
+	for _, edge := range c.readers {
+		if c.stalled() {
+			held := *stretch
+			c.emit(func() { c.out.add(edge, c.group, &held) })
+		} else {
+			c.out.add(edge, c.group, stretch)
+		}
+	}
+}
+
+func (out *outbox) add(edge string, g sample.Group, stretch *series.Stretch) {
+	i := slices.IndexFunc(*out, func(to addressed) bool { return to.edge == edge })
+	if i < 0 {
+		i, *out = len(*out), append(*out, addressed{edge: edge})
+	}
+	(*out)[i].pushes = append((*out)[i].pushes, Push{Group: g, Stretch: *stretch})
+}
+
+func (to *addressed) append(dst []byte) []byte {
+	for i := range to.pushes {
+		dst = to.pushes[i].append(dst)
 	}
 	return dst
 }
 
-func parsePush(body []byte) (p Push, ok bool) {
-	if len(body) < pushHeader {
-		return p, false
-	}
-	end := pushHeader + int(le.Uint32(body[22:]))
-	if end > len(body) {
-		return p, false
-	}
-	p.Group = sample.Group{Turbine: int(le.Uint32(body)), Kind: sample.KindID(le.Uint16(body[4:]))}
-	p.Span = sample.Span{From: sample.Time(le.Uint64(body[6:])), To: sample.Time(le.Uint64(body[14:]))}
-	p.Runs = body[pushHeader:end:end]
-	if end == len(body) {
-		return p, true
-	}
-	var extra pushExtra
-	err := records.Unmarshal(body[end:], &extra)
-	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.Early = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.Early
-	return p, err == nil
-}
-
-// outbox holds the pushes of one step: an entry's arrival, or a beat. They leave together, so each reader wakes once.
-type outbox struct {
-	isOpen bool
-	edges  []string
-	pushes []Push // One for each of those.
-}
-
-// push sends a stretch down a channel, to each edge whose tasks read it.
-func (s *Stages) push(c *channel, stretch *series.Stretch) {
-	for _, edge := range c.readers {
-		if s.stalled(c) {
-			held := *stretch
-			s.emit(c, func() { s.post(edge, c.group, &held) })
-		} else {
-			s.post(edge, c.group, stretch)
-		}
-	}
-}
-
-func (s *Stages) post(edge string, g sample.Group, stretch *series.Stretch) {
-	s.out.edges, s.out.pushes = append(s.out.edges, edge), append(s.out.pushes, Push{Group: g, Stretch: *stretch})
-	if !s.out.isOpen {
-		s.flush()
-	}
-}
-
-// beginStep and endStep need s.mu held from one to the other.
-func (s *Stages) beginStep() { s.out.isOpen = true }
-
-func (s *Stages) endStep() {
-	s.flush()
-	s.out.isOpen = false
-}
-
-// flush sends what the outbox has. Only the last push to an edge hurries, and takes the others along in its frame.
-func (s *Stages) flush() {
-	for i, edge := range s.out.edges {
-		switch p := &s.out.pushes[i]; {
-		case edge == s.Self:
-			s.reader.Push(edge, *p)
-		case slices.Contains(s.out.edges[i+1:], edge):
-			s.Mesh.Send(edge, mesh.SourcePush, mesh.OnBeat, p.append)
+// flush sends what the outbox has.
+func (l *lane) flush() {
+	for i := range l.out {
+		to := &l.out[i]
+		switch {
+		case len(to.pushes) == 0:
+			continue
+		case to.edge == l.Self:
+			for n := range to.pushes {
+				l.reader.Push(to.edge, to.pushes[n])
+			}
 		default:
-			s.Mesh.Send(edge, mesh.SourcePush, mesh.Now, p.append)
+			l.Mesh.Send(to.edge, mesh.SourcePush, mesh.Now, to.append)
 		}
+		to.pushes = slices.Delete(to.pushes, 0, len(to.pushes))
 	}
-	clear(s.out.pushes)
-	s.out.edges, s.out.pushes = s.out.edges[:0], s.out.pushes[:0]
 }
 
 func (s *Stages) receivePush(from string, body []byte) {
-	if p, ok := parsePush(body); ok {
+	for p, rest, ok := parsePush(body); ok; p, rest, ok = parsePush(rest) {
 		s.reader.Push(from, p)
 	}
 }

@@ -25,10 +25,10 @@ const (
 
 // look dates a turbine's unsettled samples, and moves those of this edge's lanes that are elsewhere.
 type look struct {
-	*Stages
-	since   sample.Time // All that had arrived by then is settled.
-	table   *route.Table
-	turbine int
+	*lane
+	stages *Stages
+	since  sample.Time  // All that had arrived by then is settled.
+	table  *route.Table // The lane's, as the look began.
 	// changed says that it has set an offset or moved a sample, and mayChange that later samples may have it do so.
 	changed, mayChange bool
 }
@@ -55,7 +55,7 @@ func (l *look) take(ctx context.Context) (done bool) {
 		return false
 	}
 	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, c.Unsettled
-	l.endMoves(l.turbine, l.table.PlacedAt, through-sample.Minute)
+	l.endMoves(l.table.PlacedAt, through-sample.Minute)
 	if !isLast {
 		l.since = through - sample.Minute
 	}
@@ -143,30 +143,30 @@ func (l *look) move(ctx context.Context, c *series.Correction) bool {
 	if len(c.Voids) == 0 {
 		return true
 	}
-	l.beginMove(l.turbine, c, l.since)
+	l.beginMove(c, l.since)
 	announce, cancel := context.WithTimeout(ctx, keepPatience)
 	defer cancel()
-	_, err := l.AwaitReport(announce, []int{l.turbine})
+	_, err := l.stages.AwaitReport(announce, []int{l.turbine})
 	return err == nil && l.declareAmbiguous(announce, c.Copies) && l.keepAll(ctx, c.Copies) && l.keepAll(ctx, c.Voids)
 }
 
 // keepAll reports whether some entries have reached two disks. It takes them a few at a time, as a gateway would.
-func (s *Stages) keepAll(ctx context.Context, entries []log.Entry) bool {
+func (h *host) keepAll(ctx context.Context, entries []log.Entry) bool {
 	const together = 32
 	for some := range slices.Chunk(entries, together) {
-		if !s.keepTogether(ctx, some) {
+		if !h.keepTogether(ctx, some) {
 			return false
 		}
 	}
 	return true
 }
 
-func (s *Stages) keepTogether(ctx context.Context, entries []log.Entry) bool {
+func (h *host) keepTogether(ctx context.Context, entries []log.Entry) bool {
 	ctx, cancel := context.WithTimeout(ctx, keepPatience)
 	defer cancel()
 	kept := make(chan struct{}, len(entries))
 	for _, e := range entries {
-		if s.Keeper.Keep(ctx, e, func() { kept <- struct{}{} }) != nil {
+		if h.Keeper.Keep(ctx, e, func() { kept <- struct{}{} }) != nil {
 			return false
 		}
 	}

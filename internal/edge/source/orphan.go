@@ -4,9 +4,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -22,22 +25,31 @@ type takers struct {
 	view    state.View
 }
 
-// watchTakers has every report-on-change group carried at once when an edge has come or gone. The caller holds s.mu.
-func (s *Stages) watchTakers(now sample.Time) {
-	if s.table == nil {
-		return
+// takerWatch keeps that up to date.
+type takerWatch struct {
+	mu      sync.Mutex
+	last    takers
+	changed atomic.Bool // Since carries last went by it.
+}
+
+// watchTakers takes a look at them. The table may be nil.
+func (h *host) watchTakers(table *route.Table, now sample.Time) takers {
+	h.takers.mu.Lock()
+	defer h.takers.mu.Unlock()
+	last := h.takers.last
+	if table == nil {
+		return last
 	}
-	t := takers{alive: map[uint64]sample.Time{}, inReach: map[uint64]bool{}, view: s.table.View}
-	maps.Copy(t.alive, s.takers.alive)
-	for _, status := range s.Mesh.Statuses() {
+	t := takers{alive: map[uint64]sample.Time{}, inReach: map[uint64]bool{}, view: table.View}
+	maps.Copy(t.alive, last.alive)
+	for _, status := range h.Mesh.Statuses() {
 		t.alive[status.Boot], t.inReach[status.Boot] = now-reachOutlasts, true
 	}
-	if t.view.Epoch != s.takers.view.Epoch || !maps.Equal(t.inReach, s.takers.inReach) {
-		for _, c := range s.channels(func(c *channel) bool { return c.shape.OnChange }) {
-			c.carriedAt = 0
-		}
+	if t.view.Epoch != last.view.Epoch || !maps.Equal(t.inReach, last.inReach) {
+		h.takers.changed.Store(true)
 	}
-	s.takers = t
+	h.takers.last = t
+	return t
 }
 
 // inView reports whether the ledger counts on a process. One that it drops asks for new births if it returns.
@@ -54,21 +66,20 @@ type orphans struct {
 	undecided bool
 }
 
-func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (found orphans) {
+func (c *channel) findOrphans(ctx context.Context, had []log.Entry) (found orphans) {
 	var births []series.Birth
-	s.Background.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
+	c.Background.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
 	if len(births) == 0 {
 		return found
 	}
-	led := s.Ledger.Led()
-	s.mu.Lock()
-	s.watchTakers(sample.Now())
-	t := s.takers
-	s.mu.Unlock()
+	led := c.Ledger.Led()
+	c.lock()
+	t := c.watchTakers(c.table, sample.Now())
+	c.unlock()
 	for _, b := range births {
 		alive, known := t.alive[b.Taker]
 		if !known {
-			alive = s.lastKnownAlive(&b, found.carried)
+			alive = c.lastKnownAlive(&b, found.carried)
 		}
 		switch {
 		case t.inReach[b.Taker]:
@@ -82,9 +93,9 @@ func (s *Stages) findOrphans(ctx context.Context, c *channel, had []log.Entry) (
 }
 
 // lastKnownAlive is for a birth whose process this one has never had in reach.
-func (s *Stages) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sample.Time) {
-	s.Ledger.Read(func(farm *state.State) { alive = farm.LivedThrough(b.Taker) })
-	alive = min(max(alive, s.Presence.Diary(time.Now()).LivedThrough(b.Taker)), sample.Now())
+func (h *host) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sample.Time) {
+	h.Ledger.Read(func(farm *state.State) { alive = farm.LivedThrough(b.Taker) })
+	alive = min(max(alive, h.Presence.Diary(time.Now()).LivedThrough(b.Taker)), sample.Now())
 	if !b.Outlived {
 		alive = max(alive, carried) // No carry passes a birth whose process may have gone.
 	}
@@ -93,15 +104,15 @@ func (s *Stages) lastKnownAlive(b *series.Birth, carried sample.Time) (alive sam
 
 // doubtOrphans logs a Doubt for each birth whose process has gone, and reports whether it has. It is given the entries of a span,
 // and returns how far in that a carry may go: one that passed an undecided birth would hide when that was last known to hold.
-func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, read sample.Span) (logged bool, through sample.Time) {
-	found := s.findOrphans(ctx, c, had)
+func (c *channel) doubtOrphans(ctx context.Context, had []log.Entry, read sample.Span) (logged bool, through sample.Time) {
+	found := c.findOrphans(ctx, had)
 	if len(found.doubts) > 0 {
 		// A doubt begins after the last that its process took, which may be at any time since the carry.
 		// It may also be logged already, beyond a frontier that is behind.
 		since := sample.Span{From: min(read.From, found.carried), To: sample.Forever}
-		found = s.findOrphans(ctx, c, s.entries(ctx, c, since, false).Entries)
+		found = c.findOrphans(ctx, c.entries(ctx, since, false).Entries)
 	}
-	err := s.logNotices(ctx, c, found.doubts)
+	err := c.logNotices(ctx, found.doubts)
 	if found.undecided || err != nil {
 		read.To = min(read.To, found.carried)
 	}
@@ -109,7 +120,7 @@ func (s *Stages) doubtOrphans(ctx context.Context, c *channel, had []log.Entry, 
 }
 
 // logNotices logs some of the farm's own about a channel's values, if there are any.
-func (s *Stages) logNotices(ctx context.Context, c *channel, notices []series.Reading) error {
+func (c *channel) logNotices(ctx context.Context, notices []series.Reading) error {
 	if len(notices) == 0 {
 		return nil
 	}
@@ -121,5 +132,5 @@ func (s *Stages) logNotices(ctx context.Context, c *channel, notices []series.Re
 		Turbine: c.group.Turbine, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Span: span,
 		Kinds: sample.KindsOf(c.group.Kind), Data: log.AppendSection(nil, c.group.Kind, series.AppendReadings(nil, notices)),
 	}
-	return s.Keeper.Keep(ctx, e, func() {})
+	return c.Keeper.Keep(ctx, e, func() {})
 }

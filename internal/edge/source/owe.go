@@ -49,9 +49,7 @@ func (s *Stages) runOwing(ctx context.Context) {
 			return
 		case <-s.owing:
 		}
-		s.mu.Lock()
-		table := s.table
-		s.mu.Unlock()
+		table := s.table.Load()
 		if table == nil {
 			continue
 		}
@@ -108,17 +106,14 @@ func (s *Stages) ownCauses(alert *unsealed, table *route.Table) (groups []sample
 
 // setOwed gives each channel its marks, sends those that are due, and counts them all.
 func (s *Stages) setOwed(owed map[sample.Group][]mark) (count int) {
-	s.mu.Lock()
-	channels := s.channels(func(c *channel) bool { return len(c.marks) > 0 || owed[c.group] != nil })
-	s.mu.Unlock()
-	for _, c := range channels {
+	for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 || owed[c.group] != nil }) {
 		count += len(owed[c.group])
-		s.mu.Lock()
-		if s.channel(c.group) == c {
+		c.lock()
+		if !c.hasEnded() {
 			c.owe(owed[c.group])
-			s.markPassed(c)
+			c.markPassed()
 		}
-		s.mu.Unlock()
+		c.unlock()
 	}
 	return count
 }

@@ -76,10 +76,11 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 }
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
-	if request.OnlyBatched && !s.isBatched(request.Group) && !s.isUnsent(ctx, request.Group) {
+	c := s.channel(request.Group)
+	if c == nil || request.OnlyBatched && !c.isBatched() && !c.isUnsent(ctx) {
 		return pullReply{}, ErrNotYet
 	}
-	part := s.readPart(request.Group, request.Span)
+	part := c.readPart(request.Span)
 	if part.Empty() {
 		return s.notYetSent(request.Group, request.Span, request.Edition), nil
 	}
@@ -99,20 +100,20 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
 	if taken == nil {
 		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
-		request.Span.To = s.recordStart(ctx, c, missing, request.Span.To)
+		request.Span.To = c.recordStart(ctx, missing, request.Span.To)
 		taken, _ = s.recorder.Take(request.Group, request.Span, request.Edition)
 	}
 	if taken == nil {
-		taken, err = s.unrecorded(c, request)
+		taken, err = c.unrecorded(request)
 	}
 	if err != nil {
 		return pullReply{}, err
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
-	s.excuseUndated(ctx, c, &piece)
-	s.ownUpToBreak(c, &piece)
-	piece.Gaps = append(piece.Gaps, s.neighbourNotes(ctx, c, piece.Span, taken.Runs)...)
+	c.excuseUndated(ctx, &piece)
+	c.ownUpToBreak(&piece)
+	piece.Gaps = append(piece.Gaps, c.neighbourNotes(ctx, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:
@@ -124,14 +125,14 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 }
 
 // recordStart records spans until it has enough for one piece. It returns how far it came, or end if it did them all.
-func (s *Stages) recordStart(ctx context.Context, c *channel, spans sample.Spans, end sample.Time) sample.Time {
+func (c *channel) recordStart(ctx context.Context, spans sample.Spans, end sample.Time) sample.Time {
 	length, room := firstRead, pullBytes
 	for len(spans) > 0 && ctx.Err() == nil {
 		next := sample.Span{From: spans[0].From, To: spans[0].From + length}
 		if room < pullBytes/2 {
 			return next.From
 		}
-		bytes := s.recordPast(ctx, c, func() sample.Spans { return spans.Clip(next) })
+		bytes := c.recordPast(ctx, func() sample.Spans { return spans.Clip(next) })
 		spans, room = spans.Minus(sample.Spans{next}), room-bytes
 		length *= sample.Time(min(max(room/(bytes+1), 1), 8))
 	}
@@ -139,14 +140,14 @@ func (s *Stages) recordStart(ctx context.Context, c *channel, spans sample.Spans
 }
 
 // unrecorded stands in for a span whose markers were sent, and never came.
-func (s *Stages) unrecorded(c *channel, request pullRequest) (*recorder.Recording, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.faulty(c, true) {
+func (c *channel) unrecorded(request pullRequest) (*recorder.Recording, error) {
+	c.lock()
+	defer c.unlock()
+	if !c.faulty(true) {
 		return nil, ErrNotYet // They are on their way, or the stage has moved.
 	}
 	gap := records.Gap{Span: request.Span, Reason: noMarker, Open: true}
-	return &recorder.Recording{Gaps: []records.Gap{gap}, Mark: records.Mark{By: s.Self, Edition: request.Edition}}, nil
+	return &recorder.Recording{Gaps: []records.Gap{gap}, Mark: records.Mark{By: c.Self, Edition: request.Edition}}, nil
 }
 
 // awaitSpan returns a group's channel once that has brought a span which a cut wants.
@@ -171,15 +172,18 @@ func (s *Stages) awaitSpan(ctx context.Context, request pullRequest) (*channel, 
 
 // awaited returns a group's channel and, unless that has brought the span and the disk has it, something to wait on.
 func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	c := s.channel(request.Group)
 	if c == nil {
 		return nil, nil
 	}
-	s.hurry(c, request.Span.To)
+	c.lock()
+	defer c.unlock()
+	if c.hasEnded() {
+		return nil, nil
+	}
+	c.hurry(request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
-	if brought && s.seen >= request.Edition && !c.isReading(request.Span) && !s.stalled(c) {
+	if brought && c.seen >= request.Edition && !c.isReading(request.Span) && !c.stalled() {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}
@@ -187,9 +191,8 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 }
 
 func (s *Stages) isLarge(request pullRequest) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.table != nil && s.table.Rate(request.Group)*request.Span.Len().Seconds() > largePull
+	table := s.table.Load()
+	return table != nil && table.Rate(request.Group)*request.Span.Len().Seconds() > largePull
 }
 
 func (s *Stages) isTail(request pullRequest) bool {

@@ -53,41 +53,53 @@ func (s *Stages) SetWanted(wanted state.Pins, lateAt uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.nextWanted, s.wantedAt = wanted, lateAt
-	s.takeWanted()
+	if s.takeWanted() {
+		for l := range s.each {
+			l.setWanted(wanted)
+		}
+	}
 }
 
-func (s *Stages) takeWanted() {
-	wanted := s.nextWanted
-	if wanted == nil || s.seen < s.wantedAt {
-		return
+// takeWanted reports whether cutsWant has changed.
+func (s *Stages) takeWanted() bool {
+	if s.nextWanted == nil || s.seen < s.wantedAt {
+		return false
 	}
-	s.wanted, s.nextWanted = wanted, nil
-	for _, c := range s.channels(func(c *channel) bool { return len(c.wanted) > 0 || wanted[c.group] != nil }) {
+	s.cutsWant, s.nextWanted = s.nextWanted, nil
+	return true
+}
+
+func (l *lane) setWanted(wanted state.Pins) {
+	l.cutsWant = wanted
+	for _, c := range l.all {
+		if slices.Equal(c.wanted, wanted[c.group]) {
+			continue
+		}
 		c.wanted = wanted[c.group]
 		c.marked = c.marked.Minus(c.wanted.Holes(sample.Span{To: sample.Forever}))
 		c.wake()
+		chans.Signal(l.feedsDue)
+		chans.Signal(l.pastDue)
 	}
-	chans.Signal(s.starting)
-	chans.Signal(s.recording)
 }
 
 // recordLive sends what is wanted of a stretch on to the recorder. The first part follows an opening
 // marker, and the part that ends a window is followed by a closing one.
-func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
+func (c *channel) recordLive(stretch *series.Stretch) {
 	// A blind feed goes by the last values that it has, which may be old. Its spans are read when they are pulled.
 	if len(c.wanted) == 0 || c.blind || c.mayCloseOverStrays(stretch) {
-		s.closeTape(c)
+		c.closeTape()
 		return
 	}
 	for _, span := range c.wanted.Clip(stretch.Span) {
 		if c.tapeAt != span.From {
-			s.closeTape(c)
+			c.closeTape()
 		}
 		if c.tape == 0 {
-			c.tape = s.open(c, span.From)
+			c.tape = c.open(span.From)
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
-		s.record(c, c.tape, c.partOf(stretch, span), s.seen, closes)
+		c.record(c.tape, c.partOf(stretch, span), c.seen, closes)
 		c.marked, c.tapeAt = c.marked.Add(span), span.To
 		if closes {
 			c.tape = 0
@@ -97,10 +109,10 @@ func (s *Stages) recordLive(c *channel, stretch *series.Stretch) {
 
 // forgetBorrowed drops what may have been recorded from other edges' entries, since those can have gone with their edge.
 // Headquarters would then get samples that no step is sealed with.
-func (s *Stages) forgetBorrowed() {
-	for _, c := range s.channels(func(c *channel) bool { return len(c.marked) > 0 }) {
+func (l *lane) forgetBorrowed() {
+	for _, c := range l.all {
 		for _, span := range c.elsewhere {
-			s.recorder.Forget(c.group, span)
+			l.recorder.Forget(c.group, span)
 		}
 	}
 }
@@ -111,11 +123,11 @@ func (c *channel) mayCloseOverStrays(stretch *series.Stretch) bool {
 }
 
 // open sends an opening marker on a new channel to the recorder, and returns that one's number.
-func (s *Stages) open(c *channel, position sample.Time) uint64 {
-	s.lastTape++
-	to := recorder.Channel{Group: c.group, Number: s.lastTape}
+func (c *channel) open(position sample.Time) uint64 {
+	c.lastTape++
+	to := recorder.Channel{Group: c.group, Number: c.lastTape}
 	marker := recorder.Marker{Opens: true, Position: position, Sent: sample.Now()}
-	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+	c.emitMarker(func() { c.recorder.Marker(to, marker) })
 	return to.Number
 }
 
@@ -151,21 +163,21 @@ func hasFieldSamples(runs []byte) bool {
 }
 
 // record sends a part, and behind it a marker with its digest.
-func (s *Stages) record(c *channel, tape uint64, p part, edition uint64, closes bool) {
+func (c *channel) record(tape uint64, p part, edition uint64, closes bool) {
 	to := recorder.Channel{Group: c.group, Number: tape}
 	marker := recorder.Marker{Closes: closes, Position: p.span.To, Follows: p.span.From, Digest: p.digest, Edition: edition, Sent: sample.Now()}
-	s.emit(c, func() { s.recorder.Data(to, p.runs, p.gaps) })
-	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+	c.emit(func() { c.recorder.Data(to, p.runs, p.gaps) })
+	c.emitMarker(func() { c.recorder.Marker(to, marker) })
 }
 
 // closeTape ends a live recording whose window is no longer wanted, or whose stage has stopped.
-func (s *Stages) closeTape(c *channel) {
+func (c *channel) closeTape() {
 	if c.tape == 0 {
 		return
 	}
 	to := recorder.Channel{Group: c.group, Number: c.tape}
 	marker := recorder.Marker{Closes: true, Position: c.tapeAt, Sent: sample.Now()}
-	s.emitMarker(c, func() { s.recorder.Marker(to, marker) })
+	c.emitMarker(func() { c.recorder.Marker(to, marker) })
 	c.tape = 0
 }
 
@@ -212,21 +224,19 @@ func (s *Stages) runRecording(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-s.recording:
+		case <-s.pastDue:
 		}
 		unread := s.Backlogs.Unread()
-		s.mu.Lock()
 		now := sample.Now()
 		isBehind := func(c *channel) bool { return c.needsFeedForCut(now) || len(c.unmarked(now, unread)) > 0 }
 		causes := s.channels(func(c *channel) bool { return len(c.marks) > 0 && isBehind(c) })
 		others := s.channels(func(c *channel) bool { return len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c) })
-		s.mu.Unlock()
 		for i, c := range append(causes, others...) {
 			if i >= len(causes) && s.recorder.Crowded() || ctx.Err() != nil {
 				break
 			}
 			s.feedFor(ctx, c.group, sample.Forever)
-			s.recordPast(ctx, c, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
+			c.recordPast(ctx, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
 		}
 	}
 }
@@ -240,15 +250,15 @@ func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
 }
 
 // recordPast sends spans that lie behind a channel's frontier to the recorder, from the stage's history.
-// It calls choose for them with s.mu held, and returns the bytes of their samples.
-func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sample.Spans) (bytes int) {
-	s.mu.Lock()
-	if s.channel(c.group) != c {
-		s.mu.Unlock()
+// It calls choose for them with the lane's lock held, and returns the bytes of their samples.
+func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (bytes int) {
+	c.lock()
+	if c.hasEnded() {
+		c.unlock()
 		return 0
 	}
-	spans, edition := choose(), s.seen
-	step := sample.Time(historySamples / max(s.table.Rate(c.group), 1) * float64(sample.Second))
+	spans, edition := choose(), c.seen
+	step := sample.Time(historySamples / max(c.table.Rate(c.group), 1) * float64(sample.Second))
 	c.marked = c.marked.Union(spans)
 	var all sample.Span
 	for _, span := range spans {
@@ -256,28 +266,28 @@ func (s *Stages) recordPast(ctx context.Context, c *channel, choose func() sampl
 	}
 	c.reading = append(c.reading, all)
 	if c.feed == nil {
-		s.serve(c, all.To)
+		c.serve(all.To)
 	}
-	s.mu.Unlock()
+	c.unlock()
 
 	for _, rest := range spans {
 		for !rest.Empty() {
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
-			stretch := s.read(ctx, c, span, false)
+			stretch := c.read(ctx, span, false)
 			p := c.partOf(&stretch, span) // Not under the lock, for which live entries wait.
-			s.mu.Lock()
+			c.lock()
 			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
-				s.record(c, s.open(c, span.From), p, edition, true)
+				c.record(c.open(span.From), p, edition, true)
 			}
-			s.mu.Unlock()
+			c.unlock()
 			rest.From, bytes = span.To, bytes+len(p.runs)
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	c.lock()
+	defer c.unlock()
 	done := slices.Index(c.reading, all)
 	c.reading = slices.Delete(c.reading, done, done+1)
-	s.markPassed(c)
+	c.markPassed()
 	c.wake()
 	return bytes
 }

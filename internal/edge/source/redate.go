@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -50,12 +51,12 @@ type misdated struct {
 	copies       map[copyKey]bool // Those that are being logged.
 }
 
-// misdatedOf returns a turbine's. The caller holds s.mu.
-func (s *Stages) misdatedOf(turbine int) *misdated {
-	if s.misdated[turbine] == nil {
-		s.misdated[turbine] = new(misdated)
+// note takes an entry, and reports whether watches are to have it.
+func (m *misdated) note(e *log.Entry) bool {
+	if isBatchGateways(e) && !e.Kinds.Within(m.batched) {
+		m.batched = m.batched.Or(e.Kinds)
 	}
-	return s.misdated[turbine]
+	return e.Form == log.Field && !m.copies[copyKey{e.Arrived, e.Span}]
 }
 
 func (m *misdated) callForLook(since, now sample.Time) {
@@ -69,13 +70,6 @@ func (m *misdated) callForLook(since, now sample.Time) {
 func (m *misdated) lookAgain(now sample.Time) {
 	if len(m.clocks) > 0 && now-m.recentFrom <= lookAgainFor {
 		m.callForLook(m.recent, now)
-	}
-}
-
-// suspectDates takes a late span. The caller holds s.mu.
-func (s *Stages) suspectDates(late *state.Late) {
-	if m := s.misdated[late.Turbine]; m != nil && late.Stray {
-		m.lookAgain(sample.Now())
 	}
 }
 
@@ -93,22 +87,29 @@ func (s *Stages) runRedating(ctx context.Context) {
 		s.Ledger.Read(func(farm *state.State) { clocks, undated = maps.Clone(farm.Clocks), farm.Unproved(sample.Now()) })
 		led := s.Ledger.Led()
 		s.mu.Lock()
-		table, now := s.table, sample.Now()
-		for turbine, list := range clocks {
-			s.misdatedOf(turbine).noteClocks(list, now)
+		table, now := s.table.Load(), sample.Now()
+		for i := 0; i < len(undated) && table != nil; i++ {
+			s.addLane(undated[i].Group.Turbine) // An import may have taken it out.
 		}
-		s.checkWatches()
-		var due []int
+		var due []*lane
+		for l := range s.each {
+			l.dates.noteClocks(clocks[l.turbine], now)
+			if l.checkWatches(now); !led {
+				continue
+			}
+			if l.takeOverLooks(undated, table.PlacedAt != placedAt, now); l.dates.open != 0 && now >= l.dates.next {
+				due = append(due, l)
+			}
+		}
 		if table != nil && led {
-			s.takeOverLooks(undated, table.PlacedAt != placedAt, now)
-			due, placedAt = s.dueForLook(now), table.PlacedAt
+			placedAt = table.PlacedAt
 		}
 		s.mu.Unlock()
 		var work errgroup.Group
 		work.SetLimit(looksTogether)
-		for _, turbine := range due {
+		for _, l := range due {
 			work.Go(func() error {
-				s.redate(ctx, table, turbine, undated)
+				s.redate(ctx, l, table, undated)
 				return nil
 			})
 		}
@@ -127,71 +128,57 @@ func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 	m.clocks = clocks
 }
 
-// takeOverLooks goes on with what an earlier primary has left unfinished. The caller holds s.mu.
-func (s *Stages) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
-	gained := map[int]bool{}
+// takeOverLooks goes on with what an earlier primary has left unfinished. It needs the lane's lock.
+func (l *lane) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
+	m, gained := &l.dates, false
 	if lanesMoved {
-		for turbine := range s.table.Lanes {
-			m := s.misdatedOf(turbine)
-			_, own := s.kindsOf(s.table, turbine)
-			if gained[turbine], m.own = !own.Within(m.own), own; gained[turbine] {
-				m.lookAgain(now)
-			}
+		_, own := l.kindsOf(l.table, l.turbine)
+		if gained, m.own = !own.Within(m.own), own; gained {
+			m.lookAgain(now)
 		}
 	}
-	for _, u := range undated {
-		if gained[u.Group.Turbine] && u.Settled != 0 || s.mustFinish(&u) {
-			s.misdatedOf(u.Group.Turbine).callForLook(u.Settled, now)
+	for i := range undated {
+		if u := &undated[i]; u.Group.Turbine == l.turbine && (gained && u.Settled != 0 || l.mustFinish(u)) {
+			m.callForLook(u.Settled, now)
 		}
 	}
 }
 
 // kindsOf returns a turbine's kinds, and those for which this edge is primary.
-func (s *Stages) kindsOf(table *route.Table, turbine int) (all, own sample.Kinds) {
+func (h *host) kindsOf(table *route.Table, turbine int) (all, own sample.Kinds) {
 	for _, lane := range table.Lanes[turbine] {
-		if all = all.Or(lane.Kinds); lane.Primary == s.Self {
+		if all = all.Or(lane.Kinds); lane.Primary == h.Self {
 			own = own.Or(lane.Kinds)
 		}
 	}
 	return all, own
 }
 
-// dueForLook lists the turbines that are. The caller holds s.mu.
-func (s *Stages) dueForLook(now sample.Time) (turbines []int) {
-	for turbine, m := range s.misdated {
-		if m.open != 0 && now >= m.next {
-			turbines = append(turbines, turbine)
-		}
-	}
-	slices.Sort(turbines)
-	return turbines
-}
-
 // redate takes one look at a turbine, and says when the next is due.
-func (s *Stages) redate(ctx context.Context, table *route.Table, turbine int, undated []state.Undated) {
-	s.mu.Lock()
-	m := s.misdated[turbine]
+func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undated []state.Undated) {
+	l.lock()
+	m := &l.dates
 	open := m.open
 	m.open, m.due, m.looking = 0, false, m.due
-	s.mu.Unlock()
+	l.unlock()
 	for _, u := range undated {
-		if u.Group.Turbine == turbine {
+		if u.Group.Turbine == l.turbine {
 			open = earlier(open, u.Settled)
 		}
 	}
 
-	l := look{Stages: s, table: table, turbine: turbine, since: open}
-	done := l.take(ctx)
+	one := look{lane: l, stages: s, table: table, since: open}
+	done := one.take(ctx)
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	l.lock()
+	defer l.unlock()
 	now := sample.Now()
 	m.looking, m.due, m.copies = false, m.due || !done, nil
 	m.rest = min(2*m.rest, mostRest)
-	if m.due || l.changed {
+	if m.due || one.changed {
 		m.rest = leastRest
 	}
-	if m.next = now + m.rest; m.due || l.changed || l.mayChange && now-m.called < followFor {
-		m.open = earlier(m.open, l.since)
+	if m.next = now + m.rest; m.due || one.changed || one.mayChange && now-m.called < followFor {
+		m.open = earlier(m.open, one.since)
 	}
 }

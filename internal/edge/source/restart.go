@@ -13,13 +13,13 @@ import (
 // Only headquarters can. Until it has looked, the values from before such a stop are unsure.
 
 // unsureStops adds the crashes of a farm's only edge, which nobody can vouch for: a last commit that its disk
-// has dropped is like one that was never synced. The caller holds s.mu.
-func (s *Stages) unsureStops(c *channel) (stops []series.Stop) {
+// has dropped is like one that was never synced. It needs the lane's lock.
+func (c *channel) unsureStops() (stops []series.Stop) {
 	if !c.shape.OnChange {
 		return nil
 	}
-	last, isUnvouched := s.unvouchedStop()
-	for _, crash := range s.Keeper.LoneCrashes(s.table) {
+	last, isUnvouched := c.unvouchedStop()
+	for _, crash := range c.Keeper.LoneCrashes(c.table) {
 		if !isUnvouched || crash.To <= last.From || crash.From >= last.To {
 			stops = append(stops, series.Stop{Span: crash, Why: records.EdgeCrashed})
 		} else {
@@ -34,14 +34,14 @@ func (s *Stages) unsureStops(c *channel) (stops []series.Stop) {
 }
 
 // unvouchedStop returns the last time in which all edges were stopped, if headquarters has yet to look at it.
-func (s *Stages) unvouchedStop() (_ sample.Span, found bool) {
-	if len(s.table.Deaf) == 0 {
+func (l *lane) unvouchedStop() (_ sample.Span, found bool) {
+	if len(l.table.Deaf) == 0 {
 		return sample.Span{}, false
 	}
-	for _, stop := range slices.Backward(s.Keeper.Restarts()) {
-		if ofAll := s.table.Deaf.Clip(stop); len(ofAll) > 0 {
+	for _, stop := range slices.Backward(l.Keeper.Restarts()) {
+		if ofAll := l.table.Deaf.Clip(stop); len(ofAll) > 0 {
 			stop = ofAll[len(ofAll)-1]
-			return stop, s.vouched <= stop.From
+			return stop, l.vouched <= stop.From
 		}
 	}
 	return sample.Span{}, false

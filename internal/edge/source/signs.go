@@ -12,7 +12,7 @@ import (
 // so far. A read also needs those since its carry, and those of a backlog that no carry has summed up yet.
 
 // addSigns adds them to the entries of a span.
-func (s *Stages) addSigns(ctx context.Context, c *channel, had *found, span sample.Span) {
+func (c *channel) addSigns(ctx context.Context, had *found, span sample.Span) {
 	if !c.shape.OnChange || had.unsure {
 		return
 	}
@@ -21,33 +21,33 @@ func (s *Stages) addSigns(ctx context.Context, c *channel, had *found, span samp
 	if !matter {
 		return
 	}
-	s.mu.Lock()
+	c.lock()
 	if late := c.lateSigns.Hull(c.summing); !late.Empty() {
 		from = min(from, late.From)
 	}
-	s.mu.Unlock()
+	c.unlock()
 	needed := series.Vacated(had.Entries, c.group.Kind).Add(sample.Span{From: from, To: begins})
 	for _, part := range needed.Clip(sample.Span{To: begins}) {
-		s.addSignsIn(ctx, c, had, part)
+		c.addSignsIn(ctx, had, part)
 	}
 }
 
 // addSignsIn adds those of a span, with their voids.
-func (s *Stages) addSignsIn(ctx context.Context, c *channel, had *found, span sample.Span) {
+func (c *channel) addSignsIn(ctx context.Context, had *found, span sample.Span) {
 	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}
-	s.mu.Lock()
+	c.lock()
 	elsewhere := c.elsewhere.Meets(span)
-	s.mu.Unlock()
-	more := s.Keeper.Local(query)
+	c.unlock()
+	more := c.Keeper.Local(query)
 	if elsewhere || len(more.Lost) > 0 {
-		more = s.Keeper.Gather(ctx, query)
+		more = c.Keeper.Gather(ctx, query)
 	}
 	for _, e := range more.Entries {
 		if e.Form == log.Field && (e.Flags == 0 || e.Flags&log.Void != 0) {
 			had.Entries = append(had.Entries, e)
 		}
 	}
-	// What the farm has dropped is no pause of the gateway's. If that may have held a change, the value is unknown.
+	// What the farm has dropped is no pause of the gateway'c. If that may have held a change, the value is unknown.
 	for _, loss := range more.Explain(c.group.Kind) {
 		if lost := loss.Span.Clip(query.Span); !lost.Empty() {
 			had.Entries = append(had.Entries, series.Bridge(had.Entries, c.shape, lost))

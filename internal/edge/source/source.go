@@ -9,21 +9,20 @@
 //	entries --> feed --> stretches --+--> tasks, on any edge   (markers for their seals: marker.go)
 //	                                 '--> recorder, here       (markers around each window: record.go)
 //
+// Each turbine's stages have one owner (lane.go), and share no lock with another's. What needs a disk, the ledger
+// or another edge is left to a worker, so a sample waits for none of those.
+//
 // A source stage never waits for a task. One that has missed a push fetches the span (fetch.go).
 package source
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
@@ -68,15 +67,23 @@ type Options struct {
 	Gaps func(sample.Group) []records.Gap
 }
 
-// Stages is one edge's source stages. It is safe for concurrent use.
-type Stages struct {
+// host is what an edge's lanes share.
+type host struct {
 	Options
 	reader   Reader
 	recorder *recorder.Recorder
-	encoding chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
-	asked    chan struct{} // Has a place for each of askedTogether.
-	// Each of these wakes one of the loops.
-	starting, recording, suspected, listed, owing chan struct{}
+	// Each of these wakes the worker for something that a lane can't do at once.
+	feedsDue, pastDue, reportDue chan struct{}
+	reports                      atomic.Int64 // How many have begun.
+	takers                       takerWatch
+}
+
+// Stages is one edge's source stages. It is safe for concurrent use.
+type Stages struct {
+	*host
+	encoding      chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
+	asked         chan struct{} // Has a place for each of askedTogether.
+	listed, owing chan struct{}
 
 	unsealed atomic.Pointer[[]unsealed]
 	received *chans.Inbox[[]byte] // Other edges' markers.
@@ -87,52 +94,29 @@ type Stages struct {
 	standIn *mesh.Method[standInRequest, []pullReply]
 	rescuer *keep.Rescuer
 
-	mu       sync.Mutex // Guards what follows, and orders each channel's data and markers.
-	table    *route.Table
-	turbines map[int]*turbine
-	// seen is the ledger index up to which all that it lists as late can be read here.
-	seen        uint64
-	arrived     time.Time              // When an entry last did.
-	lastHeard   time.Time              // When any gateway was.
-	uncalled    []log.Entry            // Those since the last roll call.
-	overdue     map[sample.Group][]int // The sensors that it found stopped. The map is replaced, never changed.
-	takers      takers
-	vouched     sample.Time // The ledger's, as of the last second.
-	suspects    []suspect
-	plainlyLate []state.Late      // It needs no sifting.
-	misdated    map[int]*misdated // By turbine.
-	jumps       jumps
-	// owed has the turbines of which the ledger may not list all that is late, and the number of the report that will.
-	// Turbine 0 stands for all. reports counts those begun. reported is closed when one after lastReported has been committed.
-	owed                  map[int]int
-	reports, lastReported int
-	reported              chan struct{}
-	// wanted is what the open cuts want. nextWanted takes its place once seen has reached wantedAt.
-	wanted, nextWanted state.Pins
-	wantedAt           uint64
-	standingBy         map[int]standingBy // By turbine.
-	stoodAs            state.Member
-	out                outbox
-	lastTape           uint64
-	faults             []fault
-}
+	table atomic.Pointer[route.Table]
+	lanes atomic.Pointer[[]*lane] // By turbine.
 
-// turbine is the channels of one turbine that start on this edge.
-type turbine struct {
-	byKind []*channel  // Nil where another edge has the kind.
-	fed    []*channel  // Those that have a feed.
-	served sample.Time // No entry that starts beyond this bears on what was read of a channel without a feed.
+	// mu guards what follows, and orders the changes that go to every lane. No sample waits for it. Take it before a lane's.
+	mu sync.Mutex
+	settings
+	// nextWanted takes the place of cutsWant once seen has reached wantedAt.
+	nextWanted state.Pins
+	wantedAt   uint64
+	// auditOwed is the number of the first report under the present placement. reported is closed when one after lastReported has been committed.
+	auditOwed, lastReported int64
+	reported                chan struct{}
 }
 
 // New registers the stages with their mesh. Call SetReader before that runs.
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		Options: opts, recorder: recorder.New(opts.Self), turbines: map[int]*turbine{}, owed: map[int]int{}, reported: make(chan struct{}),
-		misdated: map[int]*misdated{}, jumps: newJumps(),
-		encoding: signal(), starting: signal(), recording: signal(), suspected: signal(), listed: signal(),
+		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
+		reported: make(chan struct{}), encoding: signal(), listed: signal(),
 		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
 	}
+	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
@@ -148,99 +132,18 @@ func (s *Stages) SetReader(r Reader) { s.reader = r }
 func (s *Stages) SetTable(table *route.Table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	defer s.noteStandingBy()
-	if s.table == nil || s.table.PlacedAt != table.PlacedAt {
-		s.oweReport(0) // The audit may find strays.
+	if old := s.table.Swap(table); old == nil || old.PlacedAt != table.PlacedAt {
+		s.auditOwed = s.reports.Load() + 1 // It may find strays.
 	}
-	if s.table != nil && s.table.View.Epoch != table.View.Epoch {
-		s.forgetBorrowed()
+	for turbine := range table.Lanes {
+		s.addLane(turbine)
 	}
-	s.table = table
-	old := s.turbines
-	s.turbines = map[int]*turbine{}
-	for id, lanes := range table.Lanes {
-		for _, lane := range lanes {
-			if lane.Primary == s.Self {
-				s.placeLane(id, lane, old[id])
-			}
-		}
+	for l := range s.each {
+		l.setTable(table)
 	}
-	for _, t := range old {
-		for _, c := range t.byKind {
-			if c != nil && s.channel(c.group) != c {
-				s.closeTape(c)
-			}
-		}
-	}
-	chans.Signal(s.starting)
+	chans.Signal(s.feedsDue)
 	chans.Signal(s.listed)
-	chans.Signal(s.suspected) // An edge that joins learns from its first audit whether its disk is an old one.
-}
-
-func (s *Stages) placeLane(id int, lane route.Lane, old *turbine) {
-	t := s.turbines[id]
-	if t == nil {
-		t = &turbine{byKind: make([]*channel, len(s.table.Catalog.Kinds))}
-		s.turbines[id] = t
-	}
-	for kind := range lane.Kinds.All() {
-		g := sample.Group{Turbine: id, Kind: kind}
-		c := old.channel(kind)
-		if c == nil || c.tenure != lane.Tenure || c.shape != s.table.Shape(g) {
-			c = s.newChannel(g, lane.Tenure)
-		}
-		c.readers = s.table.Readers[g]
-		t.byKind[kind] = c
-		t.served = max(t.served, c.served+c.shape.Closing())
-		if c.feed != nil {
-			t.fed = append(t.fed, c)
-		}
-	}
-}
-
-// standingBy is the kinds of a turbine of which this edge has had every copy since some time.
-type standingBy struct {
-	kinds sample.Kinds
-	since sample.Time
-}
-
-func (s *Stages) noteStandingBy() {
-	next := map[int]standingBy{}
-	for id, lanes := range s.table.Lanes {
-		var kinds sample.Kinds
-		for _, lane := range lanes {
-			if lane.Standby == s.Self && lane.Primary == lane.Rightful {
-				kinds = kinds.Or(lane.Kinds)
-			}
-		}
-		next[id] = standingBy{kinds, sample.Now()}
-		if before, ok := s.standingBy[id]; ok && kinds.Within(before.kinds) && s.table.Member == s.stoodAs {
-			next[id] = standingBy{kinds, before.since}
-		}
-	}
-	s.standingBy, s.stoodAs = next, s.table.Member
-}
-
-func (t *turbine) channel(kind sample.KindID) *channel {
-	if t == nil || int(kind) >= len(t.byKind) {
-		return nil
-	}
-	return t.byKind[kind]
-}
-
-// channel returns a group's channel, if it starts here. The caller holds s.mu.
-func (s *Stages) channel(g sample.Group) *channel { return s.turbines[g.Turbine].channel(g.Kind) }
-
-// channels lists those that pass a test, by turbine and kind. The caller holds s.mu.
-func (s *Stages) channels(test func(*channel) bool) (list []*channel) {
-	for _, id := range slices.Sorted(maps.Keys(s.turbines)) {
-		for _, c := range s.turbines[id].byKind {
-			if c != nil && test(c) {
-				list = append(list, c)
-			}
-		}
-	}
-	return list
+	chans.Signal(s.reportDue) // An edge that joins learns from its first audit whether its disk is an old one.
 }
 
 // Run does the stages' timed work until ctx ends.
@@ -249,7 +152,6 @@ func (s *Stages) Run(ctx context.Context) {
 	defer work.Wait()
 	for _, run := range []func(context.Context){
 		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
-		s.runRollCalls,
 	} {
 		work.Go(func() { run(ctx) })
 	}
@@ -260,13 +162,13 @@ func (s *Stages) Run(ctx context.Context) {
 			return
 		case <-beats:
 		}
-		s.goOn(beat)
+		s.beat(beat)
 		s.Mesh.SetHearing(s.Hearing())
 		if beat%beatsASecond == 0 {
 			s.repeatMarkers()
 			s.recorder.Trim(sample.Now())
-			chans.Signal(s.starting)
-			chans.Signal(s.recording)
+			chans.Signal(s.feedsDue)
+			chans.Signal(s.pastDue)
 		}
 	}
 }

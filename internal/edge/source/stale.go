@@ -98,22 +98,22 @@ func mistrust(stretch *series.Stretch) {
 
 // revise is for a read that is sure of a channel's last values. A feed that was begun without them begins again,
 // and what went by values that have turned out to be lost is done again.
-func (s *Stages) revise(c *channel, had *found) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !c.blind || s.channel(c.group) != c {
+func (c *channel) revise(had *found) {
+	c.lock()
+	defer c.unlock()
+	if !c.blind || c.hasEnded() {
 		return
 	}
 	c.blind = false
 	if c.feed == nil {
 		return
 	}
-	s.stopFeed(c)
-	chans.Signal(s.starting)
+	c.stopFeed()
+	chans.Signal(c.feedsDue)
 	if had.goneAt != 0 {
 		late := state.Late{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: sample.Span{From: had.goneAt, To: c.served}, Replaces: true}
-		s.plainlyLate = keep.AddLate(s.plainlyLate, late)
-		s.oweReport(c.group.Turbine)
+		c.plainlyLate = keep.AddLate(c.plainlyLate, late)
+		c.oweReport()
 	}
 }
 

@@ -46,12 +46,10 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 }
 
 func (s *Stages) lanesOf(turbine int) []route.Lane {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.table == nil {
-		return nil
+	if table := s.table.Load(); table != nil {
+		return table.Lanes[turbine]
 	}
-	return s.table.Lanes[turbine]
+	return nil
 }
 
 func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (replies []pullReply, _ error) {
@@ -72,7 +70,7 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 		had = s.Keeper.Local(query).Entries
 	}
 	for _, c := range channels {
-		if reply, isWhole := s.recordWhole(c, had, span); isWhole {
+		if reply, isWhole := c.recordWhole(had, span); isWhole {
 			replies = append(replies, reply)
 		}
 	}
@@ -88,14 +86,18 @@ func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (rep
 
 // passingChannels makes one for each periodic group of which a cut wants the span.
 func (s *Stages) passingChannels(request standInRequest) (channels []*channel) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	l := s.lane(request.Turbine)
+	if l == nil {
+		return nil
+	}
+	l.lock()
+	defer l.unlock()
 	for kind := range request.Kinds.All() {
 		g := sample.Group{Turbine: request.Turbine, Kind: kind}
-		if s.table == nil || int(kind) >= len(s.table.Catalog.Kinds) || !s.wanted[g].Covers(request.Span) {
+		if int(kind) >= len(l.table.Catalog.Kinds) || !l.cutsWant[g].Covers(request.Span) {
 			continue
 		}
-		if c := s.newChannel(g, route.Tenure{}); !c.shape.OnChange {
+		if c := l.newChannel(g, route.Tenure{}); !c.shape.OnChange {
 			channels = append(channels, c)
 		}
 	}
@@ -119,7 +121,7 @@ func unbatched(entries []log.Entry, kinds sample.Kinds, span sample.Span) (lacki
 }
 
 // recordWhole sends a span through the recorder, unless there is anything to explain of it. That is the primary's job.
-func (s *Stages) recordWhole(c *channel, entries []log.Entry, span sample.Span) (_ pullReply, isWhole bool) {
+func (c *channel) recordWhole(entries []log.Entry, span sample.Span) (_ pullReply, isWhole bool) {
 	if !unbatched(entries, sample.KindsOf(c.group.Kind), span).Empty() {
 		return pullReply{}, false
 	}
@@ -128,10 +130,10 @@ func (s *Stages) recordWhole(c *channel, entries []log.Entry, span sample.Span) 
 	if len(stretch.Holes)+len(p.gaps) > 0 || len(p.runs) == 0 {
 		return pullReply{}, false
 	}
-	s.mu.Lock()
-	s.record(c, s.open(c, span.From), p, 0, true)
-	taken, _ := s.recorder.Take(c.group, span, 0)
-	s.mu.Unlock()
+	c.lock()
+	c.record(c.open(span.From), p, 0, true)
+	taken, _ := c.recorder.Take(c.group, span, 0)
+	c.unlock()
 	if taken == nil {
 		return pullReply{}, false
 	}

@@ -9,27 +9,27 @@ import (
 // A sample that lands behind a frontier costs about twice as much as one that doesn't. A farm that went on without
 // what it has itself not read would lose half its capacity just when it has too little. So frontiers wait for that.
 
-// waitForUnread needs s.mu held.
-func (s *Stages) waitForUnread(c *channel, unread mesh.Unread) {
+// waitForUnread needs the lane's lock.
+func (c *channel) waitForUnread(unread mesh.Unread) {
 	from := unread.From(c.group)
-	if from != sample.Forever && (s.table.OnTheClock[c.group] || c.shape.OnChange && !s.isLaneUnread(c.group, unread)) {
+	if from != sample.Forever && (c.table.OnTheClock[c.group] || c.shape.OnChange && !c.isLaneUnread(c.group, unread)) {
 		from = sample.Forever
 	}
 	c.feed.WaitFor(from)
 }
 
-// furthestCarry keeps the carries of a channel that has no feed well behind what is unread. The caller holds s.mu.
-func (s *Stages) furthestCarry(c *channel, now sample.Time) sample.Time {
+// furthestCarry keeps the carries of a channel that has no feed well behind what is unread. It needs the lane's lock.
+func (c *channel) furthestCarry(now sample.Time) sample.Time {
 	if c.feed != nil {
 		return c.frontier(now)
 	}
-	return min(c.frontier(now), s.Backlogs.Unread().From(c.group)-carryEvery)
+	return min(c.frontier(now), c.Backlogs.Unread().From(c.group)-carryEvery)
 }
 
 // isLaneUnread goes by a lane's periodic kinds, since a gateway's signs of life also name the other lanes' switches.
-func (s *Stages) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
-	for kind := range s.table.LaneOf(g).Kinds.And(unread[g.Turbine].Kinds).All() {
-		if !s.table.Catalog.Kinds[kind].OnChange {
+func (l *lane) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
+	for kind := range l.table.LaneOf(g).Kinds.And(unread[g.Turbine].Kinds).All() {
+		if !l.table.Catalog.Kinds[kind].OnChange {
 			return true
 		}
 	}
@@ -37,22 +37,18 @@ func (s *Stages) isLaneUnread(g sample.Group, unread mesh.Unread) bool {
 }
 
 // needsFreshFeed reports whether a new rule may need the hearing times that a channel's feed has given up,
-// or that feed is outdated. The caller holds s.mu.
-func (s *Stages) needsFreshFeed(c *channel) bool {
-	return c.feed.HasWaited() && s.table.OnTheClock[c.group] || c.feed.IsOutdated()
+// or that feed is outdated. It needs the lane's lock.
+func (c *channel) needsFreshFeed() bool {
+	return c.feed.HasWaited() && c.table.OnTheClock[c.group] || c.feed.IsOutdated()
 }
 
 // readPart returns the start of a span that is worth a piece now, if its channel is waiting for the rest, and else all of it.
 // Pulls that waited for such spans would take the places of those that can be answered.
-func (s *Stages) readPart(g sample.Group, span sample.Span) sample.Span {
+func (c *channel) readPart(span sample.Span) sample.Span {
 	const shortest = 10 * sample.Second
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.channel(g)
-	if c == nil {
-		return span
-	}
-	through := c.readThrough(s.Backlogs.Unread())
+	c.lock()
+	defer c.unlock()
+	through := c.readThrough(c.Backlogs.Unread())
 	switch {
 	case through >= min(span.To, sample.Now()-unfedLag):
 		return span
@@ -80,11 +76,11 @@ const brokenOffWords = "The farm was behind with this gateway when its connectio
 
 // ownUpToBreak gives those words to a piece's silences in a backlog whose connection has broken.
 // They are not notSent, since its gateway may have died, and all that the farm has must go now.
-func (s *Stages) ownUpToBreak(c *channel, piece *records.Piece) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, broken := range s.Backlogs.BrokenOff(c.group.Turbine) {
-		if !broken.Kinds.Has(c.group.Kind) || !s.isStillOwed(c.group, broken) {
+func (c *channel) ownUpToBreak(piece *records.Piece) {
+	c.lock()
+	defer c.unlock()
+	for _, broken := range c.Backlogs.BrokenOff(c.group.Turbine) {
+		if !broken.Kinds.Has(c.group.Kind) || !c.isStillOwed(c.group, broken) {
 			continue
 		}
 		for i := range piece.Gaps {
@@ -95,11 +91,11 @@ func (s *Stages) ownUpToBreak(c *channel, piece *records.Piece) {
 	}
 }
 
-// isStillOwed goes by the periodic kinds of a group's lane. The caller holds s.mu.
-func (s *Stages) isStillOwed(g sample.Group, broken mesh.BrokenOff) bool {
+// isStillOwed goes by the periodic kinds of a group's lane. It needs the lane's lock.
+func (l *lane) isStillOwed(g sample.Group, broken mesh.BrokenOff) bool {
 	var reached sample.Time
-	for kind := range s.table.LaneOf(g).Kinds.And(broken.Kinds).All() {
-		if c := s.turbines[g.Turbine].channel(kind); c != nil && !c.shape.OnChange {
+	for kind := range l.table.LaneOf(g).Kinds.And(broken.Kinds).All() {
+		if c := l.channel(kind); c != nil && !c.shape.OnChange {
 			reached = max(reached, c.reached, broken.Span.From)
 		}
 	}

@@ -14,12 +14,12 @@ import (
 // but they must not say that it sent nothing of the times to which those samples may yet move.
 
 // awaitedAt returns the times to which samples of a channel may yet move forward.
-func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
+func (c *channel) awaitedAt() (spans sample.Spans) {
 	var undated []state.Undated
-	s.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for hole, w := range s.jumps.unreported {
+	c.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
+	c.lock()
+	defer c.unlock()
+	for hole, w := range c.waits.unreported {
 		undated = append(slices.Clip(undated), undatedOf(hole.Group, w.Wait))
 	}
 	for i := range undated {
@@ -27,7 +27,7 @@ func (s *Stages) awaitedAt(c *channel) (spans sample.Spans) {
 		if u.Group.Turbine != c.group.Turbine || c.hasOutlived(u) {
 			continue
 		}
-		isUnread := len(c.readers) == 0 && !s.misdatedOf(c.group.Turbine).batched.Has(c.group.Kind)
+		isUnread := len(c.readers) == 0 && !c.dates.batched.Has(c.group.Kind)
 		if u.Group == c.group || u.Group.Kind == unreadKinds && isUnread {
 			spans = spans.Add(waitOf(u).Ahead())
 		}
@@ -42,12 +42,12 @@ func (c *channel) hasOutlived(u *state.Undated) bool {
 }
 
 // excuseUndated takes back a piece's silences in those times.
-func (s *Stages) excuseUndated(ctx context.Context, c *channel, piece *records.Piece) {
+func (c *channel) excuseUndated(ctx context.Context, piece *records.Piece) {
 	if !piece.HasGaps() {
 		return
 	}
-	awaited := s.awaitedAt(c)
-	if !awaited.Meets(piece.Span) || s.isUnsent(ctx, c.group) {
+	awaited := c.awaitedAt()
+	if !awaited.Meets(piece.Span) || c.isUnsent(ctx) {
 		return
 	}
 	for i := range piece.Gaps {
