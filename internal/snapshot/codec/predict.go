@@ -41,8 +41,9 @@ func (c *coder) predictor(p predictor) predictor {
 }
 
 func (p *predictor) floats() (weights [maxTerms]float64) {
-	for i, w := range p.weights {
-		weights[i] = math.Ldexp(float64(w), -p.precision)
+	unit := math.Ldexp(1, -p.precision)
+	for i, w := range p.weights[:p.terms] {
+		weights[i] = float64(float64(w) * unit)
 	}
 	return weights
 }
@@ -74,6 +75,17 @@ func (l *level) add(x float64) {
 type moments struct {
 	sums [maxTerms + 1][maxTerms + 1]float64
 	rows float64
+	lags int // The sums of further ones are zero.
+}
+
+// used ranges over the places of the sums that may not be zero.
+func (m *moments) used(yield func(int) bool) {
+	for i := range termLags + m.lags {
+		if !yield(i) {
+			return
+		}
+	}
+	yield(target)
 }
 
 const target = maxTerms
@@ -93,7 +105,10 @@ func dot(a, b []float64) float64 {
 // measure starts afresh. It takes changes with maxLags zeros before them, and the other terms by row.
 func (m *moments) measure(changes []float64, others *[termLags][]float64, lags int) *moments {
 	rows := len(changes) - maxLags
-	*m = moments{rows: float64(rows)}
+	for i := range m.used {
+		clear(m.sums[i][:])
+	}
+	m.rows, m.lags = float64(rows), lags
 	lagged := func(lag int) []float64 { return changes[maxLags-lag:][:rows] }
 	place := func(lag int) int {
 		if lag == 0 {
@@ -126,9 +141,9 @@ func (m *moments) measure(changes []float64, others *[termLags][]float64, lags i
 }
 
 func (m *moments) add(o *moments) {
-	m.rows += o.rows
-	for i := range m.sums {
-		for j := range m.sums[i] {
+	m.rows, m.lags = m.rows+o.rows, max(m.lags, o.lags)
+	for i := range o.used {
+		for j := range o.used {
 			m.sums[i][j] += o.sums[i][j]
 		}
 	}
@@ -159,6 +174,9 @@ func (m *moments) fit() predictor {
 	var kept []int
 	left, worth := m.sums[target][target], float64(0.5*log2(m.rows))+3
 	for _, i := range fitOrder {
+		if i >= termLags+m.lags {
+			continue
+		}
 		n := len(kept)
 		row := lower[n][:]
 		for k, j := range kept {
@@ -186,7 +204,7 @@ func (m *moments) fit() predictor {
 	}
 	// Rounding the weights may cost about as much as one more bit for each would.
 	p.precision = min(max(int(log2(largest/float64(len(kept)+1)*m.rows/max(left, leastError)/12)/2+0.5), 0), 23)
-	for i, w := range weights {
+	for i, w := range weights[:p.terms] {
 		p.weights[i] = min(max(rounded(math.Ldexp(w, p.precision)), -1<<40), 1<<40)
 	}
 	p.gain = min(max(int(math.Round(2*log2(m.meanSquare(&p)*m.rows/max(m.sums[target][target], leastError)))), -60), 3)
