@@ -30,9 +30,10 @@ const (
 )
 
 // AppendFrame appends a frame's encoding to dst. Sensor i has the samples from ends[i-1] up to ends[i].
-func AppendFrame(dst []byte, kind KindID, offset Time, ends []uint32, times []Time, values []float64) []byte {
+// Set wide if any value IsWide.
+func AppendFrame(dst []byte, kind KindID, offset Time, ends []uint32, times []Time, values []float64, wide bool) []byte {
 	flags, width := uint16(flagFrame), 4
-	if slices.ContainsFunc(values, IsWide) {
+	if wide {
 		flags, width = flagFrame|flagWide, 8
 	}
 	dst = slices.Grow(dst, frameHeader+4*len(ends)+(8+width)*len(times))
@@ -42,7 +43,7 @@ func AppendFrame(dst []byte, kind KindID, offset Time, ends []uint32, times []Ti
 	for _, end := range ends {
 		dst = le.AppendUint32(dst, end)
 	}
-	return AppendValues(AppendTimes(dst, times), values, width == 8)
+	return AppendValues(AppendTimes(dst, times), values, wide)
 }
 
 // AppendTimes appends the encoding of some.

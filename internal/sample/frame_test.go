@@ -12,7 +12,7 @@ func TestAFrameStandsForARunOfEachSensor(t *testing.T) {
 	for _, last := range []float64{4, 4.1} {
 		table := sample.Run{Kind: 7, Sensors: 3, Count: 1, Incarnation: sample.Unnumbered, Start: 5, Offset: 2, Values: make([]byte, 12)}
 		data := table.Append(nil)
-		frame := sample.AppendFrame(nil, 7, 2, []uint32{3, 3, 4}, []sample.Time{10, 20, 35, 11}, []float64{1, 2, 3, last})
+		frame := sample.AppendFrame(nil, 7, 2, []uint32{3, 3, 4}, []sample.Time{10, 20, 35, 11}, []float64{1, 2, 3, last}, sample.IsWide(last))
 		table.Seq, table.Start = 1, 50
 		data = table.Append(append(data, frame...))
 

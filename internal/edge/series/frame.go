@@ -12,6 +12,7 @@ type frame struct {
 	ends   []uint32 // How many each sensor and those before it have.
 	times  []sample.Time
 	values []float64
+	wide   bool
 }
 
 // fill takes the cells of a span, which are in each sensor's order. It reports false if they don't fit a frame.
@@ -85,13 +86,13 @@ func (f *frame) encode(kind sample.KindID, own *room) []byte {
 	case len(f.times) == 0:
 	case f.sharesTimes():
 		times, _ := f.column(0)
-		own.appendRun(&sample.Run{Kind: kind, Sensors: len(f.ends), Offset: f.offset}, times, f.byRow(own))
+		own.appendRun(&sample.Run{Kind: kind, Sensors: len(f.ends), Offset: f.offset, Wide: f.wide}, times, f.byRow(own))
 	case len(f.times) <= few*len(f.ends):
-		return sample.AppendFrame(nil, kind, f.offset, f.ends, f.times, f.values)
+		return sample.AppendFrame(nil, kind, f.offset, f.ends, f.times, f.values, f.wide)
 	default:
 		for sensor := range f.ends {
 			if times, values := f.column(sensor); len(times) > 0 {
-				own.appendRun(&sample.Run{Kind: kind, First: sensor, Sensors: 1, Offset: f.offset}, times, values)
+				own.appendRun(&sample.Run{Kind: kind, First: sensor, Sensors: 1, Offset: f.offset, Wide: f.wide}, times, values)
 			}
 		}
 	}
@@ -122,7 +123,7 @@ func (f *frame) byRow(own *room) []float64 {
 
 // appendRun gives a run its rows, and adds it to the room's.
 func (r *room) appendRun(run *sample.Run, times []sample.Time, values []float64) {
-	run.Count, run.Incarnation, run.Start, run.Wide = len(times), sample.Unnumbered, times[0], slices.ContainsFunc(values, sample.IsWide)
+	run.Count, run.Incarnation, run.Start = len(times), sample.Unnumbered, times[0]
 	if len(times) > 1 {
 		run.Step = times[1] - times[0]
 	}

@@ -30,9 +30,11 @@ type steady struct {
 	// Every sensor has come as far as slowest, and none has another sample by due.
 	slowest, due sample.Time
 	// others, if set, gives all the entries around, which may show more of their clock than the chain does.
-	others     func() *group
-	around     []log.Entry // Those entries.
-	hadCaveats bool        // In the last span that was read.
+	others func() *group
+	around []log.Entry // Those entries.
+	// wide stays set once a value has needed a float64, since the codec starts afresh at each change of width.
+	wide       bool
+	hadCaveats bool // In the last span that was read.
 }
 
 // progress is one sensor's first and last time in a chain, and its last step.
@@ -218,6 +220,8 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 	out, served := Stretch{Span: span}, &own.served
 	isFrame := served.fill(s.cells, s.shape.Sensors, span)
 	if isFrame {
+		s.wide = s.wide || slices.ContainsFunc(served.values, sample.IsWide)
+		served.wide = s.wide
 		out.Runs = served.encode(s.shape.Kind, own)
 		out.Caveats = s.timings(span, served.offset != 0 && len(served.times) > 0, served.hasEverySensor())
 	} else {
