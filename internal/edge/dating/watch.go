@@ -183,6 +183,8 @@ func (w *Watch) Doubt() (hole sample.Span, heldUntil sample.Time) {
 		return sample.Span{}, 0
 	case d.stirred != 0:
 		return d.hole, max(d.heldUntil, d.stirred+sureAfter)
+	case w.needsLogs():
+		return d.hole, max(d.heldUntil, d.began+sureAfter)
 	default:
 		return d.hole, d.heldUntil
 	}

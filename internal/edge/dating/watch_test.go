@@ -66,3 +66,18 @@ func TestSnapshotsWaitForAShuffledBacklog(t *testing.T) {
 		t.Errorf("they wait until %v s", (until - epoch).Seconds())
 	}
 }
+
+// A backlog was logged before the watch began, and its clock has stepped back in that.
+func TestSnapshotsWaitUntilASensorThatBeginsLateIsLive(t *testing.T) {
+	w := Watch{Period: period}
+	for now := epoch; now <= epoch+15*second; now += second {
+		w.Add(Sent{First: now - 13*second + period, Last: now - 12*second, Arrived: now}, now)
+		w.Check(nil, now)
+		if hole, until := w.Doubt(); hole.Empty() == (until > now) {
+			t.Errorf("after %v s, the doubt is %v, and they wait until %v", (now - epoch).Seconds(), hole, until)
+		}
+	}
+	if hole, _ := w.Doubt(); !hole.Empty() {
+		t.Error("the doubt has not ended")
+	}
+}

@@ -41,7 +41,8 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	c.add(onOneDisk, nil, f.Time > t.secured || f.after >= t.answered)
 	c.add(inputMissing, f.Without, now < f.waitUntil)
 	c.add(mayBeOutdated, f.unnamedUnsure(), false)
-	c.add(inputChanged, nil, t.outdated(t.bearsOn(f.restless, f.Time)))
+	input := t.bearsOn(f.restless, f.Time)
+	c.add(inputChanged, nil, t.outdated(input) || t.readsAny(farm.LateAfter(seen), input))
 
 	without, waits := t.bequestTo(farm, f)
 	c.add(mayBeInherited, without, waits)
@@ -50,6 +51,15 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	without, waits = t.undated(farm, f, now)
 	c.add(mayMove, without, waits)
 	return c
+}
+
+// readsAny reports whether some late spans change a span of the task's input. The ledger lists them a moment before
+// the task is told, and may end in the same entry the wait that has kept an alert provisional.
+func (t *task) readsAny(listed []state.Late, span sample.Span) bool {
+	return slices.ContainsFunc(listed, func(late state.Late) bool {
+		isOfIt := func(g sample.Group) bool { return g.Turbine == late.Turbine && late.Kinds.Has(g.Kind) }
+		return !late.Span.Clip(span).Empty() && slices.ContainsFunc(t.raw, isOfIt)
+	})
 }
 
 // add names some missing input, and the reason if the alert waits for it.
