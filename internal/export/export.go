@@ -76,7 +76,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	if m.State = m.state(); j.Picture.Rule != nil {
 		m.Plan = records.Marshal(&j.Picture.Rule.Plan)
 	}
-	m.Remarks = m.remarks()
+	m.Remarks = m.remarks(cat)
 	out, gaps := newArchive(w, m), indexGaps(m)
 
 	front := &bundle{}

@@ -36,20 +36,20 @@ func (m *Manifest) about(cat *catalog.Catalog) (lines []string) {
 	return lines
 }
 
-// remarks says what a reader of the samples must know, although nothing is missing.
-func (m *Manifest) remarks() []string {
+// remarks says what a reader of the samples must know, although nothing is missing. The catalogue may be nil.
+func (m *Manifest) remarks(cat *catalog.Catalog) []string {
 	c, remarks := m.contents(), []string{}
 	for _, clock := range c.Clocks[:min(len(c.Clocks), mostRemarked)] {
 		remarks = append(remarks, fmt.Sprintf(
-			"The times of farm %d, turbine %d%s are NOT as sent: an offset of %s was added, after %s and through %s.",
-			clock.Farm, clock.Turbine, kindNames(c, clock.Sensors), time.Duration(clock.Offset), clock.After, clock.Through))
+			"The times of %s are NOT as sent: an offset of %s was added, after %s and through %s.",
+			sensorsAt(cat, c, clock.Farm, clock.Turbine, clock.Sensors), time.Duration(clock.Offset), clock.After, clock.Through))
 	}
 	if rest := len(c.Clocks) - mostRemarked; rest > 0 {
 		remarks = append(remarks, fmt.Sprintf("%s lists %s more.", manifestFile, api.Count(rest, "offset")))
 	}
-	remarks = append(remarks, timingRemarks(c)...)
-	remarks = append(remarks, unsureRemarks(c)...)
-	remarks = append(remarks, statusRemarks(c)...)
+	remarks = append(remarks, timingRemarks(cat, c)...)
+	remarks = append(remarks, unsureRemarks(cat, c)...)
+	remarks = append(remarks, statusRemarks(cat, c)...)
 	if n := len(c.Numbered); n > 0 {
 		remarks = append(remarks, fmt.Sprintf(
 			"Streams of %s came with no sequence numbers. Theirs are windsnap's, and %s lists them.", api.Count(n, "turbine"), manifestFile))
@@ -62,14 +62,14 @@ func (m *Manifest) remarks() []string {
 }
 
 // timingRemarks says which times can't be taken as they stand. An export of a release before 0.4.0 has no timing at all.
-func timingRemarks(c *api.Contents) (remarks []string) {
+func timingRemarks(cat *api.Catalog, c *api.Contents) (remarks []string) {
 	if c.Timing == api.NotRecorded {
 		remarks = append(remarks, fmt.Sprintf("The samples %s.", api.TimingWords(c.Timing, 0)))
 	}
 	timings := slices.DeleteFunc(c.TimingsByTurbine(), func(t api.Timing) bool { return t.Timing == api.Measured })
 	for _, t := range timings[:min(len(timings), mostRemarked)] {
-		remarks = append(remarks, fmt.Sprintf("The times of farm %d, turbine %d%s are marked %s, after %s and through %s. %s",
-			t.Farm, t.Turbine, kindNames(c, t.Sensors), strings.ToUpper(t.Timing), t.After, t.Through, t.Detail))
+		remarks = append(remarks, fmt.Sprintf("The times of %s are marked %s, after %s and through %s. %s",
+			sensorsAt(cat, c, t.Farm, t.Turbine, t.Sensors), strings.ToUpper(t.Timing), t.After, t.Through, t.Detail))
 	}
 	if len(timings) > mostRemarked {
 		remarks = append(remarks, fmt.Sprintf("%s marks the times of more streams.", streamsFile))
@@ -81,11 +81,12 @@ func timingRemarks(c *api.Contents) (remarks []string) {
 }
 
 // kindNames names the kinds of some sensors in brackets, or returns "".
-func kindNames(c *api.Contents, sensors []api.Sensors) string {
+func sensorsAt(cat *api.Catalog, c *api.Contents, farm, turbine int, sensors []api.Sensors) string {
+	place := fmt.Sprintf("farm %d, %s", farm, api.Turbines(cat, farm, turbine))
 	if len(sensors) == 0 {
-		return ""
+		return place
 	}
-	return " (sensors of " + c.KindNames(sensors) + ")"
+	return place + " (sensors of " + c.KindNames(sensors) + ")"
 }
 
 // timingsOf returns the words that a raw stream's times have, and how its gaps were found. Its turbine has some timings.

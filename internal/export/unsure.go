@@ -9,10 +9,10 @@ import (
 )
 
 // unsureRemarks says which values may be out of date.
-func unsureRemarks(c *api.Contents) (remarks []string) {
+func unsureRemarks(cat *api.Catalog, c *api.Contents) (remarks []string) {
 	for _, u := range c.Unsure[:min(len(c.Unsure), mostRemarked)] {
-		remarks = append(remarks, fmt.Sprintf("Values of farm %d, turbine %d%s are UNSURE after %s and through %s: they may have changed since %s. %s",
-			u.Farm, u.Turbine, kindNames(c, u.Sensors), u.After, u.Through, u.Since, u.Detail))
+		remarks = append(remarks, fmt.Sprintf("Values of %s are UNSURE after %s and through %s: they may have changed since %s. %s",
+			sensorsAt(cat, c, u.Farm, u.Turbine, u.Sensors), u.After, u.Through, u.Since, u.Detail))
 	}
 	if len(c.Unsure) > mostRemarked {
 		remarks = append(remarks, fmt.Sprintf("%s marks the values of more streams.", streamsFile))

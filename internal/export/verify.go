@@ -25,7 +25,8 @@ import (
 //
 // It fails only if ctx ends.
 func (e *Export) Verify(ctx context.Context) (*Report, error) {
-	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: e.remarks(), Problems: []string{}}
+	named, _ := e.Catalog() // Damage is reported below.
+	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: e.remarks(named), Problems: []string{}}
 	cores := fair.Alone(runtime.GOMAXPROCS(0))
 	if e.State != e.state() {
 		r.problem("the manifest says %s, but what it lists is %s", e.State, e.state())
