@@ -31,6 +31,8 @@ type held struct {
 	span     sample.Span
 	isField  bool
 	pace     mesh.Pace
+	patient  bool // As its ticket has it.
+	arrived  sample.Time
 	content  content
 
 	from    sender
@@ -60,9 +62,9 @@ func (k *Keeper) receiveOffer(from string, body []byte) {
 	if len(body) < 8 {
 		return
 	}
-	e, _, err := log.Parse(body[8:])
+	e, rest, err := log.Parse(body[8:])
 	if err == nil {
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil)
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil, len(rest) > 0)
 	}
 }
 
@@ -70,15 +72,15 @@ func (k *Keeper) receiveCopy(from string, body []byte) {
 	if len(body) < 24 {
 		return
 	}
-	e, _, err := log.Parse(body[24:])
+	e, rest, err := log.Parse(body[24:])
 	if err == nil {
 		first := origin{edge: from, stamp: log.Stamp(le.Uint64(body[8:])), placedAt: le.Uint64(body[16:])}
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first)
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, len(rest) > 0)
 	}
 }
 
 // hold logs an entry. Unless it is a copy, one is sent on. If the log can't take it, its sender tries again.
-func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
+func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, patient bool) {
 	table := k.table.Load()
 	k.mu.Lock()
 	repeat, pace := k.holding[from], k.paceOf(e)
@@ -88,7 +90,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	}
 	h := &held{
 		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), isField: e.Form == log.Field, content: contentOf(e),
-		pace: pace, from: from, primary: laneOf(table, e).Primary == k.Self,
+		pace: pace, patient: patient, arrived: e.Arrived, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
 	needsCopy := !h.copied
@@ -101,7 +103,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin) {
 	}
 	stamp := h.stamp
 	if needsCopy {
-		k.issue(&ticket{entry: *e, held: h})
+		k.issue(&ticket{entry: *e, held: h, patient: patient})
 	}
 	if k.log.Synced() >= stamp {
 		k.Synced(stamp) // The sync came before the entry was listed.
@@ -196,13 +198,10 @@ func (k *Keeper) settle(h *held, answers []answer) []answer {
 		return answers
 	}
 	delete(k.repeats.stamps, h.content)
-	switch {
-	case h.from.edge == k.Self:
+	if h.from.edge == k.Self {
 		return k.acknowledged(h.from.ticket, answers)
-	case h.pace > mesh.NextBeat || h.stamp <= k.urgent[h.from.edge]:
-		return append(answers, answer{to: h.from, pace: mesh.Now})
 	}
-	return append(answers, answer{to: h.from, pace: mesh.NextBeat})
+	return append(answers, answer{to: h.from, pace: k.answerPace(h)})
 }
 
 func (k *Keeper) answer(answers []answer) {

@@ -86,6 +86,7 @@ type Keeper struct {
 	urgent     map[string]log.Stamp // By edge: acknowledgements up to here go at once.
 	unkept     map[int]time.Time    // By turbine: when its last entry for a source stage here failed to get onto two disks.
 	streaks    map[int]streak       // By turbine.
+	eagerness  map[int]eagerness    // By turbine.
 	nextSync   chan struct{}        // If not nil, it is closed after the next sync.
 	repeats    repeats
 	audit      audit
@@ -97,7 +98,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{
-		Options: opts, log: l, streaks: map[int]streak{},
+		Options: opts, log: l, streaks: map[int]streak{}, eagerness: map[int]eagerness{},
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()

@@ -11,6 +11,7 @@ import (
 
 // Entries share their copies' frames and their syncs. Rules never wait for that, and an alert or a snapshot hurries what it needs.
 // A field gateway may wait for each answer, so its entries wait only for the mesh's next step, and not at all if that holds it back.
+// If it shows no sign of waiting, the two answers each go with a step as well, and need no frames of their own.
 
 const (
 	step = mesh.Beat / 4
@@ -21,14 +22,21 @@ const (
 	mostStepsInARow = 4
 	// A fast clock's backlog is first dated by its arrival, so only its length shows it.
 	longestLive = 2 * sample.Second
+	// A gateway may have waited for an answer if it sends within eagerWithin of it. It is patient after so many entries that did not.
+	eagerWithin  = 10 * sample.Millisecond
+	patientAfter = 10
+	// answerWithin leaves time to spare for a gateway that sends ten times a second.
+	answerWithin = 80 * sample.Millisecond
 )
 
 // streak is the steps, one after another, that have each brought a field entry of one turbine.
 type streak struct{ first, last sample.Time }
 
+func isFromField(e *log.Entry) bool { return e.Form == log.Field && e.Flags&log.Carry == 0 }
+
 // paceOf returns how soon an entry that has just come is to be on two disks. The caller holds k.mu.
 func (k *Keeper) paceOf(e *log.Entry) mesh.Pace {
-	if e.Form != log.Field || e.Flags&log.Carry != 0 {
+	if !isFromField(e) {
 		return mesh.NextBeat
 	}
 	now := sample.Now()
@@ -41,6 +49,43 @@ func (k *Keeper) paceOf(e *log.Entry) mesh.Pace {
 		return mesh.Now
 	}
 	return mesh.Soon
+}
+
+// eagerness is what a taker has seen of one turbine's field gateways.
+type eagerness struct {
+	answered sample.Time
+	calm     int // The entries since one last followed an answer.
+}
+
+// isPatient takes an entry that a gateway has just sent to this edge.
+func (k *Keeper) isPatient(e *log.Entry) bool {
+	if !isFromField(e) {
+		return false
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	g := k.eagerness[e.Turbine]
+	if g.calm++; sample.Now()-g.answered < eagerWithin {
+		g.calm = 0
+	}
+	k.eagerness[e.Turbine] = g
+	return g.calm > patientAfter
+}
+
+// noteAnswered takes an entry whose gateway is about to be answered. The caller holds k.mu.
+func (k *Keeper) noteAnswered(e *log.Entry) {
+	if isFromField(e) {
+		k.eagerness[e.Turbine] = eagerness{sample.Now(), k.eagerness[e.Turbine].calm}
+	}
+}
+
+// answerPace returns how soon to acknowledge an entry that is safe. The caller holds k.mu.
+func (k *Keeper) answerPace(h *held) mesh.Pace {
+	isInTime := h.patient && sample.Now()+sample.Time(chans.UntilNext(step)) <= h.arrived+answerWithin
+	if h.stamp <= k.urgent[h.from.edge] || h.pace == mesh.Soon && !isInTime {
+		return mesh.Now
+	}
+	return h.pace
 }
 
 // sync asks the log for one.

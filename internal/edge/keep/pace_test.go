@@ -32,7 +32,7 @@ func TestLiveFieldEntriesShareTheirSyncs(t *testing.T) {
 			syncs[f.machines["a"].Log.Synced()] = true
 		}
 		for sent, answer := range answers {
-			if wait := (<-answer).Sub(sent); wait > 30*time.Millisecond {
+			if wait := (<-answer).Sub(sent); wait > 80*time.Millisecond {
 				t.Errorf("an answer took %v", wait)
 			}
 		}
@@ -55,4 +55,29 @@ func TestAGatewayThatWaitsForEachAnswerIsNotHeldBack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPatientGatewayIsAnsweredOnAStepAndBeforeItsNextMessage(t *testing.T) {
+	story(t, func(f *farm) {
+		for n := range 60 {
+			sent, answer := time.Now(), f.sendField(1, 0)
+			time.Sleep(101 * time.Millisecond)
+			at := <-answer
+			if pastStep := at.Sub(at.Truncate(25 * time.Millisecond)); at.Sub(sent) > 80*time.Millisecond || n > 10 && pastStep > time.Millisecond {
+				t.Errorf("answer %d took %v, and came %v after a step", n, at.Sub(sent), pastStep)
+			}
+		}
+	})
+}
+
+func TestAFlushOfSeveralRequestsIsNotTakenForPatience(t *testing.T) {
+	story(t, func(f *farm) {
+		for n := range 40 {
+			sent := time.Now()
+			if wait := (<-f.sendField(1, 0)).Sub(sent); wait > 30*time.Millisecond {
+				t.Errorf("answer %d took %v", n, wait)
+			}
+			time.Sleep(time.Millisecond + time.Duration(n%2)*time.Second)
+		}
+	})
 }

@@ -27,6 +27,8 @@ type ticket struct {
 	held *held
 	ctx  context.Context
 	kept func()
+	// patient says that its gateway shows no sign of waiting for its answers.
+	patient bool
 
 	to         string
 	tenure     route.Tenure
@@ -44,12 +46,12 @@ func (k *Keeper) Keep(ctx context.Context, e log.Entry, kept func()) error {
 		return ErrNotPlaced
 	}
 	e.ID = log.ID{Taker: k.Boot, Number: k.number.Add(1)}
-	parts := byLane(table, &e)
+	parts, patient := byLane(table, &e), k.isPatient(&e)
 	if len(parts) > 1 {
 		kept = afterAll(len(parts), kept)
 	}
 	for _, part := range parts {
-		k.issue(&ticket{entry: part, ctx: ctx, kept: kept})
+		k.issue(&ticket{entry: part, ctx: ctx, kept: kept, patient: patient})
 	}
 	return nil
 }
@@ -132,14 +134,22 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 			dst = le.AppendUint64(dst, number)
 			dst = le.AppendUint64(dst, uint64(t.held.stamp))
 			dst = le.AppendUint64(dst, t.held.placedAt)
-			return t.entry.Append(dst)
+			return t.appendEntry(dst)
 		})
 		k.noteCopySent(t.held, to)
 	case to == k.Self:
-		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil)
+		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil, t.patient)
 	default:
-		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.entry.Append(le.AppendUint64(dst, number)) })
+		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.appendEntry(le.AppendUint64(dst, number)) })
 	}
+}
+
+// appendEntry adds a byte after the entry if its gateway is patient.
+func (t *ticket) appendEntry(dst []byte) []byte {
+	if dst = t.entry.Append(dst); t.patient {
+		dst = append(dst, 1)
+	}
+	return dst
 }
 
 func (k *Keeper) receiveAck(_ string, body []byte) {
@@ -163,6 +173,7 @@ func (k *Keeper) acknowledged(number uint64, answers []answer) []answer {
 		answers = k.settle(t.held, answers)
 	default:
 		answers = append(answers, answer{call: t.kept})
+		k.noteAnswered(&t.entry)
 		if t.entry.Form == log.Field {
 			k.spares.add(&t.entry, laneOf(k.table.Load(), &t.entry))
 		}

@@ -59,6 +59,9 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 	if pace == NextBeat {
 		l.due.Store(true)
 	}
+	if pace == Soon {
+		l.soon.Store(true)
+	}
 	l.mu.Unlock()
 	switch {
 	case size > maxQueue:
@@ -68,7 +71,6 @@ func (l *lane) add(kind Kind, pace Pace, write func([]byte) []byte) {
 	case pace == Now || size > flushAbove:
 		l.hurry()
 	case pace == Soon:
-		l.soon.Store(true)
 		l.mesh.wantStep()
 	}
 }
@@ -128,6 +130,7 @@ func (l *lane) take(conn net.Conn, spare []byte) ([]byte, bool) {
 	frame := l.queue
 	l.queue = spare[:0]
 	l.due.Store(false)
+	l.soon.Store(false)
 	l.size.Store(0)
 	return frame, true
 }
