@@ -12,7 +12,7 @@ import (
 
 const (
 	aboutName = "about"
-	// version is that of all the folder's files. Version 1 lacks some kinds of entry, and differs in nothing else.
+	// version is that of all the folder's files. Version 1 lacks some kinds of entry, has no squeezed batches, and has a block for every packed segment.
 	version = 2
 )
 

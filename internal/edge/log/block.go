@@ -20,6 +20,8 @@ import (
 //
 // A table is the number of chunks (u32); for each its kind (u16), offset and size (u32 each);
 // and then for each entry its stamp (i64) and its encoding with no data.
+//
+// An index file is a block with no chunks. In its tables, each entry has its bundles in the place of its data.
 const chunkRow = 10
 
 // maxIndex guards against a damaged size.
@@ -39,6 +41,8 @@ type place struct {
 	_        struct{} `cbor:",toarray"`
 	At, Size int64
 }
+
+func (p place) end() int64 { return p.At + p.Size }
 
 func appendBlob(dst, content []byte) ([]byte, place) {
 	at := len(dst)
@@ -63,24 +67,26 @@ func readBlob(file io.ReaderAt, p place) ([]byte, error) {
 	return parseBlob(blob)
 }
 
-// packer has the buffers for a block, which would else be an eighth of an edge's garbage.
-type packer struct {
-	chunks chunkWriter
-	file   []byte
-}
-
-// pack returns the block file of a sealed segment that is in memory, and the segment as it is with that file.
-// The file is good until the next call.
-func (room *packer) pack(s *segment) (file []byte, packed *segment) {
+// pack returns the index of a segment whose tail file is written, or the block of a remnant, and the segment as it is with that file.
+func pack(s *segment) (file []byte, packed *segment) {
 	packed = &segment{
-		first: s.first, last: s.last, round: s.round, parts: map[int]*part{}, sealed: true, packed: true,
+		first: s.first, last: s.last, round: s.round, parts: map[int]*part{}, sealed: true, packed: true, inTail: !s.isRemnant(),
 		records: s.records, memory: s.memory, touched: s.touched,
 	}
 	var contents index
-	body := slices.Grow(room.file[:0], int(s.memory*3/4))
+	var body, table []byte
+	var chunks chunkWriter
 	for _, turbine := range slices.Sorted(maps.Keys(s.parts)) {
 		p := *s.parts[turbine]
-		body, p.Table = appendPart(body, p.records, &room.chunks)
+		if table = le.AppendUint32(table[:0], 0); s.isRemnant() {
+			body, table = appendChunks(body, table, p.records, &chunks)
+		}
+		for _, r := range p.records {
+			row := r.Entry
+			row.Data = r.bundles
+			table = row.Append(le.AppendUint64(table, uint64(r.stamp)))
+		}
+		body, p.Table = appendBlob(body, table)
 		packed.parts[turbine] = &p
 		contents.Parts = append(contents.Parts, &p)
 	}
@@ -88,19 +94,17 @@ func (room *packer) pack(s *segment) (file []byte, packed *segment) {
 	file, at := appendBlob(make([]byte, 4), records.Marshal(contents))
 	le.PutUint32(file, uint32(at.Size))
 	packed.bodyAt = int64(len(file))
-	packed.size = packed.bodyAt + contents.BodySize
-	room.file = slices.Insert(body, 0, file...)
-	return room.file, packed
+	packed.size = packed.bodyAt + contents.BodySize + s.tailSize
+	return append(file, body...), packed
 }
 
-// appendPart appends one turbine's chunks and table, and returns where the table is.
-func appendPart(body []byte, list []*record, chunks *chunkWriter) ([]byte, place) {
+// appendChunks appends one turbine's to a body, and their places to a table that has only its count.
+func appendChunks(body, table []byte, list []*record, chunks *chunkWriter) (_, _ []byte) {
 	for i, r := range list {
 		for kind, section := range r.Sections() {
 			chunks.add(kind, i, section)
 		}
 	}
-	table := make([]byte, 4)
 	for kind, chunk := range chunks.drain() {
 		var at place
 		body, at = appendBlob(body, chunk)
@@ -109,11 +113,7 @@ func appendPart(body []byte, list []*record, chunks *chunkWriter) ([]byte, place
 		table = le.AppendUint32(table, uint32(at.Size))
 	}
 	le.PutUint32(table, uint32(len(table)/chunkRow))
-	for _, r := range list {
-		table = le.AppendUint64(table, uint64(r.stamp))
-		table = r.appendHeader(table)
-	}
-	return appendBlob(body, table)
+	return body, table
 }
 
 // readIndex fills in a packed segment from its file.
@@ -168,7 +168,7 @@ func readTable(body io.ReaderAt, at place) (list []*record, chunks []chunkPlace,
 		if err != nil {
 			return nil, nil, err
 		}
-		r.Data = nil
+		r.bundles, r.Data = r.Data, nil
 		list = append(list, r)
 	}
 	return list, chunks, nil

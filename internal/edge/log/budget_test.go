@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 )
 
@@ -51,6 +52,23 @@ func TestADiskTooSmallForAnHourShowsBeforeAnythingIsDropped(t *testing.T) {
 		r.trickle(30)
 		if u := r.Usage(); !u.Dropped || u.Room >= u.Hour {
 			r.t.Errorf("after 42 minutes, its usage is %+v", u)
+		}
+	})
+}
+
+func TestTheBudgetCountsWhatTheFilesTake(t *testing.T) {
+	inBubble(t, 0, unlimited, func(r *rig) {
+		r.stream(35)
+		for range 2 {
+			time.Sleep(2 * segmentAge)
+			var size int64
+			for _, path := range append(r.files(".tail"), r.files(".index")...) {
+				size += must.Get(r.disk.Stat(path)).Size()
+			}
+			if kept := r.Usage().Kept; kept != size {
+				r.t.Errorf("it counts %d bytes of %d", kept, size)
+			}
+			r.cutPower(nil)
 		}
 	})
 }

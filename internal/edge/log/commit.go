@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -126,11 +127,17 @@ func (l *Log) write(u unwritten, synced Stamp) error {
 		records = records[u.written:]
 	} else {
 		synced = records[len(records)-1].stamp // The file gets its name only once it is synced.
+		u.segment.tailSize = 0
 	}
-	frames := w.buffer[:0]
+	var most int64
 	for _, r := range records {
-		frames = appendFrame(frames, r, u.segment.first, synced)
+		most += r.size()
 	}
+	frames := slices.Grow(w.buffer[:0], int(most))
+	for _, r := range records {
+		frames = appendFrame(frames, r, u.segment.tailSize, u.segment.first, synced)
+	}
+	u.segment.tailSize += int64(len(frames))
 	if cap(frames) <= maxBuffer {
 		w.buffer = frames
 	}

@@ -45,19 +45,30 @@ func (l *Log) headersOf(v *view) (headers []Header, err error) {
 	}
 	v.close()
 	var damaged sample.Kinds
-	l.mu.Lock()
+	var spots []spot
+	if v.file != nil {
+		l.mu.Lock()
+		spots = v.segment.damaged
+		l.mu.Unlock()
+	}
 	for _, c := range v.chunks {
-		if slices.Contains(v.segment.damaged, c.place) {
+		if slices.Contains(spots, spot{place: c.place}) {
 			damaged = damaged.Or(sample.KindsOf(c.kind))
 		}
 	}
-	l.mu.Unlock()
 	headers = make([]Header, 0, len(v.records))
 	for _, r := range v.records {
 		h := Header{r.stamp, r.Entry}
 		h.Data = nil
 		if damaged != "" {
 			h.Kinds = h.Kinds.Minus(damaged)
+		}
+		if len(spots) > 0 {
+			for b := range bundlesOf(r) {
+				if slices.Contains(spots, spot{b.place, true}) {
+					h.Kinds = h.Kinds.Minus(b.among(h.Kinds))
+				}
+			}
 		}
 		if h.Kinds != "" {
 			headers = append(headers, h)

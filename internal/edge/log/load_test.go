@@ -3,7 +3,9 @@
 package log_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/must"
@@ -131,7 +134,7 @@ func BenchmarkFullLog(b *testing.B) {
 			}
 		}
 	}
-	for len(must.Get(filepath.Glob(opts.Dir+"/*.tail"))) > 1 {
+	for len(must.Get(filepath.Glob(opts.Dir+"/*.tail"))) > len(must.Get(filepath.Glob(opts.Dir+"/*.index")))+1 {
 		time.Sleep(time.Second)
 	}
 	_ = l.Close()
@@ -149,12 +152,28 @@ func BenchmarkFullLog(b *testing.B) {
 		"the last second":       {Kinds: sample.KindsOf(3), Span: sample.Span{From: end - sample.Second, To: end}},
 	} {
 		q.Turbine = 1
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				if got, want := len(l.Read(q).Entries), int(q.Span.Len()/sim.BatchEvery); got != want {
-					b.Fatalf("%d entries, want %d", got, want)
+		for _, cold := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/cold=%v", name, cold), func(b *testing.B) {
+				for b.Loop() {
+					if cold {
+						uncache(b, opts.Dir)
+					}
+					if got, want := len(l.Read(q).Entries), int(q.Span.Len()/sim.BatchEvery); got != want {
+						b.Fatalf("%d entries, want %d", got, want)
+					}
 				}
-			}
-		})
+			})
+		}
+	}
+}
+
+func uncache(b *testing.B, dir string) {
+	b.StopTimer()
+	defer b.StartTimer()
+	for _, path := range must.Get(filepath.Glob(dir + "/*")) {
+		file := must.Get(os.Open(path))
+		if err := errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

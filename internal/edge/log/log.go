@@ -1,9 +1,9 @@
 // Package log keeps on disk what gateways have sent to one edge.
 //
 // The log is a row of segments. The newest takes entries, and is written as a tail file, which is
-// synced for many entries at once. A full segment is packed into a block file, which is laid out by
-// turbine and kind. When the budget is used up the oldest block is sifted: what is pinned or still in
-// force stays, as a remnant, and the rest is noted as lost.
+// synced for many entries at once. A full segment is packed: it gets an index, by turbine, and its data
+// stays where it is. When the budget is used up the oldest segment is sifted: what is pinned or still in
+// force stays, as a remnant in a block file, and the rest is noted as lost.
 //
 // Any goroutine may call a Log. It never waits for the disk with its lock held.
 package log
@@ -76,7 +76,6 @@ type Log struct {
 	aboutUnsaved bool
 	openedAt     Stamp // The last stamp from before Open.
 	hasReserve   bool
-	packer       packer
 
 	sifting chan struct{} // Held from a sift's look at the pins until its losses are noted.
 	forgone forgone

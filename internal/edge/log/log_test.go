@@ -61,11 +61,14 @@ func TestTornTail(t *testing.T) {
 
 // Whichever byte is damaged, little goes, no wrong sample is read, and the loss is told.
 func TestDamage(t *testing.T) {
-	for _, suffix := range []string{".block", ".tail"} {
+	for suffix, seconds := range map[string]int{".block": 10, ".index": 28, ".tail": 8} {
 		for fraction := 0.0; fraction < 0.8; fraction += 0.017 {
 			inBubble(t, 0, unlimited, func(r *rig) {
-				entries := r.stream(28)
+				entries := r.stream(seconds)
 				time.Sleep(2 * beat)
+				if suffix == ".block" {
+					r.siftAndKeepAll()
+				}
 				r.stop()
 				if err := r.disk.Flip(r.files(suffix)[0], fraction); err != nil {
 					t.Fatal(err)
@@ -86,6 +89,46 @@ func TestDamage(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func (r *rig) siftAndKeepAll() {
+	pins := map[sample.Group]sample.Spans{}
+	for kind := range allKinds.All() {
+		pins[sample.Group{Turbine: 1, Kind: kind}] = sample.Spans{always}
+	}
+	r.Pin(pins)
+	time.Sleep(2 * recent)
+}
+
+// Once a tail has an index, its frames' heads are not needed.
+func TestDamageToAnIndexedTailCostsOneEntryAtMost(t *testing.T) {
+	losses := 0
+	for fraction := 0.0; fraction < 1; fraction += 0.017 {
+		inBubble(t, 0, unlimited, func(r *rig) {
+			entries := r.stream(28)
+			r.stop()
+			if err := r.disk.Flip(r.files(".tail")[0], fraction); err != nil {
+				t.Fatal(err)
+			}
+			r.start(r.disk)
+			found := r.readAll()
+			if found.Lost == nil {
+				r.wantWhole(entries)
+				return
+			}
+			losses++
+			r.wantDamageTold(entries)
+			r.siftAndKeepAll()
+			r.cutPower(nil)
+			r.wantDamageTold(entries)
+			if lost := lostSpans(r.readAll(), 1); lost.Len() > sample.Second {
+				t.Fatalf("at %.3f, it has lost %v", fraction, lost)
+			}
+		})
+	}
+	if losses == 0 {
+		t.Error("no data was damaged")
 	}
 }
 
@@ -133,7 +176,7 @@ func TestBudgetAndPins(t *testing.T) {
 		r.Pin(nil)
 		time.Sleep(2 * time.Minute)
 		r.cutPower(nil)
-		if u := r.Usage(); u.Kept+u.Pinned+u.Memory != 0 || len(r.files(".block")) != 0 || r.Last() != last {
+		if u := r.Usage(); u.Kept+u.Pinned+u.Memory != 0 || len(r.files(".block"))+len(r.files(".tail"))+len(r.files(".index")) != 0 || r.Last() != last {
 			t.Fatalf("after the pin has gone: %+v, last %d", u, r.Last())
 		}
 	})
@@ -317,8 +360,8 @@ func TestWhatAReadCosts(t *testing.T) {
 			t.Fatal("the last 40 s came from disk")
 		}
 		r.Read(Query{Turbine: 1, Kinds: sample.KindsOf(2), Span: always})
-		if n := reads.Load(); n == 0 || n > 2*int64(len(r.files(".block"))) {
-			t.Fatalf("%d reads for one kind, which needs a table and a chunk of each block", n)
+		if n := reads.Load(); n == 0 || n > 2*int64(len(r.files(".index"))) {
+			t.Fatalf("%d reads for one kind, which needs a table and one stretch of each tail", n)
 		}
 	})
 }

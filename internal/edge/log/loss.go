@@ -72,13 +72,11 @@ func (d lossDraft) add(kind sample.KindID, reason records.Reason, span sample.Sp
 	d[key] = cover(d[key], span, form)
 }
 
-// addDamage adds what was wanted from the chunks that can't be read.
-func (d lossDraft) addDamage(v *view, wanted []sample.Kinds, damaged sample.Kinds, list carries) {
-	for kind := range damaged.All() {
-		for row, r := range v.records {
-			if wanted[row].Has(kind) {
-				d.add(kind, records.DiskFailed, list.reach(r, kind), r.Form)
-			}
+// addDamage adds the kinds of each record that can't be read.
+func (d lossDraft) addDamage(v *view, damaged []sample.Kinds, list carries) {
+	for row, kinds := range damaged {
+		for kind := range kinds.All() {
+			d.add(kind, records.DiskFailed, list.reach(v.records[row], kind), v.records[row].Form)
 		}
 	}
 }

@@ -6,14 +6,14 @@ import (
 )
 
 func TestDamageStaysMendedUntilMoreIsFound(t *testing.T) {
-	for name, damage := range map[string]func(r *rig, block string) error{
-		"as it opens": func(r *rig, block string) error { return r.disk.Remove(block) },
-		"as it reads": func(r *rig, block string) error { return r.disk.Flip(block, 0.4) },
+	for name, damage := range map[string]func(r *rig, tail string) error{
+		"as it opens": func(r *rig, tail string) error { return r.disk.Remove(tail) },
+		"as it reads": func(r *rig, tail string) error { return r.disk.Flip(tail, 0.999) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, 1<<19, unlimited, func(r *rig) {
 				r.stream(25)
-				blocks := r.files(".block")
+				tails := r.files(".tail")
 				restart := func(meanwhile func() error) {
 					r.stop()
 					if err := meanwhile(); err != nil {
@@ -27,13 +27,13 @@ func TestDamageStaysMendedUntilMoreIsFound(t *testing.T) {
 						r.t.Errorf("%s, the losses are %v", when, lost)
 					}
 				}
-				restart(func() error { return r.disk.Remove(blocks[0]) })
+				restart(func() error { return r.disk.Remove(tails[0]) })
 				r.Mend(0, r.Mishaps()-1)
 				want("after a census that missed a mishap", false)
 				r.Mend(0, r.Mishaps())
 				restart(func() error { return nil })
 				want("after a census and a restart", true)
-				restart(func() error { return damage(r, blocks[1]) })
+				restart(func() error { return damage(r, tails[1]) })
 				want("after more damage", false)
 			})
 		})

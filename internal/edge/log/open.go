@@ -51,11 +51,9 @@ func (l *Log) recover() error {
 		if i+1 < len(found) {
 			next = found[i+1].first
 		}
-		name := s.blockName()
 		if s.packed {
 			err = l.recoverBlock(s)
 		} else {
-			name = s.tailName()
 			err = l.recoverTail(s, next)
 		}
 		if err != nil {
@@ -63,7 +61,7 @@ func (l *Log) recover() error {
 		}
 		l.last = max(l.last, s.last)
 		if len(s.parts) == 0 {
-			needless = append(needless, name)
+			needless = append(needless, s.names()...)
 			continue
 		}
 		s.touched = time.Unix(0, min(int64(s.last), s.touched.UnixNano()))
@@ -125,12 +123,17 @@ func (l *Log) list() (found []*segment, needless []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	slices.Sort(names)
+	isListed := func(name string) bool {
+		_, ok := slices.BinarySearch(names, name)
+		return ok
+	}
 	named := map[*segment]string{}
 	for _, name := range names {
 		s := segmentNamed(name)
-		if s != nil {
+		if s != nil && (!s.inTail || isListed(s.tailName())) {
 			named[s] = name
-		} else if strings.HasSuffix(name, ".new") {
+		} else if s != nil || strings.HasSuffix(name, ".new") {
 			needless = append(needless, name)
 		}
 	}
@@ -145,11 +148,10 @@ func (l *Log) list() (found []*segment, needless []string, err error) {
 		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(age(a), age(b)), cmp.Compare(b.last, a.last))
 	}
 	for _, s := range slices.SortedFunc(maps.Keys(named), order) {
-		replaced := len(found) > 0 && s.first <= found[len(found)-1].last
-		if replaced {
-			needless = append(needless, named[s])
-		} else {
+		if n := len(found); n == 0 || s.first > found[n-1].last {
 			found = append(found, s)
+		} else if !slices.Contains(found[n-1].names(), named[s]) {
+			needless = append(needless, named[s])
 		}
 	}
 	return found, needless, nil
@@ -160,6 +162,10 @@ func segmentNamed(name string) *segment {
 	s := newSegment(0, time.Now())
 	if _, err := fmt.Sscanf(name, blockName, &s.first, &s.last, &s.round); err == nil && name == s.blockName() {
 		s.sealed, s.packed = true, true
+		return s
+	}
+	if _, err := fmt.Sscanf(name, indexName, &s.first, &s.last); err == nil && name == fmt.Sprintf(indexName, s.first, s.last) {
+		s.sealed, s.packed, s.inTail = true, true, true
 		return s
 	}
 	if _, err := fmt.Sscanf(name, tailName, &s.first); err == nil && name == s.tailName() {
@@ -179,6 +185,13 @@ func (l *Log) recoverBlock(s *segment) error {
 		l.trouble(records.DiskFailed, "a file of the sample log can't be read", "file", s.blockName(), "err", err)
 		l.about.loseUnnamed(s.first, s.last)
 		l.aboutUnsaved = true
+	}
+	if s.inTail {
+		tail, err := l.opts.FS.Stat(l.path(s.tailName()))
+		if err != nil {
+			return err
+		}
+		s.size += tail.Size()
 	}
 	for turbine, p := range s.parts {
 		l.carries[turbine] = append(l.carries[turbine], p.Carries...)

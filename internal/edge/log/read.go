@@ -134,7 +134,7 @@ func (r *reading) readSpan() error {
 func (r *reading) take(v *view, wanted []sample.Kinds) {
 	loaded, damaged := r.log.load(v, wanted)
 	r.loaded = append(r.loaded, loaded)
-	r.damage.addDamage(v, wanted, damaged, r.carries)
+	r.damage.addDamage(v, damaged, r.carries)
 }
 
 // entries returns those that have been loaded. There can be thousands, so their list is made once.

@@ -9,10 +9,10 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-func TestABlockThatHasGoneIsMissed(t *testing.T) {
-	for name, harm := range map[string]func(r *rig, path string) error{
-		"deleted":       func(r *rig, path string) error { return r.disk.Remove(path) },
-		"damaged index": func(r *rig, path string) error { return r.disk.Flip(path, 0.02) },
+func TestASegmentThatHasGoneIsMissed(t *testing.T) {
+	for name, harm := range map[string]func(r *rig) error{
+		"deleted":       func(r *rig) error { return r.disk.Remove(r.files(".tail")[1]) },
+		"damaged index": func(r *rig) error { return r.disk.Flip(r.files(".index")[1], 0.02) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, 0, unlimited, func(r *rig) {
@@ -21,7 +21,7 @@ func TestABlockThatHasGoneIsMissed(t *testing.T) {
 				r.put(backlog)
 				entries = append(append(entries, backlog), r.stream(25)...)
 				r.stop()
-				if err := harm(r, r.files(".block")[1]); err != nil {
+				if err := harm(r); err != nil {
 					t.Fatal(err)
 				}
 				r.start(r.disk)
@@ -52,13 +52,30 @@ func TestDamageToTheLastCommitBeforeAStopIsNoTornWrite(t *testing.T) {
 func TestAScrubFindsDamageAndTheLogThenDeniesTheEntry(t *testing.T) {
 	inBubble(t, 1<<18, unlimited, func(r *rig) {
 		entries := r.stream(15)
-		if err := r.disk.Flip(r.files(".block")[0], 0.4); err != nil {
+		if err := r.disk.Flip(r.files(".tail")[0], 0.999); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(firstScrub)
 		lacks := slices.DeleteFunc(r.Holds(entries).Lacks, func(kinds sample.Kinds) bool { return kinds == "" })
 		if r.Mishaps() != 1 || len(lacks) == 0 {
 			t.Fatalf("it has had %d mishaps, and lacks %d entries", r.Mishaps(), len(lacks))
+		}
+	})
+}
+
+func TestAnIndexThatHasGoneIsMadeAgain(t *testing.T) {
+	inBubble(t, 0, unlimited, func(r *rig) {
+		entries := r.stream(35)
+		r.stop()
+		indexes := r.files(".index")
+		if err := r.disk.Remove(indexes[1]); err != nil {
+			t.Fatal(err)
+		}
+		r.start(r.disk)
+		time.Sleep(2 * recent)
+		r.wantWhole(entries)
+		if !slices.Contains(r.files(".index"), indexes[1]) || r.readAll().Lost != nil {
+			t.Fatal("it is still gone, or something is said to be lost")
 		}
 	})
 }

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
-	// A scrub reads every block at scrubRate bytes a second. The first waits until a start's own work is over.
+	// A scrub reads every packed segment at scrubRate bytes a second. The first waits until a start's own work is over.
 	scrubRate  = 4 << 20
 	firstScrub = 5 * time.Minute
 	scrubRest  = time.Hour
@@ -41,10 +42,15 @@ func (l *Log) scrub(ctx context.Context, s *segment) {
 		read := v.part.Table.Size
 		for _, c := range v.chunks {
 			if _, err := readBlob(v.body, c.place); err != nil {
-				_ = l.unreadable(s, c.place, err) // That notes it.
+				_ = l.unreadable(s, spot{place: c.place}, err) // That notes it.
 			}
 			read += c.Size
 		}
+		readBundles(v.tail, v.bundles(func(row int) sample.Kinds { return v.records[row].Kinds }), func(b *rowBundle, _ []byte, err error) {
+			if read += b.Size; err != nil {
+				_ = l.unreadable(s, spot{b.place, true}, err)
+			}
+		})
 		v.close()
 		chans.Sleep(ctx, time.Duration(read)*time.Second/scrubRate)
 	}

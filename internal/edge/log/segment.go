@@ -15,9 +15,11 @@ type record struct {
 	stamp Stamp
 	Entry
 	sections *atomic.Pointer[[]section] // Nil unless it is held in memory. Filled by the first read of one kind.
+	// bundles says where a tail file has its data. The committing goroutine sets that.
+	bundles []byte
 }
 
-// size is what the record takes in a tail file, and about what it takes in memory.
+// size is about what the record takes in memory, and at most in a tail file.
 func (r *record) size() int64 { return int64(frameHeader + entryHeader + len(r.Kinds) + len(r.Data)) }
 
 // extent is the entry's span, or its last instant if that is empty.
@@ -28,23 +30,26 @@ func (e *Entry) extent() sample.Span {
 // lasts reports whether the entry stays in force after its span.
 func (e *Entry) lasts() bool { return e.Flags&(Changes|Carry) != 0 }
 
-// segment is the entries between two stamps, and one file. Log.mu guards it.
+// segment is the entries between two stamps. Log.mu guards it.
 // A packed segment never changes, but for leaving memory and noting damage: sifting makes a new one.
 type segment struct {
 	first, last Stamp
 	parts       map[int]*part // By turbine.
-	size        int64         // Of its file.
+	size        int64         // Of its files.
 
 	records []*record // By rising stamp. Nil once it has left memory.
 	memory  int64
 	written int // How many of the records its tail file has, synced.
+	// tailSize is the committing goroutine's, until all are written.
+	tailSize int64
 
 	sealed bool // It takes no more entries.
-	packed bool // Its file is a block.
+	packed bool // It has a block, or an index, and so need not stay in memory.
+	inTail bool // It has an index, and its data stays in its tail file.
 	round  int  // How often it has been sifted.
 	bodyAt int64
 
-	damaged []place // The blobs that this process has failed to read.
+	damaged []spot // What this process has failed to read.
 
 	begun, touched time.Time // When it took its first and last entries.
 	checked        time.Time // When a remnant was last held against the pins.
@@ -59,11 +64,36 @@ func (s *segment) isRemnant() bool { return s.round > 0 }
 
 const (
 	tailName  = "%016x.tail"
+	indexName = "%016x-%016x.index"
 	blockName = "%016x-%016x-%d.block"
 )
 
-func (s *segment) tailName() string  { return fmt.Sprintf(tailName, s.first) }
-func (s *segment) blockName() string { return fmt.Sprintf(blockName, s.first, s.last, s.round) }
+func (s *segment) tailName() string { return fmt.Sprintf(tailName, s.first) }
+
+// blockName is that of a packed segment's block or index.
+func (s *segment) blockName() string {
+	if s.inTail {
+		return fmt.Sprintf(indexName, s.first, s.last)
+	}
+	return fmt.Sprintf(blockName, s.first, s.last, s.round)
+}
+
+// names returns those of all its files.
+func (s *segment) names() []string {
+	switch {
+	case s.inTail:
+		return []string{s.tailName(), s.blockName()}
+	case s.packed:
+		return []string{s.blockName()}
+	}
+	return []string{s.tailName()}
+}
+
+// spot is a blob of a segment, or else a bundle.
+type spot struct {
+	place
+	isBundle bool
+}
 
 func (s *segment) add(r *record) {
 	s.last = max(s.last, r.stamp)

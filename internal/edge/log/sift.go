@@ -68,7 +68,7 @@ func (l *Log) sift(old []*segment, ranks int, share float64) (bool, error) {
 		for _, r := range loaded {
 			remnant.add(r)
 		}
-		sv.lossesOf(v).addDamage(v, wanted[i], damaged, sv.carries[v.part.Turbine])
+		sv.lossesOf(v).addDamage(v, damaged, sv.carries[v.part.Turbine])
 	}
 	if err := l.install(old, remnant, sv); err != nil {
 		return false, err
@@ -167,7 +167,7 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	}
 	var stays []*segment
 	if len(remnant.records) > 0 {
-		file, packed := new(packer).pack(remnant)
+		file, packed := pack(remnant)
 		packed.leaveMemory()
 		packed.checked, packed.ranking = time.Now(), sv.ranking
 		if err := l.writeFile(packed.blockName(), file); err != nil {
@@ -192,7 +192,7 @@ func (l *Log) install(old []*segment, remnant *segment, sv *sieve) error {
 	}
 	l.mu.Unlock()
 	for _, s := range old {
-		l.remove(s.blockName())
+		l.remove(s.names()...)
 	}
 	return durable.SyncDir(l.opts.FS, l.opts.Dir)
 }

@@ -10,7 +10,7 @@ import (
 // A tail file is frames, each of one entry:
 //
 //	checksum of the rest of the head u32, size of the head u32, size of the data u32, checksum of the data u32,
-//	stamp i64, the stamp that was synced before i64, the entry with no data; and then its data
+//	stamp i64, the stamp that was synced before i64, the entry with no data; and then its bundles
 //
 // The head has a checksum of its own so that damaged data can be named, and the next frame found.
 // Checksums start from the file's first stamp, so that a gateway's values can't pass for a frame.
@@ -21,18 +21,28 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func appendFrame(dst []byte, r *record, first, synced Stamp) []byte {
+// isSqueezed is set in the size of a batch's data. Version 1 has it as it came.
+const isSqueezed = 1 << 31
+
+// appendFrame appends to what will be at some offset of a file.
+func appendFrame(dst []byte, r *record, offset int64, first, synced Stamp) []byte {
 	start := len(dst)
-	dst = le.AppendUint64(dst, 0)
-	dst = le.AppendUint32(dst, uint32(len(r.Data)))
-	dst = le.AppendUint32(dst, crc32.Update(uint32(first), castagnoli, r.Data))
+	dst = append(dst, make([]byte, 16)...)
 	dst = le.AppendUint64(dst, uint64(r.stamp))
 	dst = le.AppendUint64(dst, uint64(synced))
 	dst = r.appendHeader(dst)
-	head := dst[start:]
+	dataAt := len(dst)
+	dst = appendBundles(dst, r, offset)
+	head, data := dst[start:dataAt], dst[dataAt:]
+	size := uint32(len(data))
+	if r.Form == Batch {
+		size |= isSqueezed
+	}
 	le.PutUint32(head[4:], uint32(len(head)))
+	le.PutUint32(head[8:], size)
+	le.PutUint32(head[12:], crc32.Update(uint32(first), castagnoli, data))
 	le.PutUint32(head, crc32.Update(uint32(first), castagnoli, head[4:]))
-	return append(dst, r.Data...)
+	return dst
 }
 
 // appendHeader appends the encoding of the entry with no data.
@@ -66,12 +76,16 @@ func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
 	if err != nil {
 		return f, false
 	}
-	f.size = min(head+int(le.Uint32(data[8:])), len(data))
-	f.short = f.size < head+int(le.Uint32(data[8:]))
+	size := le.Uint32(data[8:])
+	f.size = min(head+int(size&^isSqueezed), len(data))
+	f.short = f.size < head+int(size&^isSqueezed)
 	e.Data = data[head:f.size:f.size]
 	f.record = &record{stamp: Stamp(le.Uint64(data[16:])), Entry: e}
 	f.synced = Stamp(le.Uint64(data[24:]))
 	f.whole = crc32.Update(uint32(first), castagnoli, e.Data) == le.Uint32(data[12:])
+	if f.whole && size&isSqueezed != 0 {
+		f.Data = unsqueeze(make([]byte, 0, 2*len(e.Data)), e.Data)
+	}
 	return f, true
 }
 

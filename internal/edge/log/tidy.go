@@ -108,13 +108,13 @@ func (l *Log) trimMemory() {
 	}
 }
 
-// packNext packs the oldest segment that is ready.
+// packNext writes the index of the oldest segment that is ready.
 func (l *Log) packNext() (bool, error) {
 	s := l.find(func(s *segment) bool { return s.sealed && !s.packed && s.written == len(s.records) })
 	if s == nil {
 		return false, nil
 	}
-	file, packed := l.packer.pack(s)
+	file, packed := pack(s)
 	if err := l.writeFile(packed.blockName(), file); err != nil {
 		return false, err
 	}
@@ -123,7 +123,6 @@ func (l *Log) packNext() (bool, error) {
 	l.enrol(packed)
 	l.unpacked -= s.memory
 	l.mu.Unlock()
-	l.remove(s.tailName())
 	return true, nil
 }
 

@@ -24,8 +24,8 @@ func TestALastCommitIsTornOnlyIfSectorsOfItAreUnwritten(t *testing.T) {
 	var file []byte
 	var durable int
 	for stamp := Stamp(1); stamp <= 4; stamp++ {
-		r := &record{stamp: stamp, Entry: Entry{Turbine: 1, Kinds: allKinds, Data: slices.Repeat([]byte{7}, 600)}}
-		if file = appendFrame(file, r, 1, min(stamp-1, 1)); stamp == 1 {
+		r := &record{stamp: stamp, Entry: Entry{Turbine: 1, Form: Field, Kinds: allKinds, Data: AppendSection(nil, 1, slices.Repeat([]byte{7}, 600))}}
+		if file = appendFrame(file, r, 0, 1, min(stamp-1, 1)); stamp == 1 {
 			durable = len(file)
 		}
 	}

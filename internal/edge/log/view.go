@@ -23,6 +23,7 @@ type view struct {
 	records []*record
 
 	file   vfs.File
+	tail   vfs.File // Beside an index.
 	body   io.ReaderAt
 	chunks []chunkPlace
 }
@@ -45,26 +46,31 @@ func (l *Log) open(v *view) error {
 	}
 	file, err := l.opts.FS.Open(l.path(v.segment.blockName()))
 	if err != nil {
-		return l.unreadable(v.segment, v.part.Table, err)
+		return l.unreadable(v.segment, spot{place: v.part.Table}, err)
 	}
 	v.file = file
 	v.body = io.NewSectionReader(file, v.segment.bodyAt, v.segment.size)
 	v.records, v.chunks, err = readTable(v.body, v.part.Table)
+	if err == nil && v.segment.inTail {
+		v.tail, err = l.opts.FS.Open(l.path(v.segment.tailName()))
+	}
 	if err != nil {
 		v.close()
-		return l.unreadable(v.segment, v.part.Table, err)
+		return l.unreadable(v.segment, spot{place: v.part.Table}, err)
 	}
 	return nil
 }
 
 func (v *view) close() {
-	if v.file != nil {
-		_ = v.file.Close() // It was only read.
+	for _, file := range [...]vfs.File{v.file, v.tail} {
+		if file != nil {
+			_ = file.Close() // It was only read.
+		}
 	}
 }
 
-// unreadable reports an error in reading a blob, unless its block is gone for a good reason.
-func (l *Log) unreadable(s *segment, blob place, err error) error {
+// unreadable reports an error in reading a spot, unless its block is gone for a good reason.
+func (l *Log) unreadable(s *segment, blob spot, err error) error {
 	l.mu.Lock()
 	present := slices.Contains(l.segments, s)
 	if present && !slices.Contains(s.damaged, blob) {
@@ -80,22 +86,48 @@ func (l *Log) unreadable(s *segment, blob place, err error) error {
 	return err
 }
 
-// load returns the records for which some kinds are wanted; wanted goes with v.records. From disk they are cut
-// down to those kinds. They don't speak for the damaged kinds, whose chunks could not be read.
-func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged sample.Kinds) {
+// load returns the records for which some kinds are wanted. From disk they are cut down to those kinds.
+// They don't speak for the damaged ones, which could not be read. wanted and damaged go with v.records.
+func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged []sample.Kinds) {
+	var data [][]byte
+	if v.file != nil {
+		data, damaged = make([][]byte, len(v.records)), make([]sample.Kinds, len(v.records))
+		l.loadChunks(v, wanted, data, damaged)
+		l.loadBundles(v, wanted, data, damaged)
+	}
+	for row, r := range v.records {
+		kinds := wanted[row]
+		if damaged != nil && damaged[row] != "" {
+			kinds = kinds.Minus(damaged[row])
+			data[row] = (&Entry{Form: r.Form, Kinds: wanted[row], Data: data[row]}).Only(kinds).Data
+		}
+		if kinds == "" {
+			continue
+		}
+		if v.file != nil {
+			r = &record{stamp: r.stamp, Entry: r.Entry}
+			r.Kinds, r.Data = kinds, data[row]
+		}
+		loaded = append(loaded, r)
+	}
+	return loaded, damaged
+}
+
+func (l *Log) loadChunks(v *view, wanted []sample.Kinds, data [][]byte, damaged []sample.Kinds) {
 	var all sample.Kinds
 	for _, kinds := range wanted {
 		all = with(all, kinds)
 	}
-	data := make([][]byte, len(v.records))
 	for _, c := range v.chunks {
 		if !all.Has(c.kind) {
 			continue
 		}
 		chunk, err := readBlob(v.body, c.place)
 		if err != nil {
-			_ = l.unreadable(v.segment, c.place, err) // An open file stays readable when it is sifted.
-			damaged = damaged.Or(sample.KindsOf(c.kind))
+			_ = l.unreadable(v.segment, spot{place: c.place}, err) // An open file stays readable when it is sifted.
+			for row, kinds := range wanted {
+				damaged[row] = damaged[row].Or(kinds.And(sample.KindsOf(c.kind)))
+			}
 			continue
 		}
 		for row, section := range chunkSections(chunk) {
@@ -108,19 +140,38 @@ func (l *Log) load(v *view, wanted []sample.Kinds) (loaded []*record, damaged sa
 			}
 		}
 	}
+}
+
+func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged []sample.Kinds) {
+	var runs []byte
+	readBundles(v.tail, v.bundles(func(row int) sample.Kinds { return wanted[row] }), func(b *rowBundle, content []byte, err error) {
+		if err != nil {
+			_ = l.unreadable(v.segment, spot{b.place, true}, err) // As in loadChunks.
+			damaged[b.row] = damaged[b.row].Or(b.among(wanted[b.row]))
+			return
+		}
+		e := Entry{Form: v.records[b.row].Form, Data: content}
+		if e.Form == Batch {
+			runs = unsqueeze(runs[:0], content)
+			e.Data = runs
+		}
+		for kind, section := range e.Sections() {
+			if wanted[b.row].Has(kind) {
+				data[b.row] = append(data[b.row], section...)
+			}
+		}
+	})
+}
+
+// bundles returns those that may have some kinds of each row. The view is of a file.
+func (v *view) bundles(kindsOf func(row int) sample.Kinds) (list []rowBundle) {
 	for row, r := range v.records {
-		kinds := wanted[row]
-		if damaged != "" {
-			kinds = kinds.Minus(damaged)
+		kinds := kindsOf(row)
+		for b := range bundlesOf(r) {
+			if kinds != "" && b.meets(kinds) {
+				list = append(list, rowBundle{b, row})
+			}
 		}
-		if kinds == "" {
-			continue
-		}
-		if v.file != nil {
-			r = &record{stamp: r.stamp, Entry: r.Entry}
-			r.Kinds, r.Data = kinds, data[row]
-		}
-		loaded = append(loaded, r)
 	}
-	return loaded, damaged
+	return list
 }

@@ -21,7 +21,7 @@ func TestSilenceBesideDamageToTwoDisksInTurn(t *testing.T) {
 	playSilenceBesideDamage(t, 150_000, 70_000, 110_000)
 }
 
-// playSilenceBesideDamage takes the milliseconds at which the third edge gets a new disk, and at which the others' blocks are damaged.
+// playSilenceBesideDamage takes the milliseconds at which the third edge gets a new disk, and at which the others' indexes are damaged.
 func playSilenceBesideDamage(t *testing.T, wiped sample.Time, damaged ...sample.Time) {
 	s := small(rawLimit)
 	s.holdMB, s.turbines = smallBlocks, 1
@@ -38,8 +38,8 @@ func playSilenceBesideDamage(t *testing.T, wiped sample.Time, damaged ...sample.
 				disk := r.groups[1].machines[i].disk
 				paths, _ := disk.Files(logFolder)
 				for _, path := range paths {
-					if strings.HasSuffix(path, ".block") {
-						r.check(disk.Flip(path, 0.9999)) // In its index, so only the block's times are known.
+					if strings.HasSuffix(path, ".index") {
+						r.check(disk.Flip(path, 0.9999)) // In its table, so only the segment's times are known.
 					}
 				}
 			})

@@ -110,14 +110,17 @@ func TestDamageThatNobodyReadsIsRepaired(t *testing.T) {
 	}, nil)
 }
 
+// damageBlocks inverts a few bytes of each tail that has an index. One alone might fall in a frame's head, which is not needed.
 func (r *run) damageBlocks(m *machine) {
 	paths, _ := m.disk.Files(logFolder)
-	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, ".block") })
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasSuffix(path, ".index") })
 	if len(paths) == 0 {
-		r.Error("the log has no block")
+		r.Error("the log has no index")
 	}
 	for _, path := range paths {
-		r.check(m.disk.Flip(path, 0.3))
+		for _, fraction := range []float64{0.3, 0.31, 0.32} {
+			r.check(m.disk.Flip(path[:strings.LastIndex(path, "-")]+".tail", fraction))
+		}
 	}
 }
 
