@@ -4,12 +4,11 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// intake counts what gateways have given this edge, on every protocol.
+// intake counts what gateways have given this edge, on every protocol. The field protocols count their samples themselves.
 type intake struct{ batches, samples, bytes atomic.Int64 }
 
 func (in *intake) count(e *log.Entry) {
@@ -17,14 +16,6 @@ func (in *intake) count(e *log.Entry) {
 	if e.Form == log.Batch {
 		for r := range sample.Runs(e.Data) {
 			samples += r.Count * r.Sensors
-		}
-	} else {
-		for _, section := range e.Sections() {
-			for reading := range series.Readings(log.SectionBody(section)) {
-				if reading.IsSample() {
-					samples++
-				}
-			}
 		}
 	}
 	in.batches.Add(1)
@@ -36,7 +27,7 @@ func (in *intake) count(e *log.Entry) {
 func (b backend) Measure(m model.Meter) {
 	m.Gauge("ingest_sources", "Batch gateways that are connected to this edge.", float64(b.counters.Sources.Load()))
 	m.Counter("ingest_batches_total", "Batches that this edge has taken.", float64(b.intake.batches.Load()))
-	m.Counter("ingest_samples_total", "Samples that this edge has taken, resends included.", float64(b.intake.samples.Load()))
+	m.Counter("ingest_samples_total", "Samples that this edge has taken, resends included.", float64(b.intake.samples.Load()+b.counters.FieldSamples.Load()))
 	m.Counter("ingest_bytes_total", "The size of those samples.", float64(b.intake.bytes.Load()))
 	live, sent := b.prefixes.Usage()
 	m.Gauge("prefix_stages", "Leading steps of rules across turbines that this edge calculates, one for each turbine.", float64(live))

@@ -16,6 +16,8 @@ type Counter struct{ Protocol, Reason string }
 type Counters struct {
 	// Sources is how many batch gateways are connected.
 	Sources atomic.Int64
+	// FieldSamples counts those that the other protocols have brought.
+	FieldSamples atomic.Int64
 
 	mu     sync.Mutex
 	counts map[Counter]uint64

@@ -243,7 +243,14 @@ func appendValue(dst []byte, value float64) ([]byte, byte) {
 	if math.Float64bits(float64(float32(value))) == bits {
 		return le.AppendUint32(dst, math.Float32bits(float32(value))), tagFloat32
 	}
-	for places := range byte(8) {
+	if digits := math.RoundToEven(value * 1e7); math.Abs(digits) < 1<<48 {
+		if digits/1e7 != value {
+			return le.AppendUint64(dst, bits), tagFloat64
+		}
+		short, places := withoutZeros(int64(digits))
+		return binary.AppendVarint(dst, short), places << placesShift
+	}
+	for places := range byte(7) {
 		scaled := float64(value * float64(tens[places]))
 		digits := math.RoundToEven(scaled)
 		// Two roundings move it less than this, so most places need no division.
@@ -253,6 +260,21 @@ func appendValue(dst []byte, value float64) ([]byte, byte) {
 		}
 	}
 	return le.AppendUint64(dst, bits), tagFloat64
+}
+
+// withoutZeros takes a number's digits to seven places.
+func withoutZeros(digits int64) (_ int64, places byte) {
+	places = 7
+	if short := digits / 1e4; short*1e4 == digits {
+		digits, places = short, places-4
+	}
+	if short := digits / 100; short*100 == digits {
+		digits, places = short, places-2
+	}
+	if short := digits / 10; short*10 == digits {
+		digits, places = short, places-1
+	}
+	return digits, places
 }
 
 func decimal(digits int64, places byte) float64 { return float64(digits) / float64(tens[places]) }

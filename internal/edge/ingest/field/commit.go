@@ -72,6 +72,9 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
 	w.place.Leave(entries...)
+	if err == nil && w.in.Counters != nil {
+		w.in.Counters.FieldSamples.Add(int64(w.samples))
+	}
 	return func() error {
 		defer cancel()
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 func FuzzNumbersAreReadAsStrconvReadsThem(f *testing.F) {
 	for _, seed := range []string{"1799150400123456789\n", "99999999999999999999", "-0.0 1799150400", "12345678.1234567,a=1", "1234567/", "12:45678", "1\xff345678", ".5", "5."} {
 		f.Add(seed)
+		f.Add(seed + " and so much more that it is read by words")
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		digits := min(19, len(text)-len(strings.TrimLeft(text, "0123456789")))

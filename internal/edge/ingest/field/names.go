@@ -16,6 +16,9 @@ const maxSpellings = 1 << 16
 
 const slabSize = 256
 
+// mostMisses is when a message counts as having no order that is worth learning.
+const mostMisses = 64
+
 // longestUnknown bounds a name that is remembered to be no sensor's.
 const longestUnknown = 128
 
@@ -32,8 +35,10 @@ type index struct {
 }
 
 type spellings struct {
-	mu    sync.Mutex
-	found map[string]*spelling
+	table atomic.Pointer[spellingTable]
+
+	mu    sync.Mutex // For adding.
+	count int
 	// The spellings and their text lie in the order in which they came, which is the order
 	// of their use, so that the CPU reads ahead.
 	slab []spelling
@@ -94,11 +99,13 @@ func (x *index) spellingOf(p *Part, name []byte) *spelling {
 			return last
 		}
 		if p.last = last.next.Load(); p.last != nil && bytes.Equal(p.last.name, name) {
+			p.misses--
 			return p.last
 		}
+		p.misses++
 	}
 	p.last = x.search(p.entry, name)
-	if isRemembered := p.last.among != nil; isRemembered && last != nil {
+	if isRemembered := p.last.among != nil; isRemembered && last != nil && p.misses < mostMisses {
 		last.next.Store(p.last)
 	}
 	return p.last
@@ -106,17 +113,24 @@ func (x *index) spellingOf(p *Part, name []byte) *spelling {
 
 func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 	known := &x.models[t.Model]
+	if s := known.find(name); s != nil {
+		return s
+	}
 	known.mu.Lock()
 	defer known.mu.Unlock()
-	if s := known.found[string(name)]; s != nil {
+	if s := known.find(name); s != nil {
 		return s
 	}
 	sensor, ok := lookUp(x.names, t, string(name))
 	if !ok && len(name) > longestUnknown {
 		return &spelling{name: bytes.Clone(name)}
 	}
-	if known.found == nil || len(known.found) >= maxSpellings {
-		known.found, known.slab = map[string]*spelling{}, nil // The old ones in a slab would keep all that they lead to.
+	switch table := known.table.Load(); {
+	case table == nil || known.count >= maxSpellings:
+		known.table.Store(new(make(spellingTable, slabSize)))
+		known.count, known.slab = 0, nil // The old ones in a slab would keep all that they lead to.
+	case 4*known.count > len(*table):
+		known.table.Store(new(table.doubled()))
 	}
 	if len(known.slab) == 0 || len(known.text) < len(name) {
 		known.slab, known.text = make([]spelling, slabSize), make([]byte, 32*slabSize+len(name))
@@ -124,7 +138,15 @@ func (x *index) search(t *catalog.Turbine, name []byte) *spelling {
 	s := &known.slab[0]
 	s.name, s.isKnown = append(known.text[:0:len(name)], name...), ok
 	s.Memo = Memo{known, sensor.Kind, uint16(sensor.Index), ok && !x.cat.Kinds[sensor.Kind].OnChange}
-	known.found[string(name)], known.slab, known.text = s, known.slab[1:], known.text[len(name):]
+	known.count, known.slab, known.text = known.count+1, known.slab[1:], known.text[len(name):]
+	known.table.Load().add(s)
+	return s
+}
+
+func (known *spellings) find(name []byte) (s *spelling) {
+	if table := known.table.Load(); table != nil {
+		s, _ = table.find(name)
+	}
 	return s
 }
 

@@ -30,7 +30,9 @@ type Part struct {
 	spellings  *spellings // Its model's, in that.
 	plainAfter sample.Time
 	last       *spelling
+	misses     int // How many more names have not followed the last as before, than have.
 	gateway    uint32
+	sources    uint32 // Those of its samples, ORed.
 
 	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
 	times    sample.Span        // Holds the source time of each sample that came with one.
@@ -81,7 +83,7 @@ func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sampl
 }
 
 func (p *Part) add(s catalog.Sensor, r series.Reading) {
-	r.Sensor = uint16(s.Index)
+	r.Sensor, p.sources = uint16(s.Index), p.sources|r.Source
 	p.readings[s.Kind] = append(p.readings[s.Kind], r)
 }
 

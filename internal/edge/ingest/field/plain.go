@@ -51,6 +51,7 @@ func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
 		return false
 	}
 	w.count++
+	w.samples++
 	if !p.times.Has(r.Time) {
 		p.times = p.times.Hull(instant(r.Time))
 	}
@@ -59,5 +60,6 @@ func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
 	kept := &(*list)[len(*list)-1] // It is filled in place, since copying a value that was just written stalls the processor.
 	kept.Time, kept.Value, kept.Source, kept.Sensor, kept.Quality = r.Time, r.Value, r.Source.id, of.sensor, r.Quality
 	kept.Status, kept.Session = r.Status, r.Session
+	p.sources |= r.Source.id
 	return true
 }

@@ -88,6 +88,9 @@ func (s *signer) origin(source uint32) *origin {
 
 // splitBySource takes the sources off the periodic samples, which are logged without.
 func (s *signer) splitBySource() {
+	if s.p.sources == 0 {
+		return
+	}
 	var source uint32
 	var v *voice
 	for _, kind := range s.periodic {

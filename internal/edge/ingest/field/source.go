@@ -22,7 +22,11 @@ type Tags struct {
 	isDevice, isNode bool
 }
 
-func isNodeID(text []byte) bool {
+// IsNode reports whether the tags have an OPC UA node's id.
+func (t *Tags) IsNode() bool { return t.isNode }
+
+// IsNodeID reports whether a tag's text is one.
+func IsNodeID(text []byte) bool {
 	switch key, _, found := bytes.Cut(text, []byte("=")); string(key) {
 	case "ns", "nsu", "i", "s", "g", "b":
 		return found
@@ -34,7 +38,7 @@ func isNodeID(text []byte) bool {
 func (t *Tags) Note(key, text []byte) {
 	switch {
 	case IsKey(key, "id"):
-		t.isNode = isNodeID(text)
+		t.isNode = IsNodeID(text)
 	case IsKey(key, "source") || IsKey(key, "slave_id"):
 		t.device, t.isDevice = t.device+crc32.ChecksumIEEE(text), true
 	case IsKey(key, "name"):
@@ -58,7 +62,7 @@ func (t *Tags) Source(measurement []byte) Source {
 // attribute says of the sample that a kind has just been given whose it is, and how it came.
 func (w *Write) attribute(p *Part, kind sample.KindID, r *Reading) {
 	kept := &p.readings[kind][len(p.readings[kind])-1]
-	kept.Source = r.Source.id
+	kept.Source, p.sources = r.Source.id, p.sources|r.Source.id
 	switch {
 	case !w.index.cat.Kinds[kind].OnChange:
 	case w.willOf != 0:

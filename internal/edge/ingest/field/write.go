@@ -46,6 +46,7 @@ type Write struct {
 	index     *index
 	parts     []*Part
 	count     int
+	samples   int // Those of count that are no notices or heartbeats.
 	refused   map[records.Refused]*tally
 	problems  map[int]Problem
 	woke      sample.Time     // When the stall ended, if Came is from before one.
@@ -249,6 +250,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	default:
 		w.count++
+		w.samples++
 		at := stamp{r.Time, series.Timed}
 		if r.Time == NoTime {
 			at = w.stampFor(p, sensors[0])

@@ -2,10 +2,12 @@ package influx
 
 import (
 	"bytes"
+	"encoding/binary"
 	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
+	"github.com/windsnap/windsnap/internal/base/swar"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -94,13 +96,22 @@ func cutName(text []byte, room *[]byte) (name []byte, end byte, rest []byte) {
 	return text[:i], text[i], text[i+1:]
 }
 
-func nameLength(text []byte) int {
-	for i, c := range text {
-		if endsName[c] {
-			return i
+func nameLength(text []byte) (length int) {
+	for length+8 <= len(text) {
+		word := binary.LittleEndian.Uint64(text[length:])
+		n := swar.First(swar.Below(word, ','+1) | swar.Equal(word, '=') | swar.Equal(word, '\\') | swar.Above(word, 0x7e))
+		if length += n; n == 8 {
+			continue
 		}
+		if endsName[text[length]] {
+			return length
+		}
+		length++
 	}
-	return len(text)
+	for length < len(text) && !endsName[text[length]] {
+		length++
+	}
+	return length
 }
 
 // cutAnyName is cutName for one that has escapes, or more than ASCII.

@@ -26,6 +26,8 @@ type jsonMessage struct {
 	named        []byte       // The turbine that the last record named.
 	values       []namedValue // Room for those of one record.
 	device       lastDevice
+	last         lastRecord
+	lastItem     lastItem
 }
 
 var jsonMessages = sync.Pool{New: func() any { return new(jsonMessage) }}
@@ -35,7 +37,8 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	turbine, tag, _ := strings.Cut(topic, "/")
 	m := jsonMessages.Get().(*jsonMessage)
 	defer jsonMessages.Put(m)
-	*m = jsonMessage{w, place, []byte(turbine), []byte(tag), nil, m.values, lastDevice{}}
+	m.write, m.place, m.turbine, m.tag = w, place, []byte(turbine), []byte(tag)
+	m.named, m.device, m.last.text = nil, lastDevice{}, nil
 	payload = bytes.TrimSpace(bytes.TrimPrefix(payload, []byte("\ufeff")))
 	if len(payload) == 0 {
 		return // That is how a retained message is cleared.
@@ -104,6 +107,12 @@ func (m *jsonMessage) bareValue(payload []byte) error {
 // element takes one record. It steps over a wrong one, and fails only if that has no end.
 // One in a batch has an outer record, whose time, turbine and quality count unless it has its own.
 func (m *jsonMessage) element(in *scanner, outer *record) error {
+	if m.last.readAlike(in, m.write) {
+		m.addValues(&m.last.record)
+		return nil
+	}
+	m.last.text = nil
+	in.peek()
 	start, problem := *in, errNoObject
 	r := record{Reading: field.Reading{Time: field.NoTime}, values: m.values[:0]}
 	if outer != nil {
@@ -121,9 +130,12 @@ func (m *jsonMessage) element(in *scanner, outer *record) error {
 		problem = m.addRecord(&r)
 	}
 	if problem == nil && r.batch != nil {
-		problem = m.addBatch(r, outer == nil)
+		problem, m.last.text = m.addBatch(r, outer == nil), nil
 	}
 	if problem == nil {
+		if len(*in) > 1 {
+			m.last.learn(&r, start, *in)
+		}
 		return nil
 	}
 	*in = start

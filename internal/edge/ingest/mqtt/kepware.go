@@ -14,23 +14,59 @@ import (
 //	{"id": "Channel.Device.Tag", "v": 61.5, "q": true, "t": 1799150400000}
 type item struct {
 	field.Reading
-	id, turbine []byte
-	value       scalar
+	id, turbine  []byte
+	value, stamp scalar
+}
+
+// lastItem is one that has been read with no problem, and then each that is like it.
+type lastItem struct {
+	item
+	pattern
+}
+
+// learn follows the reading of the item, from start to rest.
+func (l *lastItem) learn(start, rest scanner) {
+	l.begin(start, rest)
+	if l.value.kind == jsonparser.Number {
+		l.open(&l.value.text)
+	}
+	l.open(&l.id)
+	l.open(&l.stamp.text)
+	l.end()
+}
+
+// readAlike reads the next item, if it is like the last.
+func (l *lastItem) readAlike(in *scanner, w *field.Write) bool {
+	rest, ok := l.match(*in)
+	if ok && l.stamp.text != nil {
+		var err error
+		l.Time, err = parseTime(l.stamp, w.Arrived)
+		ok = err == nil && l.Time != field.NoTime
+	}
+	if ok {
+		*in = rest
+	}
+	return ok
 }
 
 var errNoItem = errors.New(`each of an array of "values" needs an "id" and a "v"`)
 
 // addItems takes a record's array of items. One that is wrong costs no other.
 func (m *jsonMessage) addItems(r *record) error {
+	it := &m.lastItem
+	it.text = nil
 	return r.items.each(']', func() error {
-		start, it := r.items, item{Reading: r.Reading, turbine: r.turbine}
-		if problem := m.readItem(&it, &r.items); problem != nil {
-			r.items = start
-			whole, err := r.items.value()
-			if err == nil {
-				m.refuse(problem, whole.text, it.turbine, it.Time)
+		if start := r.items; !it.readAlike(&r.items, m.write) {
+			it.item, it.text = item{Reading: r.Reading, turbine: r.turbine}, nil
+			if problem := m.readItem(&it.item, &r.items); problem != nil {
+				r.items = start
+				whole, err := r.items.value()
+				if err == nil {
+					m.refuse(problem, whole.text, it.turbine, it.Time)
+				}
+				return err
 			}
-			return err
+			it.learn(start, r.items)
 		}
 		if part, tag := m.findItem(it.id, it.turbine); part != nil {
 			m.add(part, tag, it.value, it.Reading)
@@ -59,6 +95,7 @@ func (m *jsonMessage) readItem(it *item, in *scanner) error {
 		case string(key) == "q" || field.IsKey(key, "quality"):
 			it.Quality, err = field.ParseQuality(v.text)
 		case string(key) == "t" || isTimeKey(key):
+			it.stamp = v
 			it.Time, err = parseTime(v, m.write.Arrived)
 		case field.IsKey(key, "turbine"):
 			it.turbine, err = v.unescaped()

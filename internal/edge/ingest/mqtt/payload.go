@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/klauspost/compress/zlib"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/windsnap/windsnap/internal/base/swar"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -66,6 +68,8 @@ func (f *protoField) read(data []byte) int {
 		f.bytes, n = protowire.ConsumeBytes(data)
 	case typ == protowire.VarintType && first < 0x80:
 		f.number, n = uint64(first), 1
+	case typ == protowire.VarintType && len(data) >= 8 && ^binary.LittleEndian.Uint64(data)&continued != 0:
+		f.number, n = shortVarint(binary.LittleEndian.Uint64(data))
 	case typ == protowire.VarintType:
 		f.number, n = protowire.ConsumeVarint(data)
 	case typ == protowire.Fixed32Type:
@@ -79,6 +83,27 @@ func (f *protoField) read(data []byte) int {
 		return 0
 	}
 	return at + n
+}
+
+// continued has the bit of each byte that says that a varint goes on.
+const continued = 0x8080808080808080
+
+// shortVarint reads one that ends within eight bytes, such as a time.
+func shortVarint(word uint64) (number uint64, length int) {
+	ends := ^word & continued
+	word &= (ends - 1) &^ ends &^ continued
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0xfffffff | word>>32<<28, swar.First(ends) + 1
+}
+
+// cutMetric returns the first field of a Payload and the rest, if that is a metric of under 128 bytes, as nearly all are.
+func cutMetric(data []byte) (metric, rest []byte, ok bool) {
+	if len(data) < 2 || data[0] != payloadMetric<<3|byte(protowire.BytesType) || int(data[1]) > min(0x7f, len(data)-2) {
+		return nil, data, false
+	}
+	end := 2 + int(data[1])
+	return data[2:end], data[end:], true
 }
 
 // eachField visits a protobuf message's fields.
@@ -117,22 +142,31 @@ func parseMessage(data []byte) (message, error) {
 func parseHeader(data []byte) (message, error) {
 	m := message{data: data}
 	var uuid, body []byte
-	err := eachField(data, func(id protowire.Number, number uint64, bytes []byte) {
-		switch id {
-		case payloadTimestamp:
-			m.millis = number
-		case payloadSeq:
-			m.seq = number
-		case payloadUUID:
-			uuid = bytes
-		case payloadBody:
-			body = bytes
+	var f protoField
+	for len(data) > 0 {
+		if _, rest, ok := cutMetric(data); ok {
+			data = rest
+			continue
 		}
-	})
+		n := f.read(data)
+		if n == 0 {
+			return m, errNotSparkplug
+		}
+		switch data = data[n:]; f.id {
+		case payloadTimestamp:
+			m.millis = f.number
+		case payloadSeq:
+			m.seq = f.number
+		case payloadUUID:
+			uuid = f.bytes
+		case payloadBody:
+			body = f.bytes
+		}
+	}
 	if string(uuid) == compressedUUID {
 		m.packed = body
 	}
-	return m, err
+	return m, nil
 }
 
 // unpack reads GZIP, or what Eclipse Tahu calls DEFLATE, which is zlib.
@@ -159,7 +193,10 @@ func (m *message) eachMetric(visit func(*metric, error)) {
 	var f protoField
 	var last lastProperties
 	for data := m.data; len(data) > 0; { // parseHeader has found the fields well formed.
-		if data = data[f.read(data):]; f.id == payloadMetric {
+		if fields, rest, ok := cutMetric(data); ok {
+			data = rest
+			visit(&each, each.parse(fields, &last))
+		} else if data = data[f.read(data):]; f.id == payloadMetric {
 			visit(&each, each.parse(f.bytes, &last))
 		}
 	}
@@ -198,7 +235,44 @@ type lastProperties struct {
 }
 
 func (m *metric) parse(data []byte, last *lastProperties) error {
-	*m = metric{}
+	if *m = (metric{}); m.parseBrief(data) {
+		return nil
+	}
+	return m.parseAny(data, last)
+}
+
+// parseBrief reads a metric that is just an alias, a time, perhaps a type, and a float or double. It leaves any other alone.
+func (m *metric) parseBrief(data []byte) bool {
+	// Both varints are read as eight bytes. So the alias may have two, and the time must have six, as all from 1971 to 2109 do.
+	const shortest = 2 + 7 + 5
+	if len(data) < shortest || data[0] != metricAlias<<3 {
+		return false
+	}
+	alias, n := shortVarint(binary.LittleEndian.Uint64(data[1:]))
+	if n > 2 || data[1+n] != metricTimestamp<<3 {
+		return false
+	}
+	millis, length := shortVarint(binary.LittleEndian.Uint64(data[2+n:]))
+	if length != 6 {
+		return false
+	}
+	var datatype uint64
+	if data = data[8+n:]; data[0] == metricDatatype<<3 && data[1] < 0x80 {
+		datatype, data = uint64(data[1]), data[2:]
+	}
+	switch {
+	case len(data) == 5 && data[0] == metricFloat<<3|byte(protowire.Fixed32Type):
+		m.valueField, m.bits = metricFloat, uint64(binary.LittleEndian.Uint32(data[1:]))
+	case len(data) == 9 && data[0] == metricDouble<<3|byte(protowire.Fixed64Type):
+		m.valueField, m.bits = metricDouble, binary.LittleEndian.Uint64(data[1:])
+	default:
+		return false
+	}
+	m.alias, m.hasAlias, m.millis, m.datatype = alias, true, millis, datatype
+	return true
+}
+
+func (m *metric) parseAny(data []byte, last *lastProperties) error {
 	var properties []byte
 	var f protoField
 	for len(data) > 0 {

@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzAFieldIsReadAsTheLibraryReadsIt(f *testing.F) {
-	for _, seed := range []string{"\x10\x01", "\x18\x80\x01", "\x0a\x02ab", "\x0a\x03ab", "\x0a\x00", "\x65abcd", "\x69abcdefgh", "\x80\x01\x01", "\x00\x00", "\x0b\x0c"} {
+	for _, seed := range []string{"\x10\x01", "\x18\x80\xa4\xb1\xad\xae\x34abc", "\x18\xff\xff\xff\xff\xff\xff\xff\x7f", "\x18\x80\x01", "\x0a\x02ab", "\x0a\x03ab", "\x0a\x00", "\x65abcd", "\x69abcdefgh", "\x80\x01\x01", "\x00\x00", "\x0b\x0c"} {
 		f.Add(seed[0], []byte(seed[1:]))
 	}
 	f.Fuzz(func(t *testing.T, first byte, rest []byte) {

@@ -33,6 +33,7 @@ type record struct {
 	listed        bool    // It has an object of values, which may be empty.
 	batch, items  scanner // Telegraf's and Kepware's arrays, unread.
 	timeLikeTag   []byte
+	stamp         scalar // Its own time as written, if that key can be nothing else.
 }
 
 // inside is what a record's values or tags say of it. Its own keys come first.
@@ -45,6 +46,7 @@ type inside struct {
 type namedValue struct {
 	name []byte
 	scalar
+	mayChange bool // Its name is a hole of a pattern.
 }
 
 // read goes on past a member that is wrong, so that it learns whose record that is.
@@ -79,6 +81,62 @@ func (r *record) read(in *scanner, w *field.Write) error {
 	return cmp.Or(err, problem)
 }
 
+// lastRecord is one that has been read with no problem, and then each that is like it.
+type lastRecord struct {
+	record
+	pattern
+}
+
+// learn takes a record that a scanner has read, from start to rest. Its sensors, numbers, time and node may then change.
+func (l *lastRecord) learn(r *record, start, rest scanner) {
+	if r.Time == field.NoTime || r.batch != nil || r.items != nil {
+		return
+	}
+	l.record = *r
+	l.begin(start, rest)
+	for i := range l.values {
+		if v := &l.values[i]; v.kind == jsonparser.Number {
+			if v.mayChange = !isReserved(v.name); v.mayChange {
+				l.open(&v.name)
+			}
+			l.open(&v.text)
+		}
+	}
+	if l.open(&l.stamp.text); l.tags.IsNode() {
+		l.open(&l.node)
+	}
+	l.end()
+}
+
+// readAlike reads the next record, if it is like the last.
+func (l *lastRecord) readAlike(in *scanner, w *field.Write) bool {
+	rest, ok := l.match(*in)
+	if !ok {
+		return false
+	}
+	for i := range l.values {
+		if v := &l.values[i]; v.mayChange && isReserved(v.name) {
+			return false
+		}
+	}
+	if l.stamp.text != nil {
+		var err error
+		if l.Time, err = parseTime(l.stamp, w.Arrived); err != nil || l.Time == field.NoTime {
+			return false
+		}
+	}
+	if l.tags.IsNode() && !field.IsNodeID(l.node) {
+		return false
+	}
+	*in = rest
+	return true
+}
+
+// isReserved reports whether a key may mean more than a sensor's name, when it has a number.
+func isReserved(key []byte) bool {
+	return len(key) <= len("timestamp") && (isTimeKey(key) || field.IsKey(key, "quality") || field.IsKey(key, "turbine") || field.IsKey(key, singleValue))
+}
+
 // fallBackOn takes a time and a turbine, where the record has none of its own.
 func (r *record) fallBackOn(t sample.Time, turbine []byte) {
 	if r.Time == field.NoTime {
@@ -101,6 +159,9 @@ func isSample(key []byte, v scalar, w *field.Write) bool {
 func (r *record) takeMember(key []byte, v scalar, w *field.Write) (err error) {
 	switch {
 	case isTimeKey(key) && !isSample(key, v, w):
+		if r.stamp = v; w.IsTag(key) {
+			r.stamp = scalar{}
+		}
 		r.Time, err = parseTime(v, w.Arrived)
 	case field.IsKey(key, "quality") && !isSample(key, v, w):
 		err = w.ReadQuality(&r.Reading, v.text)
@@ -117,9 +178,9 @@ func (r *record) takeMember(key []byte, v scalar, w *field.Write) (err error) {
 	case field.IsKey(key, "values") && v.kind == jsonparser.Array:
 		r.items = v.text
 	case field.IsKey(key, singleValue):
-		err = r.hold(namedValue{[]byte(singleValue), v})
+		err = r.hold(namedValue{name: []byte(singleValue), scalar: v})
 	default:
-		err = r.hold(namedValue{key, v})
+		err = r.hold(namedValue{name: key, scalar: v})
 	}
 	return err
 }
@@ -142,7 +203,7 @@ func (r *record) takeValue(key []byte, v scalar, inner *inside, w *field.Write) 
 	case isTimeKey(key) && len(v.text) >= shortestTime && !isSample(key, v, w):
 		inner.time, inner.badTime = parseTime(v, w.Arrived)
 	default:
-		err = r.hold(namedValue{key, v})
+		err = r.hold(namedValue{name: key, scalar: v})
 	}
 	return err
 }

@@ -1,9 +1,13 @@
 package mqtt
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 
 	"github.com/buger/jsonparser"
+
+	"github.com/windsnap/windsnap/internal/base/swar"
 )
 
 var (
@@ -72,13 +76,55 @@ func (s *scanner) plainString() (text []byte, ok bool) {
 	if len(rest) == 0 || rest[0] != '"' {
 		return nil, false
 	}
-	for end := 1; end < len(rest) && rest[end] != '\\'; end++ {
-		if rest[end] == '"' {
-			*s = rest[end+1:]
-			return rest[1:end:end], true
+	end := 1 + plainLength(rest[1:])
+	if end == len(rest) || rest[end] != '"' {
+		return nil, false
+	}
+	*s = rest[end+1:]
+	return rest[1:end], true
+}
+
+// plainLength returns how far it is to the first quote or backslash, or else to the end.
+func plainLength(text []byte) (length int) {
+	for ; length+8 <= len(text); length += 8 {
+		word := binary.LittleEndian.Uint64(text[length:])
+		if marks := swar.Equal(word, '"') | swar.Equal(word, '\\'); marks != 0 {
+			return length + swar.First(marks)
 		}
 	}
-	return nil, false
+	for length < len(text) && text[length] != '"' && text[length] != '\\' {
+		length++
+	}
+	return length
+}
+
+// numberLength returns zero unless a text starts as a number does. Python writes NaN and Infinity.
+func numberLength(text []byte) (length int) {
+	if len(text) == 0 || text[0]-'0' > 9 && text[0] != '-' && text[0] != 'N' && text[0] != 'I' {
+		return 0
+	}
+	for ; length+8 <= len(text); length += 8 {
+		word := binary.LittleEndian.Uint64(text[length:])
+		if marks := swar.Below(word, ' '+1) | swar.Equal(word, ',') | swar.Equal(word, '}') | swar.Equal(word, ']'); marks != 0 {
+			return length + swar.First(marks)
+		}
+	}
+	for length < len(text) && text[length] > ' ' && text[length] != ',' && text[length] != '}' && text[length] != ']' {
+		length++
+	}
+	return length
+}
+
+// flatArrayLength returns zero unless a text starts with an array that has no other bracket in it, and no escape.
+func flatArrayLength(text []byte) int {
+	if len(text) == 0 || text[0] != '[' {
+		return 0
+	}
+	inside, _, found := bytes.Cut(text[1:], []byte("]"))
+	if !found || bytes.IndexByte(inside, '[') >= 0 || bytes.IndexByte(inside, '\\') >= 0 || bytes.Count(inside, []byte(`"`))%2 != 0 {
+		return 0
+	}
+	return len(inside) + 2
 }
 
 // key reads a member's key and its colon.
@@ -101,13 +147,15 @@ func (s *scanner) key() (key []byte, err error) {
 
 // value reads any value whole. It only finds a number's end, and leaves checking it to the caller.
 func (s *scanner) value() (scalar, error) {
-	if c := s.peek(); c == '-' || '0' <= c && c <= '9' || c == 'N' || c == 'I' { // Python writes NaN and Infinity.
-		rest, end := *s, 1
-		for end < len(rest) && rest[end] > ' ' && rest[end] != ',' && rest[end] != '}' && rest[end] != ']' {
-			end++
-		}
+	s.peek()
+	rest := *s
+	if end := numberLength(rest); end > 0 {
 		*s = rest[end:]
 		return scalar{rest[:end], jsonparser.Number}, nil
+	}
+	if end := flatArrayLength(rest); end > 0 {
+		*s = rest[end:]
+		return scalar{rest[:end], jsonparser.Array}, nil
 	}
 	if text, ok := s.plainString(); ok {
 		return scalar{text, jsonparser.String}, nil

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -57,7 +58,8 @@ type device struct {
 	since   sample.Time // When its birth, or else its first data, came.
 	byName  map[string]*declared
 	byAlias map[uint64]*declared
-	last    *declared // The last that was found by its alias.
+	// recent is byAlias by an alias's low bits, which are cheaper to try. Most gateways count their aliases up.
+	recent []*declared
 	// declares is the digest of its birth, and declared when that was last offered to the ledger.
 	declares uint64
 	declared sample.Time
@@ -68,7 +70,6 @@ type declared struct {
 	alias, datatype uint64
 	memo            field.Memo
 	isHousekeeping  bool
-	next            *declared // What came after it last time, which is cheaper to try than the map.
 }
 
 // topic is what follows the first level: GROUP/TYPE/NODE, and /DEVICE if TYPE starts with D.
@@ -329,10 +330,13 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 		return nil // A birth may carry history for a metric, after declaring it.
 	}
 	entry := &declared{name: bytes.Clone(m.name), alias: m.alias, datatype: m.datatype, isHousekeeping: isHousekeeping(m.name)}
-	d.byName[string(m.name)], m.declared, d.last = entry, entry, nil
+	d.byName[string(m.name)], m.declared = entry, entry
 	sp.metrics++
 	if m.hasAlias {
 		d.byAlias[m.alias] = entry
+		if d.recent != nil {
+			d.recent[m.alias&uint64(len(d.recent)-1)] = entry
+		}
 	}
 	return nil
 }
@@ -340,24 +344,26 @@ func (sp *sparkplug) declare(d *device, m *metric) error {
 // identify fills in what a data message leaves out.
 func (d *device) identify(m *metric) bool {
 	var entry *declared
-	switch {
-	case len(m.name) > 0 || !m.hasAlias:
+	if len(m.name) > 0 || !m.hasAlias {
 		entry = d.byName[string(m.name)]
-	case d.last == nil:
-		entry = d.byAlias[m.alias]
-		d.last = entry
-	case d.last.alias == m.alias:
-		entry = d.last
-	default:
-		if next := d.last.next; next == nil || next.alias != m.alias {
-			d.last.next = d.byAlias[m.alias]
-		}
-		entry, d.last = d.last.next, d.last.next
+	} else {
+		entry = d.withAlias(m.alias)
 	}
 	if entry != nil {
 		m.name, m.datatype, m.declared = entry.name, cmp.Or(entry.datatype, m.datatype), entry
 	}
 	return entry != nil
+}
+
+func (d *device) withAlias(alias uint64) *declared {
+	if len(d.recent) <= len(d.byAlias) {
+		d.recent = make([]*declared, 1<<bits.Len(uint(len(d.byAlias))))
+	}
+	slot := &d.recent[alias&uint64(len(d.recent)-1)]
+	if *slot == nil || (*slot).alias != alias {
+		*slot = d.byAlias[alias]
+	}
+	return *slot
 }
 
 func isHousekeeping(name []byte) bool {
