@@ -12,6 +12,7 @@ package judge
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -45,6 +47,8 @@ type judge struct {
 	wake    chan struct{}
 
 	failures atomic.Int64
+	// inherited is the alerts that were open as the panel began.
+	inherited []records.AlertID
 
 	jobs      map[records.AlertID]*job
 	blocks    map[string][]*block  // By picture.AppendBlock and catalogue version.
@@ -88,8 +92,29 @@ func (j *judge) takeInbox() []func() {
 	return inbox
 }
 
+// inherit reads those alerts, in turns, so that a farm with few waits for no other's.
+func (j *judge) inherit() error {
+	defer func() { j.inherited = nil }()
+	for ids := range slices.Chunk(j.inherited, batchRecords) {
+		if err := j.rounds.Do(j.ctx, j.claim(len(j.inherited) > batchRecords), func() error {
+			rows, err := index.GetRows(j.Archive, ids)
+			for _, row := range rows {
+				j.row(row)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // run judges until the panel stops.
 func (j *judge) run() {
+	if err := j.inherit(); err != nil {
+		j.stop(err)
+		return
+	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -12,7 +12,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -72,12 +71,10 @@ func New(ctx context.Context, c Config) *Panel {
 
 // Run judges until the context ends or a judge fails, and returns why.
 func (p *Panel) Run() error {
-	err := index.Each(p.Archive, index.Open, sample.Forever, func(rows []index.Record[index.Row]) error {
-		for _, row := range rows {
-			p.judgeOf(row.Value.Alert.Farm).row(row)
-		}
-		return p.ctx.Err()
-	})
+	open, err := index.ByFarm(p.Archive, index.Open)
+	for farm, ids := range open {
+		p.judgeOf(farm).inherited = ids
+	}
 	if err := errors.Join(err, p.readCuts()); err != nil {
 		p.stop(err)
 	}
