@@ -22,11 +22,11 @@ const mendEvery = 20 * sample.Second
 // agree compares what the farm runs with what it should, and then lets the steward supply it.
 // before is the farm's record as the connection found it.
 func (s *session) agree(hello *records.Hello, before index.Farm) error {
-	config := s.hq.Config()
-	if config == nil {
+	v := s.hq.view()
+	if v == nil {
 		return errCatchingUp
 	}
-	if hello.Config != 0 && (hello.Digest != config.At(s.farm).Recite().Config.Digest || hello.Config != config.Version) {
+	if hello.Config != 0 && (hello.Config != v.config.Version || hello.Digest != v.issue.to(s.farm).digest()) {
 		if err := s.compare(before); err != nil {
 			return err
 		}

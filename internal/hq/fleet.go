@@ -107,16 +107,8 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()
-		coverage, err := index.Get[[]records.RuleStatus](h.archive, index.Coverage.Key(uint64(id)))
-		if err != nil {
+		if farm.Rules, err = h.coverageOf(v, id); err != nil {
 			return fleet, err
-		}
-		if coverage.Value != nil {
-			farm.Rules = slices.DeleteFunc(*coverage.Value, func(r records.RuleStatus) bool {
-				rule := findRule(v.config, r.Rule)
-				hasLeft := rule == nil || rule.Version != r.Version && len(rule.Plan.Watched(v.config.Catalog, id)) == 0
-				return farm.Config >= v.config.Version && hasLeft
-			})
 		}
 		fleet.Farms = append(fleet.Farms, farm)
 	}

@@ -64,6 +64,7 @@ type Options struct {
 // HQ is a running machine. It implements model.Backend and model.Headquarters.
 type HQ struct {
 	lastWords sync.Map // Each farm's lastWord.
+	coverage  sync.Map // Each farm's record of that, as last decoded.
 
 	opts    Options
 	log     *slog.Logger

@@ -100,6 +100,7 @@ func BenchmarkManyFarms(b *testing.B) {
 	}
 	m := newManyFarms(b, 3)
 	b.Run("health", func(b *testing.B) {
+		must.Get(m.any().Fleet(b.Context()))
 		for b.Loop() {
 			must.Get(m.any().Fleet(b.Context()))
 		}

@@ -23,6 +23,7 @@ type mirror struct {
 // view is replaced, never changed.
 type view struct {
 	config  *records.Config
+	issue   *issue // Of config.
 	lineage restore.Lineage
 	policy  model.Policy
 	shelves []records.Shelf
@@ -49,7 +50,7 @@ func (h *HQ) readView() (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &view{config: config, farms: map[int]*index.Farm{}}
+	v := &view{config: config, issue: newIssue(config), farms: map[int]*index.Farm{}}
 	farms, err := index.All[index.Farm](h.archive, index.Farms.Range())
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
@@ -151,6 +152,9 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	}
 	if err != nil {
 		return err
+	}
+	if v.issue.config != v.config {
+		v.issue = newIssue(v.config)
 	}
 	for _, pair := range b.Set {
 		if index.Table(pair.Key[0]) == index.Farms {

@@ -322,10 +322,14 @@ func (s *session) tell(f func() error) error {
 // send never blocks. A connection that can take no more is ended.
 func (s *session) send(down *records.Down) {
 	class := satlink.Urgent
-	if down.Config != nil || down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil || down.Doubted != nil {
+	if down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil || down.Doubted != nil {
 		class = satlink.Tail
 	}
-	if err := s.conn.Send(records.Pack(down), class, 0); err != nil {
+	s.sendPacked(records.Pack(down), class)
+}
+
+func (s *session) sendPacked(message []byte, class satlink.Class) {
+	if err := s.conn.Send(message, class, 0); err != nil {
 		s.end(err)
 	}
 }

@@ -277,7 +277,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		s.send(&records.Down{Config: v.config.At(s.farm)})
+		s.sendPacked(v.issue.to(s.farm).message(), satlink.Tail)
 	}
 }
 
