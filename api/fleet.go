@@ -33,6 +33,8 @@ type Fleet struct {
 	Problem string    `json:"problem,omitempty"`
 	HQ      []Machine `json:"hq,omitempty"`
 	Farms   []Farm    `json:"farms"`
+	// BackedUp is the time of headquarters' last scheduled backup.
+	BackedUp Time `json:"backed_up,omitzero"`
 }
 
 // The values of Farm.Alerting.

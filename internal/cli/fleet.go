@@ -72,6 +72,9 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		check("headquarters", &m)
 	}
 	if hq != nil {
+		if fleet.BackedUp != 0 {
+			hq = append(hq, fmt.Sprint("backed up ", between(fleet.BackedUp, fleet.Now), " ago"))
+		}
 		s.say("Headquarters: %s\n", strings.Join(hq, ", "))
 	}
 	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|RULE LAG", func(f *api.Farm) []any {

@@ -39,7 +39,7 @@ func (s *Server) fleet(c *serve.Call) (any, error) {
 }
 
 func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
-	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), Farms: []api.Farm{}}
+	out := api.Fleet{Now: api.Time(sample.Now()), HQ: machinesOf(fleet.HQ), BackedUp: api.Time(fleet.BackedUp), Farms: []api.Farm{}}
 	if err := s.Backend.Ready(); err != nil {
 		out.Problem = err.Error()
 	}

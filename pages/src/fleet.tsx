@@ -180,6 +180,7 @@ export function FleetPage() {
       </Card>
       {fleet.hq && (
         <Card title="Headquarters">
+          <p>{fleet.backed_up ? `The last backup is ${duration(between(fleet.backed_up, fleet.now))} old.` : "There has been no scheduled backup."}</p>
           <table>
             <tbody>
               {fleet.hq.map((m) => (
