@@ -17,7 +17,7 @@ const (
 
 // StandIn implements model.Fellows.
 func (h *HQ) StandIn(ctx context.Context) net.Conn {
-	if h.view() != nil && (h.provedWithin(currentFor) || h.archive.Leader() == "") {
+	if h.view() != nil { // One that falls behind later has a fault, and refuses.
 		return nil
 	}
 	addrs := maps.Clone(h.opts.Settings.Peers)
