@@ -15,6 +15,8 @@ import (
 // flowFarm is the edge as a flow.Farm.
 type flowFarm struct{ *Edge }
 
+func (f flowFarm) Cores() int { return f.opts.Cores }
+
 func (f flowFarm) Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error) {
 	return f.sources.Fetch(ctx, g, span, heard, seen)
 }

@@ -35,12 +35,12 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 		t.amend(v, farm, spoken)
 	} else {
 		t.replaceFront(v, farm)
-		r.catchUp(t)
 	}
 	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
 	t.reviewing, t.reviewed = sample.Span{}, nil
 	t.reviewAt = sample.Now() + min(max(restFactor*v.took, shortestRest), longestRest)
 	t.restUntil = sample.Now() + min(restFactor*v.took, longestSharedRest)
+	r.schedule(t)
 	r.unsecured.add(t)
 	r.news.add(t)
 	r.sealer.poke()

@@ -1,8 +1,6 @@
 package flow
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"sync"
 
@@ -12,178 +10,236 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// channel is this edge's end of one, which all its readers share. A task's mutex is taken before a channel's.
+// maxUnread bounds the pushes that wait for one reader. Its task fetches what was dropped.
+const maxUnread = 1024
+
+// channel is this edge's end of one. It does once, as each push comes, the work that its readers share.
+// A task's mutex is taken before a channel's.
 type channel struct {
+	runner *Runner
+
 	mu      sync.Mutex
-	readers []reader
+	head    sample.Time // The end of the last push.
+	readers []*reader
+	awake   []*reader // Those that are not asleep.
 
 	// The rest is for readers that can rest. tape is nil until there has been a push for one.
-	sensors int
-	tape    *tape
-	survey  stage.Survey
-	// ranges has those of all pushes in the readers' longest settling time, by rising time.
-	ranges          []spanRange
+	sensors         int
+	tape            *tape
+	survey          stage.Survey
+	whole           guard
+	gauged          []*guard
+	sums            stage.Sums
 	settling, reach sample.Time
-	// The tape may have these together, in bytes. The second is for long windows, and a third of their size.
+	// The tape may have these together, in bytes. The second is for long windows.
 	sharedRoom, ownRoom int
+	// sleptThrough is a time that the task of each reader that is asleep has passed.
+	sleptThrough sample.Time
+	gatesAsleep  bool // Some of those may go by it for an "only while".
 }
 
-// reader is one input of one task.
+// reader is one input of one task. Its channel's mutex guards all that changes.
 type reader struct {
-	task  *task
-	input int
-	// While it rests, the task's Calm is known to hold for seen.
-	rests bool
+	channel *channel
+	task    *task
+	use
+
+	unread []*series.Stretch
+	// wakesAfter says which push has the task work through those.
+	wakesAfter sample.Time
+
+	// While it rests, calm holds for seen, which covers all that its guard has had.
+	guard *guard
+	calm  *stage.Calm
 	seen  stage.Range
+	gauge *guard // The one of its scale, if it has asked for that.
+
+	asleep bool
+	// Otherwise, if it rests, it may need the tape after kept. evenThrough is where its last sleep ended.
+	place
+	evenThrough sample.Time
 }
 
-type spanRange struct {
-	sample.Span
-	stage.Range
+// use is what a task does with one input.
+type use struct {
+	tests, gates bool
+	scale        stage.Scale
+	scaleCalm    *stage.Calm // Nil if it has no scale.
 }
 
-func everyValue() stage.Range { return stage.Range{Low: math.Inf(-1), High: math.Inf(1)} }
-
-func (c *channel) add(t *task, input int) {
+func (c *channel) add(t *task, input int) *reader {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readers = append(c.readers, reader{task: t, input: input})
-	c.provideFor(t, input)
+	r := &reader{channel: c, task: t, use: t.uses[input]}
+	c.readers, c.awake = append(c.readers, r), append(c.awake, r)
+	c.provideFor(t, t.inputs[input])
+	return r
 }
 
-func (c *channel) provideFor(t *task, input int) {
+func (c *channel) provideFor(t *task, g sample.Group) {
 	if t.calm == nil {
 		return
 	}
-	sensors := t.catalog.Kinds[t.inputs[input].Kind].Count
+	sensors := t.catalog.Kinds[g.Kind].Count
 	if sensors > c.sensors && c.tape != nil {
 		c.survey = stage.NewSurvey(sensors, c.tape.span.To)
 	}
 	c.sensors, c.settling, c.reach = max(c.sensors, sensors), max(c.settling, t.settling), max(c.reach, t.reach)
-	if room := sensors * stage.TapeBytes(t.reach); t.reach > stage.SharedRefill {
+	room, most := sensors*stage.TapeBytes(t.reach), int(stage.SharedTapeBytes(state.Rate(t.catalog, t.farm, g)))
+	switch {
+	case t.reach > stage.SharedRefill:
 		c.ownRoom += room
-	} else {
-		c.sharedRoom = min(c.sharedRoom+room, int(stage.SharedTapeBytes(state.Rate(t.catalog, t.farm, t.inputs[input]))))
+	case t.reach > leastTape:
+		c.sharedRoom = min(c.sharedRoom+room, most)
 	}
 }
 
 // remove reports whether any reader is left.
-func (c *channel) remove(t *task) bool {
+func (c *channel) remove(gone *reader, g sample.Group) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readers = slices.DeleteFunc(c.readers, func(r reader) bool { return r.task == t })
+	c.readers, c.awake = without(c.readers, gone), without(c.awake, gone)
+	c.dropGauge(gone)
 	c.settling, c.reach, c.sharedRoom, c.ownRoom = 0, 0, 0, 0
 	for _, r := range c.readers {
-		c.provideFor(r.task, r.input)
+		c.provideFor(r.task, g)
 	}
 	if c.settling == 0 {
-		c.tape, c.ranges = nil, nil
+		c.tape, c.whole = nil, guard{}
 	}
 	return len(c.readers) > 0
 }
 
-// record takes a push before any task does. It has those roused that can rest no longer.
-func (c *channel) record(stretch *series.Stretch, roused *taskSet) {
+func without[T comparable](list []T, gone T) []T {
+	return slices.DeleteFunc(list, func(x T) bool { return x == gone })
+}
+
+// record takes a push.
+func (c *channel) record(stretch *series.Stretch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.settling == 0 || stretch.Span.Empty() {
+	if c.settling != 0 && !stretch.Span.Empty() {
+		c.watch(stretch)
+	}
+	if c.head = stretch.Span.To; len(c.awake) == 0 {
 		return
 	}
-	isBroken := c.tape == nil || c.tape.span.To != stretch.Span.From
-	if isBroken {
-		c.tape, c.survey = newTape(stretch.Span.From), stage.NewSurvey(c.sensors, stretch.Span.From)
-	}
-	values := c.survey.Take(stretch.Runs, stretch.Span.To)
-	if isFlawed := c.tape.add(stretch); isFlawed {
-		c.survey.Uneven = stretch.Span.To
-	}
-	c.noteRange(spanRange{stretch.Span, values})
-	c.tape.trim(c.reach, c.sharedRoom+c.ownRoom)
-	for i := range c.readers {
-		r := &c.readers[i]
-		if !r.rests || r.seen.Covers(values) && !isBroken {
-			continue
+	shared := new(*stretch)
+	for _, r := range c.awake {
+		if len(r.unread) < maxUnread {
+			r.unread = append(r.unread, shared)
+		} else {
+			r.unread[maxUnread-1] = shared
 		}
-		if r.seen = r.seen.Hull(values); isBroken || !r.task.calm.Holds(r.seen) {
-			r.seen = everyValue()
-			r.task.isRoused.Store(true)
-			roused.add(r.task)
+		if c.head > r.wakesAfter {
+			r.wakesAfter = sample.Forever
+			c.runner.schedule(r.task)
 		}
 	}
 }
 
-func (c *channel) noteRange(next spanRange) {
-	if n := len(c.ranges); n > 0 && c.ranges[n-1].Span.Hull(next.Span).Len() <= chunkLength {
-		last := &c.ranges[n-1]
-		last.Span, last.Range = last.Span.Hull(next.Span), last.Range.Hull(next.Range)
+// watch tapes a push, and rouses or stirs those for whom it is news. That comes before they can have the push.
+func (c *channel) watch(stretch *series.Stretch) {
+	span := stretch.Span
+	if c.tape == nil || c.tape.span.To != span.From {
+		c.beginAt(span.From)
+	}
+	c.check(&c.whole, spanRange{span, c.survey.Take(stretch.Runs, span.To)})
+	if len(c.gauged) > 0 {
+		c.sums.Take(stretch.Runs, c.sensors)
+	}
+	for _, g := range c.gauged {
+		c.check(g, spanRange{span, g.gauge.Take(&c.sums, span)})
+	}
+	if isFlawed(stretch) {
+		c.survey.Uneven = span.To
+	}
+	if c.survey.Uneven == span.To || c.survey.Changed == span.To && c.gatesAsleep {
+		c.gatesAsleep = false
+		c.stirIf(func(r *reader) bool { return r.gates || c.survey.Uneven == span.To })
+	}
+	c.tape.add(stretch)
+	c.trim()
+}
+
+// beginAt follows a break in the pushes.
+func (c *channel) beginAt(from sample.Time) {
+	for _, r := range c.readers {
+		if r.guard != nil {
+			c.rouse(r)
+		}
+	}
+	for _, g := range c.gauged {
+		g.gauge = stage.NewGauge(g.gauge.Scale, from)
+	}
+	c.tape, c.survey = newTape(from), stage.NewSurvey(c.sensors, from)
+}
+
+// trim keeps of the tape what tasks need to fill their windows again, as far as there is room.
+func (c *channel) trim() {
+	tape, room := c.tape, c.sharedRoom+c.ownRoom+headersRoom
+	passed := tape.span.To - restLag
+	if c.hasSleepers() {
+		passed = min(passed, c.sleptThrough)
+	}
+	for tape.firstEnds <= passed-c.reach || tape.size > room && tape.firstEnds <= tape.span.To-leastTape {
+		if tape.firstEnds > passed-c.reach {
+			tape.crowdedOut = tape.firstEnds
+			c.stirIf(func(r *reader) bool { return tape.firstEnds > c.sleptThrough-r.task.reach })
+		}
+		tape.dropFirst()
+	}
+}
+
+func (c *channel) hasSleepers() bool { return len(c.awake) < len(c.readers) }
+
+// rouse tells a task that it can rest no longer.
+func (c *channel) rouse(r *reader) {
+	r.guard = nil
+	r.task.isRoused.Store(true)
+	c.stir(r)
+	c.runner.schedule(r.task)
+}
+
+// stir has a reader that is asleep take the pushes from here on.
+func (c *channel) stir(r *reader) {
+	if !r.asleep {
 		return
 	}
-	for len(c.ranges) > 0 && c.ranges[0].To < next.From-c.settling-maxLead {
-		c.ranges = c.ranges[1:]
-	}
-	c.ranges = append(c.ranges, next)
+	r.asleep, r.evenThrough, r.place = false, c.tape.span.To, place{c.tape, c.tape.first}
+	c.awake = append(c.awake, r)
+	r.task.isStirred.Store(true)
+	c.runner.roster.list(r.task)
 }
 
-// rest stops the pushes to an input, if its tape goes on from a cursor, and its task is calm on all of them since some time, and on other values.
-func (c *channel) rest(t *task, input int, cursor, since sample.Time, seen stage.Range) (_ place, ok bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	i := slices.IndexFunc(c.readers, func(r reader) bool { return r.task == t })
-	if i < 0 || c.tape == nil || cursor < c.tape.span.From || cursor > c.tape.span.To || since < c.tape.span.To-c.settling-maxLead {
-		return place{}, false
-	}
-	for _, r := range c.ranges {
-		if r.To > since {
-			seen = seen.Hull(r.Range)
+func (c *channel) stirIf(must func(*reader) bool) {
+	for i := 0; i < len(c.readers) && c.hasSleepers(); i++ {
+		if r := c.readers[i]; r.asleep && must(r) {
+			c.stir(r)
 		}
 	}
-	if !t.uses[input].tests {
-		seen = everyValue()
-	} else if !t.calm.Holds(seen) {
-		return place{}, false
+}
+
+// collect takes the unread pushes, and leaves an empty list for the next.
+func (r *reader) collect(empty []*series.Stretch) []*series.Stretch {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	unread := r.unread
+	r.unread = empty
+	return unread
+}
+
+// wakeAfter has the task scheduled once the channel has passed some time.
+func (r *reader) wakeAfter(at sample.Time) {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	if r.wakesAfter = at; slices.ContainsFunc(r.unread, func(s *series.Stretch) bool { return s.Span.To > at }) {
+		r.channel.runner.schedule(r.task)
 	}
-	c.readers[i].rests, c.readers[i].seen = true, seen
-	return place{c.tape, c.tape.first, c.tape.first}, true
 }
 
-// rouse lets pushes go to a task again. It returns the end of the task's tape, and how far the channel has come.
-func (c *channel) rouse(t *task, own *tape) (_ end, head sample.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := range c.readers {
-		c.readers[i].rests = c.readers[i].rests && c.readers[i].task != t
-	}
-	return own.end(), cmp.Or(c.tape, own).span.To
-}
-
-func (c *channel) endOf(t *tape) end {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return t.end()
-}
-
-// glimpse is what a resting task needs to know of a channel.
-type glimpse struct {
-	head, crowdedOut sample.Time // Its tape's.
-	uneven, changed  sample.Time // The survey's.
-}
-
-// glance also lets go of a place's chunks up to some time.
-func (c *channel) glance(at *place, needed sample.Time) glimpse {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	at.keepFrom(needed)
-	return glimpse{at.tape.span.To, at.tape.crowdedOut, c.survey.Uneven, c.survey.Changed}
-}
-
-// awake appends the readers that don't rest.
-func (c *channel) awake(list []reader) []reader {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for i := range c.readers {
-		if !c.readers[i].rests {
-			list = append(list, c.readers[i])
-		}
-	}
-	return list
+func (r *reader) pushedThrough() sample.Time {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	return r.channel.head
 }

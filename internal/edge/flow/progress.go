@@ -109,8 +109,9 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	if placed.table == nil {
 		return progress, nil, 0
 	}
+	asleep := sample.Forever
 	if waive {
-		tasks = placed.list
+		tasks, asleep, _ = r.roster.call()
 	}
 	progress.As, progress.RoutingAt = placed.table.Member, placed.table.RoutingAt
 	now, led := sample.Now(), r.farm.Led()
@@ -118,10 +119,14 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	diff := difference{tentative: r.unanswered, seen: seen}
 	waivers := map[state.Slot]state.Waiver{}
 	pins := r.sealer.pins(waive)
-	usual, resting := state.Waiver{Through: now, Seen: seen}, 0
+	usual, resting := state.Waiver{Through: min(now, asleep), Seen: seen}, 0
 	for _, t := range tasks {
+		t.mu.Lock()
+		t.followSleep()
+		through, ok := t.restsThrough()
+		t.mu.Unlock()
 		// The ledger takes no waiver from an earlier routing, so these need no look at it.
-		if through, ok := t.restsThrough(); ok && through > now-usualLag {
+		if ok && through > now-usualLag {
 			usual.Through, resting = min(usual.Through, through), resting+1
 			continue
 		}

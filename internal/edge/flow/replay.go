@@ -154,6 +154,10 @@ func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Str
 		}
 	}
 	r.advance(t)
+	r.takeAllEarly(t, deaf)
+}
+
+func (r *Runner) takeAllEarly(t *task, deaf sample.Spans) {
 	for i := range t.channels {
 		t.takeEarly(i, deaf)
 	}

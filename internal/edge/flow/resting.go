@@ -1,31 +1,32 @@
 package flow
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A task rests while the range of its samples shows that it can give no event. Its channels work that range out once
-// for all their readers, keep the pushes on a tape, and rouse the task with the first that might matter.
+// A task's detector runs only while it may have something to say. Its channels work out the range of each push once for all
+// their readers, keep the pushes on a tape, and rouse the task with the first that might matter.
 //
-//	state    is fed                         has windows  when
-//	awake    each push                      yes          it may raise or end an alert
-//	resting  once a second, from the tapes  yes          it is calm
-//	hollow   likewise                       no           and the tapes could fill its windows again
-//	asleep   nothing                        no           and every sensor has stayed known, and each gate the same
+//	state    is fed         has windows  when
+//	awake    each push      yes          it may raise or end an alert
+//	dozing   once a second  yes          no "for" could run out sooner
+//	resting  once a second  yes          a guard shows that it is calm (guard.go)
+//	hollow   once a second  no           and the tapes could fill its windows again
+//	asleep   nothing        no           and every sensor has stayed known, and each gate the same (sleep.go)
 //
 // A tape has just what the front would have been pushed. So late input is found, and reviewed, as if it had been awake.
 
+// longestDoze is how much of a backlog a task lets wait.
+const longestDoze = 5 * sample.Second
+
 // rest is a front's while it rests.
 type rest struct {
-	places []place // By input.
 	// hollowFrom is zero unless it is hollow. The tapes have all of its input after that.
 	hollowFrom sample.Time
 	// asleepAt is zero unless it is asleep, and then how far its stages have come.
@@ -34,74 +35,143 @@ type rest struct {
 	watching []watch
 }
 
-// use is what a task does with one input.
-type use struct{ tests, gates bool }
-
-// runResting moves the resting tasks on, just before their input is secured, and lets others rest.
+// runResting moves the listed tasks on, just before their input is secured, and lets each rest as deeply as it can.
 func (r *Runner) runResting() {
 	for chans.Sleep(r.ctx, untilPast(400*time.Millisecond)) {
+		channels, now := *r.channels.Load(), sample.Now()
 		placed := r.placed.Load()
-		for _, t := range placed.calm {
+		asleep := countSleepers(channels, placed.table, now)
+		if r.placed.Load() != placed {
+			continue // Others may have pushed some of that.
+		}
+		listed, secured, _ := r.roster.call()
+		if secured <= now-usualLag {
+			r.roster.list(placed.list...)
+		}
+		for _, t := range listed {
 			t.mu.Lock()
-			if t.rest == nil && !r.stalls.has(t) {
-				t.tryToRest()
-			}
-			r.tend(t)
-			for i := 0; t.front != nil && i < len(t.front.preludes); i++ {
-				t.front.preludes[i].trim(t.front.done-t.reach, math.MaxInt)
-			}
+			r.moveOn(t)
 			t.mu.Unlock()
 		}
+		// Those that had been stirred now hold on to what they need.
+		for _, c := range channels {
+			c.mu.Lock()
+			c.sleptThrough = asleep.through
+			c.mu.Unlock()
+		}
+		for _, t := range listed {
+			t.mu.Lock()
+			r.settle(t, now)
+			t.mu.Unlock()
+		}
+		_, _, asleep.round = r.roster.call()
+		r.asleep.Store(asleep)
+		r.sealer.poke()
 	}
 }
 
-// runRousing wakes tasks, first those that have least to read.
-func (r *Runner) runRousing() {
-	var list []*task
-	for {
-		if more := r.roused.take(); len(more) > 0 {
-			list = append(list, more...)
-			slices.SortStableFunc(list, func(a, b *task) int { return cmp.Compare(a.rate*a.reach.Seconds(), b.rate*b.reach.Seconds()) })
-		}
-		if len(list) == 0 {
-			select {
-			case <-r.ctx.Done():
-				return
-			case <-r.roused.wake:
-				continue
-			}
-		}
-		t := list[0]
-		list[0], list = nil, list[1:]
-		t.mu.Lock()
-		r.rouse(t)
-		t.mu.Unlock()
+// moveOn needs t.mu held, as all that follows does.
+func (r *Runner) moveOn(t *task) {
+	if t.isHeavy.Load() && !t.isAsleep() {
+		r.schedule(t)
+	} else {
+		r.tend(t)
+	}
+	for i := 0; t.front != nil && i < len(t.front.preludes); i++ {
+		t.front.preludes[i].trim(t.front.done-t.reach, math.MaxInt)
 	}
 }
 
-// tryToRest needs t.mu held, as all that follows does.
-func (t *task) tryToRest() {
-	front := t.front
-	if t.stopped || !t.isReading || front == nil || t.fetching || t.fed || len(t.dirty) > 0 || !t.reviewing.Empty() || !front.isIdle() {
+// settle takes a task to the next state of rest, if it can.
+func (r *Runner) settle(t *task, now sample.Time) {
+	switch {
+	case t.calm == nil || t.stopped || !t.isReading || t.front == nil || r.stalls.has(t):
+	case t.isAsleep():
+		if t.sleepsSoundly(now) {
+			r.roster.unlist(t)
+		}
+	case t.rest == nil && !t.tryToRest():
+	case t.followTapes():
+		t.tryToSleep(now)
+	default:
+		t.isRoused.Store(true)
+		r.schedule(t)
+	}
+}
+
+// tend has a task work through all that it has been pushed.
+func (r *Runner) tend(t *task) {
+	if t.stopped || !t.isReading {
 		return
 	}
-	t.isRoused.Store(false)
-	var places []place
+	if t.isAsleep() && !t.isStirred.Load() && !t.isRoused.Load() {
+		t.followSleep()
+		return
+	}
+	t.endSleep()
 	for i := range t.channels {
-		in, seen := &t.channels[i], front.preludes[i].valuesAfter(front.done-t.settling)
-		at, ok := place{}, len(in.early) == 0
-		if ok {
-			at, ok = in.rest(t, i, front.cursors[i], front.done-t.settling, seen)
-		}
-		if !ok {
-			t.isRoused.Store(true) // Its other inputs may have missed a push.
-			break
-		}
-		places = append(places, at)
+		t.channels[i].taken = t.channels[i].collect(t.channels[i].taken)
 	}
-	if len(places) > 0 {
-		t.rest = &rest{places: places}
+	if t.isRoused.Load() { // It was before it could have the push that it is for.
+		t.rouse()
 	}
+	deaf, stalled, someEarly := r.placed.Load().table.Deaf, r.stalls.has(t), false
+	for i := range t.channels {
+		in := &t.channels[i]
+		for _, stretch := range in.taken {
+			t.take(i, stretch, deaf, stalled)
+		}
+		clear(in.taken)
+		in.taken, someEarly = in.taken[:0], someEarly || len(in.early) > 0
+	}
+	if r.advance(t); someEarly && t.front != nil {
+		t.rouse()
+		r.takeAllEarly(t, deaf)
+	}
+	r.catchUp(t)
+}
+
+// arm has a task scheduled when its slowest input gets to where it might have something to say.
+func (t *task) arm() {
+	front, slowest := t.front, slices.Min(t.front.cursors)
+	t.quietThrough = slowest
+	switch {
+	case !t.isReading:
+		return
+	case len(t.dirty) > 0 || !t.reviewing.Empty():
+	case t.rest != nil:
+		t.quietThrough += longestDoze
+	case t.canDoze && front.isIdle():
+		front.guard.Do(func() { t.quietThrough = max(slowest, min(front.stages.QuietThrough(), slowest+longestDoze)) })
+	}
+	t.channels[slices.Index(front.cursors, slowest)].wakeAfter(t.quietThrough)
+}
+
+func (t *task) tryToRest() bool {
+	front := t.front
+	if t.fetching || len(t.dirty) > 0 || !t.reviewing.Empty() || !front.isIdle() {
+		return false
+	}
+	isInside := front.stages.IsInside()
+	rests := isInside
+	for i := 0; isInside && i < len(t.channels); i++ {
+		in := &t.channels[i]
+		rests = len(in.early) == 0 && in.rest(front.cursors[i], front.done-t.settling, &front.preludes[i]) && rests
+	}
+	if rests {
+		t.rest = new(rest)
+	} else {
+		t.wakeReaders(!isInside)
+	}
+	return rests
+}
+
+func (t *task) wakeReaders(isBeyond bool) {
+	for i := range t.channels {
+		t.channels[i].wake(isBeyond)
+	}
+	t.rest = nil
+	t.isRoused.Store(false)
 }
 
 // isIdle reports whether only new samples could give the run anything to say.
@@ -111,96 +181,46 @@ func (r *run) isIdle() bool {
 	return !hasWork && r.guard.Do(func() { isIdle = r.stages.IsIdle() }) && isIdle
 }
 
-// tend brings a task up to date, if it rests.
-func (r *Runner) tend(t *task) {
-	if t.rest == nil || t.stopped {
-		return
-	}
-	if t.isRoused.Load() || !t.sleep() && !t.readTapes(r.placed.Load().table.Deaf) || slices.Max(t.front.cursors) > t.front.done+maxLead {
-		r.rouse(t)
-	}
-}
-
-// sleep moves a hollow task's front on without its stages, if all its input is even.
-func (t *task) sleep() bool {
+// followTapes lets go of what a resting task can do without, and makes it hollow if it can be.
+// It reports false if one that is hollow holds on to much more than a tape keeps.
+func (t *task) followTapes() bool {
 	front, rest := t.front, t.rest
-	if rest.hollowFrom == 0 {
-		return false
-	}
-	var few [4]sample.Time
-	heads, evenSince := few[:0], cmp.Or(rest.asleepAt, front.done)-t.settling
-	for i := range rest.places {
-		g := t.channels[i].glance(&rest.places[i], front.done-t.reach)
-		if g.uneven > evenSince || t.uses[i].gates && g.changed > evenSince || t.strains(i, g) {
-			return false
-		}
-		heads, rest.places[i].read = append(heads, g.head), rest.places[i].kept
-	}
-	if t.isRoused.Load() {
-		return false
-	}
-	rest.asleepAt = cmp.Or(rest.asleepAt, front.done)
-	copy(front.cursors, heads)
-	front.done = slices.Min(heads)
-	return true
-}
-
-// strains reports whether a hollow task holds on to much more than a tape keeps.
-func (t *task) strains(input int, g glimpse) bool {
-	return t.rest.hollowFrom != 0 && g.crowdedOut > t.front.done-t.reach/2 && g.crowdedOut > t.front.preludes[input].span.To
-}
-
-// readTapes feeds a resting task, and makes it hollow if it can be. It reports false if the task must wake instead.
-func (t *task) readTapes(deaf sample.Spans) bool {
-	front, rest := t.front, t.rest
-	from, ends, needed := front.start, make([]end, 0, 4), sample.Forever
+	from, needed := front.start, sample.Forever
 	if rest.hollowFrom != 0 {
 		needed = front.done - t.reach
 	}
-	for i := range rest.places {
-		at := &rest.places[i]
-		if t.strains(i, t.channels[i].glance(at, needed)) {
+	for i := range t.channels {
+		in := &t.channels[i]
+		in.channel.mu.Lock()
+		in.keepFrom(needed)
+		start, crowdedOut := in.kept.span.To, in.tape.crowdedOut
+		in.channel.mu.Unlock()
+		if rest.hollowFrom != 0 && crowdedOut > max(front.done-t.reach/2, front.preludes[i].span.To) {
 			return false
 		}
-		ends = append(ends, t.channels[i].endOf(at.tape))
-		from = max(from, front.preludes[i].startWith(at.kept.span.To))
+		from = max(from, front.preludes[i].startWith(start))
 	}
-	if t.isRoused.Load() {
-		return false
-	}
-	if rest.hollowFrom == 0 && t.reach != 0 && from <= max(front.done-t.reach, min(front.emptyThrough, front.done)) {
+	if rest.hollowFrom == 0 && t.reach != 0 && !t.isRoused.Load() && from <= max(front.done-t.reach, min(front.emptyThrough, front.done)) {
 		front.guard.Do(front.stages.Hollow)
 		rest.hollowFrom, front.kept = from, sample.Forever
 	}
-	t.endSleep(ends)
-	t.feedTapes(rest.places, ends, deaf, func() { front.advance() })
 	return true
 }
 
-// endSleep brings the stages of a task that is asleep to where its front is.
-func (t *task) endSleep(ends []end) {
-	front, rest := t.front, t.rest
-	if rest.asleepAt == 0 {
-		return
-	}
-	from := max(rest.asleepAt, front.done-plan.Stale)
-	front.guard.Do(func() {
-		front.stages.Leap(from)
-		t.replayTapes(front.stages, from, ends)
-	})
-	rest.asleepAt, rest.watching = 0, nil
-}
-
 // replayTapes gives some stages all that the front has had after some time.
-func (t *task) replayTapes(stages *stage.Task, from sample.Time, ends []end) {
+func (t *task) replayTapes(stages *stage.Task, from sample.Time) {
 	var parts excerpts
-	for i, at := range t.rest.places {
+	for i := range t.channels {
+		in := &t.channels[i]
+		in.channel.mu.Lock()
+		kept, end := in.kept, in.tape.end()
+		in.channel.mu.Unlock()
 		fetched, span := &t.front.preludes[i], sample.Span{From: from, To: t.front.cursors[i]}
 		for n := range fetched.chunks {
 			parts = parts.add(i, &fetched.chunks[n], span)
 		}
 		span.From = max(from, fetched.span.To)
-		for c := range at.kept.upTo(&ends[i]) {
+		for c := range kept.upTo(&end) {
 			parts = parts.add(i, c, span)
 		}
 	}
@@ -214,84 +234,35 @@ func (t *task) replayTapes(stages *stage.Task, from sample.Time, ends []end) {
 	stages.Advance(t.front.done, nil)
 }
 
-// feedTapes gives the front what it has not had from some places, and calls advance after each part.
-func (t *task) feedTapes(places []place, ends []end, deaf sample.Spans, advance func()) {
-	parts := make(excerpts, 0, 8)
-	for i := range places {
-		for c := range places[i].read.upTo(&ends[i]) {
-			parts = parts.add(i, c, sample.Span{From: t.front.cursors[i], To: sample.Forever})
-		}
-		places[i].read = ends[i].last
-	}
-	for _, part := range parts.sorted() {
-		t.front.feed(part.input, new(part.stretch()), deaf)
-		advance()
-	}
-}
-
 // rouse wakes a task, if it rests.
-func (r *Runner) rouse(t *task) {
-	if t.rest == nil || t.stopped {
-		return
+func (t *task) rouse() {
+	t.endSleep()
+	if t.rest != nil && t.rest.hollowFrom != 0 && len(t.condition().Steps) > 0 {
+		t.front.guard.Do(t.fillWindows)
 	}
-	front, ends := t.front, t.resumePushes()
-	t.endSleep(ends)
-	if t.rest.hollowFrom != 0 && len(t.condition().Steps) > 0 {
-		front.guard.Do(func() { t.fillWindows(ends) })
-	}
-	places := t.rest.places
-	t.rest = nil
-	t.feedTapes(places, ends, r.placed.Load().table.Deaf, func() { r.advance(t) })
-	r.catchUp(t)
+	t.wakeReaders(false)
 }
 
 // fillWindows puts new stages in place of hollow ones.
-func (t *task) fillWindows(ends []end) {
+func (t *task) fillWindows() {
 	front := t.front
 	from := max(front.start, front.done-t.reach) // It has had no samples before the tapes' start, if that is later.
 	stages := front.startStages(from)
 	stages.Resume(front.done, nil)
 	stages.Keep(from)
-	t.replayTapes(stages, max(from, t.rest.hollowFrom), ends)
+	t.replayTapes(stages, max(from, t.rest.hollowFrom))
 	stages.Succeed(front.stages)
 	front.stages, front.kept = stages, from+t.condition().LookBack()
-}
-
-// resumePushes has them come to a resting task again. It returns the end of each tape before those.
-func (t *task) resumePushes() (ends []end) {
-	for i, at := range t.rest.places {
-		in := &t.channels[i]
-		tapeEnd, head := in.rouse(t, at.tape)
-		ends, in.pushed, in.head = append(ends, tapeEnd), head, max(in.head, head)
-	}
-	return ends
-}
-
-// restsThrough returns a resting task's waiver, if that is all that it has to tell the ledger.
-func (t *task) restsThrough() (_ sample.Time, ok bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.rest == nil || t.stopped || !t.isOwned || t.until != sample.Forever || !t.reviewing.Empty() {
-		return 0, false
-	}
-	front := t.front
-	return t.secured, len(t.dirty)+len(t.blind)+len(t.reread)+len(front.blind)+len(front.holes)+len(front.unjudged)+len(front.changed) == 0
-}
-
-// pushedThrough returns how far the slowest and the fastest of a resting task's tapes have come.
-func (t *task) pushedThrough() (slowest, fastest sample.Time) {
-	slowest = sample.Forever
-	for i := range t.rest.places {
-		head := t.channels[i].glance(&t.rest.places[i], 0).head
-		slowest, fastest = min(slowest, head), max(fastest, head)
-	}
-	return slowest, fastest
 }
 
 // setFront puts another run, or none, in the front's place.
 func (t *task) setFront(next *run) {
 	if t.rest != nil {
-		t.resumePushes()
+		t.followSleep()
+		t.wakeReaders(false)
+		for i := range t.channels {
+			t.channels[i].head = max(t.channels[i].head, t.channels[i].pushedThrough())
+		}
 	}
-	t.front, t.rest = next, nil
+	t.front = next
 }

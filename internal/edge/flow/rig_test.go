@@ -204,6 +204,8 @@ func (f *farm) current() faults {
 	return f.faults
 }
 
+func (f *farm) Cores() int { return 3 }
+
 func (f *farm) Led() bool { return !f.current().noQuorum }
 
 func (f *farm) Steady() sample.Time { return f.t0 }

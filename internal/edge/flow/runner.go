@@ -18,6 +18,7 @@ package flow
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,8 @@ type Farm interface {
 	// Read calls f with the ledger's state, which f must not keep or change.
 	Read(f func(*state.State))
 	Commit(ctx context.Context, c state.Command) error
+	// Cores returns how many processors the edge has.
+	Cores() int
 	// Led reports whether this edge is in touch with a leader, and has caught up with it.
 	Led() bool
 	// Steady returns when another edge last came into reach, or went out of it.
@@ -61,15 +64,17 @@ type Runner struct {
 	// seen is the ledger index up to which every task knows what is late.
 	seen     atomic.Uint64
 	channels atomic.Pointer[map[channelID]*channel]
-	// Rules that read much have a queue of their own, so that they delay only one another.
-	light, heavy *queue
+	// Rules that read much have an agenda of their own, so that they delay only one another. So have those that must fill their windows.
+	light, heavy, roused *agenda
+	roster               roster
+	asleep               atomic.Pointer[sleepers]
 	// Each of these bounds some work that is under way.
 	fetches, sealFetches, reviews, largeSteps *turns.Ranked
 
-	stirred, unsecured, roused *taskSet
-	sealer                     *sealer
-	news                       news
-	stalls                     stalls
+	stirred, unsecured *taskSet
+	sealer             *sealer
+	news               news
+	stalls             stalls
 	// unanswered says that the last commit failed, and so may yet be applied. runProgress owns it.
 	unanswered bool
 }
@@ -79,16 +84,17 @@ type placement struct {
 	table *route.Table
 	tasks map[state.Slot]*task
 	list  []*task // By slot.
-	// These are those that can rest, and those that read derived channels.
-	calm, merging []*task
+	// merging is those that read derived channels, and reading those that have some turbine behind their input.
+	merging []*task
+	reading map[int][]*task
 }
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
-		ctx: ctx, self: self, farm: farm, light: newQueue(), heavy: newQueue(),
+		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(), roused: newAgenda(),
 		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
-		stirred: newTaskSet(), unsecured: newTaskSet(), roused: newTaskSet(),
+		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)
@@ -99,10 +105,12 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 
 // Run works until the runner's context ends. Nothing may be placed after that.
 func (r *Runner) Run() {
-	r.work.Go(func() { r.runQueue(r.light) })
-	r.work.Go(func() { r.runQueue(r.heavy) })
+	r.work.Go(func() { r.runAgenda(r.light) })
+	for range max(1, r.farm.Cores()-1) {
+		r.work.Go(func() { r.runAgenda(r.heavy) })
+		r.work.Go(func() { r.runAgenda(r.roused) })
+	}
 	r.work.Go(r.runResting)
-	r.work.Go(r.runRousing)
 	r.work.Go(r.runSecuring)
 	r.work.Go(r.runNotices)
 	r.work.Go(r.runAsking)
@@ -118,7 +126,8 @@ func (r *Runner) Wait() { r.work.Wait() }
 func (r *Runner) Place(farm *state.State, table *route.Table) {
 	r.Follow(farm)
 	old := r.placed.Load()
-	next := &placement{table: table, tasks: make(map[state.Slot]*task, len(table.Own))}
+	next := &placement{table: table, tasks: make(map[state.Slot]*task, len(table.Own)), reading: map[int][]*task{}}
+	r.roster.list(old.list...)
 	var started, moved []*task
 	for _, slot := range table.Own {
 		t := old.tasks[slot]
@@ -131,10 +140,13 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 			moved = append(moved, t)
 		}
 		next.tasks[slot], next.list = t, append(next.list, t)
-		if t.calm != nil {
-			next.calm = append(next.calm, t)
-		} else if t.prefix != nil {
+		if t.prefix != nil {
 			next.merging = append(next.merging, t)
+		}
+		for i, g := range t.raw {
+			if i == 0 || g.Turbine != t.raw[i-1].Turbine {
+				next.reading[g.Turbine] = append(next.reading[g.Turbine], t)
+			}
 		}
 	}
 	for slot, t := range old.tasks {
@@ -150,6 +162,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	}
 	for _, t := range moved {
 		r.askBehind(t, sample.Forever)
+		r.schedule(t)
 	}
 }
 
@@ -162,12 +175,22 @@ func (r *Runner) Follow(farm *state.State) {
 
 // Doubt has the tasks judge some late spans again.
 func (r *Runner) Doubt(listed []state.Late) {
+	placed := r.placed.Load()
 	var doubting []*task
-	for _, t := range r.placed.Load().list {
-		if len(listed) > 0 && t.doubt(listed) {
-			doubting = append(doubting, t)
+	for i, late := range listed {
+		tasks := placed.reading[late.Turbine]
+		if late.Deaf {
+			tasks = placed.list
+		} else if late.Slot != nil && placed.tasks[*late.Slot] != nil {
+			tasks = append(slices.Clip(tasks), placed.tasks[*late.Slot])
+		}
+		for _, t := range tasks {
+			if t.doubt(listed[i : i+1]) {
+				doubting = append(doubting, t)
+			}
 		}
 	}
+	r.roster.list(doubting...)
 	r.stirred.add(doubting...)
 }
 

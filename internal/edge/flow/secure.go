@@ -71,9 +71,10 @@ func (r *Runner) runSecuring() {
 		case <-r.ctx.Done():
 			return
 		case <-r.unsecured.wake:
-			r.secure(r.unsecured.take(), true)
+			r.secure(r.unsecured.take(), nil, true)
 		case <-timer.C:
-			r.secure(r.placed.Load().list, false)
+			listed, _, _ := r.roster.call()
+			r.secure(listed, r.asleep.Load(), false)
 			timer.Reset(untilPast(time.Second / 2))
 		}
 	}
@@ -84,7 +85,7 @@ func untilPast(d time.Duration) time.Duration {
 	return (chans.UntilNext(time.Second)+d-1)%time.Second + 1
 }
 
-// question is one task's wait for the answers of its sources' edges.
+// question is one task's wait for the answers of its sources' edges. With no task, it is that of all that the roster doesn't list.
 type question struct {
 	task            *task
 	through         sample.Time
@@ -106,17 +107,23 @@ type asking struct {
 	questions []*question
 }
 
-func (r *Runner) secure(tasks []*task, hurry bool) {
+func (r *Runner) secure(tasks []*task, asleep *sleepers, hurry bool) {
 	var askings []*asking
-	for _, t := range tasks {
-		q, processes := t.ask()
+	put := func(q *question, processes []process) {
 		for _, p := range processes {
 			i := slices.IndexFunc(askings, func(a *asking) bool { return a.process == p })
 			if i < 0 {
 				i, askings = len(askings), append(askings, &asking{process: p})
 			}
+			q.left.Add(1)
 			askings[i].add(q, hurry)
 		}
+	}
+	for _, t := range tasks {
+		put(t.ask())
+	}
+	if asleep != nil {
+		put(&question{through: asleep.through, number: asleep.round}, asleep.processes)
 	}
 	for _, a := range askings {
 		r.work.Go(func() { r.awaitAnswer(a, hurry) })
@@ -130,18 +137,16 @@ func (t *task) ask() (q *question, processes []process) {
 	if t.stopped || t.front == nil {
 		return nil, nil
 	}
+	t.followSleep()
 	t.securings++
-	q = &question{task: t, through: t.front.done, tenures: t.tenures, number: t.securings}
-	q.left.Store(int32(len(t.processes)))
-	return q, t.processes
+	return &question{task: t, through: t.front.done, tenures: t.tenures, number: t.securings}, t.processes
 }
 
 func (a *asking) add(q *question, hurry bool) {
 	a.questions = append(a.questions, q)
-	turbine := q.task.slot.Turbine
-	a.anyOfThem = a.anyOfThem || turbine == 0 || !hurry || q.task.condition().UsesStations()
-	if !a.anyOfThem && !slices.Contains(a.turbines, turbine) {
-		a.turbines = append(a.turbines, turbine)
+	a.anyOfThem = a.anyOfThem || !hurry || q.task.slot.Turbine == 0 || q.task.condition().UsesStations()
+	if !a.anyOfThem && !slices.Contains(a.turbines, q.task.slot.Turbine) {
+		a.turbines = append(a.turbines, q.task.slot.Turbine)
 	}
 }
 
@@ -163,7 +168,11 @@ func (r *Runner) awaitAnswer(a *asking, hurry bool) {
 	}
 	var waiting []*task
 	for _, q := range a.questions {
-		if q.left.Add(-1) == 0 && q.task.answer(q) {
+		switch {
+		case q.left.Add(-1) > 0:
+		case q.task == nil:
+			r.roster.answer(q.number, q.through)
+		case q.task.answer(q):
 			waiting = append(waiting, q.task)
 		}
 	}

@@ -62,10 +62,10 @@ func (s *spec) newStages(from sample.Time) *stage.Task {
 	return stage.NewMerging(s.condition(), s.catalog, s.farm, s.prefix, from)
 }
 
-// fromPlacedStage reports whether a push comes from its channel's present stage. One that has been replaced may lack entries.
-func (p *push) fromPlacedStage(table *route.Table) bool {
+// isFromPlacedStage reports whether a push comes from its channel's present stage. One that has been replaced may lack entries.
+func isFromPlacedStage(from string, p *source.Push, table *route.Table) bool {
 	if p.Derived == nil {
-		return table.LaneOf(p.Group).Primary == p.from
+		return table.LaneOf(p.Group).Primary == from
 	}
 	placed := table.Stages[route.StageID{Prefix: p.Derived.Prefix, Turbine: p.Group.Turbine}]
 	return placed != nil && placed.Sources == p.Derived.Sources
@@ -137,6 +137,7 @@ func (r *Runner) askBehind(t *task, limit sample.Time) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	r.tend(t)
 	for i, g := range t.inputs {
 		if t.front != nil && t.isDerived(g) && t.front.cursors[i] < limit {
 			t.channels[i].head = max(t.channels[i].head, sample.Now())

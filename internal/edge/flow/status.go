@@ -14,9 +14,9 @@ import (
 // ErrNoTask says that this edge doesn't run that rule for that turbine.
 var ErrNoTask = errors.New("the rule is not running for that turbine")
 
-// eachRunning calls f with each task whose rule is in force, while holding its mutex.
-func (r *Runner) eachRunning(f func(*task)) {
-	for _, t := range r.placed.Load().list {
+// eachRunning calls f with each of some tasks whose rule is in force, while holding its mutex.
+func eachRunning(tasks []*task, f func(*task)) {
+	for _, t := range tasks {
 		t.mu.Lock()
 		if t.front != nil && t.until == sample.Forever {
 			f(t)
@@ -31,7 +31,7 @@ func (r *Runner) Coverage() []records.RuleStatus {
 	now := sample.Now()
 	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
 	unsure := map[int]records.UnsureInputs{}
-	r.eachRunning(func(t *task) {
+	eachRunning(r.placed.Load().list, func(t *task) {
 		unsure[t.rule.ID] = unsure[t.rule.ID].Add(t.front.unsureNow()...)
 		if reasons[t.rule.ID] == nil {
 			versions[t.rule.ID], reasons[t.rule.ID], sensors[t.rule.ID] = t.version, map[int]string{}, records.SensorCounts{}
@@ -60,7 +60,7 @@ func (t *task) coverage(now sample.Time, reasons map[int]string, sensors records
 		return
 	}
 	for _, w := range t.watching() {
-		if now-t.front.done > behindAfter {
+		if now-t.front.done > behindAfter && !t.isAsleep() {
 			w.reason = "the rule is more than 30 s behind its data"
 		}
 		if _, known := reasons[w.turbine]; !known || w.reason == "" {
@@ -101,17 +101,25 @@ func (t *task) watching() (list []watch) {
 // Lag returns how far the slowest task trails the clock. The history with which one fills its windows doesn't count.
 func (r *Runner) Lag() (lag sample.Time) {
 	now := sample.Now()
-	r.eachRunning(func(t *task) { lag = max(lag, now-max(t.calmThrough(), t.front.since)) })
+	if asleep := r.asleep.Load(); asleep != nil {
+		lag = asleep.lag
+	}
+	listed, _, _ := r.roster.call()
+	eachRunning(listed, func(t *task) { lag = max(lag, now-max(t.calmThrough(), t.front.since)) })
 	return lag
 }
 
-// calmThrough returns how far the task has come, with the input that it would have been roused for.
+// calmThrough returns how far the task has come, with the input that it would have been scheduled for.
 func (t *task) calmThrough() sample.Time {
-	if t.rest == nil || t.isRoused.Load() {
+	t.followSleep()
+	through := t.quietThrough
+	for i := 0; through > t.front.done && i < len(t.channels); i++ {
+		through = min(through, t.channels[i].pushedThrough())
+	}
+	if t.isDue.Load() || t.fetching {
 		return t.front.done
 	}
-	through, _ := t.pushedThrough()
-	return through
+	return max(through, t.front.done)
 }
 
 // Probe returns the current value at each step of a rule on a turbine.
@@ -119,9 +127,10 @@ func (r *Runner) Probe(rule, turbine int) ([]records.Probe, error) {
 	var probes []records.Probe
 	var leading func() ([]records.Probe, error)
 	found := false
-	r.eachRunning(func(t *task) {
+	eachRunning(r.placed.Load().list, func(t *task) {
 		if t.rule.ID == rule && (t.slot.Turbine == 0 || t.slot.Turbine == turbine) && t.front.guard.Failure == nil {
-			r.rouse(t)
+			t.isRoused.Store(true)
+			r.tend(t)
 			probes, found = append(probes, t.front.stages.Probe(turbine)...), true
 			leading = r.probePrefix(t, turbine)
 		}

@@ -19,6 +19,8 @@ const (
 	headersRoom = 8 << 10
 	// restLag is more than a resting task trails its channels.
 	restLag = 2 * sample.Second
+	// leastTape is kept whatever its size. It is enough for a task with no windows.
+	leastTape = 2*restLag + plan.Stale + sample.Second
 )
 
 // tape is a channel's recent pushes, with no break. Its channel's mutex guards it.
@@ -36,23 +38,14 @@ type tape struct {
 
 // chunk is some pushes. Only next ever changes. A task that points at one keeps it and all later ones from being collected.
 type chunk struct {
-	span  sample.Span
-	runs  []byte
-	flaws *flaws // May be nil.
-	next  *chunk
+	span sample.Span
+	runs []byte
+	next *chunk
 }
 
-type flaws struct {
-	holes   []series.Hole
-	caveats records.Caveats
-}
-
-func (c *chunk) stretch() series.Stretch {
-	stretch := series.Stretch{Span: c.span, Runs: c.runs}
-	if c.flaws != nil {
-		stretch.Holes, stretch.Caveats = c.flaws.holes, c.flaws.caveats
-	}
-	return stretch
+// isFlawed reports whether a push has a hole, or a caveat that alerts name.
+func isFlawed(push *series.Stretch) bool {
+	return len(push.Holes) > 0 || len(records.Caveats(nil).AddTimings(push.Caveats)) > 0
 }
 
 // excerpt is some of a chunk of one of a task's inputs.
@@ -83,37 +76,22 @@ func newTape(from sample.Time) *tape {
 	return &tape{span: empty, first: first, last: first, firstEnds: sample.Forever, open: *first}
 }
 
-// add takes the next push, and reports whether that has a hole, or a caveat that alerts name.
-func (t *tape) add(push *series.Stretch) (isFlawed bool) {
+func (t *tape) add(push *series.Stretch) {
 	t.runs.AddAll(push.Runs)
 	t.span.To, t.open.span.To, t.open.runs = push.Span.To, push.Span.To, nil
-	if isFlawed = len(push.Holes) > 0 || len(records.Caveats(nil).AddTimings(push.Caveats)) > 0; isFlawed {
-		had := t.open.stretch()
-		t.open.flaws = &flaws{slices.Clone(had.Holes), slices.Clone(had.Caveats).AddTimings(push.Caveats)}
-		for _, hole := range push.Holes {
-			t.open.flaws.holes = appendHole(t.open.flaws.holes, hole)
-		}
-	}
 	if t.open.span.Len() >= chunkLength || len(t.runs.Bytes()) >= chunkBytes {
 		t.last.next = new(t.end().open)
 		t.last, t.size, t.firstEnds = t.last.next, t.size+len(t.open.runs), min(t.firstEnds, t.span.To)
 		t.open = chunk{span: sample.Span{From: t.span.To, To: t.span.To}}
 		t.runs.Reset()
 	}
-	return isFlawed
 }
 
-// trim keeps what a task needs to look back by reach, as far as there is room.
-func (t *tape) trim(reach sample.Time, room int) {
-	for t.firstEnds <= t.span.To-restLag-plan.Stale && (t.size > room+headersRoom || t.firstEnds <= t.span.To-restLag-reach) {
-		if t.size > room+headersRoom {
-			t.crowdedOut = t.firstEnds
-		}
-		t.first = t.first.next
-		t.span.From, t.size, t.firstEnds = t.first.span.To, t.size-len(t.first.runs), sample.Forever
-		if t.first.next != nil {
-			t.firstEnds = t.first.next.span.To
-		}
+func (t *tape) dropFirst() {
+	t.first = t.first.next
+	t.span.From, t.size, t.firstEnds = t.first.span.To, t.size-len(t.first.runs), sample.Forever
+	if t.first.next != nil {
+		t.firstEnds = t.first.next.span.To
 	}
 }
 
@@ -130,10 +108,10 @@ func (t *tape) end() end {
 	return end{t.last, t.open}
 }
 
-// place is a resting task's in a tape. It may need the chunks after kept, and has been fed those up to read.
+// place is a resting task's in a tape. It may need the chunks after kept.
 type place struct {
-	tape       *tape
-	kept, read *chunk
+	tape *tape
+	kept *chunk
 }
 
 // keepFrom lets go of chunks that end by some time.

@@ -51,6 +51,7 @@ type spec struct {
 	kinds        sample.Kinds
 	rate         float64 // Samples a second.
 	testsSilence bool
+	canDoze      bool        // Each of its tests has a "for".
 	warmUp       sample.Time // The condition's.
 
 	// calm is nil unless the task can rest. uses is by input. reach is its stages' Refill, and settling its rule's Settling.
@@ -65,8 +66,11 @@ type task struct {
 	// ctx ends when the task stops, and with it the task's waits for a turn.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isHeavy says which queue feeds it, and isRoused that it must wake if it rests.
-	isHeavy, isRoused atomic.Bool
+	// isDue says that it is on an agenda, and isHeavy which. isRoused says that it must wake if it rests, and isStirred that its sleep is over.
+	isDue, isHeavy, isRoused, isStirred atomic.Bool
+	// The roster's mutex guards these two. vouched is how far its input was secured while it was unlisted.
+	isUnlisted, hasPlace bool
+	vouched              atomic.Int64
 
 	// isReading says that its channels list it. Only Place changes it, and holds mu for that.
 	isReading bool
@@ -82,8 +86,9 @@ type task struct {
 	front    *run
 	rest     *rest   // Nil while the front is awake.
 	channels []input // One for each of inputs.
-	fed      bool    // The front has input that it has not worked through.
 	fetching bool
+	// quietThrough is how far its input can come with no need to be worked through.
+	quietThrough sample.Time
 
 	// dirty is the spans that await a review, and reviewing those of the one under way.
 	dirty     sample.Spans
@@ -109,8 +114,9 @@ type task struct {
 
 // input is what a task knows of one channel.
 type input struct {
-	*channel
-	head   sample.Time // How far it has come.
+	*reader
+	taken  []*series.Stretch // A buffer.
+	head   sample.Time       // How far it has come.
 	pushed sample.Time
 	early  []series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
@@ -165,9 +171,13 @@ func (t *task) findInputs(farm *state.State) {
 	if t.calm = stages.Calm(); t.prefix != nil {
 		t.calm = nil
 	}
+	t.canDoze = !slices.ContainsFunc(t.condition().Tests, func(test plan.Test) bool { return test.For == 0 && test.Check != plan.Silent })
 	t.uses = make([]use, len(t.inputs))
 	for i, g := range t.inputs {
-		t.uses[i].tests, t.uses[i].gates = stages.Uses(g)
+		use := &t.uses[i]
+		if use.tests, use.gates = stages.Uses(g); t.calm != nil {
+			use.scale, use.scaleCalm = stages.Scale(g)
+		}
 	}
 	var kinds []sample.KindID
 	for _, g := range t.raw {
@@ -202,14 +212,14 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 	if !t.setSources(table) || t.front == nil {
 		return false
 	}
-	given := slices.Max(t.front.cursors)
-	if t.rest != nil {
-		_, given = t.pushedThrough()
-	}
+	t.followSleep()
 	// What the old source stage gave, and did not get onto two disks, may be gone.
-	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: given})
+	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
 	for i := range t.channels {
-		t.channels[i].early = nil
+		if t.channels[i].early = nil; t.isReading && len(t.channels[i].collect(nil)) > 0 {
+			t.channels[i].head = max(t.channels[i].head, t.channels[i].pushedThrough())
+			t.isRoused.Store(true)
+		}
 	}
 	return true
 }
@@ -246,27 +256,21 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 	return some
 }
 
-// take gives the front a push. It reports whether the task now needs advancing, and did not before.
-func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.rest != nil || t.front != nil && !t.front.admits(i, stretch) {
-		return false
+// take gives the front a push.
+func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) {
+	if t.front != nil && !t.front.admits(i, stretch) {
+		return
 	}
 	in := &t.channels[i]
 	in.pushed, in.head = stretch.Span.To, max(in.head, stretch.Span.To)
-	if t.stopped || t.front == nil || stalled {
-		return false
-	}
-	if len(in.early) == 0 && t.front.canTake(i, stretch) {
+	switch {
+	case t.front == nil || stalled:
+	case len(in.early) == 0 && t.front.canTake(i, stretch):
 		t.front.feed(i, stretch, deaf)
-	} else {
+	default:
 		in.keep(stretch)
 		t.takeEarly(i, deaf)
 	}
-	fedBefore := t.fed
-	t.fed = true
-	return !fedBefore
 }
 
 // keep holds on to the latest few pushes. Without them, a task whose fetches take longer
@@ -290,11 +294,12 @@ func (t *task) takeEarly(i int, deaf sample.Spans) {
 
 // advance runs a task's front as far as all its inputs have come. The caller holds t.mu.
 func (r *Runner) advance(t *task) {
-	t.fed = false
-	if t.stopped || t.front == nil || t.rest != nil {
+	if t.stopped || t.front == nil {
 		return
 	}
+	before := t.front.done
 	raised, changed := t.front.advance()
+	t.arm()
 	if len(raised) > 0 {
 		r.unsecured.add(t)
 	}
@@ -302,7 +307,7 @@ func (r *Runner) advance(t *task) {
 		r.news.add(t)
 	}
 	reachedDoubt := len(t.dirty) > 0 && t.reviewing.Empty() && t.front.done > t.dirty[0].From && sample.Now() >= t.reviewAt
-	if changed || reachedDoubt {
+	if changed || reachedDoubt && t.front.done > before {
 		r.stirred.add(t)
 	}
 }

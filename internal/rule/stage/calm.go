@@ -14,11 +14,23 @@ type Range struct{ Low, High float64 }
 // NoValues is the range of none.
 func NoValues() Range { return Range{math.Inf(1), math.Inf(-1)} }
 
+// AllValues is the range of any.
+func AllValues() Range { return Range{math.Inf(-1), math.Inf(1)} }
+
 // Hull returns the range of both one's values and the other's.
 func (r Range) Hull(o Range) Range { return Range{min(r.Low, o.Low), max(r.High, o.High)} }
 
 // Covers reports whether another range lies within it.
 func (r Range) Covers(o Range) bool { return r.Low <= o.Low && o.High <= r.High }
+
+// rounding returns more than that moves any step's output of such values. It is safe if no sum of their squares overflows.
+func (r Range) rounding() (slack float64, isSafe bool) {
+	const share, largest = 1e-6, 1e100
+	size := max(-r.Low, r.High)
+	return float64(size * share), size <= largest
+}
+
+func (r Range) widened(by float64) Range { return Range{r.Low - by, r.High + by} }
 
 // Calm tells from the range of a task's samples alone that it can give no event.
 type Calm struct {
@@ -44,17 +56,15 @@ func (t *Task) Calm() *Calm {
 
 // Holds reports whether the tested value stays inside every limit, if all samples in the rule's look-back are in a range.
 func (c *Calm) Holds(r Range) bool {
-	// Rounding moves no output by this share of its inputs, and below the second no sum of squares overflows.
-	const rounding, largest = 1e-6, 1e100
 	if r.Low > r.High {
 		return true
 	}
 	for i := range c.steps {
-		size := max(-r.Low, r.High)
-		if size > largest {
+		slack, isSafe := r.rounding()
+		if !isSafe {
 			return false
 		}
-		r = outputsOf(&c.steps[i], Range{r.Low - float64(size*rounding), r.High + float64(size*rounding)})
+		r = outputsOf(&c.steps[i], r.widened(slack))
 	}
 	return c.low < r.Low && r.High < c.high
 }

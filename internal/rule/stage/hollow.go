@@ -26,9 +26,73 @@ func (t *Task) IsIdle() bool {
 	return !slices.ContainsFunc(t.detector.episodes, func(e Episode) bool { return e.Severity != 0 || e.Time > t.now })
 }
 
+// IsInside reports whether each value that is being tested is inside every limit.
+func (t *Task) IsInside() bool {
+	d := t.detector
+	for column := range d.instances {
+		if v := d.instances[column].value; !(d.low < v && v < d.high) && d.current(column, t.now) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// QuietThrough returns a time up to which an idle task can give no event, whatever its input, since no "for" could have run out.
+func (t *Task) QuietThrough() sample.Time {
+	d, tests, quiet := t.detector, t.cond.Tests, sample.Forever
+	for i := range tests {
+		test, since, lasts := &tests[i], t.now, tests[i].For
+		switch {
+		case test.Check == plan.Silent:
+			lasts = t.cond.QuietFor(test)
+			for key := range d.silence.keys {
+				since = min(since, d.silence.keys[key].since)
+			}
+		case lasts == 0 || test.Check == plan.Changes:
+			return t.now
+		case test.Check == plan.Stuck:
+			for column := range d.instances {
+				since = min(since, d.instances[column].changed)
+			}
+		default:
+			for timer := i; timer < len(d.holds); timer += len(tests) {
+				if d.holds[timer].on {
+					since = min(since, d.holds[timer].since)
+				}
+			}
+		}
+		quiet = min(quiet, since+lasts-1)
+	}
+	return max(quiet, t.now)
+}
+
+// soother keeps a hollow task's values inside its limits, as the true ones are.
+type soother struct {
+	*detector
+	inside float64
+	row    []float64
+}
+
+func newSoother(d *detector) *soother {
+	const far = 1e101 // No calm task's values are beyond it.
+	return &soother{detector: d, inside: max(d.low, -far)/2 + min(d.high, far)/2}
+}
+
+func (s *soother) add(t sample.Time, column int, values []float64, restated bool) {
+	s.row = append(s.row[:0], values...)
+	for i, v := range values {
+		if v <= s.low || v >= s.high {
+			s.row[i] = s.inside
+		}
+	}
+	s.detector.add(t, column, s.row, restated)
+}
+
 // Hollow makes an idle task so, for good. It must then be given no sample for which its Calm doesn't hold.
 func (t *Task) Hollow() {
-	t.hollow = true
+	if t.hollow = true; len(t.steps) > 0 {
+		t.input(len(t.steps)).sink = newSoother(t.detector)
+	}
 	for i := range t.steps {
 		s := &t.steps[i]
 		s.kept.chunks, s.kept.spare = nil, nil
