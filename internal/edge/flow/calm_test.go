@@ -102,7 +102,7 @@ func (f *farm) feedAll(s *state.State, stages *stage.Task, from sample.Time) {
 	defer f.mu.Unlock()
 	all := sample.Span{From: from, To: sample.Now()}
 	for _, g := range stages.Inputs() {
-		eachRun(f.stretch(g.Turbine, all).Runs, all, g.Turbine, stages.Feed)
+		stages.FeedAll(g.Turbine, f.stretch(g.Turbine, all).Runs, all)
 		for _, span := range s.Deaf {
 			stages.Deaf(g, span)
 		}

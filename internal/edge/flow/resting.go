@@ -226,10 +226,7 @@ func (t *task) replayTapes(stages *stage.Task, from sample.Time) {
 	}
 	for _, part := range parts.sorted() {
 		stages.Advance(min(part.within.From, t.front.done), nil)
-		for run := range sample.Runs(part.runs) {
-			*run = run.Clip(part.within)
-			stages.Feed(t.inputs[part.input].Turbine, run)
-		}
+		stages.FeedAll(t.inputs[part.input].Turbine, part.runs, part.within)
 	}
 	stages.Advance(t.front.done, nil)
 }

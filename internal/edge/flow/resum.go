@@ -148,7 +148,7 @@ func (r *Runner) feedRerun(rerun *stage.Rerun, of *sealing, span sample.Span, re
 		for i, stretch := range r.fetch(r.ctx, get, r.sealFetches, 0, parts) {
 			if stretch != nil {
 				read.note(groups[i], stretch)
-				eachRun(stretch.Runs, parts[i], groups[i].Turbine, rerun.Feed)
+				rerun.FeedAll(groups[i].Turbine, stretch.Runs, parts[i])
 			}
 		}
 		rerun.Advance(to)

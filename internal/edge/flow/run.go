@@ -200,7 +200,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 		r.feedDerived(input, stretch.Derived, span)
 	}
 	r.noteTimings(g, stretch)
-	eachRun(stretch.Runs, span, g.Turbine, r.stages.Feed)
+	r.stages.FeedAll(g.Turbine, stretch.Runs, span)
 	for _, hole := range stretch.Holes {
 		hole.Span = hole.Span.Clip(span)
 		r.noteHole(g, hole)
@@ -212,23 +212,17 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 		r.heardLate = max(r.heardLate, span.To)
 	}
 	r.notePresumed(g, stretch)
-	eachRun(stretch.Hearings(), span, g.Turbine, r.stages.Hear)
+	for heard := range sample.Runs(stretch.Hearings()) {
+		if heard.Start <= span.From {
+			*heard = heard.Clip(span)
+		}
+		r.stages.Hear(g.Turbine, heard)
+	}
 	for _, early := range stretch.Early {
 		r.stages.HearEarly(g, early.Span.Clip(span), early.Arrived)
 	}
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
-	}
-}
-
-func eachRun(runs []byte, span sample.Span, turbine int, take func(int, *sample.Run)) {
-	for run := range sample.Runs(runs) {
-		if run.Start <= span.From {
-			*run = run.Clip(span)
-		}
-		if run.Count > 0 {
-			take(turbine, run)
-		}
 	}
 }
 

@@ -116,7 +116,7 @@ func (t *Task) Succeed(hollow *Task) {
 func (t *Task) Leap(to sample.Time) {
 	for _, r := range t.readers {
 		for _, in := range r.inlets {
-			in.queue, in.head = nil, 0
+			in.queue, in.head, in.frames, in.cells = nil, 0, nil, nil
 		}
 	}
 	if to == t.now {

@@ -35,6 +35,10 @@ type inlet struct {
 	head  int
 	mixed bool
 
+	// frames are by rising time. cells has, by sensor, the first one's next that is to be read, once any has been.
+	frames []queuedFrame
+	cells  []int
+
 	skipped, lost sample.Spans
 }
 
@@ -90,7 +94,7 @@ func (in *inlet) feed(r *sample.Run, now sample.Time) {
 	if r.Count == 0 || r.First >= in.first+in.count || r.First+r.Sensors <= in.first {
 		return
 	}
-	if r.Start > now && len(in.skipped) == 0 {
+	if in.expandFrames(now); r.Start > now && len(in.skipped) == 0 {
 		in.push(r)
 		return
 	}
@@ -114,6 +118,7 @@ func (in *inlet) push(r *sample.Run) {
 
 // skip drops the input in a span, whether it is queued already or comes later.
 func (in *inlet) skip(span sample.Span, lost bool, now sample.Time) {
+	in.expandFrames(now)
 	in.skipped = in.skipped.Add(span).Clip(sample.Span{From: now, To: sample.Forever})
 	if lost {
 		in.lose(span, now)
@@ -133,6 +138,9 @@ func (in *inlet) lose(span sample.Span, now sample.Time) {
 // prepare must be called between feeding and draining.
 func (r *reader) prepare(now sample.Time) {
 	for _, in := range r.inlets {
+		if r.inOrder {
+			in.expandFrames(now)
+		}
 		if in.mixed {
 			slices.SortFunc(in.queue[in.head:], func(a, b queued) int { return cmp.Compare(a.Start, b.Start) })
 			in.mixed = false
@@ -158,6 +166,9 @@ func (r *reader) shrink() {
 func (r *reader) nextRow() sample.Time {
 	next := sample.Forever
 	for _, in := range r.inlets {
+		if len(in.frames) > 0 {
+			next = min(next, in.frames[0].span.From+1)
+		}
 		for i := in.head; i < len(in.queue) && in.queue[i].Start < next; i++ {
 			next = min(next, in.queue[i].Time(in.queue[i].next))
 		}
@@ -172,6 +183,10 @@ func (r *reader) drain(to sample.Time) {
 		return
 	}
 	for _, in := range r.inlets {
+		if len(in.frames) > 0 {
+			r.drainFrames(in, to)
+			continue
+		}
 		for i := in.head; i < len(in.queue) && in.queue[i].Start <= to; i++ {
 			q := &in.queue[i]
 			if end := q.rowsThrough(to); end > q.next {

@@ -16,8 +16,10 @@ func NewRerun(c *plan.Condition, cat *catalog.Catalog, farm int, keys []plan.Key
 	return &Rerun{t}
 }
 
-// Feed is Task.Feed.
-func (r *Rerun) Feed(turbine int, run *sample.Run) { r.task.Feed(turbine, run) }
+// FeedAll is Task.FeedAll.
+func (r *Rerun) FeedAll(turbine int, runs []byte, span sample.Span) {
+	r.task.FeedAll(turbine, runs, span)
+}
 
 // Advance works through all input up to a time, which must have been fed.
 func (r *Rerun) Advance(to sample.Time) {

@@ -36,11 +36,7 @@ func checkRerun(t *testing.T, rng *rand.Rand, live *farmRun, all []plan.Key) {
 	const stride = 7 * second
 	for from := max(hull.From-c.LookBack(), w.span.From); from < hull.To; from += stride {
 		for g, runs := range data {
-			for r := range sample.Runs(runs) {
-				if part := r.Clip(sample.Span{From: from, To: from + stride}); part.Count > 0 {
-					rerun.Feed(g.Turbine, &part)
-				}
-			}
+			rerun.FeedAll(g.Turbine, runs, sample.Span{From: from, To: from + stride})
 		}
 		rerun.Advance(from + stride)
 	}
