@@ -160,7 +160,8 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	slices.SortFunc(diff.findings, compareFindings)
 	progress.Findings = diff.findings[:min(len(diff.findings), maxFindings)]
 	if waive && len(diff.findings) <= maxFindings && len(waivers)+resting == len(tasks) && led {
-		progress.Usual, progress.Except = &usual, condense(&usual, waivers, placed, now)
+		progress.Usual = &usual
+		condense(progress, waivers, placed, now)
 	}
 	return progress, differing, diff.heldUntil
 }
@@ -212,28 +213,4 @@ func (t *task) lookAgain(epoch uint64, now sample.Time) {
 func compareFindings(a, b state.Finding) int {
 	return cmp.Or(cmp.Compare(a.Time, b.Time), state.CompareSlots(a.Slot, b.Slot), a.Key.Feeder-b.Key.Feeder, a.Key.Turbine-b.Key.Turbine,
 		int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, int(a.Severity-b.Severity))
-}
-
-// condense has one waiver stand for all the tasks that keep up, and lists the others.
-func condense(usual *state.Waiver, waivers map[state.Slot]state.Waiver, placed *placement, now sample.Time) map[state.Slot]state.Waiver {
-	for _, w := range waivers {
-		if w.Through > now-usualLag {
-			usual.Through = min(usual.Through, w.Through)
-		}
-	}
-	except := map[state.Slot]state.Waiver{}
-	for slot, w := range waivers {
-		if len(w.Doubts)+len(w.Holes) > 0 || w.Through < usual.Through && !placed.tasks[slot].finishedAt(w.Through) {
-			w.Seen = usual.Seen
-			except[slot] = w
-		}
-	}
-	return except
-}
-
-// finishedAt reports whether a time is the end of all that the task judges.
-func (t *task) finishedAt(through sample.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return through >= t.until
 }

@@ -72,5 +72,10 @@ func (s *State) HasJudged(edge string, t sample.Time) bool {
 			return false
 		}
 	}
+	for _, waiver := range s.Unusual[edge] {
+		if waiver.Through < t {
+			return false
+		}
+	}
 	return s.Usual[edge].Through >= t
 }

@@ -112,7 +112,7 @@ func (s *State) Ranked() []Pins {
 // PinInputs adds what tasks would have to read again, where that reaches back beyond History.
 func (s *State) PinInputs(pins Pins) {
 	for share, duty := range s.Duties() {
-		usual, hasWaived := s.Usual[s.Tasks[duty.Slots[0]].Owner]
+		usual, hasWaived := s.sharedWaiver(s.Tasks[duty.Slots[0]].Owner, share.Turbine)
 		for kind, reading := range duty.Reads {
 			if from := usual.Through - reading.Reach; hasWaived && s.isBeyondHistory(from) {
 				pins.add(sample.Group{Turbine: share.Turbine, Kind: kind}, sample.Span{From: from, To: sample.Forever})

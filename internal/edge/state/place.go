@@ -159,6 +159,7 @@ func (a *applier) placeTasks() {
 		}
 	}
 	maps.DeleteFunc(a.Usual, func(edge string, _ Waiver) bool { return !a.live(edge) })
+	maps.DeleteFunc(a.Unusual, func(edge string, _ map[int]Waiver) bool { return !a.live(edge) })
 }
 
 func (a *applier) ownerOf(share Share, first *Task) string {

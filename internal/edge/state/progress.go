@@ -19,8 +19,9 @@ type Progress struct {
 	Findings []Finding  `cbor:",omitempty"`
 	Seals    []Seals    `cbor:",omitempty"`
 	Unjudged []Unjudged `cbor:",omitempty"`
-	// Usual, if set, is the waiver of every task that the edge had at RoutingAt, but those in Except.
+	// Usual, if set, is the waiver of every task that the edge had at RoutingAt, but those of Turbines and those in Except.
 	Usual     *Waiver         `cbor:",omitempty"`
+	Turbines  map[int]Waiver  `cbor:",omitempty"`
 	Except    map[Slot]Waiver `cbor:",omitempty"`
 	RoutingAt uint64
 }
@@ -47,7 +48,17 @@ func (s *State) WaiverOf(slot Slot) Waiver {
 	if waiver, ok := s.Waivers[slot]; ok {
 		return waiver
 	}
-	return s.Usual[s.Tasks[slot].Owner]
+	waiver, _ := s.sharedWaiver(s.Tasks[slot].Owner, slot.Turbine)
+	return waiver
+}
+
+// sharedWaiver returns that of an edge's tasks on a turbine, but for those that have their own.
+func (s *State) sharedWaiver(edge string, turbine int) (_ Waiver, hasWaived bool) {
+	if waiver, ok := s.Unusual[edge][turbine]; ok {
+		return waiver, true
+	}
+	waiver, ok := s.Usual[edge]
+	return waiver, ok
 }
 
 // Finding is all that a task says of one alert.
@@ -150,6 +161,9 @@ func (a *applier) progress(p *Progress) {
 
 func (a *applier) waive(p *Progress) {
 	a.Usual[p.Edge] = *p.Usual
+	if a.Unusual[p.Edge] = p.Turbines; len(p.Turbines) == 0 {
+		delete(a.Unusual, p.Edge)
+	}
 	had := len(a.Waivers)
 	maps.DeleteFunc(a.Waivers, func(slot Slot, _ Waiver) bool { return a.Tasks[slot].Owner == p.Edge })
 	if len(a.Waivers) < had*3/4 {

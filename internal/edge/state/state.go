@@ -74,8 +74,9 @@ type State struct {
 	Dropped   catalog.Dropped         `cbor:",omitempty"`
 	Undated   []Undated               `cbor:",omitempty"`
 
-	// Usual is, by edge, the waiver of all its tasks but those in Waivers.
+	// Usual is, by edge, the waiver of all its tasks but those on the turbines in Unusual, and those in Waivers.
 	Usual   map[string]Waiver
+	Unusual map[string]map[int]Waiver
 	Waivers map[Slot]Waiver
 	Late    []Late // By rising index, until every waiver has seen them.
 	LateAt  uint64 // The index of the last that was listed.
@@ -119,7 +120,8 @@ func New(farm int) *State {
 	return &State{
 		Farm: farm, Joined: map[string]sample.Time{}, Lanes: map[int][]Lane{}, Catalogs: map[int]*catalog.Catalog{}, Rules: map[int]*records.Rule{},
 		Lines: map[int]*Line{}, Tasks: map[Slot]*Task{}, Clocks: map[int][]records.Clock{},
-		Usual: map[string]Waiver{}, Waivers: map[Slot]Waiver{}, Audited: map[string]Audited{}, Forgotten: map[records.AlertID]uint64{},
+		Usual: map[string]Waiver{}, Unusual: map[string]map[int]Waiver{},
+		Waivers: map[Slot]Waiver{}, Audited: map[string]Audited{}, Forgotten: map[records.AlertID]uint64{},
 		Alerts: map[records.AlertID]*Alert{}, Unsent: map[records.AlertID]bool{}, Unsealed: map[records.AlertID]uint64{},
 		Cuts: map[string]*cut.Cut{},
 	}
