@@ -92,7 +92,7 @@ type Edge struct {
 	gate     *ingest.Gate
 	backlogs *mesh.Backlogs
 
-	inspect     *mesh.Method[struct{}, inspection]
+	inspect     *mesh.Method[inspectionAsk, inspection]
 	probe       *mesh.Method[records.Ask, []records.Probe]
 	refusals    *mesh.Method[int, []records.Refusal]
 	connections *mesh.Method[struct{}, []records.Connection]

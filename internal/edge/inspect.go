@@ -12,6 +12,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/version"
+	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -22,12 +23,16 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
+// inspectionAsk is Brief from an edge that reads an inspection's Watched.
+type inspectionAsk struct{ Brief bool }
+
 // inspection is one edge's account of itself.
 type inspection struct {
-	Health records.EdgeHealth
-	Rules  []records.RuleStatus
-	Heard  map[int]bool // By turbine, as source.Stages.Turbines gives it.
-	Link   *uplink.Link // From the leader, or any edge that has none.
+	Health  records.EdgeHealth
+	Rules   []records.RuleStatus
+	Watched flow.Watched
+	Heard   map[int]bool // By turbine, as source.Stages.Turbines gives it.
+	Link    *uplink.Link // From the leader, or any edge that has none.
 }
 
 var problemWords = map[records.Reason]string{
@@ -38,9 +43,10 @@ var problemWords = map[records.Reason]string{
 
 const smallDisk = "Its disk is too small for an hour of samples: they take about %s, and there is room for %s. Free some space, fit a larger disk or add an edge."
 
-func (e *Edge) answerInspect(context.Context, struct{}) (inspection, error) {
+func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, error) {
+	rules, watched := e.runner.Coverage(ask.Brief)
 	usage, set := e.log.Usage(), e.opts.Settings
-	out := inspection{Rules: append(e.trends.Coverage(), e.runner.Coverage()...), Heard: e.sources.Turbines(), Health: records.EdgeHealth{
+	out := inspection{Rules: append(e.trends.Coverage(), rules...), Watched: watched, Heard: e.sources.Turbines(), Health: records.EdgeHealth{
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: usage.Budget, HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
@@ -106,7 +112,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 	answers := map[string]inspection{}
 	for name := range statuses {
 		work.Go(func() {
-			answer, err := e.inspect.Call(ctx, name, struct{}{})
+			answer, err := e.inspect.Call(ctx, name, inspectionAsk{Brief: true})
 			if errors.Is(err, context.DeadlineExceeded) && e.mesh.Reachable(name) {
 				answer.Health.Problems, err = []string{"It is in reach, but too busy to report in time, so its figures and rules are not counted."}, nil
 			}
@@ -172,8 +178,11 @@ func bestLink(answers map[string]inspection) uplink.Link {
 
 // ruleStatuses adds up the edges' coverage. A turbine that none of them accounts for is blind.
 func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.Spans) []records.RuleStatus {
-	shares := map[[2]int][]records.RuleStatus{}
+	shares, plain := map[[2]int][]records.RuleStatus{}, map[int][]flow.Watching{}
 	for _, answer := range answers {
+		for w := range answer.Watched.All() {
+			plain[w.Rule] = append(plain[w.Rule], w)
+		}
 		for _, share := range answer.Rules {
 			key := [2]int{share.Rule, share.Version}
 			shares[key] = append(shares[key], share)
@@ -189,7 +198,18 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 		rule, cat := s.RuleOf(line.Latest())
 		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, LostDisks: s.LostDisks, Unjudged: unjudged[rule.ID]}
 		status.Predated, status.Ambiguous = line.Predated, ambiguous[rule.ID]
+		watching := slices.DeleteFunc(plain[rule.ID], func(w flow.Watching) bool { return w.Version != rule.Version })
+		turbines := rule.Plan.Watched(cat, s.Farm)
+		if shares[[2]int{rule.ID, rule.Version}] == nil && watchesAll(watching, turbines) {
+			status.Watched = len(turbines)
+			out = append(out, status)
+			continue
+		}
 		reasons, sensors := map[int]string{}, records.SensorCounts{}
+		for _, w := range watching {
+			reasons[w.Turbine] = ""
+			sensors.Add(w.Turbine, records.SensorCount{All: w.Sensors})
+		}
 		for _, share := range shares[[2]int{rule.ID, rule.Version}] {
 			status.Unsure = status.Unsure.Add(share.Unsure...)
 			for reason, turbines := range share.Blind {
@@ -204,7 +224,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 			}
 		}
 		notRunning := cmp.Or(rule.Plan.Check(cat), errors.New("no edge machine in reach is running the rule"))
-		for _, turbine := range rule.Plan.Watched(cat, s.Farm) {
+		for _, turbine := range turbines {
 			reason, known := reasons[turbine]
 			if !known {
 				reason = notRunning.Error()
@@ -225,6 +245,11 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 		out = append(out, status)
 	}
 	return out
+}
+
+func watchesAll(watching []flow.Watching, turbines []int) bool {
+	slices.SortFunc(watching, func(a, b flow.Watching) int { return a.Turbine - b.Turbine })
+	return slices.EqualFunc(watching, turbines, func(w flow.Watching, turbine int) bool { return w.Turbine == turbine })
 }
 
 func (e *Edge) answerProbe(_ context.Context, ask records.Ask) ([]records.Probe, error) {

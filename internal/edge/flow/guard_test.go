@@ -23,7 +23,7 @@ func TestATaskThatPanicsStopsAloneAndSaysSo(t *testing.T) {
 		if f.waiver(1).Through > f.at(5) {
 			t.Error("it has vouched for time that it did not judge")
 		}
-		for reason, turbines := range f.runner.Coverage()[0].Blind {
+		for reason, turbines := range f.blind() {
 			if (turbines[0] == 1) != strings.Contains(reason, "stopped at a fault") {
 				t.Errorf("turbines %v: %q", turbines, reason)
 			}

@@ -36,6 +36,11 @@ func (f *farm) stages(turbine int) *stage.Task {
 	return t.front.stages
 }
 
+func (f *farm) blind() map[string][]int {
+	statuses, _ := f.runner.Coverage(false)
+	return statuses[0].Blind
+}
+
 func TestATaskThatIsAsleepAlertsAtOnceAndSealsWithNoFetch(t *testing.T) {
 	story(t, meanOf20s, func(f *farm) {
 		f.heatUp(1, 200, 230)
@@ -66,7 +71,7 @@ func TestCoverageFollowsASensorThatStopsWhileItsTaskIsAsleep(t *testing.T) {
 	story(t, meanOf20s, func(f *farm) {
 		wantReason := func(want string) {
 			t.Helper()
-			if blind := f.runner.Coverage()[0].Blind; !slices.Contains(blind[want], 1) {
+			if blind := f.blind(); !slices.Contains(blind[want], 1) {
 				t.Errorf("the turbines are %v, want the first under %q", blind, want)
 			}
 		}

@@ -27,18 +27,32 @@ func eachRunning(tasks []*task, f func(*task)) {
 
 // Coverage returns what this edge's share of each rule watches. The turbines that it
 // does watch are listed in Blind too, under an empty reason, and Sensors has them all.
-func (r *Runner) Coverage() []records.RuleStatus {
+// If it is to be brief, it lists apart the tasks of which that is all.
+func (r *Runner) Coverage(brief bool) (out []records.RuleStatus, plain Watched) {
 	now := sample.Now()
 	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
 	unsure := map[int]records.UnsureInputs{}
 	eachRunning(r.placed.Load().list, func(t *task) {
-		unsure[t.rule.ID] = unsure[t.rule.ID].Add(t.front.unsureNow()...)
+		list, unsureNow := t.coverage(now), t.front.unsureNow()
+		if brief && len(unsureNow) == 0 && !slices.ContainsFunc(list, func(w watch) bool { return w.reason != "" || w.sensors.Unknown > 0 }) {
+			for _, w := range list {
+				plain = plain.with(Watching{t.rule.ID, t.version, w.turbine, w.sensors.All})
+			}
+			return
+		}
+		unsure[t.rule.ID] = unsure[t.rule.ID].Add(unsureNow...)
 		if reasons[t.rule.ID] == nil {
 			versions[t.rule.ID], reasons[t.rule.ID], sensors[t.rule.ID] = t.version, map[int]string{}, records.SensorCounts{}
 		}
-		t.coverage(now, reasons[t.rule.ID], sensors[t.rule.ID])
+		for _, w := range list { // A turbine that any task watches has an empty reason.
+			if _, known := reasons[t.rule.ID][w.turbine]; !known || w.reason == "" {
+				reasons[t.rule.ID][w.turbine] = w.reason
+			}
+			if w.sensors.All > 0 {
+				sensors[t.rule.ID].Add(w.turbine, w.sensors)
+			}
+		}
 	})
-	var out []records.RuleStatus
 	for _, id := range slices.Sorted(maps.Keys(reasons)) {
 		status := records.RuleStatus{Rule: id, Version: versions[id], Unsure: unsure[id], Blind: map[string][]int{}, Sensors: sensors[id]}
 		for turbine, reason := range reasons[id] {
@@ -46,30 +60,23 @@ func (r *Runner) Coverage() []records.RuleStatus {
 		}
 		out = append(out, status)
 	}
-	return out
+	return out, plain
 }
 
-// coverage notes, for each of the task's turbines, why it isn't watched. A turbine that
-// any task watches has an empty reason.
-func (t *task) coverage(now sample.Time, reasons map[int]string, sensors records.SensorCounts) {
+// coverage says of each of the task's turbines whether it is watched.
+func (t *task) coverage(now sample.Time) (list []watch) {
 	const behindAfter = 35 * sample.Second
 	if failure := cmp.Or(t.front.guard.Failure, t.failure); failure != nil {
 		for _, g := range t.raw {
-			reasons[g.Turbine] = failure.Error()
+			list = append(list, watch{turbine: g.Turbine, reason: failure.Error()})
 		}
-		return
+		return list
 	}
-	for _, w := range t.watching() {
-		if now-t.front.done > behindAfter && !t.isAsleep() {
-			w.reason = "the rule is more than 30 s behind its data"
-		}
-		if _, known := reasons[w.turbine]; !known || w.reason == "" {
-			reasons[w.turbine] = w.reason
-		}
-		if w.sensors.All > 0 {
-			sensors.Add(w.turbine, w.sensors)
-		}
+	list = t.watching()
+	for i := 0; now-t.front.done > behindAfter && !t.isAsleep() && i < len(list); i++ {
+		list[i].reason = "the rule is more than 30 s behind its data"
 	}
+	return list
 }
 
 // watch is a task's of one turbine. It has a reason if it is blind.
