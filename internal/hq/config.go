@@ -200,6 +200,14 @@ func (h *HQ) LastRuleID() int {
 	return last
 }
 
+// HealthOf implements model.Headquarters.
+func (h *HQ) HealthOf(farm int) records.Health {
+	if v := h.view(); v != nil && v.farms[farm] != nil {
+		return v.farms[farm].Health
+	}
+	return records.Health{}
+}
+
 // RuleHistory returns the changes of one rule, or with zero of all, oldest first.
 func (h *HQ) RuleHistory(_ context.Context, id int) ([]model.RuleChange, error) {
 	keys := index.Rules.Range()

@@ -31,8 +31,10 @@ func PutEdit(b *archive.Batch, config *records.Config, e model.Edit, version int
 		Set(b, Catalogs.Key(uint64(e.Catalog.Version)), e.Catalog)
 	}
 	before := map[int]*records.Rule{}
-	for i := range config.Rules {
-		before[config.Rules[i].ID] = &config.Rules[i]
+	for _, change := range e.Rules {
+		if i, ok := slices.BinarySearchFunc(config.Rules, change.Rule.ID, func(r records.Rule, id int) int { return r.ID - id }); ok {
+			before[change.Rule.ID] = &config.Rules[i]
+		}
 	}
 	for _, change := range e.Rules {
 		change.Rule.Follow(before[change.Rule.ID])

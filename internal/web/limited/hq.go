@@ -19,6 +19,13 @@ var _ model.Headquarters = headquarters{}
 func (h headquarters) Current(ctx context.Context) error { return h.hq.Current(ctx) }
 func (h headquarters) LastRuleID() int                   { return h.hq.LastRuleID() }
 
+func (h headquarters) HealthOf(farm int) records.Health {
+	if !h.farms.Has(farm) {
+		return records.Health{}
+	}
+	return h.hq.HealthOf(farm)
+}
+
 func (headquarters) Edit(context.Context, model.Edit) error           { return errOtherFarms }
 func (headquarters) SetPolicy(context.Context, model.Policy) error    { return errOtherFarms }
 func (headquarters) TestWebhook(context.Context, model.Webhook) error { return errOtherFarms }

@@ -111,6 +111,8 @@ type Headquarters interface {
 	MayReplace(ctx context.Context, farm int, name string, register *access.State, loseData bool) error
 	// LastRuleID is the highest id that any rule has had, or may have had before a restore.
 	LastRuleID() int
+	// HealthOf returns a farm's as Fleet would, without the work for its rules.
+	HealthOf(farm int) records.Health
 	// RuleHistory returns the changes of one rule, or with zero of all, oldest first.
 	RuleHistory(ctx context.Context, id int) ([]RuleChange, error)
 	// Picture returns a saved revision of an alert's record, or ErrNotFound. Zero

@@ -43,7 +43,7 @@ func (e *Edit) Apply(c *records.Config) *records.Config {
 	if e.Access != nil {
 		next.Access = e.Access
 	}
-	next.Rules = slices.Clone(c.Rules)
+	next.Rules = append(slices.Grow([]records.Rule(nil), len(c.Rules)+len(e.Rules)), c.Rules...)
 	for _, change := range e.Rules {
 		i, found := slices.BinarySearchFunc(next.Rules, change.Rule.ID, func(r records.Rule, id int) int { return r.ID - id })
 		if found {

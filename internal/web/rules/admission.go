@@ -3,8 +3,10 @@ package rules
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"net/http"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -150,26 +152,23 @@ func (e *estimates) isBeginningOf(rules []records.Rule) bool {
 	return true
 }
 
-// demands adds up some rules, by farm.
-func (e *estimates) demands(rules []records.Rule) map[int]demand {
+// demands adds up some rules, and a few more, by farm.
+func (e *estimates) demands(rules []records.Rule, more ...records.Rule) map[int]demand {
 	if !e.isBeginningOf(rules) {
 		e.summed, e.sums = nil, make([]demand, len(e.cat.Farms))
 		for i := range e.sums {
 			e.sums[i].read = map[int]sample.Kinds{}
 		}
 	}
-	for i := len(e.summed); i < len(rules); i++ {
-		rule := &rules[i]
-		if e.byText[rule.Text] == nil {
-			e.byText[rule.Text] = loadsOf(&rule.Plan, e.cat)
-		}
-		for farm, load := range e.byText[rule.Text] {
-			e.sums[farm].add(rule, &load)
-		}
-	}
+	e.addTo(e.sums, rules[len(e.summed):])
 	e.summed = rules
+	sums := slices.Clone(e.sums)
+	for i := 0; len(more) > 0 && i < len(sums); i++ {
+		sums[i].read = maps.Clone(sums[i].read)
+	}
+	e.addTo(sums, more)
 	byFarm := map[int]demand{}
-	for i, d := range e.sums {
+	for i, d := range sums {
 		farm := &e.cat.Farms[i]
 		d.total = d.total.Plus(d.channels(e.cat, farm))
 		byFarm[farm.ID] = d
@@ -177,22 +176,30 @@ func (e *estimates) demands(rules []records.Rule) map[int]demand {
 	return byFarm
 }
 
+func (e *estimates) addTo(sums []demand, rules []records.Rule) {
+	for i := range rules {
+		rule := &rules[i]
+		if e.byText[rule.Text] == nil {
+			e.byText[rule.Text] = loadsOf(&rule.Plan, e.cat)
+		}
+		for farm, load := range e.byText[rule.Text] {
+			sums[farm].add(rule, &load)
+		}
+	}
+}
+
 // admitRules refuses an edit that would overload a farm. With a new catalogue, next has the estimates
 // for that, and is otherwise nil. The caller is the one who is editing.
-func (s *Server) admitRules(c *serve.Call, config *records.Config, e *model.Edit, next *estimates) error {
-	fleet, err := s.Backend.Fleet(c.Context())
-	if err != nil {
-		return err
-	}
+func (s *Server) admitRules(config *records.Config, e *model.Edit, next *estimates) error {
 	if s.estimates == nil || s.estimates.cat.Version != config.Catalog.Version || len(s.estimates.byText) > 2*maxRules {
 		s.estimates = newEstimates(config.Catalog)
 	}
 	next = cmp.Or(next, s.estimates)
-	rules := e.Apply(config).Rules
-	before, after := s.estimates.demands(config.Rules), next.demands(rules)
+	rules, added := rulesAfter(config, e)
+	before, after := s.estimates.demands(config.Rules), next.demands(rules, added...)
 	for _, farm := range next.cat.Farms {
-		health := fleet.Farm(farm.ID).Health
-		if err := needRelease(rules, next.cat, farm.ID, &health); err != nil {
+		health := s.HQ.HealthOf(farm.ID)
+		if err := cmp.Or(needRelease(rules, next.cat, farm.ID, &health), needRelease(added, next.cat, farm.ID, &health)); err != nil {
 			return err
 		}
 		if why := overload(before[farm.ID], after[farm.ID], capacityOf(&health)); why != "" {
@@ -200,6 +207,14 @@ func (s *Server) admitRules(c *serve.Call, config *records.Config, e *model.Edit
 		}
 	}
 	return nil
+}
+
+// rulesAfter returns those that an edit leaves, in two lists. One that only adds a rule copies no others.
+func rulesAfter(config *records.Config, e *model.Edit) (rules, added []records.Rule) {
+	if len(e.Rules) == 1 && e.Rules[0].What == model.RuleAdded {
+		return config.Rules, []records.Rule{e.Rules[0].Rule}
+	}
+	return e.Apply(config).Rules, nil
 }
 
 // overload says in what way a farm can't meet a new demand, or is "".

@@ -32,7 +32,7 @@ func (s *Server) ApplyRules(c *serve.Call) (any, error) {
 		if changes = e.Rules; changes == nil {
 			return nil
 		}
-		if err := s.admitRules(c, config, e, nil); err != nil {
+		if err := s.admitRules(config, e, nil); err != nil {
 			return err
 		}
 		if req.DryRun {

@@ -46,7 +46,7 @@ func (s *Server) changeCatalog(c *serve.Call, dryRun bool, build func(old *catal
 		if err != nil {
 			return err
 		}
-		if err := s.admitRules(c, config, e, d.estimates); err != nil {
+		if err := s.admitRules(config, e, d.estimates); err != nil {
 			return err
 		}
 		out.Changed, out.Rules, out.Notes = true, len(e.Rules), slices.Concat(d.notes, questions)

@@ -27,8 +27,15 @@ const (
 
 func ruleNamed(config *records.Config, name string) *records.Rule {
 	name = catalog.Fold(name)
-	if i := slices.IndexFunc(config.Rules, func(r records.Rule) bool { return mayFoldTo(r.Name, name) && catalog.Fold(r.Name) == name }); i >= 0 {
-		return &config.Rules[i]
+	return firstRule(config, func(r *records.Rule) bool { return mayFoldTo(r.Name, name) && catalog.Fold(r.Name) == name })
+}
+
+// firstRule returns the first that passes a test, or nil. It copies none, since there may be thousands.
+func firstRule(config *records.Config, passes func(*records.Rule) bool) *records.Rule {
+	for i := range config.Rules {
+		if passes(&config.Rules[i]) {
+			return &config.Rules[i]
+		}
 	}
 	return nil
 }
@@ -109,7 +116,7 @@ func (s *Server) saveRule(c *serve.Call, fill func(*records.Config, *model.Edit)
 		if err := checkName(config, rule); err != nil || rule.Test {
 			return err
 		}
-		return s.admitRules(c, config, e, nil)
+		return s.admitRules(config, e, nil)
 	})
 	if err == nil && changes != nil {
 		rule, trial := &changes[0].Rule, ""
@@ -134,10 +141,10 @@ func (s *Server) AddRule(c *serve.Call) (any, error) {
 			return err
 		}
 		// The same request again, as after a failover, finds the rule that it made.
-		if same := slices.IndexFunc(config.Rules, func(r records.Rule) bool {
+		if same := firstRule(config, func(r *records.Rule) bool {
 			return r.Text == rule.Text && r.Trial == rule.Trial && (rule.Name == "" || r.Name == rule.Name)
-		}); same >= 0 {
-			rule = config.Rules[same]
+		}); same != nil {
+			rule = *same
 		} else {
 			rule.Name = cmp.Or(rule.Name, defaultName(config, check.Tidy, rule.ID))
 			addChange(e, c, model.RuleAdded, rule)

@@ -121,6 +121,10 @@ func (b *Backend) Fleet(context.Context) (model.Fleet, error) {
 	return read(b, func(s *State) model.Fleet { return s.Fleet }), nil
 }
 
+func (b *Backend) HealthOf(farm int) records.Health {
+	return read(b, func(s *State) records.Health { return s.Fleet.Farm(farm).Health })
+}
+
 func (b *Backend) Probe(context.Context, int, int, int) ([]records.Probe, error) {
 	return []records.Probe{{Step: "read", Time: sample.Now(), Value: 71.5}}, nil
 }
