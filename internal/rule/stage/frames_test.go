@@ -30,7 +30,7 @@ func asFrame(runs []byte, kind sample.KindID, sensors int) (_ []byte, ok bool) {
 		}
 		ends = append(ends, uint32(len(times)))
 	}
-	return sample.AppendFrame(nil, kind, 0, ends, times, values), true
+	return sample.AppendFrame(nil, kind, 0, ends, times, values, slices.ContainsFunc(values, sample.IsWide)), true
 }
 
 func TestFramesGiveTheSameEventsAndBitsAsRuns(t *testing.T) {
