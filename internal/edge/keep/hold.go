@@ -135,12 +135,15 @@ func (k *Keeper) enter(h *held) {
 
 // logAndFeed reports whether the log has taken an entry. The source stage gets it either way, so alerting goes on without a disk.
 func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
-	k.arriving.Lock()
-	defer k.arriving.Unlock()
+	turn := &k.inTurn[e.Turbine%len(k.inTurn)]
+	turn.Lock()
+	defer turn.Unlock()
+	k.arriving.RLock()
+	defer k.arriving.RUnlock()
 	defer k.Arrived(e)
-	stamp, err := k.log.Append(*e)
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	stamp, err := k.log.Append(*e) // Under k.mu, so that entries are listed in the order of their stamps.
 	if err != nil {
 		k.noteOutcome(h)
 		return false

@@ -40,6 +40,7 @@ type Options struct {
 	Boot uint64
 	Mesh *mesh.Mesh
 	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
+	// One turbine's come in turn, and several turbines' at once.
 	Arrived func(e *log.Entry)
 	// Listed returns once the ledger lists all that has so far come late here of some turbines, or of all if nil.
 	// It returns the ledger's index of that.
@@ -73,8 +74,9 @@ type Keeper struct {
 	ask    *mesh.Method[[]byte, log.Holding]
 	give   *mesh.Method[[]byte, struct{}]
 
-	// arriving is held from an entry's append until Arrived has returned.
-	arriving sync.Mutex
+	// arriving is held for reading from an entry's append until Arrived has returned, and so is its turbine's one of inTurn.
+	arriving sync.RWMutex
+	inTurn   [256]sync.Mutex
 
 	mu         sync.Mutex
 	lastTicket uint64
