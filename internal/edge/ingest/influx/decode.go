@@ -30,6 +30,7 @@ type point struct {
 	reading              field.Reading // What its values share.
 	head                 []byte        // The measurement and tags as written, if the next line may share them.
 	unescaped            [2][]byte     // Room for a key and a tag.
+	at                   places
 	badQuality           error
 }
 
@@ -40,10 +41,11 @@ type value struct {
 	err     error
 }
 
-func (p *point) addTo(w *field.Write, place int) {
+// addTo returns the part of the point's turbine, or nil if that is refused.
+func (p *point) addTo(w *field.Write, place int) *field.Part {
 	part := w.Turbine(place, p.turbine)
 	if part == nil {
-		return
+		return nil
 	}
 	if len(p.values) == 0 && p.reading.Quality != 0 {
 		w.AddFailure(place, part, p.measurement, p.node, p.reading)
@@ -66,6 +68,7 @@ func (p *point) addTo(w *field.Write, place int) {
 			w.Add(place, part, name, p.reading)
 		}
 	}
+	return part
 }
 
 func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) error {

@@ -31,16 +31,34 @@ func newLines(body []byte, unit sample.Time, p *point) *lines {
 
 // decode adds the next piece to a write, and reports whether there may be more.
 func (l *lines) decode(w *field.Write) (more bool) {
+	var last pattern
 	for w.Len() < field.HalfFull && len(l.rest) > 0 {
 		length := l.point.readPlain(w, l.rest, l.unit)
 		if length == 0 {
 			l.decodeLine(w)
 			continue
 		}
+		text := l.rest
 		l.rest, l.decoder, l.place, l.passed = l.rest[length:], nil, l.place+1, l.passed+1
-		l.point.addTo(w, l.place)
+		if part := l.point.addTo(w, l.place); part != nil && l.point.patternOf(text, &last) {
+			l.addAlike(w, part, &last)
+		}
 	}
 	return len(l.rest) > 0
+}
+
+// addAlike adds the lines that follow for as long as they are like the last.
+func (l *lines) addAlike(w *field.Write, part *field.Part, last *pattern) {
+	rest := l.rest
+	for w.Len() < field.HalfFull {
+		length := last.read(rest, l.unit, &l.point.unescaped[0])
+		if length == 0 {
+			break
+		}
+		rest, l.place, l.passed = rest[length:], l.place+1, l.passed+1
+		w.AddAgain(l.place, part, last.key, &last.memo, &last.reading)
+	}
+	l.rest = rest
 }
 
 // decodeLine takes any line, with the library.

@@ -24,7 +24,7 @@ var endsName = func() (ends [256]bool) {
 
 // readPlain reads the first line of a text, and returns its length, or zero if it is not plain.
 func (p *point) readPlain(w *field.Write, text []byte, unit sample.Time) int {
-	p.reading.Quality, p.reading.Overflowed, p.badQuality = 0, false, nil
+	p.reading.Quality, p.reading.Overflowed, p.badQuality, p.at.node = 0, false, nil, 0
 	rest, isAsBefore := bytes.CutPrefix(text, p.head)
 	if !isAsBefore || p.head == nil {
 		rest = p.readHead(w, text)
@@ -33,22 +33,34 @@ func (p *point) readPlain(w *field.Write, text []byte, unit sample.Time) int {
 	for rest = p.readField(w, rest); len(rest) > 0 && rest[0] == ','; {
 		rest = p.readField(w, rest[1:])
 	}
-	at := field.NoTime
+	p.reading.Time, p.at.time = field.NoTime, 0
 	if len(rest) > 0 && rest[0] == ' ' {
-		number, digits := field.Digits(rest[1:])
-		var fits bool
-		if at, fits = field.TimeIn(number, unit); digits == 0 || !fits {
-			return 0
-		}
-		rest = rest[1+digits:]
+		p.at.time = len(rest) - 1
+		p.reading.Time, rest = cutTime(rest[1:], unit)
 	}
+	if p.badQuality != nil {
+		return 0
+	}
+	return lineLength(text, rest)
+}
+
+// cutTime returns no rest unless a text starts with a plain time.
+func cutTime(text []byte, unit sample.Time) (sample.Time, []byte) {
+	number, digits := field.Digits(text)
+	if at, fits := field.TimeIn(number, unit); digits > 0 && fits {
+		return at, text[digits:]
+	}
+	return 0, nil
+}
+
+// lineLength returns zero unless a text's first line ends where some rest of it starts.
+func lineLength(text, rest []byte) int {
 	if len(rest) > 0 && rest[0] == '\r' {
 		rest = rest[1:]
 	}
-	if len(rest) == 0 || rest[0] != '\n' || p.badQuality != nil {
+	if len(rest) == 0 || rest[0] != '\n' {
 		return 0
 	}
-	p.reading.Time = at
 	return len(text) - len(rest) + 1
 }
 
@@ -67,14 +79,21 @@ func (p *point) readHead(w *field.Write, text []byte) []byte {
 		if key, end, rest = cutName(rest, &p.unescaped[0]); end != '=' {
 			return nil
 		}
+		tagAt := len(rest)
 		if tag, end, rest = cutName(rest, &p.unescaped[1]); end != ',' && end != ' ' {
 			return nil
 		}
 		p.takeTag(w, &tags, key, tag)
+		if field.IsKey(key, "id") {
+			p.at.node, p.at.afterNode = tagAt, len(rest)+1
+		}
 		hasQuality = hasQuality || field.IsKey(key, "quality")
 	}
 	if end != ' ' {
 		return nil
+	}
+	if !tags.IsNode() {
+		p.at.node = 0
 	}
 	if p.reading.Source = tags.Source(p.measurement); !hasQuality {
 		p.head = text[:len(text)-len(rest)]
@@ -137,12 +156,14 @@ func cutAnyName(text []byte, room *[]byte) (name []byte, end byte, rest []byte) 
 
 // readField returns what follows its value, or nil.
 func (p *point) readField(w *field.Write, text []byte) []byte {
+	keyAt, had := len(text), len(p.values)
 	key, end, text := cutName(text, &p.unescaped[0])
 	if end != '=' || len(text) == 0 {
 		return nil
 	}
 	if number, n := field.CutDecimal(text); n > 0 && n < len(text) && endsValue(text[n]) && !field.IsKey(key, "quality") {
 		p.addValue(key).number = number
+		p.at.key, p.at.afterValue = keyAt, len(text)-n
 		return text[n:]
 	}
 	kind, value, rest := cutValue(text)
@@ -150,6 +171,9 @@ func (p *point) readField(w *field.Write, text []byte) []byte {
 		return nil
 	}
 	p.takeField(w, key, kind, value)
+	if len(p.values) > had {
+		p.at.key, p.at.afterValue = keyAt, len(rest)
+	}
 	return rest
 }
 

@@ -49,3 +49,37 @@ func FuzzAPlainLineIsReadAsTheLibraryReadsIt(f *testing.F) {
 		}
 	})
 }
+
+// The second line is the first with some bytes replaced, so that it often fits the pattern, or nearly.
+func FuzzALineLikeTheLastIsReadAsTheLibraryReadsIt(f *testing.F) {
+	for _, seed := range []string{plainLines[1], "m,turbine=1,quality=bad Quality=\"good\",p=-1.5 1799150400000000000\r\n"} {
+		for at := range seed {
+			for _, with := range []string{"7", "i", "value"} {
+				f.Add(seed, uint8(at), uint8(1), with)
+			}
+		}
+	}
+	inputs := newFarm(f).Field()
+	f.Fuzz(func(t *testing.T, first string, at, cut uint8, with string) {
+		var plain, general point
+		var last pattern
+		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
+		plain.setQuality(w, []byte("192"))
+		if plain.readPlain(w, []byte(first), 1) == 0 || !plain.patternOf([]byte(first), &last) {
+			return
+		}
+		from := min(int(at), len(first))
+		second := []byte(first[:from] + with + first[min(from+int(cut), len(first)):])
+		length := last.read(second, 1, new([]byte))
+		if length == 0 {
+			return
+		}
+		l := lines{rest: second, unit: 1, point: &general}
+		l.decodeLine(w)
+		plain.node, plain.names, plain.reading = general.node, last.key, last.reading
+		plain.values[0], plain.reading.Value = value{nameEnd: len(last.key), number: last.reading.Value}, general.reading.Value
+		if length != len(second)-len(l.rest) || plain.String() != general.String() || general.read(w, decoderAt(second[:length]), 1) != nil {
+			t.Fatalf("%q gives\n%v, and not\n%v", second, &plain, &general)
+		}
+	})
+}
