@@ -197,8 +197,9 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 	if after != nil {
 		offsets = append(offsets, after.offset)
 	}
-	// What was live before a pause may have been left out. A delay that matches a large error by chance is less likely.
-	if prior := l.offsetBy(l.Settled); before == nil && after != nil && OnTime(r.leastLag(), prior) && prior-after.offset > longestGap {
+	// What was live before a pause may have been left out. A delay that matches an error by chance is less likely, if that is large or it holds.
+	prior := l.offsetBy(l.Settled)
+	if before == nil && after != nil && OnTime(r.leastLag(), prior) && (prior-after.offset > longestGap || r.repeatsLeastLag()) {
 		offsets = append(offsets, prior)
 	}
 	slices.Sort(offsets)
@@ -211,6 +212,18 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 		}
 	}
 	return offsets, floor
+}
+
+// repeatsLeastLag reports whether it had that at arrivals which are some way apart.
+func (r run) repeatsLeastLag() bool {
+	var met sample.Span
+	least := r.leastLag()
+	for _, p := range r {
+		if p.lag() <= least+steadyWithin {
+			met = met.Hull(instant(p.arrived))
+		}
+	}
+	return met.Len() > likelyAfter
 }
 
 func hasRoom(filled sample.Spans, span sample.Span) bool {

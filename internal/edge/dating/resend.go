@@ -86,7 +86,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 		first, repeats := seen[s.saying()]
 		if repeats && !leadsOn(i-1) {
-			echoesUntil = i + echoes(samples[i:], seen, step)
+			echoesUntil = endOfEchoes(samples, i, seen, step)
 		}
 		// One message may hold both runs. A sample is of the same as those beside it.
 		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
@@ -103,22 +103,23 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 	return originals
 }
 
-// echoes counts the samples at the start of a piece that repeat earlier ones, if their value changes too often for a steady sensor.
-func echoes(samples []Sample, seen map[saying]int, step sample.Time) (n int) {
+// endOfEchoes returns how far a piece that begins at some place repeats one earlier run, if its value changes too often there for a steady sensor.
+func endOfEchoes(samples []Sample, start int, seen map[saying]int, step sample.Time) int {
 	const leastChanges = 4
-	changes := 0
-	for ; n < len(samples) && (n == 0 || samples[n-1].leadsTo(&samples[n], step)); n++ {
-		if _, repeats := seen[samples[n].saying()]; !repeats {
+	end, changes := start+1, 0
+	for ; end < len(samples) && samples[end-1].leadsTo(&samples[end], step); end++ {
+		original, repeats := seen[samples[end].saying()]
+		if !repeats || samples[original].Arrived < samples[seen[samples[end-1].saying()]].Arrived-sample.Second {
 			break
 		}
-		if n > 0 && samples[n].Says != samples[n-1].Says {
+		if samples[end].Says != samples[end-1].Says {
 			changes++
 		}
 	}
 	if changes < leastChanges {
-		return 0
+		return start
 	}
-	return n
+	return end
 }
 
 // leadsTo reports whether another follows it in one message.

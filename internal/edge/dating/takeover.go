@@ -13,18 +13,18 @@ import (
 //	arrivals  50        55      55
 //	offset    0         0       40
 
-// takeOver gives the last piece to come a first answer, if its chain is such a second run.
+// takeOver gives a first answer to the last chain that has come beside the live one, if it is such a second run.
 func (e *era) takeOver(pieces []piece) {
 	const leastSteps = 3
-	if e.last == nil || len(pieces) < 2 {
+	if e.last == nil {
 		return
 	}
-	p := &pieces[len(pieces)-1]
-	if before := &pieces[len(pieces)-2]; p.chain == e.last.chain && before.arrived == p.arrived {
-		p = before // A message may be in order of stamps.
+	latest := len(pieces) - 1
+	for latest > 0 && pieces[latest].chain == e.last.chain {
+		latest--
 	}
-	first, second := e.last.chain.pieces, p.chain.pieces
-	end := first[len(first)-1]
+	first, second := e.last.chain.pieces, pieces[latest].chain.pieces
+	end, p := first[len(first)-1], second[len(second)-1]
 	back, length := end.last+e.step-second[0].first, second.under(0).Len()+e.step
 	inOneFlush := distance(max(end.arrived, end.flushed), second[0].arrived) <= steadyWithin/2
 	if p.chain.lastLive != nil || !inOneFlush || back <= Tolerance+steadyWithin || length < max(steadyWithin, leastSteps*e.step) {

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -29,6 +30,18 @@ func TestOldSamplesBesideOrBetweenLiveFlushesStay(t *testing.T) {
 			if bad := misdated(samples); len(bad) > 0 {
 				t.Fatalf("%d samples that come %v s after a flush are moved", count, after.Seconds())
 			}
+		}
+	}
+}
+
+// Else some of a kind's sensors would move, and the others would seem silent.
+func TestAStepBackWithinAShuffledFlushHasAnAnswer(t *testing.T) {
+	for n := range *gateways {
+		samples := inFlushesOf5(story(func(t float64) float64 { return after100(0, -40)(t - 1) }, always(0), sample.Span{})[:1050])
+		copy(samples[1000:], shuffle(rand.New(rand.NewPCG(*firstSeed+n, 6)), samples[1000:], 7, 105*second))
+		Periodic(samples[800:], period, nil, Terms{})
+		if bad := misdated(samples); len(bad) > 0 {
+			t.Fatalf("seed %d: %d are misdated, from %+v", *firstSeed+n, len(bad), bad[0])
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -26,5 +27,25 @@ func TestALateTwinFillsTheHoleInItsOwnRun(t *testing.T) {
 		if got := samples[len(samples)-1]; (got.Offset == 0) != isMissing {
 			t.Errorf("the first run lacks it: %t, and it is dated %+v", isMissing, got)
 		}
+	}
+}
+
+// A message resends the second run's last samples, and goes on with one that has the first run's value.
+func TestATwinThatFollowsAResendIsKept(t *testing.T) {
+	all := story(after100(0, -10), always(0), sample.Span{})[:1500]
+	all[1020].Says = all[920].Says
+	samples := slices.Concat(all[:1020], arriving(all[1010:1021], 130*second+9*ms), arriving(all[1021:1300], 130*second+10*ms), all[1300:])
+	both := sample.Span{From: epoch + 90*second, To: epoch + 100*second}
+	Periodic(samples, period, Fresh{samples[1010].Arrived: both, samples[1020].Arrived: both}, Terms{})
+	if got := samples[1030]; got.Offset == 0 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestARunThatCameOnTimeTwiceStaysBeforeAStepForward(t *testing.T) {
+	samples := inFlushesOf5(story(after100(0, 30), always(0), sample.Span{From: 100 * second, To: 103 * second})[900:1500])
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }
