@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -65,7 +66,24 @@ func (s *State) AddCode(code Code, now sample.Time) error {
 	if len(s.Codes) >= maxCodes {
 		return fmt.Errorf("there are already %d join codes; revoke one first", maxCodes)
 	}
+	if err := s.needRoomFor(code.Farm); err != nil {
+		return err
+	}
 	s.Codes = append(s.Codes, code)
+	return nil
+}
+
+// needRoomFor refuses one farm more than a catalogue can have.
+func (s *State) needRoomFor(farm int) error {
+	farms := map[int]bool{}
+	for _, h := range s.Holders {
+		if h.Role == trust.Edge && !farms[h.Farm] && !s.IsRevoked(h.Identity) {
+			farms[h.Farm] = true
+		}
+	}
+	if farm != 0 && !farms[farm] && len(farms) >= catalog.MaxFarms {
+		return fmt.Errorf("a headquarters serves at most %d farms, and that many have joined: revoke the edges of one that has closed, or begin another fleet", catalog.MaxFarms)
+	}
 	return nil
 }
 
@@ -143,6 +161,9 @@ func (s *State) ChangeAuthority(self string) {
 // and refuses to unless that is revoked already or replace is set.
 func (s *State) Admit(h *Holder, replace bool) error {
 	if err := CheckHolder(h.Name, h.Hosts); err != nil {
+		return err
+	}
+	if err := s.needRoomFor(h.Farm); err != nil {
 		return err
 	}
 	for _, other := range s.Holders {
