@@ -5,6 +5,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -80,4 +81,31 @@ func TestFarmsSendAgainAllThatADiskImageLacks(t *testing.T) {
 	play(t, everyRule(15*second), func(r *run) {
 		r.putBack(70*second, 75*second, func() *memdisk.Disk { return r.groups[0].machines[0].oldDisk })
 	}, allComplete)
+}
+
+func TestASnapshotByHandOutlivesARestore(t *testing.T) {
+	play(t, small(), func(r *run) {
+		var asked api.Alert
+		r.loseSite(5*second, 60*second, 70*second)
+		r.at(10*second, func() { asked = r.ask(0, api.SnapshotRequest{Turbines: []int{2}}) })
+		r.at(100*second, func() { r.wantByHand(asked, sensorsEach) })
+	}, nil)
+}
+
+func TestARestoredRecordSaysWhatTheFarmHasDropped(t *testing.T) {
+	s := small(rawLimit)
+	s.holdMB = new(int64(0))
+	s.trip(rawLimit, 1, 1, 10*second)
+	playUnchecked(t, s, func(r *run) { r.loseSite(5*second, 60*second, 150*second) }, func(r *run) {
+		for _, g := range r.groups {
+			if alerts := r.list(g); len(alerts) != 1 || alerts[0].State != api.Partial {
+				r.Fatalf("group %d has %+v", g.farm, alerts)
+			}
+		}
+		for _, m := range r.picture(r.list(r.groups[0])[0]).Missing {
+			if m.Reason != "hold_full" {
+				r.Errorf("it lacks %+v", m)
+			}
+		}
+	})
 }
