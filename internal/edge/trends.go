@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/share"
 	"github.com/windsnap/windsnap/internal/trend/store"
+	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
 func (e *Edge) openTrends() (err error) {
@@ -31,5 +32,8 @@ func (e *Edge) tradeTrends(ctx context.Context, conn satlink.Conn, received <-ch
 }
 
 func (b backend) ReadTrends(ctx context.Context, q store.Query, visit func(*trend.Row) error) error {
+	if !b.trends.HasCaughtUp() {
+		return serve.Unavailable("%s is still copying trends from the other edge machines", b.name)
+	}
 	return b.trends.Store.Read(ctx, q, visit)
 }

@@ -72,7 +72,7 @@ func (m *Maker) nextDue(table *route.Table, id pageID) (due []*tally) {
 		t := a.tally
 		switch {
 		case t == nil:
-		case table.LaneOf(id.group(a.Kind)).Primary != m.Self:
+		case table.LaneOf(id.group(a.Kind)).Primary != m.Self, table.Catalog.Kinds[a.Kind].Count != len(t.sums):
 			a.tally = nil
 		case t.shape.OnChange || t.isDone():
 		case id.sliceAfter(t.through)+slack > a.reached && !a.isRipe(id, now, quiet):

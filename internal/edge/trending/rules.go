@@ -21,6 +21,8 @@ import (
 const (
 	// judgedAfter is when a period's rows have normally reached every edge, and headquarters too.
 	judgedAfter = 2 * sample.Minute
+	// staleAfter is when a rule that has not been judged since no longer counts as running.
+	staleAfter = 3 * trend.Step
 	// findingsACommand keeps the ledger's entries short.
 	findingsACommand = 200
 	lacksTrends      = "its trends don't yet have enough values for the rule's windows"
@@ -161,7 +163,9 @@ func (m *Maker) Coverage() (statuses []records.RuleStatus) {
 	m.verdicts.Lock()
 	defer m.verdicts.Unlock()
 	for _, watch := range slices.Sorted(maps.Keys(m.verdicts.byWatch)) {
-		statuses = append(statuses, m.verdicts.byWatch[watch].status)
+		if v := m.verdicts.byWatch[watch]; v.period == 0 || sample.Now() < v.period.End()+staleAfter {
+			statuses = append(statuses, v.status)
+		}
 	}
 	return statuses
 }

@@ -115,6 +115,9 @@ func (m *Maker) Run(ctx context.Context) {
 	}
 }
 
+// HasCaughtUp reports whether the store has once had all that the edges in reach could give it.
+func (m *Maker) HasCaughtUp() bool { return m.pulledAt.Load() != 0 }
+
 func (m *Maker) runPulling(ctx context.Context) {
 	pullers := map[string]*share.Puller{}
 	for chans.Sleep(ctx, chans.UntilNext(pullEvery)) {

@@ -1,13 +1,19 @@
 package simulation
 
 import (
+	"io"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/export"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -65,6 +71,7 @@ func TestDriftAlertsOnceAndHasTrendsForCauses(t *testing.T) {
 			causes == nil || len(causes.Turbines) != 4 || sample.Time(causes.Until-causes.Since) != 72*sample.Hour {
 			r.Fatalf("got %+v, with %+v and %+v", first, causes, picture.Missing)
 		}
+		r.check(r.addKind())
 		r.strike(&fault{kind: powerOff, at: r.now(), length: never, farm: 1, machine: leader})
 		time.Sleep(time.Minute)
 		rule, err := hq.Rule(r.ctx, first.Rule)
@@ -101,4 +108,39 @@ func TestDriftRingsAgainAfterAClearByHand(t *testing.T) {
 			r.Errorf("got %+v", all)
 		}
 	})
+}
+
+// The link is up for long enough to carry an alert and its samples, and not its rows.
+func TestRecordIsPartialUntilItsTrendsCome(t *testing.T) {
+	playDrift(t, func(r *run, first api.Alert) {
+		_, err := r.groups[1].api.Clear(r.ctx, api.Action{Alerts: []string{first.ID}})
+		r.check(err)
+		mend := r.strike(&fault{kind: linkDown, at: r.now(), farm: 1})
+		r.sleepUntil(5*minute + 30*second)
+		mend[0]()
+		time.Sleep(20 * time.Second)
+		mend = r.strike(&fault{kind: linkDown, at: r.now(), farm: 1})
+		next := r.awaitAlerts("a second record", func(all []api.Alert) bool { return len(all) == 2 && all[1].Saved != 0 })[1]
+		picture, err := r.groups[0].api.Picture(r.ctx, next.ID, 0)
+		if r.check(err); next.State != api.Partial || len(picture.Missing) != 1 || !strings.Contains(picture.Missing[0].Detail, "trends") {
+			r.Errorf("the record is %s, and lacks %+v", next.State, picture.Missing)
+		}
+		r.verifyExport(next.ID)
+		mend[0]()
+		r.awaitAlerts("its completion", func(all []api.Alert) bool { return all[1].State == api.Complete })
+		r.verifyExport(next.ID)
+	})
+}
+
+func (r *run) verifyExport(alert string) {
+	body, err := r.groups[0].api.Export(r.ctx, client.SampleRequest{Alert: alert}, client.ExportOptions{Format: "csv"})
+	r.check(err)
+	defer body.Close()
+	path := filepath.Join(r.TempDir(), "export.zip")
+	r.check(os.WriteFile(path, must.Get(io.ReadAll(body)), 0o600))
+	e := must.Get(export.Open(path))
+	defer e.Close()
+	if report := must.Get(e.Verify(r.ctx)); len(report.Problems) > 0 {
+		r.Errorf("its export has the problems %v", report.Problems)
+	}
 }

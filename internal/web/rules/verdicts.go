@@ -124,6 +124,9 @@ func isMerged(c *plan.Condition) bool {
 
 // savedSpan returns the time for which a picture has all of some groups, or why the rule can't be judged on it.
 func savedSpan(c *plan.Condition, pic *assemble.Picture, groups []sample.Group) (span sample.Span, why string) {
+	if c.OnTrends {
+		return span, "the rule works on trends, which a snapshot doesn't have"
+	}
 	saved, span := map[assemble.Place]sample.Span{}, sample.Span{To: sample.Forever}
 	for _, g := range pic.Groups() {
 		saved[g.Place] = g.Span
