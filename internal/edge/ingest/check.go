@@ -10,7 +10,7 @@ import (
 
 // Kinds returns the kinds of sensor that a source may send, with its turbine's rates.
 func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
-	if cat == nil {
+	if cat == nil || len(cat.Farms) == 0 { // Headquarters begins with an empty one.
 		return nil, ErrNotReady
 	}
 	turbine := cat.Farm(farm).Turbine(s.Turbine)
