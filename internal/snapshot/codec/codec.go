@@ -29,8 +29,19 @@ var errMalformed = errors.New("malformed block of samples")
 
 // Encode compresses encoded runs of one kind, in which each sensor's times rise.
 func Encode(runs []byte) []byte {
-	plain := EncodeQuickly(runs)
 	kind, tables := tabulate(runs)
+	modeled := encodeModeled(kind, tables)
+	if modeled != nil && !zstdMayBeat(runs, tables, len(modeled)) {
+		return modeled
+	}
+	if plain := EncodeQuickly(runs); modeled == nil || len(plain) <= len(modeled) {
+		return plain
+	}
+	return modeled
+}
+
+// encodeModeled returns nil if the tables defeat the model.
+func encodeModeled(kind sample.KindID, tables []*table) []byte {
 	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
 	for _, t := range tables {
 		models.unwritten += len(t.times) * len(t.columns)
@@ -38,20 +49,27 @@ func Encode(runs []byte) []byte {
 	c.once(int64(kind))
 	c.once(int64(len(tables)))
 	for _, t := range tables {
-		if !c.table(models, t) {
-			return plain
+		if !c.table(models, t.clone()) { // Coding writes its results over its input.
+			return nil
 		}
 	}
 	modeled := c.finish()
-	if len(modeled) >= len(plain) {
-		return plain
-	}
 	// The samples are gone for good once this block is saved, so it is proved first.
-	_, tables = tabulate(runs) // Coding writes its results over its input.
 	if _, back, err := decodeTables(modeled[1:]); err != nil || !slices.EqualFunc(back, tables, (*table).equal) {
-		return plain
+		return nil
 	}
 	return modeled
+}
+
+// zstdMayBeat judges long, unbroken runs by an eighth of them. On real signals zstd takes twice the model's bytes or more, and a sixth of the time.
+func zstdMayBeat(runs []byte, tables []*table, modeled int) bool {
+	const share, short = 8, 8 << 10
+	for i, t := range tables {
+		if len(t.stretch) > 1 || i > 0 && t.first == tables[i-1].first {
+			return true
+		}
+	}
+	return len(runs) <= short || share*len(zstdbuf.Encode(nil, runs[:len(runs)/share])) < modeled*3/2
 }
 
 // EncodeQuickly is Encode for a block that is neither stored nor sent over the link.

@@ -2,7 +2,6 @@ package codec
 
 import (
 	"math"
-	"sort"
 )
 
 // notation is a way of writing numbers, which only has room for some of them.
@@ -58,7 +57,12 @@ func rounded(v float64) int64 {
 
 // decade returns the power of ten of the last digit of size.
 func (l lattice) decade(size float64) int {
-	return sort.Search(2*maxPower, func(i int) bool { return shifted(size, maxPower-i) < tens[l.count] }) - maxPower
+	// It starts from below. 1233/4096 is just under the logarithm of two.
+	power := (int(math.Float64bits(size)>>52&2047)-1023)*1233>>12 - l.count
+	for power = min(max(power, -maxPower), maxPower); power < maxPower && !(shifted(size, -power) < tens[l.count]); {
+		power++
+	}
+	return power
 }
 
 // index returns the index of the number nearest to v.

@@ -39,19 +39,23 @@ func distinctOf(stored []int64) []int64 {
 func (s *survey) cost(g grid, limit float64) float64 {
 	c := &coder{mode: counting, width: math.MaxUint64}
 	var slips, flaws sizes
+	low, high := s.values[0], s.values[len(s.values)-1]
+	widest := g.spacing(max(-low, high))
+	if g.even() && g.whole {
+		widest = float64(widest * g.step)
+	} else if g.even() {
+		widest = g.step
+	}
+	mostSaved := log2(widest)
 	for i, v := range s.values {
-		index, spacing := g.index(v), g.spacing(max(math.Abs(v), (s.values[len(s.values)-1]-s.values[0])/64))
+		index, saved := g.index(v), mostSaved
 		if g.even() {
 			c.number(&slips, index-g.indexAt(g.point(v)))
-			if g.whole {
-				spacing = float64(spacing * g.step)
-			} else {
-				spacing = g.step
-			}
+		} else {
+			saved = log2(g.spacing(max(math.Abs(v), (high-low)/64)))
 		}
 		c.number(&flaws, s.stored[i]-g.stored(index, s.wide))
-		saved := log2(spacing)
-		if c.bits -= saved; g.even() && c.bits-float64(saved*float64(len(s.values)-1-i)) > limit {
+		if c.bits -= saved; c.bits-float64(mostSaved*float64(len(s.values)-1-i)) > limit {
 			return math.Inf(1)
 		}
 	}

@@ -42,6 +42,7 @@ func (t *table) add(r *sample.Run) {
 		t.stretch = append(t.stretch, stretch{r.Count, r.Incarnation, r.Seq, r.Offset})
 	}
 	had := len(t.times)
+	t.times = slices.Grow(t.times, r.Count)
 	for row := range r.Count {
 		t.times = append(t.times, int64(r.Time(row)))
 	}
@@ -102,6 +103,18 @@ func tabulate(runs []byte) (kind sample.KindID, tables []*table) {
 		}
 	}
 	return kind, joined
+}
+
+// clone copies all that coding writes to.
+func (t *table) clone() *table {
+	c := &table{first: t.first, wide: t.wide, stretch: slices.Clone(t.stretch), times: slices.Clone(t.times)}
+	for _, column := range t.columns {
+		c.columns = append(c.columns, slices.Clone(column))
+	}
+	for _, column := range t.quality {
+		c.quality = append(c.quality, slices.Clone(column))
+	}
+	return c
 }
 
 func (t *table) equal(o *table) bool {
