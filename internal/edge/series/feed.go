@@ -255,7 +255,9 @@ func (f *Feed) read(span sample.Span) Stretch {
 
 // forget drops what no longer bears on the time after the frontier.
 func (f *Feed) forget() {
-	f.group.forget(f.through)
+	if len(f.unread.all) == 0 || f.through >= f.group.forgot+sample.Second { // Otherwise it gets nothing new.
+		f.group.forget(f.through)
+	}
 	heard := f.forgetArrivals()
 	f.steady.forget(f.through, heard)
 	old := f.through - f.group.shape.memory()

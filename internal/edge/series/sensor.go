@@ -111,10 +111,11 @@ func (s *sensor) resolve(span sample.Span) {
 	from, to := countThrough(settled, span.From), countThrough(settled, span.To)
 	asideFrom, asideTo := countThrough(s.resends, span.From), countThrough(s.resends, span.To)
 	rest := slices.Concat(settled[from:to], s.resends[asideFrom:asideTo], added)
-	later, laterAside := slices.Clone(settled[to:]), slices.Clone(s.resends[asideTo:])
-	s.kept, s.resends = s.kept[:from], s.resends[:asideFrom]
-	s.takeAll(rest)
-	s.kept, s.resends = append(s.kept, later...), append(s.resends, laterAside...)
+	// Of the samples before the span, only the last bears on it.
+	from, before := max(0, from-1), settled[max(0, from-1):from]
+	part := sensor{period: s.period, kept: append(make([]logged, 0, len(rest)+1), before...)}
+	part.takeAll(rest)
+	s.kept, s.resends = slices.Replace(settled, from, to, part.kept...), slices.Replace(s.resends, asideFrom, asideTo, part.resends...)
 }
 
 // comeLast reports whether some samples follow all that are settled, in messages of their own. They then change nothing about those.
