@@ -234,6 +234,14 @@ func SteppedLately(clocks []records.Clock, now sample.Time) bool {
 	return len(clocks) > 0 && now-clocks[len(clocks)-1].At < longestDoubt
 }
 
+// DatedThrough returns the farm time up to which its samples will not move. It is zero unless the last came on time, with no break.
+func (w *Watch) DatedThrough() sample.Time {
+	if w.doubt != nil || !OnTime(w.newest.lag(), w.newest.Offset) {
+		return 0
+	}
+	return w.newest.Last + w.newest.Offset
+}
+
 // Settled returns the arrival up to which nothing is in doubt. There must be a doubt.
 func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 

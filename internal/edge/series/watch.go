@@ -278,6 +278,20 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 	return settled, look
 }
 
+// DatedThrough is dating.Watch's, for the sensors that it follows of a periodic kind.
+func (w *Watch) DatedThrough(kind sample.KindID) sample.Time {
+	var times []sample.Time
+	for i := range w.sensors {
+		if of, _ := w.sensors[i].Sensor.Split(); of == kind && w.sensors[i].Period != 0 {
+			times = append(times, w.sensors[i].DatedThrough())
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	return slices.Min(times)
+}
+
 // sources ranges over what it follows, and whether the group's samples go by each.
 func (w *Watch) sources(yield func(*dating.Watch, bool) bool) {
 	for i := range w.sensors {

@@ -23,6 +23,7 @@ type carries struct {
 	carryFrom sample.Time
 	// lateSigns is where signs of life may have come late, which wait for the next carry. During that, it is summing.
 	lateSigns, summing sample.Span
+	hasInherited       bool // Those of earlier primaries are among them.
 	hasValues          bool // The last carry had some.
 	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
 	othersThrough sample.Time
@@ -107,7 +108,7 @@ func (c *channel) carry(ctx context.Context) {
 	at := max(c.furthestCarry(now), c.carriedThrough)
 	c.serve(at)
 	since, noted, under := c.carryFrom, c.othersNoted, c.setting()
-	if c.hasValues && !c.lateSigns.Empty() {
+	if (c.hasValues || c.hasInherited) && !c.lateSigns.Empty() {
 		since = min(since, c.lateSigns.From)
 	}
 	c.carryFrom, c.lateSigns, c.summing = sample.Forever, sample.Span{}, c.lateSigns

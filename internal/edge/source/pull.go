@@ -77,7 +77,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 
 func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply, error) {
 	c := s.channel(request.Group)
-	if c == nil || request.OnlyBatched && !c.isBatched() && !c.isUnsent(ctx) {
+	if c == nil || request.OnlyBatched && !c.isBatched() && !c.isDated(request.Span) && !c.isUnsent(ctx) {
 		return pullReply{}, ErrNotYet
 	}
 	part := c.readPart(request.Span)

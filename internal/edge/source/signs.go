@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A pause in a gateway's signs of life leaves its values unsure for all later times, so each carry sums up the signs
@@ -21,6 +22,7 @@ func (c *channel) addSigns(ctx context.Context, had *found, span sample.Span) {
 	if !matter {
 		return
 	}
+	c.inheritLateSigns(ctx)
 	c.lock()
 	if late := c.lateSigns.Hull(c.summing); !late.Empty() {
 		from = min(from, late.From)
@@ -30,6 +32,36 @@ func (c *channel) addSigns(ctx context.Context, had *found, span sample.Span) {
 	for _, part := range needed.Clip(sample.Span{To: begins}) {
 		c.addSignsIn(ctx, had, part)
 	}
+}
+
+// inheritLateSigns finds, once, those that an earlier primary had yet to sum up: all that have arrived since the last carry began.
+func (c *channel) inheritLateSigns(ctx context.Context) {
+	const longestUnlisted = 5 * sample.Second // From an entry's arrival until its primary notes it as late.
+	c.lock()
+	isDone := c.hasInherited
+	c.unlock()
+	if isDone {
+		return
+	}
+	now := sample.Now()
+	latest := c.entries(ctx, sample.Span{From: now - 1, To: now}, false)
+	var carried sample.Time
+	for _, e := range latest.Entries {
+		if e.Flags&log.Carry != 0 {
+			carried = max(carried, e.Arrived)
+		}
+	}
+	var late sample.Span
+	if carried != 0 {
+		for _, e := range c.entries(ctx, sample.Span{From: carried - longestUnlisted, To: now}, true).Entries {
+			if e.Form == log.Field && e.Flags == 0 && e.Span.From < carried && e.Span.From < e.Arrived-records.OnTime {
+				late = late.Hull(e.Span)
+			}
+		}
+	}
+	c.lock()
+	defer c.unlock()
+	c.lateSigns, c.hasInherited = c.lateSigns.Hull(late), !latest.unsure && ctx.Err() == nil
 }
 
 // addSignsIn adds those of a span, with their voids.
@@ -47,7 +79,7 @@ func (c *channel) addSignsIn(ctx context.Context, had *found, span sample.Span) 
 			had.Entries = append(had.Entries, e)
 		}
 	}
-	// What the farm has dropped is no pause of the gateway'c. If that may have held a change, the value is unknown.
+	// What the farm has dropped is no pause of the gateway's. If that may have held a change, the value is unknown.
 	for _, loss := range more.Explain(c.group.Kind) {
 		if lost := loss.Span.Clip(query.Span); !lost.Empty() {
 			had.Entries = append(had.Entries, series.Bridge(had.Entries, c.shape, lost))

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,6 +30,14 @@ func (c *channel) isUnsent(ctx context.Context) bool {
 	inDoubt.From -= stepSeenWithin
 	isFieldGateways := func(e log.Entry) bool { return !isBatchGateways(&e) }
 	return !slices.ContainsFunc(c.entries(ctx, inDoubt, true).Entries, isFieldGateways) // An earlier primary may have heard it.
+}
+
+// isDated reports whether a group has been live beyond a span, so that no other's doubt bears on that.
+func (c *channel) isDated(span sample.Span) bool {
+	c.lock()
+	defer c.unlock()
+	awaitsLook := c.dates.due || c.dates.looking
+	return !awaitsLook && cmp.Or(c.watch, &c.waits.unread).DatedThrough(c.group.Kind) >= span.To
 }
 
 func isBatchGateways(e *log.Entry) bool { return e.Form == log.Batch || e.Flags&log.Unsent != 0 }

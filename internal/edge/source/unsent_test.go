@@ -48,3 +48,23 @@ func TestADeadBatchGatewaysKindWaitsForNoDates(t *testing.T) {
 		}
 	})
 }
+
+// Another gateway of the turbine is in doubt. This one had a gap, and has been live since.
+func TestAKindThatIsLiveBeyondASpanWaitsForNoDates(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		story(t, func(f *farm) {
+			f.streamField(0, 40, 0)
+			f.raise()
+			f.SetRule(rule)
+			f.route(edges...)
+			f.streamField(40, 45, 0)
+			f.streamField(50, 75, 0)
+			other := sample.Group{Turbine: 1, Kind: nacelle.Kind + 1}
+			u := state.Undated{Group: other, Hole: f.span(20, 21), Settled: f.at(30), Until: f.at(130), HeldUntil: f.at(130), Reached: f.at(20)}
+			f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+			if gap := f.gapIn(f.span(46, 49)); gap.Reason != records.SourceSilent {
+				t.Errorf("with %q, it says %+v", rule, gap)
+			}
+		})
+	}
+}

@@ -207,3 +207,17 @@ func (r *run) playServer(gateway trust.Identity, sensor string, length sample.Ti
 	}
 	return last
 }
+
+// The edge that had the backlog's signs of life stops before a carry has summed them up.
+func TestABacklogJustBeforeABlackoutLeavesNoGateUnsure(t *testing.T) {
+	s := small(whileTapped)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}}
+	s.gateways = []habit{{protocol: line, components: append([]string{tapComponent}, components...)}}
+	s.befall(0, sim.Outage, 5*second, 28*second, 0)
+	s.add(fault{kind: blackout, at: 36 * second, length: 5 * second, farm: 1})
+	s.trip(whileTapped, 1, 0, 100*second)
+	play(t, s, nil, func(r *run) {
+		completeAlerts(1)(r)
+		r.wantUnsure(r.alerts[0], "")
+	})
+}
