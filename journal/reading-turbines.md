@@ -60,7 +60,7 @@ The package's property tests, given three rival sessions, found three faults in 
 
 ## The library
 
-gopcua gives the secure channel, the session and the messages. Its own reconnecting and publish loop are off, so that this package sees every sequence number.
+gopcua gives the messages and the cryptography. Its own reconnecting and publish loop were never used, so that this package sees every sequence number.
 One Publish request is open at a time, so nothing can come out of order. A bare 40001 is refused as a register, since makers write it for two different addresses.
 
 ## Naming gaps
@@ -79,19 +79,33 @@ So the log has the code only where it changes, and a record has it as a caveat, 
 
 ## What it costs
 
-`windsnap bench field FORMAT --seed 11 --warm-up 30s --length 15s`: 90 turbines, 10 edges, 1.8 M samples a second. Each is one run on a shared 32-core machine with a load of 25 to 40, so they are rough.
+`windsnap bench field opcua`: 90 turbines, 10 edges, 1.8 M samples a second, signed and encrypted, with the standbys. The goal is 0.8 M samples for each of the edges' CPU-seconds, or 1,250 ns a sample.
+All runs were on a shared 32-core machine with a load from 25 to 300, and runs of one build differ by 30%.
 
-| Format | Samples for each of the edges' CPU-seconds | Peak memory of an edge |
-|---|---|---|
-| `opcua`, signed and encrypted, with the standbys | 0.26 M | 358 MB |
-| `influx-samples`, a line for each sample | 0.46 M | 285 MB |
-| `influx` | 0.46 M | 279 MB |
+A sample is 26 bytes on the wire. Two edges each decrypt, check and decode it, which takes about 80 ns on this machine. So 160 ns is the least that OPC UA adds to the field path.
+The first version did 0.26 M. gopcua's decoding by reflection took 30% of an edge's time, at 500 ns and 4 allocations a sample, and the garbage collector 22%. The library has no way to replace one type's decoder.
 
-The goal was 0.8 M, so it is missed three times over. Telegraf's own CPU, which the second route adds, was not measured.
+| Way to a notification's bytes | Against |
+|---|---|
+| `go:linkname` to the library's registry (`experiments/opcua-decoder`) | No way to ship. It gave only 1.6 times, since the library also copies each chunk several times |
+| A fork of the library | All of it to keep up, for one hook |
+| **Framing the secure channel here** | About 400 lines that bear on security, and that only node-opcua and gopcua's server have tried |
 
-In a profile of 18 turbines, gopcua's decoding by reflection took 30% of an edge's time, and the garbage collector 22%. `BenchmarkANotification` gives 500 ns and 4 allocations a sample, and two edges pay that.
-The library has no way to replace one type's decoder. `experiments/opcua-decoder` does so by reaching its private registry with `go:linkname`, which is no way to ship.
-On 12 turbines and 3 edges, in alternate runs, it took 0.25 and 0.22 M to 0.40 and 0.34 M. So the goal also needs a cheaper field path.
-The proper cures are such a hook in the library, or a secure channel of our own, which means cryptographic framing that nobody else has read.
+The signatures and RSA are still the library's, and one request at a time keeps the rest small. Its tests run each policy and two key sizes against node-opcua, and change or repeat its chunks.
 
-The reference turbine by Modbus, with sensors at 100 Hz, missed polls on that machine, so it has no figure.
+| Change | Farm | Before | After |
+|---|---|---|---|
+| The channel, and usual values read from the bytes, at 26 ns | 18 turbines, 3 edges | 0.26 M | 0.56 M |
+| Readings' room used again, and names looked up once | The same | 0.64, 0.59 | 0.58, 0.67 |
+| Decrypting in place, which had been 36% of all allocation | The same | 0.55, and 246 MB | 0.62, 0.58, and 172 to 202 MB |
+| Asking other edges only about shared turbines, and the rest a third as often (`experiments/reader-statuses`, not kept) | Full size; 30 turbines | 0.59; 0.48, 0.45 | 0.57; 0.49, and one run in which the farm did not answer in time |
+
+Only the first is beyond the noise. A profile had put the statuses at a tenth of the time, and that guess was not borne out.
+
+At full size, with a cheaper log and field path too, two runs then gave 0.64 and 0.83 M. So the goal is met in some runs only.
+What is left is mostly for each message: system calls and waking take 30%, and the cryptography under 10%. Having the standby fetch less often would cut that, but it would delay a takeover and overflow short queues.
+
+Line protocol with a line for each sample, as Telegraf writes it, gave the edges 0.97 M on the same build. Telegraf's own processor time was not measured, since neither Debian nor conda-forge had a build.
+For reading directly to cost half as much in all, Telegraf would have to take 1,400 to 2,100 ns a sample.
+
+The reference turbine by Modbus, with sensors at 100 Hz, missed polls on that machine, so it has no figure. At 10 Hz, `bench single --small --read modbus` had no violation.

@@ -1,6 +1,6 @@
 // Package channel is a client's end of an OPC UA secure channel, as OPC 10000-6, section 6.7, describes it.
 //
-// It frames messages, and leaves the handshake of the connection, all cryptography and the encoding to gopcua.
+// It frames messages, and leaves the handshake of the connection, the signatures, RSA and the encoding to gopcua.
 // That library's own channel decodes every answer by reflection, which costs more than all else that a farm does with a sample.
 // This one gives the answer's bytes. It has one request open at a time, and belongs to one goroutine.
 package channel
