@@ -70,6 +70,7 @@ A look reads 20 s before the first sample in doubt, and 12 minutes of arrivals a
 - **Seeing a step back only in a chain that begins too early.** The first run's end can join the second's middle, and all then looks like a delay. The stamps that are left over now count too.
 - **Measuring a change of lag from the last message.** That may be only the start of a flush.
 - **Telling headquarters `not_arrived` of all that is in doubt.** A complete record turned partial for a few seconds.
+- **Counting on chains alone across a step back.** They cross between the runs wherever both have a stamp ([seed-71002008](bugs/seed-71002008.md), [seed-71400447](bugs/seed-71400447.md)).
 
 ## What stays
 

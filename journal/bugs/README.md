@@ -448,3 +448,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310088](seed-71310088.md) | a step back in a backlog was never put right, and hid an alert | Mended |
 | [narrowed-1](narrowed-1.md) | a farm that a rule had left was said to run its old version | Mended |
 | [ambiguous-1](ambiguous-1.md) | a rule's coverage listed a right clock as ambiguous | Mended |
+| [seed-64000146](seed-64000146.md) | on slow disks, a clock that was an hour slow was never corrected | Mended |
+| [seed-64000217](seed-64000217.md) | a step back of just 2 s is moved to and fro, and a confirmed alert withdrawn | Mended |
+| [seed-71002008](seed-71002008.md) | a shuffled backlog across a step back had holes where nothing was lost | Mended |
+| [seed-71400447](seed-71400447.md) | a clock that was put right in an outage kept its old offset, and a resend was kept twice | Mended |
+| [seed-71610138](seed-71610138.md) | a right clock's first samples were moved back by its later error | Mended |
+| [seed-71610158](seed-71610158.md) | a switch stayed unsure for a pause that a backlog had filled | Mended |
+| [seed-71610268](seed-71610268.md) | one gateway's doubt made another's old gap `not_arrived` | Mended |
+| [seed-71620030](seed-71620030.md) | after a blackout with a step back in it, an alert was confirmed and a record completed too soon | Mended |

@@ -48,13 +48,19 @@ So was a sample that seemed 20 s wrong with no mark. It was right, and the check
 An open `seal_mismatch` could be of any length. It must now be just what was sealed, after an outage of one of its own causes.
 `TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag` and `TestASealDiffersOnlyForAllItsSpanAndBehindABacklog` have twelve forgeries that used to pass.
 
-## Still too loose
+## A second reading
 
-A second independent reading found these, in checks that came with later fixes.
+That found these, in checks that came with later fixes. All are narrowed.
 
-| Check | Lets pass | Promise |
-|---|---|---|
-| `unlessWentBack` | Any gap as `not_dated`, however far from where a turbine's stamps went back | 4 |
-| `lateAfterAStepBack` | Any lateness, even an alert that never shows at its farm, in five stories and one seed | 7 |
-| `checkPredated`, `checkAmbiguous` | A span of any length | 12 |
-| `mayBeUnsure` | `edge_crashed` after any retirement | 12 |
+| Check | Let pass | Wants now | Test |
+|---|---|---|---|
+| `unlessWentBack` | Any gap of a turbine as `not_dated` | Its own gateway's stamps to have gone back, to samples that could belong in the gap | `TestChecksAllowADoubtOnlyNearAStepBack` |
+| `checkAmbiguous` | A span of any length | Both ends at samples of a wrong clock that were not live | The same |
+| `lateAfterAStepBack` | Any lateness, by a skip, in five stories and one seed | It is gone. Three stories state when their step can first show, and the rest have the usual limit | `TestChecksBoundTheWaitForAClock` |
+| `checkPredated` | A span of any length | It to begin at a late sample, and end by the rule's start | `TestChecksBoundAPredatedSpan` |
+| `mayBeUnsure` | `edge_crashed` after any retirement | Only one edge to have been left | `TestChecksAllowEdgeCrashedOnlyOfAnOnlyEdge` |
+
+**One asked for too much.** An open `value_mismatch` needs late input, which the check judged by a sample's last time. Samples that were moved after a step back are late input too, though they then seem on time (71620015).
+
+**A fault beside them.** In some orders of 32000253, a revision called a source silent while its shuffled backlog was still coming. Snapshots waited only while a backlog gained on the clock.
+They now wait while it goes back and forth too (`TestSnapshotsWaitForAShuffledBacklog`).

@@ -2,16 +2,11 @@
 
 package simulation
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/windsnap/windsnap/internal/testbed/sim"
-)
-
-// This is expected to fail: see known/README.md. The fault is in the first flush after a reboot, which has nothing of the first run.
+// This is expected to fail: see known/README.md. The clock steps just after a flush, so the next has nothing of the first run.
 func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
-	s := stepsBack(mqttJSON, 51*second, 40)
-	s.befall(0, sim.Reboot, 51*second, second, 0)
+	s := stepsBack(mqttJSON, 50*second+100*milli, 40)
 	play(t, s, nil, func(r *run) {
 		oneAlertNear(54 * second)(r)
 		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 55*second; wait > second {
