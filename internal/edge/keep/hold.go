@@ -98,7 +98,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, patient bool) {
 		defer k.recountIfGrown(table)
 	}
 
-	if !k.takeRepeat(h) && !k.logAndFeed(e, h, copyOf) {
+	if !k.takeRepeat(h, e.Data) && !k.logAndFeed(e, h, copyOf) {
 		return
 	}
 	stamp := h.stamp
@@ -113,10 +113,10 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, patient bool) {
 }
 
 // takeRepeat reports whether the log has an entry already. It then only has to be made safe.
-func (k *Keeper) takeRepeat(h *held) bool {
+func (k *Keeper) takeRepeat(h *held, data []byte) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	h.stamp = k.repeats.find(h.content)
+	h.stamp = k.repeats.find(h.content, data)
 	if h.stamp == 0 {
 		return false
 	}
@@ -154,7 +154,7 @@ func (k *Keeper) logAndFeed(e *log.Entry, h *held, copyOf *origin) bool {
 		h.origin = *copyOf
 	}
 	k.enter(h)
-	k.repeats.add(h.content, stamp)
+	k.repeats.add(h.content, e.Data, stamp)
 	k.audit.add(h)
 	return true
 }
@@ -200,7 +200,7 @@ func (k *Keeper) settle(h *held, answers []answer) []answer {
 	if !h.safe {
 		return answers
 	}
-	delete(k.repeats.stamps, h.content)
+	delete(k.repeats.logged, h.content)
 	if h.from.edge == k.Self {
 		return k.acknowledged(h.from.ticket, answers)
 	}

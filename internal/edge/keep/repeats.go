@@ -1,7 +1,7 @@
 package keep
 
 import (
-	"hash/maphash"
+	"bytes"
 	"maps"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -15,46 +15,48 @@ const repeatsFor = 30 * sample.Second
 // repeats is the batches that are logged here and were never acknowledged, with their stamps. While an edge can find
 // no second disk, gateways send all of those again every few seconds. Each is logged once in repeatsFor.
 type repeats struct {
-	stamps map[content]log.Stamp
+	logged map[content]repeat
 	swept  sample.Time
 }
 
-func newRepeats() repeats { return repeats{stamps: map[content]log.Stamp{}} }
+type repeat struct {
+	stamp log.Stamp
+	data  []byte
+}
 
-// content tells one batch from another, whoever took it and when.
+func newRepeats() repeats { return repeats{logged: map[content]repeat{}} }
+
+// content and its data tell one batch from another, whoever took it and when.
 type content struct {
 	turbine int
 	kinds   sample.Kinds
 	span    sample.Span
 	before  records.Reason
-	sum     uint64
 }
-
-var contentSeed = maphash.MakeSeed()
 
 // contentOf returns zero for an entry that is no batch.
 func contentOf(e *log.Entry) content {
 	if e.Form != log.Batch {
 		return content{}
 	}
-	return content{e.Turbine, e.Kinds, e.Span, e.Before, maphash.Bytes(contentSeed, e.Data)}
+	return content{e.Turbine, e.Kinds, e.Span, e.Before}
 }
 
-func (r *repeats) add(c content, stamp log.Stamp) {
+func (r *repeats) add(c content, data []byte, stamp log.Stamp) {
 	if c == (content{}) {
 		return
 	}
 	if now := sample.Time(stamp); now-r.swept > repeatsFor {
 		r.swept = now
-		maps.DeleteFunc(r.stamps, func(_ content, old log.Stamp) bool { return sample.Time(old) < now-repeatsFor })
+		maps.DeleteFunc(r.logged, func(_ content, old repeat) bool { return sample.Time(old.stamp) < now-repeatsFor })
 	}
-	r.stamps[c] = stamp
+	r.logged[c] = repeat{stamp, data}
 }
 
 // find returns zero unless a batch is remembered.
-func (r *repeats) find(c content) log.Stamp {
-	if stamp, ok := r.stamps[c]; ok && sample.Time(stamp) >= sample.Now()-repeatsFor {
-		return stamp
+func (r *repeats) find(c content, data []byte) log.Stamp {
+	if old, ok := r.logged[c]; ok && sample.Time(old.stamp) >= sample.Now()-repeatsFor && bytes.Equal(old.data, data) {
+		return old.stamp
 	}
 	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,8 @@ const (
 	maxBundle = 2 << 10
 	// Bundles are read at one go if no more than maxSkip lies between them, up to maxRead.
 	maxSkip, maxRead = 4 << 10, 256 << 10
+	// A read that takes over slowRead has gone to the disk, which is then asked for all the rest at once.
+	slowRead = 40 * time.Microsecond
 	// bundleRow is the size of a bundle in an index: its offset, size and checksum (u32 each), and its lowest and highest kind (u16 each).
 	bundleRow = 16
 )
@@ -94,6 +97,10 @@ type rowBundle struct {
 	row int
 }
 
+func hullOf(list []rowBundle) place {
+	return place{At: list[0].At, Size: list[len(list)-1].end() - list[0].At}
+}
+
 // readBundles gives visit each of some rising bundles' bytes, which are good until it returns, or else why they can't be had.
 func readBundles(file vfs.File, list []rowBundle, visit func(*rowBundle, []byte, error)) {
 	var reads [][]rowBundle
@@ -104,14 +111,19 @@ func readBundles(file vfs.File, list []rowBundle, visit func(*rowBundle, []byte,
 		}
 		reads, list = append(reads, list[:n]), list[n:]
 	}
-	for _, read := range reads[min(1, len(reads)):] {
-		_ = file.Prefetch(read[0].At, read[len(read)-1].end()-read[0].At) // So that a cold disk works on all at once.
-	}
 	var buffer []byte
-	for _, read := range reads {
-		from, size := read[0].At, int(read[len(read)-1].end()-read[0].At)
-		buffer = slices.Grow(buffer[:0], size)[:size]
+	isCold := false
+	for next, read := range reads {
+		at, began := hullOf(read), time.Now()
+		from := at.At
+		buffer = slices.Grow(buffer[:0], int(at.Size))[:at.Size]
 		n, err := file.ReadAt(buffer, from)
+		if !isCold && time.Since(began) > slowRead {
+			isCold = true
+			for _, later := range reads[next+1:] {
+				_ = file.Prefetch(later[0].At, hullOf(later).Size) // It is only a hint.
+			}
+		}
 		for i := range read {
 			b := &read[i]
 			switch data := buffer[b.At-from : b.end()-from]; {

@@ -127,7 +127,8 @@ func TLS(creds *trust.Credentials) *tls.Config {
 
 // Identify returns the gateway that a token belongs to or, with no token, the one whose
 // certificate TLS has checked.
-func (in *Inputs) Identify(state *tls.ConnectionState, token string) (trust.Identity, error) {
+// certified is where a connection keeps what its certificate says, so that it is parsed once.
+func (in *Inputs) Identify(state *tls.ConnectionState, certified *trust.Identity, token string) (trust.Identity, error) {
 	switch {
 	case token != "":
 		if id, ok := in.Token(token); ok {
@@ -135,8 +136,11 @@ func (in *Inputs) Identify(state *tls.ConnectionState, token string) (trust.Iden
 		}
 		return trust.Identity{}, errors.New("that is not a gateway's token: it is mistyped, expired or revoked, or has not reached this farm yet")
 	case state != nil && len(state.PeerCertificates) > 0:
-		id, err := trust.Peer(*state)
-		return id, errors.Join(err, in.Credentials.Revoked(id))
+		var err error
+		if certified.Name == "" {
+			*certified, err = trust.Peer(*state)
+		}
+		return *certified, errors.Join(err, in.Credentials.Revoked(*certified))
 	}
 	return trust.Identity{}, errors.New("send a gateway's token or certificate")
 }

@@ -18,10 +18,10 @@ func BenchmarkDecode(b *testing.B) {
 		{"telegraf-modbus", "modbus,host=gw1,name=nacelle,slave_id=1,turbine=1,type=holding_register %[1]s=%.2[2]f %[4]d\n", true},
 		{"telegraf-opcua", `opcua,host=gw1,id=ns\=2;s\=%[1]s,turbine=1 %[1]s=%[3]v,Quality="The operation succeeded. StatusGood (0x0)" %[4]d` + "\n", true},
 	} {
-		b.Run(c.name, func(b *testing.B) {
-			farm := newFarm(b)
-			farm.Discard = true
-			message, room := farm.Traffic(c.byTime), new(point)
+		farm := newFarm(b)
+		farm.Discard = true
+		farm.EachSize(b, c.name, c.byTime, func(b *testing.B, message []ingesttest.Said) {
+			room := new(point)
 			var body []byte
 			for _, s := range message {
 				body = fmt.Appendf(body, c.line, s.Name, s.Value, float64(s.Value), int64(s.Time))

@@ -73,9 +73,14 @@ func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *fiel
 type connectionKey struct{}
 
 type connection struct {
-	made sample.Time
+	made      sample.Time
+	certified trust.Identity
 	// place is nil before the first write, and while one is using it.
 	place atomic.Pointer[ingest.Place]
+}
+
+func connectionOf(r *http.Request) *connection {
+	return r.Context().Value(connectionKey{}).(*connection)
 }
 
 var errBusy = errors.New("the farm is behind, and had no room for this backlog in time: send it again")
@@ -122,7 +127,7 @@ func (h *handler) refuse(w http.ResponseWriter, who trust.Identity, why *refusal
 
 // identify returns a request's gateway, or else refuses it.
 func (h *handler) identify(w http.ResponseWriter, r *http.Request) (who trust.Identity, ok bool) {
-	who, err := h.inputs.Identify(r.TLS, tokenOf(r))
+	who, err := h.inputs.Identify(r.TLS, &connectionOf(r).certified, tokenOf(r))
 	if err == nil {
 		return who, true
 	}
@@ -152,7 +157,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, who, why)
 		return
 	}
-	conn := r.Context().Value(connectionKey{}).(*connection)
+	conn := connectionOf(r)
 	place := conn.place.Swap(nil)
 	if place == nil {
 		place, began = h.inputs.Gate.NewPlace(), conn.made

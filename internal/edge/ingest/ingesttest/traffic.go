@@ -19,8 +19,8 @@ type Said struct {
 	Value float32
 }
 
-// Traffic returns a turbine's last 100 ms, by sensor or else by time. Each sensor has times of its own.
-func (l *Log) Traffic(byTime bool) (message []Said) {
+// traffic returns a turbine's last 100 ms, by sensor or else by time. Each sensor has times of its own.
+func (l *Log) traffic(byTime bool) (message []Said) {
 	const length = 100 * sample.Millisecond
 	r, start, alias := rand.New(rand.NewPCG(1, 2)), sample.Now()-length, 0
 	for _, k := range l.Catalog().Kinds {
@@ -38,8 +38,17 @@ func (l *Log) Traffic(byTime bool) (message []Said) {
 	return message
 }
 
+// EachSize runs a benchmark for a turbine of 30 sensors, and for one of 1,000.
+func (l *Log) EachSize(b *testing.B, name string, byTime bool, run func(*testing.B, []Said)) {
+	b.Run(name+"/30", func(b *testing.B) {
+		run(b, slices.DeleteFunc(l.traffic(byTime), func(s Said) bool { return s.Alias%33 != 0 }))
+	})
+	b.Run(name+"/1000", func(b *testing.B) { run(b, l.traffic(byTime)) })
+}
+
 // DecodeCost runs a benchmark's loop, and reports the time for a sample from a message's bytes to its entries.
 func DecodeCost(b *testing.B, in *field.Inputs, message []Said, decode func(*field.Write)) {
+	b.ReportAllocs()
 	for b.Loop() {
 		w, err := in.NewWrite("any", Gateway)
 		if err != nil {

@@ -25,9 +25,9 @@ func BenchmarkDecodeJSON(b *testing.B) {
 		{"telegraf", `{"metrics":[`, `{"fields":{"%[1]s":%[2]v},"name":"scada","tags":{"host":"gw1","turbine":"1"},"timestamp":%[3]d},`, "]}"},
 		{"kepware", `{"values":[`, `{"id":"Farm.T1.%[1]s","v":%[2]v,"q":true,"t":%[3]d},`, "]}"},
 	} {
-		b.Run(c.name, func(b *testing.B) {
-			farm := discardingFarm(b)
-			message, payload := farm.Traffic(true), []byte(c.start)
+		farm := discardingFarm(b)
+		farm.EachSize(b, c.name, true, func(b *testing.B, message []ingesttest.Said) {
+			payload := []byte(c.start)
 			for _, s := range message {
 				payload = fmt.Appendf(payload, c.item, s.Name, s.Value, int64(s.Time/sample.Millisecond))
 			}
@@ -50,9 +50,9 @@ func appendWordyMetric(dst []byte, s ingesttest.Said) []byte {
 
 func BenchmarkDecodeSparkplug(b *testing.B) {
 	for _, name := range []string{"by-sensor", "by-time", "named"} {
-		b.Run(name, func(b *testing.B) {
-			farm := discardingFarm(b)
-			message, inputs := farm.Traffic(name != "by-sensor"), farm.Field()
+		farm := discardingFarm(b)
+		farm.EachSize(b, name, name != "by-sensor", func(b *testing.B, message []ingesttest.Said) {
+			inputs := farm.Field()
 			var birth, data []byte
 			for _, s := range message {
 				millis := int64(s.Time / sample.Millisecond)

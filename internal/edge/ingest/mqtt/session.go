@@ -30,11 +30,11 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 // may go on at another edge, and packet ids remembered here would then stand for other messages.
 // What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
-	inputs *field.Inputs
-	conn   *tls.Conn
-	codec  codec
-	hello  packet
-	who    trust.Identity
+	inputs         *field.Inputs
+	conn           *tls.Conn
+	codec          codec
+	hello          packet
+	who, certified trust.Identity
 
 	out         []byte      // The answers to the packets in hand.
 	heard       sample.Time // When the last packet was read.
@@ -93,7 +93,7 @@ func (s *session) admit() packet {
 // identify is asked again for each commit, so that a revoked token ends the connection.
 func (s *session) identify() error {
 	state := s.conn.ConnectionState()
-	who, err := s.inputs.Identify(&state, s.hello.password)
+	who, err := s.inputs.Identify(&state, &s.certified, s.hello.password)
 	if err != nil {
 		s.inputs.Refused(protocol, s.who.Name, field.Unauthenticated, 1, err.Error())
 		return err
