@@ -71,7 +71,7 @@ func readBlob(file io.ReaderAt, p place) ([]byte, error) {
 func pack(s *segment) (file []byte, packed *segment) {
 	packed = &segment{
 		first: s.first, last: s.last, round: s.round, parts: map[int]*part{}, sealed: true, packed: true, inTail: !s.isRemnant(),
-		records: s.records, memory: s.memory, touched: s.touched,
+		records: s.records, memory: s.memory, touched: s.touched, horizon: s.horizon,
 	}
 	var contents index
 	var body, table []byte

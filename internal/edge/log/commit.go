@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,7 +66,8 @@ func (l *Log) commit() error {
 		return nil
 	}
 	var work []unwritten
-	for _, s := range l.segments {
+	synced := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].last > l.synced })
+	for _, s := range l.segments[synced:] {
 		if !s.packed && s.written < len(s.records) {
 			work = append(work, unwritten{segment: s, records: s.records, written: s.written})
 		}

@@ -156,7 +156,7 @@ func (l *Log) Append(e Entry) (Stamp, error) {
 	s := l.newest()
 	if s == nil || s.sealed {
 		s = newSegment(l.last, now)
-		l.segments = append(l.segments, s)
+		l.follow(s)
 	}
 	l.add(s, &record{stamp: l.last, Entry: e})
 	s.touched = now

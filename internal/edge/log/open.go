@@ -65,7 +65,7 @@ func (l *Log) recover() error {
 			continue
 		}
 		s.touched = time.Unix(0, min(int64(s.last), s.touched.UnixNano()))
-		l.segments = append(l.segments, s)
+		l.follow(s)
 	}
 	l.callRoll()
 	l.damagedAgain.Store(!l.troubledAt[records.DiskFailed].IsZero())

@@ -70,7 +70,7 @@ func (l *Log) beginRead(q Query) *reading {
 	r := &reading{log: l, Query: q, carries: l.carries[q.Turbine], damage: lossDraft{}}
 	r.latest = r.carries.latest(q.Kinds, q.Span.From)
 	r.found.Lost = l.about.lost(q)
-	for _, s := range l.segments {
+	for _, s := range r.bearing(l.segments) {
 		p := s.parts[q.Turbine]
 		if p == nil || !p.Kinds.Meets(q.Kinds) {
 			continue

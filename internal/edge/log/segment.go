@@ -36,6 +36,7 @@ type segment struct {
 	first, last Stamp
 	parts       map[int]*part // By turbine.
 	size        int64         // Of its files.
+	horizon     horizon
 
 	records []*record // By rising stamp. Nil once it has left memory.
 	memory  int64
@@ -106,6 +107,7 @@ func (s *segment) add(r *record) {
 		s.parts[r.Turbine] = p
 	}
 	p.add(r)
+	s.horizon.add(p)
 }
 
 // leaveMemory makes reads of a packed segment go to its block.

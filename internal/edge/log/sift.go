@@ -56,7 +56,7 @@ func (l *Log) sift(old []*segment, ranks int, share float64) (bool, error) {
 	}
 
 	remnant := newSegment(old[0].first, old[0].touched)
-	remnant.last = old[len(old)-1].last
+	remnant.last, remnant.horizon = old[len(old)-1].last, old[len(old)-1].horizon
 	for _, s := range old {
 		remnant.round = max(remnant.round, s.round+1)
 	}

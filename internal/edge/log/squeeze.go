@@ -89,8 +89,8 @@ func putWord(out *[32]byte, at int, word uint32) (tag byte, end int) {
 	return tag, at + keptBytes[tag&3]
 }
 
-// unsqueeze appends the runs that squeeze was given, in one call or several. A checksum has vouched for the bytes.
-func unsqueeze(dst, squeezed []byte) []byte {
+// unsqueeze appends the runs of some kinds that squeeze was given, in one call or several. A checksum has vouched for the bytes.
+func unsqueeze(dst, squeezed []byte, wants func(sample.KindID) bool) []byte {
 	var before header
 	for len(squeezed) > 0 {
 		mask := squeezed[0]
@@ -111,12 +111,28 @@ func unsqueeze(dst, squeezed []byte) []byte {
 		run := dst[start:]
 		_, _ = r.Parse(run) // Its slices are then the places to fill.
 		values, width := sample.HeaderSize+len(r.Times), r.Width()
+		if !wants(r.Kind) {
+			row := r.Sensors * width
+			dst, squeezed = dst[:start], skipWords(skipWords(squeezed[len(r.Times):], row/4), (len(r.Values)-row)/4)[len(r.Quality):]
+			continue
+		}
 		squeezed = squeezed[copy(r.Times, squeezed):]
 		squeezed = unsqueezeWords(run[values-width:values+r.Sensors*width], squeezed, width)
 		squeezed = unsqueezeWords(r.Values, squeezed, r.Sensors*width)
 		squeezed = squeezed[copy(r.Quality, squeezed):]
 	}
 	return dst
+}
+
+func anyKind(sample.KindID) bool { return true }
+
+func skipWords(squeezed []byte, count int) []byte {
+	at := 0
+	for ; count > 0; count -= 4 {
+		tags := squeezed[at] | 0xff<<(2*min(count, 4))
+		at += 1 + keptBytes[tags&3] + keptBytes[tags>>2&3] + keptBytes[tags>>4&3] + keptBytes[tags>>6]
+	}
+	return squeezed[at:]
 }
 
 // unsqueezeWords fills what follows the first lag bytes of some words, and returns the rest of its input.

@@ -42,7 +42,7 @@ func FuzzSqueezing(f *testing.F) {
 			end += size
 		}
 		runs := data[:end]
-		if got := unsqueeze(nil, squeeze(squeeze(nil, runs), runs)); !bytes.Equal(got, bytes.Repeat(runs, 2)) {
+		if got := unsqueeze(nil, squeeze(squeeze(nil, runs), runs), anyKind); !bytes.Equal(got, bytes.Repeat(runs, 2)) {
 			t.Fatalf("%x comes back as %x", runs, got)
 		}
 	})

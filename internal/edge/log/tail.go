@@ -84,7 +84,7 @@ func parseFrame(data []byte, first Stamp) (f frame, ok bool) {
 	f.synced = Stamp(le.Uint64(data[24:]))
 	f.whole = crc32.Update(uint32(first), castagnoli, e.Data) == le.Uint32(data[12:])
 	if f.whole && size&isSqueezed != 0 {
-		f.Data = unsqueeze(make([]byte, 0, 2*len(e.Data)), e.Data)
+		f.Data = unsqueeze(make([]byte, 0, 2*len(e.Data)), e.Data, anyKind)
 	}
 	return f, true
 }

@@ -152,7 +152,7 @@ func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged
 		}
 		e := Entry{Form: v.records[b.row].Form, Data: content}
 		if e.Form == Batch {
-			runs = unsqueeze(runs[:0], content)
+			runs = unsqueeze(runs[:0], content, wanted[b.row].Has)
 			e.Data = runs
 		}
 		for kind, section := range e.Sections() {
