@@ -19,12 +19,14 @@ const (
 	firstRound, longestRound = 128, 4096
 	// rowCost is about how many entries can be passed over in the time that one row takes to read.
 	rowCost = 64
+	// The lists race in one of so many rounds.
+	raceEvery = 16
 )
 
 // Search returns what q.Select would, given every alert.
 //
-// Each of the query's conditions names a list that holds all the answers. In each
-// round, the list that gets furthest back in time supplies the candidates. So a search
+// Each of the query's conditions names a list that holds all the answers. Now and then
+// they race, and the one that gets furthest back in time supplies the candidates. So a search
 // costs a small multiple of the sparsest list's length, and needs no statistics to find it.
 func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert, error) {
 	s := search{from: from, query: &q, lists: listsFor(&q), cursor: listing.Position{Time: math.MaxInt64}}
@@ -64,6 +66,8 @@ type search struct {
 	query  *listing.Query
 	lists  []Term
 	cursor listing.Position // All that is left to search sorts below it.
+	rounds int
+	winner Term // Of the last race.
 }
 
 // stretch is a list's entries that pass the query's facts, from the cursor back to reached.
@@ -92,6 +96,9 @@ func (s *search) scan(list Term, oldest listing.Position, size int) (stretch, er
 func (s *search) round(oldest listing.Position, size int) ([]listing.Position, error) {
 	best := stretch{reached: s.cursor}
 	for i := 0; i < len(s.lists) && best.reached != oldest; i++ {
+		if s.rounds%raceEvery != 0 && s.lists[i] != s.winner {
+			continue
+		}
 		next, err := s.scan(s.lists[i], oldest, size)
 		if err != nil {
 			return nil, err
@@ -100,6 +107,7 @@ func (s *search) round(oldest listing.Position, size int) ([]listing.Position, e
 			best = next
 		}
 	}
+	s.rounds, s.winner = s.rounds+1, best.list
 	candidates := best.entries
 	for _, list := range s.lists {
 		if list == best.list || list.inFacts() || len(candidates) == 0 {
