@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -13,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -62,7 +64,7 @@ func (a *Archive) GiveParts(ctx context.Context, to PartTaker) (Parts, error) {
 	var failure error // The index is not to blame for it.
 	err := a.atOneMoment(func(r pebble.Reader) error {
 		if err := scan(r, Range{}, false, func(key, value []byte) bool {
-			failure = errors.Join(ctx.Err(), g.add(Pair{Key: slices.Clone(key), Value: slices.Clone(value)}))
+			failure = cmp.Or(g.add(Pair{Key: key, Value: value}), ctx.Err())
 			return failure == nil
 		}); err != nil || failure != nil {
 			return err
@@ -82,9 +84,7 @@ type giver struct {
 	parts Parts
 	seen  contents
 	sums  map[packID]uint64 // Of the pieces that are due in each, and their places.
-
-	run      []Pair
-	runBytes int
+	run   []byte            // Keys and values, each after its length.
 }
 
 // add ends runs at keys that chance picks, so that a change moves no other run's ends.
@@ -97,11 +97,29 @@ func (g *giver) add(p Pair) error {
 		}
 		g.sums[row.Place.Pack] += xxhash.Sum64(numbers(sum, uint64(row.Place.Offset), uint64(row.Place.Size)))
 	}
-	g.run, g.runBytes = append(g.run, p), g.runBytes+size
-	if sum%chunkBytes < uint64(size) || g.runBytes >= 8*chunkBytes {
+	if err := g.seen.learn([]Pair{p}); err != nil {
+		return err
+	}
+	g.run = protowire.AppendBytes(protowire.AppendBytes(g.run, p.Key), p.Value)
+	if sum%chunkBytes < uint64(size) || len(g.run) >= 8*chunkBytes {
 		return g.endRun()
 	}
 	return nil
+}
+
+func pairsOf(run []byte) (pairs []Pair, err error) {
+	for len(run) > 0 {
+		var p Pair
+		for _, field := range []*[]byte{&p.Key, &p.Value} {
+			var n int
+			if *field, n = protowire.ConsumeBytes(run); n < 0 {
+				return nil, protowire.ParseError(n)
+			}
+			run = run[n:]
+		}
+		pairs = append(pairs, p)
+	}
+	return pairs, nil
 }
 
 func numbers(list ...uint64) (b []byte) {
@@ -112,13 +130,11 @@ func numbers(list ...uint64) (b []byte) {
 }
 
 func (g *giver) endRun() error {
-	data := records.Marshal(g.run)
-	name, err := nameOf(data), g.seen.learn(g.run)
-	g.parts.Index, g.run, g.runBytes = append(g.parts.Index, name), nil, 0
-	if err != nil || g.to.Has(name) {
-		return err
+	data, name := g.run, nameOf(g.run)
+	if g.parts.Index, g.run = append(g.parts.Index, name), g.run[:0]; g.to.Has(name) {
+		return nil
 	}
-	return g.to.Take(name, data)
+	return g.to.Take(name, append([]byte{}, data...))
 }
 
 func (g *giver) givePacks(ctx context.Context, r pebble.Reader) error {
@@ -189,7 +205,8 @@ func joinDump(disk vfs.FS, path string, runs []PartName, get func(PartName) ([]b
 		if data, err = get(runs[n]); errors.Is(err, ErrDamaged) {
 			err = errors.New("part of the backup's index is missing or damaged: restore an earlier one, with --before")
 		} else if err == nil {
-			err = errors.Join(records.Unmarshal(data, &c.Pairs), writeChunk(f, &c))
+			c.Pairs, err = pairsOf(data)
+			err = errors.Join(err, writeChunk(f, &c))
 		}
 	}
 	return errors.Join(err, f.Close())
