@@ -74,6 +74,7 @@ func (h *HQ) lead() (resign func()) {
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
+	work.Go(func() { h.listUnjudged(ctx) })
 	work.Go(func() { h.tendConfig(ctx) })
 	work.Go(func() { h.followLinks(ctx) })
 	work.Go(func() { h.followShelves(ctx) })
@@ -103,6 +104,19 @@ func (h *HQ) tendConfig(ctx context.Context) {
 	for chans.Sleep(ctx, 2*time.Second) { // What fails is tried again.
 		_ = h.removeOldTests(ctx)
 		_ = h.rereadRules(ctx, known)
+	}
+}
+
+// listUnjudged fills that list, once no machine of an earlier release can add to the archive. What fails is tried again.
+func (h *HQ) listUnjudged(ctx context.Context) {
+	for isDone, pause := false, time.Minute; !isDone && chans.Sleep(ctx, pause); {
+		step := func(b *archive.Batch) (err error) {
+			isDone, err = index.ListUnjudged(h.archive, b)
+			return err
+		}
+		if pause = watchEvery; !h.archive.Upgraded() || h.update(ctx, step) != nil {
+			isDone, pause = false, time.Minute
+		}
 	}
 }
 

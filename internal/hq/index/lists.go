@@ -34,6 +34,7 @@ var (
 	shelved     = Term{kind: 'h'}
 	provisional = Term{kind: 'v'}
 	withdrawn   = Term{kind: 'w'}
+	unjudged    = Term{kind: 'j'}
 	severe      = Term{kind: '2'}
 	critical    = Term{kind: '3'}
 )
@@ -89,6 +90,7 @@ func terms(r *Row) []Term {
 	add(a.Shelved, shelved)
 	add(a.Standing == records.Provisional, provisional)
 	add(a.Standing == records.Withdrawn, withdrawn)
+	add(a.Standing == records.Unjudged, unjudged)
 	add(a.Severity >= plan.Alert, severe)
 	add(a.Severity >= plan.Critical, critical)
 	add(a.ByHand != nil, ByHand)

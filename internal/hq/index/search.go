@@ -30,6 +30,13 @@ const (
 // costs a small multiple of the sparsest list's length, and needs no statistics to find it.
 func Search(ctx context.Context, from Reader, q listing.Query) ([]listing.Alert, error) {
 	s := search{from: from, query: &q, lists: listsFor(&q), cursor: listing.Position{Time: math.MaxInt64}}
+	if q.Standing == records.Unjudged {
+		if isListed, err := hasListedUnjudged(from); err != nil {
+			return nil, err
+		} else if isListed {
+			s.lists = append(s.lists, unjudged)
+		}
+	}
 	if q.Until != 0 {
 		s.cursor.Time = min(max(q.Until, 0), sample.Forever) + 1
 	}
