@@ -43,10 +43,7 @@ func Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretc
 func readAny(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
 	room := rooms.Get().(*room)
 	defer rooms.Put(room)
-	g := &group{shape: shape, spare: room.kept, columns: room.emptyColumns(shape.Sensors)}
-	g.addAll(entries)
-	room.keep(g.sensors)
-	return g.read(span, heard)
+	return room.gather(entries, shape).read(span, heard)
 }
 
 // Around returns the span whose entries bear on a span.

@@ -24,7 +24,9 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 	if shape.OnChange && e.Span.Len() > longestCompared {
 		return sample.Span{From: window.From, To: sample.Forever}, true
 	}
-	g := gather(had, shape)
+	room := rooms.Get().(*room)
+	defer rooms.Put(room)
+	g := room.gather(had, shape)
 	if e.Form == log.Batch && g.sensors == nil {
 		with := append(slices.Clone(g.batches), batchOf(e, shape.Kind)).settled()
 		holes := g.batches.holes(e.Span)

@@ -3,6 +3,7 @@ package series
 import (
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/column"
 )
@@ -49,6 +50,14 @@ func (r *room) pack(kind sample.KindID, sensors [][]sample.Point) []byte {
 	}
 	r.runs = r.packer.Append(r.runs[:0], kind, sensors)
 	return append([]byte(nil), r.runs...)
+}
+
+// gather returns a group that uses the room's buffers. It is good until the next.
+func (r *room) gather(entries []log.Entry, shape Shape) *group {
+	g := &group{shape: shape, spare: r.kept, columns: r.emptyColumns(shape.Sensors)}
+	g.addAll(entries)
+	r.keep(g.sensors)
+	return g
 }
 
 // keep takes some sensors' buffers for the next read.

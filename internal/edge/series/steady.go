@@ -59,7 +59,7 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 	if len(near) > 0 && near[0].Form == log.Field && !shape.OnChange {
 		r.cells = slices.Grow(r.cells[:0], size/usualSize)
 	}
-	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return gather(entries, shape) })}
+	current := steady{shape: shape, cells: r.cells[:0], around: entries, others: sync.OnceValue(func() *group { return r.gather(entries, shape) })}
 	for _, e := range near {
 		before := current
 		if _, extends := current.add(partOf(e)); !extends && !before.known.Empty() {
