@@ -42,6 +42,22 @@ func (s *Sum) AddStat(scale Scale, of Stat) {
 	}
 }
 
+// Merge takes all of another's samples.
+func (s *Sum) Merge(scale Scale, other *Sum) {
+	o := *other
+	if o.weight == 0 {
+		return
+	} else if s.weight == 0 {
+		*s = o
+		return
+	}
+	if apart := o.first - s.first; scale == Line {
+		o.a, o.b = o.a+o.weight*apart, o.b+apart*(2*o.a+o.weight*apart)
+	}
+	s.weight, s.a, s.b, s.min, s.max = s.weight+o.weight, s.a+o.a, s.b+o.b, min(s.min, o.min), max(s.max, o.max)
+	s.signedMin, s.signedMax = min(s.signedMin, o.signedMin), max(s.signedMax, o.signedMax)
+}
+
 func (s *Sum) add(scale Scale, mean, low, high, deviation, weight float64) {
 	if s.weight == 0 {
 		*s = Sum{first: mean, min: math.Inf(1), max: math.Inf(-1), signedMin: 180, signedMax: -180}

@@ -49,16 +49,19 @@ func TestLongerStepsAreThoseOfTheirSamples(t *testing.T) {
 	for range 600 {
 		scale, middle := Scale(rng.IntN(3)), 360*rng.Float64()
 		var all []float64
-		var merged Sum
+		var merged, whole Sum
 		for range 1 + rng.IntN(6) {
 			values := make([]float64, rng.IntN(20))
+			var part Sum
 			for i := range values {
 				values[i] = scale.Wrap(middle + 150*rng.Float64())
+				part.Add(scale, values[i], 1)
 			}
 			all = append(all, values...)
+			whole.Merge(scale, &part)
 			merged.AddStat(scale, statOf(scale, values...))
 		}
-		if got, want := merged.Stat(scale), statOf(scale, all...); !isNear(got, want, 1e-3) {
+		if got, want := merged.Stat(scale), statOf(scale, all...); !isNear(got, want, 1e-3) || !isNear(whole.Stat(scale), want, 1e-4) {
 			t.Fatalf("on scale %d, got %+v, want %+v", scale, got, want)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,15 +40,6 @@ type page struct {
 	accounts []*account // By kind, or nil.
 }
 
-// debt names some entries of one edge's log.
-type debt struct {
-	_    struct{} `cbor:",toarray"`
-	Kind sample.KindID
-	// Digest is a sum over their ids, so it is the same on an edge that has the same entries. Last is the stamp of the last.
-	Digest uint64
-	Last   log.Stamp
-}
-
 // account is the entries of one group and period that no stored row is yet known to include.
 type account struct {
 	debt
@@ -76,13 +68,16 @@ func (p *page) find(kind sample.KindID) *account {
 }
 
 // enter adds to a kind's account, and reports whether that has opened it.
-func (p *page) enter(kind sample.KindID, hash uint64, stamp log.Stamp, now sample.Time) (a *account, isNew bool) {
+func (p *page) enter(kind sample.KindID, in minutes, hash uint64, stamp log.Stamp, now sample.Time) (a *account, isNew bool) {
 	if a = p.find(kind); a == nil {
 		a, isNew = &account{debt: debt{Kind: kind}, first: stamp, opened: now}, true
 		p.accounts = append(p.accounts, make([]*account, max(0, int(kind)+1-len(p.accounts)))...)
 		p.accounts[kind] = a
 	}
-	a.Digest, a.Last, a.changed = a.Digest+hash, max(a.Last, stamp), now
+	for a.changed = now; in != 0; in &= in - 1 {
+		minute := bits.TrailingZeros16(uint16(in))
+		a.Digests[minute], a.Last[minute] = a.Digests[minute]+hash, stamp
+	}
 	return a, isNew
 }
 
@@ -127,7 +122,7 @@ func (m *Maker) enter(table *route.Table, stamp log.Stamp, e *log.Entry, now sam
 	own := sample.Span{From: max(e.Span.From, e.Span.To-trend.FarmKeeps.Start()), To: e.Span.To + series.NudgeRoom}
 	around := series.Around(series.Shape{OnChange: true}, own)
 	for period := trend.PeriodOf(around.From); period <= trend.PeriodOf(around.To); period++ {
-		id, isOwn := pageID{e.Turbine, period}, !own.Clip(period.Span()).Empty()
+		id, in, isOwn := pageID{e.Turbine, period}, minutesOf(period, own), !own.Clip(period.Span()).Empty()
 		var p *page
 		for kind := range e.Kinds.All() {
 			isKnown := int(kind) < len(table.Catalog.Kinds)
@@ -138,13 +133,12 @@ func (m *Maker) enter(table *route.Table, stamp log.Stamp, e *log.Entry, now sam
 			if p == nil {
 				p = m.page(id)
 			}
-			a, isNew := p.enter(kind, hash, stamp, now)
-			if isNew && isKnown && sample.Time(stamp) > now-inMemory && table.LaneOf(id.group(kind)).Primary == m.Self {
-				a.tally = newTally(table, rowID{id, kind})
-				a.tally.mayLack = true
+			a, isNew := p.enter(kind, in, hash, stamp, now)
+			if a.reached = max(a.reached, e.Span.To); isNew && sample.Time(stamp) > now-inMemory {
+				m.beginTally(table, id, a, 0)
 			}
-			if a.reached = max(a.reached, e.Span.To); a.tally != nil && a.tally.hasPassed(own.From) {
-				a.tally = nil
+			if t := a.tally; t != nil && t.hasPassed(own.From) {
+				t.spoilt |= in
 			}
 		}
 	}
@@ -154,5 +148,5 @@ func (m *Maker) enter(table *route.Table, stamp log.Stamp, e *log.Entry, now sam
 func (m *Maker) noteClash(g sample.Group, p trend.Period) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.askToRedo(rowID{pageID{g.Turbine, p}, g.Kind})
+	m.askToRedo(rowID{pageID{g.Turbine, p}, g.Kind}, allMinutes)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
 )
 
 const (
@@ -30,7 +31,18 @@ func (a *account) isRipe(id pageID, now, calm sample.Time) bool {
 // sliceAfter returns the end of the slice that follows a time. Turbines take turns.
 func (id pageID) sliceAfter(t sample.Time) sample.Time {
 	turn := sample.Time(id.turbine*7%10+id.turbine/10) * sample.Time(roundEvery)
-	return min(t+slice-(t+turn)%slice, id.period.Span().To)
+	return min(t+slice-(t+turn)%slice, spanOf(id.period, minuteOf(id.period, t+1)).To)
+}
+
+// beginTally has an account summed from some minute on, if this edge is its primary. The caller holds m.mu.
+func (m *Maker) beginTally(table *route.Table, id pageID, a *account, minute int) {
+	if table.LaneOf(id.group(a.Kind)).Primary != m.Self {
+		return
+	}
+	a.tally = newTally(table, rowID{id, a.Kind})
+	if a.tally.mayLack = true; !a.tally.shape.OnChange {
+		a.tally.through, a.tally.spoilt = spanOf(id.period, minute).From, 1<<minute-1
+	}
 }
 
 // sumLive moves on the tallies of the lanes whose primary this edge is, and stores the rows of those that are done.
@@ -42,7 +54,9 @@ func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 			through := id.sliceAfter(due[0].through)
 			found := m.Keeper.Local(query(due, through))
 			if advance(due, through, found.Entries); len(found.Lost) > 0 {
-				m.endTallies(due, nil)
+				for _, t := range due {
+					t.spoilt |= 1 << minuteOf(id.period, through)
+				}
 			}
 		}
 		for _, t := range m.ripe(id) {
@@ -54,8 +68,8 @@ func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 		}
 		chans.Sleep(ctx, min(time.Since(began), roundEvery)) // Live samples get their processor back.
 	}
-	versions, _ := m.publish(ctx, done) // Those that have failed are summed again when somebody asks.
-	m.endTallies(done, versions)
+	proofs, _ := m.publish(ctx, done) // Those that have failed are summed again when somebody asks.
+	m.endTallies(done, proofs)
 }
 
 func (m *Maker) lateAt() (index uint64) {
@@ -71,8 +85,10 @@ func (m *Maker) nextDue(table *route.Table, id pageID) (due []*tally) {
 	for a := range m.page(id).each {
 		t := a.tally
 		switch {
+		case t == nil && trend.PeriodOf(now+sample.Minute) == id.period: // It may have just taken the lane over.
+			m.beginTally(table, id, a, minuteOf(id.period, now+sample.Minute))
 		case t == nil:
-		case table.LaneOf(id.group(a.Kind)).Primary != m.Self, table.Catalog.Kinds[a.Kind].Count != len(t.sums):
+		case table.LaneOf(id.group(a.Kind)).Primary != m.Self, table.Catalog.Kinds[a.Kind].Count != t.shape.Sensors:
 			a.tally = nil
 		case t.shape.OnChange || t.isDone():
 		case id.sliceAfter(t.through)+slack > a.reached && !a.isRipe(id, now, quiet):
@@ -97,8 +113,8 @@ func (m *Maker) ripe(id pageID) (tallies []*tally) {
 	return tallies
 }
 
-// endTallies takes some from their accounts. Those with a version have rows, which cover what those accounts have.
-func (m *Maker) endTallies(tallies []*tally, versions map[rowID]uint64) {
+// endTallies takes some from their accounts. Those with proofs cover what the accounts have, but for spoilt minutes.
+func (m *Maker) endTallies(tallies []*tally, proofs map[rowID]proof) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, t := range tallies {
@@ -107,8 +123,16 @@ func (m *Maker) endTallies(tallies []*tally, versions map[rowID]uint64) {
 			continue
 		}
 		a.tally = nil
-		if version, isMade := versions[t.rowID]; isMade {
-			m.made[t.rowID] = proof{version: version, digest: a.Digest, at: sample.Now()}
+		p, isMade := proofs[t.rowID]
+		if !isMade || p.version == uncovered && p.stored != 0 { // An earlier row may have had entries that this log lacks.
+			continue
 		}
+		for minute, digest := range a.Digests {
+			if !t.spoilt.has(minute) {
+				p.digests[minute] = digest
+			}
+		}
+		m.made[t.rowID] = p
+		m.askToRedo(t.rowID, t.spoilt)
 	}
 }

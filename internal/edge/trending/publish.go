@@ -36,31 +36,32 @@ func (m *Maker) sumHeld(ctx context.Context, t *tally, lateAt uint64) error {
 	return nil
 }
 
-// publish stores the rows of tallies that are done, as far as they say anything new. It returns the version that covers
-// each, which is zero if there is nothing to store.
-func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]uint64, error) {
-	versions := map[rowID]uint64{}
+// publish stores the rows of tallies that are done, as far as they say anything new and can be trusted.
+// It returns the start of each one's proof, whose version is zero if there is nothing to store.
+func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]proof, error) {
+	proofs := map[rowID]proof{}
 	var rows []trend.Row
 	for _, t := range tallies {
-		row, isNews, err := m.revise(ctx, t)
+		row, stored, err := m.revise(ctx, t)
+		p := proof{version: row.Version, stored: row.Version, tally: t, at: sample.Now()}
 		switch {
 		case err != nil:
 			return nil, err
-		case isNews && t.mayLack && row.Base != 0:
-			continue
-		case isNews:
+		case t.spoilt != 0 || t.mayLack && stored != 0:
+			p.version, p.stored = uncovered, stored
+		case row.Version != stored:
 			rows = append(rows, row)
 		}
-		versions[t.rowID] = row.Version
+		proofs[t.rowID] = p
 	}
 	if err := m.Store.Put(ctx, m.Farm, trend.Chunks(rows)); err != nil {
 		return nil, err
 	}
-	return versions, nil
+	return proofs, nil
 }
 
-// revise returns the row that a tally gives, and reports whether it differs from the stored one.
-func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, isNews bool, err error) {
+// revise returns the row that a tally gives, and the version of the stored one. That is the same unless their values differ.
+func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uint64, err error) {
 	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
 	row = t.row()
 	for sensor, stat := range row.Stats {
@@ -69,8 +70,8 @@ func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, isNews boo
 		}
 	}
 	if row.SaysTheSame(&old) {
-		return old, false, err
+		return old, old.Version, err
 	}
 	row.Version, row.Base = max(uint64(sample.Now()/sample.Millisecond), old.Version+1), old.Version
-	return row, true, err
+	return row, old.Version, err
 }

@@ -19,9 +19,15 @@ import (
 // gatherSamples is about how many are read from the farm's logs at one go.
 const gatherSamples = 200_000
 
-// askToRedo has a row summed again, if this edge is then its lane's primary. The caller holds m.mu.
-func (m *Maker) askToRedo(id rowID) {
-	m.redo[id.pageID] = m.redo[id.pageID].Or(sample.KindsOf(id.kind))
+// askToRedo has some minutes of a row summed again, if this edge is then its lane's primary. The caller holds m.mu.
+func (m *Maker) askToRedo(id rowID, set minutes) {
+	if set == 0 {
+		return
+	}
+	if m.redo[id.pageID] == nil {
+		m.redo[id.pageID] = map[sample.KindID]minutes{}
+	}
+	m.redo[id.pageID][id.kind] |= set
 	chans.Signal(m.redoes)
 }
 
@@ -32,23 +38,22 @@ func (m *Maker) runRedoing(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-m.redoes:
+			chans.Sleep(ctx, time.Second) // The other edges ask at about the same time.
 		}
 		m.mu.Lock()
-		ids := slices.SortedFunc(maps.Keys(m.redo), oldestFirst)
-		m.mu.Unlock()
-		for _, id := range ids {
-			m.mu.Lock()
-			kinds := m.redo[id]
+		for _, id := range slices.SortedFunc(maps.Keys(m.redo), oldestFirst) {
+			asked := m.redo[id]
+			delete(m.redo, id)
+			m.redoing = id
 			m.mu.Unlock()
 			if table := m.Table(); table != nil && m.Store.HasRoom() {
-				_ = m.sumAgain(ctx, table, id, kinds) // Whoever has asked does so again.
+				m.Log.Info("summing trends again", "turbine", id.turbine, "from", id.period.Start().UTC(), "kinds", len(asked))
+				_ = m.sumAgain(ctx, table, id, asked) // Whoever has asked does so again.
 			}
 			m.mu.Lock()
-			if m.redo[id] = m.redo[id].Minus(kinds); m.redo[id] == "" {
-				delete(m.redo, id)
-			}
-			m.mu.Unlock()
 		}
+		m.redoing = pageID{}
+		m.mu.Unlock()
 	}
 }
 
@@ -64,58 +69,79 @@ func (m *Maker) audited() (stamps map[string]log.Stamp, lateAt uint64) {
 	return stamps, lateAt
 }
 
+// resume returns the proof to go on from, and its tally, in which the minutes that are to be read again are spoilt.
+func (m *Maker) resume(ctx context.Context, table *route.Table, id rowID, asked minutes) (proof, *tally) {
+	stored, err := m.Store.Row(ctx, m.Farm, id.group(id.kind), id.period)
+	m.mu.Lock()
+	p, t := m.made[id], newTally(table, id)
+	m.mu.Unlock()
+	if err != nil || p.tally == nil || p.stored != stored.Version || p.tally.shape != t.shape || t.shape.OnChange {
+		t.spoilt = allMinutes
+		return proof{}, t
+	}
+	t.byMinute, t.mayShrink, t.spoilt = p.tally.byMinute, p.tally.mayShrink, p.tally.spoilt|asked
+	return p, t
+}
+
 // sumAgain makes some rows of a page from all the logs in reach.
-func (m *Maker) sumAgain(ctx context.Context, table *route.Table, id pageID, kinds sample.Kinds) error {
+func (m *Maker) sumAgain(ctx context.Context, table *route.Table, id pageID, asked map[sample.KindID]minutes) error {
 	saw, lateAt := m.audited()
 	var periodic, tallies []*tally
-	for kind := range kinds.All() {
+	covered := map[sample.KindID]proof{}
+	for _, kind := range slices.Sorted(maps.Keys(asked)) {
 		if int(kind) >= len(table.Catalog.Kinds) || makerOf(table, id.group(kind)) != m.Self {
 			continue
 		}
-		if t := newTally(table, rowID{id, kind}); !t.shape.OnChange {
+		p, t := m.resume(ctx, table, rowID{id, kind}, asked[kind])
+		for minute := range p.saw {
+			if t.spoilt.has(minute) {
+				p.saw[minute] = saw
+			}
+		}
+		if covered[kind] = p; !t.shape.OnChange {
 			periodic = append(periodic, t)
-		} else if held, err := m.sumOnwards(ctx, table, t, lateAt); err == nil {
+		} else if held, err := m.sumOnwards(ctx, table, newTally(table, t.rowID), lateAt); err == nil {
 			tallies = append(tallies, held...)
 		}
 	}
-	if err := m.gather(ctx, table, periodic, saw); err != nil {
-		return err
+	for minute := range minutesAPeriod {
+		spoilt := slices.DeleteFunc(slices.Clone(periodic), func(t *tally) bool { return !t.spoilt.has(minute) })
+		if err := m.gather(ctx, table, spoilt, minute, saw); err != nil {
+			return err
+		}
 	}
 	maps.DeleteFunc(saw, func(edge string, _ log.Stamp) bool { return edge != m.Self && !m.Mesh.Reachable(edge) })
-	tallies = append(tallies, periodic...)
-	versions, err := m.publish(ctx, tallies)
-	if err != nil {
-		return err
-	}
+	proofs, err := m.publish(ctx, append(tallies, periodic...))
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, t := range tallies {
-		version, isMade := versions[t.rowID]
-		if !isMade {
-			version = uncovered // It is tried again when this has been forgotten.
+	for row, p := range proofs {
+		// If no row could be made, that is tried again when this has been forgotten.
+		if p.digests, p.saw = covered[row.kind].digests, covered[row.kind].saw; p.tally.mayLack {
+			p.tally = nil
 		}
-		m.made[t.rowID] = proof{version: version, saw: saw, at: sample.Now()}
+		m.made[row] = p
 	}
-	return nil
+	return err
 }
 
-// gather sums periodic tallies to their end, and takes the edges that have not answered out of saw.
-func (m *Maker) gather(ctx context.Context, table *route.Table, tallies []*tally, saw map[string]log.Stamp) error {
-	rate := 1.0
+// gather sums one minute of periodic tallies afresh, and takes the edges that have not answered out of saw.
+func (m *Maker) gather(ctx context.Context, table *route.Table, tallies []*tally, minute int, saw map[string]log.Stamp) error {
+	rate, span := 1.0, sample.Span{}
 	for _, t := range tallies {
-		rate += table.Rate(t.group(t.kind))
+		rate, span = rate+table.Rate(t.group(t.kind)), spanOf(t.period, minute)
+		t.byMinute[minute], t.through, t.spoilt = nil, span.From, t.spoilt&^(1<<minute)
 	}
-	for len(tallies) > 0 && !tallies[0].isDone() {
+	for !span.Empty() {
 		began := time.Now()
-		through := min(tallies[0].through+sample.Time(gatherSamples/rate*float64(sample.Second)), tallies[0].period.Span().To)
-		found := m.Keeper.Gather(ctx, query(tallies, through))
+		span.From = min(span.From+sample.Time(gatherSamples/rate*float64(sample.Second)), span.To)
+		found := m.Keeper.Gather(ctx, query(tallies, span.From))
 		for _, edge := range found.Away {
 			delete(saw, edge)
 		}
 		for _, t := range tallies {
 			t.mayLack = t.mayLack || found.Blind() && found.MayLackChangesThrough() > t.through
 		}
-		advance(tallies, through, found.Entries)
+		advance(tallies, span.From, found.Entries)
 		if err := store.Rest(ctx, began); err != nil {
 			return err
 		}
@@ -133,7 +159,8 @@ func (m *Maker) sumOnwards(ctx context.Context, table *route.Table, t *tally, la
 		if err := errors.Join(m.sumHeld(ctx, t, lateAt), store.Rest(ctx, began)); err != nil {
 			return nil, err
 		}
-		if _, isNews, err = m.revise(ctx, t); err != nil {
+		row, stored, err := m.revise(ctx, t)
+		if isNews = row.Version != stored; err != nil {
 			return nil, err
 		}
 		tallies, t = append(tallies, t), newTally(table, rowID{pageID{t.turbine, t.period + 1}, t.kind})

@@ -22,6 +22,7 @@ const (
 	settleEvery = 10 * time.Second
 	// proofLife is how long a primary remembers what a row covers. It sums again for anybody who asks later.
 	proofLife = 15 * sample.Minute
+	tallyLife = 3 * sample.Minute
 	// uncovered answers a debt that no row is known to cover.
 	uncovered = ^uint64(0)
 	// settledFile has a format, a stamp up to which the log's entries are in stored rows, and a hash of those.
@@ -38,14 +39,6 @@ type claim struct {
 	Debts   []debt
 }
 
-// proof says what a row includes: the entries with some digest, or each edge's log up to a stamp.
-type proof struct {
-	version uint64
-	digest  uint64
-	saw     map[string]log.Stamp
-	at      sample.Time
-}
-
 // makerOf returns the edge that makes a group's rows. For a turbine that the catalogue has dropped, any will do.
 func makerOf(table *route.Table, g sample.Group) string {
 	return cmp.Or(table.LaneOf(g).Primary, table.Self)
@@ -58,13 +51,15 @@ func (m *Maker) answerClaim(_ context.Context, c claim) ([]uint64, error) {
 	versions := make([]uint64, len(c.Debts))
 	for i, d := range c.Debts {
 		id := rowID{pageID{c.Turbine, c.Period}, d.Kind}
-		if p, found := m.made[id]; found && (p.digest == d.Digest || p.saw[c.Edge] >= d.Last) {
+		p := m.made[id]
+		lacking := p.lacks(c.Edge, &d)
+		if lacking == 0 {
 			versions[i] = p.version
 			continue
 		}
 		versions[i] = uncovered
-		if own := m.pages[id.pageID].find(d.Kind); (own == nil || own.tally == nil) && audited[c.Edge] >= d.Last {
-			m.askToRedo(id)
+		if own := m.pages[id.pageID].find(d.Kind); (own == nil || own.tally == nil) && m.redoing != id.pageID && audited[c.Edge] >= slices.Max(d.Last[:]) {
+			m.askToRedo(id, lacking)
 		}
 	}
 	return versions, nil
@@ -125,7 +120,10 @@ func (m *Maker) present(ctx context.Context, maker string, c claim) (settled boo
 		if a := m.pages[id].accounts[d.Kind]; a.debt == d {
 			m.pages[id].accounts[d.Kind] = nil
 		} else {
-			a.Digest, a.first, a.opened, a.claimed = a.Digest-d.Digest, d.Last+1, sample.Now(), debt{}
+			for minute, digest := range d.Digests {
+				a.Digests[minute] -= digest
+			}
+			a.first, a.opened, a.claimed = slices.Max(d.Last[:])+1, sample.Now(), debt{}
 		}
 		m.mu.Unlock()
 		settled = true
@@ -138,7 +136,14 @@ func (m *Maker) tidy() log.Stamp {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	settled, now := m.read, sample.Now()
-	maps.DeleteFunc(m.made, func(_ rowID, p proof) bool { return now > p.at+proofLife })
+	for id, p := range m.made {
+		if now > p.at+proofLife {
+			delete(m.made, id)
+		} else if now > p.at+tallyLife {
+			p.tally = nil
+			m.made[id] = p
+		}
+	}
 	maps.DeleteFunc(m.pages, func(_ pageID, p *page) bool {
 		isEmpty := true
 		for a := range p.each {

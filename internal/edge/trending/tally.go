@@ -20,7 +20,10 @@ type tally struct {
 	shape   series.Shape
 	scale   trend.Scale
 	through sample.Time
-	sums    []trend.Sum
+	// byMinute has the sums of each sensor, and sums is those of the minute at hand. The spoilt ones may lack entries of this edge's own log.
+	byMinute [minutesAPeriod][]trend.Sum
+	sums     []trend.Sum
+	spoilt   minutes
 	// mayShrink says that samples have been moved away, or values called into doubt. Otherwise a count that
 	// has fallen shows that the logs no longer have all that they had.
 	mayShrink bool
@@ -32,7 +35,7 @@ func newTally(table *route.Table, id rowID) *tally {
 	shape := table.Shape(id.group(id.kind))
 	return &tally{
 		rowID: id, shape: shape, scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]),
-		through: id.period.Span().From, sums: make([]trend.Sum, shape.Sensors),
+		through: id.period.Span().From,
 	}
 }
 
@@ -41,10 +44,25 @@ func (t *tally) hasPassed(at sample.Time) bool { return t.through > max(at, t.pe
 
 func (t *tally) isDone() bool { return t.through == t.period.Span().To }
 
+// turnToMinute has sums be those of the minute that it has come to.
+func (t *tally) turnToMinute() {
+	minute := minuteOf(t.period, t.through+1)
+	if t.byMinute[minute] == nil {
+		t.byMinute[minute] = make([]trend.Sum, t.shape.Sensors)
+	}
+	t.sums = t.byMinute[minute]
+}
+
 func (t *tally) row() trend.Row {
-	row := trend.Row{Group: t.group(t.kind), Period: t.period, Scale: t.scale, Stats: make([]trend.Stat, len(t.sums))}
-	for i := range t.sums {
-		row.Stats[i] = t.sums[i].Stat(t.scale)
+	row := trend.Row{Group: t.group(t.kind), Period: t.period, Scale: t.scale, Stats: make([]trend.Stat, t.shape.Sensors)}
+	for i := range row.Stats {
+		var all trend.Sum
+		for _, sums := range t.byMinute {
+			if sums != nil {
+				all.Merge(t.scale, &sums[i])
+			}
+		}
+		row.Stats[i] = all.Stat(t.scale)
 	}
 	return row
 }
@@ -87,6 +105,7 @@ func (t *tally) addRun(r *sample.Run) {
 // addHeld sums a report-on-change group's whole period, from a stretch that begins plan.Stale before it.
 // Each value weighs by how long it was known to stand.
 func (t *tally) addHeld(stretch *series.Stretch) {
+	t.turnToMinute()
 	period := sample.Span{From: t.period.Start(), To: t.period.End()}
 	last := make([]sample.Point, len(t.sums))
 	end := func(sensor int, at sample.Time) {
@@ -128,13 +147,15 @@ func query(tallies []*tally, through sample.Time) log.Query {
 	return log.Query{Turbine: tallies[0].turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: tallies[0].through - series.NudgeRoom, To: through}}
 }
 
-// advance takes periodic tallies of one turbine, by rising kind, that have all come equally far. It sorts the entries, which may have repeats.
+// advance takes periodic tallies of one turbine, by rising kind, that have all come equally far, no further than their minute's end.
+// It sorts the entries, which may have repeats.
 func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	slices.SortFunc(entries, func(a, b log.Entry) int {
 		return cmp.Or(cmp.Compare(a.Span.To, b.Span.To), cmp.Compare(a.ID.Taker, b.ID.Taker), cmp.Compare(a.ID.Number, b.ID.Number))
 	})
 	passes := make([]pass, tallies[len(tallies)-1].kind+1)
 	for _, t := range tallies {
+		t.turnToMinute()
 		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
 	}
 	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
@@ -153,7 +174,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	}
 	for _, t := range tallies {
 		if p := &passes[t.kind]; p.tangled {
-			t.sums = p.before
+			copy(t.sums, p.before)
 			for r := range sample.Runs(series.Read(entries, t.shape, p.span, false).Runs) {
 				t.addRun(r)
 			}

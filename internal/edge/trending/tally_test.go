@@ -20,16 +20,16 @@ const (
 )
 
 func testTally(kind sample.KindID, sensors int) *tally {
-	return &tally{rowID: rowID{pageID{1, testPeriod}, kind}, shape: series.Shape{Kind: kind, Sensors: sensors, Period: beat}, through: testPeriod.Span().From, sums: make([]trend.Sum, sensors)}
+	return &tally{rowID: rowID{pageID{1, testPeriod}, kind}, shape: series.Shape{Kind: kind, Sensors: sensors, Period: beat}, through: testPeriod.Span().From}
 }
 
 // entryAt has a sample of every sensor of some tallies. A share of them are bad, or have no value.
 func entryAt(rng *rand.Rand, tallies []*tally, form log.Form, at sample.Time, bad float64) log.Entry {
 	e := log.Entry{ID: log.ID{Taker: 1, Number: rng.Uint64()}, Turbine: 1, Form: form, Arrived: at, Span: sample.Span{From: at - beat, To: at}}
 	for _, t := range tallies {
-		run := sample.Run{Kind: t.kind, Sensors: len(t.sums), Count: 1, Seq: uint64(at / beat), Start: at, Step: beat}
+		run := sample.Run{Kind: t.kind, Sensors: t.shape.Sensors, Count: 1, Seq: uint64(at / beat), Start: at, Step: beat}
 		var readings []series.Reading
-		for sensor := range t.sums {
+		for sensor := range t.shape.Sensors {
 			r := series.Reading{Time: at, Value: float64(rng.IntN(400)) / 4, Sensor: uint16(sensor)}
 			if luck := rng.Float64(); luck < bad/2 {
 				r.Value = math.NaN()

@@ -6,8 +6,8 @@
 //
 //  1. A lane's primary sums its entries while they are still in memory, and stores the rows when the period is over (live.go).
 //  2. Every edge with an open account asks the primary for a row that covers it (settle.go). The standby's account has
-//     the same digest as the primary's, unless something has gone wrong.
-//  3. Otherwise the primary sums the period again, from all the farm's logs (redo.go).
+//     the same digests as the primary's, unless something has gone wrong.
+//  3. Otherwise the primary sums the minutes that differ again, from all the farm's logs (redo.go).
 //
 // So late input, a failover and an entry that went to the wrong edge are one case. A restart opens the accounts again from the log.
 //
@@ -76,16 +76,17 @@ type Maker struct {
 	pulledAt atomic.Int64
 	verdicts verdicts
 
-	mu    sync.Mutex
-	pages map[pageID]*page
-	read  log.Stamp // Every entry up to it has been entered.
-	made  map[rowID]proof
-	redo  map[pageID]sample.Kinds // What is to be summed again, or is being.
+	mu      sync.Mutex
+	pages   map[pageID]*page
+	read    log.Stamp // Every entry up to it has been entered.
+	made    map[rowID]proof
+	redo    map[pageID]map[sample.KindID]minutes // What is to be summed again.
+	redoing pageID
 }
 
 // New opens the store, and registers with the mesh.
 func New(opts Options) (*Maker, error) {
-	m := &Maker{Options: opts, redoes: make(chan struct{}, 1), pages: map[pageID]*page{}, made: map[rowID]proof{}, redo: map[pageID]sample.Kinds{}}
+	m := &Maker{Options: opts, redoes: make(chan struct{}, 1), pages: map[pageID]*page{}, made: map[rowID]proof{}, redo: map[pageID]map[sample.KindID]minutes{}}
 	var err error
 	if m.Store, err = store.Open(store.Options{FS: opts.FS, Dir: opts.Dir, Log: opts.Log, LeaveFree: leaveFree, Clash: m.noteClash}); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,10 +185,22 @@ func TestBacklogCorrectsTrends(t *testing.T) {
 	})
 }
 
+func TestHealthyFarmSumsItsTrendsOnce(t *testing.T) {
+	s := small()
+	s.hz, s.fresh, s.startsAt = 2, true, tenMinutes-periodEnds-setUp
+	play(t, s, nil, func(r *run) {
+		r.violated(r.awaitTrends(r.origin + periodEnds))
+		r.Cleanup(func() {
+			if strings.Contains(r.log.text.String(), "summing trends again") {
+				t.Error("it has read its logs twice")
+			}
+		})
+	})
+}
+
 func TestTrendsOutlastFaults(t *testing.T) {
 	const made = periodEnds + 27*second // Their primaries have just stored the rows.
 	for name, faults := range map[string][]fault{
-		"none":                        nil,
 		"an edge dies":                {{kind: powerOff, at: 10 * second, length: never, farm: 1, machine: leader}},
 		"with the only copy of a row": {{kind: wipe, at: made, length: 5 * second, farm: 1, machine: 2}},
 		"a blackout":                  {{kind: blackout, at: periodEnds + 5*second, length: 20 * second, farm: 1}},
@@ -199,7 +212,7 @@ func TestTrendsOutlastFaults(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := small()
 			s.hz, s.taps = 2, []tap{{-20 * second, 1}, {12 * second, 3}}
-			if s.add(faults...); len(faults) > 0 && faults[len(faults)-1].farm == 0 {
+			if s.add(faults...); faults[len(faults)-1].farm == 0 {
 				s.hq = 3
 			}
 			playTrends(t, s)
