@@ -36,17 +36,32 @@ func (w *tailWriter) close() {
 }
 
 func (l *Log) keepCommitting(ctx context.Context) {
+	var hurried [2]time.Time
 	beats := chans.Every(ctx, beat)
 	for {
 		if err := l.commit(); err != nil {
 			chans.Signal(l.untidy) // The disk may be full.
 			chans.Sleep(ctx, retry)
 		}
+		if !l.awaitCommit(ctx, beats, &hurried) {
+			return
+		}
+	}
+}
+
+// awaitCommit takes the times of the last two hurried commits. It sits out a beat just after those, since a third is then about to follow.
+func (l *Log) awaitCommit(ctx context.Context, beats <-chan struct{}, hurried *[2]time.Time) bool {
+	for {
 		select {
 		case <-ctx.Done():
-			return
-		case <-beats:
+			return false
 		case <-l.hurry:
+			hurried[0], hurried[1] = hurried[1], time.Now()
+			return true
+		case <-beats:
+			if time.Since(hurried[0]) > beat/2 {
+				return true
+			}
 		}
 	}
 }
