@@ -49,6 +49,8 @@ type connection struct {
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
 	pace    pace
+	// gatherUntil is the earliest that the decoder takes its next messages.
+	gatherUntil time.Time
 	// inUse ends at a takeover. What is left to read then waits for no turn, since the next connection waits for it.
 	inUse  context.Context
 	endUse context.CancelFunc
@@ -193,7 +195,7 @@ func (c *connection) decodeGroups(ctx context.Context) error {
 			return err
 		}
 		if g.size < smallGroupBytes {
-			time.Sleep(gatherFor - time.Since(began))
+			c.gatherUntil = began.Add(gatherFor)
 		}
 	}
 }
@@ -217,6 +219,9 @@ func (c *connection) nextGroup() (g group, ok bool) {
 // awaitGroup returns an empty group if quiet comes first. It reports false when there will be no more.
 func (c *connection) awaitGroup(quiet <-chan time.Time) (group, bool) {
 	for {
+		if _, read := c.waiting.sizes(); read > 0 { // To sleep before anything has come would only wake the edge once more.
+			time.Sleep(time.Until(c.gatherUntil))
+		}
 		if g, ok := c.waiting.take(); ok {
 			return g, true
 		}
