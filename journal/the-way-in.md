@@ -33,6 +33,22 @@ Age alone was the first idea. It fails for samples with no times, which never lo
 Holding that back made its offset 94 ms late in `TestSwitchInTheBacklogOfAFastClock`, and its record partial at the step. Any other delay of its last message would too, since the first measurement stands.
 Letting QoS 0 wait for the 100 ms beat was not built: the other gateways of an edge already cause a sync at each step.
 
+## Answers on the steps
+
+With ten edges, the mesh's writes were 10.6% of `site`, its reads 6.8%, and the scheduler, which mostly wakes for those, 11.8%. Three edges hid that: there the writes were 4.1%.
+An entry's two acknowledgements each left at once, in a frame of their own. And a peer whose messages had already gone with an offer still got an empty frame at the step.
+
+Now each acknowledgement waits for a step too, as long as the answer then comes within 80 ms. That would slow a gateway that waits for its answers, and with it alerts.
+So the taker allows it only after ten entries in a row that did not follow an answer within 10 ms. A limit on the time between messages was the first idea, but jitter crosses any such limit, and a flush of several requests begins with a long pause.
+
+In 50 s of `site`'s farm, the mesh's writes went from 25.3 CPU-seconds to 10.9, its reads from 14.1 to 8.7, and the scheduler from 28.1 to 16.5, of 238 in all. Those are single profiles, and the second also had lanes' owners.
+
+Not built:
+
+- Offers that wait for a step would add up to 25 ms to every alert.
+- A sync at every other step would save about 2.5%, but two fifths of the answers would need their own frames again.
+- A taker that keeps the second copy itself would halve the frames. But the standby must have the entries to take over, and the audit goes by that.
+
 ## Parsers
 
 Nanoseconds a sample, from a message's bytes to its log entries: `go test -bench Decode` in `edge/ingest/influx` and `mqtt`. Telegraf's, Ignition's and Kepware's shapes are written by the benchmarks, and not captured.
@@ -58,6 +74,26 @@ The real programs' shapes cost up to six times the generators', which no scenari
   Unknown names are remembered too, since each Kepware id was first looked up whole, in vain.
 - **A loop's own variable** is copied for each round since Go 1.22. That seems to have been much of the time for a Sparkplug metric, so its field is declared outside.
 
+### Reading by likeness
+
+A program writes all of a message's lines or records alike. So the last one that was parsed becomes a pattern, with holes for its sensor, node, value and time, and the next is compared with that. Fuzz tests hold each to the general reader.
+Names are found in a table with no lock, Sparkplug's usual metric is read in one go, and an entry is no longer decoded only to count its samples, which was 1.1% of `site`.
+
+| Shape | Before | After | After, with 30 sensors a turbine |
+|---|---|---|---|
+| Lines, sensor by sensor | 181, 182, 319 | 129, 141, 153 | 249, 282, 284 |
+| Lines, by time | 228, 287, 324 | 184, 205, 206 | 337, 352, 368 |
+| Telegraf's Modbus lines | 233, 283, 314 | 200, 215, 290 | 429, 435, 620 |
+| Telegraf's OPC UA lines | 675, 856, 1,094 | 485, 505, 577 | 645, 709, 1,096 |
+| Sparkplug with aliases, by sensor | 95, 114, 122 | 70, 87, 112 | 215, 218, 290 |
+| The same, by time | 133, 135, 143 | 72, 98, 132 | 244, 321, 489 |
+| Sparkplug with names and qualities | 173, 232, 268 | 156, 224, 255 | 345, 393, 601 |
+| JSON, a record a sample | 374, 472, 603 | 223, 232, 268 | 382, 468, 645 |
+| Telegraf's JSON | 727, 794, 1,118 | 245, 271, 323 | 544, 579, 676 |
+| Kepware's JSON | 510, 568, 745 | 287, 308, 370 | 483, 499, 748 |
+
+Finding names' and numbers' ends eight bytes at a time gained nothing that could be measured on lines by itself. Nor did `site`'s profile show any gain for its lines: 10.0 CPU-seconds before, and 12.2 after, when AES took 8% longer.
+
 ## Packing
 
 A block was built in new buffers, and copied once more, which was an eighth of an edge's garbage. The buffers are now kept, at about 12 MB, and planes are cut eight words at a time.
@@ -67,5 +103,6 @@ A block was built in new buffers, and copied once more, which was an eighth of a
 
 - **Frames as entries.** The sections are already by kind and sensor, and no larger than the skeleton's frames. The parsers still fill a 40-byte reading for each sample and then encode it, and so take 2 to 11 times the skeleton's time.
   On `three-edges` line protocol's parsing is now 4% of an edge's time, and preparing and encoding entries 3%. Most of a frame's gain would be the readers', so it has to come with a new source stage.
-- **Writing each copy once.** `ingest` writes 6.7 bytes for each copy of a sample, as a tail and then as a block, and packing was 14% of its time. To keep the tail and write only an index would save most of that.
-  But the budget would hold about 40% less, and a read of one kind from disk would read all kinds, an entry at a time. Those are estimates. Both designs need running under a storm that reaches past the 40 s in memory.
+  Once that stage decoded each entry only once, a columnar section was weighed again, and passed over: it is larger, and entries are over half of an edge's memory.
+
+Each copy is now [written once](writing-once.md), so only remnants are packed.
