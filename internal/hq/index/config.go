@@ -10,9 +10,11 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
+const firstVersion = 1
+
 // firstConfig is in force until the first edit. It has the reference turbine and no farms.
 func firstConfig() *records.Config {
-	return &records.Config{Version: 1, Catalog: catalog.Reference(0, 0)}
+	return &records.Config{Version: firstVersion, Catalog: catalog.Reference(0, 0)}
 }
 
 // PutEdit adds an edit to a batch, on condition that config is still the latest.
@@ -23,7 +25,8 @@ func PutEdit(b *archive.Batch, config *records.Config, e model.Edit, version int
 	if e.Access != nil {
 		Set(b, Access.Key(), e.Access)
 	}
-	if first := firstConfig(); config.Version == first.Version {
+	if config.Version == firstVersion {
+		first := firstConfig()
 		latest = archive.Condition{Key: key, Absent: true}
 		Set(b, Catalogs.Key(uint64(first.Catalog.Version)), first.Catalog)
 	}
