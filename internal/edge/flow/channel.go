@@ -85,11 +85,11 @@ func (c *channel) provideFor(t *task, g sample.Group) {
 		c.survey = stage.NewSurvey(sensors, c.tape.span.To)
 	}
 	c.sensors, c.settling, c.reach = max(c.sensors, sensors), max(c.settling, t.settling), max(c.reach, t.reach)
-	room, most := sensors*stage.TapeBytes(t.reach), int(stage.SharedTapeBytes(state.Rate(t.catalog, t.farm, g)))
+	room, most := sensors*stage.TapeBytes(t.reach), int(stage.SharedTapeBytes(sensors, state.Rate(t.catalog, t.farm, g)))
 	switch {
 	case t.reach > stage.SharedRefill:
 		c.ownRoom += room
-	case t.reach > leastTape:
+	case t.reach > stage.LeastTape:
 		c.sharedRoom = min(c.sharedRoom+room, most)
 	}
 }
@@ -182,7 +182,7 @@ func (c *channel) trim() {
 	if c.hasSleepers() {
 		passed = min(passed, c.sleptThrough)
 	}
-	for tape.firstEnds <= passed-c.reach || tape.size > room && tape.firstEnds <= tape.span.To-leastTape {
+	for tape.firstEnds <= passed-c.reach || tape.size > room && tape.firstEnds <= tape.span.To-stage.LeastTape {
 		if tape.firstEnds > passed-c.reach {
 			tape.crowdedOut = tape.firstEnds
 			c.stirIf(func(r *reader) bool { return tape.firstEnds > c.sleptThrough-r.task.reach })

@@ -135,12 +135,15 @@ func (l *loaded) measure(texts []string) (took, estimate stage.Load) {
 	began := processorTime()
 	l.play(runner, sample.Minute)
 	took.Cores = (processorTime() - began).Minutes()
+	var wanted, shared float64
 	for i := range config.Rules {
-		estimate = estimate.Plus(stage.Estimate(&config.Rules[i].Plan.Condition, cat, 1))
+		c := &config.Rules[i].Plan.Condition
+		estimate, wanted = estimate.Plus(stage.Estimate(c, cat, 1)), wanted+stage.TapeWanted(c, cat, 1)
 	}
 	for _, g := range l.groups {
-		estimate = estimate.Plus(stage.Channels(1, table.Rate(g)))
+		estimate, shared = estimate.Plus(stage.Channel(table.Rate(g))), shared+stage.SharedTapeBytes(cat.Kinds[g.Kind].Count, table.Rate(g))
 	}
+	estimate.Bytes += min(wanted, shared)
 	if l.want(); runner.Lag() > 2*second {
 		l.t.Errorf("it is %v s behind", runner.Lag().Seconds())
 	}
@@ -174,6 +177,16 @@ func processorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+// Its time is left to TestCost, since that depends on the machine.
+func TestRulesWithWindowsAndTapesTakeTheMemoryThatAdmissionAllowsFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLoaded(t, 1)
+		if took, estimate := l.measure(l.drawRules(50, "beyond")); took.Bytes > estimate.Bytes || took.Bytes < estimate.Bytes/3 {
+			t.Errorf("they take %.0f bytes, of an estimated %.0f", took.Bytes, estimate.Bytes)
+		}
+	})
+}
+
 // With -cost 620 it has one edge's share of the scenario "rules", and prints the table of journal/evaluator.md.
 // It is no benchmark only because those can't run in virtual time.
 func TestCost(t *testing.T) {
@@ -186,6 +199,9 @@ func TestCost(t *testing.T) {
 				l := newLoaded(t, 9)
 				took, estimate := l.measure(l.drawRules(*costRules, limits))
 				t.Logf("%.4f cores and %.0f MiB, of an estimated %.4f and %.0f", took.Cores, took.Bytes/(1<<20), estimate.Cores, estimate.Bytes/(1<<20))
+				if took.Cores > estimate.Cores || took.Bytes > estimate.Bytes {
+					t.Error("that is more than admission allows for")
+				}
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package flow
 import (
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -48,11 +49,7 @@ func (r *Runner) runResting() {
 		if secured <= now-usualLag {
 			r.roster.list(placed.list...)
 		}
-		for _, t := range listed {
-			t.mu.Lock()
-			r.moveOn(t)
-			t.mu.Unlock()
-		}
+		r.moveAllOn(listed)
 		// Those that had been stirred now hold on to what they need.
 		for _, c := range channels {
 			c.mu.Lock()
@@ -68,6 +65,21 @@ func (r *Runner) runResting() {
 		r.asleep.Store(asleep)
 		r.sealer.poke()
 	}
+}
+
+func (r *Runner) moveAllOn(tasks []*task) {
+	const fewTasks = 200
+	var work sync.WaitGroup
+	for share := range slices.Chunk(tasks, max(fewTasks, len(tasks)/r.workers()+1)) {
+		work.Go(func() {
+			for _, t := range share {
+				t.mu.Lock()
+				r.moveOn(t)
+				t.mu.Unlock()
+			}
+		})
+	}
+	work.Wait()
 }
 
 // moveOn needs t.mu held, as all that follows does.

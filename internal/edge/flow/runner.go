@@ -105,10 +105,10 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 
 // Run works until the runner's context ends. Nothing may be placed after that.
 func (r *Runner) Run() {
-	r.work.Go(func() { r.runAgenda(r.light) })
-	for range max(1, r.farm.Cores()-1) {
-		r.work.Go(func() { r.runAgenda(r.heavy) })
-		r.work.Go(func() { r.runAgenda(r.roused) })
+	for range r.workers() {
+		for _, a := range [...]*agenda{r.light, r.heavy, r.roused} {
+			r.work.Go(func() { r.runAgenda(a) })
+		}
 	}
 	r.work.Go(r.runResting)
 	r.work.Go(r.runSecuring)
@@ -117,6 +117,9 @@ func (r *Runner) Run() {
 	r.work.Go(r.sealer.run)
 	r.runProgress()
 }
+
+// workers is how many goroutines share one sort of work. It leaves a processor for live samples.
+func (r *Runner) workers() int { return max(1, r.farm.Cores()-1) }
 
 // Wait returns once all that the runner started has stopped.
 func (r *Runner) Wait() { r.work.Wait() }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -19,8 +18,6 @@ const (
 	headersRoom = 8 << 10
 	// restLag is more than a resting task trails its channels.
 	restLag = 2 * sample.Second
-	// leastTape is kept whatever its size. It is enough for a task with no windows.
-	leastTape = 2*restLag + plan.Stale + sample.Second
 )
 
 // tape is a channel's recent pushes, with no break. Its channel's mutex guards it.

@@ -25,7 +25,7 @@ func TestATapeStaysWithinWhatAdmissionAllowsFor(t *testing.T) {
 			run := sample.Run{Sensors: sensors, Count: rows, Seq: uint64(at / step), Start: at + step, Step: step, Values: make([]byte, 4*rows*sensors)}
 			c.record(&series.Stretch{Span: sample.Span{From: at, To: at + plan.Tick}, Runs: run.Append(nil)})
 		}
-		if allowed := stage.SharedTapeBytes(rate) + headersRoom; float64(c.tape.size) > allowed || (c.tape.span.Len() >= 100*second) != (rows == 1) {
+		if allowed := stage.SharedTapeBytes(sensors, rate) + headersRoom; float64(c.tape.size) > allowed || (c.tape.span.Len() >= 100*second) != (rows == 1) {
 			t.Errorf("with %d rows a tick it has %v s in %d bytes, of %v", rows, c.tape.span.Len().Seconds(), c.tape.size, allowed)
 		}
 	}

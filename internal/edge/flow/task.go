@@ -118,7 +118,7 @@ type input struct {
 	taken  []*series.Stretch // A buffer.
 	head   sample.Time       // How far it has come.
 	pushed sample.Time
-	early  []series.Stretch // The latest pushes, if they start beyond the front's cursor.
+	early  []*series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
 
 func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
@@ -281,14 +281,14 @@ func (in *input) keep(stretch *series.Stretch) {
 	} else if n == maxEarly {
 		in.early = slices.Delete(in.early, 0, 1)
 	}
-	in.early = append(in.early, *stretch)
+	in.early = append(in.early, stretch)
 }
 
 func (t *task) takeEarly(i int, deaf sample.Spans) {
 	in := &t.channels[i]
-	for len(in.early) > 0 && t.front.canTake(i, &in.early[0]) {
-		t.front.feed(i, &in.early[0], deaf)
-		in.early = in.early[1:]
+	for len(in.early) > 0 && t.front.canTake(i, in.early[0]) {
+		t.front.feed(i, in.early[0], deaf)
+		in.early = slices.Delete(in.early, 0, 1)
 	}
 }
 

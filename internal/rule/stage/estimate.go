@@ -12,14 +12,31 @@ import (
 // KeptOutputs is how much of its steps' outputs a farm's task keeps, for an alert whose opening marker is on its way.
 const KeptOutputs = plan.Before + 10*sample.Second
 
+// A farm keeps LeastTape of each group that a task may rest on. Those whose Refill is up to SharedRefill share what it keeps beyond that.
+const LeastTape, SharedRefill = 8 * sample.Second, 2 * sample.Minute
+
 // TapeBytes is the most that a farm keeps of each sensor's samples, for a task whose Refill is some time.
-func TapeBytes(refill sample.Time) int { return int(refill/plan.Tick) * bytesPerValue }
+// That is less than a window and its outputs. If it is shared, it has room for a sample a tick with a time of its own.
+func TapeBytes(refill sample.Time) int {
+	if refill > SharedRefill {
+		return int(refill/plan.Tick) * bytesPerValue
+	}
+	return int(refill/plan.Tick) * 3 * bytesPerValue
+}
 
-// A group's tasks share what is kept for them. For all whose Refill is up to SharedRefill, that is sharedBytes a sample at most.
-const SharedRefill, sharedBytes = 2 * sample.Minute, 5
+// SharedTapeBytes is the most that a group's tasks share, however many they are.
+func SharedTapeBytes(sensors int, rate float64) float64 {
+	const bytesPerSample, mostPerSensor = 10, 44 << 10
+	return min(rate*SharedRefill.Seconds()*bytesPerSample, float64(sensors)*mostPerSensor)
+}
 
-// SharedTapeBytes returns that for some samples a second.
-func SharedTapeBytes(rate float64) float64 { return rate * SharedRefill.Seconds() * sharedBytes }
+// TapeWanted returns how much of that a rule's tasks on a farm ask for.
+func TapeWanted(c *plan.Condition, cat *catalog.Catalog, farm int) float64 {
+	if len(c.Steps) == 0 || c.OnTrends || refill(c) > SharedRefill {
+		return 0
+	}
+	return takeCensus(c, cat, farm).members * float64(TapeBytes(refill(c)))
+}
 
 // What each part of a running rule takes. A test holds the bytes to what tasks really allocate,
 // and journal/admission.md has the measurements behind the times.
@@ -38,13 +55,14 @@ const (
 	nsPerRun     = 1500 // For each input, every tick.
 	nsPerSensor  = 100  // For each of its sensors, every tick.
 	nsPerSample  = 8
+	nsPerTest    = 35  // For each value that is tested, if it is beyond a limit.
 	nsPerValue   = 40  // For each value that a step reads at each of its outputs.
 	nsPerTap     = 5   // For each bin of a band's window, every tick.
 	nsPerPeer    = 200 // Instead, in a comparison with other turbines.
 
 	// A group that any rule reads has a channel, which all rules share.
 	bytesPerChannel = 64 << 10
-	nsPerPush       = 4000 // Every tick.
+	nsPerPush       = 2500 // Every tick.
 	nsPerSurvey     = 4    // For each sample.
 )
 
@@ -54,11 +72,11 @@ type Load struct{ Cores, Bytes float64 }
 // Plus adds two loads.
 func (l Load) Plus(o Load) Load { return Load{l.Cores + o.Cores, l.Bytes + o.Bytes} }
 
-// Channels returns about what it takes to bring so many groups, with so many samples a second, to the rules that read them.
-func Channels(groups int, rate float64) Load {
+// Channel returns about what it takes to bring a group, with so many samples a second, to the rules that read it. That leaves out SharedTapeBytes.
+func Channel(rate float64) Load {
 	return Load{
-		Cores: (float64(groups)*nsPerPush/plan.Tick.Seconds() + rate*nsPerSurvey) / 1e9,
-		Bytes: float64(groups)*bytesPerChannel + SharedTapeBytes(rate),
+		Cores: (nsPerPush/plan.Tick.Seconds() + rate*nsPerSurvey) / 1e9,
+		Bytes: bytesPerChannel + rate*LeastTape.Seconds()*2*bytesPerValue,
 	}
 }
 
@@ -67,6 +85,7 @@ type census struct {
 	turbines, feeders, tasks float64
 	sensors                  float64 // Of the rule's "read".
 	inputs, others           float64 // Groups, and the sensors of gates and second operands.
+	members                  float64 // All sensors of those groups.
 	rate                     float64 // Samples a second, of all inputs.
 	fastest                  float64 // The highest rate of a sensor that the rule reads.
 }
@@ -102,9 +121,11 @@ func Estimate(c *plan.Condition, cat *catalog.Catalog, farm int) Load {
 		}
 		in = out
 	}
+	tested := n.rate
 	if len(c.Steps) > 0 {
-		ns += in * nsPerSample / period.Seconds()
+		tested = in / period.Seconds()
 	}
+	ns += tested * nsPerTest
 	return Load{Cores: ns / 1e9, Bytes: slack * bytes}
 }
 
@@ -164,6 +185,7 @@ func takeCensus(c *plan.Condition, cat *catalog.Catalog, farm int) (n census) {
 		n.sensors += one.sensors
 		n.inputs += one.inputs
 		n.others += one.others
+		n.members += one.members
 		n.rate += one.rate
 		n.fastest = max(n.fastest, one.fastest)
 	}
@@ -203,6 +225,7 @@ func turbineCensus(c *plan.Condition, cat *catalog.Catalog, farm *catalog.Farm, 
 			n.others += readers * sensors
 		}
 		n.inputs += readers
+		n.members += readers * sensors
 		n.rate += readers * sensors * cat.Hz(holder, id)
 	}
 	return n

@@ -39,13 +39,21 @@ func newLayout(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, w
 
 func everyKey(plan.Key) bool { return true }
 
+// turbines lists those of the partition that a rule selects. One may have none of its sensors.
+func (p Partition) turbines(c *plan.Condition, cat *catalog.Catalog, farm int) []int {
+	switch {
+	case p.Turbine == 0:
+		return c.Watched(cat, farm)
+	case cat.Farm(farm).Turbine(p.Turbine) != nil && (c.Turbines == nil || slices.Contains(c.Turbines[farm], p.Turbine)):
+		return []int{p.Turbine}
+	}
+	return nil
+}
+
 // fastest returns the highest rate of any sensor that a rule reads on a partition's turbines.
 func fastest(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition) (hz float64) {
 	l := &layout{cat: cat, farm: cat.Farm(farm)}
-	for _, id := range c.Watched(cat, farm) {
-		if p.Turbine != 0 && id != p.Turbine {
-			continue
-		}
+	for _, id := range p.turbines(c, cat, farm) {
 		for _, key := range l.sensors(id, c.Read) {
 			hz = max(hz, cat.Hz(l.farm.Turbine(id), key.Kind))
 		}
@@ -56,10 +64,7 @@ func fastest(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition) (hz
 // newReading returns a layout that has its sensors, and no levels yet.
 func newReading(c *plan.Condition, cat *catalog.Catalog, farm int, p Partition, wanted func(plan.Key) bool) *layout {
 	l := &layout{cond: c, cat: cat, farm: cat.Farm(farm)}
-	for _, id := range c.Watched(cat, farm) {
-		if p.Turbine != 0 && id != p.Turbine {
-			continue
-		}
+	for _, id := range p.turbines(c, cat, farm) {
 		before := len(l.read)
 		for _, key := range l.sensors(id, c.Read) {
 			if (p.Component == "" || cat.Kinds[key.Kind].Component == p.Component) && wanted(key) {

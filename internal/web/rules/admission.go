@@ -22,7 +22,7 @@ import (
 const (
 	// The rest of an edge is for ingest, the log, snapshots and rules that are catching up.
 	coreShare, memoryShare = 0.5, 1.0 / 3
-	// mostCores is for one edge, however many it has: its heavy rules run one after another.
+	// mostCores is for a rule across turbines, however many an edge has: it is one task.
 	mostCores = 0.75
 	// A farm is taken to be of this size until it has said what it has.
 	usualEdges, usualCores, usualMemory = 10, 2, 4 << 30
@@ -48,7 +48,7 @@ func capacityOf(health *records.Health) capacity {
 	if edges == 0 {
 		edges = usualEdges
 	}
-	return capacity{edges, stage.Load{Cores: min(cores*coreShare, mostCores), Bytes: memory * memoryShare}}
+	return capacity{edges, stage.Load{Cores: cores * coreShare, Bytes: memory * memoryShare}}
 }
 
 func (c capacity) total() stage.Load {
@@ -77,32 +77,36 @@ type demand struct {
 	hungriest, busiest *records.Rule
 	most               stage.Load
 	// read has the kinds that any rule reads, by turbine.
-	read map[int]sample.Kinds
+	read       map[int]sample.Kinds
+	tapeWanted float64
 }
 
 // ruleLoad is what one rule takes of one farm by itself, and what it reads there.
 type ruleLoad struct {
 	stage.Load
-	turbines []int
-	kinds    sample.Kinds
+	turbines   []int
+	kinds      sample.Kinds
+	tapeWanted float64
 }
 
 // channels returns what the groups take that some rule reads.
-func (d *demand) channels(cat *catalog.Catalog, farm *catalog.Farm) stage.Load {
-	groups, rate := 0, 0.0
+func (d *demand) channels(cat *catalog.Catalog, farm *catalog.Farm) (load stage.Load) {
+	tapes := 0.0
 	for id, kinds := range d.read {
 		turbine := farm.Turbine(id)
 		for kind := range kinds.All() {
 			if cat.Has(turbine, kind) {
-				groups, rate = groups+1, rate+float64(cat.Kinds[kind].Count)*cat.Hz(turbine, kind)
+				sensors := cat.Kinds[kind].Count
+				rate := float64(sensors) * cat.Hz(turbine, kind)
+				load, tapes = load.Plus(stage.Channel(rate)), tapes+stage.SharedTapeBytes(sensors, rate)
 			}
 		}
 	}
-	return stage.Channels(groups, rate)
+	return load.Plus(stage.Load{Bytes: min(tapes, d.tapeWanted)})
 }
 
 func (d *demand) add(rule *records.Rule, load *ruleLoad) {
-	d.total = d.total.Plus(load.Load)
+	d.total, d.tapeWanted = d.total.Plus(load.Load), d.tapeWanted+load.tapeWanted
 	for _, id := range load.turbines {
 		if read := d.read[id]; !load.kinds.Within(read) {
 			d.read[id] = read.Or(load.kinds)
@@ -135,7 +139,7 @@ func newEstimates(cat *catalog.Catalog) *estimates {
 func loadsOf(p *plan.Plan, cat *catalog.Catalog) []ruleLoad {
 	loads, kinds := make([]ruleLoad, len(cat.Farms)), sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
 	for i, farm := range cat.Farms {
-		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds}
+		loads[i] = ruleLoad{stage.Estimate(&p.Condition, cat, farm.ID), p.Watched(cat, farm.ID), kinds, stage.TapeWanted(&p.Condition, cat, farm.ID)}
 	}
 	return loads
 }
@@ -219,7 +223,7 @@ func rulesAfter(config *records.Config, e *model.Edit) (rules, added []records.R
 
 // overload says in what way a farm can't meet a new demand, or is "".
 func overload(before, after demand, farm capacity) string {
-	if need := excess(before.whole, after.whole, farm.each); need != "" {
+	if need := excess(before.whole, after.whole, stage.Load{Cores: min(farm.each.Cores, mostCores), Bytes: farm.each.Bytes}); need != "" {
 		return fmt.Sprintf("a rule across turbines runs on one edge, and would need about %s that an edge has for rules. "+
 			"Read fewer sensors, or shorten its windows", need)
 	}
