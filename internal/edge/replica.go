@@ -43,6 +43,8 @@ type entry struct {
 	Records []model.Record `cbor:",omitempty"`
 	// Incarnation replaces the random part of snapshot ids. Their count alone would repeat after a disk image is put back.
 	Incarnation string `cbor:",omitempty"`
+	// Storm stands for the findings of Progress, if those are many.
+	Storm *records.Storm[state.Finding] `cbor:",omitempty"`
 }
 
 // stored is a snapshot of the farm's ledger.
@@ -103,6 +105,8 @@ func (r *replica) Apply(index uint64, data []byte) {
 	isNew, err := unmarshal(data, &e)
 	if !isNew {
 		err = r.applyOld(index, data)
+	} else if err == nil && e.Storm != nil {
+		e.Progress.Findings, err = records.Spread(e.Storm)
 	}
 	if err != nil {
 		// Going on without it would give snapshot ids again, and repeat alerts.
@@ -221,6 +225,10 @@ func (e entry) encode() []byte {
 	e.Now = sample.Now()
 	if len(e.Notices) > 0 || e.Progress != nil && len(e.Progress.Findings) > 0 {
 		e.Incarnation = newIncarnation()
+	}
+	if e.Progress != nil && len(e.Progress.Findings) > records.StormAbove {
+		e.Storm, e.Progress = records.Gather(e.Progress.Findings), new(*e.Progress)
+		e.Progress.Findings = nil
 	}
 	return marshal(e)
 }

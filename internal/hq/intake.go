@@ -104,7 +104,7 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 		}
 	}
 	// Alerts with the same causes reach their judge together, which then decodes those once.
-	slices.SortFunc(ids, func(a, b records.AlertID) int { return records.CompareAlerts(*latest[a], *latest[b]) })
+	slices.SortFunc(ids, func(a, b records.AlertID) int { return records.CompareAlerts(latest[a], latest[b]) })
 	var batches errgroup.Group
 	batches.SetLimit(4)
 	for ids := range slices.Chunk(ids, rowsPerBatch) {

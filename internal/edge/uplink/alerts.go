@@ -16,6 +16,8 @@ import (
 const (
 	// A message ends with the alert that takes it to either limit. Bytes are counted before compression.
 	alertsAMessage, alertBytesAMessage = 2000, 4 << 20
+	// plainAlertBytes is what an alert counts for if it has no lists or notes.
+	plainAlertBytes = 1 << 10
 	// An alert with more than longNotes bytes of people's notes is noted. Those can be a thousand times
 	// the size of others, so they go behind them, and one message at a time.
 	longNotes = 512
@@ -30,7 +32,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 				told = nil // Those from before the ledger must go again, as such.
 			}
 		}
-		var fresh, revised []records.Alert
+		var fresh, revised []*records.Alert
 		var shelves []records.Shelf
 		// The pending ones come first, so that an end which is committed meanwhile is in one or the other.
 		pending := map[records.AlertID]sample.Time{}
@@ -39,9 +41,9 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			end, sent := told[id]
 			switch {
 			case !sent && alert.Snapshot == "":
-				fresh = append(fresh, *alert)
+				fresh = append(fresh, new(*alert))
 			case end != alert.Cleared, !sent:
-				revised = append(revised, *alert)
+				revised = append(revised, new(*alert))
 			}
 		})
 		told = pending
@@ -51,11 +53,16 @@ func (s *session) sendAlerts(ctx context.Context) error {
 			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
 			for id := range state.Unsent {
 				alert := state.Alerts[id]
-				shown := alert.Alert
+				rev, onItsWay := s.sent[id]
+				if onItsWay && rev == alert.Rev {
+					continue
+				}
+				shown := &alert.Alert
 				if shown.Cleared == 0 && pending[id] != 0 { // Otherwise headquarters would show it as active again.
+					shown = new(*shown)
 					shown.Cleared, shown.Unchecked = pending[id], false
 				}
-				switch rev, onItsWay := s.sent[id]; {
+				switch {
 				case !onItsWay && !alert.AtHQ:
 					fresh = append(fresh, shown)
 				case !onItsWay || rev < alert.Rev:
@@ -87,27 +94,43 @@ func (s *session) sendAlerts(ctx context.Context) error {
 }
 
 // sendList sends alerts at once, but for the noted ones.
-func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
+func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 	s.mu.Lock()
-	alerts = slices.DeleteFunc(alerts, func(a records.Alert) bool {
-		if noteBytes(&a) <= longNotes {
+	alerts = slices.DeleteFunc(alerts, func(a *records.Alert) bool {
+		if noteBytes(a) <= longNotes {
 			return false
 		}
 		if waiting, ok := s.noted[a.ID()]; !ok || waiting.Rev <= a.Rev {
-			s.noted[a.ID()] = a
+			s.noted[a.ID()] = *a
 		}
 		chans.Signal(s.notes)
 		return true
 	})
 	s.mu.Unlock()
+	ofRule := map[int]int{}
+	for _, a := range alerts {
+		ofRule[a.Rule]++
+	}
+	var lone, storm []*records.Alert
+	for _, a := range alerts {
+		if ofRule[a.Rule] > records.StormAbove {
+			storm = append(storm, a)
+		} else {
+			lone = append(lone, a)
+		}
+	}
+	return errors.Join(s.sendTogether(lone, class), s.sendTogether(storm, class))
+}
+
+// sendTogether gives some alerts one rank, which is their number. So a lone one overtakes a storm's, or a backlog's.
+func (s *session) sendTogether(alerts []*records.Alert, class satlink.Class) error {
 	slices.SortFunc(alerts, records.CompareAlerts)
-	rank := int64(len(alerts)) // A lone alert overtakes a storm's, or a backlog's.
-	for len(alerts) > 0 {
-		batch := firstMessage(alerts)
-		if err := s.sendBatch(batch, class, rank, nil); err != nil {
+	for rest := alerts; len(rest) > 0; {
+		batch := firstMessage(rest)
+		if err := s.sendBatch(batch, class, int64(len(alerts)), nil); err != nil {
 			return err
 		}
-		alerts = alerts[len(batch):]
+		rest = rest[len(batch):]
 	}
 	return nil
 }
@@ -116,11 +139,16 @@ func (s *session) sendList(alerts []records.Alert, class satlink.Class) error {
 func (s *session) sendNoted(ctx context.Context) error {
 	for {
 		s.mu.Lock()
-		batch := slices.SortedFunc(maps.Values(s.noted), records.CompareAlerts)
+		var noted []*records.Alert
+		for _, a := range s.noted {
+			noted = append(noted, &a)
+		}
 		s.mu.Unlock()
 		next := s.notes
-		if len(batch) > 0 {
-			batch, next = firstMessage(batch), make(chan struct{})
+		if len(noted) > 0 {
+			slices.SortFunc(noted, records.CompareAlerts)
+			batch := firstMessage(noted)
+			next = make(chan struct{})
 			s.forgetNoted(batch)
 			if err := s.sendBatch(batch, satlink.Bulk, 0, next); err != nil {
 				return err
@@ -156,9 +184,19 @@ func noteBytes(a *records.Alert) (bytes int) {
 	return bytes
 }
 
-// firstMessage returns as many of the first alerts as go in one message.
-func firstMessage(alerts []records.Alert) []records.Alert {
-	return records.First(alerts[:min(len(alerts), alertsAMessage)], alertBytesAMessage)
+// firstMessage returns copies of as many of the first alerts as go in one message.
+func firstMessage(alerts []*records.Alert) []records.Alert {
+	batch := make([]records.Alert, 0, min(len(alerts), alertsAMessage))
+	for bytes := 0; len(batch) < cap(batch) && bytes < alertBytesAMessage; {
+		a := alerts[len(batch)]
+		batch = append(batch, *a)
+		if a.ByHand == nil && a.Ack == nil && len(a.Remarks)+len(a.Without)+len(a.Seals) == 0 {
+			bytes += plainAlertBytes
+		} else {
+			bytes += len(records.Marshal(a))
+		}
+	}
+	return batch
 }
 
 // sendBatch sends one message of alerts. If saved is set, it is closed when headquarters has them.
@@ -175,9 +213,13 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 		}
 	}
 	s.mu.Lock()
-	n := s.number(meaning)
+	n, knowsStorms := s.number(meaning), s.welcomedAt != 0
 	s.mu.Unlock()
-	return s.conn.Send(records.Pack(records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}), class, rank)
+	up := records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}
+	if knowsStorms && len(batch) > records.StormAbove {
+		up.Alerts, up.Storm = nil, records.Gather(batch)
+	}
+	return s.conn.Send(records.Pack(up), class, rank)
 }
 
 // label sets what alerts say only on the link.

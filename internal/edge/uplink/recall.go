@@ -52,11 +52,11 @@ func (s *session) recall(ctx context.Context, down *records.Down) {
 
 // resend sends the alerts of which headquarters has an earlier Rev.
 func (s *session) resend(ids []records.AlertID, revs map[records.AlertID]int) error {
-	var alerts []records.Alert
+	var alerts []*records.Alert
 	s.Farm.Read(func(farm *state.State) {
 		for _, id := range ids {
 			if alert := farm.Alerts[id]; alert != nil && alert.Rev > revs[id] {
-				alerts = append(alerts, alert.Alert)
+				alerts = append(alerts, &alert.Alert)
 			}
 		}
 	})

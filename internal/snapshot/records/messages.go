@@ -51,6 +51,8 @@ type Up struct {
 	Copy []byte `cbor:"91,keyasint,omitempty"`
 	// Trends stands alone, and is never acknowledged. It is a message of package share. Headquarters speaks first.
 	Trends []byte `cbor:"110,keyasint,omitempty"`
+	// Storm stands for Alerts, and is decoded as those. A machine of 0.3.0 would acknowledge it unread.
+	Storm *Storm[Alert] `cbor:"120,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.

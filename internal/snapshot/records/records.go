@@ -126,7 +126,7 @@ func (a *Alert) ID() AlertID {
 }
 
 // CompareAlerts puts like alerts side by side, where they compress best.
-func CompareAlerts(a, b Alert) int {
+func CompareAlerts(a, b *Alert) int {
 	return cmp.Or(a.Rule-b.Rule, a.Key.Turbine-b.Key.Turbine, int(a.Key.Kind)-int(b.Key.Kind), a.Key.Sensor-b.Key.Sensor, cmp.Compare(a.Time, b.Time))
 }
 
