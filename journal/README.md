@@ -13,6 +13,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
 | [sensors-of-the-farm](sensors-of-the-farm.md) | How does a turbine's rule go by a met mast or a substation? |
 | [reading-turbines](reading-turbines.md) | How do edges read OPC UA and Modbus, and fail over with no loss? |
+| [two-hundred-farms](two-hundred-farms.md) | What gives way first at 200 farms and 22 M alerts? |
 | [losing-the-site](losing-the-site.md) | How does a fleet go on when every machine of headquarters is gone? |
 | [listening](listening.md) | How does a farm know when it could have heard a gateway, and whether it is well? |
 | [without-a-quorum](without-a-quorum.md) | How does a farm with no quorum clear alerts, judge backlogs and count silence? |

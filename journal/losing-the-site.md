@@ -16,6 +16,7 @@ Three new stories showed that: every alert that had ended and been saved after t
 
 HQ answers each page with the lost ids, and the farm commits those to its ledger. From then on they are ordinary unsent alerts with open cuts, so no failure of either end loses the work, and the farm stops showing them as saved.
 The cuts are of a new edition, which compares digests. Asking only for what HQ lacks would have kept the stale pieces of the third story.
+With a backup at 30 s and a restore at 100 s added to each, 24 new seeds passed every check.
 
 ## The bucket
 
