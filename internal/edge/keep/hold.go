@@ -31,7 +31,7 @@ type held struct {
 	span     sample.Span
 	isField  bool
 	pace     mesh.Pace
-	patient  bool // As its ticket has it.
+	patience patience
 	arrived  sample.Time
 	content  content
 
@@ -63,8 +63,8 @@ func (k *Keeper) receiveOffer(from string, body []byte) {
 		return
 	}
 	e, rest, err := log.Parse(body[8:])
-	if err == nil {
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil, len(rest) > 0)
+	if err == nil && len(rest) == 1 {
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil, patience(rest[0]))
 	}
 }
 
@@ -73,24 +73,24 @@ func (k *Keeper) receiveCopy(from string, body []byte) {
 		return
 	}
 	e, rest, err := log.Parse(body[24:])
-	if err == nil {
+	if err == nil && len(rest) == 1 {
 		first := origin{edge: from, stamp: log.Stamp(le.Uint64(body[8:])), placedAt: le.Uint64(body[16:])}
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, len(rest) > 0)
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, patience(rest[0]))
 	}
 }
 
 // hold logs an entry. Unless it is a copy, one is sent on. If the log can't take it, its sender tries again.
-func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, patient bool) {
+func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 	table := k.table.Load()
 	k.mu.Lock()
-	repeat, pace := k.holding[from], k.paceOf(e)
+	repeat, pace := k.holding[from], k.paceOf(e, p)
 	k.mu.Unlock()
 	if table == nil || repeat {
 		return
 	}
 	h := &held{
 		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), isField: e.Form == log.Field, content: contentOf(e),
-		pace: pace, patient: patient, arrived: e.Arrived, from: from, primary: laneOf(table, e).Primary == k.Self,
+		pace: pace, patience: p, arrived: e.Arrived, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
 	needsCopy := !h.copied
@@ -103,7 +103,7 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, patient bool) {
 	}
 	stamp := h.stamp
 	if needsCopy {
-		k.issue(&ticket{entry: *e, held: h, patient: patient})
+		k.issue(&ticket{entry: *e, held: h, patience: p})
 	}
 	if k.log.Synced() >= stamp {
 		k.Synced(stamp) // The sync came before the entry was listed.

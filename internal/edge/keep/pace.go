@@ -35,21 +35,36 @@ type streak struct{ first, last sample.Time }
 func isFromField(e *log.Entry) bool { return e.Form == log.Field && e.Flags&log.Carry == 0 }
 
 // paceOf returns how soon an entry that has just come is to be on two disks. The caller holds k.mu.
-func (k *Keeper) paceOf(e *log.Entry) mesh.Pace {
+func (k *Keeper) paceOf(e *log.Entry, p patience) mesh.Pace {
 	if !isFromField(e) {
 		return mesh.NextBeat
 	}
 	now := sample.Now()
-	s, this := k.streaks[e.Turbine], now/sample.Time(step)
-	if this < s.last || this > s.last+1 {
-		s.first = this
-	}
-	k.streaks[e.Turbine] = streak{s.first, this}
-	if now-e.Span.To > freshFor || e.Span.Len() > longestLive || this-s.first >= mostStepsInARow {
+	isInARow := p != unawaited && k.extendStreak(e.Turbine, now) >= mostStepsInARow
+	if now-e.Span.To > freshFor || e.Span.Len() > longestLive || isInARow {
 		return mesh.Now
 	}
 	return mesh.Soon
 }
+
+// extendStreak returns how many steps it had before this one.
+func (k *Keeper) extendStreak(turbine int, now sample.Time) int {
+	s, this := k.streaks[turbine], now/sample.Time(step)
+	if this < s.last || this > s.last+1 {
+		s.first = this
+	}
+	k.streaks[turbine] = streak{s.first, this}
+	return int(this - s.first)
+}
+
+// patience is what a taker tells the holders of an entry's gateway.
+type patience byte
+
+const (
+	eager     patience = iota // It may be waiting for its answer.
+	patient                   // It shows no sign of that.
+	unawaited                 // It gets none.
+)
 
 // eagerness is what a taker has seen of one turbine's field gateways.
 type eagerness struct {
@@ -57,10 +72,13 @@ type eagerness struct {
 	calm     int // The entries since one last followed an answer.
 }
 
-// isPatient takes an entry that a gateway has just sent to this edge.
-func (k *Keeper) isPatient(e *log.Entry) bool {
+// patienceOf takes an entry that a gateway has just sent to this edge.
+func (k *Keeper) patienceOf(e *log.Entry) patience {
+	if e.Unawaited {
+		return unawaited
+	}
 	if !isFromField(e) {
-		return false
+		return eager
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -69,7 +87,10 @@ func (k *Keeper) isPatient(e *log.Entry) bool {
 		g.calm = 0
 	}
 	k.eagerness[e.Turbine] = g
-	return g.calm > patientAfter
+	if g.calm > patientAfter {
+		return patient
+	}
+	return eager
 }
 
 // noteAnswered takes an entry whose gateway is about to be answered. The caller holds k.mu.
@@ -81,7 +102,7 @@ func (k *Keeper) noteAnswered(e *log.Entry) {
 
 // answerPace returns how soon to acknowledge an entry that is safe. The caller holds k.mu.
 func (k *Keeper) answerPace(h *held) mesh.Pace {
-	isInTime := h.patient && sample.Now()+sample.Time(chans.UntilNext(step)) <= h.arrived+answerWithin
+	isInTime := h.patience != eager && sample.Now()+sample.Time(chans.UntilNext(step)) <= h.arrived+answerWithin
 	if h.stamp <= k.urgent[h.from.edge] || h.pace == mesh.Soon && !isInTime {
 		return mesh.Now
 	}

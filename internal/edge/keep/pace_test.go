@@ -12,8 +12,13 @@ import (
 
 // sendField gives edge c a field sample of some age. The channel gets the time of its answer.
 func (f *farm) sendField(turbine int, age sample.Time) <-chan time.Time {
+	return f.sendFieldAs(turbine, age, false)
+}
+
+func (f *farm) sendFieldAs(turbine int, age sample.Time, unawaited bool) <-chan time.Time {
 	at, answered := sample.Now()-age, make(chan time.Time, 1)
 	e := log.Entry{Turbine: turbine, Form: log.Field, Arrived: at + age, Span: sample.Span{From: at - 1, To: at}, Kinds: sample.KindsOf(edgetest.NacelleTemp)}
+	e.Unawaited = unawaited
 	e.Data = log.AppendSection(nil, edgetest.NacelleTemp, series.AppendReadings(nil, []series.Reading{{Time: at}}))
 	if err := f.machines["c"].Keeper.Keep(f.t.Context(), e, func() { answered <- time.Now() }); err != nil {
 		f.t.Fatal(err)
@@ -78,6 +83,20 @@ func TestAFlushOfSeveralRequestsIsNotTakenForPatience(t *testing.T) {
 				t.Errorf("answer %d took %v", n, wait)
 			}
 			time.Sleep(time.Millisecond + time.Duration(n%2)*time.Second)
+		}
+	})
+}
+
+func TestAStreamThatGetsNoAnswersSharesItsSyncs(t *testing.T) {
+	story(t, func(f *farm) {
+		syncs := map[log.Stamp]bool{}
+		for range 100 {
+			f.sendFieldAs(1, 0, true)
+			time.Sleep(10 * time.Millisecond)
+			syncs[f.machines["a"].Log.Synced()] = true
+		}
+		if len(syncs) < 38 || len(syncs) > 43 {
+			t.Errorf("a second took %d syncs", len(syncs))
 		}
 	})
 }

@@ -45,7 +45,7 @@ func (k *Rescuer) Rescue(ctx context.Context, q log.Query) {
 				k.lastTicket++
 				nobody := sender{edge: k.Self, ticket: k.lastTicket}
 				k.mu.Unlock()
-				k.hold(&e, nobody, nil, false)
+				k.hold(&e, nobody, nil, eager)
 			}
 		})
 	}

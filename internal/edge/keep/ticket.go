@@ -24,11 +24,10 @@ var le = binary.LittleEndian
 type ticket struct {
 	entry log.Entry
 	// held is set for a copy. An offer has ctx, whose end gives it up, and kept.
-	held *held
-	ctx  context.Context
-	kept func()
-	// patient says that its gateway shows no sign of waiting for its answers.
-	patient bool
+	held     *held
+	ctx      context.Context
+	kept     func()
+	patience patience
 
 	to         string
 	tenure     route.Tenure
@@ -46,12 +45,14 @@ func (k *Keeper) Keep(ctx context.Context, e log.Entry, kept func()) error {
 		return ErrNotPlaced
 	}
 	e.ID = log.ID{Taker: k.Boot, Number: k.number.Add(1)}
-	parts, patient := byLane(table, &e), k.isPatient(&e)
+	p := k.patienceOf(&e)
+	e.Unawaited = false
+	parts := byLane(table, &e)
 	if len(parts) > 1 {
 		kept = afterAll(len(parts), kept)
 	}
 	for _, part := range parts {
-		k.issue(&ticket{entry: part, ctx: ctx, kept: kept, patient: patient})
+		k.issue(&ticket{entry: part, ctx: ctx, kept: kept, patience: p})
 	}
 	return nil
 }
@@ -138,19 +139,13 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 		})
 		k.noteCopySent(t.held, to)
 	case to == k.Self:
-		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil, t.patient)
+		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil, t.patience)
 	default:
 		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.appendEntry(le.AppendUint64(dst, number)) })
 	}
 }
 
-// appendEntry adds a byte after the entry if its gateway is patient.
-func (t *ticket) appendEntry(dst []byte) []byte {
-	if dst = t.entry.Append(dst); t.patient {
-		dst = append(dst, 1)
-	}
-	return dst
-}
+func (t *ticket) appendEntry(dst []byte) []byte { return append(t.entry.Append(dst), byte(t.patience)) }
 
 func (k *Keeper) receiveAck(_ string, body []byte) {
 	var answers []answer

@@ -54,8 +54,10 @@ type Entry struct {
 	// Copied says that this log was given it afterwards, and so may lack what came beside it.
 	Copied bool
 	// Paced says that its gateway was being read at the farm's pace, so its arrival shows nothing of when it was sent.
-	Paced   bool
-	Arrived sample.Time // By the clock of the edge that took it.
+	Paced bool
+	// Unawaited tells its taker that its gateway gets no answer. It is not kept.
+	Unawaited bool
+	Arrived   sample.Time // By the clock of the edge that took it.
 	// Span holds the farm time of every sample in Data.
 	Span sample.Span
 	// Before is a Batch source's reason for having nothing just before Span, if it gave one.

@@ -2,6 +2,7 @@ package log
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,6 +77,27 @@ func TestAnIndexThatHasGoneIsMadeAgain(t *testing.T) {
 		r.wantWhole(entries)
 		if !slices.Contains(r.files(".index"), indexes[1]) || r.readAll().Lost != nil {
 			t.Fatal("it is still gone, or something is said to be lost")
+		}
+	})
+}
+
+// Version 1 packed each full tail into a block of round 0, which is laid out as a remnant is.
+func TestABlockOfAWholeTailIsReadAndThenSifted(t *testing.T) {
+	inBubble(t, 0, unlimited, func(r *rig) {
+		entries := r.stream(10)
+		r.siftAndKeepAll()
+		r.stop()
+		block := r.files(".block")[0]
+		if err := r.disk.Rename(block, strings.Replace(block, "-1.block", "-0.block", 1)); err != nil {
+			t.Fatal(err)
+		}
+		r.start(r.disk)
+		if r.wantWhole(append(entries, r.stream(15)...)); r.Usage().Pinned != 0 {
+			t.Fatal("it is taken for a remnant")
+		}
+		r.siftAndKeepAll()
+		if r.wantWhole(entries); len(r.files("-0.block")) > 0 {
+			t.Fatal("it has outlasted its budget")
 		}
 	})
 }

@@ -68,7 +68,7 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 	kept, paced := make(chan struct{}, len(entries)), w.Paced || w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
-		entries[i].Paced = paced
+		entries[i].Paced, entries[i].Unawaited = paced, w.Unawaited
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
 	w.place.Leave(entries...)

@@ -39,6 +39,8 @@ type Write struct {
 	SaidGoodbye *atomic.Bool
 	// Paced says that the answers to earlier writes decided when it was sent.
 	Paced bool
+	// Unawaited says that its gateway gets no answer to it.
+	Unawaited bool
 
 	in        *Inputs
 	protocol  string

@@ -252,6 +252,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 		}
 		w.Paced = c.pace.isTheFarms()
 		rest, err = c.handle(w, rest)
+		w.Unawaited = len(c.out) == 0
 		c.commits <- commit{w.Start(ctx), c.out, size, w.Arrived}
 		if err != nil {
 			return err
