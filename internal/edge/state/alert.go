@@ -141,7 +141,7 @@ func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 		a.handOn(before, alert)
 		alert.Rev++
 		if !alert.Trial {
-			a.Unsent[id] = true
+			a.MarkUnsent(id)
 		}
 	})
 }
@@ -158,6 +158,7 @@ func (a *applier) sent(s Sent) {
 	}
 	if before.Rev == s.Rev {
 		delete(a.Unsent, s.Alert)
+		a.addNews(s.Alert)
 	}
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{Before: before, After: after, Unseen: true})
 }

@@ -27,7 +27,7 @@ func (a *applier) takeByHand(asked records.Alert) {
 	alert := &Alert{Alert: asked}
 	a.Alerts[id] = alert
 	a.Order = append(a.Order, id)
-	a.Unsent[id] = true
+	a.MarkUnsent(id)
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	parts := partsByHand(asked.ByHand)
 	if !alert.Checking && a.owesLate(parts) {

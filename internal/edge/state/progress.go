@@ -254,7 +254,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 			return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
 		})
 	}
-	a.Unsent[id] = true
+	a.MarkUnsent(id)
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	lead := plan.Lead
 	if f.Sampled != 0 {

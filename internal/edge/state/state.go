@@ -93,7 +93,7 @@ type State struct {
 
 	Alerts map[records.AlertID]*Alert
 	Order  []records.AlertID        // Of commitment.
-	Unsent map[records.AlertID]bool // Headquarters lacks the latest Rev.
+	Unsent map[records.AlertID]bool // Headquarters lacks the latest Rev. MarkUnsent adds to it.
 	// Unsealed has the alerts whose stages await markers, with the least edition that their seals must have.
 	Unsealed map[records.AlertID]uint64
 	// Outdated has the alerts that wait for late samples to reach headquarters.
@@ -113,6 +113,7 @@ type State struct {
 	RelayAt sample.Time
 
 	duties func() map[Share]*Duty
+	news   *news
 }
 
 // New returns the state of a farm to which nothing has happened.

@@ -26,6 +26,7 @@ const (
 // sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
 	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
+	var cursor state.NewsCursor
 	for hasStarted := false; ; {
 		if !hasStarted {
 			if s.Farm.Read(func(farm *state.State) { hasStarted = farm.Started != 0 }); hasStarted {
@@ -50,8 +51,15 @@ func (s *session) sendAlerts(ctx context.Context) error {
 		s.Farm.Read(func(state *state.State) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			maps.DeleteFunc(s.sent, func(id records.AlertID, _ int) bool { return !state.Unsent[id] })
-			for id := range state.Unsent {
+			ids, isKnown := state.UnsentSince(&cursor)
+			if !isKnown {
+				ids = slices.AppendSeq(slices.Collect(maps.Keys(s.sent)), maps.Keys(state.Unsent))
+			}
+			for _, id := range ids {
+				if !state.Unsent[id] {
+					delete(s.sent, id)
+					continue
+				}
 				alert := state.Alerts[id]
 				rev, onItsWay := s.sent[id]
 				if onItsWay && rev == alert.Rev {

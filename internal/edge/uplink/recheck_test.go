@@ -43,7 +43,8 @@ func TestARevisionKeepsAnEndThatIsPending(t *testing.T) {
 			func(s *state.State, id records.AlertID) {
 				revised := *s.Alerts[id]
 				revised.Rev++
-				s.Alerts[id], s.Unsent[id] = &revised, true
+				s.Alerts[id] = &revised
+				s.MarkUnsent(id)
 			},
 		} {
 			time.Sleep(time.Second)

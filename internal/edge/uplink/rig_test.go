@@ -159,7 +159,8 @@ func (r *rig) raise(count int) {
 			Farm: 1, Rule: 1, Key: plan.Key{Turbine: 1 + n/67, Sensor: 1 + n%67}, Severity: plan.Critical, Snapshot: "s1",
 			Time: sample.Now() - sample.Time(random.IntN(10))*10*sample.Millisecond, Value: 600 * random.Float64(), Raised: sample.Now(),
 		}}
-		r.state.Alerts[a.ID()], r.state.Unsent[a.ID()] = a, true
+		r.state.Alerts[a.ID()] = a
+		r.state.MarkUnsent(a.ID())
 	}
 	r.uplink.Changed()
 }

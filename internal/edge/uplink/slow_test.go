@@ -98,7 +98,8 @@ func (r *rig) note(count int) {
 		for id, a := range s.Alerts {
 			noted := *a
 			noted.Rev, noted.Remarks = a.Rev+1, slices.Concat(a.Remarks, remarks)
-			s.Alerts[id], s.Unsent[id] = &noted, true
+			s.Alerts[id] = &noted
+			s.MarkUnsent(id)
 		}
 	})
 	r.uplink.Changed()

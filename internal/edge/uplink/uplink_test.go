@@ -59,7 +59,8 @@ func TestAPendingAlertDoesNotWaitForTheLedger(t *testing.T) {
 		r.Read(func(s *state.State) {
 			committed := &state.Alert{Alert: *a}
 			committed.Snapshot, r.pending = "s1", nil
-			s.Alerts[a.ID()], s.Unsent[a.ID()] = committed, true
+			s.Alerts[a.ID()] = committed
+			s.MarkUnsent(a.ID())
 		})
 		r.uplink.Changed()
 		time.Sleep(10 * time.Second)
