@@ -25,8 +25,31 @@ const cachedRules, cachedCatalogs = 8192, 16
 type ruleCache struct {
 	mu       sync.RWMutex
 	rules    map[[2]int]*records.Rule
+	sums     map[ruleAt]uint32
 	catalogs map[int]*catalog.Catalog
 	lost     restore.LostRules
+}
+
+type ruleAt struct {
+	rule *records.Rule
+	farm int
+}
+
+// sum is wanted each time that an alert is stored or shown.
+func (c *ruleCache) sum(of ruleAt) uint32 {
+	c.mu.RLock()
+	sum := c.sums[of]
+	c.mu.RUnlock()
+	if sum != 0 {
+		return sum
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sums == nil || len(c.sums) >= cachedRules {
+		c.sums = map[ruleAt]uint32{}
+	}
+	c.sums[of] = of.rule.At(of.farm).Sum()
+	return c.sums[of]
 }
 
 // Config returns the configuration, or nil while the machine is catching up.
@@ -57,7 +80,7 @@ func (h *HQ) rule(a *records.Alert) (*records.Rule, *catalog.Catalog, error) {
 		return &records.Rule{}, cat, err
 	}
 	rule, cat, err := h.ownRule(a.Rule, a.Version)
-	if err == nil && (rule == nil || a.RuleSum != 0 && a.RuleSum != rule.At(a.Farm).Sum()) {
+	if err == nil && (rule == nil || a.RuleSum != 0 && a.RuleSum != h.rules.sum(ruleAt{rule, a.Farm})) {
 		rule, cat, err = h.rules.lost.Get(h.archive, a.Rule, a.Version, a.Farm)
 	}
 	if rule == nil {
