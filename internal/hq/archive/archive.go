@@ -77,7 +77,7 @@ type Archive struct {
 	mu       sync.Mutex
 	index    *index // Nil while it is being replaced.
 	state    state
-	waiting  map[uint64]*outcome
+	waiting  map[uint64]*waiter
 	problems map[string]string
 	suspects map[packID]int // Counts the reasons for each.
 	pins     int            // Copies under way, which need every pack to stay.
@@ -87,6 +87,12 @@ type Archive struct {
 	// These belong to the holder of turn. A damaged index goes on until command salvageAt, and the last salvage stopped at the key unsalvaged.
 	salvageAt  uint64
 	unsalvaged []byte
+}
+
+// waiter is a command of this machine's own.
+type waiter struct {
+	batch *Batch
+	outcome
 }
 
 type outcome struct {
@@ -110,7 +116,7 @@ func Open(cfg Config) (*Archive, error) {
 		cfg: cfg, log: cfg.Log, packs: packs,
 		opened: make(chan struct{}), wake: make(chan struct{}, 1), turn: make(chan struct{}, 1),
 		large:   make(chan struct{}, largeAtOnce),
-		waiting: map[uint64]*outcome{}, problems: map[string]string{}, suspects: map[packID]int{},
+		waiting: map[uint64]*waiter{}, problems: map[string]string{}, suspects: map[packID]int{},
 	}
 	a.peers = &peers{addrs: a.others, dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		return cfg.Net.Dial(ctx, addr, Service)
@@ -206,7 +212,7 @@ func (a *Archive) commit(ctx context.Context, c *command) (uint64, error) {
 	if len(encoded) > MaxBatch {
 		return 0, fmt.Errorf("a batch of %d bytes is over the limit of %d", len(encoded), MaxBatch)
 	}
-	result := &outcome{err: ledger.ErrUnknown} // It stays so if the batch came within a copied index.
+	result := &waiter{c.Batch, outcome{err: ledger.ErrUnknown}} // It stays so if the batch came within a copied index.
 	a.locked(func() { a.waiting[c.ID] = result })
 	defer a.locked(func() { delete(a.waiting, c.ID) })
 	var err error

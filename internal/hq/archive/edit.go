@@ -31,7 +31,7 @@ type move struct {
 // edit works out what a command does to the index and the packs. It reads the index
 // and changes nothing, and every machine gets the same result.
 type edit struct {
-	db        *pebble.DB
+	index     *index
 	batch     *pebble.Batch
 	state     state
 	packBytes int
@@ -96,6 +96,14 @@ func (e *edit) run(index uint64, c *command) {
 	e.put(stateKey(), e.state)
 }
 
+// applied returns the command's batch, unless it has none or a condition has failed.
+func (e *edit) applied(c *command) *Batch {
+	if e.conflict {
+		return nil
+	}
+	return c.Batch
+}
+
 // sparse reports whether the pack is worth emptying.
 func (r packRow) sparse() bool { return 2*r.Live < r.Size }
 
@@ -104,9 +112,8 @@ func (e *edit) check(conditions []Condition) {
 	const perProcessor = 64
 	var failed atomic.Bool
 	test := func(some []Condition) error {
-		for _, c := range some {
-			value, found, err := getBytes(e.db, userKey(c.Key))
-			if err != nil || found == c.Absent || found && !bytes.Equal(value, c.Value) {
+		for i := range some {
+			if holds, err := e.index.holds(&some[i]); !holds {
 				failed.Store(true)
 				return err
 			}

@@ -34,6 +34,7 @@ const (
 type index struct {
 	db      *pebble.DB
 	disk    *patientDisk
+	recent  recent
 	users   sync.WaitGroup
 	damaged atomic.Bool
 	// withdrawn says that it is damaged, and serves only for a salvage until it is replaced.
@@ -181,6 +182,10 @@ func (a *Archive) hold() (*index, state) {
 
 // use runs f, which fails only if the index can't be read.
 func (a *Archive) use(f func(*pebble.DB) error) error {
+	return a.useIndex(func(ix *index) error { return f(ix.db) })
+}
+
+func (a *Archive) useIndex(f func(*index) error) error {
 	ix, _ := a.hold()
 	if ix == nil {
 		return ErrNotReady
@@ -189,7 +194,7 @@ func (a *Archive) use(f func(*pebble.DB) error) error {
 	if ix.withdrawn.Load() {
 		return ErrNotReady
 	}
-	if err := f(ix.db); err != nil {
+	if err := f(ix); err != nil {
 		ix.damaged.Store(true)
 		a.rouse()
 		return fmt.Errorf("read the index: %w", err)

@@ -53,7 +53,7 @@ func (m machine) Apply(index uint64, cmd []byte) {
 }
 
 func (a *Archive) apply(index uint64, c *command, size int) error {
-	e := &edit{db: a.index.db, batch: newBatch(a.index.db, c), state: a.state, packBytes: a.cfg.packBytes, sizeHint: size + size/8, rows: map[packID]*packRow{}}
+	e := &edit{index: a.index, batch: newBatch(a.index.db, c), state: a.state, packBytes: a.cfg.packBytes, sizeHint: size + size/8, rows: map[packID]*packRow{}}
 	defer e.batch.Close()
 	if e.run(index, c); e.err != nil {
 		a.index.damaged.Store(true)
@@ -76,7 +76,7 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 			return err
 		}
 	}
-	if err := e.batch.Commit(pebble.NoSync); err != nil {
+	if err := a.index.recent.change(e.applied(c), func() error { return e.batch.Commit(pebble.NoSync) }); err != nil {
 		return err
 	}
 	if c.Upgrade != 0 {
@@ -105,8 +105,12 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 func (a *Archive) settle(c *command, o outcome) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if waiter := a.waiting[c.ID]; waiter != nil {
-		*waiter = o
+	w := a.waiting[c.ID]
+	if w == nil {
+		return
+	}
+	if w.outcome = o; c.Batch != nil {
+		c.Batch.takeDecoded(w.batch)
 	}
 }
 

@@ -26,11 +26,14 @@ func (a *Archive) read(f func(*pebble.DB) error) error {
 
 // Get returns a key's value.
 func (a *Archive) Get(key []byte) (value []byte, found bool, err error) {
-	err = a.read(func(db *pebble.DB) (err error) {
-		value, found, err = getBytes(db, userKey(key))
+	if !a.group.Ready() {
+		return nil, false, ErrNotReady
+	}
+	err = a.useIndex(func(ix *index) (err error) {
+		value, found, err = ix.get(key)
 		return err
 	})
-	return value, found, err
+	return slices.Clone(value), found, err
 }
 
 // Scan visits a range in rising order, as it stood at one moment, until visit returns

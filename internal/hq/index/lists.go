@@ -70,13 +70,16 @@ func positionOf(key []byte) listing.Position {
 	return listing.Position{Time: sample.Time(binary.BigEndian.Uint64(tail)), ID: records.AlertID(binary.BigEndian.Uint64(tail[8:]))}
 }
 
-// terms names the lists that hold a row.
-func terms(r *Row) []Term {
+// usualTerms is how many lists hold a new critical alert.
+const usualTerms = 12
+
+// appendTerms names the lists that hold a row.
+func appendTerms(out []Term, r *Row) []Term {
 	if r == nil {
-		return nil
+		return out
 	}
 	a := r.View()
-	out := append(make([]Term, 0, 12), Every, OfFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
+	out = append(out, Every, OfFarm(a.Farm), ofTurbine(a.Key.Turbine), ofRule(a.Rule), ofFarmRule(a.Farm, a.Rule), ofSnapshot(a.Snapshot))
 	add := func(in bool, t Term) {
 		if in {
 			out = append(out, t)

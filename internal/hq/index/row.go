@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -123,11 +124,13 @@ func GetRow(from Reader, id records.AlertID) (Record[Row], error) {
 // PutRow adds to a batch the change of a row and its lists, on condition that the row
 // is still as it was read. A nil row deletes the alert.
 func PutRow(b *archive.Batch, before Record[Row], after *Row) {
-	b.If = append(b.If, before.Unchanged())
+	unchanged := before.Unchanged()
+	unchanged.Decoded = before.Value
+	b.If = append(b.If, unchanged)
 	row := before.Value
 	if after != nil {
 		row = after
-		Set(b, before.Key, after)
+		b.Set = append(b.Set, archive.Pair{Key: before.Key, Value: records.Marshal(after), Decoded: new(*after)})
 	} else {
 		b.Delete = append(b.Delete, before.Key)
 		b.Clear = append(b.Clear, Deriveds.Range(Number(before.Key)))
@@ -136,7 +139,10 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 		b.Set = append(b.Set, archive.Pair{Key: LastByHand.Key(), Value: records.Marshal(before.Key)})
 	}
 	at := listing.Position{Time: row.Alert.Time, ID: records.AlertID(Number(before.Key))}
-	was, is := terms(before.Value), terms(after)
+	was, is := appendTerms(make([]Term, 0, usualTerms), before.Value), appendTerms(make([]Term, 0, usualTerms), after)
+	if cap(b.Set)-len(b.Set) <= len(is) {
+		b.Set = slices.Grow(b.Set, 3*len(b.Set)+len(is)) // By quarters, a storm's batch would be copied a dozen times.
+	}
 	for _, t := range was {
 		if !slices.Contains(is, t) {
 			b.Delete = append(b.Delete, t.key(at))
@@ -157,12 +163,22 @@ func PutRow(b *archive.Batch, before Record[Row], after *Row) {
 // records keep their order.
 func SortLists(b *archive.Batch) {
 	slices.SortFunc(b.Delete, bytes.Compare)
-	slices.SortStableFunc(b.Set, func(x, y archive.Pair) int {
-		if Table(x.Key[0]) == Lists && Table(y.Key[0]) == Lists {
-			return bytes.Compare(x.Key, y.Key)
+	order := make([]int32, len(b.Set)) // These are cheaper to move than pairs.
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(i, j int32) int {
+		x, y := b.Set[i].Key, b.Set[j].Key
+		if Table(x[0]) != Lists || Table(y[0]) != Lists {
+			x, y = x[:1], y[:1]
 		}
-		return int(x.Key[0]) - int(y.Key[0])
+		return cmp.Or(bytes.Compare(x, y), int(i-j))
 	})
+	sorted := make([]archive.Pair, len(order))
+	for i, from := range order {
+		sorted[i] = b.Set[from]
+	}
+	b.Set = sorted
 }
 
 // Change is what a batch did to one alert.
@@ -172,17 +188,24 @@ type Change struct {
 }
 
 // Changes finds the rows that PutRow set in a batch. Every later batch waits for
-// this, so it decodes many rows on several processors.
+// this, so it decodes only another machine's rows, and many of those on several processors.
 func Changes(b *archive.Batch) ([]Change, error) {
 	const rowsPerProcessor = 32
 	var out []Change
 	var befores [][]byte
+	isDecoded := true
 	conditions := b.If // In the same order as the rows.
 	for _, pair := range b.Set {
 		if Table(pair.Key[0]) == Alerts {
 			conditions = conditions[slices.IndexFunc(conditions, func(c archive.Condition) bool { return bytes.Equal(c.Key, pair.Key) }):]
-			out, befores = append(out, Change{After: Record[Row]{Key: pair.Key, Raw: pair.Value}}), append(befores, conditions[0].Value)
+			before, hasBefore := conditions[0].Decoded.(*Row)
+			after, hasAfter := pair.Decoded.(*Row)
+			out, befores = append(out, Change{before, Record[Row]{pair.Key, pair.Value, after}}), append(befores, conditions[0].Value)
+			isDecoded = isDecoded && hasBefore && hasAfter
 		}
+	}
+	if isDecoded {
+		return out, nil
 	}
 	decode := func(from int) (err error) {
 		for i := from; err == nil && i < min(from+rowsPerProcessor, len(out)); i++ {
