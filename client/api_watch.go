@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -55,6 +57,39 @@ type apiWatch struct {
 	stopped error // From handle.
 }
 
+// decodedAhead is how many batches are decoded beside the one that is next. A storm's take twice as long to decode as to send.
+const decodedAhead = 3
+
+// decoding is a batch, once it is done.
+type decoding struct {
+	done  sync.WaitGroup
+	batch api.Batch
+	err   error
+}
+
+// readBatches passes on a feed's batches in order, and closes the channel when it ends.
+func readBatches(ctx context.Context, feed io.Reader, silence *time.Timer, batches chan<- *decoding) {
+	defer close(batches)
+	for lines := bufio.NewReaderSize(feed, 256<<10); ; {
+		silence.Reset(apiPatience)
+		line, err := lines.ReadBytes('\n')
+		if silence.Stop(); err != nil {
+			return
+		}
+		data, ok := bytes.CutPrefix(line, []byte("data: "))
+		if !ok {
+			continue
+		}
+		d := &decoding{}
+		d.done.Go(func() { d.err = json.Unmarshal(data, &d.batch) })
+		select {
+		case batches <- d:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // follow reads one connection until it fails.
 func (w *apiWatch) follow(ctx context.Context, at int) error {
 	w.heard = false
@@ -67,21 +102,17 @@ func (w *apiWatch) follow(ctx context.Context, at int) error {
 		return err
 	}
 	defer body.Close()
-	lines := bufio.NewReaderSize(body, 256<<10)
+	batches := make(chan *decoding, decodedAhead)
+	go readBatches(ctx, body, silence, batches)
 	for troubled := 0; ; {
-		silence.Reset(apiPatience)
-		line, err := lines.ReadBytes('\n')
-		if silence.Stop(); err != nil {
+		next, ok := <-batches
+		if !ok {
 			return errors.New("the feed from " + w.addresses[at] + " has broken off")
 		}
-		data, ok := bytes.CutPrefix(line, []byte("data: "))
-		if !ok {
-			continue
+		if next.done.Wait(); next.err != nil {
+			return next.err
 		}
-		var batch api.Batch
-		if err := json.Unmarshal(data, &batch); err != nil {
-			return err
-		}
+		batch := next.batch
 		if w.heard = true; batch.Cursor != "" {
 			w.cursor = batch.Cursor
 		}
