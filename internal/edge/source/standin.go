@@ -26,13 +26,20 @@ type standInRequest struct {
 // PullCopies returns what can be had of a span without waiting for a holder that is late. The pieces
 // take no account of late samples, so they may settle nothing.
 func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) (pieces []records.Piece, marks []records.Mark) {
-	for _, lane := range s.lanesOf(turbine) {
+	table := s.table.Load()
+	if table == nil {
+		return nil, nil
+	}
+	hasJustMoved := sample.Now()-table.View.At < sample.Second
+	for _, lane := range table.Lanes[turbine] {
 		request := standInRequest{Turbine: turbine, Kinds: kinds.And(lane.Kinds), Span: span, IsPrimaryLate: s.Mesh.IsLate(lane.Primary)}
 		holder := lane.Standby
 		if s.Mesh.IsLate(holder) {
 			holder = lane.Primary
 		}
-		if !kinds.Meets(lane.Kinds) || lane.Standby == "" || s.Mesh.IsLate(holder) {
+		// If nothing has failed, the farm is short of time, and a copy would only take more.
+		hasFailed := hasJustMoved || request.IsPrimaryLate || holder != lane.Standby
+		if !hasFailed || !kinds.Meets(lane.Kinds) || lane.Standby == "" || s.Mesh.IsLate(holder) {
 			continue
 		}
 		replies, _ := s.standIn.Call(ctx, holder, request) // The primary is being asked too.
@@ -43,13 +50,6 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 		}
 	}
 	return pieces, marks
-}
-
-func (s *Stages) lanesOf(turbine int) []route.Lane {
-	if table := s.table.Load(); table != nil {
-		return table.Lanes[turbine]
-	}
-	return nil
 }
 
 func (s *Stages) answerStandIn(ctx context.Context, request standInRequest) (replies []pullReply, _ error) {

@@ -96,6 +96,7 @@ func (s *session) sendEnds(like *pull, pieces []records.Piece, marks []records.M
 	var up records.Up
 	for i, piece := range pieces {
 		if s.scheduler.isOwed(piece.Group, piece.Span) {
+			piece, _ = piece.WithoutRate() // Its samples have numbers.
 			up.Pieces, up.Marks = append(up.Pieces, piece), append(up.Marks, marks[i])
 		}
 	}

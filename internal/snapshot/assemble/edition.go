@@ -64,6 +64,29 @@ func held(p *records.Piece) sample.Spans {
 	return stored.Filled()
 }
 
+// whole names the samples of a piece that has no gap. A copy and the piece that follows it have the same.
+type whole struct {
+	span   sample.Span
+	digest uint64
+}
+
+// wholeOf returns zero for any other piece.
+func wholeOf(p *records.Piece) whole {
+	if p.HasGaps() || !p.Mark.Given() {
+		return whole{}
+	}
+	return whole{p.Span, p.Mark.Digest}
+}
+
+// repeats reports whether two pieces have the same samples, and say nothing of them but their rate.
+func repeats(a, b *records.Piece) bool {
+	saysMore := func(g records.Gap) bool {
+		_, isRate := g.Period()
+		return !isRate
+	}
+	return wholeOf(a) == wholeOf(b) && wholeOf(a) != (whole{}) && !slices.ContainsFunc(a.Gaps, saysMore) && !slices.ContainsFunc(b.Gaps, saysMore)
+}
+
 // claim is a span for which one piece counts.
 type claim struct {
 	span     sample.Span
@@ -210,7 +233,7 @@ func Disputed(earlier []records.Piece, last *records.Piece) sample.Spans {
 	for i := range earlier {
 		old := &earlier[i]
 		overlap := old.Span.Clip(last.Span)
-		if overlap.Empty() {
+		if overlap.Empty() || repeats(old, last) {
 			continue
 		}
 		if last.Mark.Edition > old.Mark.Edition {

@@ -17,6 +17,8 @@ type Track struct {
 	replaced []Replacement // Without their Place.
 	gaps     []records.Gap // They don't overlap one another or filled.
 	lanes    lanes
+	// wholes is the pieces with no gap that count in full.
+	wholes []whole
 	// lost is, by sensor, when the farm had lost its last value.
 	lost map[int]sample.Spans
 	// notes say why some sensors have no samples, where others have.
@@ -71,13 +73,22 @@ func LoadTrack(source Source, place Place, span sample.Span) (*Track, error) {
 	if err != nil {
 		return nil, err
 	}
-	return settledTrack(pieces), nil
+	return settledTrack(pieces, summaries), nil
 }
 
-// settledTrack adds up pieces that overlap.
-func settledTrack(pieces []records.Piece) *Track {
-	all := make([]decoded, len(pieces))
+// settledTrack adds up pieces of which some overlap. For the others, their summaries will do.
+func settledTrack(pieces []records.Piece, summaries []*Summary) *Track {
+	var once, twice sample.Spans
 	for i := range pieces {
+		twice = twice.Union(once.Clip(pieces[i].Span))
+		once = once.Add(pieces[i].Span)
+	}
+	all, apart := make([]decoded, len(pieces)), map[int]bool{}
+	for i := range pieces {
+		if p := &pieces[i]; i < len(summaries) && summaries[i].Span == p.Span && !isDamaged(p) && !twice.Meets(p.Span) {
+			all[i], apart[i] = decoded{Piece: p}, true
+			continue
+		}
 		runs, _ := salvage(&pieces[i]) // The track lists an unreadable piece as a gap.
 		all[i] = decoded{&pieces[i], runs}
 	}
@@ -94,7 +105,11 @@ func settledTrack(pieces []records.Piece) *Track {
 	}
 	for i := range all {
 		p := &all[i]
-		t.add(summarize(p.Piece, p.runs, shares[p]), shares[p])
+		if apart[i] {
+			t.add(summaries[i], shares[p])
+		} else {
+			t.add(summarize(p.Piece, p.runs, shares[p]), shares[p])
+		}
 	}
 	return t
 }
@@ -102,7 +117,7 @@ func settledTrack(pieces []records.Piece) *Track {
 // Add takes in one more piece. It refuses one that repeats some of the track's samples and
 // may add or change others, which only LoadTrack can tell apart.
 func (t *Track) Add(s *Summary) bool {
-	piece := records.Piece{Span: s.Span, Gaps: s.Gaps}
+	piece := records.Piece{Span: s.Span, Gaps: s.Gaps, Mark: s.Mark}
 	all := held(&piece)
 	fresh := all.Minus(t.filled)
 	switch {
@@ -114,6 +129,8 @@ func (t *Track) Add(s *Summary) bool {
 		t.add(s, fresh)
 	case len(fresh) == 0 && !s.Mark.Given():
 		t.add(&Summary{Span: s.Span, Gaps: s.Gaps}, nil)
+	case slices.Contains(t.wholes, wholeOf(&piece)):
+		t.add(&Summary{Span: s.Span, Gaps: s.Gaps, Mark: s.Mark}, nil)
 	default:
 		return false
 	}
@@ -121,6 +138,9 @@ func (t *Track) Add(s *Summary) bool {
 }
 
 func (t *Track) add(s *Summary, fresh sample.Spans) {
+	if w := wholeOf(&records.Piece{Span: s.Span, Gaps: s.Gaps, Mark: s.Mark}); w != (whole{}) && fresh.Covers(s.Span) {
+		t.wholes = append(t.wholes, w)
+	}
 	t.checked = shape{}
 	t.filled = t.filled.Union(fresh)
 	t.gaps = cutGaps(t.gaps, fresh)
