@@ -457,3 +457,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71610158](seed-71610158.md) | a switch stayed unsure for a pause that a backlog had filled | Mended |
 | [seed-71610268](seed-71610268.md) | one gateway's doubt made another's old gap `not_arrived` | Mended |
 | [seed-71620030](seed-71620030.md) | after a blackout with a step back in it, an alert was confirmed and a record completed too soon | Mended |
+| [seed-23500045](seed-23500045.md) | a record lists no gap where samples with no times were lost | Mended |

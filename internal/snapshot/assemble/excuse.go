@@ -19,6 +19,8 @@ type told struct {
 	stepped sample.Spans
 	// judged is where the farm has noted the declared rate, as one does that also notes each short silence.
 	judged sample.Spans
+	// untimed is where samples are dated by their arrival. The farm notes no short silence there.
+	untimed sample.Spans
 	// lacksNumbers says that some of its samples have none.
 	lacksNumbers bool
 }
@@ -38,6 +40,9 @@ func (t *Track) told() *told {
 		if c.Timing == records.Stepped {
 			all.stepped = all.stepped.Add(c.Span)
 		}
+		if c.Timing == records.Arrival {
+			all.untimed = all.untimed.Add(c.Span)
+		}
 	}
 	return all
 }
@@ -50,7 +55,18 @@ func (c *checker) isExcused(i int, last, next *stretch, pause sample.Span, told 
 	if c.isLeap(last, next, pause, told.stepped) || c.endsInOneStep(last, next, pause, told.steps) {
 		return true
 	}
-	return c.madeUp(i, pause) || last != nil && next != nil && c.mayBeJitter(i) && told.judged.Covers(pause)
+	isUnnoted := last != nil && next != nil && c.mayBeJitter(i) && told.judged.Covers(pause)
+	return c.madeUp(i, pause) || isUnnoted && (!told.untimed.Meets(sample.Span{From: last.End, To: next.Start}) || c.isBesideShortSteps(i))
+}
+
+// isBesideShortSteps reports whether those on either side of the step up to stretch i leave no room in it for a lost sample.
+func (c *checker) isBesideShortSteps(i int) bool {
+	last, next := &c.list[i-1], &c.list[i]
+	before, after := c.stepBefore(i), next.Min
+	if next.Count == 1 && i+1 < len(c.list) {
+		after = c.list[i+1].Start - next.End
+	}
+	return min(before, c.usual)+next.Start-last.End+min(after, c.usual) <= c.usual*7/2
 }
 
 // isLeap reports whether a pause would be none, but for the time in it that its clock may have stepped over.
@@ -95,9 +111,14 @@ func (c *checker) mayBeJitter(i int) bool {
 		return false
 	}
 	// The step up to an early sample is short. After a long one, the sensor has slowed.
-	before := last.Min
-	if last.Count == 1 && i > 1 {
-		before = last.Start - c.list[i-2].End
-	}
+	before := c.stepBefore(i)
 	return before <= c.usual*5/4 || before > c.usual*7/4
+}
+
+// stepBefore returns the least that the last step before the one up to stretch i can be.
+func (c *checker) stepBefore(i int) sample.Time {
+	if last := &c.list[i-1]; last.Count == 1 && i > 1 {
+		return last.Start - c.list[i-2].End
+	}
+	return c.list[i-1].Min
 }
