@@ -135,9 +135,9 @@ func (g *gateway) seenToStop() (seen sample.Spans) {
 	const aliveGap = 3 * second
 	for _, stop := range g.during(sim.Reboot, sim.Silence, sim.Death) {
 		isSilence := slices.Contains(g.during(sim.Silence), stop)
-		// Nothing shows a short pause, unless the connection ends with a will.
+		// Nothing shows a short pause, unless a Sparkplug connection ends in it, or a restart's clock makes it seem longer.
 		pause := g.pauseAround(stop.From)
-		if pause.Len() > aliveGap || !isSilence && g.protocol != line {
+		if pause.Len() > aliveGap || !isSilence && (g.protocol == sparkplug || g.protocol != line && g.asDated(sample.Spans{pause}).Len() > aliveGap) {
 			seen = seen.Add(sample.Span{From: cmp.Or(pause.From, stop.From), To: stop.To})
 		}
 	}
