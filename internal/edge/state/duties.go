@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -56,6 +58,26 @@ func (s *State) Duties() map[Share]*Duty {
 // regroup is for a command that changes the duties.
 func (a *applier) regroup() { a.duties, a.regrouped = sync.OnceValue(a.listDuties), true }
 
+// regroupTurbine is regroup for a command that has moved some of a turbine's kinds to another lane. Every gateway does so when a farm starts.
+func (a *applier) regroupTurbine(turbine int) {
+	old := a.Duties()
+	duties := a.dutiesOf(func(yield func(Slot, *Task) bool) {
+		for share, duty := range old {
+			for i := 0; share.Turbine == turbine && i < len(duty.tasks); i++ {
+				if !yield(duty.tasks[i].slot, duty.tasks[i].Task) {
+					return
+				}
+			}
+		}
+	})
+	for share, duty := range old {
+		if share.Turbine != turbine {
+			duties[share] = duty
+		}
+	}
+	a.duties, a.regrouped = func() map[Share]*Duty { return duties }, true
+}
+
 func (s *State) shareOf(slot Slot, t *Task) Share {
 	lanes := s.Lanes[slot.Turbine]
 	if len(lanes) == 0 {
@@ -67,35 +89,38 @@ func (s *State) shareOf(slot Slot, t *Task) Share {
 // inputs is what a watch's tasks read, of any turbine that has it.
 type inputs struct {
 	Reading
-	kinds   []sample.KindID
-	catalog *catalog.Catalog
+	kinds        []sample.KindID
+	catalog      *catalog.Catalog
+	usesStations bool
 }
 
 func (s *State) inputsOf(watch int) *inputs {
 	rule, cat := s.RuleOf(watch)
-	return &inputs{Reading{rereach(&rule.Plan), rule.Plan.LongestSilence() > 0}, rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps)), cat}
+	return &inputs{Reading{rereach(&rule.Plan), rule.Plan.LongestSilence() > 0}, rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps)), cat, rule.Plan.UsesStations()}
 }
 
 // rereach is how far before its waiver a task may have to read again.
 func rereach(p *plan.Plan) sample.Time { return max(p.WarmUp(), plan.Before+p.LookBack()) }
 
-func (s *State) listDuties() map[Share]*Duty {
+func (s *State) listDuties() map[Share]*Duty { return s.dutiesOf(maps.All(s.Tasks)) }
+
+func (s *State) dutiesOf(tasks iter.Seq2[Slot, *Task]) map[Share]*Duty {
 	duties, byWatch := map[Share]*Duty{}, map[int]*inputs{}
-	for slot, t := range s.Tasks {
+	for slot, t := range tasks {
 		share := s.shareOf(slot, t)
 		duty := duties[share]
 		if duty == nil {
 			duty = &Duty{Reads: map[sample.KindID]Reading{}}
 			duties[share] = duty
 		}
-		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever || s.bindingOf(t.Watch).Plan.UsesStations() {
-			duty.Apart = append(duty.Apart, slot)
-			continue
-		}
 		in := byWatch[t.Watch]
 		if in == nil {
 			in = s.inputsOf(t.Watch)
 			byWatch[t.Watch] = in
+		}
+		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever || in.usesStations {
+			duty.Apart = append(duty.Apart, slot)
+			continue
 		}
 		duty.read(in, in.catalog.Farm(s.Farm).Turbine(slot.Turbine))
 	}

@@ -73,7 +73,9 @@ func (a *applier) claim(c Claim) {
 	if i > 0 {
 		lanes[i].Primary = "" // The kinds have left the first lane, so this one begins anew.
 	}
-	a.Lanes[c.Turbine] = lanes
+	if a.Lanes[c.Turbine] = lanes; i > 0 {
+		a.regroupTurbine(c.Turbine)
+	}
 	a.Changes.Routing = true
 }
 
@@ -94,6 +96,7 @@ func (a *applier) placeLanes() {
 		lanes := slices.Clone(a.Lanes[turbine])
 		if len(lanes) == 0 {
 			lanes = []Lane{{}}
+			a.regroup()
 		}
 		for i := range lanes {
 			first := slices.Index(edges, order[i%len(order)])
