@@ -45,6 +45,7 @@ func (r *Runner) runResting() {
 		if r.placed.Load() != placed {
 			continue // Others may have pushed some of that.
 		}
+		placed.rereads.forgetOld(now)
 		listed, secured, _ := r.roster.call()
 		if secured <= now-usualLag {
 			r.roster.list(placed.list...)
@@ -150,7 +151,7 @@ func (t *task) arm() {
 	switch {
 	case !t.isReading:
 		return
-	case len(t.dirty) > 0 || !t.reviewing.Empty():
+	case len(t.dirty) > 0 && t.dirty[0].From >= front.done: // Its review waits for it.
 	case t.rest != nil:
 		t.quietThrough += longestDoze
 	case t.canDoze && front.isIdle():
@@ -161,7 +162,7 @@ func (t *task) arm() {
 
 func (t *task) tryToRest() bool {
 	front := t.front
-	if t.fetching || len(t.dirty) > 0 || !t.reviewing.Empty() || !front.isIdle() {
+	if t.fetching || !front.isIdle() {
 		return false
 	}
 	isInside := front.stages.IsInside()

@@ -241,7 +241,7 @@ func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, rank int64,
 	if !turn.take(t.ctx, rank) {
 		return
 	}
-	fetched := r.fetch(t.ctx, r.fetcherOf(v.run), r.fetches, rank, spans)
+	fetched := r.fetch(t.ctx, r.reviewFetcher(v.run), r.fetches, rank, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {

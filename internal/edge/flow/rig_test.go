@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,10 +42,11 @@ type farm struct {
 	t  *testing.T
 	t0 sample.Time
 
-	edges  []string
-	splits bool    // Its rule has a prefix.
-	runner *Runner // The first edge's.
-	stop   func()
+	edges   []string
+	splits  bool    // Its rule has a prefix.
+	runner  *Runner // The first edge's.
+	stop    func()
+	fetches atomic.Int64
 
 	mu       sync.Mutex
 	through  sample.Time          // How far the channels have come.
@@ -218,6 +220,7 @@ func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bo
 	if f.faults.noFetches {
 		return series.Stretch{}, source.ErrNotYet
 	}
+	f.fetches.Add(1)
 	span.To = max(span.From, min(span.To, f.through))
 	return f.stretch(g.Turbine, span), nil
 }

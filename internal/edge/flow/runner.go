@@ -61,9 +61,9 @@ type Runner struct {
 	prefixes *prefix.Stages
 
 	placed atomic.Pointer[placement]
-	// seen is the ledger index up to which every task knows what is late.
-	seen     atomic.Uint64
-	channels atomic.Pointer[map[channelID]*channel]
+	// seen is the ledger index up to which every task knows what is late. listed gets there first.
+	seen, listed atomic.Uint64
+	channels     atomic.Pointer[map[channelID]*channel]
 	// Rules that read much have an agenda of their own, so that they delay only one another. So have those that must fill their windows.
 	light, heavy, roused *agenda
 	roster               roster
@@ -79,7 +79,7 @@ type Runner struct {
 	unanswered bool
 }
 
-// placement is the tasks on this edge under one routing. It never changes.
+// placement is the tasks on this edge under one routing. Only its rereads change.
 type placement struct {
 	table *route.Table
 	tasks map[state.Slot]*task
@@ -87,6 +87,7 @@ type placement struct {
 	// merging is those that read derived channels, and reading those that have some turbine behind their input.
 	merging []*task
 	reading map[int][]*task
+	rereads rereads
 }
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
@@ -131,6 +132,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	old := r.placed.Load()
 	next := &placement{table: table, tasks: make(map[state.Slot]*task, len(table.Own)), reading: map[int][]*task{}}
 	r.roster.list(old.list...)
+	old.rereads.end()
 	var started, moved []*task
 	for _, slot := range table.Own {
 		t := old.tasks[slot]
@@ -171,6 +173,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 
 // Follow tells the tasks of what the ledger has listed as late since the last call.
 func (r *Runner) Follow(farm *state.State) {
+	r.listed.Store(farm.LateAt)
 	r.Doubt(farm.LateAfter(r.seen.Load()))
 	r.seen.Store(farm.LateAt)
 	r.sealer.poke()
@@ -179,6 +182,7 @@ func (r *Runner) Follow(farm *state.State) {
 // Doubt has the tasks judge some late spans again.
 func (r *Runner) Doubt(listed []state.Late) {
 	placed := r.placed.Load()
+	placed.rereads.forget(listed)
 	var doubting []*task
 	for i, late := range listed {
 		tasks := placed.reading[late.Turbine]
