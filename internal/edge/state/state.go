@@ -197,7 +197,7 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now, released: c.Release}
 	s.Index = index
-	if s.duties == nil || s.Started == 0 || c.Config != nil || len(c.Claims) > 0 || c.TurnBack {
+	if s.duties == nil || s.Started == 0 || c.Config != nil || c.TurnBack {
 		a.regroup()
 	}
 	if c.TurnBack {
