@@ -227,6 +227,15 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	return stretch, true
 }
 
+// IdleUntil is for a feed whose Take has just given nothing. It gives no more by that time, unless it gets an entry.
+func (f *Feed) IdleUntil() sample.Time {
+	goesByData := f.isSteady() || f.group.sensors == nil
+	if !goesByData || f.IsWaiting() || f.clock.ahead > leastPatience-trail {
+		return 0
+	}
+	return f.through + trail
+}
+
 // whole returns how far from the frontier no sample is missing, except before one that had arrived by waited.
 func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	if f.isSteady() {

@@ -52,3 +52,20 @@ func TestValuesStayWideOnceOneIs(t *testing.T) {
 		expect(t, len(stretch.Runs), min(i, 1)*(sample.HeaderSize+8))
 	}
 }
+
+func TestAnIdleFeedGivesNothing(t *testing.T) {
+	forStories(t, func(t *testing.T, d *drawer) {
+		feed := NewFeed(d.shape, nil, t0)
+		for i := range d.entries {
+			feed.Add(&d.entries[i])
+			for more := true; more; {
+				_, more = feed.Take(d.entries[i].Arrived, false)
+			}
+			if until := feed.IdleUntil(); until != 0 {
+				if stretch, ok := feed.Take(until, true); ok {
+					t.Fatalf("after entry %d, it gives %v", i, stretch.Span)
+				}
+			}
+		}
+	})
+}

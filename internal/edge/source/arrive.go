@@ -102,7 +102,7 @@ func (l *lane) share(e *log.Entry) {
 func (c *channel) take(e *log.Entry, behind *landing) {
 	c.early = c.early.Note(e)
 	isBehind := c.feed.AddPart(e, c.data)
-	c.data = nil
+	c.data, c.idleUntil = nil, 0
 	if !isBehind && !c.bearsOnServed(e) {
 		return
 	}

@@ -36,9 +36,11 @@ type channel struct {
 	reached sample.Time // The latest end of its gateways' entries.
 
 	// feed is nil unless a task or a cut reads the group as it happens.
-	feed  *series.Feed
-	watch *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
-	early series.EarlySpans // Of the entries that the feed has yet to pass.
+	feed *series.Feed
+	// Until idleUntil, a beat has nothing to do for the feed.
+	idleUntil sample.Time
+	watch     *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
+	early     series.EarlySpans // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.
@@ -115,14 +117,18 @@ func (s *Stages) beat(number int) {
 
 // beat moves on the frontiers whose sources have fallen behind. Once a second, the lane has its turn for the rest.
 func (l *lane) beat(now time.Time, hasTurn bool, farm presence.Verdict, unread mesh.Unread) {
+	at := sample.At(now)
 	for _, c := range l.fed {
+		if at <= c.idleUntil && len(unread) == 0 {
+			continue
+		}
 		c.waitForUnread(unread)
 		if !hasTurn && !c.isAwaited() {
 			continue
 		}
 		// A source that had stopped before the disturbance is not finding its way.
 		stoppedBefore := farm.Lead == presence.Led && c.feed.HadStopped(farm.Calm)
-		c.advance(sample.At(now), stoppedBefore || farm.MayGoOn && now.Sub(c.began) > presence.Settling)
+		c.advance(at, stoppedBefore || farm.MayGoOn && now.Sub(c.began) > presence.Settling)
 	}
 	if hasTurn {
 		l.flush()
@@ -135,6 +141,7 @@ func (c *channel) advance(now sample.Time, goOn bool) {
 	for !c.needsFreshFeed() {
 		stretch, ok := c.feed.Take(now, goOn)
 		if !ok {
+			c.idleUntil = c.feed.IdleUntil()
 			return
 		}
 		c.outOfReach(stretch.Holes, c.blind)
