@@ -21,7 +21,7 @@ const (
 	watchEvery = 100 * time.Millisecond
 	// An edge speaks at least every 250 ms. Leaving one in vain costs only a handshake, and a few batches sent twice.
 	silentTicks    = 4
-	unhealthyTicks = 2 // The edge has already taken half a second to find that out.
+	unhealthyTicks = 6 // Sound edges can say so for a moment, in an election.
 	// An edge that answers late is short of processor time, and probably so are the others.
 	// Moving only costs more late answers, so for a while the gateway allows twice that delay.
 	slowFor, maxSilentTicks = 10 * sample.Second, 60
