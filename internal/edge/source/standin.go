@@ -34,7 +34,7 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 	for _, lane := range table.Lanes[turbine] {
 		request := standInRequest{Turbine: turbine, Kinds: kinds.And(lane.Kinds), Span: span, IsPrimaryLate: s.Mesh.IsLate(lane.Primary)}
 		holder := lane.Standby
-		if s.Mesh.IsLate(holder) {
+		if s.Mesh.IsLate(holder) || hasJustMoved && !request.IsPrimaryLate { // A new standby lacks the span's start.
 			holder = lane.Primary
 		}
 		// If nothing has failed, the farm is short of time, and a copy would only take more.
