@@ -71,7 +71,7 @@ func newPacer(roundTrip time.Duration, limit float64) pacer {
 			rate: startRate, highest: probeGain * startRate, slowSince: never,
 			oneWay: recentLeast{never, never, 0}, twoWay: recentLeast{roundTrip, never, 0},
 		},
-		limit: max(limit, leastRate), promising: true,
+		limit: max(limit, leastRate), promising: true, doubtPause: firstDoubt,
 	}
 }
 
