@@ -52,7 +52,7 @@ func (s sink) Reached(ctx context.Context, g sample.Group) (through sample.Time)
 	ctx, cancel := context.WithTimeout(ctx, reachedPatience)
 	defer cancel()
 	now := sample.Now()
-	found := s.keeper.Gather(ctx, log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: sample.Span{From: now - gatewayKeeps, To: sample.Forever}})
+	found := s.keeper.Gather(ctx, log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: sample.Span{From: now - gatewayKeeps, To: sample.Forever}, Bare: true})
 	for i := range found.Entries {
 		if found.Entries[i].Form == log.Batch {
 			through = max(through, found.Entries[i].Span.To)
@@ -80,7 +80,7 @@ func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
 	if gather(log.Query{}).MayHaveLostThrough() <= recent.From {
 		return nil
 	}
-	found := gather(log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: recent})
+	found := gather(log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: recent, Bare: true})
 	var covered sample.Spans
 	for i := range found.Entries {
 		if e := &found.Entries[i]; e.Form == log.Batch {

@@ -14,6 +14,8 @@ type Query struct {
 	Kinds   sample.Kinds
 	Span    sample.Span
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
+	// Bare leaves out the entries' data. That is still checked for damage.
+	Bare bool
 }
 
 // Found is the answer to a Query.
@@ -132,6 +134,7 @@ func (r *reading) readSpan() error {
 }
 
 func (r *reading) take(v *view, wanted []sample.Kinds) {
+	v.isBare = r.Bare
 	loaded, damaged := r.log.load(v, wanted)
 	r.loaded = append(r.loaded, loaded)
 	r.damage.addDamage(v, damaged, r.carries)
@@ -142,11 +145,13 @@ func (r *reading) entries() (entries []Entry) {
 	records, kinds := slices.Concat(r.loaded...), slices.Collect(r.Kinds.All())
 	entries = slices.Grow(entries, len(records))
 	for _, e := range records {
-		if len(kinds) == 1 {
-			entries = append(entries, e.only(kinds[0], r.Kinds))
-		} else {
-			entries = append(entries, e.Entry)
+		part := e.Entry
+		if r.Bare {
+			part.Data = nil
+		} else if len(kinds) == 1 {
+			part = e.only(kinds[0], r.Kinds)
 		}
+		entries = append(entries, part)
 	}
 	return entries
 }

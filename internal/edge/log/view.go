@@ -17,6 +17,7 @@ var errSifted = errors.New("the block has been sifted")
 
 // view reads one part, from memory or from its block, with no lock held.
 type view struct {
+	isBare  bool // Its reader wants no data.
 	segment *segment
 	part    *part
 	// records are whole if the part was in memory. Otherwise open reads them, with no data.
@@ -148,6 +149,9 @@ func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged
 		if err != nil {
 			_ = l.unreadable(v.segment, spot{b.place, true}, err) // As in loadChunks.
 			damaged[b.row] = damaged[b.row].Or(b.among(wanted[b.row]))
+			return
+		}
+		if v.isBare {
 			return
 		}
 		e := Entry{Form: v.records[b.row].Form, Data: content}
