@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/column"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // These say only when a Feed goes on. What comes after it has is judged again.
@@ -29,10 +30,11 @@ type Feed struct {
 	group  group
 	steady steady
 	// unread is steady entries that the group has not been given. It takes them only if it is needed.
-	unread  parts
-	through sample.Time
-	holed   sample.Time // The end of the last hole that it left.
-	spanned sample.Time // The latest end of a batch, or of a sign of life.
+	unread        parts
+	unreadDropped sample.Time // The end of the last that it was never given.
+	through       sample.Time
+	holed         sample.Time // The end of the last hole that it left.
+	spanned       sample.Time // The latest end of a batch, or of a sign of life.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
 	spans, samples habit
 	pauses         habit // Between arrivals.
@@ -156,7 +158,7 @@ func (f *Feed) nearHole() bool { return f.holed > f.through-f.group.shape.memory
 func (f *Feed) settle(e *log.Entry) (closesGap bool) {
 	g := &f.group
 	inHole := !g.shape.OnChange && f.nearHole()
-	oldest, remembered := sample.Forever, f.through-g.shape.memory()
+	oldest, remembered := sample.Forever, max(f.through-g.shape.memory(), f.unreadDropped)
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		if s.settled == len(s.kept) {
@@ -269,13 +271,19 @@ func (f *Feed) forget() {
 	}
 	heard := f.forgetArrivals()
 	f.steady.forget(f.through, heard)
-	old := f.through - f.group.shape.memory()
+	old := f.through - f.group.shape.steadyMemory()
 	for _, e := range f.unread.list() {
 		if e.Span.To >= old || e.Arrived > heard {
 			break
 		}
 		f.unread.dropFirst()
+		f.unreadDropped = e.Span.To
 	}
+}
+
+// steadyMemory is memory for the samples of a chain. Only its sensors' pace and a seam go by those.
+func (shape Shape) steadyMemory() sample.Time {
+	return min(shape.memory(), max(shape.paceShown(), records.OnTime+2*shape.margin()))
 }
 
 // periodicWhole returns how far every sensor that has lately reported is unbroken.

@@ -1,6 +1,10 @@
 package series
 
-import "github.com/windsnap/windsnap/internal/edge/log"
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+)
 
 // part is one kind's sections of an entry. All the groups of a lane share the entry itself.
 type part struct {
@@ -41,6 +45,14 @@ func (q *parts) dropFirst() {
 
 // addParts takes steady entries, in their order of arrival.
 func (g *group) addParts(list []part) {
+	if len(list) > 0 {
+		const most = 4096
+		due := min((list[len(list)-1].Span.To-list[0].Span.From)/g.shape.Period, most)
+		for i := range g.shape.Sensors {
+			s := g.sensor(uint16(i))
+			s.kept = slices.Grow(s.kept, int(max(0, due+due/4)))
+		}
+	}
 	for _, p := range list {
 		g.add(p.entry())
 	}

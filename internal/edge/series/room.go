@@ -20,6 +20,9 @@ type room struct {
 	hearings      []cell
 	rows          []float64
 	bytes         []byte
+	// These are for sensor.resolve.
+	unsorted []logged
+	resolved sensor
 	// These are for sorted.
 	points []sample.Point
 	views  [][]sample.Point

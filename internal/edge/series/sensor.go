@@ -110,11 +110,14 @@ func (s *sensor) resolve(span sample.Span) {
 	s.bunch = bunch{}
 	from, to := countThrough(settled, span.From), countThrough(settled, span.To)
 	asideFrom, asideTo := countThrough(s.resends, span.From), countThrough(s.resends, span.To)
-	rest := slices.Concat(settled[from:to], s.resends[asideFrom:asideTo], added)
+	own := rooms.Get().(*room)
+	defer rooms.Put(own)
+	own.unsorted = append(append(append(own.unsorted[:0], settled[from:to]...), s.resends[asideFrom:asideTo]...), added...)
 	// Of the samples before the span, only the last bears on it.
 	from, before := max(0, from-1), settled[max(0, from-1):from]
-	part := sensor{period: s.period, kept: append(make([]logged, 0, len(rest)+1), before...)}
-	part.takeAll(rest)
+	part := &own.resolved
+	*part = sensor{period: s.period, kept: append(part.kept[:0], before...), resends: part.resends[:0]}
+	part.takeAll(own.unsorted)
 	s.kept, s.resends = slices.Replace(settled, from, to, part.kept...), slices.Replace(s.resends, asideFrom, asideTo, part.resends...)
 }
 
@@ -147,6 +150,11 @@ func (s *sensor) takeAll(rest []logged) {
 // take keeps what is new among the samples that one message gave for one time. They are a resend
 // as far as they repeat the latest at that time: "on, off" sent twice is one pulse, not two.
 func (s *sensor) take(sent []logged) {
+	if n := len(s.kept); len(sent) == 1 && n > 0 && sent[0].HasTime() && sent[0].Farm() > s.kept[n-1].at() {
+		s.kept = append(s.kept, sent[0])
+		s.kept[n].nudge = 0
+		return
+	}
 	isOneATime := sent[0].Mode == Again || sent[0].Mode == Polled && s.period != 0
 	if n := len(s.kept); n > 0 && isOneATime && s.kept[n-1].Time == sent[0].Time {
 		s.resends = append(s.resends, sent...)
