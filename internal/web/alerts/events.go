@@ -29,7 +29,7 @@ type listener struct {
 	*Server
 	*serve.Call
 	query   model.Query
-	next    uint64 // The number of the first event that it has not read.
+	next    model.Place
 	buffer  []byte
 	trouble string // The machine's problem, if it had one just before the feed was last read.
 }
@@ -110,11 +110,10 @@ var errTooSlow = errors.New("the listener is too slow for the feed")
 func (l *listener) read() ([]*model.Event, <-chan struct{}, error) {
 	// The problem is taken first, so that a heartbeat without one comes after all that it vouches for.
 	l.trouble = l.Problem()
-	events, wake, ok := l.Backend.Feed().Read(l.next, batchSize)
+	events, wake, ok := l.Backend.Feed().Read(&l.next, batchSize)
 	if !ok {
 		return nil, nil, errTooSlow
 	}
-	l.next += uint64(len(events))
 	return slices.DeleteFunc(events, func(e *model.Event) bool { return !l.query.Match(&e.Alert) || !l.Visible.Has(e.Alert.Farm) }), wake, nil
 }
 

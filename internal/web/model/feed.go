@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -35,6 +37,8 @@ type Feed struct {
 	next uint64
 	from uint64        // The first event after the last Break.
 	wake chan struct{} // Closed by the next event; nil while nobody waits.
+
+	bursts bursts
 }
 
 // Event is one change of an alert.
@@ -42,6 +46,8 @@ type Event struct {
 	Kind  string
 	Alert Alert
 	n     uint64 // Its number in the feed.
+	// isLone says that it may overtake a storm's.
+	isLone bool
 }
 
 // text is an event's JSON. The first listener encodes it for all.
@@ -62,7 +68,9 @@ func (f *Feed) Text(e *Event, encode func(*Event) []byte) []byte {
 }
 
 // NewFeed returns an empty feed. It starts no goroutine.
-func NewFeed() *Feed { return &Feed{name: rand.Text()[:10], counts: newAlertCounts()} }
+func NewFeed() *Feed {
+	return &Feed{name: rand.Text()[:10], counts: newAlertCounts(), bursts: bursts{}}
+}
 
 // Publish announces how an alert has changed; before is nil for a new one. A
 // change that no listener can see, such as a new seal, announces nothing, and nor does a
@@ -109,7 +117,7 @@ func handlingOf(a *Alert) handling {
 // Update announces as updated the alerts that read returns. One that was published meanwhile
 // is left out, since the copy that was read may be the older.
 func (f *Feed) Update(read func() ([]Alert, error)) error {
-	n, _ := f.Seek("")
+	at, _ := f.Seek("")
 	alerts, err := read()
 	if err != nil {
 		return err
@@ -117,7 +125,7 @@ func (f *Feed) Update(read func() ([]Alert, error)) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	published := map[records.AlertID]bool{}
-	for ; n < f.next; n++ {
+	for n := at.next; n < f.next; n++ {
 		if e := f.ring[n%feedSize]; e != nil {
 			published[e.Alert.ID()] = true
 		}
@@ -143,6 +151,9 @@ func (f *Feed) push(e *Event) {
 	if len(f.ring) < feedSize {
 		f.ring = append(f.ring, nil)
 	}
+	if e != nil {
+		e.isLone = f.bursts.isLone(e, sample.Now())
+	}
 	f.ring[f.next%feedSize] = e
 	f.next++
 	if f.wake != nil {
@@ -154,38 +165,61 @@ func (f *Feed) push(e *Event) {
 // HasRecord reports whether an alert's snapshot has been saved, whole or in part.
 func HasRecord(a *Alert) bool { return a.ShownState() == api.Partial || a.ShownState() == api.Complete }
 
-// Read returns up to limit events from number n on or, if there are none, a
-// channel that closes when there are. It reports false if event n has been overwritten.
-func (f *Feed) Read(n uint64, limit int) ([]*Event, <-chan struct{}, bool) {
+// Place is how far a listener has read: every event before the number next, and the lone ones before ahead.
+type Place struct{ next, ahead uint64 }
+
+// Read moves a place on by up to limit events. It returns those, and up to as many lone ones from further on. If there
+// are none, it returns a channel that closes when there are. It reports false if the next has been overwritten.
+func (f *Feed) Read(at *Place, limit int) ([]*Event, <-chan struct{}, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n < f.from || f.next-n > feedSize {
+	if !f.has(*at) {
 		return nil, nil, false
 	}
-	if n == f.next {
+	if at.next == f.next {
 		if f.wake == nil {
 			f.wake = make(chan struct{})
 		}
 		return nil, f.wake, true
 	}
-	events := make([]*Event, min(uint64(limit), f.next-n))
-	for i := range events {
-		events[i] = f.ring[(n+uint64(i))%feedSize]
+	end := min(at.next+uint64(limit), f.next)
+	events := make([]*Event, 0, end-at.next)
+	for ; at.next < end; at.next++ {
+		if e := f.ring[at.next%feedSize]; !e.isLone || at.next >= at.ahead {
+			events = append(events, e)
+		}
+	}
+	most := len(events) + limit
+	for at.ahead = max(at.ahead, end); at.ahead < f.next && len(events) < most; at.ahead++ {
+		if e := f.ring[at.ahead%feedSize]; e.isLone {
+			events = append(events, e)
+		}
 	}
 	return events, nil, true
 }
 
-// Cursor names the place before event n, for Seek.
-func (f *Feed) Cursor(n uint64) string { return fmt.Sprintf("%s-%d", f.name, n) }
+func (f *Feed) has(at Place) bool {
+	return f.from <= at.next && max(at.next, at.ahead) <= f.next && f.next-at.next <= feedSize
+}
 
-// Seek returns the number of the first event after a cursor. If the feed can't
-// resume there, it returns the number of the next event to come, and false.
-func (f *Feed) Seek(cursor string) (uint64, bool) {
+// Cursor names a place, for Seek.
+func (f *Feed) Cursor(at Place) string {
+	if at.ahead > at.next {
+		return fmt.Sprintf("%s-%d-%d", f.name, at.next, at.ahead)
+	}
+	return fmt.Sprintf("%s-%d", f.name, at.next)
+}
+
+// Seek returns a cursor's place. If the feed can't resume there, it returns the place of the next event to come, and false.
+func (f *Feed) Seek(cursor string) (Place, bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	number, ours := strings.CutPrefix(cursor, f.name+"-")
-	if n, err := strconv.ParseUint(number, 10, 64); ours && err == nil && f.from <= n && n <= f.next && f.next-n <= feedSize {
-		return n, true
+	numbers, ours := strings.CutPrefix(cursor, f.name+"-")
+	first, second, _ := strings.Cut(numbers, "-")
+	next, nextErr := strconv.ParseUint(first, 10, 64)
+	ahead, aheadErr := strconv.ParseUint(cmp.Or(second, first), 10, 64)
+	if at := (Place{next, ahead}); ours && nextErr == nil && aheadErr == nil && f.has(at) {
+		return at, true
 	}
-	return f.next, false
+	return Place{next: f.next}, false
 }
