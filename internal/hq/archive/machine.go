@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,6 +18,9 @@ const (
 	cannotApply = "changes cannot be stored on this machine"
 	indexBroken = "the index is damaged"
 )
+
+// flushPatience is how long commands go on beside a snapshot's flush.
+const flushPatience = 2 * time.Second
 
 // machine is the Archive as its ledger sees it. A snapshot is only the index's state:
 // the index itself is on disk, and a machine that lacks it copies it from another.
@@ -130,19 +134,48 @@ func (a *Archive) alone() bool { return len(a.others()) == 0 }
 
 func (m machine) Snapshot() func() []byte {
 	var data []byte
+	var holder *index
+	isFounding := false
 	m.persist(func() error {
 		if err := m.reach(m.state); err != nil {
 			return err
 		}
 		if group := m.group.Incarnation(); m.state.Group != group {
+			isFounding = true
 			if err := m.joinGroup(group, formatVersion); err != nil {
 				return err
 			}
 		}
-		data = records.Marshal(m.state)
-		return m.index.flush(m.ctx)
+		if data, holder = records.Marshal(m.state), m.index; isFounding {
+			return m.index.flush(m.ctx)
+		}
+		return nil
 	})
-	return func() []byte { return data }
+	return func() []byte {
+		if !isFounding {
+			m.makeDurable(holder)
+		}
+		return data
+	}
+}
+
+// makeDurable returns once all that an index holds is on disk, or the ledger closes. Later commands
+// wait for that only if the disk is slow or fails, since the index would then fill the memory.
+func (a *Archive) makeDurable(holder *index) {
+	ctx, cancel := context.WithTimeout(a.ctx, flushPatience)
+	defer cancel()
+	if ix, _ := a.hold(); ix != nil {
+		isFlushed := ix == holder && ix.flush(ctx) == nil
+		if ix.users.Done(); isFlushed {
+			return
+		}
+	}
+	a.persist(func() error {
+		if err := a.reach(a.state); err != nil {
+			return err
+		}
+		return a.index.flush(a.ctx)
+	})
 }
 
 // joinGroup makes the index the starting state of a new ledger, whose commands come after 1.
