@@ -23,7 +23,7 @@ const (
 	entryCost = 512
 	// helpingCost is how much of all backlogs is let in at once, for each processor.
 	helpingCost = 128 << 10
-	// turnCost is how much of its backlog a connection may bring before it waits for another turn.
+	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
 	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
 	readPatience, workPatience = 400 * time.Millisecond, 2 * time.Second
@@ -177,12 +177,20 @@ func (p *Place) Enter(ctx context.Context) error {
 	return err
 }
 
+// turnOf returns how much a connection may bring between two waits. A few that are behind would else leave most of each helping unused.
+func (g *Gate) turnOf(p *Place) int {
+	if !g.waited[p] {
+		return turnCost
+	}
+	return max(turnCost, g.helping/(len(g.waited)+1))
+}
+
 // join reports whether the connection has to wait.
 func (p *Place) join() bool {
 	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if p.owed < turnCost {
+	if p.owed < g.turnOf(p) {
 		return false
 	}
 	g.asked++

@@ -132,6 +132,26 @@ func TestBacklogsGetTheSpareCapacityAndNoMore(t *testing.T) {
 	}
 }
 
+// The fastest turbines are the last to catch up, and then have the gate to themselves.
+func TestAFewBacklogsShareAWholeHelping(t *testing.T) {
+	underLoad(t, 20, func(t *testing.T, l *loaded) {
+		const cut, outage, limit = 2, 10 * time.Second, 5 * time.Second
+		l.RoundTrip.Store(int64(3 * tenth / 2))
+		time.Sleep(time.Second)
+		l.cutOff.Store(cut)
+		time.Sleep(outage)
+		l.cutOff.Store(0)
+		back := time.Now()
+		for lag(l.publishers) > time.Second && time.Since(back) < time.Minute {
+			time.Sleep(tenth)
+		}
+		took, tally := time.Since(back), l.Tally()
+		if t.Logf("caught up in %v; %+v", took, tally); took > limit || tally.LiveWait > tenth {
+			t.Errorf("it took %v to catch up, and a live batch waited %v", took, tally.LiveWait)
+		}
+	})
+}
+
 func TestBeyondItsCapacityAnEdgeWorksOnAtThatAndSaysSo(t *testing.T) {
 	const length = 10 * time.Second
 	for _, percent := range []int{120, 300} {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 // Busy stands for a farm's processors, which virtual time lacks. They work off entries in order, at a fixed pace.
 type Busy struct {
 	Gate *ingest.Gate
+	// RoundTrip is how long the farm's slowest edge takes to say that it has worked a helping off, in nanoseconds.
+	RoundTrip atomic.Int64
 
 	perEntry, perByte time.Duration
 
@@ -41,7 +44,7 @@ func NewBusy(t testing.TB, perEntry, perByte time.Duration) *Busy {
 		b.mu.Lock()
 		until := b.until
 		b.mu.Unlock()
-		chans.Sleep(ctx, time.Until(until))
+		chans.Sleep(ctx, max(time.Until(until), time.Duration(b.RoundTrip.Load())))
 	})
 	go b.Gate.Run(t.Context())
 	return b
