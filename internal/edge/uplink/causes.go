@@ -25,6 +25,8 @@ const (
 	loneFirst                   = causesFirst * 3 / 4
 	// taste is how much of one group is sent early, to learn the size of a kind's heavy causes.
 	taste = 10 * sample.Second
+	// tastedWithin is how long after their alert the size of heavy causes may still be only a guess.
+	tastedWithin = 10 * sample.Second
 	// causesPatience is how long causes may wait while the ends of related streams overtake them.
 	causesPatience = 2 * sample.Second
 )
@@ -82,6 +84,7 @@ func (s *scheduler) causesQueued(now sample.Time, queued func(satlink.Class, int
 
 // hurryCauses puts the heavy causes ahead of related streams, once a link of some speed has no more time to spare.
 // Lone pictures that are on time still go before them, while they take little of the link, and the causes can spare that.
+// Causes stay ahead, unless their tasters soon show that they are smaller than was guessed.
 func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
 	if now < s.hurryAt {
 		return
@@ -98,7 +101,7 @@ func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
 	room := bitsPerSecond * (due - now).Seconds()
 	mustHurry, hadSpared := causeMargin*bits >= room, s.sparesLone
 	s.sparesLone = (isHurried || mustHurry) && leastCauseMargin*bits < room && s.loneBits(now) < loneShare*bitsPerSecond
-	if !mustHurry && !s.sparesLone && !hadSpared {
+	if !mustHurry && !isHurried && !hadSpared {
 		return
 	}
 	isReranked := false
@@ -107,6 +110,8 @@ func (s *scheduler) hurryCauses(now sample.Time, bitsPerSecond float64) {
 		switch {
 		case j.heavyCauses && mustHurry:
 			j.rank = j.hurriedRank()
+		case j.heavyCauses && j.rank == j.hurriedRank() && j.Edition == 0 && now < j.Span.To-plan.After+tastedWithin:
+			j.rank = j.plainRank()
 		case j.Cause || !j.isLone():
 		case s.sparesLone && j.isOnTime(now):
 			j.rank = j.plainRank() - int64(loneFirst)
@@ -130,17 +135,22 @@ func (s *scheduler) bitsLeft(j *job) (bits float64) {
 	return bits
 }
 
-// loneBits estimates how many a second the lone pictures that are on time need.
-func (s *scheduler) loneBits(now sample.Time) (bits float64) {
+// loneBits estimates how many a second the lone pictures that are on time need, with each span once.
+func (s *scheduler) loneBits(now sample.Time) float64 {
+	windows := map[sample.Group]sample.Spans{}
 	for _, j := range s.jobs {
 		if !j.isLone() || !j.isOnTime(now) {
 			continue
 		}
 		for _, g := range j.groups {
-			bits += 8 * float64(s.guess(g, j.Span))
+			windows[g] = windows[g].Add(j.Span)
 		}
 	}
-	return bits / plan.After.Seconds()
+	var bytes int
+	for g, spans := range windows {
+		bytes += s.guess(g, sample.Span{To: spans.Len()})
+	}
+	return 8 * float64(bytes) / plan.After.Seconds()
 }
 
 func (j *job) hurriedRank() int64 { return int64(j.Span.To - causesFirst/2) }

@@ -75,3 +75,45 @@ func TestALonePictureOvertakesHurriedCausesThatCanSpareIt(t *testing.T) {
 		}
 	}
 }
+
+// latestLone plays a flood with a lone alert every 2 s, and returns how long after its window the slowest of those pictures came.
+func latestLone(t *testing.T, w *wire, flood *cut.Cut, turbines int) (latest sample.Time) {
+	const alerts = 20
+	cuts := []*cut.Cut{flood}
+	for i := range alerts {
+		lone := picture(2+i, 1, sample.Time(10+2*i)*second)
+		lone.Wants[0].Turbines[0] = i % turbines
+		cuts = append(cuts, lone)
+	}
+	w.play(plan.After+causesWithin, cuts...)
+	for _, c := range cuts {
+		for _, want := range c.Wants {
+			if c == flood && !want.Cause {
+				continue
+			}
+			for _, g := range groupsOf(&want.Part) {
+				if !w.sent[g].Covers(want.Span) {
+					t.Fatalf("of %v there is %v", g, w.sent[g])
+				}
+			}
+		}
+		if rule := c.Wants[0].Rule; c != flood {
+			latest = max(latest, w.landed[[2]int{rule, relatedKind}]+t0-c.Wants[0].Span.To)
+		}
+	}
+	return latest
+}
+
+func TestLonePicturesThatOverlapCountOnceAgainstHurriedCauses(t *testing.T) {
+	// The causes take 56% of the link's time. Each lone picture's samples are nearly all another's too.
+	if took := latestLone(t, &wire{bits: 2e6, bytes: steadily(1000)}, picture(1, 630, 0), 2); took > second {
+		t.Errorf("a lone picture came %.1f s after its window", took.Seconds())
+	}
+}
+
+func TestCausesThatProveSmallAreNoLongerHurried(t *testing.T) {
+	// They would take 56% of the link's time at a byte a sample, and do take 28%. Lone pictures take over a quarter.
+	if took := latestLone(t, &wire{bits: 2e6, bytes: steadily(500)}, picture(1, 630, 0), 20); took > second {
+		t.Errorf("a lone picture came %.1f s after its window", took.Seconds())
+	}
+}
