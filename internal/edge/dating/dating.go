@@ -145,6 +145,8 @@ type Course struct {
 	// proved is the last piece that is live beyond doubt, or nil.
 	proved *piece
 	latest *piece // The last to come.
+	// unstacked is the farm times of samples that have left their runs.
+	unstacked sample.Spans
 }
 
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.

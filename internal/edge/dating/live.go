@@ -97,7 +97,10 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 			continue
 		}
 		offset, needs, isNew := e.offsetOf(p, s.leastLag)
-		if s.held < needs || s.held < liveAfter && !s.lasts {
+		// A first answer to a step back stands through a pause or a backlog, unless it is disproved.
+		isLess := func(later *piece) bool { return later.lag() < p.lag()-steadyWithin }
+		stands := s.lasts || needs == likelyAfter && offset > e.last.offset && !slices.ContainsFunc(all, isLess)
+		if s.held < needs || s.held < liveAfter && !stands {
 			continue
 		}
 		p.live, p.offset, p.chain.lastLive, e.last = true, offset, p, p

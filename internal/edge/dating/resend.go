@@ -159,7 +159,7 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 		return resent && samples[i].Arrived > settled
 	}
 	var paces []*piece
-	var filled sample.Spans
+	filled := c.unstacked
 	for _, r := range c.runs {
 		for _, p := range r {
 			filled = filled.Add(sample.Span{From: p.first + p.offset - c.step*2/3, To: p.last + p.offset + c.step*2/3})

@@ -71,3 +71,21 @@ func TestAResendBesideASecondRunKeepsItsTime(t *testing.T) {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }
+
+func TestNoResendGoesIntoAHoleThatHasBeenFilled(t *testing.T) {
+	for n := range *gateways {
+		r := rand.New(rand.NewPCG(*firstSeed+n, 7))
+		samples := story(after100(0, -12), always(0), sample.Span{})[:1800]
+		copy(samples[950:], shuffle(r, samples[950:1300], 3, 130*second+10*ms))
+		fresh := Fresh{}
+		for i, s := range samples[950:1300] {
+			fresh[s.Arrived] = fresh[s.Arrived].Hull(instant(s.Stamp))
+			s.Arrived = epoch + 180*second + sample.Time(20+i)*ms
+			samples, fresh[s.Arrived] = append(samples, s), instant(s.Stamp)
+		}
+		Periodic(samples, period, fresh, Terms{})
+		if !slices.EqualFunc(samples[950:1300], samples[1800:], func(a, b Sample) bool { return a.Offset == b.Offset }) {
+			t.Errorf("seed %d: a sample has two times", *firstSeed+n)
+		}
+	}
+}

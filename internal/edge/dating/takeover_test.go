@@ -45,3 +45,13 @@ func TestAStepBackWithinAShuffledFlushHasAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+// Else its samples would move back, and forth again, and cross the link each time.
+func TestAFirstAnswerStandsWhileABacklogComes(t *testing.T) {
+	all := story(after100(0, -60), always(0), sample.Span{})
+	samples := slices.Concat(all[:1050], arriving(all[1050:1200], 200*second))
+	Periodic(samples, period, nil, Terms{})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}

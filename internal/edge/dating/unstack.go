@@ -37,6 +37,7 @@ func (c *Course) unstack(samples []Sample, pieces []piece, pieceOf func(int) *pi
 		for _, step := range steps {
 			if other, found := step.across(s); found && !pieceOf(i).live && !filled[other].Meets(instant(s.Stamp)) {
 				s.Offset, filled[other] = other, filled[other].Add(around(s.Stamp))
+				c.unstacked = c.unstacked.Add(around(s.farm()))
 				return true
 			}
 		}

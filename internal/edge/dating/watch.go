@@ -144,6 +144,9 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		}
 		d.leastLag = late
 	}
+	if len(d.sent) > 0 && now-d.heard > briefly && s.lag()-s.Offset > Tolerance+step {
+		d.heldUntil = max(d.heldUntil, now+long) // It is back from another pause.
+	}
 	if mayBePutRight(&piece{last: s.Last, arrived: s.Arrived, offset: s.Offset}) {
 		d.heldUntil = max(d.heldUntil, now+briefly) // If that goes on, all will move.
 	}
@@ -309,8 +312,9 @@ func (d *doubt) isOver(c *Course) bool {
 	if !slices.Contains(head, c.latest) || slices.ContainsFunc(c.runs[:len(c.runs)-1], mayFollowStep) {
 		return false
 	}
-	hasCaughtUp := head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && head[len(head)-1].lag() <= d.before.lag()+steadyWithin
-	return hasCaughtUp || c.isSettled()
+	end := head[len(head)-1]
+	hasCaughtUp := head.under(0).Has(d.before.Last) && head.offset() == d.before.Offset && end.lag() <= d.before.lag()+steadyWithin
+	return hasCaughtUp && last.Arrived-end.arrived <= Tolerance || c.isSettled()
 }
 
 // moveOn settles all that came up to a live piece, since some sensors are never without a gap. It reports whether that is anything.

@@ -81,3 +81,33 @@ func TestSnapshotsWaitUntilASensorThatBeginsLateIsLive(t *testing.T) {
 		t.Error("the doubt has not ended")
 	}
 }
+
+// flush gives a watch some stamps that come at one time. All count from the epoch.
+func flush(w *Watch, now sample.Time, stamps ...sample.Span) {
+	for _, s := range stamps {
+		w.Add(Sent{First: epoch + s.From + period, Last: epoch + s.To, Arrived: epoch + now, Says: uint64(now)}, epoch+now)
+	}
+	w.Check(nil, epoch+now)
+}
+
+// The clock steps back by two flushes, so the second run leads up to the first's last piece.
+func TestADoubtOutlastsASecondRunThatLooksLikeAResend(t *testing.T) {
+	w := &Watch{Period: period}
+	flush(w, 50*second, sample.Span{From: 45 * second, To: 50 * second})
+	flush(w, 55*second, sample.Span{From: 50 * second, To: 55 * second})
+	flush(w, 60*second, sample.Span{From: 49800 * ms, To: 50 * second}, sample.Span{From: 55 * second, To: 59800 * ms})
+	flush(w, 65*second, sample.Span{From: 50 * second, To: 55 * second})
+	if hole, _ := w.Doubt(); hole.Empty() {
+		t.Error("it has ended")
+	}
+}
+
+func TestSnapshotsWaitAgainWhenADoubtedSourceReturnsLate(t *testing.T) {
+	w := &Watch{Period: period}
+	flush(w, 45*second, sample.Span{From: 44 * second, To: 45 * second})
+	flush(w, 46*second, sample.Span{From: 5 * second, To: 6 * second})
+	flush(w, 117*second, sample.Span{From: 6 * second, To: 50 * second})
+	if _, until := w.Doubt(); until <= epoch+117*second {
+		t.Errorf("they wait until %v s", (until - epoch).Seconds())
+	}
+}

@@ -133,9 +133,11 @@ func (x *reading) whyNotAt(at sample.Time, marked bool) string {
 		return "" // A clock that was put right gives the same late change as one that is still fast, behind a longer delay.
 	case x.cameAtItsStamp() && distance(at, x.stamp) <= milli:
 		return "" // A clock that has been put right since its last change gives the same input.
+	case x.tookItsTwinsPlace(at):
+		return "" // The same messages in the other order give the same input.
 	case at < min(x.stamp, x.taken) || x.acked != 0 && at > x.acked+fromTheFuture:
 		return "shifted: it is moved away from its true time"
-	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second && !x.fitsAnotherClock():
+	case at > x.taken+x.sensor.leastLateness(x)+clockTolerance+second:
 		return "misdated: others prove its clock faster"
 	}
 	return ""
@@ -171,10 +173,11 @@ func (x *reading) wasShownFast(by sample.Time) bool {
 	})
 }
 
-// fitsAnotherClock reports whether its stamp was also shown on the other side of a step back.
-func (x *reading) fitsAnotherClock() bool {
+// tookItsTwinsPlace reports whether its stamp was also shown at some time, on the other side of a step back.
+func (x *reading) tookItsTwinsPlace(at sample.Time) bool {
 	return slices.ContainsFunc(x.sensor.readings, func(y *reading) bool {
-		return y.stamp-y.taken != x.stamp-x.taken && distance(y.stamp, x.stamp) <= beat
+		return y.stamp-y.taken != x.stamp-x.taken && distance(y.stamp, x.stamp) <= beat && distance(y.taken, at) <= nearEnough &&
+			at <= cmp.Or(x.acked, never)+clockTolerance && (at > x.taken || !x.isPrompt() && !y.isPrompt())
 	})
 }
 
