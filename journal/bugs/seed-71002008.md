@@ -10,3 +10,5 @@ In a new unit test, 139 of 300 such backlogs had a hole. The older test left out
 **Wrong guess.** The other side was first taken from the live pieces that came before and after. A backlog's newest pieces seem live by chance, so both can be of the second run.
 
 **Test.** `TestAStepBackInAShuffledBacklogLeavesNoHole`.
+
+**What failed.** A resend could then go into the hole that had just been filled, and so be kept twice (71400394): `TestNoResendGoesIntoAHoleThatHasBeenFilled`.

@@ -397,6 +397,9 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	sh.closeSeams(piece.Filled(), edition)
 	settled := piece.Settled().Minus(outdated)
 	sh.taken, sh.saved = sh.taken.Union(settled), sh.saved.Union(settled) // An alert may have reclaimed it, and not yet pulled it.
+	if current := piece.Filled().Minus(outdated); len(sh.doubted) > 0 {
+		sh.filled, sh.doubted = sh.filled.Union(current), sh.doubted.Minus(current)
+	}
 	for _, gap := range piece.Gaps {
 		if gap.Open {
 			sh.open = sh.open.Union(outdated.Holes(gap.Span))
