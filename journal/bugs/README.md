@@ -458,3 +458,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71610268](seed-71610268.md) | one gateway's doubt made another's old gap `not_arrived` | Mended |
 | [seed-71620030](seed-71620030.md) | after a blackout with a step back in it, an alert was confirmed and a record completed too soon | Mended |
 | [seed-23500045](seed-23500045.md) | a record lists no gap where samples with no times were lost | Mended |
+| [seed-71630110](seed-71630110.md) | a whole record stayed partial for good, as `not_checked` | Mended |
+| [seed-71630119](seed-71630119.md) | samples moved to and fro, and crossed the link again | Mended |
+| [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
+| [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
