@@ -43,6 +43,9 @@ So the taker allows it only after ten entries in a row that did not follow an an
 
 In 50 s of `site`'s farm, the mesh's writes went from 25.3 CPU-seconds to 10.9, its reads from 14.1 to 8.7, and the scheduler from 28.1 to 16.5, of 238 in all. Those are single profiles, and the second also had lanes' owners.
 
+Three smaller changes were not timed. The log sits out its beat while every step syncs. MQTT sleeps to gather only once another message has come.
+And a stream at QoS 0 is no longer taken for a gateway that waits, so it has 40 syncs a second, and not one for each entry.
+
 Not built:
 
 - Offers that wait for a step would add up to 25 ms to every alert.
@@ -93,6 +96,22 @@ Names are found in a table with no lock, Sparkplug's usual metric is read in one
 | Kepware's JSON | 510, 568, 745 | 287, 308, 370 | 483, 499, 748 |
 
 Finding names' and numbers' ends eight bytes at a time gained nothing that could be measured on lines by itself. Nor did `site`'s profile show any gain for its lines: 10.0 CPU-seconds before, and 12.2 after, when AES took 8% longer.
+
+## Small and large messages
+
+Millions of samples a CPU-second, from `windsnap bench field FORMAT --edges 3 --turbines 18`, for 6 s, once each. These gateways wait for each answer.
+
+| Message | JSON | Sparkplug | A line a row | A line a sample |
+|---|--:|--:|--:|--:|
+| 10 ms | 0.18 | 0.20 | 0.20 | 0.20 |
+| 1 s | 1.08 | 1.55 | 1.54 | 1.44 |
+
+So the worst gap that is left is a gateway that sends a hundred messages a second and waits for each. Every message then has four frames and two syncs, whatever its format. Steps of 5 ms for such gateways would share some, and were not tried.
+
+## What is left
+
+At full size, the way in is about 45% of `site`'s profile and 35% of `ingest`'s, and none of it stands out. In `site`, parsing and encoding are 13%, the mesh's sockets 12%, commits 8% and gateways' sockets and servers about 10%. The scheduler adds 10%.
+One of the mesh's two hops would go if a gateway's edge were its lane's primary, as it is in the skeleton.
 
 ## Packing
 

@@ -31,7 +31,7 @@ So neighbouring sections share a *bundle* of up to 2 kB, with one checksum, and 
 | `site`, full size | 14.9 | 7.9 |
 | The log's share of `ingest`'s profile | 21.4% | About 13% |
 
-Of that 13%, squeezing is 5.6. In `site`, the commit now walks each entry's sections, which are out of the cache by then. That takes back most of the 2% that packing cost there.
+Of that 13%, squeezing is 5.6. At full size, `ingest` wrote 2.57 bytes, and committing was 8.2%. In `site`, the commit now walks each entry's sections, which are out of the cache by then. That takes back most of the 2% that packing cost there.
 
 ## What it costs
 
@@ -43,9 +43,10 @@ Of that 13%, squeezing is 5.6. In `site`, the commit now walks each entry's sect
 | Ten minutes of one kind | 10, 24 | 31, 150 |
 
 So one kind from beyond the 40 s in memory takes a system call for each entry, and three to six times as long. That falls on rules with long look-backs as they start, and on storms that outlast the memory.
-The first is 0.2 to 0.9 s for an hour of a group. In the second, it adds 2 ms to a group's minute, for which the codec takes over 20. The wear and the packing were paid all the time, so this is the better trade.
+The first is 0.2 to 0.9 s for an hour of a group. In the second, it adds 2 ms to a group's minute, for which the codec takes over 20. Over all of `three-edges` with 27 turbines, its failover and storm included, reading bundles was 2.4% of the edges' time.
+The wear and the packing were paid all the time, so this is the better trade.
 
-A first version asked the kernel to prefetch every bundle, which was 39% of the reads' time. It now does so only once a read has been slow. Stepping over unwanted runs took the warm read from about 37 ms to 31.
+A first version asked the kernel to prefetch every bundle, which was 39% of the reads' time. It now does so only once a read has been slow. With that, and by stepping over unwanted runs, the warm read went from 62 ms to 31, which is scaled up from a read of 100 s.
 
 **A wrong first try** left the tail's size out of its segment's, so the budget never filled. No test saw that, and the benchmark wrote 35 GB. `TestTheBudgetCountsWhatTheFilesTake` does now.
 
