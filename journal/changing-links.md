@@ -26,6 +26,15 @@ Overtaking is learnt from the acknowledgements as they are, so it works with a p
 On real processes, in one run on a busy machine, `low-orbit --turbines 24 --seed 11` had no violation, a lone p99 of 0.21 s, and the whole farm in 1.0 s. [Before](harder-scenarios.md), it had 598 violations.
 The scheduler and the edges changed meanwhile too, so that gain is not the transport's alone. Payload was 6% of the line while pictures waited: at that size, little is left to send when a window ends.
 
+Both scenarios were then played once at full size, with a load average of 70 to 140 on 32 cores. Every alert was complete, and every sample right.
+
+| | Lone pictures' p99 | The whole farm; its floor at the full line rate | Alerts over their second | `link_use` |
+|---|---|---|---|---|
+| `low-orbit` | 0.35 s | 40.4 s; 23.5 | 1,508, by up to 3.4 s | 37% |
+| `two-links`, on one connection throughout | 0.43 s | 17.6 s; 14.3 | 278, by about 0.1 s | 54% |
+
+In `low-orbit` the line was busy for most of the storm's first 58 s. It then idled for 11 s while mainly one edge encoded, at a quarter of a core. Only the primary encodes a lane, at about 1 µs a sample, so one starved edge sets the end.
+
 ## What failed, and what was left
 
 - **A window from the last 80 ms of deliveries**, when the queue is long, should have caught a handover to a slower satellite sooner. The p99 became 131 to 202 ms, but the median rose to 45 to 62, and payload under changing delays fell by up to 3 points. It is `experiments/transport/window-from-deliveries.patch`.

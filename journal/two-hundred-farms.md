@@ -15,6 +15,14 @@ The question was what gives way first at 200 farms and 6,000 turbines. All runs 
 The disk had 5.5 GB, of which 3.7 are the logs' reserves. So the full size needs about 43 cores, 85 GB and 28 GB of disk, and **it has not been run**.
 Nor did that run end: at a load of 300, the gateways of one farm of three edges kept leaving them, many in mid-handshake, and had not caught up after three minutes. Whether a quiet machine shows that is not known.
 
+Smaller fleets ran to their end on three cores, and every alert was complete:
+
+| Run | Violations | Lone pictures' p99 on farms that stayed, s | The last record after the return, s |
+|---|---|---|---|
+| `--farms 10`, with those cores full from the return on | One alert, 0.2 s late | 2.1 | 62 on one farm, for a reason that was not found, and 3 to 14 on the others |
+| `--small --farms 12` | Two, by [a spare's padding](bugs/spare-padding.md) | 0.40 | 3.6 |
+| `--small --farms 20`, with that mended | None | 1.5 | 9.6 |
+
 ## HQ alone
 
 `BenchmarkManyFarms` has three machines in one process on three cores, 200 farms on pipes, 500 rules, and a farm that sends lone alerts without a pause. Half of the farms have 300 open alerts each. No samples of those cross: [that](hundred-farms.md) is measured apart.

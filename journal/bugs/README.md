@@ -40,6 +40,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
 | [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended, or marked |
+| [spare-padding](spare-padding.md) | a spare connection sent padding for ever | Mended |
 | [restore-late](restore-late.md) | a restore lost what the farms still had, and left a record complete without it | Mended |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
