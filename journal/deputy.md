@@ -56,7 +56,7 @@ Five alerts were late. There was no false eviction or election, and the deputy s
 | | **One time for each group whose window is ending: nothing later has been sent** | Chosen. It only ever holds samples back until the Welcome, and settles nothing. Each briefing is whole |
 | Elections | Shorter timers | A trial gave 34 views for 28, and a worse p99 |
 | | **The deputy asks every 20 ms from 0.45 s, and the others wait until 0.65 s** | Chosen. Votes are refused for as long as before |
-| A failed edge's own turbines | Their standby sends the ends | Not built. Entries reach the standby through the primary, so it lacks those last samples until the lane has moved. That is the next step |
+| A failed edge's own turbines | Their standby sends the ends | Built since: see [standby](standby.md) |
 | Late spans after a failover | Pass on which have been checked | Not built. They wait for the Welcome, behind the ends |
 
 ## What went wrong

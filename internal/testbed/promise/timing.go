@@ -15,6 +15,7 @@ const (
 	recordWithin = 5 * sample.Minute
 	alertWithin  = second
 	failover     = 2 * second
+	linkTakeover = 3 * second // When the machine that held the link is all that fails.
 )
 
 // What the link and the faults themselves cost, which is not snapshot work.
@@ -129,6 +130,8 @@ func (c *checker) checkLatency(a *alert) {
 			if a.sightings[0].Node == f.Nodes[0] {
 				leaves = max(leaves, begun(f)+failover)
 			}
+		case stopsMachine(f) && c.isOnlyTrouble(f, a.Farm):
+			leaves = max(leaves, begun(f)+linkTakeover)
 		case stopsMachine(f):
 			leaves = max(leaves, begun(f)+reconnect)
 		case f.Type == story.LinkFade:
@@ -143,4 +146,17 @@ func (c *checker) checkLatency(a *alert) {
 	if limit := leaves + oneWay + alertWithin; arrived > limit {
 		c.broken(AlertingComesFirst, a, "took %.3f s from its farm to headquarters; the limit is %.3f s", (arrived - shown).Seconds(), (limit - shown).Seconds())
 	}
+}
+
+// isOnlyTrouble reports whether a machine that fails has fellows to take over, and no other fault is near.
+func (c *checker) isOnlyTrouble(f record.Fault, farm int) bool {
+	near := sample.Span{From: begun(f) - reconnect, To: begun(f) + reconnect}
+	machines := 0
+	for _, other := range c.rec.Faults {
+		if (other.Farm == 0 || other.Farm == farm) && !lasted(other).Clip(near).Empty() {
+			machines += max(len(other.Nodes), 1)
+		}
+	}
+	site := c.rec.Story.Site(farm)
+	return machines == 1 && site.Link.Bits >= 500e3 && (f.Farm == 0 && c.rec.Story.HQ >= 3 || f.Farm != 0 && site.Edges >= 3)
 }
