@@ -144,7 +144,8 @@ func (r *Runner) tend(t *task) {
 	r.catchUp(t)
 }
 
-// arm has a task scheduled when its slowest input gets to where it might have something to say.
+// arm has a task scheduled when its input may have got to where it has something to say.
+// Of the channels that have yet to, the furthest is likely to be the last.
 func (t *task) arm() {
 	front, slowest := t.front, slices.Min(t.front.cursors)
 	t.quietThrough = slowest
@@ -157,7 +158,16 @@ func (t *task) arm() {
 	case t.canDoze && front.isIdle():
 		front.guard.Do(func() { t.quietThrough = max(slowest, min(front.stages.QuietThrough(), slowest+longestDoze)) })
 	}
-	t.channels[slices.Index(front.cursors, slowest)].wakeAfter(t.quietThrough)
+	if t.spacing != 0 {
+		t.quietThrough = max(t.quietThrough, slowest-slowest%t.spacing+t.spacing-1)
+	}
+	last := slices.Index(front.cursors, slowest)
+	for i, cursor := range front.cursors {
+		if front.cursors[last] < cursor && cursor <= t.quietThrough {
+			last = i
+		}
+	}
+	t.channels[last].wakeAfter(t.quietThrough)
 }
 
 func (t *task) tryToRest() bool {

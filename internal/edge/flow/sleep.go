@@ -57,6 +57,7 @@ func (t *task) tryToSleep(now sample.Time) {
 	}
 	t.isStirred.Store(false)
 	t.rest.asleepAt = front.done
+	front.guard.Do(func() { front.stages.Leap(front.done) }) // That frees its queues.
 	for i := range t.channels {
 		t.channels[i].sleep(front.done, front.cursors[i])
 	}

@@ -53,6 +53,8 @@ type spec struct {
 	testsSilence bool
 	canDoze      bool        // Each of its tests has a "for".
 	warmUp       sample.Time // The condition's.
+	// spacing is that of its events, if it has steps across turbines. Otherwise it would advance a little for each turbine's push.
+	spacing sample.Time
 
 	// calm is nil unless the task can rest. uses is by input. reach is its stages' Refill, and settling its rule's Settling.
 	calm            *stage.Calm
@@ -172,6 +174,9 @@ func (t *task) findInputs(farm *state.State) {
 		t.calm = nil
 	}
 	t.canDoze = !slices.ContainsFunc(t.condition().Tests, func(test plan.Test) bool { return test.For == 0 && test.Check != plan.Silent })
+	if t.slot.Turbine == 0 {
+		t.spacing = stages.Spacing()
+	}
 	t.uses = make([]use, len(t.inputs))
 	for i, g := range t.inputs {
 		use := &t.uses[i]

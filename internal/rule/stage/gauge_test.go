@@ -79,6 +79,11 @@ func TestATaskGivesNoEventWhileItIsQuiet(t *testing.T) {
 				if len(events) > 0 && events[0].Time <= quiet {
 					t.Fatalf("%+v is before %d, for %+v", events[0], quiet, *c)
 				}
+				for _, e := range events {
+					if e.Time%max(1, task.Spacing()) != 0 {
+						t.Fatalf("%+v is between two outputs of %+v", e, *c)
+					}
+				}
 				if len(events) > 0 && quiet > span.From {
 					awaited++
 				}

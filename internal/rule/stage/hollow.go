@@ -66,6 +66,14 @@ func (t *Task) QuietThrough() sample.Time {
 	return max(quiet, t.now)
 }
 
+// Spacing returns a time of which each event's is a multiple. It is zero if the task has no steps.
+func (t *Task) Spacing() sample.Time {
+	if len(t.levels) == 0 {
+		return 0
+	}
+	return t.levels[len(t.levels)-1].period
+}
+
 // soother keeps a hollow task's values inside its limits, as the true ones are.
 type soother struct {
 	*detector
