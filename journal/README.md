@@ -25,6 +25,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [ledger](ledger.md) | How does Raft survive a disk that forgets? |
 | [floods-in-the-ledger](floods-in-the-ledger.md) | How long does a storm of 60,000 alerts hold up the ledger? |
 | [duties](duties.md) | Why were 5,000 rules slow to add and to place? |
+| [evaluator](evaluator.md) | What do thousands of rules share, and when does a detector run? |
 | [taking-work-back](taking-work-back.md) | How does an edge return without making pictures late? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
 | [freezing-a-level](freezing-a-level.md) | How does the ledger's logic change, while old entries replay? |

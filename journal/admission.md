@@ -49,3 +49,14 @@ The rest was a task's own work for each input and each sensor, which the benchma
 in the mesh's frames and queues, on edges that got too little processor time to keep up. Tasks held 0.3 GB. Admission can't prevent that, since it can't know what else a machine runs.
 
 Tasks that [rest](resting.md) take far less than this. They are still charged in full, since a fault can wake them all.
+
+## With shared guards
+
+`TestCost` in `edge/flow` had 5,580 awake tasks at 0.56 cores, against an estimate of 0.48. A value beyond a limit takes the detector's long path, which the estimate lacked. Each tested value is now charged 35 ns.
+An edge's tasks run on all but one of its cores, so the cap of 0.75 is only for a rule across turbines. Tapes are charged the lesser of what rules want and what groups may have.
+
+| Scenario | Cores | GiB, at most | Allowed |
+|---|---:|---:|---|
+| `three-edges` | 0.4 | 1.6 | 2 and 2.7 |
+| `dense` | 1.0 | 8.8 | 8 and 10.7 |
+| `rules` | 5.2 | 10.8 | 9 and 12 |

@@ -19,3 +19,9 @@ In the scenario itself, on a host at load 50 to 90, the rules were not all in fo
 An edit costs more, since it lists the duties afresh. A first version also looked up every task, and took 110. The whole configuration is still one entry of 1.4 MB.
 
 Storing waivers by lane was passed over. An edge's tasks already share one, and only exceptions are listed. Their cost was a Go map that had once held every task, and took as long to walk when empty. It is now made anew as it shrinks.
+
+**That was wrong for a farm that lags,** where every task is an exception: see [evaluator](evaluator.md).
+
+**Adding, diagnosed.** The benchmark's backend is in memory, and hid two costs of the real one. Each rule had headquarters decode every farm's coverage, to learn the size of its edges, and parse the reference catalogue, to compare a version number (42% of what was left).
+Without those, the scenario's rules took 79 s in place of 167, both on a host at load 60 to 140. A rule then takes 12 ms at first and 17 at the end, though headquarters works for only a part of that.
+It is two commits in series, the change and its audit entry, and each waits for a sync and for several goroutines.

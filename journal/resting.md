@@ -63,5 +63,4 @@ It also charged longer ones at first, and so refused rules that it used to take.
 
 ## Left
 
-Tasks that are awake still cost 11 µs a tick, and share nothing. One whose `for` is far from running out could be fed once a second.
-Silence, second sensors and split rules never rest. Samples with their own times take about 24 bytes on a tape, so their tasks mostly keep their windows.
+Tasks that were awake still cost 11 µs a tick, and shared nothing. [Evaluator](evaluator.md) goes on from here.
