@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -28,6 +29,26 @@ func crowdsOf(jobs []*job) (crowds [][]*job) {
 		crowds, jobs = append(crowds, jobs[:end]), jobs[end:]
 	}
 	return crowds
+}
+
+// markBunches finds the lone jobs that end so close together that their last pieces but one would still be
+// crossing at their end. A failure then would lose those too.
+func (s *scheduler) markBunches(jobs []*job) {
+	const within = crowdWithin / 2
+	lone := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.isLone() })
+	slices.SortFunc(lone, func(a, b *job) int { return cmp.Compare(a.Span.To, b.Span.To) })
+	before := make([]float64, len(lone)+1) // The samples of all earlier ones.
+	first, marked := 0, 0
+	for i, j := range lone {
+		own, _ := s.samplesOf(lone[i : i+1])
+		before[i+1] = before[i] + own
+		for j.Span.To-lone[first].Span.To > within {
+			first++
+		}
+		for marked = max(marked, first); marked <= i && before[i+1]-before[first] >= cut.Heavy/2; marked++ {
+			lone[marked].isBunched = true
+		}
+	}
 }
 
 // samplesOf counts those of some jobs, and of their causes, with each group once.

@@ -23,3 +23,20 @@ func TestOnlyAlertsThatComeTogetherAreAStorm(t *testing.T) {
 		}
 	}
 }
+
+func TestLoneWindowsThatEndTogetherLeaveLessForTheirEnds(t *testing.T) {
+	for apart, left := range map[sample.Time]sample.Time{10 * sample.Millisecond: sample.Second, sample.Second: 1500 * sample.Millisecond} {
+		all := &cut.Cut{}
+		for i := range 30 {
+			for _, want := range picture(i, 1, sample.Time(i)*apart).Wants {
+				want.Rule = i
+				all.Wants = append(all.Wants, want)
+			}
+		}
+		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, t0, groupsOf) {
+			if stop, _ := j.stops(j.Span.To - 500*sample.Millisecond); j.Span.To-stop != left {
+				t.Fatalf("%v s apart, one leaves %v s", apart.Seconds(), (j.Span.To - stop).Seconds())
+			}
+		}
+	}
+}

@@ -36,6 +36,7 @@ const (
 // small pieces compress worse. A job that is behind takes several at once.
 var (
 	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond, 0}
+	bunchStops = []sample.Time{plan.After, 8 * sample.Second, 3 * sample.Second, sample.Second, 0}
 	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 700 * sample.Millisecond, 0}
 )
 
@@ -82,10 +83,12 @@ type job struct {
 	rank   int64
 	// heavyCauses says that it is of causes that are too many to go first at once.
 	heavyCauses bool
-	cursor      int         // Into groups, for the pass under way.
-	stop        sample.Time // What that pass ships up to.
-	passed      sample.Time // What the last whole pass shipped up to.
-	wakeAt      sample.Time
+	// isBunched says that it is lone, and that many others end with it.
+	isBunched bool
+	cursor    int         // Into groups, for the pass under way.
+	stop      sample.Time // What that pass ships up to.
+	passed    sample.Time // What the last whole pass shipped up to.
+	wakeAt    sample.Time
 }
 
 // shipped is what has been done for one group, whatever the cut.
@@ -211,6 +214,7 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			}
 		}
 	}
+	s.markBunches(jobs)
 	return jobs
 }
 
@@ -223,6 +227,8 @@ func (j *job) stops(now sample.Time) (stop, next sample.Time) {
 	stops := lightStops
 	if j.Weight >= cut.Heavy {
 		stops = heavyStops
+	} else if j.isBunched {
+		stops = bunchStops
 	}
 	for _, before := range stops {
 		at := j.Span.To - before
