@@ -150,7 +150,7 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 				differing = append(differing, t)
 			}
 			diff.heldUntil = cmp.Or(min(held, diff.heldUntil), held, diff.heldUntil)
-			if waive {
+			if waive && placed.tasks[t.slot] == t { // The roster may already have the next placement's.
 				waivers[t.slot] = t.waiver()
 				t.setPin(pins)
 			}
