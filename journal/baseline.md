@@ -126,6 +126,23 @@ The last four can't be told apart on two seeds. The last was chosen for its stor
 
 A storm's stream takes a quarter of the link, so its second copies probably queue behind one another unless the slices are short. The storm got its own tuning, which is generous: a real sender would have to choose between the two as it ran.
 
+### Failures, many alerts, and a storm's true windows
+
+The first comparison gave a storm the window of its first alert only. With each alert's own, two of three seeds took what they had: 0.53 and 0.40 s. The third took 9.7 s on its one connection, which was not explained.
+So the shorter window was not why the stock parts beat us there.
+
+| Seed 21, on a busy machine: slices, and what goes twice | `peak-failure`, p99 |
+|---|---|
+| The tuning for lone alerts | 9.37 |
+| 0, 20, 28, 29.5, 30; the last two | 2.26 |
+| 0, 20, 27, 29, 30; none, on eight connections | 1.67 |
+| **0, 15, 26, 29, 30; the last** | **1.55** |
+
+Forty windows that end or begin in half a second leave no room for 2.5 s of copies.
+
+`alert-rate` doesn't fit the link at the 12 bits a sample that these slices take. The lone tuning gave 132 s, and four with two or three slices 30 to 52 s. All four sent nothing for an alert's first 20 s or more, which wastes the link at the run's start.
+Cutting each busy turbine's stream on one fixed beat, in place of each alert's, was not tried, and might do much better.
+
 ### Wrong guesses
 
 - We expected to stay several times ahead on lone alerts, as we are of a sender with one connection. Two copies of the last few kilobytes closed that gap.

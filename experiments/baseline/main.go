@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log"
@@ -66,11 +67,11 @@ func main() {
 	var runs []func() string
 	for _, name := range names {
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-			model, snapshots := tell(name, seed)
+			model, snapshots, failures := tell(name, seed)
 			files := slice(model, snapshots, cuts)
 			writeAll(model, files, formats[format])
 			runs = append(runs, func() string {
-				t.copyAll(files, seed)
+				t.copyAll(files, failures, seed)
 				return report(name, seed, snapshots, files)
 			})
 		}
@@ -87,7 +88,7 @@ func main() {
 // compareFormats writes the slices of up to 30 snapshots of each scenario in each format.
 func compareFormats(names []string, seed uint64, cuts []time.Duration) {
 	for _, name := range names {
-		model, snapshots := tell(name, seed)
+		model, snapshots, _ := tell(name, seed)
 		files := slice(model, snapshots[:min(len(snapshots), 30)], cuts)
 		if n := 0; len(snapshots) == 1 && len(files) > 50 { // Every tenth file of a very large snapshot.
 			files = slices.DeleteFunc(files, func(*file) bool { n++; return n%10 != 0 })
@@ -104,33 +105,54 @@ func compareFormats(names []string, seed uint64, cuts []time.Duration) {
 }
 
 // copyAll plays a run in real time, each farm on a link of its own.
-func (t tuning) copyAll(files []*file, seed uint64) {
+func (t tuning) copyAll(files []*file, failures []failure, seed uint64) {
 	byFarm := map[int][]*file{}
 	for _, f := range files {
 		byFarm[f.farm] = append(byFarm[f.farm], f)
 	}
 	var links sync.WaitGroup
 	for farm, own := range byFarm {
-		links.Go(func() { t.copyFarm(own, 100*seed+uint64(farm)) })
+		links.Go(func() { t.copyFarm(own, failures, 100*seed+uint64(farm)) })
 	}
 	links.Wait()
 }
 
-func (t tuning) copyFarm(files []*file, seed uint64) {
+func (t tuning) copyFarm(files []*file, failures []failure, seed uint64) {
 	schedule(files)
 	conditions := link.Standard()
 	l := must.Get(link.New(conditions, seed))
 	defer l.Close()
-	connections := connect(l, t.connections+t.spare, t.algorithm)
+	for _, f := range failures {
+		f.delay(files)
+	}
+	inUse := t.connections + t.spare
+	connections := connect(l, inUse*(1+min(1, len(failures))), t.algorithm)
+	standby := connections[len(connections)-inUse:]
+	bulk := &pool{connections: connections[:t.connections], standby: standby[:t.connections]}
+	spare := &pool{connections: connections[t.connections:inUse], standby: standby[t.connections:]}
 	dir := must.Get(os.MkdirTemp("", "baseline"))
 	defer os.RemoveAll(dir)
 
 	start := time.Now().Add(2 * time.Second)
-	hq := newReceiver(files, start, dir)
+	hq := newReceiver(files, start, dir, failures)
 	for _, c := range connections {
 		go hq.read(c.hq)
 	}
-	send(t.jobs(files, connections), t.pace*conditions.Bits, start, limit)
+	jobs := t.jobs(files, bulk, spare)
+	for _, f := range failures {
+		if !f.isSender && !f.isHQ {
+			continue
+		}
+		send(jobs, t.pace*conditions.Bits, start, f.at)
+		time.Sleep(time.Until(start.Add(f.known())))
+		for _, p := range []*pool{bulk, spare} {
+			p.connections, p.standby = p.standby, p.connections
+		}
+		for _, j := range jobs {
+			f.rewind(j)
+		}
+	}
+	send(jobs, t.pace*conditions.Bits, start, limit)
 	tooLate := time.After(time.Until(start.Add(limit)))
 	for range files {
 		select {
@@ -169,13 +191,16 @@ func report(name string, seed uint64, snapshots []*snapshot, files []*file) (row
 	return rows
 }
 
-// picture returns the seconds from the snapshot's deadline until its last file was on disk.
+// picture returns the seconds from an alert's deadline until its last file was on disk, for the slowest of the snapshot's.
 func (s *snapshot) picture() (seconds float64) {
 	for _, f := range s.files {
-		if f.synced == 0 {
+		synced := time.Duration(f.synced.Load())
+		if synced == 0 {
 			return math.Inf(1)
 		}
-		seconds = max(seconds, (f.synced - s.deadline()).Seconds())
+		begins := slices.MinFunc(f.pieces, func(a, b piece) int { return cmp.Compare(a.span.From, b.span.From) }).span.From
+		first, _ := slices.BinarySearch(s.alerts, time.Duration(begins-origin)-window+1)
+		seconds = max(seconds, (synced - s.alerts[first] - window).Seconds())
 	}
 	return seconds
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,17 +15,18 @@ import (
 
 // receiver is headquarters: it puts files together, and notes when each is on disk.
 type receiver struct {
-	files []*file
-	start time.Time
-	dir   string
-	saved chan struct{} // Gets a value for each file.
+	files    []*file
+	start    time.Time
+	dir      string
+	failures []failure
+	saved    chan struct{} // Gets a value for each file.
 
 	mu     sync.Mutex
 	frames []map[uint32][]byte // By file.
 }
 
-func newReceiver(files []*file, start time.Time, dir string) *receiver {
-	r := &receiver{files: files, start: start, dir: dir, saved: make(chan struct{}, len(files))}
+func newReceiver(files []*file, start time.Time, dir string, failures []failure) *receiver {
+	r := &receiver{files: files, start: start, dir: dir, failures: failures, saved: make(chan struct{}, len(files))}
 	for range files {
 		r.frames = append(r.frames, map[uint32][]byte{})
 	}
@@ -41,6 +43,11 @@ func (r *receiver) read(from io.Reader) {
 		frame := make([]byte, len(r.files[h.File].frame(int(h.Frame))))
 		if _, err := io.ReadFull(from, frame); err != nil {
 			return
+		}
+		// Nothing can reach the next machine until the farm has turned to it.
+		now := time.Since(r.start)
+		if slices.ContainsFunc(r.failures, func(f failure) bool { return f.isHQ && f.at <= now && now < f.known()+oneWay }) {
+			continue
 		}
 		if whole := r.add(h, frame); whole != nil {
 			go r.save(r.files[h.File], whole)
@@ -74,6 +81,6 @@ func (r *receiver) save(f *file, data []byte) {
 	defer out.Close()
 	must.Get(out.Write(data))
 	must.Do(out.Sync())
-	f.synced = time.Since(r.start)
+	f.synced.Store(int64(time.Since(r.start)))
 	r.saved <- struct{}{}
 }

@@ -31,6 +31,7 @@ func (f *file) frame(i int) []byte { return f.data[i*frameBytes : min((i+1)*fram
 // pool is connections that take frames in turn, so that a lost packet holds up few others.
 type pool struct {
 	connections []*connection
+	standby     []*connection
 	turn        int
 }
 
@@ -52,10 +53,12 @@ type job struct {
 	pool  *pool
 	// second copies go after every first copy with the same deadline.
 	second int
-	sent   int
+	sentAt []time.Duration // Of each frame so far.
 	// carriers has the connection that took each frame, for both copies of the file.
 	carriers []*connection
 }
+
+func (j *job) isSent() bool { return len(j.sentAt) == j.frames() }
 
 // compareJobs puts the earliest deadline first. Lone alerts go before all others: a whole
 // farm's snapshot is minutes overdue for most of its upload.
@@ -71,9 +74,7 @@ func compareJobs(a, b *job) int {
 
 // jobs lists what to send. A file that is cut too late for TCP to repair a loss in time
 // goes twice, on the spare connections.
-func (t tuning) jobs(files []*file, connections []*connection) (jobs []*job) {
-	bulk := &pool{connections: connections[:t.connections]}
-	spare := &pool{connections: connections[t.connections:]}
+func (t tuning) jobs(files []*file, bulk, spare *pool) (jobs []*job) {
 	for i, f := range files {
 		first := job{file: f, index: i, pool: bulk, carriers: make([]*connection, f.frames())}
 		small := f.first.class == story.Single || f.first.class == story.Storm
@@ -90,8 +91,9 @@ func (t tuning) jobs(files []*file, connections []*connection) (jobs []*job) {
 }
 
 // send writes frames no faster than the link takes them, so that its queue stays empty
-// and an urgent frame waits for nothing. It gives up at limit.
+// and an urgent frame waits for nothing. It stops at limit.
 func send(jobs []*job, bitsPerSecond float64, start time.Time, limit time.Duration) {
+	jobs = slices.DeleteFunc(slices.Clone(jobs), (*job).isSent)
 	var free time.Duration // When the link will have sent everything so far.
 	for len(jobs) > 0 && time.Since(start) < limit {
 		now := time.Since(start)
@@ -100,12 +102,12 @@ func send(jobs []*job, bitsPerSecond float64, start time.Time, limit time.Durati
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		frame := j.frame(j.sent)
-		message := must.Get(binary.Append(nil, binary.BigEndian, header{uint32(j.index), uint32(j.sent)}))
+		next := len(j.sentAt)
+		frame := j.frame(next)
+		message := must.Get(binary.Append(nil, binary.BigEndian, header{uint32(j.index), uint32(next)}))
 		must.Get(c.farm.Write(append(message, frame...)))
-		j.carriers[j.sent] = c
-		j.sent++
-		jobs = slices.DeleteFunc(jobs, func(j *job) bool { return j.sent == j.frames() })
+		j.carriers[next], j.sentAt = c, append(j.sentAt, now)
+		jobs = slices.DeleteFunc(jobs, (*job).isSent)
 
 		bytes := len(frame) + frameHeaders
 		bytes += (bytes + packetBytes - 1) / packetBytes * packetHeaders
@@ -122,7 +124,7 @@ func choose(jobs []*job, now time.Duration) (*job, *connection) {
 		if j.ready > now || j.pool == full {
 			continue
 		}
-		if c := j.pool.next(j.carriers[j.sent]); c != nil {
+		if c := j.pool.next(j.carriers[len(j.sentAt)]); c != nil {
 			return j, c
 		}
 		full = j.pool

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -35,7 +36,7 @@ type file struct {
 	took  time.Duration // To write it.
 	ready time.Duration // When it has been written.
 	// synced is when headquarters had it on disk. It is zero if that never happened.
-	synced time.Duration
+	synced atomic.Int64
 }
 
 type piece struct {

@@ -22,10 +22,11 @@ const (
 
 // snapshot is the samples that one lone alert, or one whole storm, needs.
 type snapshot struct {
-	class story.Class
-	at    time.Duration // Of the alert, from the origin.
-	scope map[place]sample.Span
-	files []*file // All that hold some of its samples. Lone alerts share files.
+	class  story.Class
+	at     time.Duration // Of its last alert, from the origin.
+	alerts []time.Duration
+	scope  map[place]sample.Span
+	files  []*file // All that hold some of its samples. Lone alerts share files.
 }
 
 func (s *snapshot) deadline() time.Duration { return s.at + window }
@@ -35,8 +36,8 @@ type place struct {
 	sample.Group
 }
 
-// tell returns a scenario's signals and snapshots, by rising time.
-func tell(name string, seed uint64) (*sim.Model, []*snapshot) {
+// tell returns a scenario's signals, its snapshots by rising time, and its failures.
+func tell(name string, seed uint64) (*sim.Model, []*snapshot, []failure) {
 	s := must.Get(story.New(name, story.Options{Seed: seed}))
 	cat := s.Catalog()
 	model := must.Get(sim.New(seed, cat, s.Script(origin)...))
@@ -56,6 +57,8 @@ func tell(name string, seed uint64) (*sim.Model, []*snapshot) {
 			i = len(snapshots)
 			snapshots = append(snapshots, &snapshot{class: rule.Class, at: time.Duration(alert.At), scope: map[place]sample.Span{}})
 		}
+		snapshots[i].at = max(snapshots[i].at, time.Duration(alert.At))
+		snapshots[i].alerts = append(snapshots[i].alerts, time.Duration(alert.At))
 		key := plan.Key{Turbine: alert.Turbine, Sensor: alert.Sensor}
 		if alert.Sensor > 0 {
 			key.Kind = cat.Names().Find(alert.Kind)[0].Kind
@@ -68,5 +71,5 @@ func tell(name string, seed uint64) (*sim.Model, []*snapshot) {
 		}
 	}
 	slices.SortStableFunc(snapshots, func(a, b *snapshot) int { return cmp.Compare(a.at, b.at) })
-	return model, snapshots
+	return model, snapshots, failuresOf(s)
 }
