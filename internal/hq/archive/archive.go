@@ -78,6 +78,7 @@ type Archive struct {
 	index    *index // Nil while it is being replaced.
 	state    state
 	waiting  map[uint64]*waiter
+	written  []*waiter // The few of those that are applied as they were written.
 	problems map[string]string
 	suspects map[packID]int // Counts the reasons for each.
 	pins     int            // Copies under way, which need every pack to stay.
@@ -91,7 +92,8 @@ type Archive struct {
 
 // waiter is a command of this machine's own.
 type waiter struct {
-	batch *Batch
+	*command
+	encoded []byte
 	outcome
 }
 
@@ -182,7 +184,7 @@ func (a *Archive) Close() error {
 
 // Write applies a batch once, and returns its index when it is durable and can be read
 // here. ErrConflict, ErrFull and ledger.ErrBusy mean that it was not applied. After
-// any other error, it may have been.
+// any other error, it may have been, or yet be. So what its slices hold must never be changed.
 //
 // Large batches take turns, so a small one never has many of them ahead of it.
 func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
@@ -203,7 +205,7 @@ func (a *Archive) Write(ctx context.Context, b *Batch) (uint64, error) {
 			return 0, ctx.Err()
 		}
 	}
-	return a.commit(ctx, &command{Batch: b})
+	return a.commit(ctx, &command{Batch: new(*b)})
 }
 
 func (a *Archive) commit(ctx context.Context, c *command) (uint64, error) {
@@ -212,9 +214,17 @@ func (a *Archive) commit(ctx context.Context, c *command) (uint64, error) {
 	if len(encoded) > MaxBatch {
 		return 0, fmt.Errorf("a batch of %d bytes is over the limit of %d", len(encoded), MaxBatch)
 	}
-	result := &waiter{c.Batch, outcome{err: ledger.ErrUnknown}} // It stays so if the batch came within a copied index.
-	a.locked(func() { a.waiting[c.ID] = result })
-	defer a.locked(func() { delete(a.waiting, c.ID) })
+	result := &waiter{c, encoded, outcome{err: ledger.ErrUnknown}} // It stays so if the batch came within a copied index.
+	a.locked(func() {
+		a.waiting[c.ID] = result
+		if b := c.Batch; b != nil && len(b.Pieces) == 0 && b.large() { // A piece has fields that its encoding lacks.
+			a.written = append(a.written, result)
+		}
+	})
+	defer a.locked(func() {
+		delete(a.waiting, c.ID)
+		a.written = slices.DeleteFunc(a.written, func(w *waiter) bool { return w == result })
+	})
 	var err error
 	if !a.group.Ready() {
 		err = a.group.Barrier(ctx)

@@ -66,18 +66,8 @@ type Condition struct {
 type Pair struct {
 	_          struct{} `cbor:",toarray"`
 	Key, Value []byte
-	// Decoded, which may be nil, is what Value encodes. Only Config.OnApply on the writer's own machine gets it.
+	// Decoded, which may be nil, is what Value encodes. It is not stored, but Config.OnApply on the writer's own machine may get it.
 	Decoded any `cbor:"-"`
-}
-
-// takeDecoded copies what didn't go through the ledger from the batch as it was written.
-func (b *Batch) takeDecoded(written *Batch) {
-	for i := range b.If {
-		b.If[i].Decoded = written.If[i].Decoded
-	}
-	for i := range b.Set {
-		b.Set[i].Decoded = written.Set[i].Decoded
-	}
 }
 
 // Range is the keys from From up to, but not including, To. An empty To has no limit.

@@ -138,11 +138,12 @@ func (e *edit) apply(b *Batch) {
 			e.must(e.batch.DeleteRange(r.From, r.To, nil))
 		}
 	}
+	space := slices.Grow(userKey(nil), keyBytes) // The batch copies each key.
 	for _, key := range b.Delete {
-		e.must(e.batch.Delete(userKey(key), nil))
+		e.must(e.batch.Delete(append(space, key...), nil))
 	}
 	for _, p := range b.Set {
-		e.must(e.batch.Set(userKey(p.Key), p.Value, nil))
+		e.must(e.batch.Set(append(space, p.Key...), p.Value, nil))
 	}
 	for _, d := range b.Drop {
 		heads, err := readHeads(e.batch, d.Farm, d.Group, d.Span)

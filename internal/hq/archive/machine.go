@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -48,12 +49,28 @@ func (m machine) Apply(index uint64, cmd []byte) {
 		if err := m.reach(m.state); err != nil || index <= m.state.Applied {
 			return err
 		}
-		var c command
-		if err := c.decode(cmd); err != nil {
+		c, err := m.commandOf(cmd)
+		if err != nil {
 			return err
 		}
-		return m.apply(index, &c, len(cmd))
+		return m.apply(index, c, len(cmd))
 	})
+}
+
+// commandOf decodes an entry, unless it is a large batch of records whose writer waits on this machine.
+func (a *Archive) commandOf(entry []byte) (c *command, err error) {
+	a.locked(func() {
+		for _, w := range a.written {
+			if bytes.Equal(w.encoded, entry) {
+				c = w.command
+			}
+		}
+	})
+	if c != nil {
+		return c, nil
+	}
+	c = &command{}
+	return c, c.decode(entry)
 }
 
 func (a *Archive) apply(index uint64, c *command, size int) error {
@@ -109,12 +126,8 @@ func (a *Archive) apply(index uint64, c *command, size int) error {
 func (a *Archive) settle(c *command, o outcome) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w := a.waiting[c.ID]
-	if w == nil {
-		return
-	}
-	if w.outcome = o; c.Batch != nil {
-		c.Batch.takeDecoded(w.batch)
+	if w := a.waiting[c.ID]; w != nil {
+		w.outcome = o
 	}
 }
 

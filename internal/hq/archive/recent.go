@@ -18,6 +18,8 @@ type recent struct {
 	young, old map[string]*known
 	bytes      int  // Of young.
 	isChanging bool // What is read now may be about to change.
+	// hasAny says, by their first byte, which keys it has ever had. Most that are set are never read.
+	hasAny [256]bool
 }
 
 // known is what the index has for a key, once that isRead.
@@ -56,13 +58,22 @@ func (r *recent) add(key []byte, k *known) {
 	if r.young == nil || r.bytes > recentBytes {
 		r.young, r.old, r.bytes = map[string]*known{}, r.young, 0
 	}
-	r.young[string(key)] = k
+	r.young[string(key)], r.hasAny[firstByte(key)] = k, true
 	r.bytes += keyBytes + len(key) + len(k.value)
 }
 
 func (r *recent) forget(key []byte) {
-	delete(r.young, string(key))
-	delete(r.old, string(key))
+	if r.hasAny[firstByte(key)] {
+		delete(r.young, string(key))
+		delete(r.old, string(key))
+	}
+}
+
+func firstByte(key []byte) byte {
+	if len(key) == 0 {
+		return 0
+	}
+	return key[0]
 }
 
 // change has commit apply a batch, which may be nil, to the index. One goroutine at a time may call it.
