@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxFindings bounds one ledger entry. The rest follow in the next.
-	maxFindings = 20_000
 	// commitPatience bounds one try. What is still to be said is then worked out afresh.
 	commitPatience = 3 * time.Second
 	slowCommit     = 100 * time.Millisecond
@@ -70,7 +68,7 @@ func (r *Runner) tell(tasks []*task, waive bool) (waiting []*task, again sample.
 	if len(waiting) == 0 {
 		return nil, 0
 	}
-	if err == nil && len(progress.Findings) == maxFindings {
+	if err == nil && len(progress.Findings) >= mostFindings(r.placed.Load().table) {
 		return waiting, sample.Now()
 	}
 	return waiting, cmp.Or(heldUntil, sample.Now()+retryAfter)
@@ -158,8 +156,8 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 	}
 	progress.Unjudged = diff.unjudged
 	slices.SortFunc(diff.findings, compareFindings)
-	progress.Findings = diff.findings[:min(len(diff.findings), maxFindings)]
-	if waive && len(diff.findings) <= maxFindings && len(waivers)+resting == len(tasks) && led {
+	progress.Findings = firstFindings(diff.findings, mostFindings(placed.table))
+	if waive && len(diff.findings) == len(progress.Findings) && len(waivers)+resting == len(tasks) && led {
 		progress.Usual = &usual
 		condense(progress, waivers, placed, now)
 	}
