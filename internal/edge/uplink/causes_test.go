@@ -117,3 +117,15 @@ func TestCausesThatProveSmallAreNoLongerHurried(t *testing.T) {
 		t.Errorf("a lone picture came %.1f s after its window", took.Seconds())
 	}
 }
+
+func TestOnlyAFarmsOwnHeavyCutWaitsForItsStormToEnd(t *testing.T) {
+	for rule, waits := range []bool{false, true} { // Another farm's has no rule.
+		c := picture(rule, 50, 0)
+		c.Wants = c.Wants[1:]
+		s := newScheduler(nil, func(sample.Group) float64 { return 1000 })
+		s.setCuts(t0, []*cut.Cut{c}, groupsOf)
+		if pulls, _ := s.next(t0, 1<<20, func(satlink.Class, int64) int { return 0 }); waits != (len(pulls) == 0) {
+			t.Errorf("a cut of rule %d begins with %d pulls", rule, len(pulls))
+		}
+	}
+}
