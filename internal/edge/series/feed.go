@@ -1,7 +1,6 @@
 package series
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -45,17 +44,6 @@ type Feed struct {
 	waiting
 }
 
-// NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
-func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
-	f := &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
-	for _, e := range voidsFirst(distinct(had, shape.Kind, func(*log.Entry) bool { return true })) {
-		f.Add(e)
-		f.steady.forgetNewest(from)
-	}
-	f.firstVoided = len(f.group.voided)
-	return f
-}
-
 // IsOutdated reports whether signs of life have been voided that it may have counted. Only a new feed can leave those out.
 func (f *Feed) IsOutdated() bool {
 	return f.group.shape.OnChange && len(f.group.voided) > f.firstVoided
@@ -83,11 +71,7 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 	if !e.Kinds.Has(g.shape.Kind) {
 		return false
 	}
-	if e.Flags&(log.Carry|log.Unsent|log.Void) == 0 {
-		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
-		f.clock.note(e)
-	}
-	f.lagging.note(e, g.shape)
+	f.noteArrival(e)
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if sign && e.Span.To > f.spanned {

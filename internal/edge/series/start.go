@@ -1,0 +1,65 @@
+package series
+
+import (
+	"cmp"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
+func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
+	entries := voidsFirst(distinct(had, shape.Kind, func(*log.Entry) bool { return true }))
+	if old := countOld(shape, entries, from); old > 0 {
+		if f, isChained := startFeed(shape, entries, old, from); isChained {
+			return f
+		}
+	}
+	f, _ := startFeed(shape, entries, 0, from)
+	return f
+}
+
+// countOld returns how many of the first entries need no decoding, if a chain follows them. They came promptly, so they show only the source's habits.
+func countOld(shape Shape, entries []*log.Entry, from sample.Time) (old int) {
+	isPrompt := func(e *log.Entry) bool {
+		return e.Form == log.Field && e.Flags == 0 && !shape.OnChange && e.Arrived-e.Span.From <= fillsWithin && e.Span.From < from
+	}
+	prompt := 0
+	for prompt < len(entries) && isPrompt(entries[prompt]) {
+		prompt++
+	}
+	if prompt == 0 {
+		return 0
+	}
+	needed := min(from, entries[prompt-1].Span.To) - shape.steadyMemory() - 3*shape.margin()
+	for old < prompt && entries[old].Span.To < needed {
+		old++
+	}
+	return old
+}
+
+// startFeed decodes all but some old entries. It reports whether the rest begin with a chain that is long enough to stand for those.
+func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f *Feed, isChained bool) {
+	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
+	for _, e := range entries[:old] {
+		f.noteArrival(e)
+		f.samples.note(e.Arrived, e.Span.From+1)
+		f.unreadDropped = max(f.unreadDropped, e.Span.To)
+	}
+	for _, e := range entries[old:] {
+		f.Add(e)
+		f.steady.forgetNewest(from)
+		isChained = isChained || f.steady.outside.end == 0 && f.steady.known.Clip(sample.Span{From: f.unreadDropped, To: from}).Len() >= shape.steadyMemory()
+	}
+	f.firstVoided = len(f.group.voided)
+	return f, isChained
+}
+
+// noteArrival learns what an entry's header shows.
+func (f *Feed) noteArrival(e *log.Entry) {
+	if e.Flags&(log.Carry|log.Unsent|log.Void) == 0 {
+		f.pauses.note(e.Arrived, cmp.Or(f.pauses.last, e.Arrived-e.Span.Len()))
+		f.clock.note(e)
+	}
+	f.lagging.note(e, f.group.shape)
+}
