@@ -71,5 +71,10 @@ Most of the encoding was search. `BenchmarkTurbine` gives these, in ns a sample.
 
 The format is the same. No size grew by over 0.01%, and the seven recordings' geometric mean is 7.460 bits before and after.
 
-The limit in this format is to code each value once, and decode it once for the proof: about 430 ns for a value and its own time, by the profile. Of the rest, 18% is zstd, which is only there in case it is smaller, and 18% the remaining choices.
-Guessing zstd's size from a quicker compressor was not tried. The guess may differ between architectures, and the bytes must not.
+The limit in this format is to code each value once, and decode it once for the proof: about 430 ns for a value and its own time, by the profile. Of the rest, 18% was zstd, which is only there in case it is smaller, and 18% the remaining choices.
+
+zstd is now tried on the first eighth of a long piece, and on the whole only if that comes near. A quicker compressor's guess might differ between architectures, and the bytes must not.
+Trials of uneven grids also stop once they have lost, and short pieces leave out the lags that they can't have. The last two showed little by themselves.
+Side by side, 60 s and 7 s pieces went from 800 and 950 ns to 640 and 690 with shared times, and from 1,270 and 1,180 to 1,020 and 1,030 with their own. Their sizes are the same.
+
+Judging every long piece by its eighth failed the round-trip test: where a piece joins unlike runs, zstd was up to 2.5 times smaller. So only unbroken ones are. A signal that repeats exactly, with a period of over that eighth, can now be larger than zstd would make it.
