@@ -201,8 +201,11 @@ func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 	if before := p.chain.lastLive; before != nil {
 		from = min(p.place, max(before.place+1, p.chain.lastWeak(before.place, p.place)))
 	}
-	lag = min(lag, p.chain.pieces[from:p.place+1].leastLag())
 	base := e.admin.Offset
+	if e.last != nil && e.last.offset < base && OnTime(lag, base) { // Beyond a weak link, that may be from before it was put right.
+		from = max(from, p.chain.lastWeak(0, p.place))
+	}
+	lag = min(lag, p.chain.pieces[from:p.place+1].leastLag())
 	switch {
 	case OnTime(lag, base), lag > e.far && e.isBelieved():
 		return base

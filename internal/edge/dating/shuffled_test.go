@@ -89,3 +89,18 @@ func TestNoResendGoesIntoAHoleThatHasBeenFilled(t *testing.T) {
 		}
 	}
 }
+
+// Each flush comes newest first, in two messages. So the right clock's chain can take in a piece of the fast one's.
+func TestAClockThatIsPutRightInAFlushKeepsNoPartOfItsOffset(t *testing.T) {
+	for tenths := range 50 {
+		ahead := func(t float64) float64 { return after100(5, 0)(t - float64(tenths)/10 - 0.05) }
+		var samples []Sample
+		for flush := range slices.Chunk(inFlushesOf5(story(ahead, always(0), sample.Span{})[:1600]), 50) {
+			samples = slices.Concat(samples, flush[24:], arriving(flush[:24], flush[0].Arrived-epoch+10*ms))
+		}
+		Periodic(samples, period, nil, Terms{})
+		if last := samples[len(samples)-1]; last.Offset != 0 {
+			t.Errorf("with a step after %d samples, it ends with %+v", tenths, last)
+		}
+	}
+}
