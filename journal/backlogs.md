@@ -99,6 +99,12 @@ The collapse fed itself. A Sparkplug gateway whose write had blocked for 5 s lef
 
 A busy task's rest now goes on for up to 15 s while late spans keep coming. In virtual time that halves its reviews, from 20 to 10. **The profiles show no gain from it**, and it was not run by itself.
 
+## A gate that stood idle
+
+A connection brought 16 kB for each helping, and a helping waits for the slowest edge. So the last few backlogs, which are the fastest turbines', went at 16 kB a round trip however idle the farm was.
+Those that are behind now share a whole helping. In virtual time, with a round trip of 150 ms, two gateways that had been cut off for 10 s caught up in 3.0 s, from 30.2.
+With 20 of them, or beyond the edge's capacity, the figures above are as they were. A full-size run has not followed.
+
 ## What is left
 
 - Reviews take 39% of a farm that is catching up, and the way in only 15%. Each reads all that `series.Around` gives, however short its span, and each task of a group reads that again. To read a lane's past once for all its tasks is the next step.
@@ -107,5 +113,5 @@ A busy task's rest now goes on for up to 15 s while late spans keep coming. In v
   With all of 28 turbines cut off for 25 s at about half load, 0.3.0 caught up in 35 s. Before the last change in that table, this took 49 s.
 - Groups that a rule of silence or one across turbines reads still go on by the clock. A farm with `silent` on every sensor pays that price for all of a backlog, and a turn that is slow to come can pass for silence.
 - When capacity fell to a third at once, about a quarter of the gateways timed out and moved once, before the gate had them. They sent again only what was unacknowledged.
-- Equal shares of bytes give a turbine at 100 Hz a tenth of the pace of one at 10 Hz. Two turbines of the full-size run fell further behind until the rest had caught up. Shares of time were not tried.
+- Equal shares of bytes give a turbine at 100 Hz a tenth of the pace of one at 10 Hz, so it falls further behind until the rest have caught up. Shares of time were not tried.
 - Not measured: the uplink's scheduler scans its pulls under way for each job, and `flow`'s queue of markers has no bound of its own.

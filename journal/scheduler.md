@@ -42,6 +42,7 @@ The leader keeps a second of the link's time ready. That costs nothing, because 
 
 - **Snapshot work delayed a storm's own alerts.** The first alerts made a cut, and the edges spent 2.7 CPU-seconds encoding while the later ones were still being committed.
   With ten edges on eight cores, the slowest alert took 0.58 to 0.83 s. A heavy cut now waits until it has stopped growing for 0.6 s, and the slowest takes 0.06 to 0.09 s.
+  Another farm's cut waited so too, after as long on its way. It no longer does, which should take 0.6 s off `wide`, since that fills its links. That was not run.
 - **Redialling every 100 ms** would have cost gigabytes a day at a farm whose certificate had expired. Refusals now back off to 20 s.
 - **Many light pictures are a heavy one.** In `chaos`, a grid fault fires a rule with the default scope on all 90 turbines. Each picture is as small as a lone alert's and has
   an earlier deadline, so a lone alert waited behind all of them. A job now weighs as much as all that its rule wants in that snapshot.

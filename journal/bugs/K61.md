@@ -22,4 +22,6 @@ The cores were idle 62% of the whole run.
 
 **Test.** `TestOnlyAStormsNoticesWaitForTheLedgersBacklog` in `internal/edge` checks the wait. Virtual time has no processor, so only the scenario shows the lateness.
 
-**Left.** Most of that storm is still late. The ledger is one ordered list, so a lone alert waits for all that was committed before it, and for any snapshot of the ledger that falls due.
+**Since then,** a storm is one record for each rule in the ledger's entries and on the link, and lone alerts overtake it there and in the feeds: see [floods](../floods-in-the-ledger.md).
+
+**Left.** Each edge and headquarters still keep a record for each alert, so the storm's own last alerts are late.

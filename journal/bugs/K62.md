@@ -24,3 +24,6 @@ The cuts on separate machines (K60), the freeze (K63) and K70's seed were not re
 
 At full size it is still slow. In `windsnap bench blackout --seed 9341`, on 16 cores beside another scenario, alerts that were due as the power returned took 5.9 s (median) and 9.1 s.
 The last of the storm came about 18 s after the return. That run was stopped before its checker had finished, and was not profiled.
+
+With 20 turbines on three overloaded cores, the 20 s after the return took 43 CPU-seconds. Work on the past that takes turns had 9.6 of them.
+Looks at field gateways' clocks took 4.5, starting feeds 2.0, and tasks' reads 2.0. Looks give way to the rest, but then take the other processor. Nothing was changed.
