@@ -108,6 +108,8 @@ With 20 of them, or beyond the edge's capacity, the figures above are as they we
 ## What is left
 
 - Reviews take 39% of a farm that is catching up, and the way in only 15%. Each reads all that `series.Around` gives, however short its span, and each task of a group reads that again. To read a lane's past once for all its tasks is the next step.
+- With 12 turbines on three overloaded cores, reviews' reads took 26% of the edges. Half of that was `steady.timings`, which sorts all of a span's entries again
+  if some came on time and some late, as at either end of a backlog. Only a span that is all late has a short way. One for the ends was not built.
 - Snapshots' work rests for as long as any turbine is behind, so a few fast ones delay every record.
 - A backlog that fills a hole is judged by reviews, each of which reads its own warm-up. That span costs about 1.6 times a live one, and so do the first seconds of an overload, before frontiers wait.
   With all of 28 turbines cut off for 25 s at about half load, 0.3.0 caught up in 35 s. Before the last change in that table, this took 49 s.

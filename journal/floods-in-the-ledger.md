@@ -33,7 +33,7 @@ The guess had been that one record for each rule was the cure. But the ledger's 
 | The uplink looks only at alerts that have changed | All of the uplink took 0.6 CPU-second around the storm, from 1.4 |
 | Rules with few alerts go in a message of their own, and first in an edge's entry. All edges together propose 20,000 findings at most | Not timed. Ten edges could put 200,000 ahead of a lone one |
 | Lone events overtake a storm's in the feed. The cursor then has two numbers, so that resuming stays exact | A lone alert is in the next batch of 256, where it was behind up to 60,000 |
-| The Go client decodes a few batches at once | FEEDGAIN The test bed uses that client, so this shows in any engine's figures |
+| The Go client decodes a few batches at once | 6,030 events take 69 to 81 ms, from 72 to 91, on three busy cores. That is within the noise, and idle cores were not tried. The test bed uses that client, so this shows in any engine's figures |
 | Headquarters works a rule's sum out once | It was 2.1 of the 31 CPU-seconds |
 | The archive keeps the values that were lately read, or set on a condition | Reading the index takes 0.8 CPU-second for 2.2, in `hq`'s `BenchmarkFlood`. Ends are stored a quarter sooner |
 | A large batch is applied as it was written, on its writer's machine, and keys that are never read skip that cache | With the last row, the work that later batches wait for is 1.1 CPU-seconds for 2.15, and all of it 7.3 for 10.1. Two runs each |
