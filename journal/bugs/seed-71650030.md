@@ -7,3 +7,6 @@
 **Fix.** Once a fast clock is on time again, nothing from before a weak link counts against that.
 
 **Test.** `TestAClockThatIsPutRightInAFlushKeepsNoPartOfItsOffset`.
+
+**Left.** Until the second run is live, it can lie under the old offset, over the end of a window whose record is complete. That record then gets a partial revision, and a complete one 19 s later. Nothing is lost.
+The check allows the same of a right clock that steps back (`steppedInto`), and not of a fast one that is put right. The cure for both is to revise no complete record for samples that are still in doubt.
