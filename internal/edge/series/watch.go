@@ -26,9 +26,10 @@ type Wait struct {
 	// Hole is where the doubt began. Alerts wait until Until, and snapshots until HeldUntil. All are zero once it is settled.
 	Hole             sample.Span
 	Until, HeldUntil sample.Time
-	Settled          sample.Time // Nothing that had arrived by then is in doubt.
-	Reached          sample.Time // The farm time that its sources had got to.
-	Arrived          sample.Time // When the last that is in doubt came to the farm. It may have been long on its way here.
+	Settled          sample.Time  // Nothing that had arrived by then is in doubt.
+	Reached          sample.Time  // The farm time that its sources had got to.
+	Arrived          sample.Time  // When the last that is in doubt came to the farm. It may have been long on its way here.
+	Kinds            sample.Kinds // Of the entries that are in doubt, if no rule reads them.
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -124,6 +125,12 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 	if !isNews(e) {
 		return
 	}
+	was := w.Wait
+	defer func() {
+		if w.Wait != was && !e.Kinds.Within(w.Kinds) {
+			w.Kinds = w.Kinds.Or(e.Kinds)
+		}
+	}()
 	for kind, section := range e.FieldSections {
 		if missing := int(kind) + 1 - len(w.sensors); missing > 0 {
 			w.sensors = append(w.sensors, make([]dating.Watch, missing)...)

@@ -28,7 +28,7 @@ func (c *channel) awaitedAt() (spans sample.Spans) {
 			continue
 		}
 		isUnread := len(c.readers) == 0 && !c.dates.batched.Has(c.group.Kind)
-		if u.Group == c.group || u.Group.Kind == unreadKinds && isUnread {
+		if u.Group == c.group || u.Group.Kind == unreadKinds && isUnread && c.table.LaneOf(c.group).Kinds.Meets(u.Kinds) {
 			spans = spans.Add(waitOf(u).Ahead())
 		}
 	}

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -73,6 +74,31 @@ func TestAnEntryThatTheFarmHeldUpLeavesASilenceAsItIs(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyItsOwnGatewaysDoubtTakesBackASilence(t *testing.T) {
+	story(t, func(f *farm) {
+		other := sample.KindsOf(nacelle.Kind + 1)
+		f.Apply(state.Command{Claims: []state.Claim{{Turbine: 1, Gateway: "own", Kinds: sample.KindsOf(nacelle.Kind)}, {Turbine: 1, Gateway: "other", Kinds: other}}})
+		f.streamField(0, 40, 0)
+		f.raise()
+		f.SetRule(withAndWithoutReader[1])
+		for _, edge := range edges { // The old rule's task reads on until then.
+			table := f.Table(edge)
+			f.Apply(state.Command{Progress: &state.Progress{Edge: edge, As: table.Member, RoutingAt: table.RoutingAt, Usual: &state.Waiver{Through: f.at(41)}}})
+		}
+		f.route(edges...)
+		f.streamField(40, 42, 0)
+		f.runUntil(200)
+		unread := sample.Group{Turbine: 1, Kind: math.MaxUint16}
+		for kinds, want := range map[sample.Kinds]records.Reason{other: records.SourceSilent, sample.KindsOf(nacelle.Kind): records.NotDated} {
+			u := state.Undated{Group: unread, Kinds: kinds, Hole: f.span(35, 36), Settled: f.at(40), Until: f.at(110), Reached: f.at(40), Arrived: f.at(50)}
+			f.Apply(state.Command{Report: &state.Report{Edge: "b", Undated: []state.Undated{u}}})
+			if gap := f.gapIn(f.span(44, 48)); gap.Reason != want {
+				t.Errorf("it says %+v, want %s", gap, want)
+			}
+		}
+	})
 }
 
 // An edge wakes, reads an old request, reports its doubt, and loses the lane. Nobody ends that doubt.

@@ -20,6 +20,8 @@ type Undated struct {
 	Settled sample.Time `cbor:",omitempty"`
 	// Reached is the farm time that the source had got to before. No sample can move beyond Arrived, when the last of them came.
 	Reached, Arrived sample.Time `cbor:",omitempty"`
+	// Kinds tells whose they are, if Group stands for all that no rule reads.
+	Kinds sample.Kinds `cbor:",omitempty"`
 }
 
 // IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.
