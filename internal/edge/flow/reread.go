@@ -14,7 +14,7 @@ const (
 	// Reviews share the fetches of a group that has sharingReaders. Those begin and end at multiples of rereadStep.
 	sharingReaders, rereadStep = 3, 10 * sample.Second
 	// What they have fetched is kept for rereadFor after its last use, up to rereadBytes.
-	rereadFor, rereadBytes = 5 * sample.Second, 96 << 20
+	rereadFor, rereadBytes = 30 * sample.Second, 96 << 20
 )
 
 // rereads is what reviews have lately fetched under one placement. A late span has every reader of its groups fetch about the same.
@@ -112,13 +112,15 @@ func (all *rereads) finish(one *reread, stretch *series.Stretch, err error) {
 	}
 }
 
-// forget drops those of the groups that have late spans.
+// forget drops those that late spans may have changed.
 func (all *rereads) forget(listed []state.Late) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for i := 0; len(all.byGroup) > 0 && i < len(listed); i++ {
 		for kind := range listed[i].Kinds.All() {
-			delete(all.byGroup, sample.Group{Turbine: listed[i].Turbine, Kind: kind})
+			if g := (sample.Group{Turbine: listed[i].Turbine, Kind: kind}); all.byGroup[g] != nil {
+				all.byGroup[g] = slices.DeleteFunc(all.byGroup[g], func(one *reread) bool { return one.asked.To+rereadStep > listed[i].Span.From })
+			}
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 // fewExceptions is how many of a turbine's tasks are listed one by one in any case.
 const fewExceptions = 8
 
-// condense has a progress's usual waiver stand for all the tasks that keep up. Where most of a turbine's don't,
+// condense has a progress's usual waiver stand for all the tasks that keep up. Where many of a turbine's don't,
 // as when its gateway is late, one stands for those. It lists the others.
 func condense(p *state.Progress, waivers map[state.Slot]state.Waiver, placed *placement, now sample.Time) {
 	usual := p.Usual
@@ -30,7 +30,10 @@ func condense(p *state.Progress, waivers map[state.Slot]state.Waiver, placed *pl
 	}
 	p.Turbines, p.Except = map[int]state.Waiver{}, map[state.Slot]state.Waiver{}
 	for turbine, list := range unusual {
-		if turbine != 0 && len(list) > max(fewExceptions, len(placed.reading[turbine])/2) {
+		if len(list) <= len(placed.reading[turbine])/2 { // Some that are stuck must not hold the rest back.
+			list = slices.DeleteFunc(list, func(w state.Waiver) bool { return w.Through <= usual.Through-farBehind })
+		}
+		if turbine != 0 && len(list) > fewExceptions {
 			p.Turbines[turbine] = sharedBy(list, *usual)
 		}
 	}
