@@ -34,7 +34,7 @@ These were found in profiles of real processes. Each figure is the share that th
 
 | Cost | Share | Now |
 |---|---:|---|
-| Each task of a lagging edge had its own waiver | 17% | Most of a turbine's tasks share one |
+| Each task of a lagging edge had its own waiver | 17% | A turbine's tasks share one |
 | Each survey built maps for every rule | 8% | A task that simply watches takes a few bytes |
 | Each gateway's claim listed all duties again | 16% at the start | Only that turbine's |
 | Each review fetched its own copy of a late span | 31% while behind | Readers of a group share the fetch |
@@ -45,6 +45,8 @@ These were found in profiles of real processes. Each figure is the share that th
 - A task that awaited a review was at first fed every push. After a late start that was all of them, and the farm took 12 cores.
 - Waking a task for its slowest input had a rule across turbines advance once for each turbine's push. It now waits for the next output's time, on the channel that is likely to be last.
 - Looking at a task advanced it, and advancing asked for another look, for ever.
+- A turbine's tasks first shared a waiver only if most of them lagged. At full size, on a host at load 140, the farm still took 9 cores: a fifth for waivers, and a sixth for reviews that read the disk.
+  Any nine now share one, and fetches are kept longer. That was not run again at full size.
 - Charging every group for the larger tapes put `dense` at 27 GiB. A tape is now charged only as far as some rule wants it.
 
 ## Against the roofline

@@ -36,6 +36,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [blackout-1](blackout-1.md) | 191 acknowledged samples seemed lost in a blackout | No wrong answer |
 | [move-1](move-1.md) | a record's last revision keeps a related stream's times from before a move | Mended |
 | [seed-71200254](seed-71200254.md) | a record blames a source for samples that wait to be moved | Mended |
+| [seed-83000207](seed-83000207.md) | one gateway's doubt makes another's silence `not_dated` | Mended |
 | [seed-71400272](seed-71400272.md) | alerts are missed after an old disk is put back | Mended |
 | [seed-71400028](seed-71400028.md) | a true silence is `not_dated`, though no stamp went back | Mended |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
