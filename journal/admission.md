@@ -53,10 +53,11 @@ Tasks that [rest](resting.md) take far less than this. They are still charged in
 ## With shared guards
 
 `TestCost` in `edge/flow` had 5,580 awake tasks at 0.56 cores, against an estimate of 0.48. A value beyond a limit takes the detector's long path, which the estimate lacked. Each tested value is now charged 35 ns.
+That was not enough: 3,600 then took 0.44 cores of an estimated 0.33, on a shared host. A task's own tick is now charged 6.5 µs in place of 3.
 An edge's tasks run on all but one of its cores, so the cap of 0.75 is only for a rule across turbines. Tapes are charged the lesser of what rules want and what groups may have.
 
 | Scenario | Cores | GiB, at most | Allowed |
 |---|---:|---:|---|
-| `three-edges` | 0.4 | 1.6 | 2 and 2.7 |
-| `dense` | 1.0 | 8.8 | 8 and 10.7 |
-| `rules` | 5.2 | 10.8 | 9 and 12 |
+| `three-edges` | 0.5 | 1.6 | 2 and 2.7 |
+| `dense` | 1.1 | 8.8 | 8 and 10.7 |
+| `rules` | 7.1 | 10.8 | 9 and 12 |

@@ -65,7 +65,7 @@ func TestRulesAreAddedUpAgainstTheFarmsProcessors(t *testing.T) {
 		_, err = site.AddRule(t.Context(), confirmed("read all sensors | warn if above %d", 1e6+added))
 	}
 	refused(t, err, api.CodeConflict, "processor cores")
-	// Of the one core, each rule takes 0.3, and the channels that they share 0.14.
+	// Of the one core, each rule takes about 0.36, and the channels that they share 0.14.
 	equal(t, "rules that fit", added-1, 2)
 }
 

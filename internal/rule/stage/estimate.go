@@ -51,7 +51,7 @@ const (
 	// slack allows for the allocator's rounding.
 	slack = 1.15
 
-	nsPerAdvance = 3000 // A task's, every tick, with the edge's own work for it.
+	nsPerAdvance = 6500 // A task's, every tick, with the edge's own work for it.
 	nsPerRun     = 1500 // For each input, every tick.
 	nsPerSensor  = 100  // For each of its sensors, every tick.
 	nsPerSample  = 8
