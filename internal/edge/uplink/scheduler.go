@@ -22,7 +22,7 @@ const (
 	maxPulls    = 512
 	rescanEvery = 500 * sample.Millisecond
 	// near is how much of a window counts as its end.
-	near = 2 * sample.Second
+	near, bunchNear = 2 * sample.Second, 3 * sample.Second
 	// askEarly has a pull waiting at the holder when the span's last batch comes.
 	askEarly = 40 * sample.Millisecond
 	// stormPause leaves the machines and the link to a storm's alerts until it has stopped growing.
@@ -36,7 +36,7 @@ const (
 // small pieces compress worse. A job that is behind takes several at once.
 var (
 	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond, 0}
-	bunchStops = []sample.Time{plan.After, 8 * sample.Second, 3 * sample.Second, sample.Second, 0}
+	bunchStops = []sample.Time{plan.After, 8 * sample.Second, bunchNear, sample.Second, 0}
 	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 700 * sample.Millisecond, 0}
 )
 
@@ -247,7 +247,8 @@ func (j *job) class(now sample.Time, givesWay bool) satlink.Class {
 	if j.ByHand || givesWay {
 		return satlink.Bulk
 	}
-	if j.Span.To-j.stop <= near && j.isOnTime(now) && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
+	isEnding := j.Span.To-j.stop <= near || j.isBunched && j.Span.To-j.stop <= bunchNear
+	if isEnding && j.isOnTime(now) && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
 		return satlink.Tail
 	}
 	return satlink.Bulk
