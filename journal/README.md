@@ -113,3 +113,4 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
+| [standby](standby.md) | How does a window end before its failed edge is dropped? |

@@ -18,3 +18,5 @@ On ten cores of a busy computer, `peak-failure` still had 7 late, by up to 3.5 s
 
 **Left.** Open. The cure is to let a joining edge start its feeds and tasks before it owns them, which needs two source stages for one channel. That was not tried.
 A longer wait before it goes live would only move the moment.
+
+With one lane a second and faster reads, alerts after nine edges returned reached HQ within 1.3 s in a full-size `peak-failure` (seed 51007), and within 0.81 s with 20 turbines. A lane still starts cold.
