@@ -465,3 +465,4 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71630119](seed-71630119.md) | samples moved to and fro, and crossed the link again | Mended |
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
+| [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |

@@ -74,7 +74,11 @@ func TestDamage(t *testing.T) {
 					t.Fatal(err)
 				}
 				r.start(r.disk)
-				r.wantDamageTold(entries)
+				if suffix == ".index" && r.readAll().Lost == nil { // It has been made again.
+					r.wantWhole(entries)
+				} else {
+					r.wantDamageTold(entries)
+				}
 				if !slices.Contains(r.Usage().Problems, records.DiskFailed) {
 					t.Fatal("health doesn't say so")
 				}

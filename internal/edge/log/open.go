@@ -183,6 +183,9 @@ func (l *Log) recoverBlock(s *segment) error {
 	defer file.Close()
 	if err := s.readIndex(file); err != nil {
 		l.trouble(records.DiskFailed, "a file of the sample log can't be read", "file", s.blockName(), "err", err)
+		if s.inTail && l.recoverWithoutIndex(s) {
+			return nil
+		}
 		l.about.loseUnnamed(s.first, s.last)
 		l.aboutUnsaved = true
 	}
@@ -205,13 +208,33 @@ func (l *Log) recoverTail(s *segment, next Stamp) error {
 	if err != nil {
 		return err
 	}
-	content := parseTail(data, s.first, cmp.Or(next, l.about.Last+1))
+	l.takeTail(s, parseTail(data, s.first, cmp.Or(next, l.about.Last+1)))
+	s.sealed = next != 0 || s.memory >= maxSegment
+	return nil
+}
+
+// recoverWithoutIndex reads a packed segment's tail file into memory, if that reaches its last entry. Tidying then makes a new index.
+func (l *Log) recoverWithoutIndex(s *segment) bool {
+	data, err := durable.Read(l.opts.FS, l.path(s.tailName()))
+	if err != nil {
+		return false
+	}
+	content := parseTail(data, s.first, s.last+1)
+	if n := len(content.records); n == 0 || content.records[n-1].stamp != s.last {
+		return false
+	}
+	s.packed, s.inTail = false, false
+	l.takeTail(s, content)
+	return true
+}
+
+// takeTail fills an empty segment, and notes what is damaged as lost.
+func (l *Log) takeTail(s *segment, content tailContent) {
 	for _, r := range content.records {
 		l.add(s, r)
 	}
-	s.sealed = next != 0 || s.memory >= maxSegment
 	if len(content.damaged)+len(content.gaps) == 0 {
-		return nil
+		return
 	}
 	l.trouble(records.DiskFailed, "a file of the sample log is damaged", "file", s.tailName())
 	l.aboutUnsaved = true
@@ -226,7 +249,6 @@ func (l *Log) recoverTail(s *segment, next Stamp) error {
 		}
 		l.about = l.about.with(map[int]lossDraft{r.Turbine: lost})
 	}
-	return nil
 }
 
 // remove deletes files that nothing needs. One that stays is found again by the next Open.

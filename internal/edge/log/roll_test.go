@@ -1,6 +1,8 @@
 package log
 
 import (
+	"errors"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +14,10 @@ import (
 
 func TestASegmentThatHasGoneIsMissed(t *testing.T) {
 	for name, harm := range map[string]func(r *rig) error{
-		"deleted":       func(r *rig) error { return r.disk.Remove(r.files(".tail")[1]) },
-		"damaged index": func(r *rig) error { return r.disk.Flip(r.files(".index")[1], 0.02) },
+		"deleted": func(r *rig) error { return r.disk.Remove(r.files(".tail")[1]) },
+		"emptied, with a damaged index": func(r *rig) error {
+			return errors.Join(r.writeFile(path.Base(r.files(".tail")[1]), nil), r.disk.Flip(r.files(".index")[1], 0.02))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, 0, unlimited, func(r *rig) {
@@ -64,21 +68,29 @@ func TestAScrubFindsDamageAndTheLogThenDeniesTheEntry(t *testing.T) {
 	})
 }
 
-func TestAnIndexThatHasGoneIsMadeAgain(t *testing.T) {
-	inBubble(t, 0, unlimited, func(r *rig) {
-		entries := r.stream(35)
-		r.stop()
-		indexes := r.files(".index")
-		if err := r.disk.Remove(indexes[1]); err != nil {
-			t.Fatal(err)
-		}
-		r.start(r.disk)
-		time.Sleep(2 * recent)
-		r.wantWhole(entries)
-		if !slices.Contains(r.files(".index"), indexes[1]) || r.readAll().Lost != nil {
-			t.Fatal("it is still gone, or something is said to be lost")
-		}
-	})
+func TestAnIndexIsMadeAgain(t *testing.T) {
+	for name, harm := range map[string]func(r *rig, index string) error{
+		"deleted": func(r *rig, index string) error { return r.disk.Remove(index) },
+		"damaged": func(r *rig, index string) error { return r.disk.Flip(index, 0.02) },
+		"emptied": func(r *rig, index string) error { return r.writeFile(path.Base(index), nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, 0, unlimited, func(r *rig) {
+				entries := r.stream(35)
+				r.stop()
+				index := r.files(".index")[1]
+				if err := harm(r, index); err != nil {
+					t.Fatal(err)
+				}
+				r.start(r.disk)
+				time.Sleep(2 * recent)
+				r.wantWhole(entries)
+				if !slices.Contains(r.files(".index"), index) || r.readAll().Lost != nil {
+					t.Fatal("it is still gone, or something is said to be lost")
+				}
+			})
+		})
+	}
 }
 
 // Version 1 packed each full tail into a block of round 0, which is laid out as a remnant is.
