@@ -93,6 +93,16 @@ The first version did 0.26 M. gopcua's decoding by reflection took 30% of an edg
 
 The signatures and RSA are still the library's, and one request at a time keeps the rest small. Its tests run each policy and two key sizes against node-opcua, and change or repeat its chunks.
 
+An independent reading found no way past the signature, the sequence numbers or the trusted certificate, and four smaller faults. Each now has a test that needs no server:
+
+- A server that was busy, or had dropped the channel, cost the session and its queued samples. The session is now asked for again.
+- A session signed the server's whole chain, as gopcua does. The standard wants only its first certificate.
+- The limit of 4 MiB counted the framing too, and the server was not told of it.
+- The bytes of signed padding were not checked.
+
+Left as it is: the endpoints that come with a session are not compared with those read in the clear. A forger of that list can only choose among three sound policies, and how the user is named inside the encrypted channel.
+Old keys last until the server uses the new ones or the next renewal, whatever their lifetime. A server's own limit on a request's size is left to it to enforce.
+
 | Change | Farm | Before | After |
 |---|---|---|---|
 | The channel, and usual values read from the bytes, at 26 ns | 18 turbines, 3 edges | 0.26 M | 0.56 M |

@@ -66,7 +66,7 @@ func (s *session) make(ctx context.Context, keys *uapolicy.EncryptionAlgorithm) 
 }
 
 func (s *session) activate(ctx context.Context, keys *uapolicy.EncryptionAlgorithm) error {
-	signature, err := keys.Signature(slices.Concat(s.Server, s.nonce))
+	signature, err := keys.Signature(slices.Concat(leafOf(s.Server), s.nonce))
 	if err != nil {
 		return err
 	}

@@ -66,11 +66,16 @@ func newIdentity(bits int) (*Identity, error) {
 
 // Fingerprint returns that of a certificate, or of the first of a chain, as a layout sheet has it.
 func Fingerprint(certificate []byte) string {
-	if parsed, err := uapolicy.ParseCertificate(certificate); err == nil {
-		certificate = parsed.Raw
-	}
-	sum := sha256.Sum256(certificate)
+	sum := sha256.Sum256(leafOf(certificate))
 	return hex.EncodeToString(sum[:])
+}
+
+// leafOf returns the first certificate of a chain, or all of one that can't be read.
+func leafOf(chain []byte) []byte {
+	if parsed, err := uapolicy.ParseCertificate(chain); err == nil {
+		return parsed.Raw
+	}
+	return chain
 }
 
 // Identity reads the client's, and makes one the first time.

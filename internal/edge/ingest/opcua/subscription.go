@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -96,10 +97,18 @@ func (sub *subscription) run(ctx context.Context) error {
 	}
 }
 
+// ofAChannel has the codes with which a server ends or refuses a connection, and keeps its sessions.
+// A failed security check is not one: the server may have a new certificate, which only a fresh start reads.
+var ofAChannel = []ua.StatusCode{
+	ua.StatusBadTimeout, ua.StatusBadConnectionClosed, ua.StatusBadSequenceNumberInvalid,
+	ua.StatusBadSecureChannelClosed, ua.StatusBadSecureChannelIDInvalid, ua.StatusBadSecureChannelTokenUnknown,
+	ua.StatusBadTCPServerTooBusy, ua.StatusBadTCPSecureChannelUnknown, ua.StatusBadTCPNotEnoughResources, ua.StatusBadTCPInternalError,
+}
+
 // isChannels reports whether an error may have left the session as it was. Any other is the server's own word.
 func isChannels(err error) bool {
 	code, isStatus := errors.AsType[ua.StatusCode](err)
-	return !isStatus || code == ua.StatusBadTimeout || code == ua.StatusBadSecureChannelClosed || code == ua.StatusBadSecureChannelIDInvalid
+	return !isStatus || slices.Contains(ofAChannel, code)
 }
 
 func (sub *subscription) take(ctx context.Context, answer *publishResponse) error {

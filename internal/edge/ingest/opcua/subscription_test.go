@@ -3,6 +3,7 @@ package opcua
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,4 +107,44 @@ func BenchmarkANotification(b *testing.B) {
 		must.Do(sub.add(&n))
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+}
+
+// scripted is a channel whose server answers each request with a function's error.
+type scripted struct {
+	secureChannel
+	answer func(ua.Request) error
+}
+
+func (s scripted) Call(_ context.Context, _ *ua.NodeID, request ua.Request, _ any) error {
+	return s.answer(request)
+}
+
+func (l *transcript) Interrupted(error) { l.WriteString("interrupted") }
+
+func TestAServerThatEndsOnlyTheConnectionIsAskedForTheSessionAgain(t *testing.T) {
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for code, isKept := range map[ua.StatusCode]bool{
+		ua.StatusBadTCPServerTooBusy: true, ua.StatusBadTCPSecureChannelUnknown: true, ua.StatusBadSecureChannelTokenUnknown: true,
+		ua.StatusBadSessionIDInvalid: false, ua.StatusBadSecurityChecksFailed: false,
+	} {
+		sub, line := subscribed(10)
+		sub.channel = scripted{answer: func(ua.Request) error { return code }}
+		if err := sub.run(ended); (line.String() == "interrupted") != isKept {
+			t.Errorf("after %v: %q", err, line)
+		}
+	}
+}
+
+func TestASessionSignsOnlyTheFirstOfAServersCertificates(t *testing.T) {
+	own, issuer := must.Get(newIdentity(2048)), must.Get(newIdentity(1024))
+	s := &session{nonce: []byte("nonce"), userPolicy: new(ua.UserTokenPolicy)}
+	s.Policy, s.Key, s.Server = policies[0], own.Key, slices.Concat(own.Certificate, issuer.Certificate) // Both ends have one key.
+	keys := must.Get(s.Asymmetric(s.Policy))
+	s.channel = scripted{answer: func(r ua.Request) error {
+		return keys.VerifySignature(slices.Concat(own.Certificate, s.nonce), r.(*ua.ActivateSessionRequest).ClientSignature.Signature)
+	}}
+	if err := s.activate(t.Context(), keys); err != nil {
+		t.Error(err)
+	}
 }

@@ -73,7 +73,7 @@ func Open(ctx context.Context, address string, security Security) (*Channel, err
 	}
 	dialling, cancel := context.WithTimeout(ctx, AnswerPatience)
 	defer cancel()
-	limits := &uacp.Acknowledge{ReceiveBufSize: largestChunk, SendBufSize: largestChunk}
+	limits := &uacp.Acknowledge{ReceiveBufSize: largestChunk, SendBufSize: largestChunk, MaxMessageSize: largestMessage}
 	conn, err := (&uacp.Dialer{Dialer: &net.Dialer{Timeout: dialPatience}, ClientACK: limits}).Dial(dialling, address)
 	if err != nil {
 		return nil, err

@@ -89,19 +89,18 @@ func (c *Channel) seal(k keys, chunk []byte, secretAt int) ([]byte, error) {
 
 // receive appends the answer to the last request. It passes over those to earlier ones, which were given up.
 func (c *Channel) receive(sort string, message []byte) ([]byte, error) {
-	for size := 0; ; {
+	for {
 		chunk, err := c.read()
 		if err != nil {
 			return nil, err
-		}
-		if size += len(chunk); size > largestMessage {
-			return nil, errTooLarge
 		}
 		request, body, err := c.check(sort, chunk)
 		switch last := chunk[len(sort)]; {
 		case err != nil:
 			return nil, err
 		case request != c.request:
+		case len(message)+len(body) > largestMessage:
+			return nil, errTooLarge
 		case last == 'C':
 			message = append(message, body...)
 		case last != 'F':
@@ -164,7 +163,7 @@ func (c *Channel) check(sort string, chunk []byte) (request uint32, body []byte,
 	return binary.LittleEndian.Uint32(plain[4:]), plain[numbersSize:], nil
 }
 
-// unseal is the reverse of seal, and returns what was encrypted. That is nil unless the signature is right.
+// unseal is the reverse of seal, and returns what was encrypted. That is nil unless the signature is right, and then the padding.
 func (c *Channel) unseal(k keys, chunk []byte, secretAt int) []byte {
 	if c.IsNone() {
 		return chunk[secretAt:]
@@ -178,5 +177,9 @@ func (c *Channel) unseal(k keys, chunk []byte, secretAt int) []byte {
 	if count == 2 {
 		padding += int(plain[signed-1]) << 8
 	}
-	return plain[:max(0, signed-count-padding)]
+	end := signed - count - padding
+	if end < 0 || bytes.Count(plain[end:][:padding], []byte{byte(padding)}) != padding {
+		return nil
+	}
+	return plain[:end]
 }
