@@ -64,3 +64,17 @@ That found these, in checks that came with later fixes. All are narrowed.
 
 **A fault beside them.** In some orders of 32000253, a revision called a source silent while its shuffled backlog was still coming. Snapshots waited only while a backlog gained on the clock.
 They now wait while it goes back and forth too (`TestSnapshotsWaitForAShuffledBacklog`).
+
+## A third reading
+
+That was of each check that had been replaced or widened since. None excuses a loss, or a wrong time with no mark.
+`hadLateInput` let a step back excuse a mismatch in a revision that was saved before the step was sent. It now wants the step to have come first.
+
+These still allow more than they need to:
+
+| Check | Allows | Why it stays |
+|---|---|---|
+| `clockShownAt` | An alert a minute late in `TestASlowClockIsPutRightOnSlowDisks`, and seconds after a backlog in two other stories. Promise 7 allows 1 s | The engine is that late: [clock-11](clock-11.md). No drawn story has this allowance |
+| `hadLateInput` | A `value_mismatch` in an interim revision for late input anywhere in its span, also after the alert | That revision is partial and must show the other value. Narrowing it was not tried |
+| `tookItsTwinsPlace` | A late sample at its late twin's earlier time. It doesn't ask whether the order of their messages could have told them apart | It needs a mark, which is all that promise 6 asks, and the alerts are still compared with those of the true times |
+| `seenToStop` | The farm's own dates to decide whether a short restart on MQTT was a pause of over 3 s | `whyNotAt` checks those dates first |

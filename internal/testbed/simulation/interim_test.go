@@ -130,13 +130,13 @@ func (r *run) lagOfGateways() (lag sample.Time) {
 }
 
 // hadLateInput reports whether a sample that a record's rule reads was sent over a second after its time,
-// or was the first after a step back, and has been moved to that time.
+// or was the first after a step back, came before the record was saved, and has been moved to that time.
 func (a *audit) hadLateInput(p *api.Picture) bool {
 	causes := p.Raw[0]
 	return slices.ContainsFunc(a.sensorsOf(causes), func(s *sensor) bool {
 		var before *reading
 		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool {
-			wasMoved := before != nil && s.gateway.isDatedByFarm() && x.stamp < before.stamp-clockTolerance
+			wasMoved := before != nil && s.gateway.isDatedByFarm() && x.stamp < before.stamp-clockTolerance && x.sent <= sample.Time(p.Alert.Saved)
 			before = x
 			return x.sent > x.at+second || wasMoved
 		})
