@@ -158,7 +158,7 @@ func (job *trendImport) check(path string, keptDays *int) error {
 	job.note("%s has %s of %s on %s, from %s to %s.", path, api.Count(values, "value"), api.Count(len(sensors), "sensor"),
 		api.Count(len(turbines), "turbine"), when(first), when(last+api.Time(trend.Step)))
 	if len(file.LeftOut) > 0 {
-		job.note("It has %s that no sensor is named by, which are left out: %s.", api.Count(len(file.LeftOut), "heading"), catalog.SomeOf(file.LeftOut))
+		job.note("It has %s left out, for naming no sensor: %s.", api.Count(len(file.LeftOut), "column"), catalog.SomeOf(file.LeftOut))
 	}
 	return nil
 }
