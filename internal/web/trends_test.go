@@ -73,7 +73,7 @@ func TestWrongTrendRequestsAreRefused(t *testing.T) {
 		"": "give sensor", "sensor=powr": "power", "sensor=power&step=7m": "step must be", "sensor=power&step=50m": "step must be",
 		"sensor=power&since=1990-01-01": "ten years", "sensor=power&since=2200-01-01": "before until", "sensor=power&turbine=9": "no turbine",
 	} {
-		if got := c.do("GET", api.Prefix+"/trends?"+query, ""); got.status/100 != 4 || !strings.Contains(string(got.body), want) {
+		if got := c.do("GET", api.Prefix+"/trends?"+query, ""); got.status/100 != 4 || !strings.Contains(got.body, want) {
 			t.Errorf("%s gives %d %s", query, got.status, got.body)
 		}
 	}

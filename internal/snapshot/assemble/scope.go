@@ -23,7 +23,7 @@ type Scope struct {
 // NewScope works out an alert's scope. A snapshot by hand needs no rule, and gets an empty one.
 func NewScope(alert *records.Alert, rule *records.Rule, cat *catalog.Catalog) *Scope {
 	if asked := alert.ByHand; asked != nil {
-		return &Scope{alert, &records.Rule{Catalog: cat.Version}, cat, asked.Window, asked.Parts}
+		return &Scope{alert, &records.Rule{Catalog: cat.Version}, cat, asked.Window, slices.Clone(asked.Parts)}
 	}
 	window := plan.Window(alert.Time)
 	parts, _ := plan.ReachBack(cat, rule.Plan.Scope(cat, alert.Farm, alert.Key, window, alert.DataFrom), window, alert.Lead)
