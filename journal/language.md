@@ -62,3 +62,22 @@ A path for up to 15 digits with no exponent needs one exact division, and a fuzz
 `go test ./internal/lang -run xxx -bench Large` checks rules on 1,260 turbines with about 4,000 kinds each. On a heavily loaded machine, `snapshot everything from all farms`
 took 5.7 s and `all sensors` 0.55 s, even with names cached: the cost and the read-back visited each kind of each turbine. They now work out one turbine of each
 model and rate. All five cases take 28 to 64 ms.
+
+## Events, bands and power curves
+
+Three everyday rules could not be written. The options were weighed on paper, and the costs are estimates.
+
+| Step | Option | Outcome |
+|---|---|---|
+| `only within` | A gate like `only while`, with all sensors passing | A dip on one phase would not count |
+| | Its alert is "no longer checked" when the time is up | The gate is never open long enough to clear it, so the next event would raise nothing |
+| | **Any sensor opens it, and the alert ends with it** | Chosen |
+| `band` | A recursive filter | It never forgets, so it can't be replayed exactly |
+| | A finite filter that gives the waveform | Outputs come at 10 Hz, so a band above 5 Hz would alias |
+| | That filter on each sample, giving the level | 6,000 taps a tick for a band of 0.1 Hz |
+| | **Turn samples by the band's centre, add them in bins, and filter those** | Chosen: 600 taps, and times may be uneven |
+| `power curve` | The latest wind against a mean of power | Gusts would decide |
+| | Find a curve by its model's name when the rule runs | Records that span an import have made-up models |
+| | **The mean wind of the same window, and the curves in the plan** | Chosen |
+
+An edge of 0.3.0 drops the fields that it doesn't know, so such a rule is refused while a farm reports one. A farm of 0.3.0 that first connects after the rule was saved is not caught.
