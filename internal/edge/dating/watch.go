@@ -251,6 +251,15 @@ func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 // Reached returns the farm time that a sensor had got to before its doubt, or zero.
 func (w *Watch) Reached() sample.Time { return w.doubt.before.Last + w.doubt.before.Offset }
 
+// MovesUpTo returns the latest time to which some samples that are in doubt may belong. That is their arrival, unless they came
+// to the farm before the newest that is settled. Then only the farm has changed their order, and their stamps have not gone back.
+func (w *Watch) MovesUpTo(s *Sent) sample.Time {
+	if s.Arrived < w.doubt.flushed {
+		return min(s.Arrived, s.Last+s.Offset)
+	}
+	return s.Arrived
+}
+
 // Heard returns when a sensor that is in doubt last sent.
 func (w *Watch) Heard() sample.Time { return w.doubt.heard }
 

@@ -179,7 +179,7 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 	}
 	source.Add(sent, now)
 	if hole, heldUntil := source.Doubt(); !hole.Empty() {
-		w.wait(hole, source.Settled(), source.Reached(), sent.Arrived, now)
+		w.wait(hole, source.Settled(), source.Reached(), source.MovesUpTo(&sent), now)
 		w.hold(now, heldUntil)
 	}
 }

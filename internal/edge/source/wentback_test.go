@@ -21,6 +21,15 @@ func (f *farm) gapIn(span sample.Span) records.Gap {
 	return piece.Gaps[0]
 }
 
+// passOn gives the primary a sample that another edge took at some time.
+func (f *farm) passOn(stamp, arrived sample.Time) {
+	r := series.Reading{Time: f.at(stamp), Value: 41}
+	f.keep("c", log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: f.at(arrived), Kinds: sample.KindsOf(nacelle.Kind), Span: sample.Span{From: r.Time - 1, To: r.Time},
+		Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, []series.Reading{r})),
+	})
+}
+
 // A clock steps back in an outage. Its gateway sends the backlog, and is cut off again before that can be dated.
 // The input is the same if its clock is right, and it only sends old samples late before it dies.
 func TestASourceWhoseTimesWentBackIsNotCalledSilent(t *testing.T) {
@@ -63,11 +72,7 @@ func TestAnEntryThatTheFarmHeldUpLeavesASilenceAsItIs(t *testing.T) {
 			f.route(edges...)
 			f.streamField(40, 48, 0)
 			f.runUntil(50)
-			old := series.Reading{Time: f.at(41), Value: 41}
-			f.keep("c", log.Entry{
-				Turbine: 1, Form: log.Field, Arrived: f.at(44), Kinds: sample.KindsOf(nacelle.Kind), Span: sample.Span{From: old.Time - 1, To: old.Time},
-				Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, []series.Reading{old})),
-			})
+			f.passOn(41, 44)
 			f.runUntil(200)
 			if gap := f.gapIn(f.span(45, 60)); gap.Reason != records.SourceSilent {
 				t.Errorf("with %q, it says %+v", rule, gap)
@@ -114,4 +119,27 @@ func TestADoubtIsMootOnceItsSourceIsOnTimeAgain(t *testing.T) {
 			t.Errorf("it says %+v", gap)
 		}
 	})
+}
+
+// A gateway's newest message comes at 50 s, a little after its stamp. Another edge then passes on an older one, which came before or after that.
+func TestStampsGoBackOnlyInTheOrderOfTheirArrival(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		for arrived, want := range map[sample.Time]records.Reason{49: records.SourceSilent, 51: records.NotDated} {
+			story(t, func(f *farm) {
+				f.streamField(0, 40, 0)
+				f.raise()
+				f.SetRule(rule)
+				f.route(edges...)
+				f.streamField(40, 48, 0)
+				f.runUntil(50)
+				f.passOn(48, 50)
+				f.runUntil(52)
+				f.passOn(41, arrived)
+				f.runUntil(200)
+				if gap := f.gapIn(f.span(45, 60)); gap.Reason != want {
+					t.Errorf("with %q and an arrival at %d s, it says %+v", rule, arrived, gap)
+				}
+			})
+		}
+	}
 }
