@@ -19,6 +19,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
+| [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Open |
+| [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
 | [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Open |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
