@@ -469,3 +469,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
 | [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
+| [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Open |
+| [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Open |
