@@ -24,3 +24,11 @@ With 14 long exams at once on two shared cores, 7 failed: taking in the past too
 
 The race detector found nothing. Under it the simulation's package did not finish in 15 minutes, so only part of that package has been through it.
 On two busy cores that package took 376 s, and `go test` allows 600.
+
+## Padding, on starved machines
+
+The long exam once broke promise 9 on a busy machine, with 1.12 MB sent against 0.83. Three clusters on one core repeat that every time: 524 to 932 kB is padding that measures the link's rate, against 38 kB on a quiet machine.
+Starved edges dial again, and each connection probes afresh. Trends (84 kB a period) and standbys' copies (17 kB) were wrong guesses. It is open.
+A bound on one connection's probes was tried only in a unit test, and doesn't reach across connections. The rate should be carried over, and padding counted.
+
+Those starved runs also gave, once, a `silent for 4s` alert before the story that the checker called invented, and `edges_away` with no scripted fault. Neither was diagnosed.
