@@ -136,9 +136,12 @@ func (s *State) turbinesByLoad() []int {
 	return slices.SortedFunc(maps.Keys(load), func(x, y int) int { return cmp.Or(cmp.Compare(load[y], load[x]), x-y) })
 }
 
-// OrderOf ranks the edges for a share.
+// OrderOf ranks the edges for a share. Before the first view there are none, though there may be tasks.
 func (s *State) OrderOf(share Share) []string {
-	if share.Line != 0 {
+	switch {
+	case len(s.View.Edges) == 0:
+		return nil
+	case share.Line != 0:
 		return deal(slices.Sorted(maps.Keys(s.View.Edges)), share.Line)
 	}
 	return s.Lanes[share.Turbine][share.Lane].Order
