@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -24,8 +25,11 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	r.Say = func(format string, args ...any) {
 		fmt.Fprintf(log, "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	told := began
+	told, sayCost := began, sync.OnceFunc(r.sayCost)
 	r.Observe = func(_ context.Context, alerts []*record.Alert) {
+		if time.Since(r.Record.Time(r.Record.Story.Length)) > time.Second {
+			sayCost()
+		}
 		if time.Since(told) >= 15*time.Second {
 			told = time.Now()
 			states := map[string]int{}
@@ -44,7 +48,7 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	if err != nil {
 		return err
 	}
-	r.say("The story is over. These are its figures, whose answers are not checked yet:")
+	r.say("The alerts have ended. These are the figures, whose answers are not checked yet:")
 	if err := figures.writeMeasures(log); err != nil {
 		return err
 	}
@@ -58,6 +62,22 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 		report.Raw, report.Derived, report.Expected, len(violations))
 	r.sayViolations()
 	return nil
+}
+
+// sayCost is for the story's end, after which an upload may go on for minutes.
+func (r *Run) sayCost() {
+	readings, err := r.Layout.Readings()
+	if err != nil {
+		r.say("The readings can't be had yet: %v", err)
+		return
+	}
+	var f MachineFigures
+	r.note(func(rec *record.Run) {
+		soFar := *rec
+		soFar.Ended = time.Now()
+		f = machineFigures(&soFar, r.Layout, readings)
+	})
+	r.say("During the story the edges used %.2f cores, and one at most %.0f MB.", f.EdgeCores, f.EdgePeakRSS)
 }
 
 func (r *Run) sayViolations() {
