@@ -80,4 +80,4 @@ Three everyday rules could not be written. The options were weighed on paper, an
 | | Find a curve by its model's name when the rule runs | Records that span an import have made-up models |
 | | **The mean wind of the same window, and the curves in the plan** | Chosen |
 
-An edge of 0.3.0 drops the fields that it doesn't know, so such a rule is refused while a farm reports one. A farm of 0.3.0 that first connects after the rule was saved is not caught.
+An edge of 0.3.0 drops the fields that it doesn't know, so such a rule is refused while a farm reports one. A farm of 0.3.0 that first connects after the rule was saved is [not given it](bugs/upgrade-8.md).

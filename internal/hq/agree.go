@@ -26,7 +26,7 @@ func (s *session) agree(hello *records.Hello, before index.Farm) error {
 	if v == nil {
 		return errCatchingUp
 	}
-	if hello.Config != 0 && (hello.Config != v.config.Version || hello.Digest != v.issue.to(s.farm).digest()) {
+	if hello.Config != 0 && (hello.Config != v.config.Version || hello.Digest != v.issue.to(s.farm, hello.Release).digest()) {
 		if err := s.compare(before); err != nil {
 			return err
 		}
@@ -62,7 +62,7 @@ func (s *session) compare(before index.Farm) error {
 		var m restore.Mending
 		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
-			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, said, before.Config)
+			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, before.Config)
 			return err
 		}); err != nil {
 			return err

@@ -103,7 +103,7 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {
 		record := v.farms[id]
-		farm := model.Farm{ID: id, LinkUp: record.LinkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
+		farm := model.Farm{ID: id, LinkUp: record.LinkUp(now), Behind: record.Behind, LastContact: record.LastContact, Config: record.Config, Release: record.Release, Health: record.Health, HealthAt: record.HealthAt, Shelves: record.Shelves}
 		h.mu.Lock()
 		farm.ReceivedBytes = h.received[id]
 		h.mu.Unlock()

@@ -230,7 +230,10 @@ func (s *session) cover(status *records.Status) bool {
 	}
 	had := len(t.coverage)
 	if config := s.hq.Config(); config != nil && status.Config >= config.Version {
-		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool { return findRule(config, id) == nil })
+		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool {
+			rule := findRule(config, id)
+			return rule == nil || !rule.RunsOn(t.record.Release)
+		})
 	}
 	return len(status.Rules) > 0 || len(t.coverage) < had
 }
@@ -277,7 +280,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		s.sendPacked(v.issue.to(s.farm).message(), satlink.Tail)
+		s.sendPacked(v.issue.to(s.farm, t.record.Release).message(), satlink.Tail)
 	}
 }
 

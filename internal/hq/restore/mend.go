@@ -23,7 +23,7 @@ type Mending struct {
 
 // Mend adds to a batch the versions that will replace all that the farm has wrong.
 // confirmed is the version that headquarters had seen the farm reach.
-func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm int, said *records.Recital, confirmed int) (Mending, error) {
+func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, confirmed int) (Mending, error) {
 	lost, err := lostKinds(from, said)
 	if err != nil {
 		return Mending{}, err
@@ -35,7 +35,7 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if err := noteLostMembers(from, b, kinds, lost); err != nil {
 		return Mending{}, err
 	}
-	ahead, differs, err := overlap(from, config, farm, said)
+	ahead, differs, err := overlap(from, config, farm, release, said)
 	if err != nil {
 		return Mending{}, err
 	}
@@ -58,12 +58,12 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 }
 
 // overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.
-func overlap(from index.Reader, config *records.Config, farm int, said *records.Recital) (ahead, differs bool, err error) {
+func overlap(from index.Reader, config *records.Config, farm, release int, said *records.Recital) (ahead, differs bool, err error) {
 	compare := func(theirs, ours records.Print) {
 		ahead = ahead || theirs.Version > ours.Version
 		differs = differs || theirs.Version == ours.Version && theirs.Digest != ours.Digest
 	}
-	ours := config.At(farm).Recite()
+	ours := config.At(farm, release).Recite()
 	compare(said.Config, ours.Config)
 	compare(said.Catalog, ours.Catalog)
 	for _, theirs := range said.Rules {

@@ -6,3 +6,8 @@ const Release = 4
 
 // OldestPeer is the earliest release beside which a headquarters machine works.
 const OldestPeer = 3
+
+// RunsOn reports whether a farm of some release would read the rule rightly. Zero stands for one that has not said.
+func (r *Rule) RunsOn(release int) bool {
+	return release == 0 || release >= Release || r.Plan.NewStep() == ""
+}

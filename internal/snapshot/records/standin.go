@@ -33,10 +33,10 @@ func (r *Rule) At(farm int) *Rule {
 	return &out
 }
 
-// At returns the configuration as one farm runs it.
-func (c *Config) At(farm int) *Config {
+// At returns the configuration as one farm runs it, without the rules that its release would take for others.
+func (c *Config) At(farm, release int) *Config {
 	out := *c
-	out.Rules = slices.Clone(c.Rules)
+	out.Rules = slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool { return !r.RunsOn(release) })
 	for i := range out.Rules {
 		out.Rules[i] = *c.Rules[i].At(farm)
 	}

@@ -24,6 +24,7 @@ type Farm struct {
 	Behind      bool        // It may have alerts that headquarters lacks, although its link is up.
 	LastContact sample.Time // When a message last crossed the link.
 	Config      int
+	Release     int // As records.Release, if headquarters has heard it.
 	Health      records.Health
 	HealthAt    sample.Time          // When headquarters took it.
 	Rules       []records.RuleStatus // All of them.

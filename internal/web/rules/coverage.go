@@ -58,7 +58,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard, unsure, unjudged, predated, ambiguous []int
+	var tooOld, unheard, unsure, unjudged, predated, ambiguous []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -66,7 +66,10 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			continue
 		}
 		one := api.FarmCoverage{Farm: farm.ID, Turbines: len(turbines)}
-		if status := cov.statuses[i][rule.ID]; status == nil {
+		if status := cov.statuses[i][rule.ID]; status == nil && !rule.RunsOn(farm.Release) {
+			tooOld = append(tooOld, farm.ID)
+			one.Blind = []api.Blind{{Reason: fmt.Sprintf("%q needs release 0.4.0: upgrade the farm's edges", rule.Plan.NewStep()), Turbines: turbines}}
+		} else if status == nil {
 			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
 		} else {
 			one.Version, one.Since, one.WouldFire = status.Version, api.Time(status.Since), status.WouldFire
@@ -115,7 +118,10 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	if out.Partly > 0 {
 		out.Summary += fmt.Sprintf(", %s only in part", api.Count(out.Partly, ""))
 	}
-	if behind := cov.waiting(rule, false); behind != nil {
+	if tooOld != nil {
+		out.Summary += "; it doesn't run on " + api.Numbered("farm", tooOld) + " before an upgrade"
+	}
+	if behind := slices.DeleteFunc(cov.waiting(rule, false), func(farm int) bool { return slices.Contains(tooOld, farm) }); len(behind) > 0 {
 		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
 	}
 	if unheard != nil {
