@@ -53,19 +53,23 @@ func init() {
 
 	attach := &cobra.Command{
 		Use: "attach FOLDER", Short: "Play a prepared scenario on the hosts that run its nodes", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], true) },
+		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], f.play) },
+	}
+	check := &cobra.Command{
+		Use: "check FOLDER", Short: "Check a run that was played on other hosts again, while its headquarters is up", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], checkAgain) },
 	}
 	figures := &cobra.Command{
 		Use: "figures FOLDER", Short: "Give the figures of a run that was kept", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], false) },
+		RunE: func(cmd *cobra.Command, args []string) error { return f.attach(cmd, args[0], needChecked) },
 	}
-	for _, cmd := range []*cobra.Command{bench, attach, figures} {
+	for _, cmd := range []*cobra.Command{bench, attach, check, figures} {
 		cmd.Flags().BoolVar(&f.json, "json", false, "print the figures as one line of JSON")
 	}
 	for _, cmd := range []*cobra.Command{bench, attach} {
 		cmd.Flags().StringVar(&f.profiles, "profiles", "", "keep each machine's processor and heap profiles in this `folder`")
 	}
-	bench.AddCommand(attach, figures)
+	bench.AddCommand(attach, check, figures)
 	root.AddCommand(bench)
 }
 
@@ -116,24 +120,38 @@ func (f *benchFlags) prepareHosts(cmd *cobra.Command, rec *record.Run) error {
 	return nil
 }
 
-func (f *benchFlags) attach(cmd *cobra.Command, dir string, play bool) error {
+func (f *benchFlags) attach(cmd *cobra.Command, dir string, step func(*cobra.Command, *scenario.Run) error) error {
 	run, err := scenario.Attach(dir)
 	if err != nil {
 		return err
 	}
 	defer run.Stop()
-	switch {
-	case play && !run.Record.Ended.IsZero():
-		return fmt.Errorf("%s has been played already: prepare a new folder", dir)
-	case play:
-		run.Profiles = f.profiles
-		if err := run.Bench(cmd.Context(), cmd.ErrOrStderr()); err != nil {
-			return err
-		}
-	case !run.Record.Checked:
-		return fmt.Errorf("the run in %s did not finish", dir)
+	if err := step(cmd, run); err != nil {
+		return err
 	}
 	return f.report(cmd, run)
+}
+
+func (f *benchFlags) play(cmd *cobra.Command, run *scenario.Run) error {
+	if !run.Record.Ended.IsZero() {
+		return fmt.Errorf("%s has been played already: prepare a new folder", run.Layout.Dir)
+	}
+	run.Profiles = f.profiles
+	return run.Bench(cmd.Context(), cmd.ErrOrStderr())
+}
+
+func checkAgain(cmd *cobra.Command, run *scenario.Run) error {
+	if run.Record.Ended.IsZero() {
+		return fmt.Errorf("%s has not been played", run.Layout.Dir)
+	}
+	return run.CheckAgain(cmd.Context(), cmd.ErrOrStderr())
+}
+
+func needChecked(_ *cobra.Command, run *scenario.Run) error {
+	if !run.Record.Checked {
+		return fmt.Errorf("the run in %s did not finish", run.Layout.Dir)
+	}
+	return nil
 }
 
 func (f *benchFlags) report(cmd *cobra.Command, run *scenario.Run) error {

@@ -173,6 +173,9 @@ func TestAScenarioOnNamedHosts(t *testing.T) {
 			t.Errorf("no profile %s was kept", pattern)
 		}
 	}
+	if again := figures(start(t, "bench", "check", dir, "--json")); again["alerts"] != played["alerts"] || again["violations"] != played["violations"] {
+		t.Errorf("played %v\nchecked again %v", played, again)
+	}
 	for _, host := range hosts {
 		host.signal(syscall.SIGINT)
 		host.status()

@@ -21,11 +21,8 @@ const violationsShown = 5
 
 // Bench plays and checks the run, and tells its progress and its violations on log.
 func (r *Run) Bench(ctx context.Context, log io.Writer) error {
-	began := time.Now()
-	r.Say = func(format string, args ...any) {
-		fmt.Fprintf(log, "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
-	}
-	told, sayCost := began, sync.OnceFunc(r.sayCost)
+	r.sayOn(log)
+	told, sayCost := time.Now(), sync.OnceFunc(r.sayCost)
 	r.Observe = func(_ context.Context, alerts []*record.Alert) {
 		if time.Since(r.Record.Time(r.Record.Story.Length)) > time.Second {
 			sayCost()
@@ -44,6 +41,23 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	if err := r.Play(ctx); err != nil {
 		return err
 	}
+	return r.judge(ctx, log)
+}
+
+// CheckAgain checks a run that was played on other hosts, with the generators' logs that have since been copied from those.
+func (r *Run) CheckAgain(ctx context.Context, log io.Writer) error {
+	r.sayOn(log)
+	return r.judge(ctx, log)
+}
+
+func (r *Run) sayOn(log io.Writer) {
+	began := time.Now()
+	r.Say = func(format string, args ...any) {
+		fmt.Fprintf(log, "%6.1fs  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *Run) judge(ctx context.Context, log io.Writer) error {
 	figures, err := r.Figures()
 	if err != nil {
 		return err
@@ -61,6 +75,12 @@ func (r *Run) Bench(ctx context.Context, log io.Writer) error {
 	r.say("Compared %d saved samples with those sent, recomputed %d derived ones, and expected %d alerts. Violations: %d.",
 		report.Raw, report.Derived, report.Expected, len(violations))
 	r.sayViolations()
+	for _, lines := range r.Record.Generators {
+		if r.Record.OnHosts && len(lines) == 0 {
+			r.say("Some generators' logs are not here, so this check didn't know what they were told was taken. Copy them in, and run `windsnap bench check`.")
+			break
+		}
+	}
 	return nil
 }
 
