@@ -52,7 +52,8 @@ func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 			continue
 		}
 		c, farms := &compared[i], atSource(points[s.Index])
-		isCovered := r.latest[i].connected == messages[0].connected
+		first := own[i][0]
+		isCovered := r.latest[i].connected == messages[0].connected || s.OnChange && first.Initial && kept.Covers(sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], kept), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
 		if n := len(farms); n > 0 && !farms[n-1].agrees(c.last.Reading) {
 			c.beliedAt = farms[n-1].Time

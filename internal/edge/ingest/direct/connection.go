@@ -164,8 +164,9 @@ func (c *connection) noteOthers(areLive bool, now sample.Time) {
 func (c *connection) status(now sample.Time) Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	live := c.connected != 0 && c.problem == "" && (now-c.heard <= patience(c.pace) || len(c.inbox) > 0)
-	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter, Gaps: c.gaps.lately(now)}
+	isSound := c.connected != 0 && c.problem == ""
+	live := isSound && (now-c.heard <= patience(c.pace) || len(c.inbox) > 0)
+	return Status{Live: live, Settled: live && now-c.connected >= settlesAfter, Stalled: isSound && !live, Gaps: c.gaps.lately(now)}
 }
 
 func patience(pace sample.Time) sample.Time { return 2*pace + slack }

@@ -41,6 +41,8 @@ type farm struct {
 	// stampsEachReading says that the server dates a value by when it samples that for a client.
 	stampsEachReading bool
 	began             sample.Time
+	// The answers of this edge, if any, reach no other.
+	unheard atomic.Pointer[edge]
 }
 
 type edge struct {
@@ -51,6 +53,10 @@ type edge struct {
 	phase   sample.Time
 	// A frozen edge gets its messages later. One that is deaf can't reach the turbine. What a mute one writes is lost.
 	frozen, deaf, mute, seesPulse atomic.Bool
+	// The server holds back the messages of one that is starved, and sends them all with the next.
+	starved atomic.Bool
+	// seemsIdle gives the others an outdated status of it, from when it heard nothing.
+	seemsIdle atomic.Bool
 	// behind is how many messages a busy server has queued for it. Each gets its span only when it is sent.
 	behind atomic.Int64
 }
@@ -90,8 +96,11 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 			return &table
 		}
 		e.readers.Ask = func(_ context.Context, other string) (map[ID]Status, error) {
-			if f.edges[other].frozen.Load() {
+			if f.edges[other].frozen.Load() || f.edges[other] == f.unheard.Load() {
 				return nil, errors.New("out of reach")
+			}
+			if f.edges[other].seemsIdle.Load() {
+				return map[ID]Status{}, nil
 			}
 			return f.edges[other].readers.Statuses(), nil
 		}
@@ -123,7 +132,7 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 	for chans.Sleep(ctx, time.Duration(step-(sample.Now()-e.phase)%step)) && !e.deaf.Load() {
 		now := sample.Now()
 		for sensor, every := range []sample.Time{step, 3 * step, 1000 * sample.Hour} {
-			r := Reading{Sensor: int32(sensor), Time: now - now%every, Value: float64(now / every)}
+			r := Reading{Sensor: int32(sensor), Time: now - now%every, Value: float64(now / every), Initial: sensor != ticks && last[sensor] < 0}
 			if sensor == door {
 				if r.Value = 0; e.seesPulse.Load() {
 					r.Time, r.Value = now, 1
@@ -135,6 +144,9 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			if r.Value != last[sensor] {
 				m.Readings, last[sensor] = append(m.Readings, r), r.Value
 			}
+		}
+		if e.starved.Load() {
+			continue
 		}
 		if unread == nil {
 			for queued, m.Readings = append(queued, m.Readings), nil; len(queued) > int(e.behind.Load()); queued = queued[1:] {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -20,6 +21,9 @@ const (
 	writtenHold = 20 * sample.Second
 	// An edge that is no longer placed waits this long for both its successors to settle.
 	successorPatience = 30 * sample.Second
+	// After a server's stall, the writer has this long to go on before another starts. The farm's doubt of a dead writer reaches
+	// a second back from its successor's start, so it then lies within the successor's connection.
+	stalledPatience = 1100 * sample.Millisecond
 	// A connection that goes on for this long after another has not ended with it.
 	outlivedBy    = 500 * sample.Millisecond
 	mostKeptSpans = 8
@@ -52,11 +56,13 @@ type reader struct {
 	held     []*held
 	latest   []latest
 	heard    sample.Time // When the last message came.
+	liveFrom sample.Time // When messages last began to come, or went on after a pause.
 	wrote    sample.Time // When a write was last handed to the farm.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
-	// vouched is when the connection last vouched for its values, or zero. epoch is the farm's view then.
-	vouched sample.Time
-	epoch   uint64
+	// tookOver is the time of the last takeover's newest message. epoch is the farm's view then.
+	tookOver   sample.Time
+	epoch      uint64
+	hasVouched bool // On this connection.
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
 	lastChange []sample.Time
 	disputes   []dispute // By sensor.
@@ -66,6 +72,7 @@ type reader struct {
 	writing, whole bool
 	takeovers      int
 	kept           sample.Spans
+	vouched        sample.Time // As in a Status. Only run changes it.
 }
 
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
@@ -85,7 +92,7 @@ func (r *reader) status() Status {
 	s := r.line.status(sample.Now())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s.Writing, s.Kept = r.writing && s.Live, slices.Clone(r.kept)
+	s.Writing, s.Vouched, s.Kept = r.writing && s.Live, r.vouched, slices.Clone(r.kept)
 	return s
 }
 
@@ -117,12 +124,15 @@ func (r *reader) take(ctx context.Context, m *held) {
 	v, epoch := r.all.rivalsOf(r.Device, sample.Now()), r.all.Table().View.Epoch
 	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
 	r.held, r.heard = append(r.held, m), m.at
+	if !wasLive {
+		r.liveFrom = m.at
+	}
 
 	r.mu.Lock()
 	goesOn := r.writing && wasLive && !v.shouldStop()
-	// The farm doubts the values of an edge that it has dropped, and that one may have vouched for them since this one did.
-	mustVouch := r.hasChanges && (epoch != r.epoch || v.lower.Writing)
-	r.writing, r.whole = goesOn || isFresh && v.mayStart(), r.whole && goesOn && !mustVouch
+	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
+	starts := isFresh && !mustWait && v.mayStart(r.writing || m.at-m.connected >= settlesAfter)
+	r.writing, r.whole = goesOn || starts, r.whole && goesOn && !r.mustVouch(m, &v, epoch)
 	writing, whole := r.writing, r.whole
 	r.mu.Unlock()
 
@@ -130,9 +140,17 @@ func (r *reader) take(ctx context.Context, m *held) {
 	case whole:
 		r.writeNext(ctx, m)
 	case writing:
-		r.epoch = epoch
-		r.takeOver(ctx)
+		r.takeOver(ctx, epoch)
 	}
+}
+
+// mustVouch is for a writer. The values go by the connection that vouched last, and are in doubt from its end, so that must be this one.
+func (r *reader) mustVouch(m *held, v *rivals, epoch uint64) bool {
+	// An edge that the farm has dropped may have vouched unheard.
+	isOutdone := v.vouched >= r.tookOver || v.lower.Writing || epoch != r.epoch
+	// Before this, a takeover could void no other connection's doubt.
+	ofAge := m.connected + series.AliveGap
+	return r.hasChanges && (isOutdone || r.tookOver <= ofAge && ofAge < m.at)
 }
 
 // end is for a connection that was last heard at some time.
@@ -141,10 +159,10 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.writing, r.whole = false, false
 	r.loseUnkept()
 	r.mu.Unlock()
-	if r.vouched != 0 {
-		r.doubt(ctx, r.vouched, heard, r.wrote) // The last message's changes came to the farm after they were heard.
+	if r.hasVouched {
+		r.doubt(ctx, r.vouched, heard, max(heard, r.wrote)) // The last message's changes came to the farm after they were heard.
 	}
-	r.vouched = 0
+	r.hasVouched = false
 }
 
 // loseUnkept ends each value that may yet be written after its connection's end, since a doubt is only about those that came before it.

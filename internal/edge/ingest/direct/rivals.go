@@ -17,6 +17,9 @@ type rivals struct {
 	// isUnsure says that the owner or the standby has not answered lately. allSettled is of those two.
 	isUnsure, allSettled bool
 	kept                 sample.Spans
+	// hasStalled says that one of them has. vouched is when any of them last did.
+	hasStalled bool
+	vouched    sample.Time
 	// pendingFrom is where the work begins that some other writer has yet to finish, or sample.Forever.
 	pendingFrom sample.Time
 }
@@ -42,7 +45,10 @@ func (all *Readers) rivalsOf(d *Device, now sample.Time) rivals {
 		}
 		side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
 		if isFresh {
-			v.kept = v.kept.Union(s.Kept)
+			v.kept, v.hasStalled = v.kept.Union(s.Kept), v.hasStalled || s.Stalled
+		}
+		if s.Vouched <= now { // Else its clock is ahead, and the farm does not go by it yet.
+			v.vouched = max(v.vouched, s.Vouched)
 		}
 		if n := len(s.Kept); s.Writing && n > 0 {
 			v.pendingFrom = min(v.pendingFrom, s.Kept[n-1].To)
@@ -57,4 +63,7 @@ func (all *Readers) rivalsOf(d *Device, now sample.Time) rivals {
 func (v *rivals) shouldStop() bool { return !v.isUnsure && (v.higher.Settled || v.higher.Writing) }
 
 // mayStart is for one that is not. A lower writer stops when it hears that this one has settled.
-func (v *rivals) mayStart() bool { return !v.isUnsure && !v.higher.Live && !v.lower.Writing }
+// One that can go on from the last writer with no gap comes before any that can't, whatever their ranks.
+func (v *rivals) mayStart(leavesNoGap bool) bool {
+	return !v.isUnsure && !v.shouldStop() && !v.lower.Writing && (leavesNoGap || !v.higher.Live && !v.lower.Settled)
+}

@@ -13,6 +13,10 @@ type Status struct {
 	// Live says that messages are coming. Settled says that they have been for long enough to take over with no gap.
 	Live, Settled bool `cbor:",omitempty"`
 	Writing       bool `cbor:",omitempty"`
+	// Stalled says that messages have stopped, though the connection shows no fault.
+	Stalled bool `cbor:",omitempty"`
+	// Vouched is when it last vouched for a value, on any connection.
+	Vouched sample.Time `cbor:",omitempty"`
 	// Kept has the latest spans of the messages that it has on two disks.
 	Kept sample.Spans `cbor:",omitempty"`
 	// Gaps has its latest, so that any edge can name them in a record.

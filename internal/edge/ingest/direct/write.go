@@ -31,6 +31,8 @@ type batch struct {
 	err   error
 	// session is that of its samples.
 	session uint16
+	// opensView says that it is this edge's first takeover in the farm's view. After a restart of the farm, every value must be reported again.
+	opensView bool
 }
 
 func (r *reader) newBatch(ctx context.Context) *batch {
@@ -145,11 +147,12 @@ func (r *reader) fill(ctx context.Context, messages []*held) {
 }
 
 // takeOver writes what the farm lacks of all that is held, and has the connection vouch for its values from its last message on.
-func (r *reader) takeOver(ctx context.Context) {
+func (r *reader) takeOver(ctx context.Context, epoch uint64) {
 	r.mu.Lock()
 	r.takeovers, r.whole = r.takeovers+1, true
 	r.mu.Unlock()
 	b, compared, last := r.newBatch(ctx), r.compare(ctx, r.held), r.held[len(r.held)-1]
+	b.opensView, r.epoch, r.tookOver = epoch != r.epoch, epoch, last.at
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
 		if r.Sensors[i].OnChange && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
@@ -198,12 +201,15 @@ func (b *batch) addChanges(sensor int, c *comparison, m *held) (isDone bool) {
 
 // vouch adds a value that holds for as long as the connection does.
 func (b *batch) vouch(r Reading, m *held) {
-	b.vouched, b.lastChange[r.Sensor] = m.at, r.Time
-	if r.Time == field.NoTime {
+	b.mu.Lock()
+	b.vouched, b.hasVouched = m.at, true
+	b.mu.Unlock()
+	if b.lastChange[r.Sensor] = r.Time; r.Time == field.NoTime {
 		b.lastChange[r.Sensor] = sample.Now()
 	}
-	// A birth disputes any later change that came before it, and across a partition another edge may have one.
-	if isRecent := !r.Initial && r.Time > m.Span.To-records.OnTime; !isRecent && b.all.Inputs.Sink.Healthy() {
+	// A birth disputes any later change that came before it, and another edge may have one, above all across a partition.
+	needsBirth := r.Initial || r.Time == field.NoTime || b.opensView && r.Time <= m.Span.To-records.OnTime
+	if needsBirth && b.all.Inputs.Sink.Healthy() {
 		b.add(r, field.Birth, m.at)
 	} else if b.add(r, field.InOrder, 0); b.part != nil {
 		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, m.at)

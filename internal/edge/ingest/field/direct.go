@@ -17,10 +17,14 @@ func (w *Write) Alive(p *Part, span sample.Span) {
 }
 
 // Unbroken says that the farm has, with this write, all of the source's changes in a span of the edges' time.
-// That voids the Doubt of any connection which ended then, but for the span's first few seconds.
+// That voids the Doubt of any connection which ended then, unless the span is no longer than series.AliveGap.
 func (w *Write) Unbroken(p *Part, span sample.Span) {
-	for t := span.To; t > span.From+series.AliveGap; t -= sample.Second {
+	first := span.From + series.AliveGap // A notice reaches that far back.
+	for t := span.To; t > first; t -= sample.Second {
 		p.replayed = append(p.replayed, t)
+	}
+	if first < span.To {
+		p.replayed = append(p.replayed, first)
 	}
 }
 

@@ -1,0 +1,149 @@
+package direct
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func (e *edge) isWriting() bool {
+	return e.readers.Statuses()[ID{Turbine: 1, Protocol: catalog.OPCUA}].Writing
+}
+
+// standInUnseen has the standby take over just as the owner goes on, and stop before the owner hears of it.
+func (f *farm) standInUnseen() {
+	owner, standby := f.edges["a"], f.edges["b"]
+	f.unheard.Store(standby)
+	owner.seemsIdle.Store(true)
+	for !standby.isWriting() {
+		time.Sleep(time.Millisecond)
+	}
+	owner.seemsIdle.Store(false)
+	time.Sleep(300 * time.Millisecond)
+	f.unheard.Store(nil)
+}
+
+func TestAValueOutlastsTheConnectionOfAStandbyThatWroteForAMoment(t *testing.T) {
+	for _, wait := range []time.Duration{0, 10 * time.Second} {
+		onBothServers(t, func(f *farm) {
+			f.standInUnseen()
+			time.Sleep(wait)
+			f.edges["b"].deaf.Store(true)
+			f.checkWhole("a")
+		})
+	}
+}
+
+// takeOverAtOnce has the third edge become the owner, and write before its connection has settled.
+func (f *farm) takeOverAtOnce() {
+	f.edges["b"].deaf.Store(true)
+	f.edges["a"].starved.Store(true)
+	time.Sleep(time.Second)
+	f.place("c", "a")
+	for !f.edges["c"].isWriting() {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(200 * time.Millisecond)
+	f.edges["a"].starved.Store(false)
+	time.Sleep(12 * time.Second)
+}
+
+func TestAFormerWriterThatDiesLeavesNoGapWhereItHandedOver(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.takeOverAtOnce()
+		f.kill("a")
+		f.place("c", "")
+		f.checkKnown()
+	})
+}
+
+// checkKnown holds the farm to being sure of the door throughout.
+func (f *farm) checkKnown() {
+	f.t.Helper()
+	time.Sleep(15 * time.Second)
+	if got := f.Read(1, door, sample.Span{From: f.began, To: sample.Now() - sample.Second}); len(got.Holes)+len(got.Caveats) > 0 {
+		f.t.Errorf("the door has the holes %+v and the caveats %+v", got.Holes, got.Caveats)
+	}
+}
+
+func TestAServersStallMakesNoSecondWriter(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		owner, standby := f.edges["a"], f.edges["b"]
+		owner.starved.Store(true)
+		standby.starved.Store(true)
+		time.Sleep(1500 * time.Millisecond)
+		standby.starved.Store(false)
+		time.Sleep(200 * time.Millisecond)
+		if standby.isWriting() {
+			f.t.Error("the standby writes, only because the server has answered it first")
+		}
+		owner.starved.Store(false)
+		f.checkWhole("a")
+	})
+}
+
+func TestGoingOnAfterAStallDisputesNoChangeThatAnotherEdgeGotFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, true)
+		owner := f.edges["a"]
+		f.edges["b"].deaf.Store(true)
+		owner.seesPulse.Store(true)
+		time.Sleep(5 * time.Second)
+		owner.starved.Store(true)
+		time.Sleep(time.Second)
+		other := must.Get(f.OwnField().NewWrite(catalog.OPCUA, trust.Identity{Role: trust.Gateway, Farm: 1, Name: gateway, Turbines: []int{1}}))
+		other.Add(0, other.Turbine(0, nil), []byte("door"), field.Reading{Time: sample.Now(), Mode: field.InOrder})
+		owner.starved.Store(false)
+		time.Sleep(200 * time.Millisecond)
+		owner.seesPulse.Store(false)
+		must.Do(other.Start(t.Context())())
+		f.checkKnown()
+	})
+}
+
+func TestAWriterGoesOnAfterAStallUntilTheNewOwnerHasSettled(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.edges["a"].starved.Store(true)
+		f.edges["b"].starved.Store(true)
+		time.Sleep(time.Second)
+		f.place("c", "a")
+		time.Sleep(600 * time.Millisecond)
+		f.edges["a"].starved.Store(false)
+		f.edges["b"].starved.Store(false)
+		if time.Sleep(2 * time.Second); !f.edges["a"].isWriting() {
+			f.t.Error("it has left the turbine to a connection that has only just begun")
+		}
+		f.checkWhole("c")
+	})
+}
+
+func TestASettledStandbyTakesOverBeforeANewOwner(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.kill("a")
+		f.edges["b"].starved.Store(true)
+		f.place("c", "b")
+		time.Sleep(500 * time.Millisecond)
+		f.edges["b"].starved.Store(false)
+		f.checkWhole("c")
+	})
+}
+
+func TestANewConnectionsFirstValueIsNoChangeWhileAnotherHasGoneOn(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.place("a", "c")
+		f.edges["b"].deaf.Store(true)
+		time.Sleep(time.Second)
+		f.edges["a"].deaf.Store(true)
+		time.Sleep(5 * time.Second)
+		if got := series.Samples(f.Entries(1), series.Shape{Kind: door, Sensors: 1, OnChange: true})[0]; len(got) != 1 {
+			f.t.Errorf("the door has the samples %+v", got)
+		}
+	})
+}
