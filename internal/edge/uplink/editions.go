@@ -149,7 +149,7 @@ func (s *scheduler) outdated(piece *records.Piece, edition uint64) (spans sample
 // the source for a gap, it has in truth lost what it once sent. The caller holds s.mu.
 func (s *session) noteLost(piece *records.Piece) {
 	for _, gap := range piece.Gaps {
-		if !gap.Open && !gap.Doubted && (gap.Reason.IsSilence() || gap.Reason == records.SourceDropped) {
+		if !gap.Span.Empty() && !gap.Open && !gap.Doubted && (gap.Reason.IsSilence() || gap.Reason == records.SourceDropped) {
 			s.learnt.Lost = append(s.learnt.Lost, state.Late{Turbine: piece.Group.Turbine, Kinds: sample.KindsOf(piece.Group.Kind), Span: gap.Span, Lost: true})
 			chans.Signal(s.learn)
 		}
