@@ -119,11 +119,21 @@ func (s *sensor) gapAfter(i int, period sample.Time) sample.Span {
 	var room [paceSteps]sample.Time
 	steps := s.recentSteps(room[:0], i, period)
 	step := pace(steps, period)
-	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) {
+	if hasNext && follows(&s.kept[i], &s.kept[i+1], steps, step) && !s.mayHideLoss(i, len(steps) > 0, step) {
 		return sample.Span{}
 	}
 	gap.From = s.kept[i].Farm() + sample.Clearance(step)
 	return gap
+}
+
+// mayHideLoss reports whether the step after a sample is long, and ends in what looks like its resend with no time: the same value, at another edge.
+// That was not held up, so it accounts for no sample that was due. It shows nothing if the step before, where there is one, was just like it.
+func (s *sensor) mayHideLoss(i int, hasBefore bool, step sample.Time) bool {
+	looksResent := func(last, next *logged) bool {
+		return next.Mode == Untimed && next.entry.Taker != last.entry.Taker && next.says() == last.says()
+	}
+	last, next := &s.kept[i], &s.kept[i+1]
+	return next.Farm()-last.Farm() > longestStep(step) && looksResent(last, next) && (!hasBefore || !looksResent(&s.kept[i-1], last))
 }
 
 // gapBehind returns the part up to a time of the gap after the last sample by then.
