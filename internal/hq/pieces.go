@@ -86,6 +86,9 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 			}
 			if period > 0 && summary.HasUnnumbered() { // A later catalogue may have another rate, and nothing else shows their losses.
 				few[i].Gaps = append(few[i].Gaps, records.RateNote(few[i].Span, period))
+				if summary.HidesTrickle(period) {
+					summary, _ = assemble.Summarize(&few[i]) // It has passed that check already.
+				}
 			}
 			for j := range few[i].Gaps {
 				few[i].Gaps[j].Said = said

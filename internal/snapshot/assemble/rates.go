@@ -90,3 +90,25 @@ func (s *Summary) HasUnnumbered() bool {
 		return slices.ContainsFunc(l.Stretches, func(s stretch) bool { return unnumbered(s.Incarnation) })
 	})
 }
+
+// HidesTrickle reports whether a piece's summary would keep more of its rows' times, if the piece noted a declared period.
+func (s *Summary) HidesTrickle(period sample.Time) bool {
+	return len(s.Lanes) == 1 && slices.ContainsFunc(s.Lanes[0].Stretches, func(s stretch) bool {
+		return unnumbered(s.Incarnation) && !s.regular() && s.meanSpacing() > period*3/2
+	})
+}
+
+// trickleLimit returns the usual spacing beyond which a piece's rows keep their own times, so that the losses between them can be listed.
+// Sensors that don't share their times have none, since each of their samples would take a line of every record.
+func trickleLimit(piece *records.Piece, lanes int) sample.Time {
+	var slowest sample.Time
+	for _, note := range piece.Gaps {
+		if period, ok := note.Period(); ok {
+			slowest = max(slowest, period)
+		}
+	}
+	if slowest == 0 || lanes > 1 {
+		return sample.Forever
+	}
+	return slowest * 3 / 2
+}

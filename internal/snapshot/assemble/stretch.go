@@ -85,13 +85,16 @@ const maxStretches = 8
 const enoughPeriods = 5
 
 // joinJittered merges, in place, neighbours whose spacing is near the usual one. It
-// keeps a summary small when no two spacings are the same.
-func joinJittered(list []stretch) []stretch {
+// keeps a summary small when no two spacings are the same. Rows with no numbers whose usual spacing is over trickle stay apart.
+func joinJittered(list []stretch, trickle sample.Time) []stretch {
 	if len(list) <= maxStretches {
 		return list
 	}
 	usual := usualSpacing(list)
 	limit := min(unbrokenSpacing(list, usual)*3/2, RestateWithin) // A report-on-change sensor's long pauses must keep their places.
+	if usual > trickle && unnumbered(list[0].Incarnation) {
+		limit = min(limit, trickle)
+	}
 	quick := quickRuns(list, usual*2/3)
 	out := list[:1]
 	for i, next := range list[1:] {

@@ -179,6 +179,7 @@ func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary 
 		lanes.split(r.First)
 		lanes.split(r.First + r.Sensors)
 	}
+	trickle := trickleLimit(piece, len(lanes))
 	for _, span := range within {
 		lists := make([][]stretch, len(lanes))
 		for r := range sample.Runs(runs) {
@@ -188,7 +189,7 @@ func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary 
 			}
 		}
 		for i, list := range lists {
-			joined := joinEach(list, func(life []stretch) []stretch { return joinJittered(joinRegular(life)) })
+			joined := joinEach(list, func(life []stretch) []stretch { return joinJittered(joinRegular(life), trickle) })
 			lanes[i].Stretches = append(lanes[i].Stretches, joined...)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Half of the spacings, or more, are then of two steps.
@@ -31,6 +33,31 @@ func TestEachOfManyLossesIsListedByItself(t *testing.T) {
 		}
 		if !slices.Equal(listed, lost) {
 			t.Errorf("%s: it lists %d spans of %v s, want %d of %v s", name, len(listed), listed.Len().Seconds(), len(lost), lost.Len().Seconds())
+		}
+	}
+}
+
+// A gateway drops what it reads while it waits for each answer, which takes about three steps.
+func TestAnUnevenTrickleIsListedOnlyBetweenItsSamples(t *testing.T) {
+	l := newLone(t, false)
+	rows := withoutNumbers(jittered(regular(300*ms, l.Window), 5*ms))
+	piece := l.piece(l.Window, rows)
+	for _, isRated := range []bool{false, true} {
+		if isRated {
+			piece.Gaps = append(piece.Gaps, records.RateNote(l.Window, 100*ms))
+		}
+		if summary, err := assemble.Summarize(&piece); err != nil || summary.HidesTrickle(100*ms) == isRated {
+			t.Errorf("with a rate (%t), its summary has %d stretches (%v)", isRated, len(summary.Lanes[0].Stretches), err)
+		}
+	}
+	var listed sample.Spans
+	for _, m := range assembled(t, l.Scope, store{l.place: {piece}}).Missing {
+		listed = listed.Add(m.Span)
+	}
+	isListed := func(at sample.Time) bool { return listed.Meets(sample.Span{From: at - 1, To: at}) }
+	for _, r := range rows[:len(rows)-1] {
+		if isListed(r.time) || !isListed(r.time+100*ms) {
+			t.Fatalf("around the sample at %v, it lists %v", r.time, listed)
 		}
 	}
 }
