@@ -21,9 +21,9 @@ func (f *farm) gapIn(span sample.Span) records.Gap {
 	return piece.Gaps[0]
 }
 
-// passOn gives the primary a sample that another edge took at some time.
+// passOn gives the primary a new sample that another edge took at some time.
 func (f *farm) passOn(stamp, arrived sample.Time) {
-	r := series.Reading{Time: f.at(stamp), Value: 41}
+	r := series.Reading{Time: f.at(stamp), Value: -1}
 	f.keep("c", log.Entry{
 		Turbine: 1, Form: log.Field, Arrived: f.at(arrived), Kinds: sample.KindsOf(nacelle.Kind), Span: sample.Span{From: r.Time - 1, To: r.Time},
 		Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, []series.Reading{r})),
@@ -141,5 +141,24 @@ func TestStampsGoBackOnlyInTheOrderOfTheirArrival(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A gateway has had no answer. It sends an old message again, behind a birth or a later one, and dies.
+func TestAResendLeavesASilenceAsItIs(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		story(t, func(f *farm) {
+			f.streamField(0, 40, 0)
+			f.raise()
+			f.SetRule(rule)
+			f.route(edges...)
+			f.streamField(40, 48, 0)
+			f.runUntil(50)
+			f.sendField(41, 0)
+			f.runUntil(200)
+			if gap := f.gapIn(f.span(45, 60)); gap.Reason != records.SourceSilent {
+				t.Errorf("with %q, it says %+v", rule, gap)
+			}
+		})
 	}
 }
