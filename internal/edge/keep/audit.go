@@ -70,12 +70,14 @@ func (k *Keeper) Audit(table *route.Table, reported map[string]state.Audited) (s
 		return false
 	})
 	for i := range strays {
-		strays[i].Span.From -= closingOf(table, &strays[i])
+		span, closing := &strays[i].Span, closingOf(table, &strays[i])
+		span.From -= closing
+		span.To += min(closing, max(0, sample.Now()-span.To)) // Nothing has been read of the future.
 	}
 	return strays, audited
 }
 
-// closingOf returns how long before its own span a stray may have closed what seemed a silence.
+// closingOf returns how far on either side of its own span a stray may have closed what seemed a silence.
 func closingOf(table *route.Table, stray *state.Late) (longest sample.Time) {
 	for kind := range stray.Kinds.All() {
 		if stray.Field && int(kind) < len(table.Catalog.Kinds) {
