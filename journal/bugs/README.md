@@ -19,7 +19,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Open |
+| [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
 | [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Open |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
@@ -470,5 +470,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
 | [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
-| [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Open |
+| [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Mended in part |
+| [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended in part |
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Open |

@@ -4,8 +4,15 @@
 
 **It showed** as 1.7 s that records give as `not_dated`. A Sparkplug gateway with a right clock timed out and moved to another edge every 3 s, and then died.
 
-**Cause.** Not known. The fix of [seed-88000369](seed-88000369.md) leaves it as it was. A guess is that a resend, or a message read late from an abandoned connection, arrives after newer stamps.
+**Cause.** On each connection it sent a birth, and then its unanswered message of 30 s before. A watch keeps only the newest samples, so it took that resend for times that had gone back.
 
-**State.** Open.
+| Option | Why |
+|---|---|
+| Let a watch know the resends of what is in doubt | Not enough. In this seed, one watch had never seen the first copy |
+| Take nothing that comes with a birth as going back | One flush can hold both sides of a true step |
+| Ask the logs, before a silence is taken back | Chosen. It costs reads only for a gap that would be `not_dated` |
 
-**Test.** `seed-71003214` in `known/INDEX.txt`. It is in the `slow` group, as is `seed-71650030`, since with another order of goroutines a seed may pass, or fail for another reason.
+**Fix.** A silence stays one if each old sample that came in the wait had reached the farm before. All the lane's kinds must agree, since a steady value passes for a resend.
+A resend of over a minute of samples is not read, and counts as going back.
+
+**Test.** `TestAResendLeavesASilenceAsItIs`.
