@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -71,6 +72,10 @@ func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Recepti
 
 // Rehearse asks a farm to try a rule on its past.
 func (h *HQ) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error) {
+	rule := records.Rule{Plan: plan.Plan{Condition: ask.Condition}}
+	if v := h.view(); v != nil && v.farms[farm] != nil && !rule.RunsOn(v.farms[farm].Release) {
+		return nil, fmt.Errorf("%w: %q needs release 0.4.0, and farm %d runs an earlier one", model.ErrRefused, rule.Plan.NewStep(), farm)
+	}
 	answer, err := h.askIfUp(ctx, farm, records.Ask{Rehearsal: ask})
 	if err != nil {
 		return nil, err

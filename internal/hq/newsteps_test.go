@@ -60,6 +60,8 @@ func TestAFarmOn030GetsNoRuleThatItWouldMisread(t *testing.T) {
 			t.Errorf("it got %d rules", len(had.Rules))
 		}
 		saysItDoesNotRun(newer.ID)
+		_, err := r.any().Rehearse(t.Context(), 1, &records.Rehearsal{Condition: newer.Plan.Condition})
+		r.refused(err, "needs release 0.4.0")
 
 		f.connect(r.any(), records.Hello{Release: records.OldestPeer, Config: had.Version, Digest: had.Recite().Config.Digest})
 		if time.Sleep(time.Second); slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Recite }) {

@@ -200,6 +200,7 @@ func (s *session) receive(first []byte) (err error) {
 func (s *session) handle(data []byte, cost int64) error {
 	var up records.Up
 	if err := records.Unmarshal(data, &up); err != nil {
+		s.log.Warn("a farm's message can't be read", "farm", s.farm, "error", err) // Before its hello, nothing else is logged.
 		return err
 	}
 	if up.Copy != nil {

@@ -80,8 +80,8 @@ type Hello struct {
 	Waiting []AlertID
 	// Oldest is the time of the earliest alert that the farm remembers. It may have missed revisions of any since.
 	Oldest sample.Time `cbor:",omitempty"`
-	// LastSaved is of the record that the farm last heard of.
-	LastSaved *Receipt `cbor:",omitempty"`
+	// LastSaved is of the record that the farm last heard of. Release 0.3.0 sends a time under the key "LastSaved".
+	LastSaved *Receipt `cbor:"Receipt,omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.

@@ -168,6 +168,12 @@ func TestAFarmOfThePreviousReleaseWorksWithTodaysHeadquarters(t *testing.T) {
 	f.overheatAfter(40 * time.Second)
 	f.alerts(f.hq[0], 1, complete)
 	f.alerts(f.edges[0], 1, complete)
+
+	// Its next hello tells of that record.
+	f.hq[0].run(today)
+	f.ready(f.hq...)
+	must.Get(f.hq[0].AddRule(f.Context(), api.RuleRequest{Text: "read oil temp | warn if above 100", Confirm: true}))
+	f.alerts(f.hq[0], 2, complete)
 }
 
 func TestAnEarlierReleaseIsRefusedWithNothingLost(t *testing.T) {
