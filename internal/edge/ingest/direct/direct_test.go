@@ -42,7 +42,8 @@ type farm struct {
 	stampsEachReading bool
 	began             sample.Time
 	// The answers of this edge, if any, reach no other.
-	unheard atomic.Pointer[edge]
+	unheard    atomic.Pointer[edge]
+	hasNoTicks atomic.Bool
 }
 
 type edge struct {
@@ -141,7 +142,7 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			if f.stampsEachReading {
 				r.Time = now
 			}
-			if r.Value != last[sensor] {
+			if r.Value != last[sensor] && (sensor != ticks || !f.hasNoTicks.Load()) {
 				m.Readings, last[sensor] = append(m.Readings, r), r.Value
 			}
 		}

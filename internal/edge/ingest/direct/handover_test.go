@@ -147,3 +147,17 @@ func TestANewConnectionsFirstValueIsNoChangeWhileAnotherHasGoneOn(t *testing.T) 
 		}
 	})
 }
+
+func TestALateWriteIsNoSignThatTheServerStillLives(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.hasNoTicks.Store(true)
+		f.edges["a"].starved.Store(true)
+		time.Sleep(200 * time.Millisecond)
+		f.edges["b"].starved.Store(true)
+		dead := sample.Now() + sample.Second
+		time.Sleep(15 * time.Second)
+		if got := f.Value(door, dead); got != "?" {
+			f.t.Errorf("a second after the server's last word, the door is %s", got)
+		}
+	})
+}

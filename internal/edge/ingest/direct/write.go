@@ -101,7 +101,7 @@ func (b *batch) confirm(m *held) {
 	}
 	isShown := m.Span.Len() <= sample.Second && slices.ContainsFunc(m.Readings, isSign)
 	if b.hasChanges && m.Confirms && !isShown && b.hasRoom() {
-		b.write.Alive(b.part, m.Span)
+		b.write.Alive(b.part, m.Span, m.at)
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 
 // This file is for a source that the edge reads itself, so that it knows more of the connection than any message says.
 
-// Alive says that the source would have reported any change in a span of its own times.
-func (w *Write) Alive(p *Part, span sample.Span) {
+// Alive says that the source would have reported any change in a span of its own times. heard is when this edge got word of that.
+func (w *Write) Alive(p *Part, span sample.Span, heard sample.Time) {
+	w.heard = max(w.heard, heard)
 	for t := span.To; t > span.From; t -= sample.Second {
 		w.addHeartbeat(p, []byte(Heartbeat), Reading{Time: t})
 	}

@@ -1,6 +1,7 @@
 package field
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -279,7 +280,7 @@ func (s *signer) appendUnsampled(entries []log.Entry, o *origin, traits lastvalu
 	if len(s.onChange) == 0 {
 		return entries
 	}
-	runs := runsOf(append(times, s.w.Came), longestEntry)
+	runs := runsOf(append(times, cmp.Or(s.w.heard, s.w.Came)), longestEntry)
 	for _, run := range runs[max(0, len(runs)-mostEntries):] {
 		if isNews := run.To < s.w.Came || o.tellsAll(run); isNews || traits == 0 {
 			e := log.Entry{Turbine: s.id, Form: log.Field, Arrived: s.w.Arrived, Span: run}
