@@ -131,7 +131,7 @@ func withdraw(claims []claim, claimed sample.Spans, by *decoded, doubted sample.
 	for _, c := range claims {
 		var lost sample.Spans
 		if c.edition < by.Mark.Edition {
-			lost = doubted.Clip(c.span).Minus(realInstants(c.piece.runs))
+			lost = withoutRealInstants(doubted.Clip(c.span), c.piece.runs)
 		}
 		taken = taken.Union(lost)
 		for _, c.span = range lost.Holes(c.span) {
@@ -144,16 +144,21 @@ func withdraw(claims []claim, claimed sample.Spans, by *decoded, doubted sample.
 	return next
 }
 
-// realInstants returns the times of the samples that are not restated.
-func realInstants(runs []byte) (instants sample.Spans) {
+// withoutRealInstants takes out of some spans the times of the samples that are not restated.
+func withoutRealInstants(spans sample.Spans, runs []byte) sample.Spans {
+	if len(spans) == 0 {
+		return nil
+	}
+	var instants sample.Spans
+	hull := spans[0].Hull(spans[len(spans)-1])
 	for r := range sample.Runs(runs) {
 		for row := range r.Count {
-			if t := r.Time(row); r.QualityAt(row, 0)&sample.Restated == 0 {
+			if t := r.Time(row); hull.Has(t) && r.QualityAt(row, 0)&sample.Restated == 0 {
 				instants = instants.Add(sample.Span{From: t - 1, To: t})
 			}
 		}
 	}
-	return instants
+	return spans.Minus(instants)
 }
 
 // contest appends what becomes of a claim when a later piece has some of its span too.
