@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"path/filepath"
@@ -145,7 +146,13 @@ func (r *run) install(m *machine, folders fs.FS) {
 }
 
 func (r *run) answer(m *machine, path string) (answer any) {
-	body, err := m.api.Get(r.ctx, path, nil)
+	address, err := url.Parse(path)
+	r.check(err)
+	body, err := m.api.Get(r.ctx, address.Path, address.Query())
+	for waited := 0; err != nil && address.Path == "/trends" && waited < 60; waited++ { // A machine first compares those with its fellows'.
+		time.Sleep(time.Second)
+		body, err = m.api.Get(r.ctx, address.Path, address.Query())
+	}
 	r.check(err)
 	defer body.Close()
 	r.check(json.NewDecoder(body).Decode(&answer))

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -15,19 +16,35 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 var release = flag.String("release", "", "keep today's data folders in "+releases+" under this `version`")
 
-// TestWriteFolders leaves a fleet's data folders with one of everything in them, and
-// opens them again. With -release it keeps them, for every later release to open.
-func TestWriteFolders(t *testing.T) {
+// keepFolders writes some folders with their inventory, and opens them again. With -release it keeps them, for every later release to open.
+func keepFolders(t *testing.T, suffix string, fill func(t *testing.T, held *inventory, files map[string][]byte)) {
 	file := filepath.Join(t.TempDir(), "folders.zip")
 	if *release != "" {
-		file = filepath.Join(releases, *release+".zip")
+		file = filepath.Join(releases, *release+suffix+".zip")
 	}
+	held := inventory{Answers: map[string]map[string]any{}, Saved: map[string]string{}, Unsent: map[string]string{}}
+	files := map[string][]byte{}
+	if fill(t, &held, files); t.Failed() {
+		return
+	}
+	files[inventoryFile] = must.Get(json.MarshalIndent(held, "", " "))
+	writeZip(file, files)
+	synctest.Test(t, func(t *testing.T) { reopen(t, file) })
+}
+
+func TestWriteFolders(t *testing.T) { keepFolders(t, "", stopInAnOutage) }
+
+func TestWriteFoldersWithTrends(t *testing.T) { keepFolders(t, "-trends", stopWithTrends) }
+
+// stopInAnOutage leaves alerts that are saved, unsent and pending.
+func stopInAnOutage(t *testing.T, held *inventory, files map[string][]byte) {
 	const linkFails, stop = 70 * second, 165 * second
 	s := storedFleet(rawLimit, rolling, twoInputs)
 	s.trip(rolling, 1, 2, 4*second)
@@ -47,11 +64,9 @@ func TestWriteFolders(t *testing.T) {
 	}
 	s.trip(rawLimit, 1, 2, stop-3*second)
 
-	held := inventory{Answers: map[string]map[string]any{}, Saved: map[string]string{}, Unsent: map[string]string{}}
-	files := map[string][]byte{}
 	play(t, s, func(r *run) {
-		r.at(linkFails-8*second, func() { r.doPeoplesWork(&held) })
-		r.at(stop-9*second, func() { r.takeStock(&held) })
+		r.at(linkFails-8*second, func() { r.doPeoplesWork(held) })
+		r.at(stop-9*second, func() { r.takeStock(held) })
 		r.at(stop, func() {
 			for _, a := range r.list(&group{api: r.groups[1].machines[0].api}) {
 				if a.State == api.Pending {
@@ -75,14 +90,48 @@ func TestWriteFolders(t *testing.T) {
 		if !maps.Equal(states, map[string]int{"saved complete": 1, "saved partial": 1, "unsent complete": 2}) || len(held.Pending) != 1 {
 			r.Fatalf("the folders have %v, and %d pending alerts", states, len(held.Pending))
 		}
-		var err error
-		files[inventoryFile], err = json.MarshalIndent(held, "", " ")
-		r.check(err)
-		r.writeZip(file, files)
 	})
-	if !t.Failed() {
-		synctest.Test(t, func(t *testing.T) { reopen(t, file) })
-	}
+}
+
+// stopWithTrends leaves measured and imported trends with an alert on them, a station, and what field gateways send.
+func stopWithTrends(t *testing.T, held *inventory, files map[string][]byte) {
+	s := storedFleet()
+	s.withSubstation(hotAfterADip, savesSwitch)
+	s.turbines, s.hz, s.startsAt, s.taps = 5, 2, 9*minute, []tap{{-minute, 1}, {7 * second, 2}}
+	s.gateways = []habit{{protocol: mqttJSON, components: append([]string{tapComponent}, components...)}}
+	s.befall(1, sim.Clock, -10*minute, 0, 8)
+	s.dip(5*second, second)
+	s.trip(hotAfterADip, 1, 1, 8*second)
+	s.trip(savesSwitch, 1, 2, 10*second)
+	s.add(fault{kind: wipe, at: 55 * second, length: second, machine: 2}, fault{kind: wipe, at: 55 * second, length: second, farm: 1, machine: 3})
+	play(t, s, nil, func(r *run) {
+		hq := r.groups[0].api
+		done := func(_ any, err error) { r.check(err) }
+		r.importDrift(5)
+		done(hq.AddRule(r.ctx, api.RuleRequest{Text: drifting}))
+		r.awaitAlerts("three records", func(all []api.Alert) bool {
+			return len(all) == 3 && !slices.ContainsFunc(all, func(a api.Alert) bool { return a.State != api.Complete })
+		})
+		sway, err := hq.AddRule(r.ctx, api.RuleRequest{Text: "read power | band 0.25 to 0.35 Hz | alert if above 2000", Confirm: true})
+		r.check(err)
+		paging := api.Paging{IfUnacked: 300, Repeat: 900, Hours: "18:00-06:00", Zone: "UTC"}
+		done(hq.AddWebhook(r.ctx, api.Webhook{URL: "https://pager.example/", HookFilter: api.HookFilter{Rules: []int{sway.ID}}, Paging: paging, Events: []string{"alert_raised"}}))
+		done(hq.AddUser(r.ctx, api.User{Name: "crew", Role: api.Responder, Farms: []int{1}, Password: "only for this test"}))
+		done(hq.SetRetention(r.ctx, api.Retention{TrendDays: new(900)}))
+		r.doPeoplesWork(held)
+
+		periodEnd := r.origin - r.origin%tenMinutes + tenMinutes
+		r.sleepUntil(periodEnd - r.origin + 4*minute)
+		trends := fmt.Sprintf("/trends?sensor=gearbox+bearing+temp+2&since=%s&until=%s", api.Time(periodEnd-sample.Hour), api.Time(periodEnd))
+		r.takeStock(held, trends)
+		for name, answers := range held.Answers {
+			if rows := answers[trends].(map[string]any)["rows"].([]any); len(rows) != 6*4 {
+				r.Errorf("%s has %d rows of trends", name, len(rows))
+			}
+		}
+		held.Stopped = sample.Now()
+		r.copyFolders(files)
+	})
 }
 
 // doPeoplesWork makes the records that only a person makes.
@@ -103,9 +152,9 @@ func (r *run) doPeoplesWork(held *inventory) {
 }
 
 // takeStock notes what every machine answers.
-func (r *run) takeStock(held *inventory) {
+func (r *run) takeStock(held *inventory, more ...string) {
 	for _, g := range r.groups {
-		paths := []string{"/catalog", "/rules", "/users", "/tokens", "/shelves"}
+		paths := append([]string{"/catalog", "/rules", "/users", "/tokens", "/shelves"}, more...)
 		for _, a := range r.list(g) {
 			if paths = append(paths, "/alerts/"+a.ID); g.farm == 0 {
 				paths = append(paths, "/alerts/"+a.ID+"/snapshot")
@@ -113,7 +162,7 @@ func (r *run) takeStock(held *inventory) {
 			}
 		}
 		if g.farm == 0 {
-			paths = append(paths, "/rules/history", "/retention", "/audit")
+			paths = append(paths, "/rules/history", "/retention", "/audit", "/webhooks")
 		}
 		for _, m := range g.machines {
 			held.Answers[m.name] = map[string]any{}
@@ -147,16 +196,12 @@ func (r *run) copyFolders(files map[string][]byte) {
 }
 
 // writeZip refuses to replace a file.
-func (r *run) writeZip(path string, files map[string][]byte) {
-	out, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	r.check(err)
+func writeZip(path string, files map[string][]byte) {
+	out := must.Get(os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644))
 	folders := zip.NewWriter(out)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		w, err := folders.Create(name)
-		r.check(err)
-		_, err = w.Write(files[name])
-		r.check(err)
+		must.Get(must.Get(folders.Create(name)).Write(files[name]))
 	}
-	r.check(folders.Close())
-	r.check(out.Close())
+	must.Do(folders.Close())
+	must.Do(out.Close())
 }

@@ -21,11 +21,11 @@ import (
 
 const drifting = "read gearbox bearing temp 2 | rolling mean 1 day | compare with farm | change over 2 days | warn if above 3"
 
-// importDrift gives the farm three days of history, in the last of which turbine 3 is warmer by some degrees.
+// importDrift gives four turbines three days of history, in the last of which turbine 3 is warmer by some degrees.
 func (r *run) importDrift(by float32) {
 	var rows []api.TrendRow
 	for back := sample.Time(1); back <= 3*144; back++ {
-		for turbine := 1; turbine <= r.turbines; turbine++ {
+		for turbine := 1; turbine <= 4; turbine++ {
 			mean := float32(60 + turbine + int(back%7))
 			if turbine == 3 && back <= 144 {
 				mean += by
