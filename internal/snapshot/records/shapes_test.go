@@ -20,19 +20,19 @@ var release = flag.String("release", "", "keep the shapes of today's messages un
 type shapes map[string]string
 
 func (s shapes) add(path string, t reflect.Type) {
-	switch kind := t.Kind(); {
-	case kind == reflect.Pointer:
+	switch t.Kind() {
+	case reflect.Pointer:
 		s.add(path, t.Elem())
-	case kind == reflect.Struct:
+	case reflect.Struct:
 		s.addFields(path, t)
-	case kind == reflect.Map:
+	case reflect.Map:
 		s[path] = "map by " + t.Key().Kind().String()
 		s.add(path+"[]", t.Elem())
-	case kind == reflect.Slice || kind == reflect.Array:
+	case reflect.Slice, reflect.Array:
 		s[path] = "list"
 		s.add(path+"[]", t.Elem())
 	default:
-		s[path] = kind.String()
+		s[path] = t.Kind().String()
 	}
 }
 
