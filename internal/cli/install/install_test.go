@@ -313,6 +313,7 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	if loss := must.Get(install.PlanWipe(edge.Dir, "")).Loss; loss != "" {
 		t.Errorf("an idle edge would lose: %s", loss)
 	}
+	must.Do(os.WriteFile(filepath.Join(edge.Data, "diary"), nil, 0o600))
 	other := filepath.Join(edge.Data, "notes.txt")
 	if err := errors.Join(os.WriteFile(filepath.Join(edge.Data, "log", "1.tail"), make([]byte, 2e6), 0o600), os.WriteFile(other, nil, 0o600)); err != nil {
 		t.Fatal(err)
