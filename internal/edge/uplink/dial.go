@@ -203,7 +203,7 @@ func (u *Uplink) dial(ctx context.Context, addrs []string, last string, needed f
 func (u *Uplink) insist(ctx context.Context, addr string, needed func() bool, failed func(error)) satlink.Conn {
 	var pause backoff
 	for needed() {
-		conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Turns: u.turns})
+		conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Turns: u.turns, Padding: &u.padding})
 		if err == nil {
 			return conn
 		}

@@ -58,7 +58,7 @@ func (u *Uplink) dialSites(ctx context.Context, last string, needed func() bool,
 func (u *Uplink) lookElsewhere(ctx context.Context, addrs []string) *line {
 	for round := 0; chans.Sleep(ctx, elsewhereEvery); round++ {
 		addr := addrs[round%len(addrs)]
-		if conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Turns: u.turns}); err == nil {
+		if conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Turns: u.turns, Padding: &u.padding}); err == nil {
 			return &line{conn, addr}
 		}
 	}

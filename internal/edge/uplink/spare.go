@@ -38,7 +38,7 @@ func (u *Uplink) keepSpare(ctx context.Context) {
 		}
 		addr := addrs[round%len(addrs)]
 		round++
-		if conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Scout: true}); err == nil {
+		if conn, err := u.Dial(ctx, addr, satlink.Options{MaxBits: u.MaxBits, Padding: &u.padding, Scout: true}); err == nil {
 			u.holdSpare(ctx, line{conn, addr})
 		}
 		chans.Sleep(ctx, sparePause)

@@ -93,6 +93,7 @@ type Uplink struct {
 	Options
 	changed chan struct{}
 	turns   *satlink.Turns
+	padding satlink.Padding
 	spare   atomic.Pointer[spare]
 	deputy  string // The fellow that this edge briefs when it leads.
 	// atStandby says that headquarters last answered there.

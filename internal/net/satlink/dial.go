@@ -2,6 +2,7 @@ package satlink
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -65,7 +66,7 @@ func DialThrough(ctx context.Context, open Opener, addr string, creds *trust.Cre
 	} else if len(paths) > MaxPaths {
 		return nil, fmt.Errorf("a connection has at most %d paths", MaxPaths)
 	}
-	d := &dialler{creds: creds, scout: opts.Scout}
+	d := &dialler{creds: creds, scout: opts.Scout, padding: opts.Padding}
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	d.stop = stop
 	for _, p := range paths {
@@ -97,6 +98,7 @@ func DialThrough(ctx context.Context, open Opener, addr string, creds *trust.Cre
 type dialler struct {
 	creds   *trust.Credentials
 	scout   bool
+	padding *Padding
 	legs    []*leg
 	stop    func()
 	readers sync.WaitGroup
@@ -153,6 +155,7 @@ func (d *dialler) connect(ctx context.Context, index int) error {
 		l.Turns.renew()
 	}
 	for _, p := range s.paths {
+		p.budget = cmp.Or(d.padding, p.budget)
 		if !d.scout && !p.metered {
 			p.sound()
 		}

@@ -13,6 +13,7 @@ func TestAnIdleSenderThatIsToldALowRateProbesEverLess(t *testing.T) {
 	probes := 0
 	for now := time.Duration(0); now < time.Minute; now += heartbeat {
 		if p.doubts(now) {
+			p.tests(now)
 			probes++
 		}
 	}

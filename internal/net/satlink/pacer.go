@@ -25,6 +25,8 @@ const (
 	probeGain  = 4
 	shortProbe = 60 * time.Millisecond
 	longProbe  = 240 * time.Millisecond
+	// promisingGain is how much faster than the rate a probe must be carried, to call for a long one.
+	promisingGain = 1.2
 	// probeTime ends a probe that the data does not keep up with.
 	probeTime = 150 * time.Millisecond
 	// overshoot is the most queue that a misled probe should cause.
@@ -153,17 +155,18 @@ func (p *pacer) probeSize() int {
 	return max(int(p.rate*length.Seconds()), 4*maxBody)
 }
 
-// doubts reports whether an idle sender should probe now, and notes that it does.
+// doubts reports whether an idle sender should probe now.
 // Otherwise a storm's alerts would be the first to find that the link is faster.
 func (p *pacer) doubts(now time.Duration) bool {
 	if p.rate >= doubtful*p.highest || p.promising {
 		p.doubtPause = firstDoubt
 	}
-	if p.rate >= doubtful*p.highest || p.probe != nil || p.queue >= 2*emptyQueue || now < p.testedAt+p.doubtPause {
-		return false
-	}
+	return p.rate < doubtful*p.highest && p.probe == nil && p.queue < 2*emptyQueue && now >= p.testedAt+p.doubtPause
+}
+
+// tests notes that it does.
+func (p *pacer) tests(now time.Duration) {
 	p.testedAt, p.doubtPause = now, min(2*p.doubtPause, lastDoubt)
-	return true
 }
 
 // offer says that a packet is about to go from a backlog of that many bytes.
@@ -229,5 +232,5 @@ func (p *pacer) conclude() {
 		step := p.rate * (1 + overshoot.Seconds()/max(p.roundTrip(), time.Millisecond).Seconds())
 		p.setRate(max(p.rate, min(rate, max(step, p.highest))))
 	}
-	p.promising = rate > 1.2*b.before
+	p.promising = rate > promisingGain*b.before
 }

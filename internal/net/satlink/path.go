@@ -21,7 +21,8 @@ type path struct {
 	duty      duty
 	peerFull  bool
 	sounds    bool // This end may send padding.
-	padding   int  // Bytes that may still be sent only to find the rate.
+	padding   sounding
+	budget    *Padding
 
 	answeredAt  time.Duration // When the peer last acknowledged something new.
 	heartbeatAt time.Duration
@@ -30,16 +31,6 @@ type path struct {
 	arrivals arrivals
 	unacked  int
 	ackAt    time.Duration
-}
-
-// sound fills the next probe with padding where data is lacking, so that the rate is
-// known before the first burst needs it.
-func (p *path) sound() { p.sounds, p.padding = true, p.pacer.probeSize() }
-
-// pads reports whether padding may go now. A slow handshake may mean a slow link, on which a copy of a lost
-// finish would wait behind a probe for longer than the connection lasts. So that probe waits until the peer has answered.
-func (p *path) pads() bool {
-	return p.padding > 0 && p.duty == carriesAll && (p.heard() || p.pacer.roundTrip() < slowHandshake)
 }
 
 func (p *path) heard() bool { return p.arrivals.bytes > 0 }
@@ -107,8 +98,8 @@ func (p *path) accept(now time.Duration, number uint32, size int, plain []byte) 
 
 // next returns a datagram to send now, built in buf, or else when to ask again.
 func (p *path) next(now time.Duration, buf []byte) (datagram []byte, wakeAt time.Duration) {
-	if p.sounds && p.duty == carriesAll && p.session.queue.unsent() == 0 && p.pacer.doubts(now) {
-		p.sound()
+	if p.sounds && p.duty == carriesAll {
+		p.soundAgain(now)
 	}
 	wakeAt = min(p.heartbeatAt, p.ackAt, p.pingAt)
 	for class := range Class(classes) {
@@ -188,18 +179,18 @@ func (p *path) nextOf(now time.Duration, buf []byte, class Class) []byte {
 			out.ack = p.takeAck(now)
 			room -= len(out.ack.append(buf[:0]))
 		}
-		p.pacer.offer(now, p.session.queue.unsent()+p.padding)
+		p.pacer.offer(now, p.session.queue.unsent()+p.padding.left)
 		carried = p.takeLoad(class, room)
 		out.content, out.body = contentFragments, carried.body
 		guard.cover(now, p.flight.number(), out.body)
 		p.pingAt = now + p.reordering() + p.pacer.moment()
 	case class == Bulk && p.pads():
-		p.pacer.offer(now, p.padding)
-		out.body = make([]byte, p.pacer.bodySize())
+		p.pacer.offer(now, p.padding.left)
+		out.body = p.pad()
 	default:
 		return nil
 	}
-	p.padding = max(p.padding-len(out.body), 0)
+	p.padding.left = max(p.padding.left-len(out.body), 0)
 	out.hurry = p.pacer.probing(now)
 	datagram := p.emit(now, buf, &out, carried)
 	p.pacer.pace(now, len(datagram)+ipHeaders, class)

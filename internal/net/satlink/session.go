@@ -45,7 +45,7 @@ func newSession(id uint32, write, read *key, roundTrip time.Duration, paths []Pa
 	s := &session{heardAt: roundTrip}
 	for i, each := range paths {
 		p := &path{
-			session: s, name: each.Name, metered: each.Metered,
+			session: s, name: each.Name, metered: each.Metered, budget: &Padding{},
 			id: id + uint32(i), seal: newKeyChain(write.ofPath(i)), open: newKeyChain(read.ofPath(i)),
 			pacer: newPacer(roundTrip, each.MaxBits/8), answeredAt: roundTrip, pingAt: never, ackAt: never,
 		}

@@ -103,6 +103,8 @@ type Options struct {
 	MaxBits float64
 	// Turns is shared by all the dials over one link. Without it, a dial has turns of its own.
 	Turns *Turns
+	// Padding is shared by all of a machine's dials. Without it, a connection has a budget of its own.
+	Padding *Padding
 	// Scout is for a dial that only tries the way, or is for a spare. It sends one hello, and doesn't measure the link's rate.
 	Scout bool
 	// Paths, if there are any, replace the address, MaxBits and Turns.
