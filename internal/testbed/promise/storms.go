@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
+	"github.com/windsnap/windsnap/internal/trend"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	bytesPerAlert  = 2_000
 	bytesPerStream = 100   // Of each snapshot: its last moments are sent redundantly.
 	bytesPerSecond = 5_000 // Heartbeats, health and acknowledgements.
+	// bytesPerTrend is for one sensor and period. It is the 0.6% of 4 Mbps that docs/trends.md gives 90,000 sensors.
+	bytesPerTrend = 20
 	// A new connection costs handshakes, and the padding that measures the link. Those are first taken from sparePerSecond of the above.
 	bytesPerDial, sparePerSecond = 60_000, 1_000
 )
@@ -81,8 +84,21 @@ func (c *checker) checkLink() {
 		}
 		seconds := c.rec.Ended.Sub(c.rec.Origin).Seconds()
 		overhead := seconds*bytesPerSecond + max(0, dials*bytesPerDial-seconds*sparePerSecond)
-		if limit := allowed[farm] + int64(overhead); bytes > limit {
+		if limit := allowed[farm] + c.trendBytes(farm) + int64(overhead); bytes > limit {
 			c.broken(StormsMerge, fmt.Sprint("farm ", farm), "sent %d bytes, and one copy of its snapshots needs at most %d", bytes, limit)
 		}
 	}
+}
+
+// trendBytes is the most that a farm's trends need, for the periods that ended during the run.
+func (c *checker) trendBytes(farm int) int64 {
+	var sensors int64
+	for _, t := range c.cat.Farm(farm).Turbines {
+		for id, kind := range c.cat.Kinds {
+			if c.cat.Has(&t, sample.KindID(id)) {
+				sensors += int64(kind.Count)
+			}
+		}
+	}
+	return sensors * bytesPerTrend * int64(trend.PeriodOf(sample.At(c.rec.Ended))-trend.PeriodOf(sample.At(c.rec.Start)))
 }
