@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -47,7 +48,8 @@ func exam(t *testing.T, rules [][2]string, events ...sim.Event) *story.Story {
 	s.Rules, s.Events, s.Alerts, s.Open, s.Length = nil, events, nil, true, 45*second
 	s.Wiring = sim.OneGateway
 	for _, r := range rules {
-		s.Rules = append(s.Rules, story.Rule{Name: r[0], Text: r[1] + " | snapshot only nacelle temp", Class: story.Other})
+		awaitsData := strings.Contains(r[1], "silent for") // The generators are truly silent until they have started.
+		s.Rules = append(s.Rules, story.Rule{Name: r[0], Text: r[1] + " | snapshot only nacelle temp", Class: story.Other, Reference: awaitsData})
 	}
 	return s
 }
@@ -156,6 +158,9 @@ func TestExamsOnRealProcesses(t *testing.T) {
 				if v.Promise != promise.AlertingComesFirst {
 					t.Error(v)
 				}
+			}
+			if len(rec.Rules) != len(s.Rules) {
+				t.Errorf("%d of %d rules came into force", len(rec.Rules), len(s.Rules))
 			}
 			for _, rule := range rec.Rules {
 				if !slices.ContainsFunc(tape.List, func(a api.Alert) bool { return a.Rule == rule.ID }) {
