@@ -29,7 +29,22 @@ On two busy cores that package took 376 s, and `go test` allows 600.
 ## Padding, on starved machines
 
 The long exam once broke promise 9 on a busy machine, with 1.12 MB sent against 0.83. Three clusters on one core repeat that every time: 524 to 932 kB is padding that measures the link's rate, against 38 kB on a quiet machine.
-Starved edges dial again, and each connection probes afresh. Trends (84 kB a period) and standbys' copies (17 kB) were wrong guesses. It is open.
-A bound on one connection's probes was tried only in a unit test, and doesn't reach across connections. The rate should be carried over, and padding counted.
+A starved sender can't keep up with its probe, so it never learns the rate and keeps asking. Starved edges also dial again, and each connection probed afresh. Standbys' copies (17 kB) were a wrong guess.
 
-Those starved runs also gave, once, a `silent for 4s` alert before the story that the checker called invented, and `edges_away` with no scripted fault. Neither was diagnosed.
+| Option | Result |
+|---|---|
+| Bound the number of one connection's probes | One connection still padded with 428 kB in 100 s, since a long probe is four short ones. It doesn't reach across connections |
+| Carry the rate over | A spare already gets it. The low rate is what gets carried, and that is what starts probes |
+| A budget of the link's time, which an edge's connections share, and no padding after a probe's time is up | Chosen. In virtual time a starved sender's two idle minutes take 202 kB, against 2,880. Probes that find a faster link are free, so that a link whose rate moves isn't held back |
+
+Dropping the padding as soon as a probe had its bytes saved one packet, and moved which packets a seed loses: one alert of `TestAShortOutageKeepsTheConnection` took 2.83 s against 2.7. That test also fails on some seeds beyond its twelve, with or without the budget.
+Each edge has its own budget, so a farm whose lead keeps moving can spend three.
+
+The checker had no room for trends, which cross once in ten minutes (84 kB here). It now allows the manual's 20 bytes a sensor for each period that ends in the run.
+
+## Other answers on starved machines
+
+| The checker said | What had happened | Now |
+|---|---|---|
+| A `silent for 4s` alert before the story is invented | The rule was in force before the generators started, and two took 4.6 s to get their first batch through. The alert was right | The exam puts its tests of silence in force once data flows, as the scenarios do |
+| `edges_away`, with no scripted fault | The leader was starved out of office, and a dead turbine's gap was read around the election. An edge with no leader says that of every open gap. The next revision took it back, 15 s after the election | Left. The reason is true, and the checker knows only scripted faults |
