@@ -42,6 +42,19 @@ Real processes showed three more, which virtual time had not:
 
 Rereading found another. A doubt is about the values that came before it, and the last message is written a moment after it is heard, so its changes stayed known through an outage of under 3 s.
 
+## Handing over
+
+A value goes by the connection that vouched last. With twelve runs side by side on four cores, the server stalled for a second at a time, and 6 of 21 runs that kill edges failed. [direct-3](bugs/direct-3.md) has the causes.
+
+| Cure | Against |
+|---|---|
+| The writer says every second that nothing was missed | It would void the true doubt of a standby that had vouched later, when both lose the server |
+| It also vouches every second | An entry for each value each second, and a doubt for each of those when it dies |
+| The old writer unbinds its connection | Only once all that it holds is kept, 2 s later. It may die first |
+| **Statuses say when each edge vouched, and the writer vouches after any later one** | One more field. Until the next status the value goes by the wrong connection, whose doubt is then voided |
+
+Only the last was built. The first guess had been that a takeover's notices did not reach far enough back, and that explained only the gaps of under a second.
+
 ## Two edges' samples of one value
 
 An edge that is cut off can't tell that from being the last one alive, so it must read and alert. On a server with stamps for each client, both sets of samples were then kept.

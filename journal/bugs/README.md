@@ -14,6 +14,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-21006040](seed-21006040.md) | a record blames a disk for samples that were never acknowledged | Mended |
 | [loose-checks](loose-checks.md) | the simulation excused more on wrong clocks than the promises do | Mended in part |
 | [seed-71400351](seed-71400351.md) | an alert is confirmed 40 s early, and then withdrawn | Mended |
+| [direct-3](direct-3.md) | after a handover, an unchanged OPC UA value was listed as unknown | Mended |
+| [direct-4](direct-4.md) | a value stayed known for 2 s after its OPC UA server had died | Mended |
+| [note-as-loss](note-as-loss.md) | a note on a silence had 32 days of trends summed again | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
