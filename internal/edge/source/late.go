@@ -231,12 +231,16 @@ func (l *lane) siftOne(late []state.Late, one *suspect) []state.Late {
 	othersByKind, own := byKind(others, one.kinds), byKind([]log.Entry{*e}, one.kinds)
 	for i, shape := range shapes {
 		span, replaces := news(othersByKind[shape.Kind], &own[shape.Kind][0], shape)
+		mayLack := e.Form == log.Field && l.mayLack(shape.Kind, around)
+		if mayLack && !shape.OnChange && !span.Empty() { // The silence that it ends may reach to samples that only other edges have.
+			span = span.Hull(sample.Span{From: e.Span.From - shape.Closing(), To: e.Span.To + shape.Closing()})
+		}
 		span.To = min(span.To, read[i])
 		// What is a hole in this log may have samples on another edge, or have had some when it was recorded.
 		// And headquarters may still hold what was restated there, before it came into doubt.
 		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })
 		// Or a note that some of several sensors were silent.
-		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || l.mayLack(shape.Kind, around))
+		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || mayLack)
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
 	}
 	return late
