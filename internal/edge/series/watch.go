@@ -12,7 +12,7 @@ import (
 
 const (
 	// After a doubted source last sent, alerts wait alertsWait for more. Snapshots have a deadline, so they wait longestHold in all.
-	alertsWait, longestHold = sample.Minute, 2 * sample.Minute
+	alertsWait, longestHold = sample.Minute, records.LongestHold
 	// signPeriod stands for the period of signs of life, which come about once a second.
 	signPeriod = 700 * sample.Millisecond
 	// They are in farm time, so they are of noSensor that has an offset.

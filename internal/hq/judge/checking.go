@@ -8,18 +8,24 @@ import (
 )
 
 // heldFor is how long a later revision waits for its farm's check, before it says that this is not done.
-const heldFor = 2 * sample.Minute
+// The check may begin only when the farm's own hold ends, and its pieces must then cross.
+const heldFor = records.LongestHold + sample.Minute
 
 // checksAll reports whether a farm is comparing all of a snapshot by hand with its logs.
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 
 // awaitLateSamples keeps a record from being final while a farm has late samples to send, or has yet to say.
 // One that is complete already waits too, since a revision with only some of them could lack samples that are being moved.
+// Meanwhile its seals may be over samples that don't belong there, so a mismatch says nothing until the check has ended.
 func (job *job) awaitLateSamples(now sample.Time) {
 	row := job.row.Value
-	if job.standing > lost || !row.Alert.Checking && !row.Undelivered && !job.awaitsAnswer() {
-		job.heldSince = 0
+	wasComplete := row.Latest().State == records.Complete
+	if (wasComplete || job.standing <= lost) && (row.Alert.Checking || row.Undelivered || job.awaitsAnswer()) {
+		job.standing, job.heldSince = unheard, cmp.Or(job.heldSince, now)
 		return
 	}
-	job.standing, job.heldSince = unheard, cmp.Or(job.heldSince, now)
+	if wasComplete && job.heldSince != 0 {
+		job.newsSince = now // The last seals may come after the last pieces.
+	}
+	job.heldSince = 0
 }

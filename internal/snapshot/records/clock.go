@@ -9,6 +9,9 @@ import (
 // MaxClocks is how many of a turbine's clocks the ledger keeps.
 const MaxClocks = 64
 
+// LongestHold is how long a farm holds back pieces whose samples may yet be dated again.
+const LongestHold = 2 * sample.Minute
+
 // Clock gives an offset to what some of a turbine's sensors send by MQTT or line protocol.
 // Of a turbine's clocks, the last that has a sample's sensor and time counts.
 type Clock struct {
