@@ -193,6 +193,13 @@ func (w *Watch) Doubt() (hole sample.Span, heldUntil sample.Time) {
 	}
 }
 
+// Moved has a doubt take in the time to which a look has moved some samples, unless their arrival is settled.
+func (w *Watch) Moved(from, arrived sample.Time) {
+	if d := w.doubt; d != nil && arrived > d.settled {
+		d.hole.From = min(d.hole.From, from)
+	}
+}
+
 // Check dates what is in doubt, and ends the doubt as far as that is settled. If the logs need a look, it returns
 // the arrival up to which all was settled before. Call it every second, or more often.
 func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.Time, look bool) {

@@ -233,6 +233,16 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 	}
 }
 
+// AddCopy takes one of a Correction's. That goes by values too, so it may put samples that are still in doubt where no watch expects them.
+func (w *Watch) AddCopy(e *log.Entry) {
+	if w.Until != 0 && e.Arrived > w.Settled {
+		w.Hole.From = min(w.Hole.From, e.Span.From)
+	}
+	for source := range w.sources {
+		source.Moved(e.Span.From, e.Arrived)
+	}
+}
+
 // wait begins or prolongs the wait, for a doubt about some span. One that has run out stays in the
 // ledger, so that its alerts go on naming the hole. It begins again if a doubted source sends more.
 func (w *Watch) wait(span sample.Span, settled, reached, arrived, now sample.Time) {

@@ -132,12 +132,32 @@ func (l *lane) beginMove(c *series.Correction, settled sample.Time) {
 		wait.Hole, copies[copyKey{e.Arrived, e.Span}] = wait.Hole.Hull(e.Span), true
 	}
 	l.dates.copies = copies
+	l.watchCopies(c.Copies)
 	for _, void := range c.Voids {
 		for kind := range void.Kinds.All() {
 			l.reportWait(sample.Group{Turbine: l.turbine, Kind: kind}, wait)
 		}
 	}
 	l.oweReport()
+}
+
+// watchCopies has the waits that outlast a move take in where its samples go.
+func (l *lane) watchCopies(copies []log.Entry) {
+	add := func(kind sample.KindID, w *series.Watch, kinds sample.Kinds) {
+		was := w.Wait
+		for i := range copies {
+			if copies[i].Kinds.Meets(kinds) {
+				w.AddCopy(&copies[i])
+			}
+		}
+		l.noteWait(sample.Group{Turbine: l.turbine, Kind: kind}, was, w.Wait, sample.Now())
+	}
+	add(unreadKinds, &l.waits.unread, l.waits.unread.Kinds)
+	for _, c := range l.fed {
+		if c.watch != nil {
+			add(c.group.Kind, c.watch, sample.KindsOf(c.group.Kind))
+		}
+	}
 }
 
 // mustFinish reports whether the ledger's wait is for a move that only this edge can end. It needs the lane's lock.
