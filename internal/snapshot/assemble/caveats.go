@@ -43,6 +43,11 @@ func (all *caveats) add(s *Summary, counts sample.Spans) {
 			}
 		}
 	}
+	for _, mark := range datingMarks(s.Gaps) {
+		for _, mark.Span = range counts.Holes(mark.Span) {
+			all.times = withMark(all.times, mark)
+		}
+	}
 	if untimed {
 		all.untimed = all.untimed.Union(counts)
 	}

@@ -19,12 +19,7 @@ func Keep(source Source, place Place, piece *records.Piece) (added int, err erro
 	if err != nil {
 		return 0, err
 	}
-	guarded := piece.Filled().Minus(track.filled.Holes(piece.Span))
-	for _, gap := range piece.Gaps {
-		if gap.IsNote() && gap.Reason == records.Moved {
-			guarded = guarded.Minus(sample.Spans{gap.Unknown.Span})
-		}
-	}
+	guarded := piece.Filled().Minus(track.filled.Holes(piece.Span)).Minus(movedIn(piece.Gaps))
 	if len(guarded) == 0 {
 		return 0, nil
 	}

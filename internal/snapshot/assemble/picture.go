@@ -179,7 +179,7 @@ func addKinds(list, more []Kinds) []Kinds {
 // SameSamples reports whether two lists of a scope's sheets give the same raw samples, and the same reasons for the rest.
 func SameSamples(scope *Scope, a, b []*Sheet) bool {
 	x, y := Open(scope, nil, Findings{Sheets: a}), Open(scope, nil, Findings{Sheets: b})
-	return reflect.DeepEqual(x.lacks, y.lacks) && reflect.DeepEqual(x.choices, y.choices) && !y.addsUnsure(x)
+	return reflect.DeepEqual(x.lacks, y.lacks) && reflect.DeepEqual(x.choices, y.choices) && !y.addsUnsure(x) && !y.addsUnverified(x)
 }
 
 // Unrecorded gives the picture of an alert that its farm has not committed. No marker has gone out for it.

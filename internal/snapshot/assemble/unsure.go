@@ -22,10 +22,10 @@ func (t *Track) unsureIn(span sample.Span) records.Caveats {
 	return t.caveats.values.Within(t.filled.Clip(span)...).Joined()
 }
 
-// SaysTheSame reports whether a farm's notes on the span call the same values unsure.
+// SaysTheSame reports whether a farm's notes on the span call the same values unsure, and have no marks of dating.
 func (m *Match) SaysTheSame(notes []records.Gap) bool {
 	now := slices.DeleteFunc(records.CaveatsIn(notes), func(c records.Caveat) bool { return c.Unsure == "" })
-	return slices.Equal(m.unsure, now.Joined())
+	return slices.Equal(m.unsure, now.Joined()) && len(datingMarks(notes)) == 0
 }
 
 // addsUnsure reports whether a picture calls a value unsure that an earlier one doesn't. Headquarters has itself settled the doubt of a restart.
