@@ -229,7 +229,7 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 		w.wantsLook = true
 	}
 	if hole, _ := g.Doubt(); !hole.Empty() {
-		w.wait(hole, g.Settled(), g.Reached(), arrived, now)
+		w.wait(hole, g.Settled(), g.Reached(), g.MovesUpTo(new(r.sent(arrived))), now)
 	}
 }
 
