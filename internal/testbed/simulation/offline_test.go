@@ -115,6 +115,8 @@ func (o *offline) restated(g *gateway, changes []oracle.Point) (points []oracle.
 	if !o.truly && g.isDatedByFarm() {
 		stopped = g.asDated(stopped)
 	}
+	// Line protocol shows no restart, so the old value goes on after a pause, also if the next is dated later than it was taken.
+	goesOn := g.forgetful || g.protocol == line
 	for i, p := range changes {
 		until := o.horizon
 		if i+1 < len(changes) {
@@ -122,7 +124,7 @@ func (o *offline) restated(g *gateway, changes []oracle.Point) (points []oracle.
 		}
 		points = append(points, p)
 		for t := p.Time + second - p.Time%second; t < until; t += second {
-			if !stopped.Meets(sample.Span{From: p.Time, To: t}) || g.forgetful && !stopped.Meets(instant(t)) {
+			if !stopped.Meets(sample.Span{From: p.Time, To: t}) || goesOn && !stopped.Meets(instant(t)) {
 				points = append(points, oracle.Point{Time: t, Value: p.Value})
 			}
 		}
