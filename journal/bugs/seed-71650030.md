@@ -8,5 +8,10 @@
 
 **Test.** `TestAClockThatIsPutRightInAFlushKeepsNoPartOfItsOffset`.
 
-**Left.** Until the second run is live, it can lie under the old offset, over the end of a window whose record is complete. That record then gets a partial revision, and a complete one 19 s later. Nothing is lost.
-The check allows the same of a right clock that steps back (`steppedInto`), and not of a fast one that is put right. The cure for both is to revise no complete record for samples that are still in doubt.
+**A second cause.** Until the second run is live, it can lie under the old offset, over the end of a window whose record is complete. That record got a partial revision, and a complete one 19 s later.
+The farm held back the pieces, and marked the alert as being checked. But rules judge samples at once, so it sealed the steps again. HQ waited for a check only if a record lacked nothing else, and the `seal_mismatch` counted as a lack.
+
+**Its fix.** A complete record waits for its farm's check whatever it seems to lack, and the usual 10 s for seals begin when that ends.
+Holding the seals at the farm would have held those of first records too.
+
+**Its test.** `TestACompleteRecordIsNotRevisedForSealsOverSamplesInDoubt`.
