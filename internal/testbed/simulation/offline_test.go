@@ -147,10 +147,12 @@ func (g *gateway) seenToStop() (seen sample.Spans) {
 }
 
 // asDated puts its stops into farm time, by the samples that the farm has on either side of each.
+// Its signs of life are the periodic ones, if it has any.
 func (g *gateway) asDated(stops sample.Spans) (dated sample.Spans) {
+	signs := slices.DeleteFunc(slices.Concat(g.kinds...), func(s *sensor) bool { return s.kind.OnChange && len(g.kinds) > 1 })
 	for _, stop := range stops {
 		before, after := &reading{}, &reading{taken: never, at: never}
-		for _, s := range slices.Concat(g.kinds...) {
+		for _, s := range signs {
 			for _, x := range s.readings {
 				if x.kept() && before.taken < x.taken && x.taken <= stop.From {
 					before = x
