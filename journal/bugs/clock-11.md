@@ -16,5 +16,6 @@ Without asking that nothing else has come since, it moved part of a right clock'
 - A step between two flushes, or in the last 0.5 s of one, waits for the next. Laying any first message after the old run was not built: a late sample of a right clock would be moved to the present for a while, and could raise an alert there.
 - An outage straight after the step puts the answer off until it ends, and a step in a backlog waits for live samples.
 - A step of over ten minutes waits 100 s if the farm paces its gateway ([seed-64000146](seed-64000146.md)).
+- A clock that is 5 s fast and is put right in a reboot seems only to be late, and takes three flushes of 5 s (seed 71800100). On slow disks, even a prompt move can miss by 0.2 s (71800166).
 
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestKnownAnAlertJustAfterAStepBackIsPrompt`, an expected failure.
