@@ -29,6 +29,8 @@ func (f flowFarm) Seen() uint64 { return f.sources.Seen() }
 
 func (f flowFarm) Steady() sample.Time { return sample.At(f.verdict().SteadySince) }
 
+func (f flowFarm) CutOffUntil() sample.Time { return f.verdict().CutOffUntil }
+
 func (f flowFarm) Show(notices []state.Notice) { f.notices.raise(notices) }
 
 // uplinkFarm is the edge as an uplink.Farm.

@@ -78,14 +78,14 @@ func (r *Runner) runNotices() {
 }
 
 func (r *Runner) uncommitted(due []change, wait sample.Time) (notices []state.Notice) {
-	looked, led, steady := map[*task]bool{}, r.farm.Led(), r.farm.Steady()
+	looked, led, steady, cutOffUntil := map[*task]bool{}, r.farm.Led(), r.farm.Steady(), r.farm.CutOffUntil()
 	for _, c := range due {
 		if looked[c.task] {
 			continue
 		}
 		looked[c.task] = true
 		r.farm.Read(func(farm *state.State) {
-			some, more := c.task.notices(farm, led, steady, wait)
+			some, more := c.task.notices(farm, led, steady, cutOffUntil, wait)
 			notices = append(notices, some...)
 			if more {
 				r.news.add(c.task)
@@ -96,7 +96,7 @@ func (r *Runner) uncommitted(due []change, wait sample.Time) (notices []state.No
 }
 
 // notices returns the alerts and ends that are due to be shown, and reports whether one may yet become so with no other change.
-func (t *task) notices(farm *state.State, led bool, steady, wait sample.Time) (notices []state.Notice, more bool) {
+func (t *task) notices(farm *state.State, led bool, steady, cutOffUntil, wait sample.Time) (notices []state.Notice, more bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	entry, now := farm.Tasks[t.slot], sample.Now()
@@ -117,7 +117,7 @@ func (t *task) notices(farm *state.State, led bool, steady, wait sample.Time) (n
 		if isNew && !led && knowsLess {
 			continue
 		}
-		if isNew && now < f.Found+awayFor && t.mayBeOfTheParting(f, led, max(steady, farm.Now)) {
+		if isNew && now < f.Found+awayFor && (f.mayBeARepeat(cutOffUntil, now) || t.mayBeOfTheParting(f, led, max(steady, farm.Now))) {
 			more = true
 			continue
 		}

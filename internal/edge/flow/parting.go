@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -74,4 +75,10 @@ func (t *task) mayBeOfTheParting(f *finding, led bool, parted sample.Time) bool 
 	isDeaf := func(hole series.Hole) bool { return series.LostByFarm(hole.Reason) && !hole.Unheard }
 	stayed := began > parted+state.Pause && !f.hasHole(sample.Span{From: began, To: f.Time}, isDeaf)
 	return !stayed
+}
+
+// mayBeARepeat reports whether an edge that is cut off, or has just been, may have met an episode in its middle. It has only scraps of that time,
+// such as the batches that the network held. Their gateways have sent everything to the other edges, which it gets a moment to find.
+func (f *finding) mayBeARepeat(cutOffUntil, now sample.Time) bool {
+	return f.lost && f.Time <= cutOffUntil && now < cutOffUntil+sample.Time(presence.Settling)
 }

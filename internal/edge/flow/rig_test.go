@@ -70,7 +70,8 @@ type betrayal struct {
 type faults struct {
 	noPushes, noFetches, oneDisk, noQuorum bool
 	// lag is how long each call to the farm takes.
-	lag time.Duration
+	lag         time.Duration
+	cutOffUntil sample.Time
 }
 
 // story runs a rule on a farm of one edge, under a clock of its own.
@@ -211,6 +212,8 @@ func (f *farm) Cores() int { return 3 }
 func (f *farm) Led() bool { return !f.current().noQuorum }
 
 func (f *farm) Steady() sample.Time { return f.t0 }
+
+func (f *farm) CutOffUntil() sample.Time { return min(f.current().cutOffUntil, sample.Now()) }
 
 func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
 	f.dawdle(ctx)

@@ -23,6 +23,7 @@ type calm struct {
 	steadySince, disturbed, heldSince time.Time
 	// These are the last times at which it was led and settled, led, and listening.
 	at, ledUntil, listenedUntil sample.Time
+	cutOffUntil                 sample.Time // The Verdict's.
 }
 
 func (c *calm) step(now time.Time, led, listening, wasFrozen bool) {

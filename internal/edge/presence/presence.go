@@ -68,6 +68,8 @@ type Verdict struct {
 	// Listening says that a gateway which sent would be heard by the edges in reach, and ListenedUntil when that last held.
 	Listening     bool
 	ListenedUntil sample.Time
+	// CutOffUntil is when it was last stranded, and heard neither gateways nor another edge, or zero.
+	CutOffUntil sample.Time
 	// MayGoOn says that frontiers may go on by the clock. Just after a disturbance, a source's silence is likely the farm's own.
 	MayGoOn bool
 }
@@ -112,6 +114,9 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 	}
 	led := j.lead.state() == Led
 	j.calm.step(now, led, led || j.calm.gatewaysStay(at, arrived, sight.HearsPeer), wasFrozen)
+	if j.lead.state() >= Stranded && !j.calm.listening && !sight.HearsPeer {
+		j.calm.cutOffUntil = at
+	}
 	j.diarist.step(at, j.freezes.WokeFromLong(now), arrived, led || sight.HearsPeer || sight.HearsHQ)
 	j.sight, j.woke = sight, woke
 }
@@ -123,6 +128,7 @@ func (j *Judge) Verdict(now time.Time) Verdict {
 	v := Verdict{
 		Leader: j.lead.leader, Lead: j.lead.state(), InTouch: j.lead.inTouch, Current: now.Sub(j.lead.currentAt) < CurrentFor,
 		SteadySince: j.calm.steadySince, Calm: j.calm.at, Listening: j.calm.listening, ListenedUntil: j.calm.listenedUntil, MayGoOn: j.calm.mayGoOn,
+		CutOffUntil: j.calm.cutOffUntil,
 	}
 	v.Woken = sample.At(now)-j.freezes.WokeFromLong(now) < Roaming
 	if j.freezes.Last(now).To != j.woke {
