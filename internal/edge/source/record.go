@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
@@ -18,6 +19,9 @@ const (
 	// eagerFor is how old a window may be, and still be recorded as soon as it is wanted. An older one
 	// belongs to a backlog, whose markers wait until the link has room for it.
 	eagerFor = 2 * sample.Minute
+	// A past of stormSamples or more waits for stormPause, unless it is pulled. A storm's alerts need the processors until then.
+	stormSamples = 1_000_000
+	stormPause   = 2 * time.Second
 	// historySamples bounds one read of a window's past.
 	historySamples = 500_000
 	// A gap stays open for silentLimit if its source may yet send it, and for awayLimit if an edge may return with it.
@@ -220,17 +224,34 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 // There may be thousands, so they go one at a time. Once the recorder is crowded, all but causes wait to be pulled.
 func (s *Stages) runRecording(ctx context.Context) {
 	ctx = turns.Patiently(ctx)
-	for {
+	var pauseEnds <-chan time.Time
+	for hasPaused := false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.pastDue:
+		case <-pauseEnds:
+			pauseEnds, hasPaused = nil, true
 		}
 		unread := s.Backlogs.Unread()
 		now := sample.Now()
 		isBehind := func(c *channel) bool { return c.needsFeedForCut(now) || len(c.unmarked(now, unread)) > 0 }
 		causes := s.channels(func(c *channel) bool { return len(c.marks) > 0 && isBehind(c) })
-		others := s.channels(func(c *channel) bool { return len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c) })
+		var samples float64
+		others := s.channels(func(c *channel) bool {
+			isOther := len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c)
+			if isOther {
+				samples += c.pastSamples(now)
+			}
+			return isOther
+		})
+		if samples < stormSamples {
+			pauseEnds, hasPaused = nil, false
+		} else if !hasPaused {
+			if others = nil; pauseEnds == nil {
+				pauseEnds = time.After(stormPause)
+			}
+		}
 		for i, c := range append(causes, others...) {
 			if i >= len(causes) && s.recorder.Crowded() || ctx.Err() != nil {
 				break
@@ -239,6 +260,12 @@ func (s *Stages) runRecording(ctx context.Context) {
 			c.recordPast(ctx, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
 		}
 	}
+}
+
+// pastSamples returns about how many the stage has yet to record of its own accord.
+func (c *channel) pastSamples(now sample.Time) float64 {
+	recent := sample.Span{From: max(now-eagerFor, c.eagerFrom), To: now}
+	return c.table.Rate(c.group) * c.wanted.Clip(recent).Minus(c.marked).Len().Seconds()
 }
 
 func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
