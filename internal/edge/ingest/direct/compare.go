@@ -29,18 +29,23 @@ type comparison struct {
 // compare takes the oldest messages that are held, and returns each sensor's comparison.
 func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 	own, compared := make([][]Reading, len(r.Sensors)), make([]comparison, len(r.Sensors))
+	leads := make([]bool, len(r.Sensors)) // Whether own begins with the latest.
+	since := messages[0].at - messages[0].Span.Len()
 	for i, l := range r.latest {
 		// Another connection may sample a moment later, and end before it has this one.
-		if compared[i].last = l; l.connected == messages[0].connected {
+		// An older periodic sample is kept, though before what is gathered. Written again, it would end its sensor's silence.
+		isPast := r.isPeriodic[i] && since-l.at > r.Sensors[i].Interval()+sample.Second
+		compared[i].last, leads[i] = l, l.connected == messages[0].connected && !isPast
+		if leads[i] {
 			own[i] = append(own[i], l.Reading)
 		}
 	}
 	for _, m := range messages {
 		for _, reading := range m.Readings {
-			own[reading.Sensor], compared[reading.Sensor].last = append(own[reading.Sensor], reading), latest{reading, m.connected}
+			own[reading.Sensor], compared[reading.Sensor].last = append(own[reading.Sensor], reading), latest{reading, m.connected, m.at}
 		}
 	}
-	entries := r.gather(ctx, messages[0].at-messages[0].Span.Len())
+	entries := r.gather(ctx, since)
 	kept := r.all.rivalsOf(r.Device, sample.Now()).kept
 	var points [][]sample.Point
 	for i := range r.Sensors {
@@ -53,7 +58,7 @@ func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 		}
 		c, farms := &compared[i], atSource(points[s.Index])
 		first := own[i][0]
-		isCovered := r.latest[i].connected == messages[0].connected || s.OnChange && first.Initial && kept.Covers(sample.Span{From: first.Time - 1, To: first.Time})
+		isCovered := leads[i] || s.OnChange && first.Initial && kept.Covers(sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], kept), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
 		if n := len(farms); n > 0 && !farms[n-1].agrees(c.last.Reading) {
 			c.beliedAt = farms[n-1].Time

@@ -161,3 +161,18 @@ func TestALateWriteIsNoSignThatTheServerStillLives(t *testing.T) {
 		}
 	})
 }
+
+func TestATakeoverDoesNotEndASensorsSilence(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.hasNoTicks.Store(true)
+		silent := sample.Now() + sample.Second
+		time.Sleep(7 * time.Second)
+		f.kill("a")
+		f.place("b", "c")
+		time.Sleep(10 * time.Second)
+		shape := f.table.Load().Shape(sample.Group{Turbine: 1, Kind: ticks})
+		if got := series.Read(f.Entries(1), shape, sample.Span{From: silent, To: sample.Now()}, true); len(got.Hearings()) > 0 {
+			f.t.Error("it has been heard since its last sample")
+		}
+	})
+}

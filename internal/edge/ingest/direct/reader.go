@@ -39,6 +39,7 @@ type held struct {
 type latest struct {
 	Reading
 	connected sample.Time // Names its connection, or is zero for none.
+	at        sample.Time // When its message came.
 }
 
 // reader decides what this edge writes of one device's messages.
@@ -236,7 +237,7 @@ func (r *reader) noteLatest(messages []*held) {
 	for _, m := range slices.Backward(messages) {
 		for i := len(m.Readings) - 1; i >= 0 && left > 0; i-- {
 			if reading := &m.Readings[i]; !isMet[reading.Sensor] {
-				isMet[reading.Sensor], r.latest[reading.Sensor] = true, latest{*reading, m.connected}
+				isMet[reading.Sensor], r.latest[reading.Sensor] = true, latest{*reading, m.connected, m.at}
 				left--
 			}
 		}
