@@ -16,6 +16,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71400351](seed-71400351.md) | an alert is confirmed 40 s early, and then withdrawn | Mended |
 | [direct-3](direct-3.md) | after a handover, an unchanged OPC UA value was listed as unknown | Mended |
 | [direct-4](direct-4.md) | a value stayed known for 2 s after its OPC UA server had died | Mended |
+| [direct-5](direct-5.md) | a takeover hid an OPC UA sensor's silence | Mended |
+| [direct-6](direct-6.md) | a Modbus poll that only the standby had made was dropped | Mended in part |
 | [note-as-loss](note-as-loss.md) | a note on a silence had 32 days of trends summed again | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |

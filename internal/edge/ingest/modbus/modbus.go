@@ -82,14 +82,15 @@ func poll(ctx context.Context, c client, sensors []direct.Sensor, line direct.Li
 			line.Warn(p.warnings())
 		}
 		now := sample.Now()
-		if now-p.message.Span.From >= shortestPace || now < p.message.Span.From {
-			p.message.Span.To, p.message.Pace, p.message.Confirms = now, min(longestPace+now-began, records.OnTime), true
-			line.Deliver(p.message)
-			p.message = direct.Message{Span: sample.Span{From: now}, Readings: line.Room()}
-		}
 		next := now + longestPace
 		for _, b := range p.blocks {
 			next = min(next, b.slot+b.interval)
+		}
+		if now-p.message.Span.From >= shortestPace || now < p.message.Span.From {
+			end := min(now, next-1) // A slot that has begun may yet be missed, and another edge must then make up for it.
+			p.message.Span.To, p.message.Pace, p.message.Confirms = end, min(longestPace+now-began, records.OnTime), true
+			line.Deliver(p.message)
+			p.message = direct.Message{Span: sample.Span{From: end}, Readings: line.Room()}
 		}
 		if !chans.Sleep(ctx, time.Duration(next-sample.Now())) || ctx.Err() != nil {
 			return ctx.Err()

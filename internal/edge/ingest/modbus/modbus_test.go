@@ -87,3 +87,29 @@ func TestAMissedPollIsAGap(t *testing.T) {
 		})
 	})
 }
+
+// wholeSpans notes the time in which a connection says that it lacks nothing.
+type wholeSpans struct {
+	direct.Line
+	spans sample.Spans
+}
+
+func (w *wholeSpans) Deliver(m direct.Message) {
+	if m.Lacks == "" {
+		w.spans = w.spans.Add(m.Span)
+	}
+}
+
+// The standby lets go of its own polls for such a time.
+func TestNoWholeMessageReachesIntoASlotThatIsMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 750*time.Millisecond)
+		defer cancel()
+		began, line := sample.Now(), &wholeSpans{Line: new(directtest.Line)}
+		_ = poll(ctx, new(slowOnce), directtest.Device(header+"power,,10,,,input 0,int16", "modbus://plc", "").Sensors, line) // It ends with ctx.
+		missed := sample.Span{From: began + 300*sample.Millisecond, To: began + 500*sample.Millisecond}
+		if len(line.spans) != 2 || line.spans.Meets(missed) {
+			t.Errorf("it has missed %v, and says that it has %v", missed, line.spans)
+		}
+	})
+}
