@@ -6,7 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Open |
+| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-71410041](seed-71410041.md) | a dead batch gateway's silence is given as `not_dated` | Mended |
 | [seed-71400378](seed-71400378.md) | a birth's sample is kept twice, a minute apart | Mended |

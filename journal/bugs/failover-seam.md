@@ -5,7 +5,18 @@
 **It showed** in 2 of 436 alerts. Revisions 1 and 2 of each listed the same 200 ms of one field sensor as `source_silent`, though it had not been silent.
 An edge was cut off from the others at that moment, for 3 s. One window ended 0.15 s after the gap, and the other 9 s after. Both records ended complete, the slower 35 s after its window, and no acknowledged sample was lost.
 
-**Cause.** Not known. It looks like a seam, as in [backlog-5](backlog-5.md): where the input stops, one sensor is a sample short of the others.
-The 35 s would fit the 30 s for which a gap waits for the ledger to list its seam.
+**Cause**, as read from the code. Sensors with their own times begin and end a gap at different moments, so it has a seam on each side, as in [backlog-5](backlog-5.md).
+The uplink fills the gap only when both have been sent again, or after 30 s. Headquarters writes a partial record after 10 s. Two kinds of late span left a seam out:
 
-**Test.** `failover-seam` in `known/INDEX.txt`. It depends on timing.
+| Late span | Left out | Test |
+|---|---|---|
+| A stray's | The silence after its last sample | `TestAStrayIsListedWithAllTheSilenceThatItEnds` |
+| One that a new primary worked out from its own log | The silence next to samples that only other edges have | `TestANewPrimaryListsAllTheSilenceThatALateMessageEnds` |
+
+**Fix.** Both reach `Closing` beyond their entry on each side.
+The uplink could have pulled the seam again by itself. But no cut may want that span any more, and the gap would then wait for ever.
+
+**Not shown.** The fault did not come again before the fix, in two checked runs, or in 42 simulated stories of an edge that is cut off. So nothing proves that the first run had one of these causes. One run after the fix passed.
+
+**Left.** On a busy computer, those three runs' slowest lone records took 24, 39 and 21 s. The 39 s one ended just after a failover, and was complete at its first revision.
+In two starved runs, pulls waited for dates, in a doubt that reached back an hour, as one does when a new primary's first message is late.
