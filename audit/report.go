@@ -23,6 +23,7 @@ type summary struct {
 	Alerts         int            `json:"alerts"`
 	Predicted      int            `json:"predicted"`
 	TakenMessages  int            `json:"messages_taken"`
+	Polls          int            `json:"polls_answered"`
 	Downloads      int            `json:"downloads"`
 	RawSamples     int            `json:"raw_samples"`
 	DerivedSamples int            `json:"derived_samples"`
@@ -36,7 +37,7 @@ func report(out io.Writer, rec *record.Record, result check.Result, path string,
 	s := summary{
 		Seed: rec.Seed, Story: rec.Story, Findings: len(result.Findings), Stall: rec.Stall.Seconds(), BySort: map[string]int{},
 		Alerts: result.Alerts, Predicted: result.Predicted, TakenMessages: result.TakenMessages, Downloads: result.Downloads,
-		RawSamples: result.RawSamples, DerivedSamples: result.DerivedSamples, Record: path,
+		Polls: result.Polls, RawSamples: result.RawSamples, DerivedSamples: result.DerivedSamples, Record: path,
 	}
 	var headings []string
 	groups := map[string][]check.Finding{}
@@ -91,6 +92,9 @@ func victim(rec *record.Record, f record.Fault) string {
 			return fmt.Sprintf("turbine %d (%s, newest first)", g.Turbine, g.Protocol)
 		}
 		return fmt.Sprintf("turbine %d (%s)", g.Turbine, g.Protocol)
+	}
+	if f.Power {
+		return strings.Join(f.Machines, " ") + " (power cut)"
 	}
 	return strings.Join(f.Machines, " ")
 }

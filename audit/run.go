@@ -78,6 +78,13 @@ func (r *run) perform(ctx context.Context, farm gateway.Farm, quiet record.Time)
 			return err
 		})
 	}
+	rec.Devices = make([]*record.Device, len(r.story.Devices))
+	for i, d := range r.story.Devices {
+		group.Go(func() (err error) {
+			rec.Devices[i], err = gateway.Answer(clients, farm, d, rec.Start)
+			return err
+		})
+	}
 	var people sync.WaitGroup
 	defer people.Wait()
 	machines := slices.Concat(r.cluster.HQ, r.cluster.Edges)
@@ -86,7 +93,7 @@ func (r *run) perform(ctx context.Context, farm gateway.Farm, quiet record.Time)
 	}
 	people.Go(func() { rec.Stall = longestStall(clients) })
 	people.Go(func() {
-		shift, end := context.WithDeadline(clients, time.Unix(0, int64(r.at(story.Length))))
+		shift, end := context.WithDeadline(clients, r.at(story.Length).UTC())
 		defer end()
 		rec.Acks = watch.Operate(shift, &r.feeds, machines)
 	})
@@ -121,7 +128,7 @@ func (r *run) suffer(ctx context.Context) error {
 	faults := make([]record.Fault, len(r.story.Faults))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, planned := range r.story.Faults {
-		f := record.Fault{Type: planned.Type, Machines: planned.Machines, Turbine: planned.Turbine, Component: planned.Component, From: r.at(planned.From)}
+		f := record.Fault{Type: planned.Type, Machines: planned.Machines, Turbine: planned.Turbine, Component: planned.Component, Power: planned.Power, From: r.at(planned.From)}
 		if planned.To != 0 {
 			f.To = r.at(planned.To)
 		}
@@ -204,7 +211,7 @@ func lists(ctx context.Context, machines []*cluster.Machine) ([]record.List, err
 	return all, nil
 }
 
-// crashAndReadAgain kills every machine, brings back all of headquarters but one machine, and
+// crashAndReadAgain cuts every machine's power, brings back all of headquarters but one machine, and
 // asks for everything again. The farm stays down, so it can't fill in what headquarters lost.
 func (r *run) crashAndReadAgain(ctx context.Context) error {
 	c := r.cluster
@@ -216,7 +223,7 @@ func (r *run) crashAndReadAgain(ctx context.Context) error {
 			running = slices.DeleteFunc(running, func(name string) bool { return slices.Contains(f.Machines, name) })
 		}
 	}
-	if err := errors.Join(c.Do("kill", running...), c.Do("restart", cluster.Names(survivors)...)); err != nil {
+	if err := errors.Join(c.Do("power-off", running...), c.Do("restart", cluster.Names(survivors)...)); err != nil {
 		return err
 	}
 	hq, err := c.Client(survivors...)

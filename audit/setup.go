@@ -18,7 +18,7 @@ import (
 
 // setUp gives the cluster the story's catalogue and rules, and returns what gateways need.
 func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
-	farm := gateway.Farm{Edges: r.cluster.Edges}
+	farm := gateway.Farm{Edges: r.cluster.Edges, Controllers: r.story.Controllers(r.cluster.FreeAddress)}
 	data := filepath.Join(r.cluster.Dir, cluster.Generator, "data")
 	authority, err := os.ReadFile(filepath.Join(data, "credentials", "ca.pem"))
 	if err != nil {
@@ -35,7 +35,7 @@ func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
 		return farm, fmt.Errorf("add the gateways' token: %w", err)
 	}
 	farm.Token = token.Secret
-	if err := r.importCatalogue(ctx, ballast); err != nil {
+	if err := r.importCatalogue(ctx, ballast, farm.Controllers); err != nil {
 		return farm, fmt.Errorf("import the catalogue: %w", err)
 	}
 	for _, rule := range story.Rules() {
@@ -50,8 +50,8 @@ func (r *run) setUp(ctx context.Context, ballast int) (gateway.Farm, error) {
 	return farm, persist(ctx, func() error { return r.edgesAreConfigured(ctx) })
 }
 
-func (r *run) importCatalogue(ctx context.Context, ballast int) error {
-	_, err := r.hq.ImportCatalog(ctx, api.CatalogImport{Sensors: story.SensorSheet(ballast), Layout: r.story.LayoutSheet()})
+func (r *run) importCatalogue(ctx context.Context, ballast int, controllers map[int]string) error {
+	_, err := r.hq.ImportCatalog(ctx, api.CatalogImport{Sensors: story.SensorSheet(ballast), Layout: r.story.LayoutSheet(controllers)})
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,12 @@ func (j *judge) checkAlerts() {
 		if rule.Silent != 0 {
 			continue
 		}
+		for _, d := range j.Devices {
+			s := subject{rule.ID, api.Key{Turbine: d.Turbine, Kind: j.kinds[rule.Reads].ID, Sensor: 1}}
+			if rule.Polled {
+				unmatched[s] = j.checkPolledAlerts(rule, d.Turbine, unmatched[s])
+			}
+		}
 		for _, key := range j.keys(rule) {
 			s := subject{rule.ID, key}
 			for _, e := range j.episodes(rule, key) {
@@ -86,7 +92,7 @@ func (j *judge) match(rule record.Rule, key api.Key, e episode, alerts []*alert)
 	}
 	isRight := a.time() == e.time && isClose(float64(a.Value), e.value) && a.Severity == rule.Severity
 	if isRight {
-		j.checkDelay(rule, a)
+		j.checkDelay(rule, a, j.inputSent(rule, a))
 		j.checkClearsMeanwhile(rule, a, e)
 	} else {
 		j.blame(8, "wrong", a, "it is %q with the value %v, and should be %q with %v at %s%s",

@@ -31,6 +31,7 @@ type Result struct {
 	RawSamples        int
 	DerivedSamples    int
 	TakenMessages     int
+	Polls             int
 }
 
 // judge holds a record, and the indexes that the checks share.
@@ -42,6 +43,7 @@ type judge struct {
 	kindByID map[int]record.Kind
 	rules    map[int]record.Rule
 	gateways map[int]*record.Gateway
+	devices  map[int]*device
 	sent     map[sensor][]*sentSample
 
 	alerts []*alert // All that anyone saw, in the order in which they did.
@@ -107,6 +109,7 @@ func newJudge(rec *record.Record) *judge {
 	}
 	j.result.Alerts = len(j.alerts)
 	j.indexSent()
+	j.indexDevices()
 	return j
 }
 
@@ -140,11 +143,19 @@ func atHQ(s record.Sighting) bool   { return record.IsHQ(s.Machine) }
 
 // find notes a finding about a turbine, or with zero about none.
 func (j *judge) find(promise int, sort string, turbine int, format string, args ...any) {
-	f := Finding{Promise: promise, Sort: sort, Text: fmt.Sprintf(format, args...)}
-	if g := j.gateways[turbine]; g != nil {
-		f.Protocol = g.Protocol
-	}
+	f := Finding{Promise: promise, Sort: sort, Protocol: j.protocol(turbine), Text: fmt.Sprintf(format, args...)}
 	j.result.Findings = append(j.result.Findings, f)
+}
+
+// protocol is how a turbine's samples reach the farm. Turbine zero has none.
+func (j *judge) protocol(turbine int) string {
+	switch {
+	case j.gateways[turbine] != nil:
+		return j.gateways[turbine].Protocol
+	case j.devices[turbine] != nil:
+		return record.Modbus
+	}
+	return ""
 }
 
 // blame notes a finding about an alert, once for each sort.

@@ -33,7 +33,7 @@ func TestAFaultlessFarmPassesAfterSavingAndLoading(t *testing.T) {
 	for _, finding := range result.Findings {
 		t.Errorf("%+v", finding)
 	}
-	if result.Predicted != 9 || result.DerivedSamples != 2*601 {
+	if result.Predicted != 10 || result.DerivedSamples != 2*601 {
 		t.Errorf("it predicted %d alerts, and recomputed %d samples", result.Predicted, result.DerivedSamples)
 	}
 }
@@ -152,6 +152,16 @@ var plants = []plant{
 	{"a gap has no words", "4 no-reason", func(f farm) { f.download("silent").Picture.Missing[0].Detail = "" }},
 	{"a gap is too wide", "4 listed-but-present, 4 source-blamed", func(f farm) { f.download("silent").Picture.Missing[0].Through++ }},
 	{"a gap holds no sample", "4 needless-partial", func(f farm) { f.list("limit", 200, 200, "source_silent") }},
+	{"a complete record lacks its last polls", "4 false-complete, 10 polled-but-lost", func(f farm) { f.drop("polled", 847, 851) }},
+	{"both edges miss a poll", "", func(f farm) { f.missPolls("owner", "standby") }},
+	{"a server goes unread as one edge dies", "4 unread", func(f farm) {
+		f.leaveUnread()
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 150, 200)
+	}},
+	{"a server goes unread as two edges die", "", func(f farm) {
+		f.leaveUnread()
+		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2)}, 150, 200)
+	}},
 	{"a message is refused", "4 refused", func(f farm) {
 		m := f.Gateways[1].Messages[5]
 		m.Taken, m.Refusal = 0, "too late"
@@ -177,6 +187,12 @@ var plants = []plant{
 		f.drop("limit", 50, 51)
 		f.download("limit").Streams[0].Samples[0].Seq++
 	}},
+	{"a polled value changes", "6 not-answered", func(f farm) { f.download("polled").Streams[0].Samples[9].Value += 1e-9 }},
+	{"an answer fills two polls", "6 not-answered", func(f farm) {
+		samples := f.download("polled").Streams[0].Samples
+		samples[9].Value = samples[8].Value
+	}},
+	{"an old answer is dated now", "6 misdated", func(f farm) { f.download("polled").Streams[0].Samples[0].Value = 60 }},
 	{"a window is off", "6 wrong-window", func(f farm) { f.download("limit").Picture.Window.Through++ }},
 
 	{"an alert is late", "7 late-at-farm", func(f farm) { f.delay("limit", 9) }},
@@ -212,6 +228,7 @@ var plants = []plant{
 		f.delay("limit", 50)
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1)}, 440, 480)
 	}},
+	{"a polled alert is late", "7 late-at-farm", func(f farm) { f.delay("polled", 9) }},
 	{"an alert is slow to cross", "7 late-at-hq", func(f farm) {
 		f.delay("limit", 10)
 		f.sightings("limit")[0].At = at(402)
@@ -222,6 +239,8 @@ var plants = []plant{
 		f.erase("mean")
 		f.suffer(record.Fault{Type: record.Kill, Machines: edges(1, 2, 3, 4, 5)}, 440, 480)
 	}},
+	{"a polled alert is missed", "8 missed", func(f farm) { f.erase("polled") }},
+	{"a polled alert has a value that nobody answered", "8 invented, 8 missed", func(f farm) { f.change("polled", func(a *record.Alert) { a.Value = 99 }) }},
 	{"an alert is invented", "8 invented", func(f farm) { f.invent(600) }},
 	{"an episode has two alerts", "8 repeated", func(f farm) { f.invent(410) }},
 	{"an alert has another value", "8 wrong", func(f farm) { f.change("mean", func(a *record.Alert) { a.Value = 100 }) }},
@@ -266,6 +285,7 @@ var plants = []plant{
 		f.drop("limit", 200, 210)
 		f.list("limit", 200, 210, "copies_lost")
 	}},
+	{"only the standby's answers are lost", "10 polled-but-lost", func(f farm) { f.missPolls("owner") }},
 	{"samples that were never acknowledged are lost", "", func(f farm) {
 		f.drop("limit", 100, 105)
 		f.list("limit", 100, 105, "source_restarted")

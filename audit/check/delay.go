@@ -27,14 +27,13 @@ func isOutage(f record.Fault) bool {
 	return slices.Contains([]string{record.Kill, record.Wipe, record.Pause, record.CutOff}, f.Type)
 }
 
-// checkDelay checks how soon the farm, and then headquarters, showed an alert (promise 7).
-func (j *judge) checkDelay(rule record.Rule, a *alert) {
+// checkDelay checks how soon the farm, and then headquarters, showed an alert whose input was sent by then (promise 7).
+func (j *judge) checkDelay(rule record.Rule, a *alert, sent record.Time) {
 	farm, shown := a.first(atFarm)
 	if !shown {
 		j.blame(7, "late-at-farm", a, "no edge's feed showed it")
 		return
 	}
-	sent := j.inputSent(rule, a)
 	due := j.extend(sent, farm.At, func(f record.Fault) record.Time { return j.farmResumes(f, a, sent) })
 	if rule.Group == record.ByFarm {
 		due += waitForLaggard

@@ -115,6 +115,9 @@ func (j *judge) checkWindow(r *revision) {
 
 // checkValues compares a raw stream with what was sent.
 func (j *judge) checkValues(r *revision, stream record.Stream) {
+	if j.devices[stream.Name.Turbine] != nil {
+		return // checkPolledRecord compares those.
+	}
 	sent := j.sentOn(stream.Name)
 	for _, s := range stream.Samples {
 		j.result.RawSamples++

@@ -13,7 +13,7 @@ import (
 // hand, so that the checker's arithmetic is tested and not repeated.
 //
 // Turbine 1 sends batches. Turbine 2 sends line protocol, and is silent from 50 s to 61 s.
-// Turbine 3 has a storm of two detectors.
+// Turbine 3 has a storm of two detectors. Turbine 4 is polled.
 
 const (
 	start                = 1_800_000_000 * record.Second
@@ -59,6 +59,7 @@ var (
 		{ID: 2, Name: story.Nacelle, Count: 1}, {ID: 3, Name: story.Brake, Count: 1},
 		{ID: 4, Name: story.Pump, Count: 1, OnChange: true}, {ID: 5, Name: story.Door, Count: 1, OnChange: true},
 		{ID: 6, Name: story.Rotor, Count: 1}, {ID: 7, Name: story.Power, Count: 1}, {ID: 8, Name: story.Cell, Count: 2},
+		{ID: 9, Name: story.Coolant, Count: 1},
 	}
 )
 
@@ -101,6 +102,7 @@ func faultlessFarm() farm {
 	f.raise("storm", stream(3, story.Cell, 1).Key, 650, 300)
 	f.raise("storm", stream(3, story.Cell, 2).Key, 650, 300)
 	f.raise("farm", api.Key{}, 705, 460) // 6 of 10 rows at 100, and 4 at 1,000.
+	f.poll()
 	f.Heartbeats = []record.Heartbeat{{At: at(900), Machine: "hq-2"}}
 	return f
 }

@@ -2,8 +2,10 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/audit/record"
+	"github.com/windsnap/windsnap/audit/story"
 )
 
 // checkKept wants each acknowledged sample in the last revision of every record that it belongs
@@ -18,11 +20,35 @@ func (j *judge) checkKept() {
 		}
 	}
 	for _, g := range j.Gateways {
+		if g.Protocol == record.OPCUA {
+			j.checkRead(g.Turbine)
+		}
 		for _, run := range runs(g.Messages, func(m *record.Message) bool { return lost[m] != "" }) {
 			j.find(10, "acknowledged-but-lost", g.Turbine, "turbine %d, %s: %s; %s", g.Turbine, j.extent(run), j.journey(run[0]), lost[run[0]])
 		}
 		for _, run := range runs(g.Messages, func(m *record.Message) bool { return m.Refusal != "" }) {
 			j.find(4, "refused", g.Turbine, "turbine %d, %s: %s", g.Turbine, j.extent(run), j.journey(run[0]))
+		}
+	}
+}
+
+// unread returns the stretches of a turbine's ticks that the farm has not kept.
+func (j *judge) unread(turbine int) [][]*sentSample {
+	return runs(j.sent[sensor{turbine, story.Rotor, 1}], func(s *sentSample) bool { return !s.kept() })
+}
+
+// checkRead wants nothing of an OPC UA server left unread, unless it was cut off or several edges
+// failed together: docs/turbines.md lets one fail with no loss (promise 4).
+func (j *judge) checkRead(turbine int) {
+	const toConnect = 10 * record.Second
+	for _, gap := range j.unread(turbine) {
+		from, to := gap[0].time()-j.gateways[turbine].Skew, gap[len(gap)-1].time()-j.gateways[turbine].Skew
+		isExcused := slices.ContainsFunc(j.Faults, func(f record.Fault) bool {
+			stopsReading := f.Type == record.GatewayCut && f.Turbine == turbine || isOfEdges(f) && isOutage(f) && len(f.Machines) > 1
+			return stopsReading && f.From-withinTrueTime <= to && from <= f.To+toConnect
+		})
+		if !isExcused && to > j.Start+toConnect && from < j.End-toConnect {
+			j.find(4, "unread", turbine, "turbine %d, from %s to %s: %s", turbine, j.clock(from), j.clock(to), j.journey(gap[0].message))
 		}
 	}
 }
@@ -47,16 +73,16 @@ func (j *judge) noteLost(r *revision, lost map[*record.Message]string) {
 	}
 }
 
-// runs returns the stretches of neighbouring messages that pass a test.
-func runs(messages []*record.Message, test func(*record.Message) bool) [][]*record.Message {
-	var all [][]*record.Message
+// runs returns the stretches of neighbouring messages, or answers, that pass a test.
+func runs[T any](messages []T, test func(T) bool) [][]T {
+	var all [][]T
 	for i, m := range messages {
 		switch {
 		case !test(m):
 		case i > 0 && test(messages[i-1]):
 			all[len(all)-1] = append(all[len(all)-1], m)
 		default:
-			all = append(all, []*record.Message{m})
+			all = append(all, []T{m})
 		}
 	}
 	return all

@@ -26,9 +26,12 @@ func (j *judge) checkMissing(r *revision) {
 		j.fault(4, "needless-partial", r, "it lists nothing as missing")
 	}
 	for _, stream := range j.dueStreams(r.alert) {
-		if j.kindByID[stream.Kind].OnChange {
+		switch {
+		case j.devices[stream.Turbine] != nil:
+			j.checkPolledRecord(r)
+		case j.kindByID[stream.Kind].OnChange:
 			j.checkChangesAccounted(r, stream)
-		} else {
+		default:
 			j.checkTicksAccounted(r, stream)
 		}
 	}
@@ -156,8 +159,12 @@ func (j *judge) lacksSentSamples(r *revision) bool {
 }
 
 // sourceHadHole reports whether a turbine was silent in a span, or had a message in it that
-// the farm never took. With turbine zero, any turbine counts.
+// the farm never took. With turbine zero, any turbine counts. A device has one if a poll fits
+// the span, and checkPause asks whether an edge made that poll.
 func (j *judge) sourceHadHole(turbine int, after, through record.Time) bool {
+	if j.devices[turbine] != nil {
+		return through > after
+	}
 	for _, g := range j.Gateways {
 		if turbine != 0 && g.Turbine != turbine {
 			continue

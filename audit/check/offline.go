@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/windsnap/windsnap/api"
@@ -43,7 +44,8 @@ func (j *judge) episodes(rule record.Rule, key api.Key) []episode {
 	return test(rule, means, members, false)
 }
 
-// keptPoints returns a stream's kept samples. Those behind a closed gate are unknown.
+// keptPoints returns a stream's kept samples. Those behind a closed gate are unknown, and so is
+// a report-on-change value in a gap of OPC UA.
 func (j *judge) keptPoints(rule record.Rule, stream api.Stream) []point {
 	var points []point
 	for _, s := range j.sentOn(stream) {
@@ -51,7 +53,27 @@ func (j *judge) keptPoints(rule record.Rule, stream api.Stream) []point {
 			points = append(points, point{s.time(), s.Value, s.Quality == 0 && j.gateIsOpen(rule, stream.Turbine, s.time())})
 		}
 	}
+	if j.kindByID[stream.Kind].OnChange && j.protocol(stream.Turbine) == record.OPCUA {
+		for _, gap := range j.unread(stream.Turbine) {
+			points = interrupt(points, gap[0].time()-record.Tick, gap[len(gap)-1].time()+record.Tick)
+		}
+	}
 	return points
+}
+
+// interrupt makes a report-on-change value unknown between two times. Rules last had it at
+// the whole second when it was restated, and have it again with its next change, or as the gap ends.
+func interrupt(points []point, after, until record.Time) []point {
+	before := between(points, 0, after)
+	if len(before) == 0 {
+		return points
+	}
+	last := before[len(before)-1]
+	added := []point{{time: max(last.time, after-after%record.Second) + 1}}
+	if len(between(points, after, until)) == 0 {
+		added = append(added, point{until, last.value, last.known})
+	}
+	return slices.Insert(points, len(before), added...)
 }
 
 func (j *judge) gateIsOpen(rule record.Rule, turbine int, t record.Time) bool {

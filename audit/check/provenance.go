@@ -13,7 +13,7 @@ func (j *judge) checkWhoseNumbers(r *revision, stream api.Stream) {
 	isSaid := slices.ContainsFunc(r.Picture.Numbered, func(n api.TurbineKinds) bool {
 		return n.Turbine == stream.Turbine && slices.Contains(n.Kinds, stream.Kind)
 	})
-	if hasNone := j.gateways[stream.Turbine].Protocol != record.Batch; isSaid != hasNone {
+	if hasNone := j.protocol(stream.Turbine) != record.Batch; isSaid != hasNone {
 		j.fault(6, "whose-numbers", r, "that the numbers of %s are windsnap's is %t, and it says %t", j.streamName(stream), hasNone, isSaid)
 	}
 }

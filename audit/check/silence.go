@@ -121,9 +121,10 @@ func (j *judge) lastArrival(f record.Fault) record.Time {
 	for _, m := range j.gateways[f.Turbine].Messages {
 		switch {
 		case m.Time >= f.From:
+		case len(m.Sends) == 0 && j.protocol(f.Turbine) == record.OPCUA: // Nobody had subscribed, so it is not held.
 		case m.Taken != 0:
 			last = max(last, m.Taken)
-		case m.Refusal != "":
+		case m.Refusal != "" || j.protocol(f.Turbine) == record.OPCUA:
 			last = max(last, m.Sends[len(m.Sends)-1].At+record.Second)
 		default:
 			return f.To

@@ -42,6 +42,7 @@ type Cluster struct {
 	// Alive ends when the launcher does, as it does when any node crashes. Its cause has the launcher's last words.
 	Alive context.Context
 
+	picked   []string // By FreeAddress.
 	launcher *exec.Cmd
 	console  sync.Mutex // Held from a line until its answer.
 	input    io.Writer
@@ -52,7 +53,7 @@ type Cluster struct {
 // given number of turbines. The caller stops the cluster.
 func Start(ctx context.Context, program, dir string, hq, edges, turbines int) (*Cluster, error) {
 	fleet := filepath.Join(dir, "fleet.toml")
-	text := fmt.Appendf(nil, "hq = %d\nedges = %d\nturbines = %d\nfaults = true\nrelays = true\n", hq, edges, turbines)
+	text := fmt.Appendf(nil, "hq = %d\nedges = %d\nturbines = %d\nfaults = true\nrelays = true\npower_switches = true\n", hq, edges, turbines)
 	if err := os.WriteFile(fleet, text, 0o600); err != nil {
 		return nil, err
 	}
@@ -143,16 +144,20 @@ func (c *Cluster) openFieldPorts(edge *Machine) error {
 	if err != nil {
 		return err
 	}
-	edge.Influx = freeAddress()
-	edge.MQTT = freeAddress()
+	edge.Influx = c.FreeAddress()
+	edge.MQTT = c.FreeAddress()
 	return os.WriteFile(path, fmt.Appendf(nil, "influx = %q\nmqtt = %q\n%s", edge.Influx, edge.MQTT, settings), 0o600)
 }
 
-// freeAddress picks a port below those that the system deals out, so that no outgoing
-// connection takes it while its edge is down.
-func freeAddress() string {
+// FreeAddress picks a port below those that the system deals out, so that no outgoing
+// connection takes it while its edge is down. It picks none twice.
+func (c *Cluster) FreeAddress() string {
 	for {
 		address := fmt.Sprint("127.0.0.1:", 20000+rand.IntN(12000))
+		if slices.Contains(c.picked, address) {
+			continue
+		}
+		c.picked = append(c.picked, address)
 		listener, err := net.Listen("tcp", address)
 		if err == nil {
 			listener.Close()

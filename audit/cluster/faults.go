@@ -46,7 +46,11 @@ func (c *Cluster) interrupt(ctx context.Context, f record.Fault) error {
 	if f.Type == record.LinkDown {
 		subjects = []string{"1"}
 	}
-	err := c.Do(f.Type, subjects...)
+	verb := f.Type
+	if f.Power {
+		verb = "power-off"
+	}
+	err := c.Do(verb, subjects...)
 	if err != nil || f.To == 0 {
 		return err
 	}

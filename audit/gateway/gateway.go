@@ -1,6 +1,6 @@
 // Package gateway plays a turbine's script on its protocol, as a careful gateway would: it
 // resends whatever was not acknowledged, to one edge after another. It notes every
-// attempt and every answer.
+// attempt and every answer. For OPC UA and Modbus it plays the turbine's controller, which the edges call.
 package gateway
 
 import (
@@ -19,6 +19,8 @@ type Farm struct {
 	// Certified has a gateway's certificate, and Anonymous only the authority's.
 	Certified, Anonymous *tls.Config
 	Token                string
+	// Controllers has the address of each turbine that the edges read, as the layout gives it.
+	Controllers map[int]string
 }
 
 // gateway is one turbine's sender.
@@ -39,9 +41,12 @@ func Run(ctx context.Context, farm Farm, t *story.Turbine, start record.Time) (*
 	var sampler sync.WaitGroup
 	sampler.Go(func() { log.Messages = g.sample(ctx) })
 	var err error
-	if t.Protocol == record.Batch {
+	switch t.Protocol {
+	case record.Batch:
 		err = g.sendBatches(ctx)
-	} else {
+	case record.OPCUA:
+		err = g.serveOPCUA(ctx)
+	default:
 		g.sendField(ctx)
 	}
 	stop()

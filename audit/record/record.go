@@ -43,6 +43,9 @@ func Sleep(ctx context.Context, length Time) bool { return SleepUntil(ctx, Now()
 // Seconds converts a length of time.
 func (t Time) Seconds() float64 { return time.Duration(t).Seconds() }
 
+// UTC converts an instant.
+func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
+
 // Record is one run.
 type Record struct {
 	Seed  uint64
@@ -56,6 +59,7 @@ type Record struct {
 	Kinds    []Kind
 	Rules    []Rule
 	Gateways []*Gateway
+	Devices  []*Device
 	Faults   []Fault
 
 	Sightings  []Sighting
@@ -99,6 +103,7 @@ type Rule struct {
 	Severity   string
 	Saves      []string // Other kinds of the alert's turbine.
 	Storm      bool
+	Polled     bool // It reads the Devices.
 }
 
 // The protocols. Sparkplug's own choice is QoS 0, which has no acknowledgement.
@@ -108,6 +113,8 @@ const (
 	JSON          = "mqtt-json"
 	Sparkplug     = "sparkplug-qos0"
 	SparkplugQoS1 = "sparkplug-qos1"
+	OPCUA         = "opc-ua"
+	Modbus        = "modbus"
 )
 
 // Gateway is one turbine's traffic.
@@ -139,6 +146,19 @@ type Message struct {
 type Send struct {
 	At   Time
 	Edge string `json:",omitempty"`
+}
+
+// Device is one turbine's Modbus traffic. The edges choose when it samples, and date the samples themselves.
+type Device struct {
+	Turbine int
+	Answers []Answer // By rising time.
+}
+
+// Answer is a device's answer to one poll. No two have the same value.
+type Answer struct {
+	At         Time
+	Connection string
+	Value      float64
 }
 
 // The qualities of a reading, as a download has them.
@@ -177,7 +197,9 @@ type Fault struct {
 	Machines  []string `json:",omitempty"`
 	Turbine   int      `json:",omitempty"`
 	Component string   `json:",omitempty"`
-	From, To  Time     // To is zero for a machine that never returns.
+	// Power says that a Kill was a loss of power, which drops unsynced writes.
+	Power    bool `json:",omitempty"`
+	From, To Time // To is zero for a machine that never returns.
 }
 
 // Save writes the record as gzipped JSON.

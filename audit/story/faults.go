@@ -12,6 +12,7 @@ type Fault struct {
 	Machines  []string
 	Turbine   int
 	Component string
+	Power     bool
 	Span
 }
 

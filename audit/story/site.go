@@ -15,7 +15,7 @@ const (
 	BatchTurbines = stormTurbines + 3
 )
 
-// The kinds of sensor. Storm turbines have only Cell and Ballast, and the others have the rest.
+// The kinds of sensor. Storm turbines have only Cell and Ballast, Devices only Coolant, and the others have the rest.
 const (
 	Oil     = "oil temp"
 	Bearing = "bearing temp"
@@ -26,6 +26,7 @@ const (
 	Door    = "tower door"
 	Pump    = "brake pump"
 	Cell    = "cell voltage"
+	Coolant = "coolant temp"
 	// Ballast is load: it goes through a rule at 100 Hz, and is neither recorded nor saved.
 	Ballast = "blade strain"
 )
@@ -37,29 +38,50 @@ const (
 
 // SensorSheet is the catalogue's first half, with so many Ballast sensors on each storm turbine.
 func SensorSheet(ballast int) []byte {
-	return fmt.Appendf(nil, `name,component,count,unit,hz,min,max,kind,models,on change
-oil temp,gearbox,1,°C,10,-50,200,,plain,
-bearing temp,gearbox,2,°C,10,-50,200,,plain,
-nacelle temp,nacelle,1,°C,10,-50,200,,plain,
-brake temp,brake,1,°C,10,-50,200,,plain,
-rotor speed,rotor,1,rpm,10,0,40,,plain,
-power,grid,1,kW,10,-100,3500,,plain,
-tower door,tower,1,,1,0,1,switch,plain,yes
-brake pump,hydraulics,1,,1,0,1,switch,plain,yes
-cell voltage,converter,%d,V,10,0,1000,,storm,
-blade strain,blades,%d,,100,-1000,1000,,storm,
+	return fmt.Appendf(nil, `name,component,count,unit,hz,min,max,kind,models,on change,node,register,register type
+oil temp,gearbox,1,°C,10,-50,200,,plain,,ns=1;s=oil temp {n},,
+bearing temp,gearbox,2,°C,10,-50,200,,plain,,ns=1;s=bearing temp {n},,
+nacelle temp,nacelle,1,°C,10,-50,200,,plain,,ns=1;s=nacelle temp {n},,
+brake temp,brake,1,°C,10,-50,200,,plain,,ns=1;s=brake temp {n},,
+rotor speed,rotor,1,rpm,10,0,40,,plain,,ns=1;s=rotor speed {n},,
+power,grid,1,kW,10,-100,3500,,plain,,ns=1;s=power {n},,
+tower door,tower,1,,1,0,1,switch,plain,yes,ns=1;s=tower door {n},,
+brake pump,hydraulics,1,,1,0,1,switch,plain,yes,ns=1;s=brake pump {n},,
+cell voltage,converter,%d,V,10,0,1000,,storm,,,,
+blade strain,blades,%d,,100,-1000,1000,,storm,,,,
+coolant temp,generator,1,°C,10,-50,200,,polled,,,holding 0,float64
 `, cellsOnTurbine, ballast)
 }
 
-// LayoutSheet is the catalogue's second half.
-func (s *Story) LayoutSheet() []byte {
-	sheet := []byte("farm,turbine,model\n")
+// Controllers gives an address to each turbine that the edges read.
+func (s *Story) Controllers(freeAddress func() string) map[int]string {
+	addresses := map[int]string{}
 	for _, t := range s.Turbines {
-		model := "plain"
+		if t.Protocol == record.OPCUA {
+			addresses[t.Number] = "opc.tcp://" + freeAddress()
+		}
+	}
+	for _, d := range s.Devices {
+		addresses[d.Number] = "modbus://" + freeAddress()
+	}
+	return addresses
+}
+
+// LayoutSheet is the catalogue's second half.
+func (s *Story) LayoutSheet(controllers map[int]string) []byte {
+	sheet := []byte("farm,turbine,model,address,certificate\n")
+	for _, t := range s.Turbines {
+		model, certificate := "plain", ""
 		if t.Storm {
 			model = "storm"
 		}
-		sheet = fmt.Appendf(sheet, "1,%d,%s\n", t.Number, model)
+		if t.Protocol == record.OPCUA {
+			certificate = "unsecured"
+		}
+		sheet = fmt.Appendf(sheet, "1,%d,%s,%s,%s\n", t.Number, model, controllers[t.Number], certificate)
+	}
+	for _, d := range s.Devices {
+		sheet = fmt.Appendf(sheet, "1,%d,polled,%s,\n", d.Number, controllers[d.Number])
 	}
 	return sheet
 }
@@ -105,6 +127,10 @@ func Rules() []record.Rule {
 		{
 			Name: "ballast", Text: "read blade strain | rolling mean 1s | alert if above 900",
 			Reads: Ballast, Window: second, Limit: 900, Severity: "alert",
+		},
+		{
+			Name: "polled", Text: "read coolant temp | alert if above 95",
+			Reads: Coolant, Limit: 95, Severity: "alert", Polled: true,
 		},
 	}
 	for i := range rules {

@@ -32,6 +32,7 @@ func (s Span) Has(tick int) bool { return s.From <= tick && tick < s.To }
 type Story struct {
 	Name     string
 	Turbines []*Turbine
+	Devices  []*Device
 	Faults   []Fault
 }
 
@@ -67,6 +68,10 @@ func Draw(seed uint64, name string, steadyGateways bool) (*Story, error) {
 	s := &Story{Name: name}
 	s.drawTurbines(d, seed, steadyGateways)
 	s.drawFaults(d)
+	s.drawControllers(d, seed, steadyGateways)
+	for i := range s.Faults {
+		s.Faults[i].Power = s.Faults[i].Type == record.Kill && d.IntN(2) == 0
+	}
 	return s, nil
 }
 
@@ -84,14 +89,26 @@ func (s *Story) drawTurbines(d dice, seed uint64, steadyGateways bool) {
 	dips := d.episodes(2*second, 2*second, Span{})
 	protocols := []string{record.Batch, record.Line, record.JSON, record.Sparkplug, record.SparkplugQoS1}
 	for _, protocol := range protocols {
-		for role := range 3 {
-			t := &Turbine{Number: len(s.Turbines) + 1, Protocol: protocol, seed: seed}
-			t.Phase = record.Time(role*d.between(1, 49)) * record.Millisecond
-			if !steadyGateways {
-				t.drawTrouble(d, role)
-			}
-			t.drawEpisodes(d, dips)
-			s.Turbines = append(s.Turbines, t)
+		s.drawThree(d, seed, protocol, dips, steadyGateways)
+	}
+}
+
+// drawControllers draws three turbines that the edges read by OPC UA, and three by Modbus.
+func (s *Story) drawControllers(d dice, seed uint64, steadyGateways bool) {
+	s.drawThree(d, seed, record.OPCUA, s.Turbines[stormTurbines].episodes[Power], steadyGateways)
+	for i := range 3 {
+		s.Devices = append(s.Devices, &Device{Number: len(s.Turbines) + 1 + i, episodes: d.episodes(3, 2*second, Span{})})
+	}
+}
+
+func (s *Story) drawThree(d dice, seed uint64, protocol string, dips []Span, steadyGateways bool) {
+	for role := range 3 {
+		t := &Turbine{Number: len(s.Turbines) + 1, Protocol: protocol, seed: seed}
+		t.Phase = record.Time(role*d.between(1, 49)) * record.Millisecond
+		if !steadyGateways {
+			t.drawTrouble(d, role)
 		}
+		t.drawEpisodes(d, dips)
+		s.Turbines = append(s.Turbines, t)
 	}
 }
