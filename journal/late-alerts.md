@@ -88,6 +88,23 @@ A storm in a fade is also just bytes. A third of its 79 kB were the nanoseconds 
 | `mid-upload`: slowest picture, s | 4.1, 4.3, 5.6 | 1.5, 1.7, 1.7 |
 | `mid-upload`: slowest alert at headquarters, s | 2.3, 4.1, 4.1 | 1.2, 1.3, 1.6 |
 
+## The first cause again
+
+On a quiet machine, one `peak-failure` had 202 late alerts, and another 2. The first guess was an edge's return. But a fault meets only twenty alerts, and the story begins with a storm of 6,030, with no fault at all.
+That run's record was gone. In a new one, the storm's last 108 alerts took over 1.05 s from their sample to the farm's feed.
+
+The source stages had no pause like that of part 1. They began to copy the whole farm at the storm's first alert: 5.5 of the edges' 18.6 CPU-seconds in the first 5 s.
+An edge that has a million samples or more of the past to record now waits 2 s. Channels with markers for a step don't wait, and nor does a pull, which records its own span. The logs have the samples meanwhile.
+
+Seed 91005 at full size, stopped after the storm. One run each, on seven cores of a busy host, so the times are noisy. They are seconds from the storm's start:
+
+| | Over 1.05 s from their sample | At the farm: median, last | At headquarters: median, last |
+|---|--:|--:|--:|
+| Before | 108 | 0.72, 1.59 | 1.55, 2.11 |
+| After | 0 | 0.53, 1.05 | 1.29, 1.82 |
+
+The slowest from one feed to the other took 1.09 s before and 1.16 s after, of 1.3 allowed. What the pause costs the storm's own picture was not measured.
+
 ## What is left
 
 Headquarters needs about 0.3 CPU-seconds to store 6,030 alerts. On cores shared with a whole farm, storing one message took up to 0.53 s.

@@ -51,9 +51,52 @@ The link was full of a storm in all of them, so its bytes bound the cost only lo
 
 Alerts at a failure reached HQ within 1.3 s in that run, 1.8 s with 20 turbines, and 3.4 s on the starved host: detection, and then about 0.7 processor-seconds of reading and reviewing on the lane's new edge.
 The scenario's slowest is 6.3 s. In the one that was traced, a cut-off edge returned, judged the batches in its old connections across a hole, and showed a provisional alert that was withdrawn 2 s later.
-That explains the extra alerts of [taking work back](taking-work-back.md), and is not mended.
+That explains the extra alerts of [taking work back](taking-work-back.md). [Below](#the-alert-that-took-6-s) is what was done about it.
 
 In `site-failure`, the generators' field gateways wait 5 s for a frozen edge. No farm can have those samples sooner. One small run, before the fix below, had pictures of up to 35 s, and two that were not complete when it was stopped.
+
+## The twelve faults
+
+One run of `peak-failure --turbines 40`, seed 91006, on seven cores of a busy host. Its answers were not checked. A full-size farm starved on those cores, so its times showed nothing else.
+Its 680 lone pictures had a p50 of 0.42 s and **a p99 of 1.17 s**, and 22 took over 1 s.
+All figures are milliseconds. The first three columns count from the fault, by the machines' logs. Alerts count from their sample, and pictures from their window's end.
+
+| Machine | Fault | Last gateway has left | Link is held again | Edge is dropped | Slowest alert: farm, HQ | Pictures: median, slowest |
+|---|---|--:|--:|--:|--:|--:|
+| Plain edge | Killed | 70 | | 620 | 1,040, 1,420 | 500, 770 |
+| | Frozen | 440 | | 550 | 690, 1,030 | 470, 1,020 |
+| | Cut off | It had none | | 590 | 1,370, 1,690 | 440, 650 |
+| Link's holder | Killed | 70 | 440 | 570 | 880, 1,220 | 420, 650 |
+| | Frozen | 410 | 480 | 600 | 1,120, 1,470 | 380, 650 |
+| | Cut off | 370 | 460 | 620 | 890, 1,200 | 400, 1,030 |
+| Leader | Killed | 90 | 500 | 630 | 910, 1,230 | 410, 820 |
+| | Frozen | 460 | 490 | 600 | 1,060, 1,380 | 420, 1,100 |
+| | Cut off | 410 | 470 | 610 | 970, 1,280 | 520, **2,120** |
+| HQ's machine | Killed | | 900 | | 160, 840 | 770, 1,040 |
+| | Frozen | | 870 | | 110, 780 | 820, 1,150 |
+| | Cut off | | 770 | | 100, 770 | 840, 1,090 |
+
+- **An alert at an edge's failure** waits 550 to 630 until its lane moves. The slowest then took 400 to 900 for a cold task to read its past and fire, 10 to 140 to be committed, and 310 to 380 to cross.
+  The 900 was a rolling mean of 10 s. The link is back before the lanes move, so a leader's failure costs alerts no more than another's.
+- **A picture at an edge's failure** mostly takes what it does with no fault, of which 300 is the crossing. The slowest takes 650 to 820 after a kill, and up to 1,100 after a silent failure.
+  The difference matches the 300 to 400 more that a gateway takes to leave, but single pictures were not traced.
+- **At HQ's failure every picture is slow**, so these three faults have most of those near 1 s. By the timers, it is 400 until the copies go, and 300 to cross. The other 70 to 450 is put down to twenty ends sharing the link.
+- **The 2,120** was three pictures of one turbine, whose gateway had left after 350. They were saved together, just after a whole second, which suggests an audit, a census or a pull's retry. It is not explained.
+- **Eight more took 1,040 to 1,320** with no fault in their last seconds. Three ended 3 s after HQ's machine was killed. Five ended about 6 s after an edge's return, with the twenty windows of the fault before.
+
+## The alert that took 6 s
+
+An edge that hears nobody takes on every lane after 2 s, and its feeds start 2 s behind the clock: just after the fault. When its network returns, it reads the half second of batches that was held there.
+The first of those lie behind the frontier, and wait for a review. The others go straight to the task, which meets an episode in its middle, and raises an alert with a new id.
+An edge that is alone shows that after 100 ms. In the simulation, the task raised one, and the review took it back 50 ms later. On a full farm, the review can lose that race.
+
+| Option | Verdict |
+|---|---|
+| Such an edge takes on no lanes | It would also save its processor time, but silences and lone survivors rest on that placing. Not built |
+| Hold back every alert that is found late with no leader | A lone survivor's true alerts would wait too. Not built |
+| **Hold back one that bears on lost input, while the edge hears nobody and for 2.5 s more** | Chosen. By then it has found its farm, and the task has stopped. If it has not, the alert is shown |
+
+`flow/parting_test.go` pins it. **Its gain on real processes is not measured:** the old build showed no second alert in 18 cut-offs on the busy host, with 24 to 90 turbines.
 
 ## What went wrong
 

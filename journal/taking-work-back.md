@@ -20,6 +20,6 @@ A lane still starts cold, as in a failover, but alone and mostly unwatched. What
 Placement is no longer a function of the view alone. Edges with no leader go by first choices whenever one in reach is not live in their view, since its ledger may be older.
 Two whose ledgers differ by only a move can disagree about that lane until there is a leader. That costs time, and no answer.
 
-**Extra alerts.** Three traced runs of 0.3.0 showed a second alert for an episode as a cut-off edge returned. A full run before this change (seed 8811, three cut-off edges) had none: all 6,710 were confirmed, and right. The earlier ones are not explained.
+**Extra alerts.** Three traced runs of 0.3.0 showed a second alert for an episode as a cut-off edge returned. A full run before this change (seed 8811, three cut-off edges) had none: all 6,710 were confirmed, and right. [Standby](standby.md#the-alert-that-took-6-s) has their likely cause.
 
 **Test.** `TestAReturnIsCutShort` in the simulation.
