@@ -110,6 +110,8 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
+| [release-0.4.0](release-0.4.0.md) | And that one? |
+| [mixed-releases](mixed-releases.md), [upgrading-a-fleet](upgrading-a-fleet.md) | How do two releases work side by side, and does a fleet upgrade under load with no loss? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |

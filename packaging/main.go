@@ -100,12 +100,13 @@ func build(arch, version string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
-// latestRelease returns the changelog's first heading.
+// latestRelease returns the number in the changelog's first heading.
 func latestRelease() (string, error) {
 	text, err := os.ReadFile("CHANGELOG.md")
 	_, rest, _ := strings.Cut(string(text), "\n## ")
 	heading, _, _ := strings.Cut(rest, "\n")
-	return strings.TrimSpace(heading), err
+	number, _, _ := strings.Cut(heading, " ")
+	return number, err
 }
 
 // sameFolder mends the links between files that are all installed in one folder.

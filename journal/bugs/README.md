@@ -401,6 +401,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [upgrade-6](upgrade-6.md) | the upgrade from 0.1.0 doubled a switch's last change | Mended |
 | [upgrade-7](upgrade-7.md) | the last HQ machine to be upgraded was ready before the others knew its release | Mended |
 | [upgrade-8](upgrade-8.md) | a farm of 0.3.0 that connected late misread a rule with a new step | Mended |
+| [upgrade-9](upgrade-9.md) | a farm of 0.3.0 that had a saved record could not connect to an upgraded HQ | Mended |
 | [vouch-again](vouch-again.md) | a connection that outlasts its edge's absence makes any doubted value good again | Mended |
 | [limit-1](limit-1.md) | a value at its limit counted as beyond it | Mended |
 | [file-1](file-1.md) | NaN spoilt the bounds in a Parquet file, so readers skipped rows | Mended |
