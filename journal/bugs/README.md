@@ -26,7 +26,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
-| [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Open |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
@@ -478,4 +477,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
 | [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Mended in part |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended in part |
-| [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Open |
+| [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Mended |
+| [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
+| [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
+| [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
