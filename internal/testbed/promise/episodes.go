@@ -215,7 +215,8 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 	for _, a := range raised {
 		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
 			early, late := c.leeway(r, p, e)
-			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-early <= a.time() && a.time() <= c.putOff(p, e)+late
+			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-early <= a.time() &&
+				(a.time() <= c.putOff(p, e)+late || c.countsFromArrival(r, e, a))
 		})
 		if i < 0 {
 			c.broken(AlertsAreRight, a, "is invented or repeated: no episode of severity %q starts then", a.Severity)

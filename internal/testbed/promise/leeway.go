@@ -42,6 +42,31 @@ func (c *checker) leeway(r *oracle.Rule, p partition, e oracle.Alert) (early, la
 	return early, late
 }
 
+// countsFromArrival reports whether an alert is an expected silence, counted exactly from the arrival that it states.
+// A farm hears a sample at its arrival if that is over 250 ms after its time. Only the gateway's answer bounds that from outside.
+func (c *checker) countsFromArrival(r *oracle.Rule, e oracle.Alert, a *alert) bool {
+	const timely = 250 * sample.Millisecond
+	arrived := sample.Time(a.SilentSince)
+	i := slices.IndexFunc(r.Tests, func(t plan.Test) bool {
+		return t.Check == plan.Silent && t.Severity == e.Severity && arrived+t.For <= a.time() && a.time() < arrived+t.For+plan.Tick
+	})
+	if i < 0 {
+		return false
+	}
+	began := e.Time - r.Tests[i].For
+	return slices.ContainsFunc(testedGroups(r, e.Key), func(g group) bool {
+		for _, through := range c.answersIn(g, sample.Span{From: arrived - timely, To: arrived}) {
+			if through >= arrived-timely {
+				return false // Nothing that old was still to come.
+			}
+		}
+		return slices.ContainsFunc(c.scripted(g, sim.Silence, sim.Reboot, sim.Death), func(stop sample.Span) bool {
+			lost, answered := c.lastAnswers(g, stop)
+			return stop.From-inFlight <= began && began <= stop.From+plan.Tick && lost == 0 && arrived <= stop.From+answered-plan.Tick
+		})
+	})
+}
+
 // testedGroups lists those whose sensors a key stands for.
 func testedGroups(r *oracle.Rule, key api.Key) (groups []group) {
 	for _, sensor := range r.Keys(0, api.Key{Feeder: key.Feeder, Turbine: key.Turbine}) {

@@ -36,7 +36,7 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 	for _, try := range []struct {
 		name, rule      string
 		test            int
-		due, off        sample.Time
+		due, off, since sample.Time
 		value           float64
 		keepsUp, isLost bool
 		isRight         bool
@@ -44,6 +44,11 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		{name: "as late as its answer", rule: silence, due: 10 * second, off: 2 * second, value: 10, isRight: true},
 		{name: "as early as what was lost", rule: silence, due: 10 * second, off: -second, value: 10, isLost: true, isRight: true},
 		{name: "a limit's, on time", rule: both, test: 1, due: -second, value: 71, isRight: true},
+		{name: "counted from its arrival", rule: silence, due: 10 * second, off: 300 * milli, since: 270 * milli, value: 10, keepsUp: true, isRight: true},
+		{name: "a tick later than its arrival gives", rule: silence, due: 10 * second, off: 400 * milli, since: 270 * milli, value: 10, keepsUp: true},
+		{name: "a tick earlier than its arrival gives", rule: silence, due: 10 * second, off: 200 * milli, since: 270 * milli, value: 10, keepsUp: true},
+		{name: "counted from after its answer", rule: silence, due: 10 * second, off: 2100 * milli, since: 2050 * milli, value: 10, keepsUp: true},
+		{name: "counted from a timely arrival", rule: silence, due: 10 * second, off: 100 * milli, since: 50 * milli, value: 10, keepsUp: true},
 		{name: "late on a farm that kept up", rule: silence, due: 10 * second, off: 100 * milli, value: 10, keepsUp: true},
 		{name: "later than its answer", rule: silence, due: 10 * second, off: 3 * second, value: 10},
 		{name: "early with nothing lost", rule: silence, due: 10 * second, off: -100 * milli, value: 10},
@@ -58,7 +63,10 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		rec.Schedule(start, start.Add(time.Minute))
 		death := sample.At(start) + 100*second
 		rec.Script = append(rec.Script, sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: death})
-		var log []sim.Record
+		log := []sim.Record{{Farm: 1, At: (death - milli).UTC(), Acknowledged: map[int]time.Time{1: (death - 150*milli).UTC()}}}
+		if !try.keepsUp {
+			log = nil
+		}
 		for after := second; after <= 3*second; after += second {
 			line, through := sim.Record{Farm: 1, At: (death + after).UTC(), Lag: 3}, min(death, death+after-2*second)
 			if try.keepsUp {
@@ -79,6 +87,9 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		}
 		a := alertOf(r, g, due.Time+try.off)
 		a.Severity, a.Value = due.Severity.String(), api.Float(try.value)
+		if try.since != 0 {
+			a.SilentSince = api.Time(death + try.since)
+		}
 		if c.compareEpisodes(partition{r, 1, 1}, []oracle.Alert{due}, []*alert{a}); (len(c.violations) == 0) != try.isRight {
 			t.Errorf("an alert that is %s gives %v", try.name, c.violations)
 		}
