@@ -41,7 +41,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 			}
 			e.background.Do(ctx, func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
-			chans.Sleep(ctx, cutsPause+4*time.Since(began))
+			chans.Sleep(ctx, cutsPause+turns.RestAfter(began))
 		case <-pins:
 			e.pin(ctx)
 		case done := <-e.pinAsked:

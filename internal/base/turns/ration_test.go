@@ -25,3 +25,16 @@ func TestOnlyPatientWorkRestsWhileItIsRationed(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreezeEarnsNoLongRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, ctx := New(1), Patiently(t.Context())
+		turns.Ration(true)
+		turns.Do(ctx, func() { time.Sleep(40 * time.Second) })
+		woke := time.Now()
+		turns.Do(ctx, func() {})
+		if waited := time.Since(woke); waited > 5*time.Second {
+			t.Errorf("the next work waited for %v", waited)
+		}
+	})
+}

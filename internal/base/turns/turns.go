@@ -10,8 +10,9 @@ import (
 // patientEvery is how often patient work gets a turn while other work waits too.
 const patientEvery = 8
 
-// While it is rationed, patient work rests for restFactor times as long as it has worked.
-const restFactor = 4
+// RestAfter returns how long to rest after work that began at some time, so that it takes a fifth of a processor.
+// That is bounded, since the work may have been kept waiting, or its machine frozen.
+func RestAfter(began time.Time) time.Duration { return 4 * min(time.Since(began), time.Second) }
 
 type patientKey struct{}
 
@@ -73,7 +74,7 @@ func (t *Turns) leave(patient bool, began time.Time) {
 		t.urgentAtWork--
 	} else if t.rationed {
 		t.resting++
-		time.AfterFunc(restFactor*time.Since(began), t.endRest)
+		time.AfterFunc(RestAfter(began), t.endRest)
 	}
 	t.grant()
 }
