@@ -477,6 +477,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
 | [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Mended in part |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended in part |
+| [seed-71940005](seed-71940005.md) | a silence is confirmed, and withdrawn when the samples that ended it move | Mended in part |
 | [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Mended |
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |

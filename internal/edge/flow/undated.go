@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -11,12 +12,13 @@ import (
 
 // undated returns the holes into which an alert's samples may yet move, if their clock proves fast, and reports whether to wait for that.
 func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without []records.Skip, wait bool) {
-	if len(farm.Undated) == 0 || f.origin == absent || f.origin == inherited || stage.IsSilence(t.condition(), f.Severity, f.Value) {
+	if len(farm.Undated) == 0 || f.origin == absent || f.origin == inherited {
 		return nil, false
 	}
+	isSilence := stage.IsSilence(t.condition(), f.Severity, f.Value)
 	for i := range farm.Undated {
 		u := &farm.Undated[i]
-		if !u.Span().Has(f.Time) || !slices.Contains(t.raw, u.Group) {
+		if !u.Span().Has(f.Time) || !slices.Contains(t.raw, u.Group) || isSilence && !mayBeHeardBy(u, f.Time) {
 			continue
 		}
 		wait = wait || now < min(u.Until, f.Found+giveUpAfter)
@@ -26,4 +28,9 @@ func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without 
 		}
 	}
 	return without, wait
+}
+
+// mayBeHeardBy reports whether samples in doubt may have arrived just after a time. Once moved, they could count as heard before it.
+func mayBeHeardBy(u *state.Undated, t sample.Time) bool {
+	return u.Settled < t+series.Timely && t <= u.Arrived
 }

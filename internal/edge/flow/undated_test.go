@@ -26,3 +26,22 @@ func TestAnAlertIsNotConfirmedAsItsSamplesFinishMoving(t *testing.T) {
 		}
 	})
 }
+
+// Samples that seem late count as heard at their arrival. Moved to their right times, they can count as heard a little sooner.
+func TestASilenceWaitsOnlyForDoubtedSamplesThatCameAsItRanOut(t *testing.T) {
+	for arrived, want := range map[sample.Time]life{
+		10_000: {provisional, confirmed},
+		18_100: {provisional},
+		19_000: {provisional, confirmed},
+	} {
+		story(t, quiet, func(f *farm) {
+			f.cutOff(1, 10, 1000)
+			f.reportUntil(17)
+			at := f.at(0) + arrived*sample.Millisecond
+			doubt := state.Undated{Group: nacelle(1), Hole: f.span(5, 10), Until: f.at(70), Settled: at - 1, Arrived: at}
+			f.Apply(state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{doubt}}})
+			f.reportUntil(30)
+			f.want(want)
+		})
+	}
+}
