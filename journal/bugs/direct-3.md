@@ -10,6 +10,7 @@ A door that two edges had watched throughout was unknown for 5.8 s. Twelve runs 
 | Unknown until the next view | A standby vouched, and stopped writing, between two of the writer's looks at its status. The value went by its connection, and so ended with that | A status says when its edge last vouched, and the writer vouches after that |
 | Unknown for under a second, long before a kill | The farm doubts a dead edge's connection up to where the next one vouched. That one had been too young to void it | A settled connection, or the writer's, comes before a young one. A young one vouches again when it can void |
 | The same, when a former writer hung up | It dated a doubt at its last write, however old | That doubt is no earlier than its last message |
+| Unknown for 3 s, when a third edge hung up | The other connections had stalled, so it declared its last values lost | It waits for a stalled connection as for a live one |
 | `order_unknown` | Each takeover reported its value again, perhaps after another edge's later change | Only a connection's first value, and a view's first takeover, do that |
 | A count twice | A new connection's first value had a stamp over 2 s after the change | It is left out if another connection has kept that time |
 

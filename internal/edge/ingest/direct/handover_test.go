@@ -176,3 +176,14 @@ func TestATakeoverDoesNotEndASensorsSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestAConnectionThatEndsWhileTheWritersIsStalledLosesNothing(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.edges["a"].starved.Store(true)
+		time.Sleep(400 * time.Millisecond)
+		f.edges["b"].deaf.Store(true)
+		time.Sleep(3 * time.Second)
+		f.edges["a"].starved.Store(false)
+		f.checkWhole("a")
+	})
+}

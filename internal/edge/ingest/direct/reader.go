@@ -199,7 +199,7 @@ func (r *reader) look(ctx context.Context) {
 			break
 		}
 		m.kept = m.kept || v.kept.Covers(m.Span)
-		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom || m.Lacks != "" && (v.higher.Live || v.lower.Live)
+		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom || m.Lacks != "" && (v.higher.Live || v.lower.Live || v.hasStalled)
 		if !m.kept && !m.written && (age >= mostHold || !isOthersWork) {
 			due = i + 1
 		}
