@@ -84,6 +84,9 @@ All figures are milliseconds. The first three columns count from the fault, by t
 - **The 2,120** was three pictures of one turbine, whose gateway had left after 350. They were saved together, just after a whole second, which suggests an audit, a census or a pull's retry. It is not explained.
 - **Eight more took 1,040 to 1,320** with no fault in their last seconds. Three ended 3 s after HQ's machine was killed. Five ended about 6 s after an edge's return, with the twenty windows of the fault before.
 
+A second run, of seed 91007, was checked, and had no violation. Its slowest alert reached HQ in 1,590. Its pictures were worse: **a p99 of 1.55 s**, and 45 over 1 s.
+The slowest were again at the leader's cut-off: five of 2,190 to 2,550. That is the fault to trace next.
+
 ## The alert that took 6 s
 
 An edge that hears nobody takes on every lane after 2 s, and its feeds start 2 s behind the clock: just after the fault. When its network returns, it reads the half second of batches that was held there.
@@ -96,7 +99,7 @@ An edge that is alone shows that after 100 ms. In the simulation, the task raise
 | Hold back every alert that is found late with no leader | A lone survivor's true alerts would wait too. Not built |
 | **Hold back one that bears on lost input, while the edge hears nobody and for 2.5 s more** | Chosen. By then it has found its farm, and the task has stopped. If it has not, the alert is shown |
 
-`flow/parting_test.go` pins it. **Its gain on real processes is not measured:** the old build showed no second alert in 18 cut-offs on the busy host, with 24 to 90 turbines.
+`flow/parting_test.go` pins it. **Its gain on real processes is not measured:** the old build showed no second alert in 19 cut-offs on the busy host, with 24 to 90 turbines.
 
 ## What went wrong
 
