@@ -97,6 +97,7 @@ type Edge struct {
 	refusals    *mesh.Method[int, []records.Refusal]
 	connections *mesh.Method[struct{}, []records.Connection]
 	background  *turns.Turns
+	dating      *turns.Turns
 	asking      chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
@@ -187,6 +188,7 @@ func Start(opts Options) (*Edge, error) {
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
 	e.background = turns.New(max(1, e.opts.Cores-1))
+	e.dating = turns.New(max(1, e.opts.Cores/2))
 	e.presence = presence.New(e.name, e.boot, time.Now(), &e.stalls.Freezes, e.loadDiary())
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
@@ -198,7 +200,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)
 	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
-		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background,
+		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background, Dating: e.dating,
 		Gaps: e.readers.Gaps,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})

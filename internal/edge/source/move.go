@@ -84,8 +84,12 @@ func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Corr
 	terms := dating.Terms{Settled: l.since}
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
 	entries := l.gather(ctx, all.Or(lineages.Kinds()), sample.Span{From: l.since - lookBefore, To: through}, terms.Clocks)
-	// Many clocks may step at once, and other turbines' alerts must not wait behind them all.
-	l.Background.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, lineages, own, terms, sample.Now()) })
+	// Many clocks may step at once, and their looks must leave processors for other turbines' alerts.
+	line := l.Dating
+	if len(l.Backlogs.Unread()) > 0 {
+		line = l.Background // With a ration for looks and another for pulls, a farm of small edges didn't catch up.
+	}
+	line.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, lineages, own, terms, sample.Now()) })
 	return c
 }
 

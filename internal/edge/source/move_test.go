@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -79,6 +80,18 @@ func TestANewPrimaryGoesOnWithAStepBack(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A look takes no virtual time, so this holds the turn of the pulls, and sees that the look doesn't need it.
+func TestALookDoesNotTakeTheTurnOfPulls(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 40, 0)
+		free := make(chan struct{})
+		defer close(free)
+		go f.stages["a"].Background.Do(turns.Patiently(f.t.Context()), func() { <-free })
+		f.streamField(40, 80, -30)
+		f.wantTrueTimes(78)
+	})
 }
 
 func TestSnapshotsWaitForAMoveThatStopsHalfWay(t *testing.T) {

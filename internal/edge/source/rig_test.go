@@ -63,7 +63,7 @@ func story(t *testing.T, play func(f *farm)) {
 		for _, edge := range edges {
 			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
 			stages := source.New(source.Options{
-				Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1),
+				Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1), Dating: turns.New(1),
 				Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
 			})
 			stages.SetReader(f)

@@ -63,6 +63,9 @@ type Options struct {
 	// than the machine has processors, live samples always find one, however much of that waits.
 	// What is only for snapshots waits patiently, behind what alerts need.
 	Background *turns.Turns
+	// Dating is for looks, while the farm is not behind. One that follows a backlog takes seconds, and can't be interrupted.
+	// Pulls that waited behind it would outlast their caller's patience, and hold up the whole farm's upload.
+	Dating *turns.Turns
 	// Gaps, if set, says when and why this edge's own connection to a turbine has lacked a group's samples.
 	Gaps func(sample.Group) []records.Gap
 }
