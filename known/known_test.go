@@ -19,7 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
-var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick, which takes in racy, or slow")
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick or slow")
 
 // A command ends with one of these.
 const right, wrong, setUpFailed = 0, 1, 2
@@ -39,7 +39,7 @@ func readIndex(t *testing.T) (bugs []bug) {
 		}
 		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
 		words := strings.Fields(what)
-		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "racy", "slow"}, words[1]) {
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow"}, words[1]) {
 			t.Fatalf("INDEX.txt has the line %q", line)
 		}
 		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
@@ -68,7 +68,7 @@ func TestKnownBugs(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	for _, b := range readIndex(t) {
-		if b.group != *group && (b.group != "racy" || *group != "quick") {
+		if b.group != *group {
 			continue
 		}
 		t.Run(b.id, func(t *testing.T) {
@@ -104,8 +104,7 @@ func (b *bug) play(t *testing.T, program string) (status int, output string) {
 	defer cancel()
 	isolated := []string{"-nm", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 	cmd := exec.CommandContext(ctx, "unshare", append(isolated, b.command...)...)
-	cmd.Env = append(os.Environ(), "WINDSNAP="+program, "WINDSNAP_SOURCE="+must.Get(filepath.Abs("..")), "TMPDIR="+t.TempDir(),
-		"PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+must.Get(filepath.Abs("lib")))
+	cmd.Env = append(os.Environ(), "WINDSNAP="+program, "TMPDIR="+t.TempDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = 10 * time.Second

@@ -9,5 +9,6 @@
 **Not taken.** Each machine could keep its last writes, and bring an older part forward with those. That costs every write, and a restart loses them.
 
 **Left.** HQ stops, and says to restore a backup, if some keys are whole on no machine. A machine counts for that only if its index opens, and its damage doesn't keep it from that moment.
+That is a true refusal, beyond what promise 2 covers, so it is no known issue.
 
 **Tests.** `TestIndexesThatAreDamagedInDifferentKeysMendOneAnother` and `TestIndexesThatAreDamagedInTheSameKeysAskForABackup`, in `internal/hq/archive`.

@@ -5,4 +5,4 @@
 **State.** Open, and no fix is possible. The gateway sends no more until it is answered, so the farm never has the sample. To say that its message is taken would break promise 10, since there is one disk.
 A refusal makes it send the same message again, or drop it. The edge's health names those turbines.
 
-**Test.** `known/cases/k59_gateway_waits_for_its_answer.py`, an expected failure.
+**Test.** `TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge`, an expected failure.

@@ -13,7 +13,7 @@
 
 **Left.** Seed 7000201. No edge in reach had the samples. Only a `fleet retire` that copied them before it took the edge out would help, and that was not built. Seed 31001359 is 9 s late after a lost disk, a full one and a minute of freezes at once. It was not diagnosed.
 
-**Tests.** The first two seeds are in `once_failed.txt`, and failed without their fixes. The last is an expected failure in `known/INDEX.txt`.
+**Tests.** The first two seeds are in `once_failed.txt`, and failed without their fixes. `TestKnownAnEdgeFreezesJustAfterAnotherIsRetired` tells the story of the last, as an expected failure.
 
 **Since tasks rest and work returns by shares,** `bench dips --small --seed 9101` had 12 and 81 late alerts in two runs, up to 6.8 s. It was clean once before both changes, and once with each off. The machine was busy, so this may be chance or a regression.
 A later run of that seed, on five shared cores, had no late alert and no violation. Its slowest alert took 1.4 s at the farm, and its slowest storm picture 11.9 s.

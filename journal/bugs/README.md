@@ -48,7 +48,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71400028](seed-71400028.md) | a true silence is `not_dated`, though no stamp went back | Mended |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
-| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended, or marked |
+| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended in part |
 | [spare-padding](spare-padding.md) | a spare connection sent padding for ever | Mended |
 | [restore-late](restore-late.md) | a restore lost what the farms still had, and left a record complete without it | Mended |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
@@ -475,10 +475,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
 | [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
-| [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Mended in part |
+| [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Two worlds |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended in part |
 | [seed-71940005](seed-71940005.md) | a silence is confirmed, and withdrawn when the samples that ended it move | Mended in part |
-| [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Mended |
+| [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Mended in part |
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |

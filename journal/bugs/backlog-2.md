@@ -12,6 +12,6 @@ and the farm took what it had not read for its sources' silence.
 
 **Fix.** See [backlogs](../backlogs.md).
 
-**Left.** A record that was written during the outage says `source_silent`, open, until its next revision.
+**Left.** A record that was written during the outage says `source_silent`, open, until its next revision. A dead gateway gives the same input, and the words of an open gap allow for both, so it is no known issue.
 
 **Test.** `TestBeyondItsCapacityAnEdgeWorksOnAtThatAndSaysSo` in `internal/edge/ingest`, `backlog_test.go` in its `mqtt` and `influx`, and `unread_test.go` in `internal/edge/source`.

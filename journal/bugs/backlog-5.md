@@ -30,4 +30,4 @@ A gateway that dies after that message gives the same input, and `not_arrived` w
 
 The squeezed run was not repeated.
 
-**Left.** The lateness, which [backlogs](../backlogs.md#what-is-left) has, and that 0.8% of the link. A new connection to headquarters knows of no earlier seam. And a gap waits only 30 s for the ledger to list its seam.
+**Left.** The lateness, which [backlogs](../backlogs.md#what-is-left) has, and that 0.8% of the link. A new connection to headquarters knows of no earlier seam ([failover-seam](failover-seam.md)). And a gap waits only 30 s for the ledger to list its seam.

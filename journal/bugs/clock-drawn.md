@@ -29,3 +29,6 @@ So a live sample now speaks for none before two runs that lie on each other (`Te
 
 **Left.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending, and a last of 15,000 had 2.
 In 1000366, 1005181, 1020104, 3009638, 3019699, 4012267 and 4014195 samples beside a gap still get the wrong side's offset. All are marked, so they keep promise 6, but the test asks for more.
+
+`TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset` shows it on a whole farm, as an expected failure. A clock goes from 5 s fast to 5 s slow, and one sensor pauses within that flush.
+Its last 3 s keep the old offset, so they lie 10 s early, as `unverified`. The gateway's other sensors are dated rightly, so the farm could have known.

@@ -13,3 +13,4 @@ Deleting the same index lost nothing.
 
 **Left.** Damage to one turbine's table in an index is found only by a read or the scrub. Those entries are then reported as lost, and copied from the other edge, though the tail has them.
 Deleting that index while the edge is stopped has it made again. The log could do that itself.
+A farm of one edge has no other copy. `TestKnownDamageToAnIndexLosesNothing` is an expected failure.

@@ -8,4 +8,4 @@
 
 **Left.** A value that reports on change is listed as unknown over a poll that the writer missed, even if the standby made it.
 
-**Test.** `TestNoWholeMessageReachesIntoASlotThatIsMissed` in `edge/ingest/modbus`.
+**Test.** `TestNoWholeMessageReachesIntoASlotThatIsMissed` in `edge/ingest/modbus`. `TestKnownAValueOutlastsAPollThatOnlyTheStandbyMade` is an expected failure.

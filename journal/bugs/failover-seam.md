@@ -20,3 +20,6 @@ The uplink could have pulled the seam again by itself. But no cut may want that 
 
 **Left.** On a busy computer, those three runs' slowest lone records took 24, 39 and 21 s. The 39 s one ended just after a failover, and was complete at its first revision.
 In two starved runs, pulls waited for dates, in a doubt that reached back an hour, as one does when a new primary's first message is late.
+
+A new connection to headquarters knows of no earlier seam, since a hello has only the spans that are saved. So after a change of leader or a break of the link, a gap is filled first.
+`TestKnownANewConnectionFillsAGapOnlyAfterItsSeam` shows that order, as an expected failure. It doesn't play headquarters, which keeps such a silence open only while the gap beside it is.

@@ -12,5 +12,6 @@
 
 **Left.** A float64 of 16 or more digits that is exactly a float32, such as 96.19999694824219, may be written as 96.2. It is stored just as the float32 96.2 is, for which that text is right, so no export can serve both.
 Read as a float32, the text gives it back exactly, and Parquet has every digit. Writing all digits always was not taken: nearly every value from a float32 gateway would have 16 or 17.
+Nothing is lost, and [the manual](../../docs/exports.md) states it, so it is no known issue.
 
 **Tests.** `TestANarrowValueIsWrittenAsItWasSent`, `TestCSVKeepsEveryBitOfAStatusWord` and `TestAPlotKeepsEveryBitOfAStatusWord`. The script that found it passes.

@@ -9,6 +9,6 @@ Later answers made this likelier, since more messages are unanswered at any mome
 
 **Fix.** Among such samples, the steps on either side must make up for the long one.
 
-**Left.** Headquarters knows only the shortest step of a stretch, so other jitter nearby can still excuse one. The stream's timing is `arrival`.
+**Left.** Headquarters knows only the shortest step of a stretch, so other jitter nearby can still excuse one. A gateway with that much jitter and no loss can give the same arrivals, and the stream is `checked_by_timing`, as in [K20](K20.md).
 
 **Test.** `TestALongStepBetweenArrivalsIsJitterOnlyBesideShortOnes`.

@@ -14,6 +14,8 @@
 
 A steady value that was only held up by a change of edge now has a gap too. Its words hold there: the farm had nothing of that time.
 
-**Left.** A resend still passes for a new sample if it goes to the same process, or is of a steady value from a gateway that changes edge at each message. The record's timing is `arrival`, which says that some samples may be resends.
+**Two worlds.** A resend still passes for a new sample if it goes to the same process, or is of a steady value from a gateway that changes edge at each message.
+A new sample of the same value that was held up gives the same bytes at the same moments. The record says what is true in both: its timing is `arrival`, by which some samples may be resends,
+and the stream is `checked_by_timing`, by which a lost sample could hide.
 
-**Test.** `TestAResendWithNoTimeStandsInForNoLostSample`.
+**Tests.** `TestAResendWithNoTimeStandsInForNoLostSample`, and `TestAStreamWithNoNumbersSaysThatALossCouldHide`.

@@ -11,4 +11,4 @@ A record listed 50 s as one span of "fewer samples than its declared rate gives"
 
 **Left.** Where a kind's sensors don't share their times, the record still has one span, with those words. One line for each sample of each sensor could be millions, for a farm with wrong rates in its catalogue. That is an estimate, and was not measured.
 
-**Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`.
+**Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`. `TestKnownTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples` is an expected failure, since promise 4 says "exactly".

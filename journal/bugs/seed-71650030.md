@@ -15,3 +15,7 @@ The farm held back the pieces, and marked the alert as being checked. But rules 
 Holding the seals at the farm would have held those of first records too.
 
 **Its test.** `TestACompleteRecordIsNotRevisedForSealsOverSamplesInDoubt`.
+
+**Left.** If a right clock steps back into the window of a complete record, that can get a second revision, also complete. Its provenance has a later edition of the span in which the new run had first lain.
+The simulation finds nothing wrong with its samples, and excuses the revision (`steppedInto`). Without that excuse, 3 of 96 stories failed, all with flushes of 5 s and a step 30 s after the window.
+Why headquarters takes that edition for a change was not traced. `TestKnownAStepBackRevisesNoEarlierRecord` is an expected failure, which showed in 13 of 30 runs.

@@ -1,0 +1,70 @@
+//go:build known
+
+package simulation
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+// These are expected to fail: see known/README.md.
+
+// The clock steps just after a flush, so the next has nothing of the first run.
+func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
+	s := stepsBack(mqttJSON, 50*second+100*milli, 40)
+	play(t, s, nil, func(r *run) {
+		oneAlertNear(54 * second)(r)
+		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 55*second; wait > second {
+			r.Errorf("the alert was shown %.1f s after its flush", wait.Seconds())
+		}
+	})
+}
+
+// The sensor's last 3 s before its pause are the first of the new clock.
+func TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.befall(0, sim.Clock, 5*second, 0, 5)
+	s.befall(0, sim.Clock, 40*second+100*milli, 0, -5)
+	s.events = append(s.events, sim.Event{Type: sim.Gap, Kind: "nacelle temp", Farm: 1, Turbine: 1, At: 43 * second, For: 14 * second})
+	play(t, s, nil, nil)
+}
+
+// The new run's first stamps lie in the window, which ended 30 s before the step. This fails in about half of its runs.
+func TestKnownAStepBackRevisesNoEarlierRecord(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.trip(rawLimit, 1, 1, 20*second)
+	s.befall(0, sim.Clock, 80*second, 0, -40)
+	play(t, s, func(r *run) { r.at(130*second, func() {}) }, func(r *run) {
+		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
+			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
+		}
+	})
+}
+
+// Edges 1 and 2 have the turbine's samples.
+func TestKnownAnEdgeFreezesJustAfterAnotherIsRetired(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.edges, s.rules = 4, []rule{longMean}
+	s.trip(longMean, 1, 1, 27*second)
+	s.add(fault{kind: retire, at: 67 * second, farm: 1, machine: 2},
+		fault{kind: pause, at: 67*second + 200*milli, length: 40 * second, farm: 1, machine: 1})
+	play(t, s, nil, nil)
+}
+
+func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].most = 70 // One flush, so that a resend has nothing new.
+	s.trip(rawLimit, 1, 1, 30*second)
+	for machine := 2; machine <= 3; machine++ {
+		s.add(fault{kind: kill, at: 20 * second, length: 30 * second, farm: 1, machine: machine})
+	}
+	play(t, s, nil, func(r *run) {
+		oneAlertNear(30 * second)(r)
+		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 30*second; wait > 5*second {
+			r.Errorf("the alert was shown %.0f s after its sample", wait.Seconds())
+		}
+	})
+}
