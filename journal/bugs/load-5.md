@@ -10,5 +10,6 @@ A task's queue of runs kept the room of its largest backlog for good. With a run
 **Fix.** A task gives that room back once it has worked through it. On real processes the peak is now 801 MiB, from 272, and the slowest alert took 1.08 s.
 
 **Left.** That is only just under three times, and the slowest alert was confirmed after 9 s. Full size has not been measured.
+In release 0.4.0 it is over three times again, which is not diagnosed. On four cores of a busy computer, two runs went from 336 to 1,174 MiB and from 354 to 1,202 MiB. Their slowest alerts took 5.6 s and 2.1 s.
 
 **Test.** `TestATaskKeepsNoRoomForABacklogThatItHasWorkedThrough` in `internal/rule/stage`.
