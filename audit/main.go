@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +30,7 @@ type options struct {
 	program, dir   string
 	recheck        string
 	all            bool
+	failOn         string
 }
 
 func main() {
@@ -42,6 +44,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "a new `folder` for the record, findings and machines' logs; by default, a temporary one")
 	flag.StringVar(&o.recheck, "check", "", "judge this saved `record`, and run nothing")
 	flag.BoolVar(&o.all, "all", false, "print every finding, and not just the first of each sort")
+	flag.StringVar(&o.failOn, "fail-on", "", "only a finding of this `sort` makes the status 1; the others are still printed")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -70,7 +73,8 @@ func audit(ctx context.Context, o options) (bool, error) {
 		return false, err
 	}
 	result := check.Record(rec)
-	return len(result.Findings) == 0, report(os.Stdout, rec, result, path, o.all)
+	failed := slices.ContainsFunc(result.Findings, func(f check.Finding) bool { return o.failOn == "" || f.Sort == o.failOn })
+	return !failed, report(os.Stdout, rec, result, path, o.all)
 }
 
 func makeRecord(ctx context.Context, o options) (rec *record.Record, path string, err error) {

@@ -6,6 +6,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [invented-silence](invented-silence.md) | a silence is confirmed for an OPC UA sensor that was being read | Open |
+| [unkept-notification](unkept-notification.md) | OPC UA samples were lost a second after they had arrived | Open |
+| [early-final](early-final.md) | a mismatch is called final, and then judged again | Open |
+| [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
+| [gate-after-gap](gate-after-gap.md) | a gate opens later than its record says | Open |
+| [notify-3](notify-3.md) | a cut-off farm sends two messages with one id | Open |
 | [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-71410041](seed-71410041.md) | a dead batch gateway's silence is given as `not_dated` | Mended |
