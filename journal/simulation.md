@@ -218,6 +218,27 @@ All ten also fail without these fixes. Only 207028, 207248 and 207615 were trace
 | 207248, 207615 | A farm total's alert comes at a real step in power, within 5 s of another turbine's death. The audit expects none, since its own evaluation sees that turbine leave and holds the alert back. The farm had lost the turbine's last seconds or more, so it lacked data at both ends and counted as unchanged. The alerts are right: the totals fell by 2,982 and 3,304 kW | Always |
 | 206361, 207079, 217724 | Late alerts | Always; 207079 about 1 run in 50 |
 
+## The sweep of release 0.4.0
+
+3,000 new seeds were played on 231fb68a. 2,970 passed.
+
+| Seeds | Count | Late only | Wrong |
+|---|---:|---:|---:|
+| From 68,000,000: any kind of story | 1,200 | 3 | 2 |
+| From 71,850,000: all with wrong clocks | 1,200 | 14 | 10 |
+| From 21,850,000, 23,850,001 and 24,850,002, every third: lost disks, no times, and two links | 600 | 1 | 0 |
+
+The checks called these wrong: 68000267, 68000420, 71850036, 71850116, 71850156, 71850334, 71850377, 71850479, 71850548, 71850813, 71850857 and 71850954. [bugs](bugs/README.md) has their causes.
+The late ones were sorted by their scripts and traces, and not played again.
+
+| Seeds | Over the limit by | Kind |
+|---|---|---|
+| 68000053, 68001006, 71850122, 71850427, 71850441, 71850468, 71850635, 71850641, 71850700, 71850858, 71850865, 71850997, 71851029, 71851168 | 0.5 to 15 s, and once 87 s on slow disks | The alert's own field gateway had stepped back: [clock-11](bugs/clock-11.md) |
+| 71850250 | 2.6 s | A blackout, a partition and a power cut within 9 s: [K69](bugs/K69.md) |
+| 24850086 | 0.04 s | A starved farm: [K45](bugs/K45.md) |
+| 71850760 | 7 s | A gate's switch has a gateway of its own, whose clock is 12 s slow, and the alert came 12 s after its sample. The promises let a rule wait for a source's usual lag, and the check doesn't |
+| 68000664 | 26 s | A silence was shown on time, provisionally. A cut-off edge had heard one more second, so at its return the alert was raised again 1 s later. The check times only the one that stands |
+
 ## Where the checks were wrong
 
 Each of these failed, and the check or the script was changed, not the system.

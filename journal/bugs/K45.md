@@ -13,3 +13,6 @@ On two cores, `storm`'s generators never caught up, as in K46.
 Sensors that all repeat just under 2.5 times a second (K44) are such an overload too. That has not been run.
 
 **On 4 cores,** `alert-rate` once had 312 of 1,804 pictures complete at 151 s, where the engine before the deputy and the new scheduler had 1,488. On 8 cores it keeps up. That is not diagnosed.
+
+**On the link,** starved edges also send more [padding](../flaky-tests.md#padding-on-starved-machines). Each has its own budget, so a farm whose lead keeps moving could exceed the test bed's allowance of bytes.
+That has not been seen since there is a budget. Padding repeats no sample, which is what promise 9 forbids, so it has no expected failure.
