@@ -136,9 +136,14 @@ func (a *audit) hadLateInput(p *api.Picture) bool {
 	return slices.ContainsFunc(a.sensorsOf(causes), func(s *sensor) bool {
 		var before *reading
 		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool {
-			wasMoved := before != nil && s.gateway.isDatedByFarm() && x.stamp < before.stamp-clockTolerance && x.sent <= sample.Time(p.Alert.Saved)
+			wasMoved := before != nil && s.gateway.isDatedByFarm() && x.isAfterAStepBack(before) && x.sent <= sample.Time(p.Alert.Saved)
 			before = x
 			return x.sent > x.at+second || wasMoved
 		})
 	})
+}
+
+// isAfterAStepBack goes by the clock's error, since no stamp goes back at a step within a longer pause.
+func (x *reading) isAfterAStepBack(before *reading) bool {
+	return x.stamp-x.taken < before.stamp-before.taken-clockTolerance
 }
