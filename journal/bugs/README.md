@@ -488,3 +488,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
+| [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Open |
+| [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
+| [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |

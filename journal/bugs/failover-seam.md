@@ -23,3 +23,5 @@ In two starved runs, pulls waited for dates, in a doubt that reached back an hou
 
 A new connection to headquarters knows of no earlier seam, since a hello has only the spans that are saved. So after a change of leader or a break of the link, a gap is filled first.
 `TestKnownANewConnectionFillsAGapOnlyAfterItsSeam` shows that order, as an expected failure. It doesn't play headquarters, which keeps such a silence open only while the gap beside it is.
+Seed 68000267 shows it from end to end, in 6 of 7 orders. The lead moves at 91 s, a gap is filled at 118.5 s, and its seam a second later. Revision 1 blames a sensor for one sample, and revision 2 is complete 0.1 s after it.
+The fix would be at headquarters: keep such a silence open until a later edition covers it, which needs no memory at the farm.
