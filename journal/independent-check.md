@@ -1,9 +1,9 @@
 # The independent check of 0.4.0
 
 A model that wrote none of the engine listed what the manual promises, recorded what clients sent and got back while real processes failed, and checked that record.
-It did so before the engine's last changes, from `42d2542b` on, and again with new seeds on `1ee8fa85`, whose engine is the release's (`dde7fac1`). The counts are of that second round.
+It did so before the engine's last changes, from `42d2542b` on, and again with new seeds (but for 310) on `1ee8fa85`, whose engine is the release's (`dde7fac1`). The counts are of that second round.
 
-**Not every promise holds.** Alerts were late in 8 of 8 audits, and [six smaller or rarer faults](#what-it-found) stay open. No log had a panic, and no machine ended by itself.
+**Not every promise holds.** Alerts were late in 13 of 13 audits, and [six smaller or rarer faults](#what-it-found) stay open. No log had a panic, and no machine ended by itself.
 
 Everything ran on four cores of a busy computer, mostly with two or three clusters at once. So the times say little about a farm with machines of its own. The shortage did bring out faults that a quiet run may never show.
 
@@ -11,7 +11,7 @@ Everything ran on four cores of a busy computer, mostly with two or three cluste
 
 | | What ran | Faults |
 |---|---|---|
-| Audit, 8 runs | [The audit](../audit/README.md): 300,000 samples/s, on the batch and line protocols, MQTT JSON and Sparkplug B. It gained OPC UA, Modbus and power cuts for this | Kills, power cuts, freezes, cut-offs, lost disks, slow disks, outages of the link |
+| Audit, 13 runs | [The audit](../audit/README.md): 300,000 samples/s, on the batch and line protocols, MQTT JSON and Sparkplug B. It gained OPC UA, Modbus and power cuts for this | Kills, power cuts, freezes, cut-offs, lost disks, slow disks, outages of the link |
 | Turbines, 2 runs | Six turbines on node-opcua, encrypted, two of them behind a relay that breaks. Six on Modbus. Each has a periodic sensor and a switch | Edges fail singly in one run, and several at once in the other |
 | Features, 2 runs of 9 minutes | Two farms of four turbines on line protocol, one with two links, and three HQ machines. The load is light | Those, at HQ too, and outages of each link for up to 75 s |
 | Site, 2 runs | A fleet made with `init` and `join`, backing up each minute to `rclone serve s3` | Ten or so kills each of HQ machines and edges. Then all of HQ is lost, and restored at the standby address |
@@ -28,12 +28,17 @@ The last three are throwaway scripts, and are not in the repository.
 | 9105 | `starved` | 6,296 | 1,466 | 756 | |
 | 9106 | `mixed` | 6,286 | 26 | 0 | |
 | 9107 | `calm` | 6,285 | 0 | 220 | |
+| 9108 | `one` | 6,296 | 518 | 0 | |
+| 9109 | `two` | 6,285 | 7 | 0 | |
+| 9110 | `most` | 6,815 | 71 | 17 | 1 `invented-silence` |
+| 9111 | `blackout` | 6,259 | 13 | 0 | |
+| 310 | `no-quorum` | 6,284 | 4,045 | 0 | 1 `active-while-away`, 4 `false-reason` |
 
 Each run has a storm of 6,000, which makes up the large counts.
 
 ## The twelve promises
 
-The audit's README says how each is checked. Together the runs had 431,130 messages taken, 85,522 polls answered, 55,306 alerts and 2,557 revisions downloaded.
+The audit's README says how each is checked. Together the runs had 815,553 messages taken, 161,132 polls answered, 87,245 alerts and 4,759 revisions downloaded.
 
 | | Checked by | Verdict |
 |---|---|---|
@@ -41,14 +46,14 @@ The audit's README says how each is checked. Together the runs had 431,130 messa
 | 2 Saved means acknowledged | Each revision downloaded again after a power cut of every machine, with one of HQ's left off | Held |
 | 3 Every alert ends | The time of each alert's first record | Held |
 | 4 Partial is true and rare | Each due sample is there or listed, and each reason fits the faults | No complete record lacked anything. **Broken** by `handover-blink`, and earlier by `early-final` and `direct-6` |
-| 5 No missing cause | 296,293 derived samples recomputed | Held |
-| 6 Contiguous | 3,908,816 raw samples against those sent, and 338,381 in the turbines' runs | Held |
-| 7 Alerting comes first | Each alert's delay at the farm and at HQ | **Not shown to hold.** With no fault some were just over the limit. After several faults some were 30 s late, and once 162 s. See `K45`, `K62` and `K69` |
-| 8 Alerts end up right | 50,234 episodes from an offline run, and 339 in the turbines' runs | None missed or repeated. **Broken** on OPC UA by `invented-silence` and `gate-after-gap`, once each |
+| 5 No missing cause | 498,179 derived samples recomputed | Held |
+| 6 Contiguous | 6,806,261 raw samples against those sent, and 338,381 in the turbines' runs | Held |
+| 7 Alerting comes first | Each alert's delay at the farm and at HQ | **Not shown to hold.** Some were late with no fault, most of them in the storm. After several faults some were 30 s late, and once 162 s. See `K45`, `K62` and `K69` |
+| 8 Alerts end up right | 81,616 episodes from an offline run, and 339 in the turbines' runs | None missed or repeated. **Broken** on OPC UA by `invented-silence` twice, and `gate-after-gap` once |
 | 9 Storms merge | The ids of each storm's alerts that were on time | Held. The link's bytes were not counted |
 | 10 Acknowledged means kept | Each acknowledged sample of a window, in the last revision | Held in these runs. **Broken** on OPC UA by `unkept-notification` in two others |
 | 11 Markers fix the cut | Provenance of complete records, and markers suppressed for a minute | Held |
-| 12 What is shown is true | Feeds' all-clears, HQ's three lists, and an acknowledgement each second | Held in these runs. In the first round, two alerts cleared late while edges were away, as in `K58` |
+| 12 What is shown is true | Feeds' all-clears, HQ's three lists, and an acknowledgement each second | No false all-clear or dropped action. One alert stayed active for minutes without a quorum, which is `K58` |
 
 ## The manual's other promises
 
@@ -86,6 +91,7 @@ The audit's README says how each is checked. Together the runs had 431,130 messa
 | A Modbus switch's alert is 2 s late | Its record lists those 2 s as missed polls |
 
 Two silences in seed 7010 were dated 0.5 and 3.1 s later than the audit allows. Edges were reading seconds late then, which would make them right. That was not proved.
+Nor were seed 310's four `false-reason`s settled. Each is an open `value_mismatch` in a last revision. The one that was looked into got its right value 29 s before the run ended, and revisions were by then up to 46 s apart.
 
 ## Not checked
 
