@@ -12,6 +12,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
 | [gate-after-gap](gate-after-gap.md) | a gate opens later than its record says | Open |
 | [notify-3](notify-3.md) | a cut-off farm sends two messages with one id | Open |
+| [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Open |
+| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Open |
+| [seed-71850116](seed-71850116.md) | a complete record gives an unchecked value as recomputed | Open |
+| [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Open |
+| [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Open |
 | [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-71410041](seed-71410041.md) | a dead batch gateway's silence is given as `not_dated` | Mended |
