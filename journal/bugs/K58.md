@@ -10,3 +10,6 @@
 
 With [K65](K65.md)'s fix, on eight cores that were 76% idle, seed 310 had 9, after 7 to 16 s. So a lack of processors is not the cause.
 The audit also reports the one that waited for the whole outage under promise 12, as `active-while-away`: it could not clear meanwhile, since it had not been raised.
+
+Two runs of seed 310 on release 0.4.0 had three overloaded cores. Such alerts were seen 26 and 34 s after the return.
+In the slower, records of a rule across turbines still listed a step as `marker_not_arrived`, open, when the audit ended 72 s after the return. That was not diagnosed, and the other run didn't have it.
