@@ -7,3 +7,77 @@ That run can't say whether the engine or the shared processor made them late. No
 
 So: with 14 farms on edges of 2 cores, wired as `site` is and with a generator process for each turbine, do the one-farm goals hold within 20%, and every promise, through real power losses, partitions and a machine destroyed?
 One farm comes first, and the fleet grows only as far as the question needs.
+
+## The answer
+
+In the runs that were checked, no sample was wrong, and none was lost that had a copy left. With no fault, 14 farms broke no promise. Most time goals were missed, and a blackout makes a farm's alerts late by up to two minutes.
+The runs found a [stalled upload](bugs/upload-stall.md), which is mended in part, and two faults that are open: [slow-backlog](bugs/slow-backlog.md) and [needless-rebuilt](bugs/needless-rebuilt.md).
+
+## Method
+
+The steps are those of [the manual](../docs/testbed.md#on-several-machines), with `--as-site` and `generators = 90`. Each figure is one run, on AMD EPYC virtual machines.
+A farm had ten edges of 2 cores and 8 GiB, a host of 8 cores for its generators, and one for its link. Headquarters' machines had 4 cores, and in run 2 they had 2.
+
+- The network was a tunnel that used the machines' own cores: about 0.45 of an edge's two. So these edges are weaker than real ones. Their memory was not capped, and none took over 2.8 GiB.
+- Faults came from outside, begun within about a second of their times. A kill or blackout dropped the file system's unsynced writes. A link went down by losing all that its host sent.
+- The check of all-clears is not made for such faults, since their exact times aren't known.
+- The clocks of the edges, headquarters and the recorder were 0.06 s apart at most with one farm, and 0.10 to 0.15 s with more. The generators' were not measured. **No time here is corrected for that.**
+- `attach` checked without the generators' logs, so it knew of no acknowledgement. `bench check` was added for that, and used from run 5 on.
+
+## One farm
+
+All are `fleet-faults`, seed 40111. One farm then has all 500 lone alerts, three storms and every fault.
+
+| Run | Engine | Result |
+|---|---|---|
+| 1 | d2bb43ec | The generators had 4 cores, which left two gateways minutes late. The upload stalled, with 113 of 18,593 alerts complete after 772 s. Stopped, not checked |
+| 2 | 17d471b4 | With 8 cores for those, it stalled too: 6,178 complete after 802 s, and 12,289 after 974 s. Stopped, not checked |
+| 3 | Looks at dates always have their own turns | All complete after about 790 s. But 27 gateways never caught up, and alerts took up to 475 s. 6,296 violations, all of lateness |
+| 4 | That, and bounded rests | 39 gateways never caught up, and were up to 329 s behind. Stopped, not checked |
+| 5 | Bounded rests, and looks have their own turns only while the farm is not behind | Gateways caught up 165 s after the power's return. All complete within a minute of the story's end. 4,600 violations of lateness, and one needless `rebuilt` |
+
+Run 5's engine was chosen, since alerts come first. Run 4's is in [experiments](../experiments/README.md). They ran side by side, on different machines.
+The first wrong guess was that only the starved generators had caused the stall. The second was that run 3's change cost nothing: it doubles the ration of work that can wait, and these edges had no room for that.
+
+In run 5, 95 alerts were late during the catch-up, by up to 132 s. The other late ones were around the last storm, which came 15 s after an edge's return, and took up to 5.2 s at the farm.
+
+## The fleet
+
+The first column is the run on one machine, with one gateway a turbine. The others are of dde7fac1. **Bold** misses the one-farm goal by over 20%. Times are in seconds.
+
+| | Goal | `fleet`, one machine | `fleet` | `fleet-faults` |
+|---|---|---|---|---|
+| Seed | | 40101 | 40121 | 40122 |
+| Machines | | 1 | 172 | 172 |
+| M samples a second | | 25.1 | 22.7 | 22.7 |
+| Alerts, all complete | | 6,231 | 6,231 | 30,652 |
+| M samples compared | | 135 | 138 | 227 |
+| Violations | 0 | **4**, late alerts | 0 | **1,400**, late alerts |
+| Lone pictures, p50 | | 0.36 | 0.51 | 0.53 |
+| Lone pictures, p99 | 0.45, or 1.2 with failures | **0.75** | **0.68** | **132** |
+| That on the 12 farms that kept their power and link | 1.2 | | | 0.72 |
+| Lone alerts at the farm, p99 | 0.025 | **4.26** | **0.20** | **0.49** |
+| Slowest lone alert at HQ | 1.3 | **11.5** | 0.56 | **84.6** |
+| Each storm's slowest picture | 0.6 | **1.16** | **2.57** | **1.29, 1.49, 1.56, 23.0, 241** |
+| Wide picture | 6.5 | **9.7** | **11.9** | **92** |
+| Edges' cores for each farm | 2 as `site`, or 0.6 | **1.24** | **3.6** | **4.2** |
+| Peak MiB of an edge | 500 | 420 | **700** | **1,965** |
+| Headquarters' cores, in all | | 0.61 | 0.95 | 0.60 |
+| Peak MiB at headquarters | | 241 | 211 | 334 |
+
+In `fleet`, the link's own time for the wide picture is about 12 s on this wiring.
+
+In `fleet-faults`, the wide picture waited for a link that was down for 90 s. The storm of 23 s had an edge cut off, and that of 241 s lost its power in mid-window.
+That farm's gateways were up to 66 s behind, and had caught up 173 s after the power's return. The rule that was stalled for 45 s alerted after 44.1 s, and its picture was complete 0.6 s later.
+A first start of this run was given up within a minute, before any fault from outside, since copying its folder had made the hosts 17 s late.
+
+Five of its violations were alerts in the blackout's backlog, which took up to 63 s ([K62](bugs/K62.md)).
+The other 1,395 were of one storm, whose alerts took up to 1.43 s from farm to HQ, where 1.3 s are allowed. Two other farms had storms at that moment. That was not diagnosed ([K61](bugs/K61.md)).
+
+**`wide-faults`** (seed 40123) saved 19,980 streams from 60 edges, of which five lost their power for good, one was frozen and one cut off, while a link was down. It had no violation in 90 M samples.
+The alert reached HQ in 0.49 s, and its record was saved 154 s after it. That was partial, as the story allows: 14 streams lacked the 28.5 s before three of their farm's edges died together, as `edges_away`.
+Gateways fell up to 31 s behind on the farms with the frozen and the cut-off edge, and an edge took up to 2,350 MiB. Neither was diagnosed.
+
+## Not done
+
+`fleet-faults` was not run on one machine. No run was repeated, and `fleet` was not run on one farm of these machines, so its misses can't be divided between the fleet's size, the wiring and the tunnel.

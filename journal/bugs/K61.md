@@ -25,3 +25,5 @@ The cores were idle 62% of the whole run.
 **Since then,** a storm is one record for each rule in the ledger's entries and on the link, and lone alerts overtake it there and in the feeds: see [floods](../floods-in-the-ledger.md).
 
 **Left.** Each edge and headquarters still keep a record for each alert, so the storm's own last alerts are late.
+
+On [separate machines](../fleet.md), three farms had storms of 6,030 at once. Of one farm's alerts, 1,395 then took 1.3 to 1.43 s to reach HQ. That may have another cause.

@@ -27,3 +27,5 @@ The last of the storm came about 18 s after the return. That run was stopped bef
 
 With 20 turbines on three overloaded cores, the 20 s after the return took 43 CPU-seconds. Work on the past that takes turns had 9.6 of them.
 Looks at field gateways' clocks took 4.5, starting feeds 2.0, and tasks' reads 2.0. Looks give way to the rest, but then take the other processor. Nothing was changed.
+
+On [separate 2-core machines](../fleet.md), field gateways that kept their samples through a cut of 20 s took 165 and 173 s to catch up. Alerts in that backlog waited for up to 132 s.

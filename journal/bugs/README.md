@@ -32,6 +32,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [note-as-loss](note-as-loss.md) | a note on a silence had 32 days of trends summed again | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
+| [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Open |
+| [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Open |
+| [upload-stall](upload-stall.md) | after field gateways' backlogs, a farm uploads next to nothing | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
