@@ -19,7 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
-var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: quick or slow")
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: slow, racy, or quick, which takes in racy")
 
 // A command ends with one of these.
 const right, wrong, setUpFailed = 0, 1, 2
@@ -39,7 +39,7 @@ func readIndex(t *testing.T) (bugs []bug) {
 		}
 		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
 		words := strings.Fields(what)
-		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "slow"}, words[1]) {
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "racy", "slow"}, words[1]) {
 			t.Fatalf("INDEX.txt has the line %q", line)
 		}
 		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
@@ -68,7 +68,7 @@ func TestKnownBugs(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	for _, b := range readIndex(t) {
-		if b.group != *group {
+		if b.group != *group && (b.group != "racy" || *group != "quick") {
 			continue
 		}
 		t.Run(b.id, func(t *testing.T) {

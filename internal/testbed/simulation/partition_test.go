@@ -33,17 +33,18 @@ func TestEdgesThatAreOutOfReachHaveLostNothing(t *testing.T) {
 	})
 }
 
-// Each edge is parted from the others twice, while alerts come and gateways and headquarters reach them all.
-func TestReasonsInAPartition(t *testing.T) {
-	onEach(t, protocols, func(t *testing.T, s *script) {
-		s.rules = []rule{everything}
-		for at := 5 * second; at < 100*second; at += 12 * second {
-			s.trip(everything, 1, 1, at)
-		}
-		for machine := 1; machine <= s.edges; machine++ {
-			s.add(fault{kind: isolate, at: 30 * second, length: 25 * second, farm: 1, machine: machine})
-			s.add(fault{kind: isolate, at: 75 * second, length: 25 * second, farm: 1, machine: machine})
-		}
-		play(t, s, nil, allComplete)
-	})
+// On the batch protocol this is TestKnownReasonsInAPartition, since an alert is sometimes late.
+func TestReasonsInAPartition(t *testing.T) { onEach(t, fieldProtocols, partedTwice) }
+
+// partedTwice parts each edge from the others twice, while alerts come and gateways and headquarters reach them all.
+func partedTwice(t *testing.T, s *script) {
+	s.rules = []rule{everything}
+	for at := 5 * second; at < 100*second; at += 12 * second {
+		s.trip(everything, 1, 1, at)
+	}
+	for machine := 1; machine <= s.edges; machine++ {
+		s.add(fault{kind: isolate, at: 30 * second, length: 25 * second, farm: 1, machine: machine})
+		s.add(fault{kind: isolate, at: 75 * second, length: 25 * second, farm: 1, machine: machine})
+	}
+	play(t, s, nil, allComplete)
 }
