@@ -35,6 +35,8 @@ type sensor struct {
 	held         *reading
 	// restatedThrough is, by start of a batch gateway, the farm time up to which that has vouched for a report-on-change value.
 	restatedThrough map[uint32]sample.Time
+	// lasted is, by start of a batch gateway, the time from a periodic sensor's first sample to its last.
+	lasted []sample.Span
 }
 
 // reading is one sample.
@@ -109,10 +111,26 @@ func (s *sensor) insert(x *reading) {
 	if old := s.restatedThrough[x.boot-1]; x.at < old {
 		s.overlaps = s.overlaps.Add(sample.Span{From: x.at - milli, To: old + milli})
 	}
+	if s.gateway.protocol == batch && !x.sensor.kind.OnChange {
+		s.noteRun(x)
+	}
 	if hasItsTime {
 		x.late, s.readings[i-1].late = max(x.late, apart), max(s.readings[i-1].late, apart)
 	}
 	s.readings = slices.Insert(s.readings, i, x)
+}
+
+// noteRun adds the time that a reading's run shares with earlier ones. Either may have lost its samples of that time.
+func (s *sensor) noteRun(x *reading) {
+	for len(s.lasted) <= int(x.boot) {
+		s.lasted = append(s.lasted, sample.Span{})
+	}
+	s.lasted[x.boot] = s.lasted[x.boot].Hull(sample.Span{From: x.at - milli, To: x.at + milli})
+	for _, earlier := range s.lasted[:x.boot] {
+		if both := earlier.Clip(s.lasted[x.boot]); !both.Empty() {
+			s.overlaps = s.overlaps.Add(both)
+		}
+	}
 }
 
 // keptOverlaps is the overlaps of which the farm has both runs. The second may have gone with its gateway's power.
