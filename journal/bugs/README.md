@@ -37,6 +37,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [upload-stall](upload-stall.md) | after field gateways' backlogs, a farm uploads next to nothing | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
+| [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
