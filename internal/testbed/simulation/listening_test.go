@@ -74,24 +74,31 @@ func TestSilenceOnASlightlyFastClockSaysSinceWhen(t *testing.T) {
 }
 
 // The gateways leave as the other edges do. They have stopped, or else they are with those edges, and all is well there.
+// That stopped ones raise no further alert, which is then withdrawn, is TestKnownASilenceIsRaisedOnce.
 func TestAnEdgeThatHearsNoGatewaySaysThatItJudgesNoSilence(t *testing.T) {
-	for name, silences := range map[string]int{"stopped": 3, "elsewhere": 0} {
-		t.Run(name, func(t *testing.T) {
-			s := small(silent)
-			if silences > 0 {
-				s.add(away(kill, 2, 5_000, 45_000), away(kill, 3, 5_000, 45_000))
-				s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 6 * second, For: 35 * second}}
-			} else {
-				s.add(away(isolate, 1, 5_000, 45_000))
-			}
-			play(t, s, func(r *run) {
-				r.at(30*second, func() { r.wantUnjudged(r.groups[1].machines[0].api, 10*second, 29*second) })
-			}, func(r *run) {
-				if standing(silences)(r); len(r.listed) != silences {
-					r.Errorf("it has raised %s", r.describeListed())
-				}
-			})
-		})
+	t.Run("stopped", func(t *testing.T) { gatewaysLeave(t, true, standing(3)) })
+	t.Run("elsewhere", func(t *testing.T) { gatewaysLeave(t, false, standingAlone(0)) })
+}
+
+func gatewaysLeave(t *testing.T, haveStopped bool, check func(*run)) {
+	s := small(silent)
+	if haveStopped {
+		s.add(away(kill, 2, 5_000, 45_000), away(kill, 3, 5_000, 45_000))
+		s.events = []sim.Event{{Type: sim.Outage, Farm: 1, At: 6 * second, For: 35 * second}}
+	} else {
+		s.add(away(isolate, 1, 5_000, 45_000))
+	}
+	play(t, s, func(r *run) {
+		r.at(30*second, func() { r.wantUnjudged(r.groups[1].machines[0].api, 10*second, 29*second) })
+	}, check)
+}
+
+// standingAlone is standing, with none withdrawn.
+func standingAlone(count int) func(*run) {
+	return func(r *run) {
+		if standing(count)(r); len(r.listed) != count {
+			r.Errorf("it has raised %s", r.describeListed())
+		}
 	}
 }
 
