@@ -234,6 +234,16 @@ dde7fac1, seed 41201, on 8 or 9 cores each of a machine with a load average of 4
     two-links: violations 0.  941278/CPU-s peak 469 1.91 cores 4.0 B add 6.0 link 61% single[0.455 0.465 0.547 0.672 0.797] whole-farm[13.367 13.396 0.628 0.641 0.947]
     wide: UNCHECKED 6.07 cores 198 MB
 
+### On a contended host
+
+dde7fac1, seed 740107, with the lanes `0-6:busy 7-12:whole-farm,slow-marker 13-31:wide,wide-faults` for 480 s. The cores waited 2,835 s for the host's. How much of the lateness that explains was not tested.
+`slow-marker` was stopped at the limit. `wide` ended by itself, and its last line of progress, at 124 s of a story of 32, had nothing complete. No node had panicked, and the bench's error was not kept.
+
+    busy: violations 1023. (promise 7: 1023) 637982/CPU-s peak 562 2.81 cores 4.1 B add 22.0 link 70% single[48.235 52.823 35.007 55.031 55.316] whole-farm[279.585 279.851 74.226 74.431 74.904]
+    whole-farm: violations 5012. (promise 7: 5012) 639170/CPU-s peak 504 2.81 cores 3.3 B add 21.8 link 66% whole-farm[238.785 239.023 27.902 28.333 30.168]
+    wide-faults: violations 0. 1119018/CPU-s peak 496 9.62 cores 4.0 B add 8.1 link 13% wide[94.997 94.997 0.027 0.027 0.349]
+    wide: UNCHECKED 9.81 cores 236 MB
+
 ### Before the final engine
 
 Each figure is one run on a new seed, on an AMD EPYC virtual machine of 32 cores. Scenarios ran side by side, on 6 or more cores each. The promise checker found no violation but the late alerts that are listed. `alert-rate` and `storm` are of commit e2815cc5, and the rest of f8c219e7. **Bold** misses its goal.
