@@ -501,4 +501,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
 | [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |
 | [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Open |
+| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Open |
 | [lone-refill](lone-refill.md) | an edge that is left alone doesn't ask its batch gateway for the past | Open |

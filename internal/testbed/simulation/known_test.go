@@ -94,3 +94,6 @@ func TestKnownReasonsInAPartition(t *testing.T) { onEach(t, []kind{kind(batch)},
 
 // About one run in 25 withdraws one, and raises it again.
 func TestKnownASilenceIsRaisedOnce(t *testing.T) { gatewaysLeave(t, true, standingAlone(3)) }
+
+// About one run in 25 takes longer.
+func TestKnownAPictureIsPromptOnAFadedLink(t *testing.T) { byHandOnAFadedLink(t, 52*second) }
