@@ -244,6 +244,10 @@ dde7fac1, seed 740107, with the lanes `0-6:busy 7-12:whole-farm,slow-marker 13-3
     wide-faults: violations 0. 1119018/CPU-s peak 496 9.62 cores 4.0 B add 8.1 link 13% wide[94.997 94.997 0.027 0.027 0.349]
     wide: UNCHECKED 9.81 cores 236 MB
 
+The same seed of `wide`, alone on 32 idle cores:
+
+    wide: UNCHECKED 11.56 cores 316 MB 930921/CPU-s peak 321 11.56 cores 3.9 B add 5.2 link 79% wide[7.773 7.773 0.009 0.009 0.315]
+
 ### Before the final engine
 
 Each figure is one run on a new seed, on an AMD EPYC virtual machine of 32 cores. Scenarios ran side by side, on 6 or more cores each. The promise checker found no violation but the late alerts that are listed. `alert-rate` and `storm` are of commit e2815cc5, and the rest of f8c219e7. **Bold** misses its goal.
