@@ -15,6 +15,7 @@ Quick packages ran up to 60 times in each way, and the slowest once or a few tim
 | `e2e`: `TestSmallScenarios/chaos` | 1 of 19, with all its clusters on four shared cores | The story began 2 s after the generators, while the farm was still taking in 45 s of their past. A source died with its backlog | A small story begins once the farm has that past |
 | `install`: a test that begins a farm's ledger | Once in CI | The system: a new ledger got its rules before its first view, and an edge that looked for its own work in that moment divided by zero edges | A share has no order until there is a view. Every other query of the ledger was called on an empty one, and on one with only a view or only rules: none failed that doesn't on a whole one |
 | `simulation`: three stories | Each 1 in 25 | Traced only for the first, in the system: [lone-refill](bugs/lone-refill.md), [faded-link](bugs/faded-link.md) and [silence-twice](bugs/silence-twice.md) | Not mended, since the release's engine was already being measured. They are expected failures. The last two also stay as ordinary tests, each with one check eased |
+| Browser: plots share a cursor | Once in CI | A ten-minute period had ended, so the snapshot had its strip of trends, which the test's selector matched too | Tests find the plots by their name |
 
 For the bursts, a second repair packet would also have made the test pass. It was not tried: the transport was within its plan of one in 170, and every idle burst would have paid for it.
 

@@ -159,7 +159,7 @@ test("the legend gives the samples at the alert in any zoom, and those at the cu
 });
 
 test("plots share a cursor and a zoom, and a link keeps the zoom", async () => {
-  await page.locator(".plots").evaluate((plots) => plots.scrollIntoView());
+  await page.getByRole("region", { name: "Plots", exact: true }).evaluate((plots) => plots.scrollIntoView());
   const { x, y, width } = await page.locator(".plot .u-over").first().boundingBox();
   await page.mouse.move(x + width / 4, y + 50);
   await page.mouse.down();

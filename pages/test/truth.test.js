@@ -178,7 +178,7 @@ test("each plot of a trigger has its own unit, and not the alert's", async () =>
     Object.assign(picture.trigger, { tested: [stream], inputs: [input, input.replace(/kind\d+/, `kind${power.id}`)] });
   });
   await page.goto(`${site.hq}/alerts/${hot.id}`);
-  await shows(page.locator(".plots"), /Tested value\s+°C.*Raw input\s+°C.*Raw input\s+kW/s);
+  await shows(page.getByRole("region", { name: "Plots", exact: true }), /Tested value\s+°C.*Raw input\s+°C.*Raw input\s+kW/s);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
