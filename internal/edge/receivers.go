@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
@@ -13,15 +15,18 @@ import (
 	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
+// conferPatience is how long an edge waits to hear what another has told a receiver. Without that, it may be told twice.
+const conferPatience = 2 * time.Second
+
 // tellerFarm is the edge as a receivers.Farm.
 type tellerFarm struct {
 	*Edge
-	told *mesh.Method[string, receivers.Told]
+	told *mesh.Method[string, *receivers.Answer]
 }
 
 func (e *Edge) newTeller() *receivers.Teller {
-	told := mesh.NewMethod(e.mesh, mesh.Told, func(_ context.Context, receiver string) (receivers.Told, error) {
-		return e.teller.Told(receiver), nil
+	told := mesh.NewMethod(e.mesh, mesh.Told, func(_ context.Context, receiver string) (*receivers.Answer, error) {
+		return e.teller.Answer(receiver), nil
 	})
 	farmName := func(id int) string {
 		if config := e.replica.config.Load(); config != nil && config.Catalog.Farm(id) != nil {
@@ -72,18 +77,25 @@ func (f tellerFarm) Stranded(others receivers.Told) (alerts []model.Alert) {
 	return alerts
 }
 
-func (f tellerFarm) Ask(ctx context.Context, receiver string) map[string]receivers.Told {
-	answers := map[string]receivers.Told{}
+func (f tellerFarm) Ask(ctx context.Context, receiver string) map[string]*receivers.Answer {
+	ctx, cancel := context.WithTimeout(ctx, conferPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	answers := map[string]*receivers.Answer{}
 	for edge := range f.mesh.Statuses() {
 		if edge == f.name {
 			continue
 		}
-		call, cancel := context.WithTimeout(ctx, commitPatience)
-		if told, err := f.told.Call(call, edge, receiver); err == nil && told != nil { // Without an answer, it may be told twice.
-			answers[edge] = told
-		}
-		cancel()
+		calls.Go(func() {
+			if answer, err := f.told.Call(ctx, edge, receiver); err == nil && answer != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[edge] = answer
+			}
+		})
 	}
+	calls.Wait()
 	return answers
 }
 

@@ -6,4 +6,8 @@
 
 **Cause.** Each edge makes its own text, with a link to its own pages unless `site` is set. The id doesn't depend on that.
 
-**Test.** `TestKnownMessagesWithOneIDHaveTheSameBytes` in `edge/receivers`.
+**Fix.** The id is a digest of the whole message. Leaving the link out would not have been enough, since an alert's state and standing differ between edges too.
+
+**Test.** `TestMessagesWithOneIDHaveTheSameBytes` in `edge/receivers`.
+
+**Cost.** Two edges' messages of the same alerts have one id only if they are the same in all else. A receiver can go by the alerts' ids.

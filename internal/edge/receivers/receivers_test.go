@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -39,12 +40,13 @@ func (s *site) Stranded(Told) []model.Alert {
 	return slices.Clone(s.alerts)
 }
 
-func (e edgeOf) Ask(_ context.Context, receiver string) map[string]Told {
+func (e edgeOf) Ask(_ context.Context, receiver string) map[string]*Answer {
 	e.mu.Lock()
-	defer e.mu.Unlock()
-	answers := map[string]Told{}
-	for name, teller := range e.edges {
-		if told := teller.Told(receiver); name != e.name && told != nil {
+	edges := maps.Clone(e.edges)
+	e.mu.Unlock()
+	answers := map[string]*Answer{}
+	for name, teller := range edges {
+		if told := teller.Answer(receiver); name != e.name && told != nil {
 			answers[name] = told
 		}
 	}

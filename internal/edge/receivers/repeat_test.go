@@ -1,5 +1,3 @@
-//go:build known
-
 package receivers
 
 import (
@@ -28,7 +26,7 @@ func (in inbox) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
 }
 
-func TestKnownMessagesWithOneIDHaveTheSameBytes(t *testing.T) {
+func TestMessagesWithOneIDHaveTheSameBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, in := &site{}, make(inbox)
 		s.raise(plan.Alert)
