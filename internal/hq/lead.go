@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/judge"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/notify"
 )
@@ -25,7 +27,7 @@ const (
 // watch does the leader's work while this machine leads.
 func (h *HQ) watch() {
 	var resign func()
-	ready := time.Now()
+	ready, away := time.Now(), sample.Now()
 	for ok := true; ok; ok = h.awaitWatch() {
 		leader := h.archive.Leader()
 		h.nameSuccessor(leader)
@@ -34,10 +36,11 @@ func (h *HQ) watch() {
 			ready = time.Now()
 		} else if time.Since(ready) > unreadyLimit {
 			h.dropSessions(trouble)
+			away = sample.Now()
 		}
 		switch leads := leader == h.opts.Settings.Name && h.view() != nil; {
 		case leads && resign == nil:
-			resign = h.lead()
+			resign = h.lead(away)
 		case !leads && resign != nil:
 			resign()
 			resign = nil
@@ -68,15 +71,15 @@ func (h *HQ) nameSuccessor(leader string) {
 	}
 }
 
-// lead starts the leader's work, and returns a function that ends it.
-func (h *HQ) lead() (resign func()) {
+// lead starts the leader's work, and returns a function that ends it. The machine last had no place for farms at the time away.
+func (h *HQ) lead(away sample.Time) (resign func()) {
 	ctx, cancel := context.WithCancel(h.ctx)
 	var work sync.WaitGroup
 	work.Go(func() { h.judgeWhileLeading(ctx) })
 	work.Go(func() { h.tidy(ctx) })
 	work.Go(func() { h.listUnjudged(ctx) })
 	work.Go(func() { h.tendConfig(ctx) })
-	work.Go(func() { h.followLinks(ctx) })
+	work.Go(func() { h.followLinks(ctx, away) })
 	work.Go(func() { h.followShelves(ctx) })
 	work.Go(func() { hook.Deliver(ctx, h.hookConfig()) })
 	return func() {
@@ -87,9 +90,16 @@ func (h *HQ) lead() (resign func()) {
 
 func (h *HQ) hookConfig() hook.Config {
 	return hook.Config{
-		Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents,
+		Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents, HasFarm: h.hasFarm, Leads: h.proveLead,
 		Site: h.server.Site(), Sender: notify.NewSender(h.farmName, h.opts.Hooks), Log: h.log,
 	}
+}
+
+func (h *HQ) proveLead(ctx context.Context) error {
+	if err := h.archive.Barrier(ctx); err != nil || h.archive.Leader() == h.opts.Settings.Name {
+		return err
+	}
+	return errors.New("another machine leads headquarters")
 }
 
 // TestWebhook implements model.Headquarters.

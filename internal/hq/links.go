@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -15,17 +16,20 @@ import (
 // lostAfter is how long a link is down before webhooks hear of it. A failover takes less.
 const lostAfter = sample.Minute
 
-// followLinks tells webhooks of lost and restored links, until ctx ends. It first gives the
-// farms time to connect, since it may be headquarters that has been away.
-func (h *HQ) followLinks(ctx context.Context) {
-	for pause := time.Duration(lostAfter); chans.Sleep(ctx, pause); pause = time.Duration(recordEvery) {
-		if err := h.update(ctx, h.queueLinks); err != nil && ctx.Err() == nil {
+const linksEvery = 2 * time.Second
+
+// followLinks tells webhooks of lost and restored links, until ctx ends. A link counts as lost only once
+// the farms have had time to connect since this machine was away, as all of headquarters may have been.
+func (h *HQ) followLinks(ctx context.Context, away sample.Time) {
+	for chans.Sleep(ctx, linksEvery) {
+		if err := h.update(ctx, func(b *archive.Batch) error { return h.queueLinks(b, away) }); err != nil && ctx.Err() == nil {
 			h.log.Warn("could not tell webhooks of the links", "error", err)
 		}
 	}
 }
 
-func (h *HQ) queueLinks(b *archive.Batch) error {
+func (h *HQ) queueLinks(b *archive.Batch, away sample.Time) error {
+	b.Vital = true // A full headquarters drops its farms, and this is all that says so.
 	v, now := h.view(), sample.Now()
 	if v == nil {
 		return errCatchingUp
@@ -36,7 +40,7 @@ func (h *HQ) queueLinks(b *archive.Batch) error {
 		switch {
 		case err != nil:
 			return err
-		case told.Value == nil && link != nil && now-link.LastContact > lostAfter:
+		case told.Value == nil && link != nil && now-max(link.LastContact, away) > lostAfter:
 			b.If = append(b.If, told.Unchanged())
 			index.Set(b, told.Key, link.LastContact)
 			hook.QueueLink(b, h.audience(), api.HookLinkLost, farm.ID, link.LastContact)
@@ -46,7 +50,25 @@ func (h *HQ) queueLinks(b *archive.Batch) error {
 			hook.QueueLink(b, h.audience(), api.HookLinkRestored, farm.ID, *told.Value)
 		}
 	}
-	return nil
+	return h.endRemovedLinks(b)
+}
+
+// endRemovedLinks ends the outages of farms that have been taken out of the layout.
+func (h *HQ) endRemovedLinks(b *archive.Batch) error {
+	lost, err := index.All[sample.Time](h.archive, archive.Prefix(index.HookLinks.Key()))
+	for _, told := range lost {
+		if farm := int(binary.BigEndian.Uint64(told.Key[1:])); !h.hasFarm(farm) {
+			b.If, b.Delete = append(b.If, told.Unchanged()), append(b.Delete, told.Key)
+			hook.QueueLink(b, h.audience(), api.HookLinkRestored, farm, *told.Value)
+		}
+	}
+	return err
+}
+
+// hasFarm is false only for one that is known not to be in the layout.
+func (h *HQ) hasFarm(id int) bool {
+	config := h.Config()
+	return config == nil || config.Catalog.Farm(id) != nil
 }
 
 // farmName returns a farm's name, or "".

@@ -10,7 +10,6 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/notify"
 )
@@ -62,7 +61,9 @@ func staysAside(err error) bool {
 
 // sendAfter sends a message, unless it would overtake one of some that wait. Nil says that it is done with.
 func (c *Config) sendAfter(ctx context.Context, hook model.Webhook, waiting []post, message *post) error {
-	if sample.Now()-message.At > giveUp {
+	if isStale, err := c.isStale(message); err != nil {
+		return err
+	} else if isStale {
 		c.Log.Error("gave up a webhook's message after a day", "webhook", hook.ID, "message", message.ID)
 		return nil
 	}
@@ -121,7 +122,7 @@ func (c *Config) retryAside(ctx context.Context, hook model.Webhook) (left int, 
 		if err != nil {
 			return left, err
 		}
-		var b archive.Batch
+		b := archive.Batch{Vital: true}
 		putAside(&b, stored, slices.Delete(aside, left, left+1))
 		if _, err := c.Archive.Write(ctx, &b); err != nil {
 			return left, err

@@ -22,7 +22,7 @@ const (
 	quiet, gatherLimit = sample.Second, 10 * sample.Second
 	// eventsPerMessage bounds the batches of alerts that one message gathers.
 	eventsPerMessage = 4096
-	// giveUp is how long an event is worth delivering.
+	// giveUp is how long an event is worth delivering, unless its alert still needs somebody.
 	giveUp = 24 * sample.Hour
 )
 
@@ -31,10 +31,13 @@ type Config struct {
 	Archive  *archive.Archive
 	Policy   func() model.Policy
 	Describe func(*model.Alert) api.Alert
-	Site     string          // Where people reach the pages, with no final slash.
-	Queued   <-chan struct{} // Signalled when events are stored.
-	Sender   *notify.Sender
-	Log      *slog.Logger
+	HasFarm  func(id int) bool
+	// Leads returns nil once it has shown that this machine still leads, and has every change.
+	Leads  func(context.Context) error
+	Site   string          // Where people reach the pages, with no final slash.
+	Queued <-chan struct{} // Signalled when events are stored.
+	Sender *notify.Sender
+	Log    *slog.Logger
 }
 
 // Deliver posts every webhook's messages until ctx ends. A slow one delays no other.

@@ -31,14 +31,17 @@ func (c *Config) attempt(ctx context.Context, hook model.Webhook, message *post)
 	next := failure{Since: sample.Now()}
 	if last := stored.Value; last != nil {
 		if sample.Now() < last.NotBefore {
-			return notify.PauseError{Cause: errors.New(last.Reason), Until: last.NotBefore.UTC()}
+			return notify.PauseError{Cause: errors.New("it has asked for a pause"), Until: last.NotBefore.UTC()}
 		}
 		next.Since = last.Since
 	}
-	var b archive.Batch
+	if err := c.Leads(ctx); err != nil { // A leader that wakes from a freeze has a message that is long done with.
+		return err
+	}
+	b := archive.Batch{Vital: true}
 	switch err = c.Sender.Send(ctx, hook, message.Body); {
 	case err != nil && !errors.Is(err, notify.ErrContent):
-		next.Reason = fmt.Sprintf("%.300s", err)
+		next.Reason = fmt.Sprintf("%.300s", notify.ForAdmins(err))
 		if pause, ok := errors.AsType[notify.PauseError](err); ok {
 			next.NotBefore = sample.At(pause.Until)
 		}

@@ -28,6 +28,10 @@ type incident struct {
 	Since        sample.Time       `cbor:",omitempty"` // When the link went down.
 	Opened, Told sample.Time
 	IsAcked      bool `cbor:",omitempty"`
+	// Unheard says that a pager has yet to take the first message, and Heard when it did.
+	Unheard bool        `cbor:",omitempty"`
+	Heard   sample.Time `cbor:",omitempty"`
+	Repeat  bool        `cbor:",omitempty"` // For event.Repeat, of the first message.
 	// Witness is an alert that showed how the incident stands. While it does, no other needs to be read.
 	Witness records.AlertID `cbor:",omitempty"`
 }
@@ -85,9 +89,19 @@ func (c *Config) sort(ids []records.AlertID) (sorted, error) {
 	return s, nil
 }
 
-func (s *sorted) putOffShelved(b *archive.Batch, hookID string, now sample.Time) {
+func (s *sorted) that(needs ...need) (alerts []*records.Alert) {
+	for _, n := range needs {
+		for _, id := range s.ids[n] {
+			alerts = append(alerts, &s.rows[id].Alert)
+		}
+	}
+	return alerts
+}
+
+// putOffShelved has shelved alerts looked at again. A pager is owed no end, since a shelf resolves its incident.
+func (s *sorted) putOffShelved(b *archive.Batch, hook model.Webhook, now sample.Time, wasPaged bool) {
 	if ids := s.ids[shelved]; ids != nil {
-		event{Type: api.HookAlertRaised, Alerts: ids}.wait(b, hookID, now+shelvedWait, uint64(ids[0]))
+		event{Type: api.HookAlertRaised, Alerts: ids, WasPaged: wasPaged && !hook.IsPager()}.wait(b, hook.ID, now+shelvedWait, uint64(ids[0]))
 	}
 }
 
@@ -97,8 +111,12 @@ func (c *Config) isDown(link *incident) (bool, error) {
 }
 
 func (in *incident) open(b *archive.Batch, hook model.Webhook, now sample.Time) {
-	in.Opened, in.Told = now, now
+	in.Opened, in.Told, in.Unheard = now, now, hook.IsPager()
 	in.ring(b, hook, in.Alerts)
+	in.store(b, hook)
+}
+
+func (in *incident) store(b *archive.Batch, hook model.Webhook) {
 	index.Set(b, append(incidentsOf(hook.ID), in.ID...), in)
 }
 
@@ -113,7 +131,7 @@ func (in *incident) ring(b *archive.Batch, hook model.Webhook, ids []records.Ale
 
 // tell queues an event of the time Told. Only a pager's are kept apart from those of other incidents.
 func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids []records.AlertID) {
-	e := event{Type: kind, At: in.Told, Alerts: ids, Turns: int(in.Told / sample.Second)}
+	e := event{Type: kind, At: in.Told, Alerts: ids, Turns: int(in.Told / sample.Second), Repeat: in.Repeat && in.Told == in.Opened}
 	if hook.IsPager() {
 		e.Incident = api.Incident{ID: in.ID, Farm: in.Farm, Severity: in.Severity.String()}
 	} else {
@@ -134,12 +152,19 @@ func (c *Config) tendIncidents(b *archive.Batch, hook model.Webhook) error {
 		return err
 	}
 	now, every := sample.Now(), hook.Repeat
-	if hook.Format == api.FormatAlertmanager {
-		every = refreshEvery
+	onDuty := hook.Hours.Has(now)
+	if hook.Format == api.FormatAlertmanager { // It takes an alert that is not refreshed for resolved.
+		every, onDuty = refreshEvery, true
+	}
+	var unheard map[string]bool
+	if slices.ContainsFunc(all, func(r index.Record[incident]) bool { return r.Value.Unheard }) {
+		if unheard, err = c.unheard(hook.ID); err != nil {
+			return err
+		}
 	}
 	// A reminder takes along those that are half due, so that many incidents come to share one message.
-	someAreDue := every > 0 && hook.Hours.Has(now) && slices.ContainsFunc(all, func(r index.Record[incident]) bool {
-		return !r.Value.IsAcked && now-r.Value.Told >= every
+	someAreDue := every > 0 && onDuty && slices.ContainsFunc(all, func(r index.Record[incident]) bool {
+		return !r.Value.IsAcked && !r.Value.Unheard && now-r.Value.Told >= every
 	})
 	for _, stored := range all {
 		in, tend := stored.Value, c.tendAlerts
@@ -147,13 +172,16 @@ func (c *Config) tendIncidents(b *archive.Batch, hook model.Webhook) error {
 			tend = c.tendLink
 		}
 		before := *in
-		isOver, err := tend(b, hook, in, someAreDue && now-in.Told >= every/2)
+		if in.Unheard && !unheard[in.ID] {
+			in.Unheard, in.Heard = false, now
+		}
+		isOver, err := tend(b, hook, in, someAreDue && !in.Unheard && now-in.Told >= every/2)
 		switch {
 		case err != nil:
 			return err
 		case isOver:
 			b.If, b.Delete = append(b.If, stored.Unchanged()), append(b.Delete, stored.Key)
-		case in.Told != before.Told || in.Witness != before.Witness:
+		case in.Told != before.Told || in.Witness != before.Witness || in.Unheard != before.Unheard:
 			b.If = append(b.If, stored.Unchanged())
 			index.Set(b, stored.Key, in)
 		}
@@ -176,7 +204,7 @@ func (c *Config) tendLink(b *archive.Batch, hook model.Webhook, in *incident, re
 
 func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, reminds bool) (isOver bool, err error) {
 	now := sample.Now()
-	stillRings := hook.IsPager() && now-in.Opened < leastRing
+	stillRings := hook.IsPager() && (in.Unheard || now-max(in.Opened, in.Heard) < leastRing)
 	witness, err := index.GetRow(c.Archive, in.Witness)
 	n := needOf(witness.Value)
 	if err != nil || in.IsAcked && n == acked || !in.IsAcked && !reminds && (n == unanswered || n == endedUnseen && stillRings) {
@@ -199,11 +227,12 @@ func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, 
 	}
 	in.Told = now
 	if !in.IsAcked {
-		alerts.putOffShelved(b, hook.ID, now)
+		alerts.putOffShelved(b, hook, now, true)
 	}
 	if active := alerts.ids[acked]; active != nil {
 		if !in.IsAcked {
 			in.tell(b, hook, api.HookAlertAcked, active)
+			in.Alerts = slices.DeleteFunc(in.Alerts, func(id records.AlertID) bool { return needOf(alerts.rows[id]) == shelved })
 		}
 		in.IsAcked, in.Witness = true, active[0]
 		return false, nil

@@ -17,9 +17,10 @@ import (
 
 // post is a message that is ready to go.
 type post struct {
-	ID   string
-	At   sample.Time // Of its last event.
-	Body []byte      // An api.Delivery, whatever the webhook's format.
+	ID     string
+	At     sample.Time       // Of its last event.
+	Body   []byte            // An api.Delivery, whatever the webhook's format.
+	Raised []records.AlertID `cbor:",omitempty"` // All the alerts that it announces.
 }
 
 // compose makes one message of an event. It returns nil if its alerts have all been deleted.
@@ -33,7 +34,8 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	}
 	var worst []*index.Row
 	slices.Sort(e.Alerts)
-	for _, id := range slices.Compact(e.Alerts) {
+	e.Alerts = slices.Compact(e.Alerts)
+	for _, id := range e.Alerts {
 		row, err := index.GetRow(c.Archive, id)
 		if err != nil {
 			return nil, err
@@ -53,6 +55,8 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 		message.Alerts = append(message.Alerts, c.Describe(new(row.View())))
 	}
 	switch {
+	case e.Type == api.HookLinkRestored && !c.HasFarm(e.Farm):
+		message.Link, message.Text = c.Site+"/fleet", notify.RemovedFarmText(e.Farm)
 	case e.Farm != 0:
 		message.Link, message.Text = c.Site+"/fleet", c.Sender.LinkText(e.Type, e.Farm, e.Since)
 	case message.Count == 0 && e.Incident.ID != "" && e.Type == api.HookAlertCleared:
@@ -72,7 +76,7 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	message.Text += " " + message.Link
 	message.ID = base32.StdEncoding.EncodeToString(identity.Sum(nil))[:26]
 	body, err := json.Marshal(message)
-	return &post{message.ID, e.At, body}, err
+	return &post{message.ID, e.At, body, e.raised()}, err
 }
 
 // keepWorst adds a row to those that are listed. The worst come first, so that a flood

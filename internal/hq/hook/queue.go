@@ -29,6 +29,8 @@ type event struct {
 	Repeat     bool         `cbor:",omitempty"`
 	IsReminder bool         `cbor:",omitempty"`
 	Incident   api.Incident `cbor:",omitzero"`
+	// WasPaged says of alerts that wait under a shelf that the webhook has heard of them, and is owed their end.
+	WasPaged bool `cbor:",omitempty"`
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
@@ -87,8 +89,8 @@ func (n News) Note(before, after *index.Row) {
 	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
 	reopened := was.Cleared != 0 && is.Cleared == 0
 	isNew := !before.Announced() && !justRecovered
-	// Its message may have been lost too. A repeat is worth it only if the alert still needs somebody.
-	if justRecovered && !before.Announced() && is.Cleared == 0 && is.Ack == nil {
+	// Its message may have been lost too. A repeat is worth it unless somebody has seen the alert, however short that was.
+	if justRecovered && !before.Announced() && is.Standing != records.Withdrawn && is.Ack == nil {
 		n[api.HookAlertRaised] = append(n[api.HookAlertRaised], subject{Row: after, repeat: true})
 	}
 	add(isNew || revived || reopened, api.HookAlertRaised)

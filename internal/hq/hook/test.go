@@ -10,9 +10,10 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/notify"
 )
 
-// SendTest makes one attempt to give each of a webhook's receivers a test message.
+// SendTest makes one attempt to give each of a webhook's receivers a test message. Its error is for admins alone.
 func SendTest(ctx context.Context, c Config, hook model.Webhook) (err error) {
 	m := api.Delivery{ID: rand.Text(), Event: api.HookTest, Link: c.Site + "/", Alerts: []api.Alert{}}
 	m.Text = "This is a test from windsnap. Nothing is wrong. " + m.Link
@@ -23,7 +24,9 @@ func SendTest(ctx context.Context, c Config, hook model.Webhook) (err error) {
 		}
 	}
 	for _, lane := range lanesOf(hook) {
-		err = errors.Join(err, c.Sender.Send(ctx, lane, must.Get(json.Marshal(m))))
+		if failed := c.Sender.Send(ctx, lane, must.Get(json.Marshal(m))); failed != nil {
+			err = errors.Join(err, errors.New(notify.ForAdmins(failed)))
+		}
 	}
 	return err
 }

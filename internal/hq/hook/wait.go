@@ -84,9 +84,13 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 	if err != nil {
 		return err
 	}
-	var ids []records.AlertID
+	// An alert that is raised again under its shelf is news, so each is followed up only if all its events are of the shelf.
+	isNews, isRepeat := map[records.AlertID]bool{}, map[records.AlertID]bool{}
 	for _, e := range due {
-		if ids = append(ids, e.Alerts...); e.Farm == 0 {
+		for _, id := range e.Alerts {
+			isNews[id], isRepeat[id] = isNews[id] || !e.WasPaged, e.Repeat
+		}
+		if e.Farm == 0 {
 			continue
 		}
 		lost := incident{ID: fmt.Sprintf("link-%d-%d", e.Farm, int64(now)), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
@@ -96,23 +100,35 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 			lost.open(b, hook, now)
 		}
 	}
-	slices.Sort(ids)
-	alerts, err := c.sort(slices.Compact(ids))
-	if err != nil {
-		return err
-	}
-	alerts.putOffShelved(b, hook.ID, now)
-	byFarm := map[int]*incident{}
-	for _, id := range slices.Concat(alerts.ids[unanswered], alerts.ids[endedUnseen]) {
-		a := &alerts.rows[id].Alert
-		if byFarm[a.Farm] == nil {
-			byFarm[a.Farm] = &incident{ID: fmt.Sprintf("%s-%d", id, int64(now)), Farm: a.Farm}
+	var ringing, answered []*records.Alert
+	for _, wasPaged := range []bool{false, true} {
+		alerts, err := c.sort(slices.DeleteFunc(slices.Sorted(maps.Keys(isNews)), func(id records.AlertID) bool { return isNews[id] == wasPaged }))
+		if err != nil {
+			return err
 		}
-		in := byFarm[a.Farm]
-		in.Alerts, in.Severity = append(in.Alerts, id), max(in.Severity, a.Severity)
+		alerts.putOffShelved(b, hook, now, wasPaged)
+		if ringing = append(ringing, alerts.that(unanswered, endedUnseen)...); wasPaged {
+			answered = alerts.that(acked, ended, withdrawn)
+		}
 	}
-	for _, farm := range slices.Sorted(maps.Keys(byFarm)) {
-		byFarm[farm].open(b, hook, now)
+	for _, in := range incidentsByFarm(ringing, now) {
+		in.Repeat = slices.ContainsFunc(in.Alerts, func(id records.AlertID) bool { return isRepeat[id] })
+		in.open(b, hook, now)
+	}
+	for _, in := range incidentsByFarm(answered, now) { // tendIncidents tells what has become of them.
+		in.store(b, hook)
 	}
 	return nil
+}
+
+func incidentsByFarm(alerts []*records.Alert, now sample.Time) []*incident {
+	byFarm := map[int]*incident{}
+	for _, a := range alerts {
+		if byFarm[a.Farm] == nil {
+			byFarm[a.Farm] = &incident{ID: fmt.Sprintf("%s-%d", a.ID(), int64(now)), Farm: a.Farm}
+		}
+		in := byFarm[a.Farm]
+		in.Alerts, in.Severity = append(in.Alerts, a.ID()), max(in.Severity, a.Severity)
+	}
+	return slices.SortedFunc(maps.Values(byFarm), func(a, b *incident) int { return a.Farm - b.Farm })
 }

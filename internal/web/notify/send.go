@@ -29,17 +29,6 @@ const (
 	Listed = 20
 )
 
-// ErrContent says that the same message is likely to be refused again.
-var ErrContent = errors.New("the receiver refuses this message")
-
-// PauseError is a refusal that says when to try again.
-type PauseError struct {
-	Cause error
-	Until time.Time
-}
-
-func (e PauseError) Error() string { return e.Cause.Error() }
-
 // Sender is one machine's.
 type Sender struct {
 	farmName    func(farm int) string
@@ -67,7 +56,7 @@ func (s *Sender) Send(ctx context.Context, hook model.Webhook, body []byte) erro
 	switch hook.Format {
 	case api.FormatMail:
 		server, _ := s.mailServers.LoadOrStore(hook.URL, newMailServer())
-		return sendMail(ctx, server.(*mailServer), hook, &m, s.lines(&m))
+		return mailError(sendMail(ctx, server.(*mailServer), hook, &m, s.lines(&m)))
 	case api.FormatSlack:
 		return s.post(ctx, hook.URL, http.Header{}, slackBody(s.lines(&m), m.Link))
 	case api.FormatPagerDuty:
@@ -114,14 +103,14 @@ func (s *Sender) post(ctx context.Context, address string, header http.Header, b
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
-		return err
+		return transportError(err)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 == 2 {
 		return nil
 	}
 	words, _ := io.ReadAll(io.LimitReader(resp.Body, 100)) // The status says enough without them.
-	err = fmt.Errorf("it answered with status %d: %q", resp.StatusCode, words)
+	err = answerError{fmt.Errorf("it answered with status %d", resp.StatusCode), string(words)}
 	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, resp.StatusCode) {
 		return fmt.Errorf("%w: %w", ErrContent, err)
 	}

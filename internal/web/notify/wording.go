@@ -27,6 +27,11 @@ func (s *Sender) LinkText(event string, farm int, since sample.Time) string {
 	return fmt.Sprintf("The link to %s is back. It had been down since %s.", s.farm(farm), clock(since))
 }
 
+// RemovedFarmText ends the story of a lost link that will not be back.
+func RemovedFarmText(farm int) string {
+	return fmt.Sprintf("Farm %d is no longer in the layout, so its link is not watched.", farm)
+}
+
 // about gives "farm 3 (Long Ridge), turbine 41: oil temp 96.2 °C (hot gearbox, critical) at ...".
 func (s *Sender) about(a *api.Alert) string {
 	place := s.farm(a.Farm) + strings.TrimPrefix(a.Place(), fmt.Sprint("farm ", a.Farm))
