@@ -103,7 +103,7 @@ func (h *HQ) reshelve(ctx context.Context) error {
 	})
 }
 
-// storeShelves takes in the farm's shelves. It can change only those that are for it alone.
+// storeShelves takes in the farm's shelves. It can change only those that are for it alone, and give back what headquarters has lost.
 func (s *session) storeShelves(shelves []records.Shelf) error {
 	return s.hq.update(s.ctx, func(b *archive.Batch) error {
 		for _, shelf := range shelves {
@@ -115,10 +115,22 @@ func (s *session) storeShelves(shelves []records.Shelf) error {
 			if shelf.Farm == s.farm && newer {
 				b.If = append(b.If, old.Unchanged())
 				index.Set(b, old.Key, shelf)
+			} else if ours := old.Value; ours != nil && ours.Farm == 0 && shelf.Farm == 0 && ours.Changed < shelf.Changed {
+				b.If = append(b.If, old.Unchanged())
+				index.Set(b, old.Key, afterLostChange(*ours, shelf))
 			}
 		}
 		return nil
 	})
+}
+
+// afterLostChange returns a shelf for all farms, of which a farm has a later version, as after a restore.
+// The earlier end counts, so that no farm can keep another's alerts quiet.
+func afterLostChange(ours, theirs records.Shelf) records.Shelf {
+	if ours.Until, ours.Changed = min(ours.Until, theirs.Until), theirs.Changed; ours != theirs {
+		ours.Changed++
+	}
+	return ours
 }
 
 // confirmShelves notes that the farm has these shelves.
