@@ -161,6 +161,8 @@ type Command struct {
 	Woken bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
 	TurnBack bool `cbor:",omitempty"`
+	// Logic is the proposer's. An entry that release 0.4.0 wrote has zero, and must lead to the decisions that it did then.
+	Logic Logic `cbor:",omitempty"`
 }
 
 // Changes tells what a command changed.
@@ -183,6 +185,7 @@ type applier struct {
 	*State
 	Changes Changes
 	now     sample.Time
+	logic   Logic
 	// regrouped says that it may have given any share new tasks.
 	regrouped bool
 	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
@@ -195,7 +198,7 @@ type applier struct {
 
 // Apply applies the command at a ledger index.
 func (s *State) Apply(index uint64, c *Command) Changes {
-	a := applier{State: s, now: c.Now, released: c.Release}
+	a := applier{State: s, now: c.Now, logic: c.Logic, released: c.Release}
 	s.Index = index
 	if s.duties == nil || s.Started == 0 || c.Config != nil || c.TurnBack {
 		a.regroup()
