@@ -31,6 +31,10 @@ func (a *applier) notice(n *Notice) {
 	if a.Config == nil || a.Has(n) {
 		return
 	}
+	if n.Alert.ByHand != nil { // The farm's last ledger had yet to send it.
+		a.takeByHand(n.Alert)
+		return
+	}
 	f := n.Finding
 	if have := a.Alerts[n.Alert.ID()]; have != nil {
 		a.revise(have.ID(), func(alert *Alert) {
