@@ -109,7 +109,7 @@ func (s *State) judgedThrough(slot Slot, at sample.Time) bool {
 func (a *applier) prunePast() {
 	excess := len(a.Past) - keptAlerts
 	a.Past = slices.DeleteFunc(a.Past, func(past *Past) bool {
-		old := excess > 0 || past.Span.To < a.now-LateLimit
+		old := excess > 0 || a.logic < Logic5 && past.Span.To < a.now-LateLimit
 		excess--
 		return old && a.Cuts[past.ID] == nil
 	})
