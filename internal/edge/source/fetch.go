@@ -109,7 +109,11 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 
 // read returns a span of a channel, with the true reason for each hole.
 func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series.Stretch {
-	had := c.entries(ctx, span, heard)
+	return c.readFrom(ctx, c.entries(ctx, span, heard), span, heard)
+}
+
+// readFrom is read, from the span's entries.
+func (c *channel) readFrom(ctx context.Context, had *found, span sample.Span, heard bool) series.Stretch {
 	var unheard []series.Hole
 	if heard {
 		unheard = lostArrivals(had.Gathered, c.group.Kind, span)
