@@ -87,6 +87,8 @@ type State struct {
 	// Strayed is, by edge, when it lately took entries that may be on its disk alone.
 	Strayed map[string]sample.Spans `cbor:",omitempty"`
 	Lives   []Life                  `cbor:",omitempty"` // The latest last.
+	// Apart holds, for each edge that is away, the times of the alerts that it may have raised meanwhile.
+	Apart map[string]sample.Span `cbor:",omitempty"`
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time
@@ -155,6 +157,8 @@ type Command struct {
 	Trends   *TrendFindings    `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
 	Ambiguous *Ambiguous `cbor:",omitempty"`
+	// HandedBack says that the notices come from headquarters, since no edge in reach has committed them.
+	HandedBack bool `cbor:",omitempty"`
 	// Release moves a share to its first choice.
 	Release *Share `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
@@ -236,6 +240,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 		a.noteLost(late)
 	}
 	for i := range c.Notices {
+		if c.HandedBack {
+			a.noteApart(&c.Notices[i])
+		}
 		a.notice(&c.Notices[i])
 	}
 	a.outdateUnfinished()

@@ -95,7 +95,7 @@ func (s *session) take(down *records.Down) {
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
 	learnt.ByHand = append(learnt.ByHand, down.ByHand...)
 	for i := range down.Pending {
-		learnt.Notices = append(learnt.Notices, state.NoticeOf(&down.Pending[i]))
+		learnt.Notices, learnt.HandedBack = append(learnt.Notices, state.NoticeOf(&down.Pending[i])), true
 	}
 	if !reflect.ValueOf(*learnt).IsZero() {
 		chans.Signal(s.learn)
