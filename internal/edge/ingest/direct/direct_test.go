@@ -60,6 +60,10 @@ type edge struct {
 	seemsIdle atomic.Bool
 	// behind is how many messages a busy server has queued for it. Each gets its span only when it is sent.
 	behind atomic.Int64
+	// The server gives one that is limited only the counter.
+	limited atomic.Bool
+	// If one misses polls, each of its messages lacks some.
+	missesPolls atomic.Bool
 }
 
 func (e *edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
@@ -142,7 +146,13 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			if f.stampsEachReading {
 				r.Time = now
 			}
-			if r.Value != last[sensor] && (sensor != ticks || !f.hasNoTicks.Load()) {
+			if e.limited.Load() && sensor != counter {
+				if sensor == door && last[door] >= 0 {
+					m.Readings = append(m.Readings, Reading{Sensor: door, Time: m.Span.From, Lost: true})
+					m.Lacks = PollMissed
+				}
+				last[sensor] = -1
+			} else if r.Value != last[sensor] && (sensor != ticks || !f.hasNoTicks.Load()) {
 				m.Readings, last[sensor] = append(m.Readings, r), r.Value
 			}
 		}
@@ -154,6 +164,10 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 				m.Readings = append(m.Readings, queued[0]...)
 			}
 			m.Span.To, m.Pace, m.Confirms = now, 2*step, true
+			m.Unread = SetOf(len(last), func(sensor int) bool { return e.limited.Load() && sensor != counter })
+			if e.missesPolls.Load() {
+				m.Lacks = PollMissed
+			}
 			unread, m = new(m), Message{Span: sample.Span{From: now}}
 		}
 		if !e.frozen.Load() {

@@ -160,7 +160,7 @@ func (all *Readers) Connections() (list []records.Connection) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.readers {
-		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.status().Writing}
+		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.isInUse()}
 		r.line.mu.Lock()
 		c.Connected, c.Problem, c.Warnings = r.line.connected != 0 && r.line.problem == "", r.line.problem, r.line.warnings
 		r.line.mu.Unlock()

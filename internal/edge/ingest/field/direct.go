@@ -9,6 +9,9 @@ import (
 
 // This file is for a source that the edge reads itself, so that it knows more of the connection than any message says.
 
+// HeldSince dates the write's arrival, before anything is added to it.
+func (w *Write) HeldSince(t sample.Time) { w.Arrived, w.Came, w.untimed = t, t, t }
+
 // Alive says that the source would have reported any change in a span of its own times. heard is when this edge got word of that.
 func (w *Write) Alive(p *Part, span sample.Span, heard sample.Time) {
 	w.heard = max(w.heard, heard)
