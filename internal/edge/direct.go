@@ -23,6 +23,14 @@ func (e *Edge) newReaders() *direct.Readers {
 		return e.readers.Connections(), nil
 	})
 	client := &opcua.Client{Folder: opcua.FolderIn(e.opts.Settings.Data)}
+	client.Servers = func() (hosts []string) {
+		for _, d := range direct.Devices(e.table.Load()) {
+			if d.Protocol == catalog.OPCUA {
+				hosts = append(hosts, d.Address.Host)
+			}
+		}
+		return hosts
+	}
 	return direct.New(direct.Options{
 		Ledger:    e,
 		Table:     e.table.Load,

@@ -63,8 +63,6 @@ type Reading struct {
 	Lost bool
 	// Initial is what the sensor had when the connection began. It may be old.
 	Initial bool
-	// Again says that it is the sensor's last change once more, which is known to hold after a loss.
-	Again bool
 
 	message int32 // In a comparison, its place among those compared, or -1 if it came before them.
 }

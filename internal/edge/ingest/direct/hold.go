@@ -70,7 +70,7 @@ func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
 	for i, m := range r.held {
 		age := now - m.at
 		if v.haveWriter() { // A server that seldom publishes gives the writer the same samples that much later.
-			age -= max(0, m.Pace-copyAfter)
+			age -= max(0, min(m.Pace, leastHold)-copyAfter)
 		}
 		if age < copyWith || age < copyAfter && to == 0 {
 			break

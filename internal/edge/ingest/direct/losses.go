@@ -41,7 +41,10 @@ func (r *reader) noteUnread(m *held, v *rivals) {
 	for i := range r.Sensors {
 		if !m.Unread.Has(i) {
 			r.elsewhere[i] = elsewhere{}
-		} else if through := v.readThrough(i); through != 0 {
+			continue
+		}
+		r.lastChange[i] = 0
+		if through := v.readThrough(i); through != 0 {
 			r.elsewhere[i] = elsewhere{readThrough: through}
 		} else if !r.unread.Has(i) {
 			r.elsewhere[i].readThrough = m.Span.From
@@ -68,7 +71,7 @@ func (b *batch) loseUnread(m *held, v *rivals, again bool) {
 			b.add(Reading{Sensor: int32(i), Time: t, Lost: true}, field.Live, 0)
 		}
 		b.unsettles = b.unsettles || !e.isLost
-		*e, b.lastChange[i] = elsewhere{isLost: true}, 0
+		*e = elsewhere{isLost: true}
 	}
 }
 

@@ -37,6 +37,7 @@ type Cause string
 const (
 	NotConnected    Cause = "The farm had no connection to the turbine."
 	ServerRestarted Cause = "The turbine's OPC UA server restarted."
+	ServerPaused    Cause = "The turbine's OPC UA server sent nothing, and has not shown that it went on sampling."
 	MessageMissed   Cause = "A notification from the turbine's OPC UA server was missed, and the server could not publish it again."
 	QueueOverflowed Cause = "The queue in the turbine's OPC UA server overflowed."
 	PollMissed      Cause = "A Modbus poll was missed: the turbine refused it or answered too slowly, or the edge machine was busy."

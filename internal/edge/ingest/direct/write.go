@@ -44,7 +44,9 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	return &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: sessionIn(r.all.Table())}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: sessionIn(r.all.Table())}
+	b.checkClock(m)
+	return b
 }
 
 // sessionIn is this edge's own, and is higher in a later view. So where two edges have written one value, the sample that stands is
@@ -135,12 +137,12 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 		reading := m.Readings[i]
 		switch last := &r.lastChange[reading.Sensor]; {
 		case reading.Lost:
-			if !v.haveRead(reading.Sensor, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
+			if *last = 0; !v.haveRead(reading.Sensor, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
 				b.add(reading, field.Live, 0)
 			}
 		case !r.Sensors[reading.Sensor].OnChange:
 			b.add(reading, field.Live, 0)
-		case *last == 0 || reading.Again:
+		case *last == 0:
 			b.vouch(reading, m)
 		case reading.Time < *last: // Only then does its arrival count. Where two edges write, theirs cross.
 			b.add(reading, field.Live, 0)
