@@ -171,6 +171,12 @@ func (c *connection) noteOthers(areLive bool, now sample.Time) {
 	}
 }
 
+func (c *connection) hasProblem() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.problem != ""
+}
+
 // status leaves out what only the reader knows.
 func (c *connection) status(now sample.Time) Status {
 	c.mu.Lock()

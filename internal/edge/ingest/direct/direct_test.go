@@ -29,6 +29,8 @@ import (
 // The turbine's kinds, which are also its sensors.
 const ticks, counter, door = 0, 1, 2
 
+const sensors, layout = "name,unit,hz,on change,node\nticks,,10,,i=1\ncounter,,10,yes,i=2\ndoor,,10,yes,i=3", "farm,turbine,address\n1,1,opc.tcp://plc"
+
 const step = 100 * sample.Millisecond
 
 // farm is three edges and one turbine, in virtual time.
@@ -44,6 +46,8 @@ type farm struct {
 	// The answers of this edge, if any, reach no other.
 	unheard    atomic.Pointer[edge]
 	hasNoTicks atomic.Bool
+	// connectsIn is how long a new connection takes.
+	connectsIn, connections atomic.Int64
 }
 
 type edge struct {
@@ -64,9 +68,11 @@ type edge struct {
 	limited atomic.Bool
 	// If one misses polls, each of its messages lacks some.
 	missesPolls atomic.Bool
+	heldUntil   atomic.Int64 // Its writes wait for that time.
 }
 
 func (e *edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
+	time.Sleep(time.Duration(e.heldUntil.Load()) - time.Duration(sample.Now()))
 	if e.mute.Load() {
 		return nil
 	}
@@ -82,7 +88,6 @@ func onBothServers(t *testing.T, story func(*farm)) {
 }
 
 func newFarm(t *testing.T, stampsEachReading bool) *farm {
-	sensors, layout := "name,unit,hz,on change,node\nticks,,10,,i=1\ncounter,,10,yes,i=2\ndoor,,10,yes,i=3", "farm,turbine,address\n1,1,opc.tcp://plc"
 	cat := must.Get(catalog.Import(nil, strings.NewReader(sensors), strings.NewReader(layout)))
 	f := &farm{Log: ingesttest.NewLog(t, cat), t: t, edges: map[string]*edge{}, stampsEachReading: stampsEachReading}
 	f.place("a", "b")
@@ -131,6 +136,9 @@ func (f *farm) place(owner, standby string) {
 
 // serve gives a tick for each step, and a count for every third. The door stays shut.
 func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
+	f.connections.Add(1)
+	defer f.connections.Add(-1)
+	chans.Sleep(ctx, time.Duration(f.connectsIn.Load()))
 	m, last := Message{Span: sample.Span{From: sample.Now()}}, [3]float64{-1, -1, -1}
 	var unread *Message // It lies in the socket of a frozen edge.
 	var queued [][]Reading

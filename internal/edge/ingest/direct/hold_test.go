@@ -118,3 +118,17 @@ func TestAPulseEndsThoughTheStandbyThatSawItLosesTheTurbine(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEdgeThatIsHeldUpSaysSinceWhenItHasLoggedNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		owner, from := f.edges["a"], sample.Now()
+		owner.heldUntil.Store(int64(from + 9*sample.Second))
+		if time.Sleep(8 * time.Second); owner.readers.LoggedThrough() > from+step {
+			t.Errorf("it claims %.1f s that it holds", (owner.readers.LoggedThrough() - from).Seconds())
+		}
+		if time.Sleep(3 * time.Second); owner.readers.LoggedThrough() != sample.Now() {
+			t.Error("it has not caught up")
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
@@ -54,6 +55,12 @@ type reader struct {
 	// owed has the sensors whose last change it wrote while another edge may have been the writer. That one may never see them change back.
 	owed map[int32]bool
 
+	// retired is nil until an import has outdated it. relieved is when a later reader was first seen to write.
+	retired  atomic.Pointer[retirement]
+	relieved sample.Time
+	// attended is the time up to which it has seen to the messages that were read.
+	attended atomic.Int64
+
 	mu sync.Mutex
 	// share has the sensors that it writes as they come: all if it is writing, and else those that the writer does not read.
 	share Set
@@ -69,6 +76,7 @@ type reader struct {
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
+	r.attended.Store(int64(sample.Now()))
 	r.line.epoch = func() uint64 { return all.Table().View.Epoch }
 	r.line.ctx, r.hangUp = context.WithCancel(ctx)
 	for _, s := range d.Sensors {
@@ -116,17 +124,30 @@ func (r *reader) run(ctx context.Context) {
 				r.take(ctx, &held{received: m})
 			}
 		case <-looks.C:
-			now := sample.Now()
-			v := r.rivals(now)
-			r.line.noteOthers(v.higher.Live || v.lower.Live, now)
-			r.look(ctx, &v, now)
-			r.leaveIfReplaced(&v, now)
+			r.tick(ctx)
 		}
 	}
 }
 
+func (r *reader) tick(ctx context.Context) {
+	now := sample.Now()
+	v := r.rivals(now)
+	r.line.noteOthers(v.higher.Live || v.lower.Live, now)
+	attended := now
+	if len(r.line.inbox) > 0 {
+		attended = r.heard
+	}
+	r.look(ctx, &v, now)
+	r.attended.Store(int64(max(attended, min(now, sample.Time(r.attended.Load())))))
+	r.leaveIfReplaced(&v, now)
+}
+
 // take holds a message, and writes it if that falls to this edge.
 func (r *reader) take(ctx context.Context, m *held) {
+	if how := r.retired.Load(); how != nil {
+		r.takeRetired(ctx, m, how)
+		return
+	}
 	v := r.rivals(sample.Now())
 	r.noteUnread(m, &v)
 	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
@@ -172,7 +193,9 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.mu.Lock()
 	r.writing, r.whole, r.share = false, false, ""
-	r.loseUnkept()
+	if r.retired.Load() == nil { // Else a new connection reports each value, and its edges don't speak for these sensors.
+		r.loseUnkept()
+	}
 	if len(r.owed) > 0 {
 		r.unsettled = sample.Now()
 	}
@@ -185,7 +208,9 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 
 // leaveIfReplaced ends the connection of an edge that is no longer placed, once others do its work.
 func (r *reader) leaveIfReplaced(v *rivals, now sample.Time) {
-	if v.isPlaced {
+	if how := r.retired.Load(); how != nil {
+		r.leaveIfRelieved(how, now)
+	} else if v.isPlaced {
 		r.placedAt = now
 	} else if v.allSettled && v.higher.Writing && r.share == "" || !r.status().Writing && now-r.placedAt > successorPatience {
 		r.hangUp()

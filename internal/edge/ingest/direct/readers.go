@@ -83,13 +83,17 @@ func (all *Readers) Run(ctx context.Context) {
 	}
 }
 
-// dropOutdated ends the connections whose devices an import has changed.
+// dropOutdated retires the readers whose devices an import has changed.
 func (all *Readers) dropOutdated(devices []*Device) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for id, r := range all.readers {
-		if !slices.ContainsFunc(devices, func(d *Device) bool { return reflect.DeepEqual(d, r.Device) }) {
-			r.hangUp()
+		var next *Device
+		if i := slices.IndexFunc(devices, func(d *Device) bool { return d.ID == id }); i >= 0 {
+			next = devices[i]
+		}
+		if !reflect.DeepEqual(next, r.Device) {
+			r.retire(next)
 			delete(all.readers, id)
 		}
 	}
@@ -139,6 +143,20 @@ func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 			}
 		})
 	}
+}
+
+// LoggedThrough returns the present or, if a connection's messages have waited for over a second, since when. Nobody knows that a sensor was silent after that.
+func (all *Readers) LoggedThrough() sample.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now := sample.Now()
+	through := now
+	for _, r := range all.readers {
+		if attended := sample.Time(r.attended.Load()); now-attended > sample.Second {
+			through = min(through, attended-copyAfter)
+		}
+	}
+	return through
 }
 
 // HasDevices reports whether the farm reads any turbine itself.

@@ -7,7 +7,7 @@ import (
 )
 
 // dataValue is a ua.DataValue that steps over an array. The library refuses one that is long or has an empty dimension, and all that came with it.
-type dataValue struct{ ua.DataValue }
+type dataValue ua.DataValue
 
 // anArray stands for any. It is no number.
 var anArray = ua.MustVariant([]bool{})
@@ -26,7 +26,7 @@ func (d *dataValue) Decode(data []byte) (int, error) {
 	has, variant := in.ReadByte(), in.ReadByte()
 	typ := ua.TypeID(variant & typeBits)
 	if _, isKnown := elementSizes[typ]; !isKnown || has&ua.DataValueValue == 0 || variant&ua.VariantArrayValues == 0 {
-		return d.DataValue.Decode(data)
+		return (*ua.DataValue)(d).Decode(data)
 	}
 	if skipArray(in, typ); variant&ua.VariantArrayDimensions != 0 {
 		skipArray(in, ua.TypeIDInt32)
@@ -35,7 +35,7 @@ func (d *dataValue) Decode(data []byte) (int, error) {
 		return 0, in.Error()
 	}
 	rest := data[in.Pos():min(in.Pos()+longestRest, len(data))]
-	size, err := d.DataValue.Decode(slices.Concat([]byte{has &^ ua.DataValueValue}, rest))
+	size, err := (*ua.DataValue)(d).Decode(slices.Concat([]byte{has &^ ua.DataValueValue}, rest))
 	d.Value = anArray
 	return in.Pos() + size - 1, err
 }

@@ -93,6 +93,11 @@ func TestAnArrayIsABadValueAndCostsNoOther(t *testing.T) {
 		answer := notified(1, 0, next)
 		answer.Notification.Data[0].Body = slices.Concat(numbers(2, 1), []byte{ua.DataValueValue | ua.DataValueStatusCode}, array, numbers(0, 1), must.Get(next.Encode()))
 		checkTranscript(t, "NaN at 0, 7 at 1, ", answer)
+
+		var browsed struct{ Results []*dataValue }
+		if _, err := ua.Decode(slices.Concat(numbers(2), []byte{ua.DataValueValue}, array, must.Get(next.Encode())), &browsed); err != nil || browsed.Results[1].Value.Float() != 7 {
+			t.Errorf("reading it gives %v", err)
+		}
 	}
 }
 

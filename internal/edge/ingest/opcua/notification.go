@@ -66,7 +66,7 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 			if size, err = data.Decode(rest[numberSize:]); err != nil {
 				return errUnreadable
 			}
-			v = valueOf(&data.DataValue, published)
+			v = valueOf((*ua.DataValue)(&data), published)
 		}
 		sub.addValue(int32(sensor), &v)
 		rest = rest[numberSize+size:]
