@@ -68,7 +68,7 @@ func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, m := range r.held {
-		age := now - m.at
+		age := now - m.read
 		if v.haveWriter() { // A server that seldom publishes gives the writer the same samples that much later.
 			age -= max(0, min(m.Pace, leastHold)-copyAfter)
 		}

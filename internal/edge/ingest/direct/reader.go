@@ -137,6 +137,9 @@ func (r *reader) tick(ctx context.Context) {
 	if len(r.line.inbox) > 0 {
 		attended = r.heard
 	}
+	if r.retired.Load() != nil { // A new connection reports each value, and its edges don't speak for these sensors.
+		r.held = slices.DeleteFunc(r.held, func(m *held) bool { return m.Lacks == NotConnected })
+	}
 	r.look(ctx, &v, now)
 	r.attended.Store(int64(max(attended, min(now, sample.Time(r.attended.Load())))))
 	r.leaveIfReplaced(&v, now)
@@ -159,6 +162,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.mu.Lock()
 	goesOn := r.writing && wasLive && !v.shouldStop()
 	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
+	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor // This edge may only just have woken.
 	starts := isFresh && !mustWait && v.mayStart(r.writing || m.at-m.connected >= settlesAfter)
 	share := r.every
 	if r.writing = goesOn || starts; !r.writing {
@@ -193,9 +197,7 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 func (r *reader) end(ctx context.Context, heard sample.Time) {
 	r.mu.Lock()
 	r.writing, r.whole, r.share = false, false, ""
-	if r.retired.Load() == nil { // Else a new connection reports each value, and its edges don't speak for these sensors.
-		r.loseUnkept()
-	}
+	r.loseUnkept()
 	if len(r.owed) > 0 {
 		r.unsettled = sample.Now()
 	}

@@ -28,6 +28,9 @@ func (d *dataValue) Decode(data []byte) (int, error) {
 	if _, isKnown := elementSizes[typ]; !isKnown || has&ua.DataValueValue == 0 || variant&ua.VariantArrayValues == 0 {
 		return (*ua.DataValue)(d).Decode(data)
 	}
+	if count := ua.NewBuffer(data[in.Pos():]).ReadInt32(); typ == ua.TypeIDString && variant&ua.VariantArrayDimensions == 0 && int(count) <= ua.MaxVariantArrayLength {
+		return (*ua.DataValue)(d).Decode(data) // A server lists its namespaces so.
+	}
 	if skipArray(in, typ); variant&ua.VariantArrayDimensions != 0 {
 		skipArray(in, ua.TypeIDInt32)
 	}

@@ -59,6 +59,15 @@ func TestAValueIsUnknownWhileItsServerHangs(t *testing.T) {
 
 func TestAServerThatSampledThroughAStallLosesNothing(t *testing.T) {
 	checkTranscript(t, "0 at -60, 1 at 2, 2 at 4, 3 at 6, ", notified(1, 0, good(0, -60)), notified(2, 8, good(1, 2), good(2, 4), good(3, 6)))
+
+	sub, line := subscribed(10)
+	sub.pace = keepAliveCount * publishEvery
+	for _, answer := range []*publishResponse{notified(1, 0, good(0, -60)), notified(2, 6), notified(2, 6.1, good(1, 2), good(2, 4))} {
+		must.Do(sub.take(t.Context(), answer))
+	}
+	if line.String() != "0 at -60, 1 at 2, 2 at 4, " {
+		t.Errorf("where a keep-alive precedes the backlog, got %s", line)
+	}
 }
 
 func TestAValueThatReturnsWithItsOldTimeFollowsTheFailure(t *testing.T) {

@@ -11,11 +11,15 @@ import (
 // After a stall of the network, a server has queued every change. After a hang of its own, it has sampled none, and says nothing of that.
 // So it counts as having sampled only where it published, or dated a reading.
 
-// losePauses makes the report-on-change values unknown wherever a whole message shows no sampling, and states them again once it has gone on.
+// losePauses makes the report-on-change values unknown wherever a whole message shows no sampling.
 func (sub *subscription) losePauses(m *direct.Message) {
 	if pauses := sub.pausesIn(m); pauses != nil {
 		sub.lose(m, pauses)
 	}
+}
+
+// restate gives the values that were lost again, once the server has had time to report any change.
+func (sub *subscription) restate(m *direct.Message) {
 	if sub.resumed == 0 {
 		return
 	}
@@ -36,41 +40,63 @@ func (sub *subscription) losePauses(m *direct.Message) {
 	}
 }
 
-func (sub *subscription) longestPause() sample.Time { return max(series.AliveGap, sub.pace+sample.Second) }
+func (sub *subscription) longestPause() sample.Time {
+	return max(series.AliveGap, sub.pace+sample.Second)
+}
 
-// noteSampling takes each message, whole or not.
-func (sub *subscription) noteSampling(m *direct.Message) {
-	if m.Span.Len() <= sub.longestPause() {
-		var newest sample.Time
-		for i := range m.Readings {
-			if r := &m.Readings[i]; !r.Initial {
-				newest = max(newest, r.Time)
-			}
-		}
-		if newest != 0 {
-			sub.sourceLag = m.Span.To - newest
-		}
+// awaitsBacklog takes the readings that a notification has added to the message. A server may answer once or twice after a stall before it publishes its queues.
+func (sub *subscription) awaitsBacklog(added []direct.Reading) bool {
+	m := &sub.message
+	pauses := sub.pausesIn(m)
+	if pauses == nil {
+		return false
+	}
+	resumed := pauses[len(pauses)-1].To
+	isOld := func(r direct.Reading) bool {
+		return sample.Span{From: m.Span.From, To: resumed - sub.longestPause()}.Has(r.Time + sub.sourceLag)
+	}
+	return m.Span.To < resumed+sub.pace || m.Span.To > resumed && slices.ContainsFunc(added, isOld)
+}
+
+// noteSampling takes each message before its values are stated again, whole or not.
+func (sub *subscription) noteSampling(m *direct.Message, isWhole bool) {
+	if !isWhole {
+		sub.sampled = sub.sampledIn(m)
 		return
 	}
-	for _, r := range m.Readings {
-		if t := r.Time + sub.sourceLag; !r.Lost && m.Span.Has(t) {
-			sub.sampled = append(sub.sampled, t)
+	var newest sample.Time
+	for i := range m.Readings {
+		if r := &m.Readings[i]; !r.Initial {
+			newest = max(newest, r.Time)
 		}
 	}
+	if sub.sampled = nil; newest != 0 && m.Span.Len() <= sub.longestPause() {
+		sub.sourceLag = m.Span.To - newest
+	}
+}
+
+// sampledIn returns the rising times in a message's span at which the server was at work.
+func (sub *subscription) sampledIn(m *direct.Message) []sample.Time {
+	times := slices.Concat(sub.sampled, []sample.Time{m.Span.From, m.Span.To})
+	for _, r := range m.Readings {
+		if t := r.Time + sub.sourceLag; !r.Lost && m.Span.Has(t) {
+			times = append(times, t)
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(slices.DeleteFunc(times, func(t sample.Time) bool { return t < m.Span.From || t > m.Span.To }))
 }
 
 func (sub *subscription) pausesIn(m *direct.Message) (pauses []sample.Span) {
 	if m.Span.Len() <= sub.longestPause() {
 		return nil
 	}
-	times := slices.Concat(sub.sampled, []sample.Time{m.Span.From, m.Span.To})
-	slices.Sort(times)
+	times := sub.sampledIn(m)
 	for i, t := range times[1:] {
 		if t-times[i] > sub.longestPause() {
 			pauses = append(pauses, sample.Span{From: times[i], To: t})
 		}
 	}
-	sub.sampled = nil
 	return pauses
 }
 

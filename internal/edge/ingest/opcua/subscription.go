@@ -45,7 +45,7 @@ type subscription struct {
 	// wasKeptAlive says that the last answer was a keep-alive with the number that is due, and that no other can have been lost since.
 	// countsKeepAlives says that the server uses up a number for each, against the standard.
 	wasKeptAlive, countsKeepAlives bool
-	// sampled has the times of a long message's readings so far, by the server's clock. That is sourceLag ahead of their own.
+	// sampled has times since the last whole message at which the server was at work, by its clock. That is sourceLag ahead of the readings'.
 	sampled   []sample.Time
 	sourceLag sample.Time
 	resumed   sample.Time // The end of the server's last pause, while any item is lost.
@@ -165,11 +165,12 @@ func (sub *subscription) take(ctx context.Context, answer *publishResponse) erro
 	if err := sub.catchUp(ctx, n); err != nil {
 		return err
 	}
+	had := len(sub.message.Readings)
 	if err := sub.add(n); err != nil {
 		return err
 	}
 	// Until a backlog ends, some items' queues have not been read at all.
-	if isWhole := !answer.More; isWhole || len(sub.message.Readings) >= perMessage {
+	if isWhole := !answer.More && !sub.awaitsBacklog(sub.message.Readings[had:]); isWhole || len(sub.message.Readings) >= perMessage {
 		sub.deliver(isWhole)
 	}
 	return nil
@@ -177,8 +178,11 @@ func (sub *subscription) take(ctx context.Context, answer *publishResponse) erro
 
 func (sub *subscription) deliver(isWhole bool) {
 	m := sub.message
-	if sub.noteSampling(&m); isWhole {
+	if isWhole {
 		sub.losePauses(&m)
+	}
+	if sub.noteSampling(&m, isWhole); isWhole {
+		sub.restate(&m)
 	}
 	if sub.isNews {
 		sub.line.Warn(sub.warnings())
@@ -198,7 +202,7 @@ func (sub *subscription) add(n *notification) error {
 	if span.To = timeOf(n.PublishTime, sample.Now()); span.From == 0 || span.From >= span.To || span.Len() > sample.Hour {
 		span.From = span.To - 1 // It is the first, or the server's clock has stepped.
 	}
-	if len(n.Data) == 0 {
+	if sub.sampled = append(sub.sampled, span.To); len(n.Data) == 0 {
 		return nil
 	}
 	sub.unacknowledged = append(sub.unacknowledged, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: sub.next})
