@@ -1,0 +1,11 @@
+# peers-26: a sheet's `Scale factor` is passed over
+
+**Found by** an independent test against stand-in controllers.
+
+**It showed** as oil at 613 °C.
+
+**Cause.** Unknown columns are ignored.
+
+**Fix.** `scale factor`, `multiplier` and `byte order` are read. A register's row with no scale or word order is refused if it fills a column such as `gain`, which multiplies for one maker and divides for another.
+
+**Test.** `TestARegistersCodingIsNeverPassedOver` in `catalog`.
