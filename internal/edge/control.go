@@ -27,6 +27,7 @@ type control struct {
 	pinAsked                chan chan struct{}
 	looking                 sync.Mutex // Held from the start of a look until it is judged.
 	claims                  claims
+	notes                   unsavedNotes
 }
 
 func newControl() control {

@@ -68,6 +68,7 @@ type State struct {
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
+	Notes     Notes                   `cbor:",omitempty"`
 	Outages   Outages                 `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
 	Imports   []Import                `cbor:",omitempty"` // Oldest first.
@@ -140,6 +141,7 @@ type Command struct {
 	Claims   []Claim           `cbor:",omitempty"`
 	Clock    *records.Clock    `cbor:",omitempty"`
 	Birth    *Birth            `cbor:",omitempty"`
+	Note     *Note             `cbor:",omitempty"`
 	Outages  Outages           `cbor:",omitempty"`
 	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
@@ -223,6 +225,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	if c.Birth != nil {
 		s.Births = s.Births.With(*c.Birth)
+	}
+	if c.Note != nil {
+		s.Notes = s.Notes.With(c.Note, index)
 	}
 	if len(c.Outages) > 0 {
 		s.Outages = s.Outages.With(c.Outages, s.Now)
