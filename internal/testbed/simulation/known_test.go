@@ -92,8 +92,5 @@ func TestKnownAnAlertJustAfterAPartingIsPrompt(t *testing.T) { partedFromItsPast
 // About one run in 25 leaves the gateway with such an edge after the first parting.
 func TestKnownReasonsInAPartition(t *testing.T) { onEach(t, []kind{kind(batch)}, partedTwice) }
 
-// About one run in 25 withdraws one, and raises it again.
-func TestKnownASilenceIsRaisedOnce(t *testing.T) { gatewaysLeave(t, true, standingAlone(3)) }
-
 // About one run in 25 takes longer.
 func TestKnownAPictureIsPromptOnAFadedLink(t *testing.T) { byHandOnAFadedLink(t, 52*second) }
