@@ -19,7 +19,7 @@ func (a *applier) act(action records.Action) {
 	if action.Clear && alert.Cleared == 0 && (a.Tasks[alert.Slot] != nil || alert.OnTrends) {
 		a.clearByHand(alert, action)
 	}
-	if !a.Alerts[action.Alert].Shows(action) {
+	if alert = a.Alerts[action.Alert]; !alert.HasLike(action) || a.logic >= Logic5 && !alert.Shows(action) {
 		a.revise(action.Alert, func(alert *Alert) { alert.Take(action) })
 	}
 }
@@ -32,6 +32,7 @@ func (a *applier) clearByHand(named *Alert, action records.Action) {
 		isGraver := alert.Severity > named.Severity
 		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 && !isGraver {
 			a.revise(alert.ID(), func(alert *Alert) { alert.stop(at, action.By) })
+			a.noteClear(a.Alerts[alert.ID()])
 		}
 	}
 	if !named.OnTrends {

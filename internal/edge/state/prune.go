@@ -30,6 +30,7 @@ func (a *applier) prune() {
 		clear(a.Forgotten)
 	}
 	a.pruneAlerts()
+	a.pruneClears()
 	if len(a.Forgotten) > mostForgotten {
 		oldestKept := slices.Sorted(maps.Values(a.Forgotten))[len(a.Forgotten)/10]
 		maps.DeleteFunc(a.Forgotten, func(_ records.AlertID, index uint64) bool { return index < oldestKept })

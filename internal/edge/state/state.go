@@ -106,6 +106,8 @@ type State struct {
 	Forgotten     map[records.AlertID]uint64
 	ForgotThrough sample.Time
 	Shelves       []records.Shelf
+	// Clears has the alerts that people have cleared, by the time from which that counts.
+	Clears map[sample.Time][]records.AlertID `cbor:",omitempty"`
 
 	Open         cut.Open
 	LastSnapshot int

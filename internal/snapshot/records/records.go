@@ -161,6 +161,8 @@ type Skip struct {
 	Lost bool `cbor:",omitempty"`
 	// Unsure, if set, is why it may have lacked a change in the span. It went on with the last value.
 	Unsure Reason `cbor:",omitempty"`
+	// Undated says that the span may lack nothing. Samples would move there if their clock proved wrong.
+	Undated bool `cbor:",omitempty"`
 }
 
 // Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.
