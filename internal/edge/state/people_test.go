@@ -111,3 +111,13 @@ func TestAnAlertInThePlaceOfAClearedOneNamesThePerson(t *testing.T) {
 		t.Errorf("once it has proved to recover, it is %+v", l.alert(moved))
 	}
 }
+
+func TestAClearThatCrossesWithAWithdrawalStillCounts(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, 3*second)
+	l.tell(3*second, f)
+	l.tell(6*second, standing(f, records.Withdrawn))
+	l.apply(7*second, state.Command{Actions: []records.Action{{Alert: idOf(f), Clear: true, Ack: records.Ack{By: "ada", At: t0 + 5*second}}}})
+	if alert := l.alert(f); alert.Stopped != t0+5*second || alert.ClearedBy != "ada" || len(l.unseen(f.Slot)) != 1 {
+		t.Errorf("it is %+v, and its task is asked to judge %+v", alert, l.unseen(f.Slot))
+	}
+}
