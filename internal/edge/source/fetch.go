@@ -69,7 +69,10 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	case span.Empty():
 		return series.Stretch{Span: span}, nil
 	}
-	return c.read(ctx, span, request.Heard), nil
+	stretch := c.read(ctx, span, request.Heard)
+	c.lock()
+	defer c.unlock()
+	return *c.forTasks(&stretch), nil
 }
 
 // around returns the span whose entries bear on a span.

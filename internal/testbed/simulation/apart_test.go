@@ -56,3 +56,24 @@ func TestALoneEdgesAlertIsNotWithdrawnWhileThatEdgeIsAway(t *testing.T) {
 	s.add(away(kill, 1, 5_000, 31_000), away(kill, 3, 5_000, 31_000), away(powerOff, 2, 30_000, 135_000))
 	play(t, s, func(r *run) { r.at(130*second, r.wantAwaitedFromEdges) }, standingAlone(1))
 }
+
+// Each switch is back to normal for 4 s, which ends no alert. An edge is parted from the others in that time, and hears no more.
+func TestAPartedEdgeEndsNoAlertOnASwitchThatItDoesNotHear(t *testing.T) {
+	s := small(tapIsHigh)
+	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}}
+	s.taps = []tap{{-minute, 1}, {5 * second, 3}, {60 * second, 1}, {64 * second, 3}}
+	s.add(away(isolate, 3, 60_500, 95_000))
+	play(t, s, func(r *run) {
+		r.at(0, func() {
+			for _, g := range r.sent.gateways {
+				r.cut(g.addr, r.groups[1].machines[2].addr())
+			}
+		})
+		r.at(90*second, func() {
+			alerts := r.list(r.groups[0])
+			if len(alerts) != s.turbines || slices.ContainsFunc(alerts, func(a api.Alert) bool { return !a.Active }) {
+				r.Errorf("headquarters has %+v", alerts)
+			}
+		})
+	}, standingAlone(s.turbines))
+}
