@@ -1,4 +1,4 @@
-package recording
+package csvfile
 
 import (
 	"fmt"
@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/base/csvfile"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -19,29 +18,29 @@ var (
 	remarks = []string{"", "restated", "no value", "infinity", "minus infinity"}
 )
 
-// qualities is a column that says which of another's samples are good.
-type qualities struct {
-	index      int
+// Qualities is a column that says which of another's samples are good.
+type Qualities struct {
+	Column     int
 	mayBeState bool // It is headed "status", so only words for a bad sample count.
 	zeroIsBad  bool // It has OPC Classic's numbers, and not OPC UA's.
 }
 
-// findQualities returns them by the column that they are about: the one that their heading names, or else the one before.
-func findQualities(t *csvfile.Reader) map[int][]qualities {
+// Qualities returns them by the column that they are about: the one that their heading names, or else the one before.
+func (r *Reader) Qualities() map[int][]Qualities {
 	bare := func(heading string) string { return marks.ReplaceAllString(strings.ToLower(heading), "") }
 	named := map[string]int{}
-	for i, c := range t.Columns {
+	for i, c := range r.Columns {
 		named[bare(c.Name)], named[bare(c.Heading)] = i, i
 	}
-	found := map[int][]qualities{}
-	for i, c := range t.Columns {
+	found := map[int][]Qualities{}
+	for i, c := range r.Columns {
 		m := qualityName.FindStringSubmatch(bare(c.Heading))
 		if m == nil {
 			continue
 		}
 		named[""] = i - 1
 		if about, ok := named[m[1]]; ok {
-			found[about] = append(found[about], qualities{i, m[2] == "status", slices.ContainsFunc(t.FirstCells(i), isClassicGood)})
+			found[about] = append(found[about], Qualities{i, m[2] == "status", slices.ContainsFunc(r.FirstCells(i), isClassicGood)})
 		}
 	}
 	return found
@@ -53,7 +52,7 @@ func isClassicGood(cell string) bool {
 }
 
 // isGood reads one cell. An export's may list several words, of which the worst is first.
-func (q qualities) isGood(cell string) (bool, error) {
+func (q Qualities) isGood(cell string) (bool, error) {
 	cell, _, _ = strings.Cut(cell, " / ")
 	code, err := strconv.ParseFloat(cell, 64)
 	isSmallNumber := err == nil && code >= 0 && code < 1<<30
@@ -71,4 +70,16 @@ func (q qualities) isGood(cell string) (bool, error) {
 		return false, fmt.Errorf("%.40q could be good or bad: write good, uncertain, bad or an OPC status, or give the column another heading", cell)
 	}
 	return status.Quality == 0, nil
+}
+
+// IsGood reports whether all of some columns call the current row's sample good.
+func (r *Reader) IsGood(columns []Qualities) (bool, error) {
+	for _, q := range columns {
+		if isGood, err := q.isGood(r.Text(q.Column)); err != nil {
+			return false, r.Errorf(q.Column, "%s", err)
+		} else if !isGood {
+			return false, nil
+		}
+	}
+	return true, nil
 }
