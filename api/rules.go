@@ -30,6 +30,20 @@ type Check struct {
 	Starters    []Starter    `json:"starters,omitempty"` // Only for an empty text.
 }
 
+// LimitRequest asks what the rules would be with another limit. Each is typed as in a rule, perhaps with a unit.
+type LimitRequest struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// NewLimit is the text that a version of a rule would have with another limit.
+type NewLimit struct {
+	Rule    int    `json:"rule"`
+	Version int    `json:"version"`
+	Text    string `json:"text"`
+	Unit    string `json:"unit"` // That in which its old limit is the one asked for.
+}
+
 // Starter is a rule to begin from, which suits the site's catalogue.
 type Starter struct {
 	Name string `json:"name"`
