@@ -30,18 +30,17 @@ type Check struct {
 	Starters    []Starter    `json:"starters,omitempty"` // Only for an empty text.
 }
 
-// LimitRequest asks what the rules would be with another limit. Each is typed as in a rule, perhaps with a unit.
+// LimitRequest asks what some rules' texts would be with another limit. From and To are typed as in a rule, perhaps with a unit.
 type LimitRequest struct {
-	From string `json:"from"`
-	To   string `json:"to"`
+	Texts []string `json:"texts"`
+	From  string   `json:"from"`
+	To    string   `json:"to"`
 }
 
-// NewLimit is the text that a version of a rule would have with another limit.
+// NewLimit is one of those texts, which is unchanged if it has no such limit.
 type NewLimit struct {
-	Rule    int    `json:"rule"`
-	Version int    `json:"version"`
-	Text    string `json:"text"`
-	Unit    string `json:"unit"` // That in which its old limit is the one asked for.
+	Text string `json:"text"`
+	Unit string `json:"unit"` // That in which its old limit is the one asked for.
 }
 
 // Starter is a rule to begin from, which suits the site's catalogue.

@@ -9,3 +9,4 @@ An independent test of the pages in a browser found it. It missed `exceeds 95`, 
 **Test.** `TestALimitIsChangedHoweverItIsWritten`.
 
 It costs one more route. Asking `/rules/check` for each rule would have been thousands of requests, each of which waits for the farms.
+A first version read the rules in force, so a rule that somebody had just changed dropped out of the list unnoticed. The page sends the texts that it shows, and such a save is refused.

@@ -9,13 +9,13 @@ import { count } from "../lib/words";
 const pauseMs = 200;
 
 /** Asks for the rules' new texts once typing pauses. It gives nothing that is of other limits than these. */
-function useNewLimits(from: string, to: string): { found?: NewLimit[]; error?: Error } {
+function useNewLimits(rules: Rule[], from: string, to: string): { found?: NewLimit[]; error?: Error } {
   const [got, setGot] = useState<{ from: string; to: string; found?: NewLimit[]; error?: Error }>();
   useEffect(() => {
     if (!from.trim() || !to.trim()) return;
     let wanted = true;
     const timer = setTimeout(async () => {
-      const result = await call<NewLimit[]>("POST", "/rules/limits", { from, to }).then((found) => ({ found }), (error: Error) => ({ error }));
+      const result = await call<NewLimit[]>("POST", "/rules/limits", { texts: rules.map((rule) => rule.text), from, to }).then((found) => ({ found }), (error: Error) => ({ error }));
       if (wanted) setGot({ from, to, ...result });
     }, pauseMs);
     return () => {
@@ -29,16 +29,13 @@ function useNewLimits(from: string, to: string): { found?: NewLimit[]; error?: E
 export function ChangeLimit({ rules }: { rules: Rule[] }): VNode {
   const [from, setFrom] = useState(""), [to, setTo] = useState("");
   const [ticks, setTicks] = useState<Record<number, boolean>>({});
-  const { found, error } = useNewLimits(from, to), listed = new Map(rules.map((rule) => [rule.id, rule]));
-  const changed = (found ?? []).filter(({ rule }) => listed.has(rule)).map((one) => ({ ...one, rule: listed.get(one.rule)! }));
+  const { found, error } = useNewLimits(rules, from, to);
+  const changed = (found ?? []).map((one, i) => ({ ...one, rule: rules[i] })).filter(({ rule, text }) => text !== rule.text);
   const units = [...new Set(changed.map(({ unit }) => unit || "no unit"))];
   const isTicked = (id: number): boolean => ticks[id] ?? units.length === 1, chosen = changed.filter(({ rule }) => isTicked(rule.id));
   const [shown, more] = useMore(changed, 20);
-  // The name and the trial are the list's, and the text is the answer's. The older of their versions is refused if they differ.
-  const act = ({ confirm }: Record<string, string>): Promise<unknown> => call("POST", "/rules/apply", {
-    confirm: Boolean(confirm),
-    rules: chosen.map(({ rule, text, version }) => ({ name: rule.name, text, trial: rule.trial, version: Math.min(version, rule.version), source: rule.name })),
-  });
+  const act = ({ confirm }: Record<string, string>): Promise<unknown> =>
+    call("POST", "/rules/apply", { confirm: Boolean(confirm), rules: chosen.map(({ rule: { name, trial, version }, text }) => ({ name, text, trial, version, source: name })) });
   return (
     <FormDialog title="Change a limit" verb={`Change ${count(chosen.length, "rule")}`} disabled={!chosen.length} act={act}>
       <p>It looks among the {count(rules.length, "rule")} of the list, and each keeps its unit. All of the changes are made, or none.</p>
