@@ -118,7 +118,7 @@ func (s *State) PinInputs(pins Pins) {
 				pins.add(sample.Group{Turbine: share.Turbine, Kind: kind}, sample.Span{From: from, To: sample.Forever})
 			}
 		}
-		for _, slot := range duty.Apart {
+		for _, slot := range s.Unsummed(share, duty) {
 			s.pinInputsOf(pins, slot)
 		}
 	}
