@@ -55,7 +55,7 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
 	}}
-	out.Health.Log = e.logHealth()
+	out.Health.Log, out.Health.Voteless = e.logHealth(), e.ledger.Stalled()
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])

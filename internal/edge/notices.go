@@ -179,7 +179,7 @@ func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
 	listeners, statuses := map[string]listener{}, n.mesh.Statuses()
 	for _, name := range n.others() {
 		listeners[name] = listener{statuses[name].Boot, n.mesh.Generation(name)}
-		if told[name] == listeners[name] {
+		if _, inReach := statuses[name]; !inReach || told[name] == listeners[name] { // One that returns is another listener.
 			continue
 		}
 		if list := n.replica.pendingNotices(); len(list) > 0 {

@@ -59,3 +59,21 @@ func TestALookUnpacksALargeBacklogInParts(t *testing.T) {
 		t.Errorf("%d bytes have the offsets %v", bytes, offsets)
 	}
 }
+
+// The gateway is live on one connection, and the farm never gets to the backlog on its other one.
+func TestAFeedThatWaitsHoldsOnlyMinutesOfSamples(t *testing.T) {
+	shape := Shape{Kind: kind, Sensors: 1, Period: second / 10}
+	s := &story{shape: shape}
+	for at := sample.Time(0); at < 20*sample.Minute; at += 10 * second {
+		s.batch(at+10*second, between(at, at+10*second), 1, "")
+	}
+	entries := s.entries
+	f := NewFeed(shape, nil, entries[0].Span.From)
+	f.WaitFor(entries[0].Span.To)
+	for _, e := range slices.Delete(entries, 1, 3) {
+		f.Add(&e)
+		if f.Take(e.Arrived, true); e.Span.To-f.Through() > 3*sample.Minute {
+			t.Fatalf("it holds %.0f s", (e.Span.To - f.Through()).Seconds())
+		}
+	}
+}

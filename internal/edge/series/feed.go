@@ -218,7 +218,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 		if f.isOverdue(now) {
 			patience = leastPatience
 		}
-		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()))
+		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()), f.heldTooLong(now))
 	}
 	if to <= f.through {
 		return Stretch{}, false

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 )
@@ -97,4 +98,20 @@ func TestHeadquartersNamesAHungDisk(t *testing.T) {
 			}, nil)
 		})
 	}
+}
+
+func TestAFarmWhoseQuorumHasAFullDiskDoesNotShowAsAlerting(t *testing.T) {
+	s := small(rawLimit)
+	s.edges, s.turbines = 2, 1
+	s.add(fault{kind: fullDisk, at: 2 * second, length: 30 * second, farm: 1, machine: 1})
+	play(t, s, func(r *run) {
+		countFromLeader(r)
+		r.keepFull(r.groups[1].machines[r.faults[0].machine-1], 3*second, 10*second)
+		r.at(28*second, func() {
+			fleet, err := r.groups[0].api.Fleet(r.ctx)
+			if r.check(err); fleet.Farms[0].Alerting == api.AlertingYes || len(fleet.Farms[0].Problems) == 0 {
+				r.Errorf("headquarters shows %+v", fleet.Farms[0])
+			}
+		})
+	}, nil)
 }
