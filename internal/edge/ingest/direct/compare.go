@@ -172,6 +172,8 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 			isNext := (i == 0 || own[i-1].Time < t && !own[i-1].Lost) && (i+1 == len(own) || own[i+1].Time > t)
 			return isNext && (wasCovered || max(t-r.Time, r.Time-t) <= step)
 		}
+		// A poll's is any of its slot.
+		isInSlot := func(at int) bool { return at >= 0 && at < len(farms) && farms[at].Time/s.Period == r.Time/s.Period }
 		lastTime = r.Time
 		switch {
 		case has:
@@ -181,6 +183,8 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 			has, lastTime = true, farms[next-1].Time
 		case s.OnChange && isCounterpart(next):
 			has, lastTime = true, farms[next].Time
+		case !s.OnChange && s.Coding != nil && (isInSlot(next-1) || isInSlot(next)):
+			has = true
 		case wasCovered:
 			has = next < len(farms)
 		case !s.OnChange:

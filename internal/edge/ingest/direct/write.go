@@ -11,7 +11,6 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -44,16 +43,22 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: sessionIn(r.all.Table())}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(r.all.Table().View.Epoch)}
 	b.checkClock(m)
 	return b
 }
 
 // sessionIn is this edge's own, and is higher in a later view. So where two edges have written one value, the sample that stands is
 // nearly always the one that the farm has judged already. The other way round costs only judging it again.
-func sessionIn(table *route.Table) uint16 {
-	const edges, views = 64, 1023
-	return uint16(1 + int(table.View.Epoch%views)*edges + max(0, slices.Index(table.Edges(), table.Self))%edges)
+// An outdated reader has another, or its samples among its successor's would look like a clock's step back.
+func (r *reader) sessionIn(epoch uint64) uint16 {
+	const each, views = series.SessionsInAView, 1023
+	table := r.all.Table()
+	own := max(0, slices.Index(table.Edges(), table.Self))
+	if r.retired.Load() != nil {
+		own += each / 2
+	}
+	return uint16(1 + int(epoch%views)*each + own%each)
 }
 
 // hasRoom begins a write if need be, and reports whether that could be done.
@@ -219,6 +224,7 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 			b.flush()
 			b.came = m.read
 		}
+		b.session = b.sessionIn(m.epoch)
 		for _, reading := range lacking[at] {
 			b.add(reading, field.Live, 0)
 		}

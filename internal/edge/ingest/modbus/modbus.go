@@ -96,30 +96,41 @@ func poll(ctx context.Context, dial func() (client, error), sensors []direct.Sen
 	defer c.Close()
 	p := &poller{client: c, prober: prober{dial: dial, sensors: sensors}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
 	p.message.Span.From = sample.Now()
-	for {
-		began := sample.Now()
+	for began := sample.Now(); ; {
 		if err := p.pollDue(ctx); errors.Is(err, io.EOF) {
 			return errors.New("the device hung up: it may allow fewer connections than two")
 		} else if err != nil {
 			return err
 		}
 		now := sample.Now()
-		next, isHeard := now+longestPace, false
-		for b := range walk(p.blocks) {
-			if b.parts == nil && !b.isMute {
-				next, isHeard = min(next, b.due), true
-			}
-		}
-		if !isHeard {
+		next, nextFast := p.nextDue(sample.Forever), p.nextDue(sample.Second)
+		// A slot that has begun may yet be missed, and another edge must then make up for it. No alert waits for that of a slow sensor.
+		end := min(now, nextFast-1)
+		from := p.message.Span.From
+		isDelivered := now-from >= shortestPace && end > from || now < from
+		if next == sample.Forever {
 			line.Interrupted(modbus.ErrRequestTimedOut)
-		} else if now-p.message.Span.From >= shortestPace || now < p.message.Span.From {
-			// A slot that has begun may yet be missed, and another edge must then make up for it.
-			p.deliver(min(now, max(next-1, p.message.Span.From)), min(longestPace+now-began, records.OnTime))
+		} else if isDelivered {
+			p.deliver(end, min(longestPace+now-began, records.OnTime))
 		}
-		if !chans.Sleep(ctx, time.Duration(next-sample.Now())) || ctx.Err() != nil {
+		if !chans.Sleep(ctx, time.Duration(min(next, now+longestPace)-sample.Now())) || ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if isDelivered || next > now {
+			began = sample.Now()
+		}
 	}
+}
+
+// nextDue returns when the next poll is among those of up to some interval, or sample.Forever.
+func (p *poller) nextDue(slowest sample.Time) sample.Time {
+	next := sample.Forever
+	for b := range walk(p.blocks) {
+		if b.parts == nil && !b.isMute && b.interval <= slowest {
+			next = min(next, b.due)
+		}
+	}
+	return next
 }
 
 func (p *poller) deliver(end, pace sample.Time) {
@@ -133,16 +144,22 @@ func (p *poller) deliver(end, pace sample.Time) {
 	p.message = direct.Message{Span: sample.Span{From: end}, Readings: p.line.Room(), Unread: m.Unread}
 }
 
-// pollDue reads each block whose time has come.
+// pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
 	p.prober.goOn(p.blocks)
 	hasSteppedBack := sample.Now() < p.asked
+	var interval, fasterDue sample.Time // Of the last request.
 	for b := range walk(p.blocks) {
 		if hasSteppedBack {
 			b.due = 0
 		}
 		now := sample.Now()
 		if ctx.Err() != nil || b.isMute || !b.isWorthAsking() || now < b.due && now-p.asked < longestIdle {
+			continue
+		}
+		if b.interval != interval {
+			interval, fasterDue = b.interval, p.nextDue(b.interval-1)
+		} else if now >= fasterDue && (b.due == 0 || now < b.due+b.interval) {
 			continue
 		}
 		p.asked = now

@@ -3,6 +3,7 @@ package modbus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -108,4 +109,21 @@ func TestASlowSensorIsAskedForAgainInItsSlot(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestSlowRegistersAreReadBetweenTheFastOnes(t *testing.T) {
+	for hz, count := range map[float64]int{0.1: 200, 1: 50} {
+		synctest.Test(t, func(t *testing.T) {
+			f, scattered := new(faulty), make([]string, count)
+			for i := range scattered {
+				scattered[i] = fmt.Sprint("holding ", 10+2*i)
+			}
+			line := f.connect(t, fmt.Sprintf("oil,,10,,,holding 0,int16\ncounter,,%v,,%d,%s,int16", hz, count, strings.Join(scattered, ";")))
+			f.watch(line, 9950*time.Millisecond, func(g *directtest.Got) {
+				if fast, slow := len(g.Readings["oil"]), len(g.Readings[fmt.Sprint("counter ", count)]); fast != 100 || slow != int(10*hz) || g.Lacks != nil {
+					t.Errorf("beside %v Hz: %d fast samples and %d slow ones, and %v", hz, fast, slow, g.Lacks)
+				}
+			})
+		})
+	}
 }
