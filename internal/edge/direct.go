@@ -31,10 +31,14 @@ func (e *Edge) newReaders() *direct.Readers {
 		}
 		return hosts
 	}
+	protocols := e.opts.Protocols
+	if protocols == nil {
+		protocols = map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll}
+	}
 	return direct.New(direct.Options{
 		Ledger:    e,
 		Table:     e.table.Load,
-		Protocols: map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll},
+		Protocols: protocols,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

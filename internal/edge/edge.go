@@ -55,6 +55,8 @@ type Options struct {
 	Creds  *trust.Credentials
 	Web    net.Listener // If set, it is served in place of Settings.Web.
 	Log    *slog.Logger
+	// Protocols, if set, read turbines in place of the real OPC UA and Modbus.
+	Protocols map[string]direct.Protocol
 	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
 	Cores       int
 	MemoryLimit int64

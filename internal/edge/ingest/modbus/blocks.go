@@ -108,7 +108,7 @@ func walk(blocks []*block) iter.Seq[*block] {
 }
 
 // read gives a word for each register or bit.
-func (b *block) read(c client) ([]uint16, error) {
+func (b *block) read(c Client) ([]uint16, error) {
 	address, count, readBits := uint16(b.first.Address), uint16(b.length), c.ReadCoils
 	switch b.first.Table {
 	case catalog.Holding:

@@ -48,8 +48,8 @@ func isRefusal(err error) bool {
 	return slices.Contains(ofARegister, err) || slices.Contains(ofTheDevice, err) || strings.HasPrefix(err.Error(), "unknown exception code")
 }
 
-// client is all that is used of the library's, so nothing here can write to a turbine.
-type client interface {
+// Client is all that is used of the library's, so nothing here can write to a turbine.
+type Client interface {
 	ReadCoils(address, count uint16) ([]bool, error)
 	ReadDiscreteInputs(address, count uint16) ([]bool, error)
 	ReadRegisters(address, count uint16, table modbus.RegType) ([]uint16, error)
@@ -58,7 +58,7 @@ type client interface {
 
 // Poll is a direct.Protocol.
 func Poll(ctx context.Context, d *direct.Device, line direct.Line) error {
-	return poll(ctx, func() (client, error) {
+	return PollOver(ctx, func() (Client, error) {
 		c, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + d.Address.Host, Timeout: answerPatience, Logger: log.New(io.Discard, "", 0)})
 		if err != nil {
 			return nil, err
@@ -69,7 +69,7 @@ func Poll(ctx context.Context, d *direct.Device, line direct.Line) error {
 
 // poller is one connection.
 type poller struct {
-	client  client
+	client  Client
 	prober  prober
 	line    direct.Line
 	sensors []direct.Sensor
@@ -88,7 +88,8 @@ type state struct {
 	refusal error // Of its last request.
 }
 
-func poll(ctx context.Context, dial func() (client, error), sensors []direct.Sensor, line direct.Line) error {
+// PollOver is Poll for connections that a function makes.
+func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct.Sensor, line direct.Line) error {
 	c, err := dial()
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 
 // prober asks for mute blocks, one at a time, on a connection of its own. So no other register waits for their answers.
 type prober struct {
-	dial    func() (client, error)
+	dial    func() (Client, error)
 	sensors []direct.Sensor
 	block   *block // The one being asked for, if any.
 	result  chan error

@@ -18,7 +18,7 @@ import (
 
 // faulty is a device that takes 10 ms over a request. While it is broken, it refuses those that have some registers.
 type faulty struct {
-	client
+	Client
 	first, last uint16
 	refusal     error
 	isBroken    atomic.Bool
@@ -42,7 +42,7 @@ func (f *faulty) ReadRegisters(first, count uint16, _ modbus.RegType) ([]uint16,
 func (f *faulty) connect(t *testing.T, rows string) *directtest.Line {
 	t.Cleanup(func() { time.Sleep(2 * answerPatience) }) // For a probe that is under way.
 	return directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
-		return poll(ctx, func() (client, error) { return f, nil }, d.Sensors, line)
+		return PollOver(ctx, func() (Client, error) { return f, nil }, d.Sensors, line)
 	}, directtest.Device(header+rows, "modbus://plc", ""))
 }
 
