@@ -65,12 +65,12 @@ func (r *readRun) draw() {
 		machine := 1 + d.IntN(r.edges)
 		switch d.IntN(8) {
 		case 0:
-			r.troubles = append(r.troubles, trouble{unreachable, "", span})
+			r.controllers.troubles = append(r.controllers.troubles, trouble{unreachable, "", span})
 			r.outages, opens = r.outages.Add(sample.Span{From: span.From - second, To: span.To + 6*second}), span.To/second*second+8*second
 		case 1, 2, 3:
-			r.troubles = append(r.troubles, trouble{pick(d, unreachable, slowAnswers, refusesDoor, hangs), fmt.Sprint("f1-edge-", machine), span})
+			r.controllers.troubles = append(r.controllers.troubles, trouble{pick(d, unreachable, slowAnswers, refusesDoor, hangs), fmt.Sprint("f1-edge-", machine), span})
 		case 4:
-			r.troubles = append(r.troubles, trouble{refusesDoor, fmt.Sprint("f1-edge-", machine), sample.Span{From: span.To, To: span.To + 15*second}})
+			r.controllers.troubles = append(r.controllers.troubles, trouble{refusesDoor, fmt.Sprint("f1-edge-", machine), sample.Span{From: span.To, To: span.To + 15*second}})
 			fallthrough
 		default:
 			r.add(fault{kind: pick(d, kill, powerOff, pause, isolate), at: span.From, length: span.Len(), farm: 1, machine: machine})

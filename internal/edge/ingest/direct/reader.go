@@ -77,7 +77,13 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
-	r.line.epoch = func() uint64 { return all.Table().View.Epoch }
+	var known uint64
+	r.line.epoch = func() uint64 {
+		if epoch := all.epoch.Load(); r.retired.Load() == nil && r.line.ctx.Err() == nil {
+			known = epoch
+		}
+		return known
+	}
 	r.line.ctx, r.hangUp = context.WithCancel(ctx)
 	for _, s := range d.Sensors {
 		r.names, r.hasChanges = append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -35,6 +36,8 @@ type Readers struct {
 	Options
 	work       sync.WaitGroup
 	hasDevices atomic.Bool
+	// epoch is that of the last view which had this edge, once the readers have that time's catalogue. Samples rank by it.
+	epoch atomic.Uint64
 
 	mu      sync.Mutex
 	readers map[ID]*reader
@@ -69,6 +72,9 @@ func (all *Readers) Run(ctx context.Context) {
 			cat, devices = table.Catalog, Devices(table)
 			all.hasDevices.Store(len(devices) > 0)
 			all.dropOutdated(devices)
+		}
+		if table.View.Edges[table.Self].Role != state.Down {
+			all.epoch.Store(table.View.Epoch)
 		}
 		for _, d := range devices {
 			if slices.Contains(d.placed(table), table.Self) {

@@ -43,7 +43,7 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(r.all.Table().View.Epoch)}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(m.epoch)}
 	b.checkClock(m)
 	return b
 }
