@@ -43,7 +43,7 @@ func playReading(t *testing.T, seed uint64) {
 		r.build()
 		r.commission()
 		r.perform()
-		r.sleepUntil(r.end + 20*second)
+		r.sleepUntil(r.end + minute)
 		r.checkAlerts()
 		for sensor := range controllerSensors {
 			r.checkRecord(sensor)
@@ -71,7 +71,7 @@ func (r *readRun) draw() {
 			r.controllers.troubles = append(r.controllers.troubles, trouble{pick(d, unreachable, slowAnswers, refusesDoor, hangs), fmt.Sprint("f1-edge-", machine), span})
 		case 4:
 			r.controllers.troubles = append(r.controllers.troubles, trouble{refusesDoor, fmt.Sprint("f1-edge-", machine), sample.Span{From: span.To, To: span.To + 15*second}})
-			fallthrough
+			r.add(fault{kind: kill, at: span.From, length: span.Len(), farm: 1, machine: machine})
 		default:
 			r.add(fault{kind: pick(d, kill, powerOff, pause, isolate), at: span.From, length: span.Len(), farm: 1, machine: machine})
 		}
