@@ -83,6 +83,11 @@ func TestARegistersCodingIsNeverPassedOver(t *testing.T) {
 			t.Errorf("%s: %v", heading, err)
 		}
 	}
+	for headings, cells := range map[string]string{"Gain,Word order": "10,high first", "Word swap,Scale": "yes,0.1"} {
+		if _, err := read(headings, cells); err == nil {
+			t.Errorf("%s are taken", headings)
+		}
+	}
 	if _, err := read("Gain,Description,Checked again", "1,Oil,yes"); err != nil {
 		t.Error(err)
 	}

@@ -96,7 +96,7 @@ func (s *sheet) coding(first Register) *Coding {
 		s.fault("word order", "the word order is high first or low first, not %.40q", order)
 	}
 	for i, column := range s.Columns {
-		if cell := s.Text(i); s.text("scale")+s.text("word order") == "" && s.form.column(column.Heading) == "" && bearsOnCoding(column.Heading, cell) {
+		if cell := s.Text(i); s.form.column(column.Heading) == "" && s.bearsOnCoding(column.Heading, cell) {
 			s.faults.add("%s, %v", s.form.name, s.Errorf(i, "this seems to say how the register is read: say that under 'scale' or 'word order', or delete the column"))
 		}
 	}
@@ -110,8 +110,11 @@ var (
 )
 
 // bearsOnCoding reports whether passing over a cell of an unknown column could give a register a wrong value.
-func bearsOnCoding(heading, cell string) bool {
+func (s *sheet) bearsOnCoding(heading, cell string) bool {
 	heading, cell = strings.ReplaceAll(heading, "_", " "), strings.ToLower(cell)
+	if isOfOrder := strings.Contains(strings.ToLower(heading), "swap") || strings.Contains(strings.ToLower(heading), "endian"); isOfOrder && s.text("word order") != "" || !isOfOrder && s.text("scale") != "" {
+		return false
+	}
 	return factorHeading.MatchString(heading) && !slices.Contains([]string{"", "-", "1"}, cell) ||
 		codingHeading.MatchString(heading) && !slices.Contains([]string{"", "-", "0", "no", "big"}, cell)
 }

@@ -68,6 +68,7 @@ type edge struct {
 	limited atomic.Bool
 	// If one misses polls, each of its messages lacks some.
 	missesPolls atomic.Bool
+	missesAt    atomic.Int64
 	heldUntil   atomic.Int64 // Its writes wait for that time.
 }
 
@@ -95,7 +96,9 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 		inputs := f.OwnField()
 		e := &edge{Sink: inputs.Sink, phase: phase * sample.Millisecond}
 		inputs.Sink, f.edges[name] = e, e
-		subscribe := func(ctx context.Context, _ *Device, line Line) error { return f.serve(ctx, e, line) }
+		subscribe := func(ctx context.Context, _ *Device, line Line) error {
+			return f.serve(ctx, e, missesOnce{line, &e.missesAt})
+		}
 		e.readers = New(Options{Inputs: inputs, Ledger: &f.ledger, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
 		e.readers.Table = func() *route.Table {
 			if !e.frozen.Load() {

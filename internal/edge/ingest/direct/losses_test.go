@@ -1,25 +1,24 @@
 package direct
 
 import (
-	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // missesOnce turns the message that has some time into a missed poll.
 type missesOnce struct {
 	Line
-	at sample.Time
+	at *atomic.Int64
 }
 
 func (l missesOnce) Deliver(m Message) {
-	if m.Span.Has(l.at) {
+	if at := sample.Time(l.at.Load()); m.Span.Has(at) {
 		m.Lacks, m.Readings = PollMissed, []Reading{{Sensor: door, Time: m.Span.From, Lost: true}}
-	} else if m.Span.Has(l.at + step) {
+	} else if m.Span.Has(at + step) {
 		m.Readings = append(m.Readings, Reading{Sensor: door, Time: m.Span.To})
 	}
 	l.Line.Deliver(m)
@@ -29,10 +28,8 @@ func TestAValueOutlastsAPollThatOnlyTheStandbyMade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFarm(t, true)
 		owner, missed := f.edges["a"], sample.Now()+sample.Minute
-		owner.readers.Protocols[catalog.OPCUA] = func(ctx context.Context, _ *Device, line Line) error {
-			return f.serve(ctx, owner, missesOnce{line, missed})
-		}
-		f.place("b", "c") // It hangs up, and comes back with that protocol.
+		owner.missesAt.Store(int64(missed))
+		f.place("b", "c")
 		time.Sleep(30 * time.Second)
 		f.place("a", "b")
 		time.Sleep(time.Minute)

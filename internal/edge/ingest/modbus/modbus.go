@@ -110,7 +110,11 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 		from := p.message.Span.From
 		isDelivered := now-from >= shortestPace && end > from || now < from
 		if next == sample.Forever {
-			line.Interrupted(modbus.ErrRequestTimedOut)
+			if p.prober.witness != nil || now-from > tryAgain {
+				return modbus.ErrRequestTimedOut
+			}
+			nextMute(p.blocks, sample.Forever).wake() // No other waits for it.
+			next = now
 		} else if isDelivered {
 			p.deliver(end, min(longestPace+now-began, records.OnTime))
 		}
@@ -147,7 +151,9 @@ func (p *poller) deliver(end, pace sample.Time) {
 
 // pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
-	p.prober.goOn(p.blocks)
+	if p.prober.witness != nil {
+		p.prober.goOn(p.blocks)
+	}
 	hasSteppedBack := sample.Now() < p.asked
 	var interval, fasterDue sample.Time // Of the last request.
 	for b := range walk(p.blocks) {
@@ -166,6 +172,7 @@ func (p *poller) pollDue(ctx context.Context) error {
 		p.asked = now
 		switch err := p.pollOne(b, now); {
 		case err == nil:
+			p.noteAnswer(b)
 			b.due, b.refusedSince, b.parts, b.hasAnswered = b.slotAt(now)+b.interval, 0, nil, true
 		case !isRefusal(err), errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
 			return err
@@ -174,6 +181,18 @@ func (p *poller) pollDue(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// noteAnswer takes a block that has been read. Until one has, it may be the whole device that is mute.
+func (p *poller) noteAnswer(b *block) {
+	if p.prober.witness == nil {
+		for other := range walk(p.blocks) {
+			if other.isMute {
+				other.wake()
+			}
+		}
+	}
+	p.prober.witness = b
 }
 
 func (p *poller) refuse(b *block, err error) {

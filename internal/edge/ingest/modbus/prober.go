@@ -15,6 +15,7 @@ type prober struct {
 	sensors []direct.Sensor
 	block   *block // The one being asked for, if any.
 	result  chan error
+	witness *block // The last that the poller has read, if any.
 }
 
 // goOn never waits.
@@ -32,24 +33,34 @@ func (p *prober) goOn(blocks []*block) {
 	if p.block != nil {
 		return
 	}
-	for b := range walk(blocks) {
-		if b.isMute && b.isWorthAsking() && b.due <= sample.Now() && (p.block == nil || b.due < p.block.due || b.due == p.block.due && b.length > p.block.length) {
-			p.block = b
-		}
-	}
-	if b := p.block; b != nil {
-		result := make(chan error, 1)
+	if p.block = nextMute(blocks, sample.Now()); p.block != nil {
+		b, witness, result := p.block, p.witness, make(chan error, 1)
 		p.result = result
-		go func() { result <- p.ask(b) }()
+		go func() { result <- p.ask(b, witness) }()
 	}
 }
 
-func (p *prober) ask(b *block) error {
+// nextMute returns the one that has waited longest among those due by some time, or nil.
+func nextMute(blocks []*block, by sample.Time) (next *block) {
+	for b := range walk(blocks) {
+		if b.isMute && b.isWorthAsking() && b.due <= by && (next == nil || b.due < next.due || b.due == next.due && b.length > next.length) {
+			next = b
+		}
+	}
+	return next
+}
+
+func (b *block) wake() { b.isMute, b.due = false, 0 }
+
+func (p *prober) ask(b, witness *block) error {
 	c, err := p.dial()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
+	if _, err := witness.read(c); errors.Is(err, modbus.ErrRequestTimedOut) {
+		return errors.New("the device does not serve another connection")
+	}
 	_, err = b.read(c)
 	return err
 }

@@ -127,3 +127,29 @@ func TestSlowRegistersAreReadBetweenTheFastOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentDeviceIsReadAsSoonAsItAnswersThoughItServesNoOtherConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, unserved := &faulty{last: 200, refusal: modbus.ErrRequestTimedOut}, &faulty{last: 200, refusal: modbus.ErrRequestTimedOut}
+		f.isBroken.Store(true)
+		unserved.isBroken.Store(true)
+		var isTaken atomic.Bool
+		dial := func() (Client, error) {
+			if isTaken.Swap(true) {
+				return unserved, nil
+			}
+			return f, nil
+		}
+		t.Cleanup(func() { time.Sleep(2 * answerPatience) })
+		line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
+			return PollOver(ctx, dial, d.Sensors, line)
+		}, directtest.Device(header+"temp,,10,,8,holding 0,int16\npower,,10,,,holding 100,int16", "modbus://plc", ""))
+		time.Sleep(14 * time.Second)
+		f.isBroken.Store(false)
+		f.watch(line, 4050*time.Millisecond, func(g *directtest.Got) {
+			if count := len(g.Readings["temp 1"]) + len(g.Readings["temp 8"]) + len(g.Readings["power"]); count != 300 {
+				t.Errorf("%d of 300 samples, and %v", count, g.Err)
+			}
+		})
+	})
+}
