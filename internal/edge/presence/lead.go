@@ -90,7 +90,7 @@ func (s *Sight) lacksVotes() bool {
 			votes++
 		}
 	}
-	return 2*votes <= len(s.Members)
+	return votes < len(s.Members) && 2*votes <= len(s.Members)
 }
 
 // missesOneOf reports whether one of some processes has ended, or is heard neither here nor by the leader.
