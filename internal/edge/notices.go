@@ -123,6 +123,7 @@ func (n *notices) run(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { n.runSaves(ctx) })
 	work.Go(func() { n.runAdoptions(ctx) })
+	work.Go(func() { n.commitKeptShelves(ctx) })
 	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)
