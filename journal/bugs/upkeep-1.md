@@ -11,3 +11,6 @@
 **Test.** `TestANewLedgerKnowsOfItsPastFromItsFirstConfiguration` in `internal/hq`.
 
 **Cost.** One new field, whose zero replays as before.
+
+**That was not all.** The false alerts still came. A new primary's first carries are dated 2 s back, before the ledger's start, and two carries passed for proof that their log had been at work between them.
+So the old value counted as known for 60 ms. A carry that is made after a loss shows no work from before it (`TestCarriesThatAreMadeAfterALossVouchForNoTimeBeforeIt` in `internal/edge/keep`).

@@ -92,6 +92,7 @@ const (
 	KeepUnanswered
 	SourceStandIn
 	Accounts
+	KeepProve
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -22,6 +22,8 @@ type Config struct {
 	// Floor is the least that a new rule's id, or a removed rule's next version, may be.
 	// Farms may have used lower ones before headquarters was restored from a backup.
 	Floor int `cbor:",omitempty"`
+	// Refounded is as in Relay, and is set in the first one that a new ledger gets. That must know it before it judges or cuts anything.
+	Refounded bool `cbor:",omitempty"`
 }
 
 // Rule is one version of a rule. A new catalogue makes a new version of every rule.
