@@ -8,4 +8,4 @@
 
 **Fix.** Alerts with no slot share a run only if they have the same key.
 
-**Test.** `TestANewLedgerSealsEachTurbinesEarlierAlertByItself` in the simulation.
+**Test.** `TestStraysOfDifferentTurbinesShareNoRun` in `internal/edge/flow`. A story in the simulation passed without the fix, so it was not kept.

@@ -6,20 +6,17 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // dropEveryLedger begins the farm's ledger again at 50 s, with no disk lost, while its link is down.
 func (r *run) dropEveryLedger() {
-	r.add(fault{kind: linkDown, farm: 1, at: second, length: 49 * second})
-	for i, m := range r.groups[1].machines {
-		var start func()
-		r.at(50*second, func() {
-			start = r.stop(m, kill)
+	r.add(fault{kind: linkDown, farm: 1, at: second, length: 70 * second})
+	r.at(50*second, func() {
+		for _, m := range r.groups[1].machines {
+			defer r.stop(m, kill)()
 			must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
-		})
-		r.at((51+10*sample.Time(i))*second, func() { start() })
-	}
+		}
+	})
 }
 
 func TestDroppingALedgerKeepsItsSnapshotsByHandAndShelves(t *testing.T) {
@@ -40,18 +37,6 @@ func TestDroppingALedgerKeepsItsSnapshotsByHandAndShelves(t *testing.T) {
 			}
 		}
 		r.wantByHand(asked, sensorsEach)
-	})
-}
-
-func TestANewLedgerSealsEachTurbinesEarlierAlertByItself(t *testing.T) {
-	s := small(rolling)
-	s.turbines = 6
-	for turbine := range s.turbines {
-		s.trip(rolling, 1, turbine+1, 2*second)
-	}
-	playUnchecked(t, s, (*run).dropEveryLedger, func(r *run) {
-		r.alerts = r.list(r.groups[0])
-		completeAlerts(6)(r)
 	})
 }
 
