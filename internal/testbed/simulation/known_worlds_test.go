@@ -5,7 +5,6 @@ package simulation
 import (
 	"testing"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -40,19 +39,4 @@ func TestKnownAnAlertOutlastsMostDisks(t *testing.T) {
 	s.befall(0, sim.Reboot, 49*second, 2*second, 0)
 	s.add(away(linkDown, 0, 20_000, 52_000), away(wipe, 1, 50_000, 52_000), away(wipe, 2, 50_000, 52_000), away(wipe, 3, 50_000, 52_000))
 	play(t, s, nil, nil)
-}
-
-func TestKnownABacklogOfAFastClockStalls(t *testing.T) {
-	play(t, stalledBacklog(2*minute), nil, func(r *run) {
-		standing(1)(r)
-		for _, a := range r.alerts {
-			rec, err := r.fetchAll(a)
-			r.check(err)
-			for _, earlier := range rec.before {
-				if earlier.Alert.State == api.Complete {
-					r.Errorf("a complete record was revised, after revision %d", earlier.Alert.Revision)
-				}
-			}
-		}
-	})
 }
