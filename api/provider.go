@@ -11,6 +11,8 @@ type Provider struct {
 	Grants      []Grant `json:"grants,omitempty"`
 	// Redirect is the address that the provider must allow. It is only given.
 	Redirect string `json:"redirect,omitempty"`
+	// Version stands for all but the secret. A change that sends it back is refused if somebody else has changed that meanwhile.
+	Version string `json:"version,omitempty"`
 }
 
 // Grant gives the members of a group a role, perhaps for some farms only.

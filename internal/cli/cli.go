@@ -4,13 +4,9 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 
@@ -36,8 +32,8 @@ type Session struct {
 	Ctx  context.Context
 	Args []string
 
-	cmd    *cobra.Command
-	asJSON bool
+	cmd                  *cobra.Command
+	asJSON, trustsFolder bool
 
 	askedNames sync.Once
 	names      *api.Catalog
@@ -49,7 +45,7 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 	s := &Session{}
 	s.cmd = &cobra.Command{Use: use, Short: short, Args: withUsage(args)}
 	s.cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		options, own, err := connection(given)
+		options, own, err := s.connection(given)
 		if err != nil {
 			return err
 		}
@@ -76,6 +72,7 @@ func Command(use, short string, args cobra.PositionalArgs, run func(*Session) er
 	flags.StringSliceVar(&given.Addresses, "url", nil, "`addresses` of headquarters or of one farm (default $WINDSNAP_URL)")
 	flags.StringVar(&given.TokenFile, "token-file", "", "`file` that holds the token (default $WINDSNAP_TOKEN_FILE, or the token in $WINDSNAP_TOKEN)")
 	flags.StringVar(&given.CAFile, "ca", "", "PEM `file` of the authority behind https addresses (default $WINDSNAP_CA)")
+	flags.BoolVar(&s.trustsFolder, "trust-folder", false, "trust this folder's "+client.ProfileFile+" from now on, as it is")
 	flags.BoolVar(&s.asJSON, "json", false, "print JSON")
 	return s.cmd
 }
@@ -98,40 +95,6 @@ func group(use, short string, commands ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: withUsage(cobra.NoArgs), RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() }}
 	cmd.AddCommand(commands...)
 	return cmd
-}
-
-// connection takes each setting from a flag, else the environment, else the profile.
-// It also reports whether that is this machine's own service.
-func connection(flags client.Profile) (options client.APIOptions, own bool, err error) {
-	if url := os.Getenv("WINDSNAP_URL"); flags.Addresses == nil && url != "" {
-		flags.Addresses = strings.Split(url, ",")
-	}
-	saved, err := client.LoadProfile(client.ProfileFile)
-	// An installed machine's own token goes only to that machine's own address.
-	if own = errors.Is(err, fs.ErrNotExist) && flags.Addresses == nil; own {
-		saved, err = client.LoadProfile(filepath.Join(install.Dir(), install.ProfileFile))
-	}
-	if errors.Is(err, fs.ErrPermission) {
-		return options, own, fmt.Errorf("%w: use sudo, or give --url and a token", err)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return options, own, err
-	}
-	if flags.Addresses == nil {
-		flags.Addresses = saved.Addresses
-	}
-	if flags.Addresses == nil {
-		return options, own, errors.New("say where windsnap is, with --url or WINDSNAP_URL; \"windsnap up\" starts one here")
-	}
-	flags.CAFile = cmp.Or(flags.CAFile, os.Getenv("WINDSNAP_CA"), saved.CAFile)
-	token := os.Getenv("WINDSNAP_TOKEN")
-	if flags.TokenFile == "" && token == "" {
-		flags.TokenFile = cmp.Or(os.Getenv("WINDSNAP_TOKEN_FILE"), saved.TokenFile)
-	}
-	options, err = flags.Options()
-	if options.Token = cmp.Or(options.Token, token); err == nil && options.Token == "" {
-		err = errors.New("give a token, with --token-file, WINDSNAP_TOKEN_FILE or WINDSNAP_TOKEN")
-	}
-	return options, own, err
 }
 
 // explain adds to a refusal all else that the server said.

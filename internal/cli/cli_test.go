@@ -32,6 +32,9 @@ type shell struct {
 }
 
 func newShell(t *testing.T) *shell {
+	for _, name := range []string{"XDG_CONFIG_HOME", "HOME", "AppData"} { // Where trust is kept.
+		t.Setenv(name, t.TempDir())
+	}
 	sh := &shell{T: t, backend: webtest.NewBackend(catalog.Reference(1, 90))}
 	sh.Site = webtest.Serve(t, sh.backend, web.Options{})
 	t.Chdir(t.TempDir())
@@ -143,7 +146,7 @@ func TestAdministration(t *testing.T) {
 	t.Setenv("WINDSNAP_URL", "")
 	t.Setenv("WINDSNAP_TOKEN", "")
 	t.Setenv("WINDSNAP_TOKEN_FILE", "")
-	sh.run("users,list", "error: that needs the role admin, and wall has the role viewer")
+	sh.run("users,list,--trust-folder", "error: that needs the role admin, and wall has the role viewer")
 }
 
 func TestDoubtsAreSaidAloud(t *testing.T) {

@@ -194,11 +194,14 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 }
 
 func (b backend) commit(ctx context.Context, e entry) error {
-	if e.Records == nil { // Those are sessions, or the audit log itself.
-		e.Records = model.AuditOf(ctx)
-	}
 	ctx, cancel := context.WithTimeout(ctx, commitPatience)
 	defer cancel()
+	if e.Records == nil { // Those are sessions, or the audit log itself.
+		if err := b.authorise(ctx); err != nil {
+			return err
+		}
+		e.Records = model.AuditOf(ctx)
+	}
 	return b.ledger.Commit(ctx, e.encode())
 }
 
@@ -223,6 +226,9 @@ func (b backend) Shelve(ctx context.Context, shelf records.Shelf) error {
 func (b backend) Clocks(turbine int) []records.Clock { return sink(b).Clocks(turbine) }
 
 func (b backend) Retire(ctx context.Context, name string, loseData bool) error {
+	if err := b.authorise(ctx); err != nil {
+		return err
+	}
 	if err := b.retire(ctx, name, loseData); err != nil {
 		return fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}

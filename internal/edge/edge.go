@@ -83,6 +83,7 @@ type Edge struct {
 	uplink   *uplink.Uplink
 	trends   *trending.Maker
 	teller   *receivers.Teller
+	accounts accounts
 	web      *web.Server
 	inputs   *field.Inputs
 	readers  *direct.Readers
@@ -161,7 +162,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run,
-		e.runLooks, e.runProofs, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
+		e.runLooks, e.runProofs, e.runAccounts, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}
@@ -211,6 +212,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.uplink = newUplink(e)
 	e.teller = e.newTeller()
+	e.serveAccounts()
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
 	e.refusals = mesh.NewMethod(e.mesh, mesh.Refusals, e.answerRefusals)

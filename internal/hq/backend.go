@@ -152,7 +152,7 @@ func (h *HQ) Revisions(_ context.Context, id records.AlertID) ([]assemble.Revisi
 
 // Write implements model.Records.
 func (h *HQ) Write(ctx context.Context, records ...model.Record) error {
-	var b archive.Batch
+	b := archive.Batch{Vital: true} // The end of somebody's access can't wait for room.
 	for _, r := range records {
 		key := index.Web.Named(r.Key)
 		if r.New {

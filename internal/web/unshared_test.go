@@ -39,3 +39,20 @@ func TestASessionThatIsSharedTooLateStaysEnded(t *testing.T) {
 	must.Do(backend.Write(t.Context(), <-late.writes...))
 	equal(t, "a kept cookie", newBrowser(t).do("GET", edge.URL+"/api/v1/node", "", "Cookie", cookie).status, 401)
 }
+
+func TestASignOutThatFailsSaysSoAndKeepsItsCookie(t *testing.T) {
+	backend, hq := headquarters(t)
+	must.Get(hq.AddUser(t.Context(), api.User{Name: "ann", Password: password}))
+	var edges []string
+	for _, backend := range []model.Backend{struct{ model.Backend }{backend}, lateBackend{backend, make(chan []model.Record, 8)}} {
+		server := must.Get(web.Start(web.Options{Backend: backend, Farm: 1, Node: settings.Node{Name: "e1", Data: t.TempDir()}}))
+		defer server.Close()
+		edge := httptest.NewServer(server.Handler())
+		defer edge.Close()
+		edges = append(edges, edge.URL+"/api/v1/session")
+	}
+	b := newBrowser(t)
+	b.do("POST", edges[0], fmt.Sprintf(`{"name":"ann","password":%q}`, password))
+	equal(t, "with no quorum", b.do("DELETE", edges[1], "").status, 503)
+	equal(t, "a second try", b.do("DELETE", edges[0], "").status, 204)
+}

@@ -109,7 +109,7 @@ function Frame({ node }: { node: Node }) {
 
 function App() {
   const [out, setOut] = useState(false);
-  const { data: node, error } = useLoad<Node>("/node");
+  const { data: node, error } = useLoad<Node>("/node", { every: 2000 }); // The role may change.
   useEffect(() => addEventListener(signedOut, () => setOut(true)), []);
   if (out || error?.status === 401) return <SignIn />;
   return node ? <Frame node={node} /> : <main><Problem error={error} /></main>;

@@ -37,11 +37,12 @@ function startProvider(redirect) {
     findAccount: (_, sub) => groups[sub] && { accountId: sub, claims: () => ({ sub, groups: groups[sub] }) },
   });
   web.on("request", async (request, response) => {
-    const url = new URL(request.url, issuer), accountId = url.searchParams.get("who");
+    const url = new URL(request.url, issuer);
     if (!url.pathname.startsWith("/interaction/")) return provider.callback()(request, response);
+    const details = await provider.interactionDetails(request, response), accountId = details.session?.accountId ?? url.searchParams.get("who");
     if (!accountId) return response.setHeader("Content-Type", "text/html").end('<form><input name="who" aria-label="Who"></form>');
     const grant = new provider.Grant({ accountId, clientId: "windsnap" });
-    grant.addOIDCScope((await provider.interactionDetails(request, response)).params.scope);
+    grant.addOIDCScope(details.params.scope);
     return provider.interactionFinished(request, response, { login: { accountId }, consent: { grantId: await grant.save() } });
   });
 }
@@ -107,6 +108,31 @@ test("an admin from the provider adds a colleague, and routes farm 1's critical 
   await fill(ida, { Name: "script" });
   await press("Make it", ida);
   await see("The token script is not shown again", ida);
+});
+
+test("a stale form changes only what was edited in it", async () => {
+  await site.api("POST", "/users", { name: "dee", role: "admin", password });
+  await page.reload();
+  await press("Change…", page.locator("#users tr", { hasText: "dee" }));
+  await site.api("PATCH", "/users/dee", { role: "viewer", farms: [1] });
+  await fill(page, { "New password, if any": "another password" });
+  await press("Save", dialog(page));
+  await dialog(page).waitFor({ state: "hidden" });
+  assert.deepEqual(await site.api("POST", "/session", { name: "dee", password: "another password" }), { name: "dee", role: "viewer", farms: [1] });
+
+  await press("Set up…");
+  const before = await site.api("GET", "/provider");
+  await site.api("PUT", "/provider", { ...before, grants: [...before.grants, { group: "guests", role: "viewer" }] });
+  await press("Save", dialog(page));
+  await shows(dialog(page), /else has changed company sign-in/);
+  assert.equal((await site.api("GET", "/provider")).grants.length, 3);
+});
+
+test("an open page follows a change of role", async () => {
+  const tab = await newPage();
+  await signIn(tab, site.hq, "cai");
+  await site.api("PATCH", "/users/cai", { role: "admin", farms: [] });
+  await tab.getByRole("link", { name: "Admin" }).waitFor();
 });
 
 test("a person changes their own password", async () => {

@@ -91,6 +91,7 @@ const (
 	Told
 	KeepUnanswered
 	SourceStandIn
+	Accounts
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -23,6 +24,7 @@ type Person struct {
 	Subject, Name string
 	Groups        []string // Only those that have a grant.
 	RefreshToken  string
+	Style         oauth2.AuthStyle // How the provider took the client's secret.
 }
 
 // Client talks to one provider.
@@ -30,6 +32,8 @@ type Client struct {
 	settings *access.Provider
 	provider *oidc.Provider
 	oauth    oauth2.Config
+
+	offersOffline bool
 }
 
 // Discover reads the provider's description of itself.
@@ -45,34 +49,56 @@ func Discover(ctx context.Context, settings *access.Provider, redirect string) (
 		return nil, err
 	}
 	scopes := []string{oidc.ScopeOpenID}
-	for _, scope := range []string{"profile", "email", settings.GroupsClaim, oidc.ScopeOfflineAccess} {
+	for _, scope := range []string{"profile", "email", settings.GroupsClaim} {
 		if slices.Contains(offers.Scopes, scope) {
 			scopes = append(scopes, scope)
 		}
 	}
 	return &Client{settings, provider, oauth2.Config{
 		ClientID: settings.ClientID, ClientSecret: settings.ClientSecret, Endpoint: provider.Endpoint(), RedirectURL: redirect, Scopes: scopes,
-	}}, nil
+	}, slices.Contains(offers.Scopes, oidc.ScopeOfflineAccess)}, nil
 }
 
-// NewAttempt returns a secret for one browser to keep while it is at the provider.
-func NewAttempt() string { return oauth2.GenerateVerifier() }
+func refusedAs(err error, code string) bool {
+	refusal, ok := errors.AsType[*oauth2.RetrieveError](err)
+	return ok && refusal.ErrorCode == code
+}
 
-// StateOf returns what the provider must send back with the browser of an attempt.
-func StateOf(attempt string) string { return fmt.Sprintf("%x", access.Digest("state "+attempt)) }
+func (c *Client) styled(style oauth2.AuthStyle) *oauth2.Config {
+	oauth := c.oauth
+	oauth.Endpoint.AuthStyle = style
+	return &oauth
+}
 
-// Address returns where a browser signs in.
-func (c *Client) Address(attempt string) string {
-	options := []oauth2.AuthCodeOption{oauth2.S256ChallengeOption(attempt), oidc.Nonce(StateOf(attempt))}
-	if slices.Contains(c.oauth.Scopes, oidc.ScopeOfflineAccess) { // As section 11 of OpenID Connect Core wants.
-		options = append(options, oauth2.SetAuthURLParam("prompt", "consent"))
+// exchange also finds how the provider takes this client's secret, which discovery doesn't say. The library would do
+// so at every request, and would then hide the refusal of a person behind that of the way that it tries second.
+func (c *Client) exchange(ctx context.Context, attempt Attempt, code string) (*oauth2.Token, oauth2.AuthStyle, error) {
+	verifier := oauth2.VerifierOption(string(attempt))
+	token, err := c.styled(oauth2.AuthStyleInHeader).Exchange(ctx, code, verifier)
+	if err == nil || refusedAs(err, "invalid_grant") {
+		return token, oauth2.AuthStyleInHeader, err
 	}
-	return c.oauth.AuthCodeURL(StateOf(attempt), options...)
+	token, second := c.styled(oauth2.AuthStyleInParams).Exchange(ctx, code, verifier)
+	if second == nil || refusedAs(err, "invalid_client") {
+		err = second
+	}
+	return token, oauth2.AuthStyleInParams, err
 }
 
-// Redeem returns the person whom a browser's code is for.
-func (c *Client) Redeem(ctx context.Context, attempt, code string) (Person, error) {
-	token, err := c.oauth.Exchange(ctx, code, oauth2.VerifierOption(attempt))
+// Redeem returns the person whom a browser has come back for, with some query.
+func (c *Client) Redeem(ctx context.Context, attempt Attempt, query url.Values) (Person, error) {
+	if query.Has("error") {
+		return Person{}, Refusal{query.Get("error"), cmp.Or(query.Get("error_description"), query.Get("error"))}
+	}
+	person, err := c.redeem(ctx, attempt, query.Get("code"))
+	if err != nil {
+		err = fmt.Errorf("the provider's answer can't be used: %w", err)
+	}
+	return person, err
+}
+
+func (c *Client) redeem(ctx context.Context, attempt Attempt, code string) (Person, error) {
+	token, style, err := c.exchange(ctx, attempt, code)
 	if err != nil {
 		return Person{}, err
 	}
@@ -81,16 +107,16 @@ func (c *Client) Redeem(ctx context.Context, attempt, code string) (Person, erro
 		return Person{}, err
 	}
 	subject, _ := claims["sub"].(string)
-	if claims["nonce"] != StateOf(attempt) || subject == "" {
+	if claims["nonce"] != attempt.State() || subject == "" {
 		return Person{}, errors.New("its ID token is not for this sign-in")
 	}
-	return c.describe(ctx, token, subject, claims)
+	return c.describe(ctx, token, Person{Subject: subject, Style: style}, claims)
 }
 
 // Refresh asks about a person again. Even with an error, it returns the refresh token to use next.
 func (c *Client) Refresh(ctx context.Context, was Person) (Person, error) {
-	token, err := c.oauth.TokenSource(ctx, &oauth2.Token{RefreshToken: was.RefreshToken}).Token()
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode == "invalid_grant" {
+	token, err := c.styled(was.Style).TokenSource(ctx, &oauth2.Token{RefreshToken: was.RefreshToken}).Token()
+	if refusedAs(err, "invalid_grant") {
 		return was, ErrEnded
 	} else if err != nil {
 		return was, err
@@ -100,7 +126,7 @@ func (c *Client) Refresh(ctx context.Context, was Person) (Person, error) {
 	if err != nil {
 		return was, err
 	}
-	is, err := c.describe(ctx, token, was.Subject, claims)
+	is, err := c.describe(ctx, token, was, claims)
 	if err != nil {
 		return was, err
 	}
@@ -121,7 +147,7 @@ func (c *Client) verified(ctx context.Context, token *oauth2.Token) (map[string]
 	return claims, id.Claims(&claims)
 }
 
-func (c *Client) describe(ctx context.Context, token *oauth2.Token, subject string, claims map[string]any) (Person, error) {
+func (c *Client) describe(ctx context.Context, token *oauth2.Token, was Person, claims map[string]any) (Person, error) {
 	if claims[c.settings.GroupsClaim] == nil && c.provider.UserInfoEndpoint() != "" {
 		info, err := c.provider.UserInfo(ctx, oauth2.StaticTokenSource(token))
 		if err != nil {
@@ -134,10 +160,13 @@ func (c *Client) describe(ctx context.Context, token *oauth2.Token, subject stri
 		maps.Copy(claims, more)
 	}
 	text := func(claim string) string { s, _ := claims[claim].(string); return s }
-	if text("sub") != subject {
+	if text("sub") != was.Subject {
 		return Person{}, errors.New("it speaks of somebody else")
 	}
-	p := Person{Subject: subject, Name: cmp.Or(text("preferred_username"), text("email"), subject), RefreshToken: token.RefreshToken}
+	if elsewhere, _ := claims["_claim_names"].(map[string]any); claims[c.settings.GroupsClaim] == nil && elsewhere[c.settings.GroupsClaim] != nil {
+		return Person{}, errors.New("it has left out your groups, as it may if you have very many. Its admin can have it send only those that are assigned to windsnap")
+	}
+	p := Person{Subject: was.Subject, Name: cmp.Or(text("preferred_username"), text("email"), was.Subject), RefreshToken: token.RefreshToken, Style: was.Style}
 	list, _ := claims[c.settings.GroupsClaim].([]any)
 	for _, grant := range c.settings.Grants {
 		if grant.Group == text(c.settings.GroupsClaim) || slices.Contains(list, any(grant.Group)) {

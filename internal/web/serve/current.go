@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // Problem says why this machine's answers may be incomplete, or is "".
@@ -12,13 +14,13 @@ func (s *Core) Problem() string {
 	return ""
 }
 
-// Current refuses at a headquarters machine that may be behind. Its alerts may be out of date,
-// and so may its list of who is allowed in. An edge goes on, since the farm depends on it.
+// Current refuses at a machine whose list of who is allowed in may be out of date. At headquarters, so may its alerts be.
 func (s *Core) Current(ctx context.Context) error {
-	if s.HQ == nil {
+	follower, ok := s.Backend.(model.Follower)
+	if !ok {
 		return nil
 	}
-	if err := s.HQ.Current(ctx); err != nil {
+	if err := follower.Current(ctx); err != nil {
 		return Unavailable("%s; try another machine", err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/access"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
@@ -19,21 +20,33 @@ func (s *Server) Require(role api.Role, next http.Handler) http.Handler {
 		return next
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		account, err := s.Admit(r)
-		switch {
-		case err != nil:
+		account, err := s.admitAs(role, r)
+		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Bearer realm="windsnap"`)
 			s.Fail(w, r, err)
-		case !access.Allows(account.Role, role):
-			s.Fail(w, r, serve.Forbidden("that needs the role %s, and %s has the role %s", role, account.Name, account.Role))
-		default:
-			if problem := s.Problem(); problem != "" {
-				w.Header().Set(api.ProblemHeader, problem)
-			}
-			who := api.Caller{Name: account.Name, Role: account.Role, Farms: account.Farms}
-			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), serve.CallerKey{}, who)))
+			return
 		}
+		if problem := s.Problem(); problem != "" {
+			w.Header().Set(api.ProblemHeader, problem)
+		}
+		ctx := model.WithAdmission(r.Context(), func() error {
+			now, err := s.admitAs(role, r)
+			if err == nil && !slices.Equal(now.Farms, account.Farms) {
+				return serve.Forbidden("the farms of %s have just changed: try again", account.Name)
+			}
+			return err
+		})
+		who := api.Caller{Name: account.Name, Role: account.Role, Farms: account.Farms}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, serve.CallerKey{}, who)))
 	})
+}
+
+func (s *Server) admitAs(role api.Role, r *http.Request) (*access.Account, error) {
+	account, err := s.Admit(r)
+	if err == nil && !access.Allows(account.Role, role) {
+		return nil, serve.Forbidden("that needs the role %s, and %s has the role %s", role, account.Name, account.Role)
+	}
+	return account, err
 }
 
 // Admit returns the account that a request may be served as.

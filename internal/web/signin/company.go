@@ -68,9 +68,12 @@ func (s *Server) ToProvider(c *serve.Call) (string, error) {
 		s.Log.Warn("could not reach the company's provider", "err", err)
 		return "", errors.New("the company's provider does not answer")
 	}
-	attempt := company.NewAttempt()
-	setAttempt(c, attempt+"."+url.QueryEscape(next), attemptSeconds)
-	return client.Address(attempt), nil
+	return begin(c, client, company.NewAttempt(), next), nil
+}
+
+func begin(c *serve.Call, client *company.Client, attempt company.Attempt, next string) (address string) {
+	setAttempt(c, string(attempt)+"."+url.QueryEscape(next), attemptSeconds)
+	return client.Address(attempt)
 }
 
 // FromProvider ends one, with a session.
@@ -79,16 +82,14 @@ func (s *Server) FromProvider(c *serve.Call) (string, error) {
 	if err := s.Current(c.Context()); err != nil || provider == nil {
 		return "", cmp.Or(err, errNoProvider)
 	}
-	var attempt, escaped string
+	var kept, escaped string
 	if cookie, err := c.Cookie(attemptCookie); err == nil {
-		attempt, escaped, _ = strings.Cut(cookie.Value, ".")
+		kept, escaped, _ = strings.Cut(cookie.Value, ".")
 	}
+	attempt := company.Attempt(kept)
 	next, err := url.QueryUnescape(escaped)
-	if attempt == "" || err != nil || query.Get("state") != company.StateOf(attempt) {
+	if attempt == "" || err != nil || query.Get("state") != attempt.State() {
 		return "", errors.New("this sign-in began in another browser, at another address, or over 10 minutes ago")
-	}
-	if setAttempt(c, "", -1); query.Has("error") {
-		return "", fmt.Errorf("the provider says %q", cmp.Or(query.Get("error_description"), query.Get("error")))
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), 4*providerPatience)
 	defer cancel()
@@ -96,9 +97,12 @@ func (s *Server) FromProvider(c *serve.Call) (string, error) {
 	if err != nil {
 		return "", errors.New("the company's provider does not answer")
 	}
-	person, err := client.Redeem(ctx, attempt, query.Get("code"))
-	if err != nil {
-		return "", fmt.Errorf("the provider's answer can't be used: %w", err)
+	person, err := client.Redeem(ctx, attempt, query)
+	if again := client.Next(attempt, person, err); again != "" {
+		return begin(c, client, again, next), nil
+	}
+	if setAttempt(c, "", -1); err != nil {
+		return "", err
 	}
 	// No local name has brackets, so a name in the audit log still means one thing.
 	name := fmt.Sprintf("%.100s (company)", strings.Join(strings.FieldsFunc(person.Name, func(r rune) bool { return !unicode.IsGraphic(r) }), " "))
@@ -110,7 +114,7 @@ func (s *Server) FromProvider(c *serve.Call) (string, error) {
 	fresh := session{Name: name, Stamp: provider.Stamp(), Expires: sample.Now() + sessionLife, OfCompany: true}
 	secret, err := s.keep(ctx, sessionKey, fresh, s.AuditRecords(c, "signed in as "+account.Role.Of(account.Farms))...)
 	if err == nil {
-		err = s.keepWord(ctx, secret, fresh, word{person, sample.Now()})
+		err = s.keepWord(ctx, secret, fresh, word{Person: person, At: sample.Now()})
 	}
 	if err != nil {
 		return "", err

@@ -3,11 +3,13 @@ package signin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"net/url"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/company"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -26,9 +28,15 @@ func (s *Server) SignInWays(*serve.Call) (any, error) {
 	return api.SignInWays{Company: s.provider() != nil}, nil
 }
 
+func versionOf(p *access.Provider) string {
+	shown := *cmp.Or(p, &access.Provider{})
+	shown.ClientSecret = ""
+	return fmt.Sprintf("%.8x", access.Digest(string(records.Marshal(shown))))
+}
+
 func (s *Server) ShowProvider(c *serve.Call) (any, error) {
 	p := cmp.Or(s.provider(), &access.Provider{})
-	out := api.Provider{Issuer: p.Issuer, ClientID: p.ClientID, GroupsClaim: p.GroupsClaim, Redirect: s.redirect(c)}
+	out := api.Provider{Issuer: p.Issuer, ClientID: p.ClientID, GroupsClaim: p.GroupsClaim, Redirect: s.redirect(c), Version: versionOf(p)}
 	for _, grant := range p.Grants {
 		out.Grants = append(out.Grants, api.Grant(grant))
 	}
@@ -49,7 +57,17 @@ func (s *Server) SetProvider(c *serve.Call) (any, error) {
 	if _, err := company.Discover(ctx, p, ""); err != nil {
 		return nil, serve.BadRequest("headquarters can't use that issuer: %.300s", err)
 	}
-	if err := s.EditPolicy(c, func(policy *model.Policy) error { policy.Provider = p; return nil }); err != nil {
+	err = s.EditPolicy(c, func(policy *model.Policy) error {
+		if req.Version != "" && req.Version != versionOf(policy.Provider) {
+			return serve.Conflict("somebody else has changed company sign-in meanwhile: open it again, and repeat your change")
+		}
+		if old := policy.Provider; strings.TrimSpace(req.ClientSecret) == "" && old != nil && old.Issuer == p.Issuer {
+			p.ClientSecret = old.ClientSecret
+		}
+		policy.Provider = p
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	s.Audit(c, "set company sign-in to %s, for %s", p.Issuer, api.Count(len(p.Grants), "group"))

@@ -7,7 +7,9 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -19,10 +21,21 @@ import (
 // The provider is asked about a person again once its word is askAfter old, and that counts for no longer than wordLife.
 const askAfter, wordLife = sample.Minute, 15 * sample.Minute
 
+// askLimit is how long the provider has to answer. Giving up may lose the only refresh token that works.
+const askLimit = askAfter / 2
+
 // word is what the provider last said of a session's person.
 type word struct {
 	company.Person
 	At sample.Time
+	// Asked is when a machine last began to ask again, and IsAwaited says that it has not finished.
+	Asked     sample.Time
+	IsAwaited bool
+}
+
+// isDue reports whether the provider should be asked again.
+func (w *word) isDue(now sample.Time) bool {
+	return w.RefreshToken != "" && now-max(w.At, w.Asked) >= askAfter
 }
 
 func wordKey(secret string) string { return fmt.Sprintf("session/w%x", access.Digest(secret)) }
@@ -56,13 +69,7 @@ func (s *Server) companyAccount(secret string, one session) (*access.Account, er
 	if provider == nil || !bytes.Equal(provider.Stamp(), one.Stamp) {
 		return nil, errEnded()
 	}
-	w, err := s.lastWord(secret)
-	if err == nil && w.RefreshToken != "" && sample.Now()-w.At >= askAfter {
-		if _, err, _ := s.asking.Do(secret, func() (any, error) { return nil, s.askAgain(provider, secret, one) }); err != nil {
-			s.Log.Warn("could not ask the company's provider again", "who", one.Name, "err", err)
-		}
-		w, err = s.lastWord(secret)
-	}
+	w, err := s.awaitWord(provider, secret, one)
 	if err != nil {
 		return nil, err
 	}
@@ -72,9 +79,36 @@ func (s *Server) companyAccount(secret string, one session) (*access.Account, er
 	return nil, errEnded()
 }
 
+// awaitWord has the provider asked if that is due, and waits for whichever machine does so: for
+// providerPatience while the last word still counts, and else for as long as an answer may come.
+func (s *Server) awaitWord(provider *access.Provider, secret string, one session) (word, error) {
+	began := sample.Now()
+	w, err := s.lastWord(secret)
+	if err == nil && w.isDue(began) {
+		s.Work.Go(func() {
+			if _, err, _ := s.asking.Do(secret, func() (any, error) { return nil, s.askAgain(provider, secret, one) }); err != nil {
+				s.Log.Warn("could not ask the company's provider again", "who", one.Name, "err", err)
+			}
+		})
+	}
+	for ; err == nil && (w.IsAwaited || w.isDue(began)); w, err = s.lastWord(secret) {
+		now, since, patience := sample.Now(), w.Asked, sample.Time(providerPatience)
+		if w.isDue(began) {
+			since = began
+		}
+		if now-w.At >= wordLife {
+			patience = askLimit
+		}
+		if now-since >= patience || !chans.Sleep(s.Life, providerPatience/100) {
+			break
+		}
+	}
+	return w, err
+}
+
 // askAgain asks at most once a minute among all machines, since a refresh token may work only once.
 func (s *Server) askAgain(provider *access.Provider, secret string, one session) error {
-	ctx, cancel := context.WithTimeout(s.Life, providerPatience)
+	ctx, cancel := context.WithTimeout(s.Life, time.Duration(askLimit))
 	defer cancel()
 	prefix, now := fmt.Sprintf("session/t%x/", access.Digest(secret)), sample.Now()
 	turn := fmt.Sprint(prefix, int64(now/askAfter))
@@ -84,7 +118,7 @@ func (s *Server) askAgain(provider *access.Provider, secret string, one session)
 	}
 	var past []model.Record
 	for key, taken := range turns {
-		if now < taken.Expires-askAfter/2 { // That machine may still be asking.
+		if now < taken.Expires-askAfter+askLimit { // That machine may still be asking.
 			return nil
 		}
 		past = append(past, model.Record{Key: key})
@@ -93,14 +127,18 @@ func (s *Server) askAgain(provider *access.Provider, secret string, one session)
 		return err
 	}
 	w, err := s.lastWord(secret)
-	if err != nil {
+	if err != nil || w.RefreshToken == "" {
+		return err
+	}
+	w.Asked, w.IsAwaited = now, true
+	if err := s.keepWord(ctx, secret, one, w); err != nil {
 		return err
 	}
 	client, err := company.Discover(ctx, provider, "")
-	if err != nil {
-		return err
+	if err == nil {
+		w.Person, err = client.Refresh(ctx, w.Person)
 	}
-	if w.Person, err = client.Refresh(ctx, w.Person); errors.Is(err, company.ErrEnded) {
+	if w.IsAwaited = false; errors.Is(err, company.ErrEnded) {
 		w = word{}
 	} else if err == nil {
 		w.At = now

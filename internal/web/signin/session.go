@@ -29,6 +29,9 @@ const (
 	shareTimeout = 3 * time.Second
 )
 
+// SessionKeys begins the key of each record that says who is signed in.
+const SessionKeys = "session/"
+
 // session is stored under the digest of its cookie, or of its link's code.
 type session struct {
 	Name      string
@@ -109,7 +112,7 @@ func (s *Server) sessionAccount(state *access.State, keyOf func(secret string) s
 
 // makeRoom returns the deletions of sessions that have ended, or refuses one more.
 func (s *Server) makeRoom(fresh session) ([]model.Record, error) {
-	all, err := s.sessions("session/")
+	all, err := s.sessions(SessionKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -237,12 +240,15 @@ func (s *Server) SignIn(c *serve.Call) (any, error) {
 }
 
 func (s *Server) SignOut(c *serve.Call) (any, error) {
-	s.setCookie(c, "", -1)
 	cookie, err := c.Cookie(s.cookieName())
 	if err != nil {
 		return nil, serve.BadRequest("a token has no session to end: revoke it instead")
 	}
-	return nil, s.forget(c.Context(), sessionKey(cookie.Value))
+	if err := s.forget(c.Context(), sessionKey(cookie.Value)); err != nil { // The cookie stays, or nobody could end that session.
+		return nil, serve.Unavailable("you are still signed in, since %s can't record a change now: try again later", s.Node.Name)
+	}
+	s.setCookie(c, "", -1)
+	return nil, nil
 }
 
 // pageAfter checks where a browser asks to go once it is signed in.
@@ -300,6 +306,9 @@ func (s *Server) markFirst(ctx context.Context, key string, expires sample.Time,
 }
 
 func (s *Server) FollowLink(c *serve.Call) error {
+	if err := s.Current(c.Context()); err != nil {
+		return err
+	}
 	state, err := s.AccessState()
 	if err != nil {
 		return err

@@ -14,7 +14,14 @@ const unconfirmed = <Tag tone="warn">From a backup, and not confirmed</Tag>;
 
 function PersonDialog({ user, done }: { user?: User; done(): void }): VNode {
   const save = async ({ name, role, farms, password }: Record<string, string>): Promise<void> => {
-    await call(user ? "PATCH" : "POST", user ? `/users/${encodeURIComponent(user.name!)}` : "/users", { name, role, password, farms: farmsIn(farms) });
+    const chosen = farmsIn(farms);
+    if (user) {
+      // Only what was edited is sent, since somebody else may have changed the rest.
+      const edits = { role: role === user.role ? undefined : role, farms: `${chosen}` === `${user.farms ?? []}` ? undefined : chosen, password: password || undefined };
+      if (Object.values(edits).some(Boolean)) await call("PATCH", `/users/${encodeURIComponent(user.name!)}`, edits);
+    } else {
+      await call("POST", "/users", { name, role, password, farms: chosen });
+    }
     done();
   };
   return (

@@ -11,7 +11,7 @@ function ProviderDialog({ now, done }: { now: Provider; done(): void }): VNode {
   const [rows, setRows] = useState<Partial<Grant>[]>(now.grants ?? [{}]);
   const save = async ({ issuer, client_id, client_secret, groups_claim, ...fields }: Record<string, string>): Promise<void> => {
     const grants = rows.map((_, i) => ({ group: fields[`group${i}`], role: fields[`role${i}`], farms: farmsIn(fields[`farms${i}`]) })).filter((grant) => grant.group);
-    await call("PUT", "/provider", { issuer, client_id, client_secret, groups_claim, grants });
+    await call("PUT", "/provider", { issuer, client_id, client_secret, groups_claim, grants, version: now.version });
     done();
   };
   return (
@@ -35,7 +35,7 @@ function ProviderDialog({ now, done }: { now: Provider; done(): void }): VNode {
 
 export function CompanySignIn(): VNode {
   const { showDialog } = useSite();
-  const { data, error, reload } = useLoad<Provider>("/provider");
+  const { data, error, reload } = useLoad<Provider>("/provider", { every: 2000 });
   const turnOff = (): void => showDialog(
     <FormDialog title="Turn company sign-in off?" verb="Turn it off" act={() => call("DELETE", "/provider").then(reload)}><p>Everybody who used it is signed out.</p></FormDialog>,
   );

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+)
+
+// outrun makes more entries than a leader sends to an edge that acknowledges none.
+func (r *run) outrun() {
+	var all sync.WaitGroup
+	for range 4 {
+		all.Go(func() {
+			for range 200 {
+				r.insist(func() error {
+					_, err := r.client(r.groups[1].machines[0]).SignInLink(r.Context(), "/")
+					return err
+				})
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestARevokedTokenChangesNothingAtAnEdgeThatIsBehind(t *testing.T) {
+	for _, kind := range []faultKind{fullDisk, isolate} {
+		t.Run(string(kind), func(t *testing.T) {
+			s := everyRule(40 * second)
+			s.add(fault{kind: kind, at: second, length: 20 * second, farm: 1, machine: 3})
+			play(t, s, func(r *run) {
+				hq, ctx := r.groups[0].api, r.Context()
+				var token api.Token
+				r.at(0, func() {
+					var err error
+					token, err = hq.AddToken(ctx, api.Token{Name: "contractor", Role: api.Responder})
+					r.check(err)
+				})
+				r.at(5*second, r.outrun)
+				r.at(10*second, func() { r.check(hq.RevokeToken(ctx, token.Name)) })
+				r.at(19*second, func() { // The fault ends while the request waits.
+					behind, err := client.NewAPI(client.APIOptions{Token: token.Secret, Transport: r.webTransport(), Addresses: []string{r.groups[1].machines[2].addr()}})
+					r.check(err)
+					if _, err := behind.Shelve(ctx, api.Shelf{Turbine: 1, Reason: "none", Until: api.Time(r.origin + 35*second)}); err == nil {
+						r.Error("the shelf was accepted")
+					}
+				})
+				r.at(30*second, func() {
+					if shelves, err := hq.Shelves(ctx); err != nil || len(shelves) > 0 {
+						r.Errorf("headquarters has the shelves %+v (%v)", shelves, err)
+					}
+				})
+			}, nil)
+		})
+	}
+}
+
+func TestAnEdgeWithAFullDiskAnswersOnlyUntilItLacksASession(t *testing.T) {
+	s := everyRule(40 * second)
+	s.add(fault{kind: fullDisk, at: second, length: 50 * second, farm: 1, machine: 3})
+	play(t, s, func(r *run) {
+		answers := func(want bool) func() {
+			return func() {
+				if _, err := r.client(r.groups[1].machines[2]).Shelves(r.Context()); (err == nil) != want {
+					r.Errorf("it should answer: %v; its error is %v", want, err)
+				}
+			}
+		}
+		r.at(9*second, answers(true))
+		r.at(10*second, r.outrun)
+		r.at(30*second, answers(false))
+		r.at(60*second, answers(true))
+	}, nil)
+}
