@@ -152,5 +152,6 @@ test("somebody who is removed at the provider is signed out, and the others stay
   delete groups.max;
   groups.ida = ["maker"];
   await max.getByRole("button", { name: "Sign in" }).waitFor({ timeout: 150_000 });
-  await shows(ida.locator("#users"), /needs the role admin/);
+  await see("This page is for admins", ida);
+  assert.match(await ida.evaluate(async () => (await fetch("/api/v1/users")).text()), /needs the role admin/);
 });
