@@ -19,7 +19,7 @@ HQ's three machines went first, and then each farm's edges. All runs shared one 
 In the scenarios after the fix, 29 commands of 0.3.0 worked at each stage, among them all four exports and `verify`. The last run added those that change things.
 With `fleet offset --set 0` on 0.3.0, a source that was 20 minutes late kept its times. Its neighbour, without that step, was moved by 20 minutes.
 
-The first run's farms were still up to 137 s behind a minute or two after their upgrades, and its slowest picture took 417 s. That looks like `K45` and `backlog-5` in the [known issues](../docs/known-issues.md). It was not repeated on a quiet computer, so the cause is not proved.
+The first run's farms were still up to 137 s behind a minute or two after their upgrades, and its slowest picture took 417 s. That looks like `K45` and `backlog-5` in the [known issues](../README.md#known-issues). It was not repeated on a quiet computer, so the cause is not proved.
 
 ## Keeping messages readable
 

@@ -19,7 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
-var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: slow, racy, or quick, which takes in racy")
+var group = flag.String("group", "quick", "play the cases of this group in INDEX.txt: script, slow, racy, or quick, which takes in racy")
 
 // A command ends with one of these.
 const right, wrong, setUpFailed = 0, 1, 2
@@ -39,7 +39,11 @@ func readIndex(t *testing.T) (bugs []bug) {
 		}
 		what, reason, ok := strings.Cut(strings.TrimSpace(line), " => ")
 		words := strings.Fields(what)
-		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "racy", "slow"}, words[1]) {
+		if len(words) == 2 && words[1] == "untested" {
+			bugs = append(bugs, bug{id: words[0]})
+			continue
+		}
+		if !ok || len(words) < 3 || !slices.Contains([]string{"quick", "racy", "script", "slow"}, words[1]) {
 			t.Fatalf("INDEX.txt has the line %q", line)
 		}
 		bugs = append(bugs, bug{words[0], words[1], words[2:], regexp.MustCompile("(?m)^.*(?:" + reason + ").*$")})
@@ -47,14 +51,20 @@ func readIndex(t *testing.T) (bugs []bug) {
 	return bugs
 }
 
-func TestEveryCaseIsAKnownIssue(t *testing.T) {
-	issues := string(must.Get(os.ReadFile("../docs/known-issues.md")))
-	for _, b := range readIndex(t) {
-		if !strings.Contains(issues, "`"+b.id+"`") {
-			t.Errorf("the known issues lack %s", b.id)
+func TestTheReadmeListsJustTheKnownBugs(t *testing.T) {
+	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../README.md"))), "\n## Known issues\n")
+	bugs := readIndex(t)
+	for _, b := range bugs {
+		if !strings.Contains(issues, "\n- `"+b.id+"`: ") {
+			t.Errorf("the README's known issues lack %s", b.id)
 		}
 		if _, err := os.Stat("../journal/bugs/" + b.id + ".md"); err != nil {
 			t.Error(err)
+		}
+	}
+	for _, line := range regexp.MustCompile("(?m)^- `(.+?)`: ").FindAllStringSubmatch(issues, -1) {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.id == line[1] }) {
+			t.Errorf("INDEX.txt lacks %s", line[1])
 		}
 	}
 }
@@ -104,7 +114,9 @@ func (b *bug) play(t *testing.T, program string) (status int, output string) {
 	defer cancel()
 	isolated := []string{"-nm", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
 	cmd := exec.CommandContext(ctx, "unshare", append(isolated, b.command...)...)
-	cmd.Env = append(os.Environ(), "WINDSNAP="+program, "TMPDIR="+t.TempDir())
+	root := must.Get(filepath.Abs(".."))
+	folders := append([]string{root + "/known/cases/faults"}, must.Get(filepath.Glob(root+"/known/cases/*"))...)
+	cmd.Env = append(os.Environ(), "WINDSNAP="+program, "WINDSNAP_SOURCE="+root, "TMPDIR="+t.TempDir(), "PYTHONPATH="+strings.Join(folders, ":"), "PYTHONDONTWRITEBYTECODE=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
 	cmd.WaitDelay = 10 * time.Second

@@ -2,22 +2,277 @@
 
 One file for each: who found it, how it showed, its cause, its fix and its test. "Mended in part" means that the file names something that is left.
 "Two worlds" give the same input, and the product says what is true in both.
-With "No wrong answer", what is left concerns only tests, cost or reach. Open ones come first. [Known issues](../../docs/known-issues.md) says what users would see of those.
+With "No wrong answer", what is left concerns only tests, cost or reach. Open ones come first. [Known issues](../../README.md#known-issues) says what users would see of those.
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [invented-silence](invented-silence.md) | a silence is confirmed for an OPC UA sensor that was being read | Open |
+| [upkeep-5](upkeep-5.md) | One HQ machine's wrong date deletes saved snapshots on all three | Open |
+| [left-105](left-105.md) | One lost disk loses acknowledged samples, just after a retirement | Open |
+| [left-104](left-104.md) | Retiring an edge takes the last good copy | Open |
+| [upkeep-3](upkeep-3.md) | `fleet retire` at HQ loses the only copy of the trends | Open |
+| [peers-3](peers-3.md) | Backups that can't be read are shown as good | Open |
+| [peers-4](peers-4.md) | One 404 destroys a kept backup | Open |
+| [upkeep-4](upkeep-4.md) | A restore or backup that is cut short in the trends passes for finished | Open |
+| [upkeep-1](upkeep-1.md) | A new ledger gives a wrong complete record, false confirmed alerts and false reasons | Open |
+| [upkeep-2](upkeep-2.md) | After a restore, a saved snapshot by hand is empty for good | Open |
+| [upkeep-9](upkeep-9.md) | `drop-ledger` throws away an unsent snapshot by hand | Open |
+| [judge-2](judge-2.md) | A catalogue import takes away all of a sensor's trends | Open |
+| [upkeep-6](upkeep-6.md) | A restore revives an ended shelf, and critical alerts reach nobody | Open |
+| [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Open |
+| [engine-1](engine-1.md) | An acknowledged change is hidden: a complete record shows an open door as shut, and true alerts are withdrawn | Open |
+| [engine-2](engine-2.md) | True alerts are withdrawn while their edges are only out of reach, and the records blame the source | Open |
+| [trace-6](trace-6.md) | A lone edge's true alert is withdrawn if that edge is away when the others return | Open |
+| [caveat-3](caveat-3.md) | A record is complete without a change that its gateway declared lost | Open |
+| [caveat-1](caveat-1.md) | A record stays complete without a sample that came 30 hours late | Open |
+| [trace-5](trace-5.md) | A snapshot by hand is saved as complete without a change that the farm had | Open |
+| [cause-1](cause-1.md) | A slow clock and one broken path give a confirmed false `silent` alert | Open |
+| [seed-71850116](seed-71850116.md) | a complete record gives an unchecked value as recomputed | Open |
+| [left-301](left-301.md) | A skipped check could hide a standing alert's `value_mismatch` | Open |
+| [strain-6](strain-6.md) | When a quorum returns after a minute, faults that were already announced are raised and paged again | Open |
+| [caveat-4](caveat-4.md) | Acknowledged Sparkplug samples are lost, with their alert | Open |
+| [caveat-9](caveat-9.md) | An import that only moves a sensor's component blinds a batch gateway's sensor | Open |
+| [pilot-1](pilot-1.md) | After an edge's planned restart, Mosquitto's client never connects again | Open |
+| [caveat-2](caveat-2.md) | A failed probe raises a confirmed alert after a failover | Open |
+| [inlet-1](inlet-1.md) | A fast clock and over 64 switches have a turbine's alerts withdrawn and raised again for minutes | Open |
+| [inlet-7](inlet-7.md) | A batch gateway that names no components blinds the turbine's other switches | Open |
+| [inlet-6](inlet-6.md) | After a new token, or a move to reading directly, steady switches stay unknown | Open |
+| [judge-1](judge-1.md) | After a clock's step back, a state's next change is put in the past | Open |
+| [inlet-4](inlet-4.md) | After a clock steps back, a switch keeps its old value, with no mark | Open |
+| [inlet-5](inlet-5.md) | A slow clock's heartbeats hide an outage, so the record is complete | Open |
+| [trace-3](trace-3.md) | After a clear, a turbine with a slow clock raises nothing for its next fault | Open |
+| [trace-1](trace-1.md) | A Modbus switch keeps a wrong value for good if only the standby sees a short pulse | Open |
+| [inlet-2](inlet-2.md) | The writing edge lacks some sensors, and what the standby reads of them is thrown away | Open |
 | [unkept-notification](unkept-notification.md) | OPC UA samples were lost a second after they had arrived | Open |
+| [cause-2](cause-2.md) | A standby that doesn't answer delays a turbine's samples by 10 s | Open |
+| [invented-silence](invented-silence.md) | a silence is confirmed for an OPC UA sensor that was being read | Open |
+| [inlet-3](inlet-3.md) | An OPC UA server that hangs leaves its switches known, and their records complete | Open |
+| [inlet-8](inlet-8.md) | A bad status from a server's start holds for good | Open |
+| [peers-1](peers-1.md) | One register costs its neighbours, or the whole turbine | Open |
+| [peers-8](peers-8.md) | One array stops the whole turbine, and browsing | Open |
+| [peers-2](peers-2.md) | A passing refusal splits a block for good | Open |
+| [caveat-23](caveat-23.md) | An OPC UA node that appears 10 s after the connection is not read | Open |
+| [peers-11](peers-11.md) | A controller whose clock is unset misses faults | Open |
+| [engine-3](engine-3.md) | With one disk full or hung, a dead edge keeps its turbines, and they have no alerts | Open |
+| [engine-4](engine-4.md) | With one broken path between edges, a dead edge keeps its turbines too | Open |
+| [engine-5](engine-5.md) | An edge that restarts on a full disk judges nothing, and then confirms false silences | Open |
+| [behind-1](behind-1.md) | One of a big farm's three edges dies, and the other two never catch up. See below | Open |
+| [strain-3](strain-3.md) | After a dozen edits of its rules, a farm stops alerting, and had not recovered two minutes later | Open |
+| [strain-2](strain-2.md) | A backlog is decoded whole, and an edge takes 6.8 GB | Open |
+| [left-501](left-501.md) | A snapshot's feed has no bound on its memory while a frontier waits | Open |
+| [strain-5](strain-5.md) | Alerts and the ledger wait for the uplink's scheduler; a late gateway and 360 alerts make that 8 s | Open |
+| [strain-1](strain-1.md) | One sensor with many small gaps, in one snapshot, delays all of a farm's alerts by 17 s | Open |
+| [strain-4](strain-4.md) | One write of a thinned backlog stops an edge's alerts for 23 to 34 s | Open |
+| [screen-6](screen-6.md) | Change a limit saves 1,8 as 18 | Open |
+| [screen-7](screen-7.md) | Change a limit silently skips some rules | Open |
+| [judge-5](judge-5.md) | `only within` misses alerts on a state or switch | Open |
+| [pilot-5](pilot-5.md) | A report-on-change fault that comes back after the `clear` time doesn't ring | Open |
+| [judge-3](judge-3.md) | A rule on trends that goes by a station never alerts | Open |
+| [judge-8](judge-8.md) | A power curve on trends is blind on turbines with two anemometers | Open |
+| [judge-4](judge-4.md) | A rename or any import ends the judging of a trend rule's last day | Open |
+| [judge-7](judge-7.md) | A false alert on trends stays confirmed and active | Open |
+| [judge-6](judge-6.md) | A station is a member of feeder 1, and hides that feeder's silence | Open |
+| [screen-1](screen-1.md) | The grid report gives no dip for the second of two faults within 30 s | Open |
+| [screen-2](screen-2.md) | The grid report counts a gap in a dip's length | Open |
+| [screen-3](screen-3.md) | The grid report says "Dips 0" when the voltage is missing | Open |
+| [screen-4](screen-4.md) | The grid report says "tripped" across a gap, or of a stop before the event | Open |
+| [screen-5](screen-5.md) | The grid report reads only the nearest snapshot, and says "Dips 0" of time outside it | Open |
+| [pilot-7](pilot-7.md) | The grid report gives an all-clear for a turbine with only bad samples | Open |
+| [pilot-8](pilot-8.md) | The grid report misses a dip that headquarters has saved | Open |
+| [pilot-9](pilot-9.md) | The grid report takes any sensor with "grid voltage" in its name for a phase | Open |
+| [peers-20](peers-20.md) | A file with a sensor in each line loses its units and qualities | Open |
+| [peers-21](peers-21.md) | Rows overwrite each other, and all count as imported | Open |
+| [peers-24](peers-24.md) | Greenbyte's line with the time zone is passed over | Open |
+| [screen-15](screen-15.md) | An import of trends takes -9999, or a minimum above its maximum | Open |
+| [witness-1](witness-1.md) | One broken path between two edges loses QoS 0 samples, and their alerts, for good | Open |
+| [witness-2](witness-2.md) | An edge that is parted from the others clears a true critical alert at headquarters | Open |
+| [chore-1](chore-1.md) | A restore of HQ cuts off a gateway whose token is newer than the backup, and its farm stops alerting | Open |
+| [chore-2](chore-2.md) | The runbook's steps for a lost site revive a revoked admin's token, also at the farm that knew of the revocation | Open |
+| [chore-3](chore-3.md) | After a restore, a company group that had lost the admin role has it again, with no confirmation | Open |
+| [chore-4](chore-4.md) | A restore takes webhooks back unsaid: the new one is gone, and a removed one gets alerts | Open |
+| [wire-1](wire-1.md) | A cut-off edge's Modbus polls replace kept samples, and a true, confirmed alert is withdrawn | Open |
+| [wire-2](wire-2.md) | The Go client squeezes 2 s of samples into nanoseconds: a missed alert and a false one | Open |
+| [wire-3](wire-3.md) | After a bridge changes edge, a quiet Sparkplug node stays unknown, and gated alerts are missed | Open |
+| [wire-4](wire-4.md) | A Sparkplug device that is born before an import stays dropped, or feeds another turbine | Open |
+| [wire-5](wire-5.md) | An edge with a full disk acknowledges samples under an old catalogue, and they are never judged | Open |
+| [wire-6](wire-6.md) | A Go gateway's backlog is acknowledged and dropped after `on change` is edited | Open |
+| [wire-7](wire-7.md) | A pager with `--rule` goes quiet for good after `rules apply --prune` | Open |
+| [wire-8](wire-8.md) | Slow Modbus registers all fall due at once, and blind the fast ones | Open |
+| [wire-9](wire-9.md) | A Sparkplug death counts from its arrival, so a dead device's record is complete and wrong | Open |
+| [upkeep-7](upkeep-7.md) | The old site comes back, and its stale archive becomes the newest backup | Open |
+| [left-202](left-202.md) | A sensor that never sent anything gets a confirmed alert and a complete record | Open |
+| [caveat-50](caveat-50.md) | One alert has two snapshot ids | Open |
+| [peers-5](peers-5.md) | A part that was cut short spoils every later backup | Open |
+| [upkeep-11](upkeep-11.md) | One damaged byte leaves a hole in the trends of every later backup | Open |
+| [caveat-15](caveat-15.md) | A restore takes a running rule from the farm | Open |
+| [judge-9](judge-9.md) | An imported row stays in place of a measured one, and `--remove` leaves none | Open |
+| [caveat-12](caveat-12.md) | A trend row lacks part of its period if late samples come after the log has dropped the rest | Open |
+| [upkeep-10](upkeep-10.md) | A new HQ machine serves a part of the trends as the whole | Open |
+| [trace-12](trace-12.md) | An HQ machine that returns answers with trends that lack an import | Open |
+| [upkeep-8](upkeep-8.md) | After `drop-ledger`, complete records turn partial with a false `seal_mismatch` | Open |
+| [upkeep-13](upkeep-13.md) | After a restore, a complete revision 1 comes back empty and partial | Open |
+| [upkeep-12](upkeep-12.md) | Samples that a retired edge had not yet summed never reach the trends | Open |
+| [trace-7](trace-7.md) | An alert that a cut-off edge has shown vanishes if its rule was put on trial | Open |
+| [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Open |
 | [early-final](early-final.md) | a mismatch is called final, and then judged again | Open |
+| [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Open |
+| [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Open |
+| [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Open |
+| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Open |
+| [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Open |
+| [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Open |
+| [seed-93000311](seed-93000311.md) | A gap has a false reason or span, in that seed's story of faults | Open |
+| [seed-93000813](seed-93000813.md) | A gap has a false reason or span, in that seed's story of faults | Open |
+| [caveat-29](caveat-29.md) | After 21,000 alerts on a turbine, its earlier backlog raises none | Open |
+| [trace-8](trace-8.md) | `verify` fails an untouched export of a true alert | Open |
+| [office-14](office-14.md) | `verify` says that an untouched export's rule may have been edited, and the export lists other farms' turbines | Open |
+| [trace-9](trace-9.md) | A person's clear shows as "the value recovered" once late input moves the alert | Open |
+| [trace-11](trace-11.md) | A farm and HQ disagree for good on which alerts were shelved | Open |
+| [office-15](office-15.md) | The first acknowledgement is lost, or the farm's feed never hears of it | Open |
+| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Open |
+| [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
+| [caveat-8](caveat-8.md) | A dead gateway's door stays shut in a complete record | Open |
+| [inlet-12](inlet-12.md) | After `Resume`, the Go client states a switch's old value as sure | Open |
+| [left-305](left-305.md) | An unreadable MQTT message leaves the old value in a complete record | Open |
+| [inlet-10](inlet-10.md) | A will with a time raises its alert at the connection's start, and none at the death | Open |
+| [caveat-10](caveat-10.md) | A clock that is 10 s slow hides a gated alert, and coverage shows no doubt of that time | Open |
+| [trace-10](trace-10.md) | Coverage says "no data is arriving" of a turbine that the rule has just alerted on | Open |
+| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Open |
+| [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Open |
+| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Open |
+| [seed-71990043](seed-71990043.md) | A rightly stamped switch is dated 4 s early, near a step of a clock | Open |
+| [seed-93000743](seed-93000743.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
+| [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
+| [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |
+| [seed-71650030](seed-71650030.md) | a clock that was put right kept part of its offset for good | Open |
+| [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Open |
+| [caveat-25](caveat-25.md) | A steady OPC UA value of 120 misses `above 95 for 5s`, and raises a false silence | Open |
+| [peers-9](peers-9.md) | Requests are larger than the server has allowed | Open |
+| [peers-10](peers-10.md) | Each failed start leaves an OPC UA session on the controller | Open |
+| [peers-13](peers-13.md) | A keep-alive with an odd number ends the subscription | Open |
+| [peers-26](peers-26.md) | `Scale factor` is passed over | Open |
+| [peers-28](peers-28.md) | A node id loses one of two spaces | Open |
+| [caveat-24](caveat-24.md) | An import that adds one OPC UA node loses up to 0.55 s of the others | Open |
+| [direct-6](direct-6.md) | a Modbus poll that only the standby had made was dropped | Open |
 | [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
 | [gate-after-gap](gate-after-gap.md) | a gate opens later than its record says | Open |
-| [notify-3](notify-3.md) | a cut-off farm sends two messages with one id | Open |
-| [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Open |
-| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Open |
-| [seed-71850116](seed-71850116.md) | a complete record gives an unchecked value as recomputed | Open |
-| [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Open |
-| [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Open |
-| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
+| [engine-6](engine-6.md) | A hung disk looks well at headquarters | Open |
+| [inlet-11](inlet-11.md) | A live gateway that repeats old values waits behind other gateways' backlogs | Open |
+| [strain-7](strain-7.md) | With no quorum, each new alert copies all the pending ones | Open |
+| [lone-refill](lone-refill.md) | an edge that is left alone doesn't ask its batch gateway for the past | Open |
+| [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
+| [K62](K62.md) | after a blackout, alerts came seconds late | Open |
+| [K65](K65.md) | a gateway's backlog is judged late | Open |
+| [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
+| [K45](K45.md) | too little processor time makes alerts late | Open |
+| [K64](K64.md) | a returning edge's alerts are late | Open |
+| [K69](K69.md) | alerts are late under several faults at once | Open |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Open |
+| [caveat-16](caveat-16.md) | An expired key that was replaced twice renews, and HQ takes it for the farm | Open |
+| [caveat-17](caveat-17.md) | The turbines' OPC UA password goes to a server that an HQ admin names | Open |
+| [caveat-13](caveat-13.md) | A false critical alert, and a false all-clear | Open |
+| [left-206](left-206.md) | A second converter's alarm code doesn't ring after a gap of 80 s | Open |
+| [pilot-6](pilot-6.md) | `rules try --verdicts-of` says that a rule's own text drops its real fault | Open |
+| [pilot-10](pilot-10.md) | `replay` takes an export's turbines for the whole farm | Open |
+| [screen-10](screen-10.md) | Trying a rule on trends says "0 alerts" where there is too little data to judge | Open |
+| [screen-11](screen-11.md) | Trying a rule on trends miscounts `outside` and grouped rules | Open |
+| [office-11](office-11.md) | `rules apply` starts a doubtful rule without `--yes` | Open |
+| [pilot-15](pilot-15.md) | The checker advises a limit that is 1,000 times off | Open |
+| [screen-23](screen-23.md) | A farm that no rule covers shows as watched | Open |
+| [judge-10](judge-10.md) | An alert on trends is confirmed while its input is known to be missing | Open |
+| [judge-12](judge-12.md) | Rules on trends alert at their limit | Open |
+| [caveat-11](caveat-11.md) | A rule on trends misses input that is a day late | Open |
+| [caveat-27](caveat-27.md) | The causes of an alert on trends aren't saved with it | Open |
+| [office-10](office-10.md) | The peers' median of turbines that face north points south | Open |
+| [screen-14](screen-14.md) | Trends rank a turbine last if its first or last days are missing | Open |
+| [screen-16](screen-16.md) | One row with no extremes hides a stored peak in Trends | Open |
+| [screen-17](screen-17.md) | The median of directions near north can be over 360 | Open |
+| [screen-18](screen-18.md) | A spectrum's strongest frequency can be a neighbour's, or come from too short a span | Open |
+| [screen-19](screen-19.md) | The peers' median miscounts turbines that are in a gap | Open |
+| [pilot-12](pilot-12.md) | COMTRADE has the wrong rate, and leaves samples out, with times in milliseconds | Open |
+| [pilot-14](pilot-14.md) | Three alarm codes with one time make a COMTRADE file of 851 MB | Open |
+| [peers-22](peers-22.md) | A `--column` that matches nothing is ignored | Open |
+| [peers-23](peers-23.md) | A file with a sensor in each line is refused at its first weekend | Open |
+| [peers-25](peers-25.md) | `Power (avg)`, `Power (min)` and `Power (max)` name no sensor | Open |
+| [peers-27](peers-27.md) | A power curve with over two decimals is refused | Open |
+| [witness-3](witness-3.md) | A clear at headquarters is answered 200 and then dropped, if late input has moved its alert | Open |
+| [witness-4](witness-4.md) | An alert stays pending, provisional and active at headquarters, with no id, if its rule went on trial | Open |
+| [witness-5](witness-5.md) | One edge that keeps failing holds back records whose samples are acknowledged | Open |
+| [witness-6](witness-6.md) | A farm that has stopped judging shows as `alerting: yes`, with no problem | Open |
+| [chore-5](chore-5.md) | A restored HQ deletes saved snapshots a minute after its start, by a retention that had been turned off | Open |
+| [chore-6](chore-6.md) | A dead edge that was retired and revoked boots again, and sends false critical alerts to the farm's receivers | Open |
+| [chore-7](chore-7.md) | After a restore, a working edge is listed as revoked, and `join --replace` skips its guard | Open |
+| [chore-8](chore-8.md) | A rename by `rules apply --prune` leaves the rule's webhook quiet, and nothing says so | Open |
+| [wire-10](wire-10.md) | A cut-off edge reads by an old sheet, and its wrong values replace the right ones | Open |
+| [wire-12](wire-12.md) | After a gap in `seq`, Sparkplug data is read by the old birth's aliases | Open |
+| [wire-13](wire-13.md) | A new QoS 2 change is taken for a resend of an old one, and lost | Open |
+| [wire-14](wire-14.md) | Removing a component's last sensor stops a Go gateway's other components | Open |
+| [wire-15](wire-15.md) | An export for one maker has other farms' models and power curves | Open |
+| [wire-16](wire-16.md) | A withdrawn alert's export reads as a true alert | Open |
+| [wire-17](wire-17.md) | A farm's receiver is not tried each minute | Open |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
+| [caveat-32](caveat-32.md) | Replacing a dead edge marks its whole 52 s as `unjudged` | Open |
+| [caveat-21](caveat-21.md) | `doctor` passes a lone headquarters that has no backup | Open |
+| [caveat-33](caveat-33.md) | `wipe` always needs `--lose-data`, so that guards nothing | Open |
+| [caveat-7](caveat-7.md) | An admin's clock offset mends no sample that is already kept | Open |
+| [caveat-28](caveat-28.md) | A QoS 2 message can count twice | Open |
+| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
+| [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
+| [left-613](left-613.md) | A mail server that hangs holds a recipient's mail for 10 minutes, and 64 refused messages hold up a webhook's whole queue | Open |
+| [left-614](left-614.md) | After an outage on a slow link, an active critical alert waits behind thousands of older ones | Open |
+| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Open |
+| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
+| [office-19](office-19.md) | An account that is limited to a farm during HQ's upgrade is spoilt | Open |
+| [office-17](office-17.md) | A one-farm account can't read its own turbines' clock offsets | Open |
+| [office-20](office-20.md) | Requests that come together pass the limit of 20 snapshots by hand | Open |
+| [judge-11](judge-11.md) | A new rule that falls asleep is shown as watching nothing | Open |
+| [office-16](office-16.md) | A one-farm account's grid report says that HQ has no snapshot, when it has | Open |
+| [pilot-13](pilot-13.md) | The grid report can't read steady report-on-change values | Open |
+| [pilot-16](pilot-16.md) | A group's alert names a sensor that its turbine lacks | Open |
+| [screen-9](screen-9.md) | A rule with no name keeps its old limit in its title after Change a limit | Open |
+| [screen-13](screen-13.md) | A shelf or trial shows as in force at a farm that has not had it | Open |
+| [screen-24](screen-24.md) | Fleet tells an account of one farm that there is no backup, and shows a sound rule as broken | Open |
+| [screen-26](screen-26.md) | A receiver's old test result stays beside its later state | Open |
+| [screen-27](screen-27.md) | Two receivers on one host have identical rows | Open |
+| [screen-28](screen-28.md) | Several pages have small untrue or unclear words | Open |
+| [caveat-31](caveat-31.md) | Fleet counts samples that the farm does not have as waiting to upload | Open |
+| [witness-7](witness-7.md) | Windsnap's own snapshots by hand use up people's 20 | Open |
+| [chore-9](chore-9.md) | `rules export` writes the rule of a running `doctor --test-alert` | Open |
+| [wire-18](wire-18.md) | `more_of` with a newer farm drops the connection | Open |
+| [wire-19](wire-19.md) | One start in 4,096 of the Go client takes an incarnation that is the farm's | Open |
+| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
+| [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
+| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
+| [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
+| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |
+| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | No fix is possible |
+| [K22](K22.md) | a sample with no time counts twice when it is sent again | No fix is possible |
+| [caveat-14](caveat-14.md) | a day's outage of a receiver dropped the message of an active alert | Mended |
+| [caveat-5](caveat-5.md) | nobody was paged for a short fault after a restore | Mended |
+| [caveat-6](caveat-6.md) | a folder's profile took the user's token, or any file | Mended |
+| [notify-3](notify-3.md) | a cut-off farm sends two messages with one id | Mended |
+| [office-1](office-1.md) | one edge's bad disk silenced a cut-off farm's own receivers | Mended |
+| [office-12](office-12.md) | a webhook's secret path reached the log, and a farm's viewers | Mended |
+| [office-13](office-13.md) | a hung provider held up alerts on live feeds | Mended |
+| [office-2](office-2.md) | a revoked token read and made changes at an edge with a full disk | Mended |
+| [office-3](office-3.md) | an HQ with a full disk dropped its farms, and told nobody | Mended |
+| [office-5](office-5.md) | a failover of HQ paged for a link that was up | Mended |
+| [office-6](office-6.md) | a farm that was taken out of the layout was paged as lost for ever | Mended |
+| [office-7](office-7.md) | a leader that woke from a freeze opened a resolved incident again | Mended |
+| [office-8](office-8.md) | a webhook that pages never heard the end of a shelved alert | Mended |
+| [office-9](office-9.md) | one refused alert blocked all later ones to a farm's own receiver | Mended |
+| [peers-14](peers-14.md) | `prompt=consent` shut out people who may not consent | Mended |
+| [peers-15](peers-15.md) | a provider that refused offline access gave no sign-in | Mended |
+| [peers-16](peers-16.md) | somebody who was removed at the provider kept access for 15 minutes | Mended |
+| [peers-17](peers-17.md) | one slow refresh signed a person out | Mended |
+| [peers-18](peers-18.md) | two of three machines refused an idle session | Mended |
+| [peers-19](peers-19.md) | too many groups were read as none | Mended |
+| [peers-6](peers-6.md) | after a pager's outage, a short fault woke nobody | Mended |
+| [peers-7](peers-7.md) | with `--hours`, Alertmanager resolved an active alert | Mended |
+| [screen-20](screen-20.md) | a stale form made a demoted person an admin again | Mended |
+| [screen-21](screen-21.md) | a stale form gave a removed group its role again | Mended |
+| [screen-22](screen-22.md) | a sign-out that failed left no way to end the session | Mended |
+| [screen-25](screen-25.md) | an open page kept an old role | Mended |
+| [wire-11](wire-11.md) | no other edge tried a receiver that the first could not reach | Mended |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-71410041](seed-71410041.md) | a dead batch gateway's silence is given as `not_dated` | Mended |
 | [seed-71400378](seed-71400378.md) | a birth's sample is kept twice, a minute apart | Mended |
@@ -28,27 +283,15 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [direct-3](direct-3.md) | after a handover, an unchanged OPC UA value was listed as unknown | Mended |
 | [direct-4](direct-4.md) | a value stayed known for 2 s after its OPC UA server had died | Mended |
 | [direct-5](direct-5.md) | a takeover hid an OPC UA sensor's silence | Mended |
-| [direct-6](direct-6.md) | a Modbus poll that only the standby had made was dropped | Mended in part |
 | [note-as-loss](note-as-loss.md) | a note on a silence had 32 days of trends summed again | Mended |
 | [direct-1](direct-1.md) | an edge that was behind brought back an old OPC UA value | Mended |
 | [direct-2](direct-2.md) | a cut-off edge read a value that the others read too | Mended |
-| [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Open |
-| [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Open |
 | [upload-stall](upload-stall.md) | after field gateways' backlogs, a farm uploads next to nothing | Mended in part |
 | [backlog-6](backlog-6.md) | after a backlog, a record stays `not_checked` | Mended |
-| [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Mended in part |
-| [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Open |
-| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [seed-71003214](seed-71003214.md) | on a starved farm, the silence of a dead gateway is `not_dated` | Mended |
 | [seed-88000369](seed-88000369.md) | on a slightly slow clock, an entry that the farm held up makes a silence `not_dated` | Mended |
 | [seed-71201049](seed-71201049.md) | a lone switch's alert is missed after its clock steps back an hour | Mended |
-| [K45](K45.md) | too little processor time makes alerts late | Open |
-| [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
-| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
-| [K64](K64.md) | a returning edge's alerts are late | Open |
 | [clock-8](clock-8.md) | samples that fit both sides of a step back can be put on the wrong one | Two worlds |
-| [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | Limit |
-| [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | Limit |
 | [K8](K8.md) | an upgrade from 0.1.0 loses the last 40 s before the stop | Limit |
 | [ops-6](ops-6.md) | beginning a farm's ledger again withdrew a true alert | Limit |
 | [record-2](record-2.md) | a new snapshot by hand lacked samples that came a day late | Limit |
@@ -63,19 +306,14 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71400028](seed-71400028.md) | a true silence is `not_dated`, though no stamp went back | Mended |
 | [time-6](time-6.md) | about 1 in 50 seeds with wrong clocks still fails | Mended |
 | [backlog-3](backlog-3.md) | a backlog that the farm paced passed for a slow clock | Mended |
-| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended in part |
 | [spare-padding](spare-padding.md) | a spare connection sent padding for ever | Mended |
 | [restore-late](restore-late.md) | a restore lost what the farms still had, and left a record complete without it | Mended |
 | [safe-3](safe-3.md) | a restore revived a revoked token | Mended |
 | [manual-5](manual-5.md) | an empty HQ shows a farm's earlier alerts under a new rule | Mended |
 | [K5](K5.md) | if every HQ machine's index is damaged at once, only a backup helps | Mended in part |
 | [K3](K3.md) | one run of `blackout` said that 594,072 samples had not arrived | Mended in part |
-| [K61](K61.md) | a storm of 60,000 alerts is seconds late | Mended in part |
-| [K62](K62.md) | after a blackout, alerts came seconds late | Mended in part |
 | [backlog-2](backlog-2.md) | a busy farm collapsed from a few turbines' backlog, and blamed its gateways | Mended in part |
 | [backlog-4](backlog-4.md) | a backlog at QoS 0 can lie unread for seconds | Mended |
-| [K65](K65.md) | a gateway's backlog is judged late | Mended in part |
-| [K69](K69.md) | alerts are late under several faults at once | Mended in part |
 | [outlet-4](outlet-4.md) | CSV exports had other numbers than were sent | Mended in part |
 | [value-4](value-4.md) | a blackout is given as the silence of a value under a will | Mended |
 | [clock-10](clock-10.md) | a field clock's step makes a record partial with nothing lost | Two worlds |
@@ -87,15 +325,12 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-62100330](seed-62100330.md) | a record awaits samples that nobody has sent | Mended |
 | [K28](K28.md) | with no quorum, an alert stays active while some of its input is out of reach | Two worlds |
 | [K29](K29.md) | with two edges away, an old report-on-change value gives a false provisional alert | Two worlds |
-| [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | Two worlds |
 | [K34](K34.md) | Sparkplug samples that go with a farm's power are listed as the source's silence | Two worlds |
 | [K36](K36.md) | K35, K36: reasons that name two causes | Two worlds |
 | [late-write](late-write.md) | one late write into a silent group gives two alerts for one episode | Two worlds |
 | [peer-2](peer-2.md) | the Go client missed a step back of its clock in a pause | Two worlds |
 | [retry-7](retry-7.md) | a late change doesn't follow a step that its gateway's periodic samples prove | Two worlds |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Two worlds |
 | [K32](K32.md) | an offset is only the least that the samples prove | Two worlds |
-| [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | Two worlds |
 | [again-13](again-13.md) | a backlog that drains slowly passes for a clock that was put right | Two worlds |
 | [clock-2](clock-2.md) | on a fast clock, a short delay swaps two changes | Two worlds |
 | [clock-3](clock-3.md) | one stray future time shifts a delayed gateway's sensor for good | Two worlds |
@@ -108,7 +343,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [conn-9](conn-9.md) | a mail that the server has taken is sent again and again | No wrong answer |
 | [K9](K9.md) | three seeds give a confirmed alert a wrong end, standing or value | No wrong answer |
 | [K87](K87.md) | K87, K88, K92, K102: four checks that did not match the promises | No wrong answer |
-| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | No wrong answer |
 | [load-7](load-7.md) | ten one-hour look-backs, added at once, delayed unrelated alerts | No wrong answer |
 | [record-3](record-3.md) | a slow sensor's alert, raised again after a clear or an edit, has no cause in its record | No wrong answer |
 | [again-14](again-14.md) | an alert is provisional for a minute, for a jump that is not its own | No wrong answer |
@@ -117,7 +351,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [final-3](final-3.md) | a confirmed silence is withdrawn, and raised again, when its backlog comes | Mended |
 | [import-1](import-1.md) | adding a turbine crashes every edge of its farm, and again at every start | Mended |
 | [K26](K26.md) | a confirmed `silent` alert is withdrawn when an edge that heard the gateway returns | Mended |
-| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Mended |
 | [K56](K56.md) | with no quorum, a gateway's silence was held back, and had no record in time | Mended |
 | [keep-7](keep-7.md) | a short blackout makes a quiet node silent from up to 20 s before it | Mended |
 | [peer-10](peer-10.md) | a small step forward of a Go gateway's clock is listed as its source's silence | Mended |
@@ -262,8 +495,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K14](K14.md) | an earlier alert whose samples are lost takes a confirmed one into its episode | Mended |
 | [K15](K15.md) | an unacknowledged batch that a restart found could stay on one disk | Mended |
 | [K16](K16.md) | an edge forgot entries that had found no second disk | Mended |
-| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Mended |
-| [K22](K22.md) | a sample with no time counts twice when it is sent again | Mended |
 | [K23](K23.md) | an untimed sample that is read on waking is dated then | Mended |
 | [K24](K24.md) | a silence is missed while no edge hears anybody | Mended |
 | [K33](K33.md) | a piece could leave before its samples had a second disk | Mended |
@@ -489,17 +720,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71630119](seed-71630119.md) | samples moved to and fro, and crossed the link again | Mended |
 | [seed-65000327](seed-65000327.md) | an alert was confirmed at a wrong time, after a step back of two flushes | Mended |
 | [seed-71500029](seed-71500029.md) | a record was complete with a second run that had yet to move | Mended |
-| [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended in part |
 | [seed-23700004](seed-23700004.md) | a record lists no gap in a step of 164 ms at 10 Hz | Two worlds |
-| [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended in part |
 | [seed-71940005](seed-71940005.md) | a silence is confirmed, and withdrawn when the samples that ended it move | Mended in part |
-| [seed-71650030](seed-71650030.md) | a clock that is put right can have a complete record revised | Mended in part |
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
-| [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Open |
-| [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
-| [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |
-| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Open |
-| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Open |
-| [lone-refill](lone-refill.md) | an edge that is left alone doesn't ask its batch gateway for the past | Open |

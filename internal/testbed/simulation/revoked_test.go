@@ -32,17 +32,11 @@ func TestARevokedTokenChangesNothingAtAnEdgeThatIsBehind(t *testing.T) {
 			play(t, s, func(r *run) {
 				hq, ctx := r.groups[0].api, r.Context()
 				var token api.Token
-				r.at(0, func() {
-					var err error
-					token, err = hq.AddToken(ctx, api.Token{Name: "contractor", Role: api.Responder})
-					r.check(err)
-				})
+				r.at(0, func() { token = r.addContractor() })
 				r.at(5*second, r.outrun)
 				r.at(10*second, func() { r.check(hq.RevokeToken(ctx, token.Name)) })
 				r.at(19*second, func() { // The fault ends while the request waits.
-					behind, err := client.NewAPI(client.APIOptions{Token: token.Secret, Transport: r.webTransport(), Addresses: []string{r.groups[1].machines[2].addr()}})
-					r.check(err)
-					if _, err := behind.Shelve(ctx, api.Shelf{Turbine: 1, Reason: "none", Until: api.Time(r.origin + 35*second)}); err == nil {
+					if _, err := r.thirdEdgeAs(token.Secret).Shelve(ctx, api.Shelf{Turbine: 1, Reason: "none", Until: api.Time(r.origin + 35*second)}); err == nil {
 						r.Error("the shelf was accepted")
 					}
 				})
@@ -56,20 +50,36 @@ func TestARevokedTokenChangesNothingAtAnEdgeThatIsBehind(t *testing.T) {
 	}
 }
 
-func TestAnEdgeWithAFullDiskAnswersOnlyUntilItLacksASession(t *testing.T) {
+// In some orders the edge goes on getting the ledger, and in others it falls behind.
+func TestAnEdgeWithAFullDiskAnswersNoRevokedToken(t *testing.T) {
 	s := everyRule(40 * second)
 	s.add(fault{kind: fullDisk, at: second, length: 50 * second, farm: 1, machine: 3})
 	play(t, s, func(r *run) {
-		answers := func(want bool) func() {
+		var token api.Token
+		answers := func(secret *string, want bool) func() {
 			return func() {
-				if _, err := r.client(r.groups[1].machines[2]).Shelves(r.Context()); (err == nil) != want {
+				if _, err := r.thirdEdgeAs(*secret).Shelves(r.Context()); (err == nil) != want {
 					r.Errorf("it should answer: %v; its error is %v", want, err)
 				}
 			}
 		}
-		r.at(9*second, answers(true))
+		r.at(-2*second, func() { token = r.addContractor() })
+		r.at(9*second, answers(&token.Secret, true))
 		r.at(10*second, r.outrun)
-		r.at(30*second, answers(false))
-		r.at(60*second, answers(true))
+		r.at(40*second, func() { r.check(r.groups[0].api.RevokeToken(r.Context(), token.Name)) })
+		r.at(45*second, answers(&token.Secret, false))
+		r.at(60*second, answers(&r.token, true))
 	}, nil)
+}
+
+func (r *run) addContractor() api.Token {
+	token, err := r.groups[0].api.AddToken(r.Context(), api.Token{Name: "contractor", Role: api.Responder})
+	r.check(err)
+	return token
+}
+
+func (r *run) thirdEdgeAs(token string) *client.API {
+	edge, err := client.NewAPI(client.APIOptions{Token: token, Transport: r.webTransport(), Addresses: []string{r.groups[1].machines[2].addr()}})
+	r.check(err)
+	return edge
 }

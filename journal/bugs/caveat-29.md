@@ -1,0 +1,7 @@
+# caveat-29: After 21,000 alerts on a turbine, its earlier backlog raises none
+
+**Found by** an independent test of the manual's stated limits.
+
+Narrower than the row: another turbine's backlog is judged. Health says so, but coverage doesn't. Cause: `pruneAlerts` (internal/edge/state/prune.go) moves the start of the whole task, for all its sensors.
+
+**Open.** No fix is in force.

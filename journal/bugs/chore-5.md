@@ -1,0 +1,10 @@
+# chore-5: A restored HQ deletes saved snapshots a minute after its start, by a retention that had been turned off
+
+**Found by** an independent test of the operator's tools.
+
+- **Steps:** With retention at 2 days, save a snapshot and back up. Turn retention off, or put the snapshot on hold. Three days later, restore. Only the programs' own clocks are shifted, by the cases' `clocks.py`.
+- **Expected:** Nothing is deleted before an admin has confirmed, or been warned.
+- **Got:** 404, while accounts are still unconfirmed. `fleet` says nothing of it. The manual says that holds are lost, but not that retention goes back.
+- **Cause:** `tidy` (internal/hq/retention.go) sweeps a minute after a start, whatever `restoredLately` says.
+
+**Open.** No fix is in force.

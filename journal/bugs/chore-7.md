@@ -1,0 +1,10 @@
+# chore-7: After a restore, a working edge is listed as revoked, and `join --replace` skips its guard
+
+**Found by** an independent test of the operator's tools.
+
+- **Steps:** Back up. Replace edge1. Restore. Stop edge1 and edge2, with whole disks. Replace each, with no `--lose-data`.
+- **Expected:** Both are refused.
+- **Got:** edge2 is refused, and edge1 is replaced. While edge1 worked, `certificates list` had it as `revoked`. The script shows the skipped guard, and not a lost sample.
+- **Cause:** The register gets the farm's revocation of the old holder, but not the new holder. `mayReplaceEdge` (internal/hq/replace.go) passes any revoked one.
+
+**Open.** No fix is in force.

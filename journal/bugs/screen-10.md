@@ -1,0 +1,5 @@
+# screen-10: Trying a rule on trends says "0 alerts" where there is too little data to judge
+
+**Found by** an independent test of the pages in a browser.
+
+**Open.** No fix is in force.

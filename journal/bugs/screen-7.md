@@ -1,0 +1,5 @@
+# screen-7: Change a limit silently skips some rules
+
+**Found by** an independent test of the pages in a browser.
+
+**Open.** No fix is in force.
