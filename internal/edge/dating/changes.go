@@ -92,7 +92,7 @@ func (f *follower) alone(s *Sample) sample.Time {
 	if OnTime(lag, own) {
 		return own
 	}
-	if len(f.guides) == 0 && s.Offset > farBack && (OnTime(lag, s.Offset) || f.last == nil && !InFuture(lag, s.Offset)) {
+	if len(f.guides) == 0 && s.Offset > FarBack && (OnTime(lag, s.Offset) || f.last == nil && !InFuture(lag, s.Offset)) {
 		return s.Offset // Its taker has read the source's clock.
 	}
 	for _, g := range f.guides {

@@ -22,6 +22,10 @@ type pulse struct {
 	// wentBack says that their times did as this lag began, and not into the pause in which a backlog would lie.
 	wentBack bool
 	pause    sample.Span
+	// stepped says that the offset is that of a step back, which changes are to follow.
+	stepped bool
+	// undecided has source times that count only if they prove to be a backlog's.
+	undecided []sample.Time
 }
 
 // hear takes the source times of one message's, and reports whether their lag is steady.
@@ -45,6 +49,17 @@ func (t *turbine) dateBeats(w *Write, p *Part) {
 			t.dateBeatsOf(w, p, source, t.currentClocks())
 		}
 	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, o := range t.origins {
+		if id.Gateway != p.gateway || !o.pulse.stepped {
+			continue
+		}
+		if p.steps == nil {
+			p.steps = map[uint32]sample.Time{}
+		}
+		p.steps[id.Source] = o.pulse.offset
+	}
 }
 
 func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records.Clock) {
@@ -54,25 +69,28 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	gateway, pulse := s.origin(0), &s.origin(source).pulse
 	v.isSteady = pulse.hear(sample.Span{From: slices.Min(v.beats), To: slices.Max(v.beats)}, came)
 	admins := records.LastAdminClock(clocks).Offset
-	// Periodic samples that are on time show that the gateway has no delay.
-	isPrompt := !gateway.live.Empty() && came-gateway.live.To <= series.AliveGap
+	// Samples that are on time show that the gateway has no delay.
+	isPrompt := dating.OnTime(came-p.times.To, 0) || !gateway.live.Empty() && came-gateway.live.To <= series.AliveGap
 	isKnown := slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.Offset > 0 && !c.ForAll() && dating.OnTime(pulse.lag, c.Offset) })
+	hasStepped := gateway.signs == "" && (pulse.wentBack || isKnown)
+	goesByArrival := hasStepped || isPrompt || isKnown || pulse.lag > dating.FarBack
+	var backlog []sample.Time
+	if pulse.since == came {
+		backlog, pulse.undecided, pulse.stepped = pulse.undecided, nil, false
+	}
 	switch v.lags = pulse.lag > admins+tolerance; {
 	case dating.OnTime(pulse.lag, admins):
-		pulse.offset, v.isSteady = admins, v.isSteady && admins != 0
+		pulse.offset, pulse.stepped, v.isSteady = admins, false, v.isSteady && admins != 0
 	case !v.lags:
 		pulse.offset = dating.Shared(clocks, pulse.lag)
-	case !v.isSteady:
-	case gateway.signs == "" && (pulse.wentBack || isKnown):
-		if pulse.offset = pulse.lag; p.steps == nil {
-			p.steps = map[uint32]sample.Time{}
-		}
-		p.steps[source] = pulse.lag
-	case isPrompt || isKnown || pulse.lag > dating.FarBack:
-		pulse.offset = pulse.lag
-	default:
+	case v.isSteady && goesByArrival:
+		pulse.offset, pulse.stepped, pulse.undecided = pulse.lag, hasStepped, nil
+	case v.isSteady:
 		pulse.offset = admins
+	case goesByArrival && slices.Max(v.beats)-slices.Min(v.beats) <= longestFlush:
+		pulse.undecided, v.beats = append(pulse.undecided, v.beats...), []sample.Time{min(came, w.Came) - pulse.offset}
 	}
+	v.beats = append(v.beats, backlog...)
 	for i := range v.beats {
 		v.beats[i] = min(v.beats[i]+pulse.offset, w.Arrived)
 	}
