@@ -271,7 +271,7 @@ func (p *Publisher) Flush(through time.Time) error {
 }
 
 // Resume declares that the source was silent from the last flush until a time. Call it
-// before adding the samples that follow.
+// before adding the samples that follow. A report-on-change sensor is then unknown until it is reported again.
 func (p *Publisher) Resume(at time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -283,6 +283,7 @@ func (p *Publisher) Resume(at time.Time) error {
 		return errors.New("resume: flush the samples that were added first")
 	}
 	p.clock.flushed, p.clock.silent = t, true
+	p.pending.noteSilence()
 	return nil
 }
 
