@@ -1,0 +1,13 @@
+# wire-9: a Sparkplug death counts from its arrival, so a dead device's record is complete
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** A DDEATH came 30 s late, or a broker sent the will after its keep-alive. The dead time was complete, with an old value.
+
+**Cause.** The doubt was dated by the arrival.
+
+**Fix.** A death counts from its own time. A will counts from the node's last message, or 90 s before it came.
+
+**Test.** `TestADeathThatComesLateCountsFromBeforeItsArrival`.
+
+**Cost.** Up to 90 s before a will are unknown though the node may have lived. The edge can't see a node's keep-alive, and one of over a minute still leaves some dead time known.
