@@ -173,9 +173,9 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 	newest := map[message]sample.Time{}
 	for _, shape := range shapes {
 		s := c.read(shape)
-		s.unpack(0, 0)
+		samples, carried := s.unpack(0, shape.Sensors)
 		for i, gateway := range s.gateway {
-			for _, one := range s.samples[i][s.carried[i]:] {
+			for _, one := range samples[i][carried[i]:] {
 				m := message{gateway, s.source[i], one.Arrived}
 				newest[m] = max(newest[m], one.Stamp)
 			}
