@@ -19,8 +19,6 @@ const (
 	leaveRetry    = 250 * time.Millisecond
 	// removalPatience is far less than state.LeaveLasts.
 	removalPatience = time.Minute
-	// copiesPatience is how long a request then waits for the last seconds of samples to be copied.
-	copiesPatience = 10 * time.Second
 )
 
 // retire takes an edge out of the farm, unless it may have the only copy of some samples.
@@ -28,17 +26,13 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 	if loseData {
 		return e.ledger.Remove(ctx, name)
 	}
-	since, err := e.awaitLeave(ctx, name)
-	if err != nil {
+	if err := e.awaitLeave(ctx, name); err != nil {
 		return fmt.Errorf("%w; --lose-data goes ahead", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, removalPatience)
 	defer cancel()
-	if err = e.ledger.Remove(ctx, name); err == nil {
-		ctx, cancel := context.WithTimeout(ctx, copiesPatience)
-		defer cancel()
-		e.keeper.AwaitCopies(ctx, name, since)
-	} else if ctx.Err() == nil { // Otherwise the removal may yet happen.
+	err := e.ledger.Remove(ctx, name)
+	if err != nil && ctx.Err() == nil { // Otherwise the removal may yet happen.
 		err = errors.Join(err, e.Commit(ctx, state.Command{Leave: &state.Leave{Edge: name, Withdrawn: true}}))
 	}
 	return err
@@ -46,36 +40,36 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 
 // ObjectToReplacing says why an edge's disk may still be needed, or is "".
 func (e *Edge) ObjectToReplacing(ctx context.Context, name string) string {
-	if _, err := e.awaitLeave(ctx, name); err != nil {
+	if err := e.awaitLeave(ctx, name); err != nil {
 		return err.Error()
 	}
 	return ""
 }
 
-// awaitLeave has the ledger name an edge as the one that may go with its disk. It returns the time up to which that has handed its entries over.
-func (e *Edge) awaitLeave(ctx context.Context, name string) (sample.Time, error) {
+// awaitLeave has the ledger name an edge as the one that may go with its disk.
+func (e *Edge) awaitLeave(ctx context.Context, name string) error {
 	for began := time.Now(); ; {
-		since, err := e.askLeave(ctx, name)
+		err := e.askLeave(ctx, name)
 		if err == nil || time.Since(began) > leavePatience || !chans.Sleep(ctx, leaveRetry) {
-			return since, err
+			return err
 		}
 	}
 }
 
-func (e *Edge) askLeave(ctx context.Context, name string) (sample.Time, error) {
+func (e *Edge) askLeave(ctx context.Context, name string) error {
 	var hasStarted bool
 	e.Read(func(s *state.State) { hasStarted = s.Started != 0 })
 	if e.Led() && !hasStarted { // It has had no catalogue, and so no samples.
-		return sample.Forever, nil
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaveTry)
 	defer cancel()
-	leave, since, err := e.keeper.HandOver(ctx, name)
+	leave, err := e.keeper.Spare(ctx, name)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if err := e.Commit(ctx, state.Command{Leave: leave}); err != nil {
-		return 0, fmt.Errorf("the farm can't record a change now: %w", err)
+		return fmt.Errorf("the farm can't record a change now: %w", err)
 	}
 	e.Read(func(s *state.State) {
 		switch leaver := s.Leaver(sample.Now()); {
@@ -85,5 +79,5 @@ func (e *Edge) askLeave(ctx context.Context, name string) (sample.Time, error) {
 			err = errors.New("a machine has just come or gone; try again")
 		}
 	})
-	return since, err
+	return err
 }

@@ -11,11 +11,10 @@ import (
 // rowWriter adds changed alerts to one batch, with what follows from each change:
 // whether the alert is shelved, and whom to tell.
 type rowWriter struct {
-	shelves   records.Shelves
-	to        hook.Audience
-	now       sample.Time
-	news      hook.News
-	reshelves bool // Also the alerts that had cleared.
+	shelves records.Shelves
+	to      hook.Audience
+	now     sample.Time
+	news    hook.News
 }
 
 func (h *HQ) audience() hook.Audience {
@@ -29,8 +28,8 @@ func (h *HQ) newRowWriter() *rowWriter {
 // put stores after, which nobody else may have yet, in place of before.
 func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after *index.Row) {
 	old := before.Value
-	if a := after.View().Alert; old == nil || a.Cleared == 0 || a.Cleared != old.View().Cleared || w.reshelves {
-		after.Alert.Shelved = w.shelves.Cover(&a, w.now)
+	if old == nil || old.View().Cleared == 0 || after.View().Cleared == 0 {
+		after.Alert.Shelved = w.shelves.Cover(new(after.View().Alert), w.now)
 	} else {
 		after.Alert.Shelved = old.Alert.Shelved
 	}

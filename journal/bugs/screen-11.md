@@ -1,5 +1,5 @@
-# screen-11: Trying a rule on last month miscounts two-sided limits and groups
+# screen-11: Trying a rule on trends miscounts `outside` and grouped rules
 
 **Found by** an independent test of the pages in a browser.
 
-**Open.** No fix has been tried.
+**Open.** No fix is in force.

@@ -154,8 +154,7 @@ func (l *lender) add(r run) {
 	l.runs = append(l.runs, r)
 	for from, i := 0, 1; i <= len(r); i++ {
 		if i == len(r) || r[i].bridged {
-			l.filled.Put(r[from:i].span())
-			from = i
+			l.filled, from = l.filled.Add(r[from:i].span()), i
 		}
 	}
 }

@@ -22,14 +22,11 @@ const (
 )
 
 // stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
-type stride struct {
-	usual, next sample.Time
-	isFirst     bool
-}
+type stride struct{ usual, next sample.Time }
 
 func strideOf(rate float64) stride {
 	usual := sample.Time(min(max(stepSamples/max(rate, 1), 1), 600) * float64(sample.Second))
-	return stride{usual, usual, true}
+	return stride{usual, usual}
 }
 
 func (s *stride) after(fetched []*series.Stretch) {
@@ -111,11 +108,6 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
 	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))
-	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
-	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
-	if step.isFirst = false; isShared {
-		get = r.reviewFetcher(front)
-	}
 	t.mu.Unlock()
 
 	isLarge := t.samplesIn(spans) > largeStep
@@ -128,7 +120,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	t.mu.Lock()
 	before := front.done
 	if t.front == front && t.tenures == tenures {
-		r.takeFetched(t, spans, fetched, isShared)
+		r.takeFetched(t, spans, fetched)
 	}
 	stuck := front.done == before && t.front == front && t.behind()
 	t.mu.Unlock()
@@ -150,14 +142,14 @@ func (s *spec) samplesIn(spans []sample.Span) (samples float64) {
 	return samples
 }
 
-func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch, isShared bool) {
+func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch) {
 	deaf := r.placed.Load().table.Deaf
 	for i, stretch := range fetched {
 		if stretch == nil {
 			continue
 		}
 		t.front.feedFetched(i, stretch, deaf)
-		if in := &t.channels[i]; stretch.Span.To < spans[i].To && !isShared {
+		if in := &t.channels[i]; stretch.Span.To < spans[i].To {
 			in.head = max(stretch.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}
 	}

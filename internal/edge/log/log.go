@@ -172,7 +172,7 @@ func (l *Log) add(s *segment, r *record) {
 	s.add(r)
 	l.unsynced += r.size()
 	l.unpacked += r.size()
-	if r.sumsUp() {
+	if r.Flags&Carry != 0 {
 		l.carries[r.Turbine] = append(l.carries[r.Turbine], carryOf(r))
 	}
 }

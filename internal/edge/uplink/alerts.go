@@ -49,6 +49,8 @@ func (s *session) sendAlerts(ctx context.Context) error {
 		})
 		told = pending
 		s.Farm.Read(func(state *state.State) {
+			s.mu.Lock()
+			defer s.mu.Unlock()
 			ids, isKnown := state.UnsentSince(&cursor)
 			if !isKnown {
 				ids = slices.AppendSeq(slices.Collect(maps.Keys(s.sent)), maps.Keys(state.Unsent))
@@ -81,7 +83,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
 				}
 			}
-			s.newCuts.Store(true)
+			s.newCuts = true
 		})
 		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
 		if err == nil && len(shelves) > 0 {
@@ -101,7 +103,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 
 // sendList sends alerts at once, but for the noted ones.
 func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
-	s.notedMu.Lock()
+	s.mu.Lock()
 	alerts = slices.DeleteFunc(alerts, func(a *records.Alert) bool {
 		if noteBytes(a) <= longNotes {
 			return false
@@ -112,7 +114,7 @@ func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 		chans.Signal(s.notes)
 		return true
 	})
-	s.notedMu.Unlock()
+	s.mu.Unlock()
 	ofRule := map[int]int{}
 	for _, a := range alerts {
 		ofRule[a.Rule]++
@@ -144,12 +146,12 @@ func (s *session) sendTogether(alerts []*records.Alert, class satlink.Class) err
 // sendNoted sends the noted alerts as they last were, each message once headquarters has saved the one before.
 func (s *session) sendNoted(ctx context.Context) error {
 	for {
-		s.notedMu.Lock()
+		s.mu.Lock()
 		var noted []*records.Alert
 		for _, a := range s.noted {
 			noted = append(noted, &a)
 		}
-		s.notedMu.Unlock()
+		s.mu.Unlock()
 		next := s.notes
 		if len(noted) > 0 {
 			slices.SortFunc(noted, records.CompareAlerts)
@@ -170,8 +172,8 @@ func (s *session) sendNoted(ctx context.Context) error {
 
 // forgetNoted takes alerts off the list, unless they have changed again.
 func (s *session) forgetNoted(alerts []records.Alert) {
-	s.notedMu.Lock()
-	defer s.notedMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for i := range alerts {
 		a := &alerts[i]
 		if waiting := s.noted[a.ID()]; waiting.Rev == a.Rev && waiting.Cleared == a.Cleared {
@@ -218,7 +220,9 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 			meaning.alerts = append(meaning.alerts, state.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
 		}
 	}
-	n, knowsStorms := s.awaited.add(meaning), s.isWelcomed.Load()
+	s.mu.Lock()
+	n, knowsStorms := s.number(meaning), s.welcomedAt != 0
+	s.mu.Unlock()
 	up := records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}
 	if knowsStorms && len(batch) > records.StormAbove {
 		up.Alerts, up.Storm = nil, records.Gather(batch)

@@ -103,8 +103,10 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 		return nil
 	}
 	queued := s.conn.Queued(satlink.Bulk, math.MaxInt64)
-	crossing := queued < s.queued
-	if s.queued = queued; !crossing && s.awaited.losesPatience() {
+	if crossing := queued < s.queued; !crossing && len(s.unsaved) > 0 {
+		s.impatience++
+	}
+	if s.queued = queued; s.impatience > ackPatience {
 		return errStuck
 	}
 	if tidy {

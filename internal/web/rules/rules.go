@@ -116,10 +116,7 @@ func (s *Server) saveRule(c *serve.Call, fill func(*records.Config, *model.Edit)
 		if err := checkName(config, rule); err != nil || rule.Test {
 			return err
 		}
-		if err := s.admitRules(config, e, nil); err != nil {
-			return err
-		}
-		return s.passOnWebhooks(c, config, e)
+		return s.admitRules(config, e, nil)
 	})
 	if err == nil && changes != nil {
 		rule, trial := &changes[0].Rule, ""

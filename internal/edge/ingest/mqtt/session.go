@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 // What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
 	inputs         *field.Inputs
-	conn           politeConn
+	conn           *tls.Conn
 	codec          codec
 	hello          packet
 	who, certified trust.Identity
@@ -313,7 +314,7 @@ func (s *session) farewell(cause error) []byte {
 	if s.codec.version != 5 {
 		return nil
 	}
-	p := packet{typ: v5.DISCONNECT, reason: cause.Error()}
+	p := packet{typ: v5.DISCONNECT, code: unspecifiedError, reason: cause.Error()}
 	switch {
 	case errors.Is(cause, errTakenOver):
 		p.code, p.reason = sessionTakenOver, errTakenOver.Error()
@@ -323,8 +324,6 @@ func (s *session) farewell(cause error) []byte {
 		p.code, p.reason = malformedPacket, errMalformed.Error()
 	case errors.Is(cause, errNotAuthorized):
 		p.code = notAuthorized
-	default:
-		return nil // The client is to come back, and Mosquitto's doesn't after a DISCONNECT.
 	}
 	return s.appendPacket(nil, p)
 }
