@@ -50,11 +50,13 @@ type Farm struct {
 	Name     string `json:"name,omitempty"`
 	Turbines int    `json:"turbines"`
 	LinkUp   bool   `json:"link_up"`
-	// Alerting says whether a fault on the farm would raise an alert there now.
+	// Alerting says whether a fault that a rule looks for would raise an alert there now.
 	Alerting    string   `json:"alerting"`
 	Problems    []string `json:"problems,omitempty"` // In plain words. Each machine has its own, too.
 	SensorsSeen int      `json:"sensors_seen"`
 	SensorsDue  int      `json:"sensors_due"` // All that the catalogue gives the farm.
+	// NoRule says that no rule covers the farm, but for any on trial. Then nothing alerts there, whatever Alerting says.
+	NoRule bool `json:"no_rule,omitempty"`
 	// SilentTurbines have periodic sensors, and none of those has been heard lately.
 	SilentTurbines []int `json:"silent_turbines,omitempty"`
 	// Troubles is of the connections to the turbines that the farm reads itself.

@@ -28,12 +28,15 @@ type GridFarm struct {
 type GridTurbine struct {
 	Turbine int    `json:"turbine"`
 	Name    string `json:"name,omitempty"`
-	// HasVoltage says that enough of a voltage was saved to look for dips.
-	HasVoltage bool     `json:"has_voltage"`
-	Dips       int      `json:"dips"`
-	Deepest    *GridDip `json:"deepest,omitempty"`
-	Outcome    string   `json:"outcome"`
-	TrippedAt  Time     `json:"tripped_at,omitempty"`
+	// HasVoltage says that a dip was seen, or that every phase is known to have had none.
+	HasVoltage bool `json:"has_voltage"`
+	Dips       int  `json:"dips"`
+	// AtLeast says that there may have been more dips, where samples are bad or missing.
+	AtLeast bool `json:"at_least,omitempty"`
+	// Deepest is the deepest dip within 5 s of the event, or else the nearest.
+	Deepest   *GridDip `json:"deepest,omitempty"`
+	Outcome   string   `json:"outcome"`
+	TrippedAt Time     `json:"tripped_at,omitempty"`
 	// Notes say what is missing, and which times or values can't be taken as they stand.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -42,7 +45,9 @@ type GridTurbine struct {
 type GridDip struct {
 	From    Time    `json:"from"`
 	Seconds float64 `json:"seconds"`
-	// Unfinished says that it had not ended by the last sample.
+	// BeganUnseen says that it may have begun before From.
+	BeganUnseen bool `json:"began_unseen,omitempty"`
+	// Unfinished says that its start or its end was not seen, so it may have been longer and deeper.
 	Unfinished bool    `json:"unfinished,omitempty"`
 	Lowest     float64 `json:"lowest"`
 	Unit       string  `json:"unit"`

@@ -30,6 +30,19 @@ type Check struct {
 	Starters    []Starter    `json:"starters,omitempty"` // Only for an empty text.
 }
 
+// LimitRequest asks what some rules' texts would be with another limit. From and To are typed as in a rule, perhaps with a unit.
+type LimitRequest struct {
+	Texts []string `json:"texts"`
+	From  string   `json:"from"`
+	To    string   `json:"to"`
+}
+
+// NewLimit is one of those texts, which is unchanged if it has no such limit.
+type NewLimit struct {
+	Text string `json:"text"`
+	Unit string `json:"unit"` // That in which its old limit is the one asked for.
+}
+
 // Starter is a rule to begin from, which suits the site's catalogue.
 type Starter struct {
 	Name string `json:"name"`

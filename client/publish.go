@@ -128,7 +128,7 @@ func (p *Publisher) Sensors(name string) (SensorSet, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := SensorSet{Name: k.Name, Count: k.Count, Unit: k.Unit, Hz: k.Hz, kind: p.pending.kind(k)}
+	s := SensorSet{Name: k.Name, Count: k.Count, Unit: k.Unit, Hz: k.Hz, kind: p.pending.kind(k, known)}
 	if i := found[0].Index; i != catalog.Whole {
 		s.Name, s.Count, s.first = k.SensorName(i), 1, i
 	}
@@ -151,6 +151,7 @@ var (
 	ErrLateSample   = errors.New("the time is not after the last flush and the sensor's last sample")
 	ErrFutureSample = errors.New("the time is more than 2 s ahead of the gateway's clock")
 	ErrNotFlushed   = errors.New("64 MiB of samples are waiting for a flush")
+	ErrUnitChanged  = errors.New("an import has changed the sensor's unit: look it up again")
 )
 
 var errPublisherClosed = errors.New("the publisher is closed")
@@ -216,6 +217,9 @@ func (p *Publisher) admit(s SensorSet, from, to sample.Time) error {
 	err := p.observe(from, to, s.kind.latest(s.first, s.Count), false)
 	if err == nil && p.pending.size > maxPending {
 		err = ErrNotFlushed
+	}
+	if s.kind.hasOtherUnit {
+		err = ErrUnitChanged
 	}
 	if err != nil {
 		return fmt.Errorf("%s at %s: %w", s.Name, from.UTC().Format(time.RFC3339Nano), err)

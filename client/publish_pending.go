@@ -28,12 +28,15 @@ type pendingSamples struct {
 }
 
 type pendingKind struct {
-	id       sample.KindID
-	was      catalog.Kind // As the program was told.
-	onChange bool
-	sensors  []pendingSensor
-	points   [][]sample.Point // Loose samples, by sensor.
-	loose    bool
+	id          sample.KindID
+	was         catalog.Kind // As the program was told.
+	onChange    bool
+	incarnation uint32
+	// hasOtherUnit says that an import has changed the unit that the program was told.
+	hasOtherUnit bool
+	sensors      []pendingSensor
+	points       [][]sample.Point // Loose samples, by sensor.
+	loose        bool
 }
 
 type pendingSensor struct {
@@ -68,10 +71,14 @@ func (s *pendingSensor) refuse(last sample.Point, n uint64) {
 	}
 }
 
-func (p *pendingSamples) kind(k *catalog.Kind) *pendingKind {
+func (p *pendingSamples) kind(k *catalog.Kind, known *knownSensors) *pendingKind {
 	i := slices.IndexFunc(p.kinds, func(have *pendingKind) bool { return have.id == k.ID })
 	if i < 0 {
-		i, p.kinds = len(p.kinds), append(p.kinds, &pendingKind{id: k.ID})
+		added := &pendingKind{id: k.ID, incarnation: p.incarnation}
+		if slices.ContainsFunc(p.kinds, func(old *pendingKind) bool { return !known.has(old.id) }) {
+			added.incarnation ^= uint32(len(p.kinds)) // The farm may have the numbers of a former id under this one.
+		}
+		i, p.kinds = len(p.kinds), append(p.kinds, added)
 	}
 	have := p.kinds[i]
 	have.onChange, have.was = k.OnChange, *k
@@ -89,6 +96,7 @@ func (p *pendingSamples) follow(known *knownSensors, flushed, offset sample.Time
 	}
 	p.catalogue = known.version
 	for _, k := range p.kinds {
+		k.hasOtherUnit = !known.has(k.id) && slices.ContainsFunc(known.kinds, func(now catalog.Kind) bool { return now.Name == k.was.Name && now.Unit != k.was.Unit })
 		i := slices.IndexFunc(known.kinds, func(now catalog.Kind) bool {
 			return now.Name == k.was.Name && now.Unit == k.was.Unit && now.Count >= k.was.Count && slices.Equal(now.Tags, k.was.Tags)
 		})
@@ -105,6 +113,10 @@ func (p *pendingSamples) follow(known *knownSensors, flushed, offset sample.Time
 			}
 		}
 	}
+}
+
+func (known *knownSensors) has(id sample.KindID) bool {
+	return int(id) < len(known.kinds) && known.kinds[id].Count > 0
 }
 
 func (k *pendingKind) latest(first, count int) (t sample.Time) {
@@ -131,7 +143,7 @@ func (p *pendingSamples) forgetTimes() {
 
 func (p *pendingSamples) addPoint(k *pendingKind, sensor int, at sample.Time, value float64, quality sample.Quality) {
 	s := &k.sensors[sensor]
-	s.latest = sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: p.incarnation, Quality: quality}
+	s.latest = sample.Point{Time: at, Seq: s.next, Value: value, Incarnation: k.incarnation, Quality: quality}
 	s.dated = at
 	k.points[sensor] = append(k.points[sensor], s.latest)
 	s.next, k.loose = s.next+1, true
@@ -140,7 +152,7 @@ func (p *pendingSamples) addPoint(k *pendingKind, sensor int, at sample.Time, va
 
 func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float32) {
 	sensors := k.sensors[r.First : r.First+r.Sensors]
-	r.Kind, r.Incarnation, r.Seq = k.id, p.incarnation, sensors[0].next
+	r.Kind, r.Incarnation, r.Seq = k.id, k.incarnation, sensors[0].next
 	if k.loose || slices.ContainsFunc(sensors, func(s pendingSensor) bool { return s.next != r.Seq }) {
 		for i, v := range values {
 			p.addPoint(k, r.First+i%r.Sensors, r.Time(i/r.Sensors), float64(v), 0)
@@ -156,7 +168,7 @@ func (p *pendingSamples) addTable(k *pendingKind, r *sample.Run, values []float3
 	p.size += sample.HeaderSize + len(r.Values)
 	next, end := r.Seq+uint64(r.Count), r.End()
 	for i, v := range values[len(values)-r.Sensors:] {
-		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Seq: next - 1, Value: float64(v), Incarnation: p.incarnation}
+		sensors[i].next, sensors[i].latest = next, sample.Point{Time: end, Seq: next - 1, Value: float64(v), Incarnation: k.incarnation}
 		sensors[i].dated = end
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/trend/share"
 )
 
 func init() {
@@ -76,15 +75,12 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 			addrs = append(addrs, s.Peers[name])
 		}
 	}
-	made, err := archive.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
-		return mtls.DialTLS(ctx, creds, addr, archive.Service)
+	made, err := backup.ToFolder(ctx, func(ctx context.Context, addr, service string) (net.Conn, error) {
+		return mtls.DialTLS(ctx, creds, addr, service)
 	}, addrs, durable.Private, folder)
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}
-	err = errors.Join(err, share.Backup(ctx, func(ctx context.Context, addr string) (net.Conn, error) {
-		return mtls.DialTLS(ctx, creds, addr, share.Service)
-	}, addrs, durable.Private, folder))
 	saved := "every record"
 	if made.Behind {
 		saved = "the records"

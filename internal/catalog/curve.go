@@ -16,7 +16,12 @@ type CurvePoint struct {
 
 const mostCurvePoints, strongestWind = 200, 100
 
-var curveItem = regexp.MustCompile(`(?i)^` + plainNumber + `(?: ?m/s)? ?[=:] ?` + plainNumber + `(?: ?kW)?$`)
+const curveNumber = `([-+]?\d+(?:[.,]\d+)?)`
+
+var (
+	curveItem      = regexp.MustCompile(`(?i)^` + curveNumber + `(?: ?m/s)? ?[=:] ?` + curveNumber + `(?: ?kW)?$`)
+	mayBeThousands = regexp.MustCompile(`^[-+]?[1-9]\d?[.,]\d{3}$`) // No turbine gives 100 MW.
+)
 
 // powerCurve reads a cell such as "3=0; 4=80; 12.5=2000" into its row's model.
 func (s *sheet) powerCurve(m *Model) {
@@ -25,6 +30,10 @@ func (s *sheet) powerCurve(m *Model) {
 		numbers := curveItem.FindStringSubmatch(item)
 		if numbers == nil {
 			s.fault("power curve", "%.40q is not a wind speed in m/s and its power in kW: write 3=0; 4=80; 12.5=2000", item)
+			return
+		}
+		if mayBeThousands.MatchString(numbers[2]) {
+			s.fault("power curve", "%.40q is not a wind speed and a power that has one reading: %s could have decimals or thousands, so write it with no mark, or with more or fewer than three decimals", item, numbers[2])
 			return
 		}
 		curve = append(curve, CurvePoint{parsePlain(numbers[1]), parsePlain(numbers[2])})
@@ -60,6 +69,9 @@ func curveCell(curve []CurvePoint) string {
 	items := make([]string, len(curve))
 	for i, p := range curve {
 		items[i] = cell(p.Wind) + "=" + cell(p.Power)
+		if mayBeThousands.MatchString(cell(p.Power)) {
+			items[i] += "0"
+		}
 	}
 	return strings.Join(items, ";")
 }

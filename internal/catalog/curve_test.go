@@ -20,6 +20,13 @@ func TestPowerCurves(t *testing.T) {
 			t.Errorf("%q gives %+v, %v", rows, c, err)
 		}
 	}
+	c, err := load("1,1,3=1.1250;4=66.6667;5=166.667\n")
+	if err == nil {
+		c, err = Import(c, nil, nil)
+	}
+	if err != nil || !slices.Equal(c.Models[0].PowerCurve, []CurvePoint{{3, 1.125}, {4, 66.6667}, {5, 166.667}}) {
+		t.Errorf("many decimals give %+v, %v", c, err)
+	}
 	for rows, fault := range map[string]string{
 		"1,1,3=0\n":                          "2 to 200 points",
 		"1,1,3=0;12=1.500\n":                 `"12=1.500" is not a wind speed`,

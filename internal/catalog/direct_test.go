@@ -70,3 +70,32 @@ func TestABadNodeRegisterOrAddressIsRefusedByItsLine(t *testing.T) {
 		}
 	}
 }
+
+func TestARegistersCodingIsNeverPassedOver(t *testing.T) {
+	read := func(heading, cell string) (*Catalog, error) {
+		return InRows(strings.NewReader("Name,Unit,Hz,Register,Register type,"+heading+"\noil temp,°C,1,holding 0,int32,"+cell), 1, 1)
+	}
+	if c, err := read("Scale factor,Byte order", "0.1,low first"); err != nil || *c.Kinds[0].Coding != (Coding{Type: "int32", Scale: 0.1, LowWordFirst: true}) {
+		t.Errorf("got %+v, %v", c, err)
+	}
+	for heading, cell := range map[string]string{"Gain": "10", "Divisor": "10", "Decimals": "1", "Word swap": "yes", "Byte order": "DCBA"} {
+		if _, err := read(heading, cell); err == nil || !strings.Contains(err.Error(), heading) {
+			t.Errorf("%s: %v", heading, err)
+		}
+	}
+	for headings, cells := range map[string]string{"Gain,Word order": "10,high first", "Word swap,Scale": "yes,0.1"} {
+		if _, err := read(headings, cells); err == nil {
+			t.Errorf("%s are taken", headings)
+		}
+	}
+	if _, err := read("Gain,Description,Checked again", "1,Oil,yes"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANodeIDKeepsItsSpaces(t *testing.T) {
+	c, err := InRows(strings.NewReader("name,unit,hz,node\noil temp,°C,1, ns=2;s=Oil  Temp "), 1, 1)
+	if err != nil || c.Kinds[0].Nodes[0] != "ns=2;s=Oil  Temp" {
+		t.Errorf("got %+v, %v", c, err)
+	}
+}

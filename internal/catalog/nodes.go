@@ -15,7 +15,10 @@ var wholeNodeID = regexp.MustCompile(`^(ns=\d{1,5};|nsu=[^;\pC]+;)?(i=\d{1,10}|s
 
 // nodes reads a row's node ids. One with {n} stands for those of a whole set.
 func (s *sheet) nodes(count int) []string {
-	nodes := splitNames(s.text("node"))
+	if s.text("node") == "" {
+		return nil
+	}
+	nodes := splitNames(s.Text(s.at["node"])) // Every space within an id is part of it.
 	if len(nodes) != 1 || !strings.Contains(nodes[0], "{n}") {
 		return nodes
 	}

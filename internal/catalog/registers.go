@@ -89,13 +89,34 @@ func (s *sheet) coding(first Register) *Coding {
 		c.Type = cmp.Or(c.Type, "uint16")
 	}
 	switch order := strings.ToLower(s.text("word order")); order {
-	case "", "high first":
+	case "", "high first", "abcd", "ab", "big endian", "big-endian":
 	case "low first":
 		c.LowWordFirst = true
 	default:
 		s.fault("word order", "the word order is high first or low first, not %.40q", order)
 	}
+	for i, column := range s.Columns {
+		if cell := s.Text(i); s.form.column(column.Heading) == "" && s.bearsOnCoding(column.Heading, cell) {
+			s.faults.add("%s, %v", s.form.name, s.Errorf(i, "this seems to say how the register is read: say that under 'scale' or 'word order', or delete the column"))
+		}
+	}
 	return c
+}
+
+// Makers' lists have such columns, and differ on what they mean: one's gain multiplies, and another's divides.
+var (
+	factorHeading = regexp.MustCompile(`(?i)\b(scal(e|ing)|factor|gain|divi(sor|der)|resolution)\b`)
+	codingHeading = regexp.MustCompile(`(?i)\b(decimals?|swap|endian(ness)?)\b`)
+)
+
+// bearsOnCoding reports whether passing over a cell of an unknown column could give a register a wrong value.
+func (s *sheet) bearsOnCoding(heading, cell string) bool {
+	heading, cell = strings.ReplaceAll(heading, "_", " "), strings.ToLower(cell)
+	if isOfOrder := strings.Contains(strings.ToLower(heading), "swap") || strings.Contains(strings.ToLower(heading), "endian"); isOfOrder && s.text("word order") != "" || !isOfOrder && s.text("scale") != "" {
+		return false
+	}
+	return factorHeading.MatchString(heading) && !slices.Contains([]string{"", "-", "1"}, cell) ||
+		codingHeading.MatchString(heading) && !slices.Contains([]string{"", "-", "0", "no", "big"}, cell)
 }
 
 func (k *Kind) registerFault() string {

@@ -19,7 +19,7 @@ var sensorForm = form{
 		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
 		"on change|report on change", "usual min", "usual max", "turbine|turbines",
 		"states|state names|codes", "snapshot|in snapshots", "station",
-		"node|nodes|node id", "register|registers", "register type", "word order", "scale", "offset",
+		"node|nodes|node id", "register|registers", "register type", "word order|byte order", "scale|scale factor|scaling factor|multiplier", "offset",
 	},
 	required: []string{"name", "unit", "hz"},
 }

@@ -39,7 +39,7 @@ func fleetCommand() *cobra.Command {
 		if lose {
 			return s.done(s.RetireLosingData(s.Ctx, s.Args[0]), "Retired %s.", s.Args[0])
 		}
-		return s.done(s.Retire(s.Ctx, s.Args[0]), "Retired %s.", s.Args[0])
+		return s.done(s.retireWhenReady(s.Args[0]), "Retired %s.", s.Args[0])
 	})
 	retire.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask first")
 	retire.Flags().BoolVar(&lose, "lose-data", false, "also if it may have the only copy of some samples")

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -57,6 +59,7 @@ type trendImport struct {
 	options        scada.Options
 	cat            *catalog.Catalog
 	dryRun, remove bool
+	unmatched      map[string]string // Those of --column that no file has had yet.
 	waiting        []api.TrendRow
 	done           api.TrendsImported
 }
@@ -99,12 +102,17 @@ func trendsImport() *cobra.Command {
 // run reads all the files through before it sends anything, so that a fault in one changes nothing.
 func (job *trendImport) run() error {
 	retention, err := job.Retention(job.Ctx)
+	job.options.Seen, job.options.Unchecked, job.unmatched = scada.Seen{}, job.remove, maps.Clone(job.options.Columns)
 	for i := 0; i < len(job.Args) && err == nil; i++ {
 		err = job.check(job.Args[i], retention.TrendDays)
+	}
+	if err == nil && len(job.unmatched) > 0 {
+		err = fmt.Errorf("--column names what no file has: %s", catalog.SomeOf(slices.Sorted(maps.Keys(job.unmatched))))
 	}
 	if err != nil || job.dryRun {
 		return err
 	}
+	clear(job.options.Seen)
 	for _, path := range job.Args {
 		if _, err := job.read(path, job.add); err != nil {
 			return err
@@ -145,9 +153,14 @@ func (job *trendImport) check(path string, keptDays *int) error {
 		first, last, sensors[r.Sensor], turbines[[2]int{r.Farm, r.Turbine}] = min(first, r.Time), max(last, r.Time), true, true
 		return job.Ctx.Err()
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	maps.DeleteFunc(job.unmatched, func(name, _ string) bool { return file.Renamed[name] })
+	job.notePassedOver(path, file)
+	switch {
+	case values == 0 && file.Repeated > 0:
+		return nil
 	case values == 0:
 		return fmt.Errorf("%s has no values", path)
 	case time.Since(last.UTC()) < time.Duration(trend.Step):
@@ -161,6 +174,17 @@ func (job *trendImport) check(path string, keptDays *int) error {
 		job.note("It has %s left out, for naming no sensor: %s.", api.Count(len(file.LeftOut), "column"), catalog.SomeOf(file.LeftOut))
 	}
 	return nil
+}
+
+func (job *trendImport) notePassedOver(path string, file *scada.File) {
+	note := func(count int, why string) {
+		if count > 0 {
+			job.note("%s has %s left out, %s.", path, api.Count(count, "value"), why)
+		}
+	}
+	note(file.Bad, "for a bad or uncertain quality")
+	note(file.Impossible, fmt.Sprint("for being impossible. The first is in ", file.FirstImpossible))
+	note(file.Repeated, "for repeating an earlier line")
 }
 
 func (job *trendImport) add(r api.TrendRow, _ trend.Value) error {

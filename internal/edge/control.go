@@ -27,6 +27,7 @@ type control struct {
 	pinAsked                chan chan struct{}
 	looking                 sync.Mutex // Held from the start of a look until it is judged.
 	claims                  claims
+	notes                   unsavedNotes
 }
 
 func newControl() control {
@@ -135,8 +136,11 @@ func (e *Edge) proposeView() bool {
 	statuses, seen := e.mesh.Statuses(), map[string]state.Sighting{}
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
-		if status, ok := statuses[m.Name]; ok && !status.Stalled && !presence.WrongClock(statuses, m.Name) {
-			seen[m.Name] = state.Sighting{Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since}
+		if status, ok := statuses[m.Name]; ok {
+			seen[m.Name] = state.Sighting{
+				Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since,
+				Unfit: status.Stalled || presence.WrongClock(statuses, m.Name),
+			}
 		}
 	}
 	now := sample.Now()

@@ -23,10 +23,22 @@ func (e *Edge) newReaders() *direct.Readers {
 		return e.readers.Connections(), nil
 	})
 	client := &opcua.Client{Folder: opcua.FolderIn(e.opts.Settings.Data)}
+	client.Servers = func() (hosts []string) {
+		for _, d := range direct.Devices(e.table.Load()) {
+			if d.Protocol == catalog.OPCUA {
+				hosts = append(hosts, d.Address.Host)
+			}
+		}
+		return hosts
+	}
+	protocols := e.opts.Protocols
+	if protocols == nil {
+		protocols = map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll}
+	}
 	return direct.New(direct.Options{
 		Ledger:    e,
 		Table:     e.table.Load,
-		Protocols: map[string]direct.Protocol{catalog.OPCUA: client.Subscribe, catalog.Modbus: modbus.Poll},
+		Protocols: protocols,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {
 			return statuses.Call(ctx, edge, struct{}{})
 		},

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,13 +9,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/ledger"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// DropLedger deletes a stopped edge's copy of its farm's ledger, so that the farm can begin another. The alerts that headquarters
-// may lack become notices first, and it returns how many there were. If it can't read them all, it goes on only with loseData.
+// DropLedger deletes a stopped edge's copy of its farm's ledger, so that the farm can begin another. The alerts and snapshots by hand that
+// headquarters may lack become notices first, and it returns how many there were. Shelves are kept too.
+// If it can't read them all, it goes on only with loseData.
 func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, err error) {
 	r, path := newReplica(farm, nil, func(state.Changes) {}), disk.PathJoin(data, noticesFile)
 	err = ledger.Drop(disk, disk.PathJoin(data, "ledger"), r, func(ledgerErr error) error {
@@ -25,9 +30,12 @@ func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, er
 		r.showOld()
 		var unsent []state.Notice
 		for _, id := range r.State.Order {
-			if alert := r.State.Alerts[id]; r.State.Unsent[id] && alert.ByHand == nil {
+			if alert := r.State.Alerts[id]; r.State.Unsent[id] {
 				unsent = append(unsent, state.NoticeOf(&alert.Alert))
 			}
+		}
+		if err := keepShelves(disk, data, r.State.Shelves); err != nil {
+			return err
 		}
 		file, err := durable.Replace(disk, path, encodeNotices(slices.Concat(unsent, pending)))
 		if err != nil {
@@ -37,6 +45,39 @@ func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, er
 		return file.Close()
 	})
 	return kept, err
+}
+
+// shelvesFile has the shelves of a ledger that has been dropped, until the next one has them.
+const shelvesFile = "shelves"
+
+func keepShelves(disk vfs.FS, data string, shelves []records.Shelf) error {
+	if len(shelves) == 0 {
+		return nil
+	}
+	file, err := durable.Replace(disk, disk.PathJoin(data, shelvesFile), marshalSummed(nil, shelves))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// commitKeptShelves returns once the ledger has those, if there are any.
+func (e *Edge) commitKeptShelves(ctx context.Context) {
+	var command state.Command
+	path := e.opts.FS.PathJoin(e.opts.Settings.Data, shelvesFile)
+	data, err := durable.Read(e.opts.FS, path)
+	if err == nil {
+		err = unmarshalSummed(data, &command.Shelves)
+	}
+	for err == nil && chans.Sleep(ctx, mesh.Beat) {
+		if e.Led() && e.Commit(ctx, command) == nil {
+			err = e.opts.FS.Remove(path)
+			break
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		e.opts.Log.Error("could not take over the shelves of the farm's last ledger", "error", err)
+	}
 }
 
 func readNotices(disk vfs.FS, path string) ([]state.Notice, error) {

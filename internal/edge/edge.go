@@ -55,6 +55,8 @@ type Options struct {
 	Creds  *trust.Credentials
 	Web    net.Listener // If set, it is served in place of Settings.Web.
 	Log    *slog.Logger
+	// Protocols, if set, read turbines in place of the real OPC UA and Modbus.
+	Protocols map[string]direct.Protocol
 	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
 	Cores       int
 	MemoryLimit int64
@@ -202,7 +204,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
 		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background, Dating: e.dating,
-		Gaps: e.readers.Gaps,
+		Gaps: e.readers.Gaps, LoggedThrough: e.readers.LoggedThrough,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})

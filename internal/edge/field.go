@@ -28,6 +28,7 @@ func (e *Edge) startField(ctx context.Context) error {
 		Former:  func() []catalog.Former { return e.table.Load().Former },
 	})
 	e.inputs, e.readers.Inputs = inputs, inputs
+	e.work.Go(func() { e.runNotes(ctx) })
 	e.work.Go(func() { e.readers.Run(ctx) })
 	for _, server := range []struct {
 		setting, addr string

@@ -41,6 +41,8 @@ var problemWords = map[records.Reason]string{
 	records.DiskFailed: "The disk is full, failing or damaged.",
 }
 
+const stalledDisk = "Its disk is stalled: writes fail, or take over 2 s. Check or replace the disk."
+
 const smallDisk = "Its disk is too small for an hour of samples: they take about %s, and there is room for %s. Free some space, fit a larger disk or add an edge."
 
 func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, error) {
@@ -53,10 +55,13 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
 	}}
-	out.Health.Log = e.logHealth()
+	out.Health.Log, out.Health.Voteless = e.logHealth(), e.ledger.Stalled()
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
+	}
+	if e.stalled() && !slices.Contains(usage.Problems, records.DiskFailed) {
+		out.Health.Problems = append(out.Health.Problems, stalledDisk)
 	}
 	if set.HoldMB == nil && usage.Room < usage.Hour {
 		out.Health.Problems = append(out.Health.Problems, fmt.Sprintf(smallDisk, api.Size(usage.Hour), api.Size(usage.Room)))

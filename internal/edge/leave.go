@@ -19,6 +19,8 @@ const (
 	leaveRetry    = 250 * time.Millisecond
 	// removalPatience is far less than state.LeaveLasts.
 	removalPatience = time.Minute
+	// copiesPatience is how long a request then waits for the last seconds of samples to be copied.
+	copiesPatience = 10 * time.Second
 )
 
 // retire takes an edge out of the farm, unless it may have the only copy of some samples.
@@ -26,13 +28,17 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 	if loseData {
 		return e.ledger.Remove(ctx, name)
 	}
-	if err := e.awaitLeave(ctx, name); err != nil {
+	since, err := e.awaitLeave(ctx, name)
+	if err != nil {
 		return fmt.Errorf("%w; --lose-data goes ahead", err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, removalPatience)
 	defer cancel()
-	err := e.ledger.Remove(ctx, name)
-	if err != nil && ctx.Err() == nil { // Otherwise the removal may yet happen.
+	if err = e.ledger.Remove(ctx, name); err == nil {
+		ctx, cancel := context.WithTimeout(ctx, copiesPatience)
+		defer cancel()
+		e.keeper.AwaitCopies(ctx, name, since)
+	} else if ctx.Err() == nil { // Otherwise the removal may yet happen.
 		err = errors.Join(err, e.Commit(ctx, state.Command{Leave: &state.Leave{Edge: name, Withdrawn: true}}))
 	}
 	return err
@@ -40,36 +46,36 @@ func (e *Edge) retire(ctx context.Context, name string, loseData bool) error {
 
 // ObjectToReplacing says why an edge's disk may still be needed, or is "".
 func (e *Edge) ObjectToReplacing(ctx context.Context, name string) string {
-	if err := e.awaitLeave(ctx, name); err != nil {
+	if _, err := e.awaitLeave(ctx, name); err != nil {
 		return err.Error()
 	}
 	return ""
 }
 
-// awaitLeave has the ledger name an edge as the one that may go with its disk.
-func (e *Edge) awaitLeave(ctx context.Context, name string) error {
+// awaitLeave has the ledger name an edge as the one that may go with its disk. It returns the time up to which that has handed its entries over.
+func (e *Edge) awaitLeave(ctx context.Context, name string) (sample.Time, error) {
 	for began := time.Now(); ; {
-		err := e.askLeave(ctx, name)
+		since, err := e.askLeave(ctx, name)
 		if err == nil || time.Since(began) > leavePatience || !chans.Sleep(ctx, leaveRetry) {
-			return err
+			return since, err
 		}
 	}
 }
 
-func (e *Edge) askLeave(ctx context.Context, name string) error {
+func (e *Edge) askLeave(ctx context.Context, name string) (sample.Time, error) {
 	var hasStarted bool
 	e.Read(func(s *state.State) { hasStarted = s.Started != 0 })
 	if e.Led() && !hasStarted { // It has had no catalogue, and so no samples.
-		return nil
+		return sample.Forever, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaveTry)
 	defer cancel()
-	leave, err := e.keeper.Spare(ctx, name)
+	leave, since, err := e.keeper.HandOver(ctx, name)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if err := e.Commit(ctx, state.Command{Leave: leave}); err != nil {
-		return fmt.Errorf("the farm can't record a change now: %w", err)
+		return 0, fmt.Errorf("the farm can't record a change now: %w", err)
 	}
 	e.Read(func(s *state.State) {
 		switch leaver := s.Leaver(sample.Now()); {
@@ -79,5 +85,5 @@ func (e *Edge) askLeave(ctx context.Context, name string) error {
 			err = errors.New("a machine has just come or gone; try again")
 		}
 	})
-	return err
+	return since, err
 }

@@ -32,7 +32,7 @@ func (e *Edge) runLooks(ctx context.Context) {
 func (e *Edge) look(beat bool) {
 	e.looking.Lock()
 	defer e.looking.Unlock()
-	e.mesh.SetStalled(e.stalled())
+	e.mesh.SetStalled(e.stalled(), e.ledger.Stalled())
 	sight := presence.Sight{
 		Beat: beat, Leader: e.ledger.Leader(), Ready: e.ledger.Ready(),
 		InReach: e.mesh.Statuses(), HearsPeer: e.mesh.HearsAPeer(), HearsHQ: e.uplink.HearsHeadquarters(),

@@ -123,6 +123,7 @@ func (n *notices) run(ctx context.Context) {
 	defer work.Wait()
 	work.Go(func() { n.runSaves(ctx) })
 	work.Go(func() { n.runAdoptions(ctx) })
+	work.Go(func() { n.commitKeptShelves(ctx) })
 	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)
@@ -179,7 +180,7 @@ func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
 	listeners, statuses := map[string]listener{}, n.mesh.Statuses()
 	for _, name := range n.others() {
 		listeners[name] = listener{statuses[name].Boot, n.mesh.Generation(name)}
-		if told[name] == listeners[name] {
+		if _, inReach := statuses[name]; !inReach || told[name] == listeners[name] { // One that returns is another listener.
 			continue
 		}
 		if list := n.replica.pendingNotices(); len(list) > 0 {

@@ -222,7 +222,7 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
-	e.Now = sample.Now()
+	e.Now, e.Logic = sample.Now(), state.Logic5
 	if len(e.Notices) > 0 || e.Progress != nil && len(e.Progress.Findings) > 0 {
 		e.Incarnation = newIncarnation()
 	}

@@ -90,11 +90,16 @@ func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
 	return covered.Holes(recent.Clip(sample.Span{To: found.MayHaveLostThrough()}))
 }
 
+// Epoch also changes when this edge loses or finds its leader, since no view is made without one.
 func (s sink) Epoch() uint64 {
-	if table := s.table.Load(); table != nil {
-		return table.View.Epoch
+	table := s.table.Load()
+	switch {
+	case table == nil:
+		return 0
+	case !s.Led():
+		return 2*table.View.Epoch + 1
 	}
-	return 0
+	return 2 * table.View.Epoch
 }
 
 func (s sink) Add(ctx context.Context, gateway string, e log.Entry, kept func()) error {

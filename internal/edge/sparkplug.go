@@ -13,13 +13,8 @@ func (s sink) Standing() sample.Time {
 	return 0
 }
 
-// Declared returns the digest of a device's last birth, or zero.
+// Declared returns the digest that release 0.4.0 kept of a device's last birth, or zero.
 func (s sink) Declared(device uint64) (digest uint64) {
 	s.Read(func(farm *state.State) { digest = farm.Births.Of(device) })
 	return digest
-}
-
-// Declare proposes the digest of a device's birth.
-func (s sink) Declare(device, digest uint64) {
-	s.ledger.Propose(entryOf(state.Command{Birth: &state.Birth{Device: device, Digest: digest}}))
 }

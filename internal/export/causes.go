@@ -38,10 +38,14 @@ func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, err
 			alert.Severity = severity
 		}
 	}
-	if alert.ID().String() != a.ID {
+	if alert.Twin = alert.ID().String() != a.ID; alert.ID().String() != a.ID {
 		return nil, fmt.Errorf("the alert's place, rule, severity or time is not that of %s", a.ID)
 	}
-	if again := lang.Check(from.Rule.Text, cat, nil).Plan; again == nil || !bytes.Equal(records.Marshal(again), records.Marshal(&rule.Plan)) {
+	switch {
+	case readsAs(from.Rule.Text, cat, &rule.Plan):
+	case e.RuleNeedsFleet:
+		r.note("The rule's text was not compared with the plan that ran, since it goes by farms that only a full export has. The plan was used.")
+	default:
 		r.note("This windsnap does not read the rule's text as the plan that ran: either the text was edited, or the language has changed since. The plan was used.")
 	}
 	c := &causeCheck{Scope: assemble.NewScope(alert, rule, cat), export: e, runs: map[sample.Group][]byte{}, derived: map[api.Stream]track{}}
@@ -49,6 +53,12 @@ func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, err
 		c.runs[g], c.lacking = nil, c.lacking+cat.Kinds[g.Kind].Count
 	}
 	return c, nil
+}
+
+// readsAs reports whether a rule's text gives a plan.
+func readsAs(text string, cat *catalog.Catalog, p *plan.Plan) bool {
+	again := lang.Check(text, cat, nil).Plan
+	return again != nil && bytes.Equal(records.Marshal(again), records.Marshal(p))
 }
 
 // offer keeps a track if it is a cause or derived.

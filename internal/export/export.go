@@ -74,7 +74,10 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 		m.Manifest, cat = withoutNotes(j.Status), ownFarms(cat, j.Picture.Parts)
 	}
 	if m.State = m.state(); j.Picture.Rule != nil {
-		m.Plan = records.Marshal(&j.Picture.Rule.Plan)
+		rule := j.Picture.Rule
+		own := ownPlan(rule.Plan, cat)
+		m.Plan = records.Marshal(own)
+		m.RuleNeedsFleet = !readsAs(rule.Text, cat, own) && readsAs(rule.Text, j.Picture.Catalog, &rule.Plan)
 	}
 	m.Remarks = m.remarks(cat)
 	out, gaps := newArchive(w, m), indexGaps(m)

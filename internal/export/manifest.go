@@ -35,9 +35,11 @@ type Manifest struct {
 	// Remarks says in plain words which times have an offset, and whose sequence numbers are windsnap's.
 	Remarks []string `json:"remarks,omitempty"`
 	// Plan is one alert's rule as the engine ran it, as report.Marshal encodes it.
-	Plan   []byte  `json:"plan,omitempty"`
-	Tables []Table `json:"tables"`
-	Files  []File  `json:"files"` // All but the manifest itself.
+	Plan []byte `json:"plan,omitempty"`
+	// RuleNeedsFleet says that the rule's text gave its plan as it was exported, but does not without the farms that are left out.
+	RuleNeedsFleet bool    `json:"rule_needs_fleet,omitempty"`
+	Tables         []Table `json:"tables"`
+	Files          []File  `json:"files"` // All but the manifest itself.
 }
 
 // Table is streams that share their files: one turbine's at one rate, or one step's.

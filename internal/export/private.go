@@ -1,6 +1,7 @@
 package export
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -52,4 +53,11 @@ func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
 		cat.Farms[i].Turbines = turbines
 	}
 	return &cat
+}
+
+// ownPlan returns a plan that lists no turbines but those of a catalogue's farms.
+func ownPlan(p plan.Plan, cat *catalog.Catalog) *plan.Plan {
+	p.Turbines = maps.Clone(p.Turbines)
+	maps.DeleteFunc(p.Turbines, func(farm int, _ []int) bool { return cat.Farm(farm) == nil })
+	return &p
 }

@@ -6,6 +6,9 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
@@ -31,6 +34,24 @@ func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
 					t.Errorf("full %v: has %q: %v", j.Full, secret, has)
 				}
 			}
+		}
+	}
+}
+
+func TestARuleForSeveralFarmsIsNotDoubtedAndListsNoOthersTurbines(t *testing.T) {
+	for selection, notes := range map[string]int{"except farm 1 turbine 2": 0, "only farms 1 and 2": 1} {
+		j := scene(t)
+		cat := j.Picture.Catalog
+		cat.Farms = append(cat.Farms, catalog.Farm{ID: 2, Name: "other", Turbines: cat.Farms[0].Turbines})
+		text := strings.Replace(j.Picture.Rule.Text, "|", "| "+selection+" |", 1)
+		j.Picture.Rule, j.Status.Picture.Provenance.Rule.Text = snapshottest.Rule(t, cat, 1, text), text
+		f := unpack(t, j, Options{Format: CSV})
+		if r := f.verify(t); len(r.Problems) > 0 || len(r.Notes) != notes || strings.Contains(r.String(), "edited") {
+			t.Errorf("%s: %s", selection, r)
+		}
+		var exported plan.Plan
+		if err := records.Unmarshal(f.open().Plan, &exported); err != nil || exported.Turbines[2] != nil {
+			t.Errorf("%s: the plan lists %v: %v", selection, exported.Turbines, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+const mostBurstRows, mostBurstCells = 1 << 20, 1 << 23
 
 // grid is the evenly spaced instants of a COMTRADE record.
 type grid struct {
@@ -29,7 +32,7 @@ func gridOf(s *sheet) grid {
 	for i := range s.tracks {
 		t := &s.tracks[i]
 		span, most = span.Hull(spanOf(t.Span)), max(most, t.Samples)
-		if first, step := t.spacing(); step > 0 && (g.step == 0 || step < g.step) {
+		if first, step := t.spacing(s.Hz); step > 0 && (g.step == 0 || step < g.step) {
 			g.start, g.step = first, step
 		} else if g.start == 0 {
 			g.start = first
@@ -41,15 +44,18 @@ func gridOf(s *sheet) grid {
 	case g.step == 0:
 		g.step = sample.Time(float64(sample.Second) / s.Hz)
 	}
-	g.step = max(g.step, 1+span.Len()/sample.Time(max(1<<20, 4*most))) // A short burst must not fill a disk.
+	// A short burst must not fill a disk.
+	mostRows := max(min(mostBurstRows, mostBurstCells/max(1, len(s.tracks))), 4*most, int(2*span.Len()/plan.Tick))
+	g.step = max(g.step, 1+span.Len()/sample.Time(mostRows))
 	g.start = cmp.Or(g.start, span.To)
 	g.start -= (g.start - span.From - 1) / g.step * g.step
 	g.rows = int((span.To-g.start)/g.step) + 1
 	return g
 }
 
-// spacing returns the time of the first sample, and the median time between two. Either may be zero.
-func (t *track) spacing() (first, median sample.Time) {
+// spacing returns the time of the first sample, and the usual time between two. Either may be zero.
+// hz is the declared rate, or zero for a stream that has none.
+func (t *track) spacing(hz float64) (first, usual sample.Time) {
 	c := t.cursor()
 	if !c.nextNew() {
 		return 0, 0
@@ -57,13 +63,35 @@ func (t *track) spacing() (first, median sample.Time) {
 	first = c.Time
 	spacings := make([]sample.Time, 0, t.Samples)
 	for last := first; c.nextNew(); last = c.Time {
-		spacings = append(spacings, c.Time-last)
+		// Changes that came with one time are kept 1 ns apart, which the format can't show.
+		if c.Time-last >= microsecond && !t.gaps.Meets(sample.Span{From: last, To: c.Time}) {
+			spacings = append(spacings, c.Time-last)
+		}
 	}
 	if len(spacings) < 2 {
 		return first, 0
 	}
 	slices.Sort(spacings)
-	return first, spacings[(len(spacings)-1)/2]
+	if usual = spacings[(len(spacings)-1)/2]; hz > 0 {
+		usual = steadyStep(spacings, usual, sample.Time(math.Round(float64(sample.Second)/hz)))
+	}
+	return first, usual
+}
+
+// steadyStep returns a step that doesn't drift from the samples, as the median does if their times are rounded.
+func steadyStep(spacings []sample.Time, median, declared sample.Time) sample.Time {
+	var total, count sample.Time
+	for _, s := range spacings {
+		if off := max(s-median, median-s); 2*off <= median || off == sample.Millisecond && median != declared {
+			total, count = total+s, count+1
+		}
+	}
+	for _, step := range []sample.Time{median, declared} {
+		if drift := total - count*step; 2*max(drift, -drift) < step {
+			return step
+		}
+	}
+	return (total + count/2) / count
 }
 
 // tally counts how a record differs from the exact samples.

@@ -175,3 +175,12 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestATwinsExportVerifies(t *testing.T) {
+	j := scene(t)
+	j.Picture.Alert.Twin = true
+	j.Status.Picture.Alert.ID = j.Picture.Alert.ID().String()
+	if r := unpack(t, j, Options{Format: CSV}).verify(t); len(r.Problems) > 0 {
+		t.Error(r)
+	}
+}

@@ -13,7 +13,7 @@ func (h *HQ) newSchedule() *backup.Schedule {
 	if set.Backup == "" {
 		return nil
 	}
-	return &backup.Schedule{Machine: set.Name, Archive: h.archive, Trends: h.trends.Store, HasTrends: h.trends.isFilled.Load, Log: h.log, Open: func() (*backup.Bucket, *trust.Authority, error) {
+	return &backup.Schedule{Machine: set.Name, Archive: h.archive, Trends: h.trends.Store, HasTrends: h.hasTrends, Now: h.witnessedNow, Log: h.log, Open: func() (*backup.Bucket, *trust.Authority, error) {
 		bucket, err := backup.Open(set.Backup)
 		authority, keyErr := trust.LoadAuthority(set.Data)
 		return bucket, authority, errors.Join(err, keyErr)

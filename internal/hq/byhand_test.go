@@ -69,7 +69,7 @@ func TestRetentionSparesWhatIsAskedForWhileItDeletes(t *testing.T) {
 		r.powerOff(r.machines...)
 		time.Sleep(48 * time.Hour)
 		r.boot(r.machines[0])
-		r.settle()
+		r.witnessDate()
 
 		// The request comes while the old alert's deletion is being synced, so after the sweep has listed what to keep.
 		r.any().disk.Slow(400 * time.Millisecond)

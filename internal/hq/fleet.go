@@ -99,6 +99,9 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		case r != nil && member.Voter:
 			machine.State, machine.Since, machine.Problems = "live", r.Started, r.Problems
 		}
+		if machine.State == "live" {
+			machine.Problems = append(machine.Problems, h.trendProblems(member)...)
+		}
 		fleet.HQ = append(fleet.HQ, machine)
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.farms)) {

@@ -23,6 +23,7 @@ func TestAFullHeadquartersTakesRetentionAndKeepsReviews(t *testing.T) {
 		r.powerOff(r.machines...)
 		time.Sleep(48 * time.Hour)
 		r.boot(r.machines[0])
+		r.witnessDate()
 		time.Sleep(5 * time.Minute)
 
 		r.any().disk.SetFree(100 << 20)

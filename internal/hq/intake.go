@@ -174,6 +174,8 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		return row, nil
 	}
 	switch _, _, err := s.hq.ruleOf(a); {
+	case isUnknown(err) && a.Resent && len(row.Revisions) == 0:
+		row.Open = false // It has had a record, and gets none in its place until its farm has been asked for the rule.
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
 		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)

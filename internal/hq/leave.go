@@ -67,11 +67,13 @@ func (h *HQ) MayReplace(ctx context.Context, farm int, name string, register *ac
 	return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return min(staying, (staying+1)/2+1) })
 }
 
-// mayLeave refuses unless enough of the other voters work, and those have every sample.
+// mayLeave refuses unless enough of the other voters work, and those have every sample and all the trends.
 func (h *HQ) mayLeave(ctx context.Context, name string, register *access.State, loseData bool, enough func(staying int) int) error {
-	var working int
+	var working []ledger.Member
+	var canGive bool
 	var away, lacking []string
 	for _, m := range h.archive.Standings(ctx) {
+		canGive = canGive || m.Name == name && m.Works
 		if m.Name == name || !m.Voter {
 			continue
 		}
@@ -90,19 +92,25 @@ func (h *HQ) mayLeave(ctx context.Context, name string, register *access.State, 
 			away = append(away, m.Name+" does not answer")
 		case m.Lacks != "":
 			lacking = append(lacking, m.Name+" "+m.Lacks)
-			working++
+			fallthrough
 		default:
-			working++
+			working = append(working, m.Member)
 		}
 	}
 	switch {
-	case working+len(away) == 0:
+	case len(working)+len(away) == 0:
 		return fmt.Errorf("%w: %s is the only headquarters machine that has caught up", model.ErrRefused, name)
-	case working < enough(working+len(away)):
+	case len(working) < enough(len(working)+len(away)):
 		return fmt.Errorf("%w: without %s, too few headquarters machines would be running to go on: %s. See to that first", model.ErrRefused, name, strings.Join(away, ", and "))
-	case len(lacking) > 0 && !loseData:
+	case loseData:
+		return nil
+	case len(lacking) > 0:
 		return fmt.Errorf(`%w: %s may have the only copy of some saved snapshots: %s. Keep it running until "windsnap fleet" shows no problem; --lose-data goes ahead`,
 			model.ErrRefused, name, strings.Join(lacking, ", and "))
+	}
+	if lacking = h.lackingTrends(ctx, working); len(lacking) == len(working) || len(lacking) > 0 && canGive {
+		return fmt.Errorf(`%w: %s may have the only copy of some trends: %s %s, or runs an earlier release. Keep it running until "windsnap fleet" shows no problem; --lose-data goes ahead`,
+			model.ErrRefused, name, lacking[0], copyingTrends)
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func TestRetention(t *testing.T) {
 			r.powerOff(r.machines...)
 			time.Sleep(days * 24 * time.Hour)
 			r.boot(r.machines[0])
-			r.settle()
+			r.witnessDate()
 			time.Sleep(2 * time.Minute)
 		}
 		left := func(want ...*assemble.Scope) {

@@ -99,6 +99,7 @@ func TestAnAlertThatRetentionHasDeletedStaysDeleted(t *testing.T) {
 		r.powerOff(r.machines...)
 		time.Sleep(48 * time.Hour)
 		r.boot(r.machines[0])
+		r.witnessDate()
 		time.Sleep(2 * time.Minute)
 		r.check(r.any().SetPolicy(r.Context(), model.Policy{Version: 2}))
 

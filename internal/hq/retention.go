@@ -30,13 +30,13 @@ const (
 
 // tidy deletes what has expired, for as long as ctx lasts.
 func (h *HQ) tidy(ctx context.Context) {
-	var tidied time.Time
+	var tidied sample.Time
 	for days := 0; chans.Sleep(ctx, time.Minute); {
-		if time.Since(tidied) < tidyEvery && days == h.Policy().RetentionDays {
+		now := h.witnessedNow()
+		if time.Duration(now-tidied).Abs() < tidyEvery && days == h.Policy().RetentionDays {
 			continue
 		}
-		tidied, days = time.Now(), h.Policy().RetentionDays
-		now := sample.Now()
+		tidied, days = now, h.Policy().RetentionDays
 		err := h.expireShelves(ctx, now)
 		if cutoff := h.cutoff(now); cutoff > 0 {
 			err = errors.Join(err, h.expireAlerts(ctx, cutoff))
@@ -75,7 +75,7 @@ func (h *HQ) hasExpired(a *records.Alert) (bool, error) {
 
 func (h *HQ) isPastRetention(t sample.Time) (bool, error) {
 	last, err := h.lastCutoff()
-	return t <= max(last, h.cutoff(sample.Now())), err
+	return t <= max(last, h.cutoff(h.witnessedNow())), err
 }
 
 func (h *HQ) expireShelves(ctx context.Context, now sample.Time) error {

@@ -11,10 +11,11 @@ import (
 // rowWriter adds changed alerts to one batch, with what follows from each change:
 // whether the alert is shelved, and whom to tell.
 type rowWriter struct {
-	shelves records.Shelves
-	to      hook.Audience
-	now     sample.Time
-	news    hook.News
+	shelves   records.Shelves
+	to        hook.Audience
+	now       sample.Time
+	news      hook.News
+	reshelves bool // Also the alerts that had cleared.
 }
 
 func (h *HQ) audience() hook.Audience {
@@ -28,8 +29,8 @@ func (h *HQ) newRowWriter() *rowWriter {
 // put stores after, which nobody else may have yet, in place of before.
 func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after *index.Row) {
 	old := before.Value
-	if old == nil || old.View().Cleared == 0 || after.View().Cleared == 0 {
-		after.Alert.Shelved = w.shelves.Cover(new(after.View().Alert), w.now)
+	if a := after.View().Alert; old == nil || a.Cleared == 0 || a.Cleared != old.View().Cleared || w.reshelves {
+		after.Alert.Shelved = w.shelves.Cover(&a, w.now)
 	} else {
 		after.Alert.Shelved = old.Alert.Shelved
 	}

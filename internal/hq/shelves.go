@@ -47,7 +47,9 @@ func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
 func (h *HQ) followShelves(ctx context.Context) {
 	var applied records.Shelves
 	h.misshelved.Store(true)
+	known := h.Shelves()
 	for chans.Sleep(ctx, shelvesEvery) {
+		known = h.reshelveCleared(ctx, known)
 		inForce := records.Shelves(h.Shelves()).InForce(sample.Now())
 		misshelved := h.misshelved.Swap(false)
 		if !misshelved && slices.Equal(inForce, applied) {
@@ -59,6 +61,29 @@ func (h *HQ) followShelves(ctx context.Context) {
 			h.misshelved.Store(true)
 		}
 	}
+}
+
+// reshelveCleared applies the shelves that a farm may have made or ended while its link was down to the alerts that
+// cleared meanwhile, as the farm does. It takes the shelves for which that has been done, and returns them.
+func (h *HQ) reshelveCleared(ctx context.Context, known []records.Shelf) []records.Shelf {
+	const longestActive = 30 * 24 * sample.Hour
+	shelves := h.Shelves()
+	for _, shelf := range shelves {
+		if shelf.Farm == 0 || slices.Contains(known, shelf) {
+			continue
+		}
+		isWrong := func(row *index.Row, shelves records.Shelves, now sample.Time) bool {
+			if row == nil || !shelf.Names(&row.Alert) {
+				return false
+			}
+			a := row.View().Alert
+			return a.Cleared >= shelf.From && a.Shelved != shelves.Cover(&a, now)
+		}
+		if err := h.correctShelved(ctx, index.OfFarm(shelf.Farm), shelf.From-longestActive, isWrong); err != nil {
+			return known
+		}
+	}
+	return shelves
 }
 
 // checkShelved notices an alert that was stored just as a shelf began or ended.
@@ -82,18 +107,24 @@ func misshelved(row *index.Row, shelves records.Shelves, now sample.Time) bool {
 
 // reshelve corrects every active alert that is shelved and should not be, or the reverse.
 func (h *HQ) reshelve(ctx context.Context) error {
-	return index.Each(h.archive, index.Active, sample.Forever, func(page []index.Record[index.Row]) error {
+	return h.correctShelved(ctx, index.Active, 0, misshelved)
+}
+
+// correctShelved does that for some of a list's alerts, from a time on.
+func (h *HQ) correctShelved(ctx context.Context, list index.Term, since sample.Time, isWrong func(*index.Row, records.Shelves, sample.Time) bool) error {
+	return index.EachBetween(h.archive, list, since, sample.Forever, func(page []index.Record[index.Row]) error {
 		return updateAll(ctx, h, page, func(b *archive.Batch, some iter.Seq2[int, index.Record[index.Row]]) error {
 			rows := h.newRowWriter()
+			rows.reshelves = true
 			for _, listed := range some {
-				if !misshelved(listed.Value, rows.shelves, rows.now) {
+				if !isWrong(listed.Value, rows.shelves, rows.now) {
 					continue
 				}
 				row, err := index.Get[index.Row](h.archive, listed.Key)
 				if err != nil {
 					return err
 				}
-				if misshelved(row.Value, rows.shelves, rows.now) {
+				if isWrong(row.Value, rows.shelves, rows.now) {
 					rows.put(b, row, new(*row.Value))
 				}
 			}
@@ -103,7 +134,7 @@ func (h *HQ) reshelve(ctx context.Context) error {
 	})
 }
 
-// storeShelves takes in the farm's shelves. It can change only those that are for it alone.
+// storeShelves takes in the farm's shelves. It can change only those that are for it alone, and give back what headquarters has lost.
 func (s *session) storeShelves(shelves []records.Shelf) error {
 	return s.hq.update(s.ctx, func(b *archive.Batch) error {
 		for _, shelf := range shelves {
@@ -115,10 +146,22 @@ func (s *session) storeShelves(shelves []records.Shelf) error {
 			if shelf.Farm == s.farm && newer {
 				b.If = append(b.If, old.Unchanged())
 				index.Set(b, old.Key, shelf)
+			} else if ours := old.Value; ours != nil && ours.Farm == 0 && shelf.Farm == 0 && ours.Changed < shelf.Changed {
+				b.If = append(b.If, old.Unchanged())
+				index.Set(b, old.Key, afterLostChange(*ours, shelf))
 			}
 		}
 		return nil
 	})
+}
+
+// afterLostChange returns a shelf for all farms, of which a farm has a later version, as after a restore.
+// The earlier end counts, so that no farm can keep another's alerts quiet.
+func afterLostChange(ours, theirs records.Shelf) records.Shelf {
+	if ours.Until, ours.Changed = min(ours.Until, theirs.Until), theirs.Changed; ours != theirs {
+		ours.Changed++
+	}
+	return ours
 }
 
 // confirmShelves notes that the farm has these shelves.

@@ -128,3 +128,22 @@ func TestABacklogOfAShelvedTimeIsShelvedThoughItComesLater(t *testing.T) {
 		}
 	})
 }
+
+func TestAShelfThatComesLateCoversAnAlertThatClearedUnderIt(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f := r.rule(oilRule), r.connected(1)
+		f.wait(promptly)
+		now := sample.Now()
+		scope := r.alert(rule, 1, 1, now-10*sample.Second)
+		scope.Alert.Cleared = now
+		f.raise(scope)
+		f.wait(20 * time.Second)
+		from := now - sample.Second
+		f.send(records.Up{Shelves: []records.Shelf{{ID: "crew", Farm: 1, Turbine: 1, From: from, Until: now + sample.Second, Changed: from}}})
+		f.wait(20 * time.Second)
+		a, err := r.any().Alert(r.Context(), scope.Alert.ID())
+		if r.check(err); !a.Shelved {
+			r.Error("it is shelved only at its farm")
+		}
+	})
+}

@@ -280,7 +280,13 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		s.sendPacked(v.issue.to(s.farm, t.record.Release).message(), satlink.Tail)
+		if issue := v.issue.to(s.farm, t.record.Release); t.record.Refounded && t.record.Config == 0 {
+			first := *issue.config
+			first.Refounded = true
+			s.sendPacked(newIssue(&first).message(), satlink.Tail)
+		} else {
+			s.sendPacked(issue.message(), satlink.Tail)
+		}
 	}
 }
 

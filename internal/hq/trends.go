@@ -1,20 +1,15 @@
 package hq
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net"
 	"sync/atomic"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/share"
@@ -23,7 +18,6 @@ import (
 )
 
 const (
-	trendsEvery = 10 * time.Second
 	// leftByTrends is twice the room below which the archive refuses samples.
 	leftByTrends = 1 << 30
 	// firstWithTrends is the first release whose farms have them.
@@ -35,8 +29,8 @@ const (
 type trends struct {
 	*store.Store
 	importing chan struct{} // Full during an import.
-	// isFilled says that it has once had all that the machines in reach could give it.
-	isFilled atomic.Bool
+	// isInTouch says that its last round took all that most machines had.
+	isInTouch atomic.Bool
 }
 
 func (h *HQ) openTrends() (err error) {
@@ -83,36 +77,6 @@ func (h *HQ) withFellow(ctx context.Context, m ledger.Member, f func(share.Remot
 	return f(share.Remote{Conn: conn})
 }
 
-func (h *HQ) pullTrends() {
-	type source struct {
-		machine uint64
-		farm    int
-	}
-	pullers := map[source]*share.Puller{}
-	for pause := time.Duration(0); chans.Sleep(h.ctx, pause); {
-		config := h.Config()
-		if pause = trendsEvery; config == nil {
-			pause = time.Second
-			continue
-		}
-		for _, m := range h.fellows() {
-			// The next round tries again, and health tells of a machine that is away or a disk that fails.
-			_ = h.withFellow(h.ctx, m, func(remote share.Remote) (err error) {
-				for _, farm := range cmp.Or(config.Catalog, &catalog.Catalog{}).Farms {
-					from := source{m.ID, farm.ID}
-					if pullers[from] == nil {
-						pullers[from] = &share.Puller{Store: h.trends.Store, Farm: farm.ID}
-					}
-					pullers[from].Peer = remote.Ask
-					err = errors.Join(err, pullers[from].Pull(h.ctx, max(0, trend.PeriodOf(sample.Now())-h.trendsKept())))
-				}
-				return err
-			})
-		}
-		h.trends.isFilled.Store(true)
-	}
-}
-
 // tradeTrends runs for as long as the session does.
 func (s *session) tradeTrends() {
 	if s.hello.Release >= firstWithTrends {
@@ -132,8 +96,8 @@ func (h *HQ) trendsOf(farm int) trend.Source { return store.Source(h.ctx, h.tren
 
 // ReadTrends implements model.Backend.
 func (h *HQ) ReadTrends(ctx context.Context, q store.Query, visit func(*trend.Row) error) error {
-	if !h.trends.isFilled.Load() && len(h.fellows()) > 0 {
-		return serve.Unavailable("%s is still copying trends from the other headquarters machines", h.opts.Settings.Name)
+	if len(h.fellows()) > 0 && !h.hasTrends() {
+		return serve.Unavailable("%s %s", h.opts.Settings.Name, copyingTrends)
 	}
 	return h.trends.Read(ctx, q, visit)
 }
@@ -159,12 +123,18 @@ func (h *HQ) ImportTrends(ctx context.Context, farm int, values []trend.Value) (
 	if err != nil {
 		return 0, err
 	}
-	chunks, isCopied := trend.Chunks(rows), len(h.fellows()) == 0
+	chunks := trend.Chunks(rows)
+	var given []uint64
 	for _, m := range inReach {
-		isCopied = h.withFellow(ctx, m, func(remote share.Remote) error { return remote.Put(ctx, farm, chunks) }) == nil || isCopied
+		if h.withFellow(ctx, m, func(remote share.Remote) error { return remote.Put(ctx, farm, chunks) }) == nil {
+			given = append(given, m.ID)
+		}
 	}
-	if !isCopied {
+	if len(given) == 0 && len(h.fellows()) > 0 {
 		return 0, serve.Unavailable("no second headquarters machine could store the trends")
 	}
-	return measured, h.trends.Put(ctx, farm, chunks)
+	if err := h.trends.Put(ctx, farm, chunks); err != nil {
+		return 0, err
+	}
+	return measured, h.noteImport(h.ctx, given) // The request's own context would have each farm's part audited.
 }

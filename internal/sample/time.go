@@ -65,7 +65,7 @@ func (s Span) Hull(o Span) Span {
 }
 
 // Spans is a set of instants: sorted spans that are not empty and do not touch.
-// No method changes its receiver, so a value may be shared.
+// No method but Put changes its receiver, so a value may be shared.
 type Spans []Span
 
 // after returns the index of the first span that ends after t.
@@ -78,12 +78,25 @@ func (set Spans) Add(s Span) Spans {
 	if s.Empty() {
 		return set
 	}
-	lo := set.after(s.From - 1)
-	hi := lo
-	for ; hi < len(set) && set[hi].From <= s.To; hi++ {
+	lo, hi, joined := set.touching(s)
+	return slices.Concat(set[:lo], Spans{joined}, set[hi:])
+}
+
+// Put is Add in place, for a set that nothing else shares. A loop over Add costs the square of its spans.
+func (set *Spans) Put(s Span) {
+	if !s.Empty() {
+		lo, hi, joined := set.touching(s)
+		*set = slices.Replace(*set, lo, hi, joined)
+	}
+}
+
+// touching returns the range of the spans that s meets or touches, and all of those as one with s.
+func (set Spans) touching(s Span) (lo, hi int, joined Span) {
+	lo = set.after(s.From - 1)
+	for hi = lo; hi < len(set) && set[hi].From <= s.To; hi++ {
 		s = s.Hull(set[hi])
 	}
-	return slices.Concat(set[:lo], Spans{s}, set[hi:])
+	return lo, hi, s
 }
 
 // Union returns the instants in either set.
@@ -91,10 +104,16 @@ func (set Spans) Union(o Spans) Spans {
 	if len(set) < len(o) {
 		set, o = o, set
 	}
-	for _, s := range o {
-		set = set.Add(s)
+	if len(o) == 0 {
+		return set
 	}
-	return set
+	out := make(Spans, 0, len(set)+len(o))
+	for _, s := range o {
+		_, reached, _ := set.touching(s)
+		out, set = append(out, set[:reached]...), set[reached:]
+		out.Put(s)
+	}
+	return slices.Clip(append(out, set...))
 }
 
 // Clip returns the part of the set that lies in s.

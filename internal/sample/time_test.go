@@ -31,12 +31,14 @@ func TestSpansAgreeWithBitSets(t *testing.T) {
 	for range 20_000 {
 		a, b, s := spans(), spans(), span()
 		before, x, y, z := slices.Clone(a), bitsOf(a...), bitsOf(b...), bitsOf(s)
+		put := slices.Clone(a)
+		put.Put(s)
 		for name, c := range map[string]struct {
 			got  Spans
 			want uint64
 		}{
 			"Add": {a.Add(s), x | z}, "Union": {a.Union(b), x | y}, "Clip": {a.Clip(s), x & z},
-			"Holes": {a.Holes(s), z &^ x}, "Minus": {a.Minus(b), x &^ y},
+			"Holes": {a.Holes(s), z &^ x}, "Minus": {a.Minus(b), x &^ y}, "Put": {put, x | z},
 		} {
 			tidy := true
 			for i, part := range c.got {

@@ -44,6 +44,8 @@ func (s *Server) diagnose(f *api.Farm, health *records.Health, isBehind bool) {
 		problem("The farm has not yet reported on its machines.")
 	case 2*live <= len(f.Edges):
 		problem("The farm has lost its quorum, with %d of %s in touch. Its alerts are provisional, and it may not hear every gateway.", live, api.Count(len(f.Edges), "edge machine"))
+	case lacksDisks(health):
+		problem("Too few of the farm's edge machines can write their disks. Its alerts are provisional, and a gateway that waits for its answers may get none.")
 	case health.Unread > 0:
 		problem("The farm is up to %.0f s behind what the gateways of %s are sending, so their alerts are that late. If that does not shrink, it needs more processors.",
 			health.UnreadFor.Seconds(), api.Count(health.Unread, "turbine"))
@@ -64,6 +66,17 @@ func (s *Server) diagnose(f *api.Farm, health *records.Health, isBehind bool) {
 	default:
 		problem("There is no link to headquarters. Snapshots wait here.")
 	}
+}
+
+// lacksDisks reports whether a farm's quorum is lost to disks that fail. Its ledger can't then say that their edges are down.
+func lacksDisks(health *records.Health) bool {
+	sound := 0
+	for i := range health.Edges {
+		if edge := &health.Edges[i]; edge.State != "down" && !edge.Voteless {
+			sound++
+		}
+	}
+	return 2*sound <= len(health.Edges) && slices.ContainsFunc(health.Edges, func(edge records.EdgeHealth) bool { return edge.Voteless })
 }
 
 // noteMessengers tells a lost quorum from a lost link, where an edge has sent an alert by itself since the farm's last contact.

@@ -44,9 +44,10 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 		out.Problem = err.Error()
 	}
 	var farms []catalog.Farm
+	var rules []records.Rule
 	cat := &catalog.Catalog{}
 	if config, err := s.Config(); err == nil {
-		cat = config.Catalog
+		cat, rules = config.Catalog, config.Rules
 		out.Config, farms = config.Version, slices.Clone(s.Farms(config.Catalog))
 	}
 	// A farm that the catalogue doesn't have yet is shown too: that is when it is being installed.
@@ -68,10 +69,21 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 		if f.LinkUp {
 			one.Links = linksOf(f.Health.Links)
 		}
+		one.NoRule = out.Config > 0 && !isCovered(rules, cat, farm.ID)
 		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)
 	}
 	return out
+}
+
+// isCovered reports whether any rule could raise an alert on a farm.
+func isCovered(rules []records.Rule, cat *catalog.Catalog, farm int) bool {
+	for i := range rules {
+		if r := &rules[i]; !r.Trial && !r.Test && cat.Farm(farm) != nil && len(r.Plan.Watched(cat, farm)) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func linksOf(all []records.LinkHealth) (out []api.FarmLink) {

@@ -45,6 +45,7 @@ var operations = []operation{
 
 	{id: "checkRule", route: "POST /rules/check", summary: "Say what a rule's text means", takes: api.CheckRequest{}, gives: api.Check{}, body: `{"text":"read gearbox temps | alert if above 95"}`},
 	{id: "tryOnVerdicts", route: "POST /rules/{rule}/try", where: atHQ, summary: "Say which of a rule's reviewed alerts another text would keep", takes: api.VerdictsRequest{}, gives: api.VerdictsTried{}, path: "/rules/1/try", body: `{"text":"` + hot + `"}`},
+	{id: "rulesWithLimit", route: "POST /rules/limits", where: atHQ, summary: "The texts that some rules would have with another limit", takes: api.LimitRequest{}, gives: []api.NewLimit{}, body: `{"texts":["` + hot + `"],"from":"95","to":"92"}`},
 	{id: "tryRule", route: "POST /rules/try", summary: "Say what a rule would have raised on a farm's past", takes: api.TryRequest{}, gives: api.Tried{}, body: `{"text":"` + hot + `"}`},
 	{id: "addRule", route: "POST /rules", summary: "Add a rule", where: atHQ, takes: api.RuleRequest{}, gives: api.Rule{}, body: `{"text":"` + hot + `"}`},
 	{id: "listRules", route: "GET /rules", summary: "The rules, and what each is watching", query: "removed", gives: []api.Rule{}},

@@ -47,6 +47,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/catalog/layout.csv", api.Viewer, s.rules.CatalogSheet((*catalog.Catalog).LayoutSheet)},
 
 		s.v1("POST /rules/check", api.Viewer, s.rules.CheckRule),
+		s.v1("POST /rules/limits", api.Operator, s.atHQ(s.rules.WithLimit)),
 		s.v1("POST /rules/try", api.Operator, s.rules.TryRule),
 		s.withQuery("GET /rules", api.Viewer, s.rules.ListRules),
 		s.v1("POST /rules", api.Operator, s.atHQ(s.rules.AddRule)),

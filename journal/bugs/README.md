@@ -6,112 +6,36 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [upkeep-5](upkeep-5.md) | One HQ machine's wrong date deletes saved snapshots on all three | Open |
-| [left-105](left-105.md) | One lost disk loses acknowledged samples, just after a retirement | Open |
-| [left-104](left-104.md) | Retiring an edge takes the last good copy | Open |
-| [upkeep-3](upkeep-3.md) | `fleet retire` at HQ loses the only copy of the trends | Open |
-| [peers-3](peers-3.md) | Backups that can't be read are shown as good | Open |
-| [peers-4](peers-4.md) | One 404 destroys a kept backup | Open |
-| [upkeep-4](upkeep-4.md) | A restore or backup that is cut short in the trends passes for finished | Open |
-| [upkeep-1](upkeep-1.md) | A new ledger gives a wrong complete record, false confirmed alerts and false reasons | Open |
-| [upkeep-2](upkeep-2.md) | After a restore, a saved snapshot by hand is empty for good | Open |
-| [upkeep-9](upkeep-9.md) | `drop-ledger` throws away an unsent snapshot by hand | Open |
-| [judge-2](judge-2.md) | A catalogue import takes away all of a sensor's trends | Open |
-| [upkeep-6](upkeep-6.md) | A restore revives an ended shelf, and critical alerts reach nobody | Open |
-| [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Open |
-| [engine-1](engine-1.md) | An acknowledged change is hidden: a complete record shows an open door as shut, and true alerts are withdrawn | Open |
-| [engine-2](engine-2.md) | True alerts are withdrawn while their edges are only out of reach, and the records blame the source | Open |
-| [trace-6](trace-6.md) | A lone edge's true alert is withdrawn if that edge is away when the others return | Open |
-| [caveat-3](caveat-3.md) | A record is complete without a change that its gateway declared lost | Open |
-| [caveat-1](caveat-1.md) | A record stays complete without a sample that came 30 hours late | Open |
-| [trace-5](trace-5.md) | A snapshot by hand is saved as complete without a change that the farm had | Open |
-| [cause-1](cause-1.md) | A slow clock and one broken path give a confirmed false `silent` alert | Open |
-| [seed-71850116](seed-71850116.md) | a complete record gives an unchecked value as recomputed | Open |
-| [left-301](left-301.md) | A skipped check could hide a standing alert's `value_mismatch` | Open |
-| [strain-6](strain-6.md) | When a quorum returns after a minute, faults that were already announced are raised and paged again | Open |
-| [caveat-4](caveat-4.md) | Acknowledged Sparkplug samples are lost, with their alert | Open |
-| [caveat-9](caveat-9.md) | An import that only moves a sensor's component blinds a batch gateway's sensor | Open |
-| [pilot-1](pilot-1.md) | After an edge's planned restart, Mosquitto's client never connects again | Open |
-| [caveat-2](caveat-2.md) | A failed probe raises a confirmed alert after a failover | Open |
-| [inlet-1](inlet-1.md) | A fast clock and over 64 switches have a turbine's alerts withdrawn and raised again for minutes | Open |
-| [inlet-7](inlet-7.md) | A batch gateway that names no components blinds the turbine's other switches | Open |
-| [inlet-6](inlet-6.md) | After a new token, or a move to reading directly, steady switches stay unknown | Open |
-| [judge-1](judge-1.md) | After a clock's step back, a state's next change is put in the past | Open |
-| [inlet-4](inlet-4.md) | After a clock steps back, a switch keeps its old value, with no mark | Open |
-| [inlet-5](inlet-5.md) | A slow clock's heartbeats hide an outage, so the record is complete | Open |
-| [trace-3](trace-3.md) | After a clear, a turbine with a slow clock raises nothing for its next fault | Open |
-| [trace-1](trace-1.md) | A Modbus switch keeps a wrong value for good if only the standby sees a short pulse | Open |
-| [inlet-2](inlet-2.md) | The writing edge lacks some sensors, and what the standby reads of them is thrown away | Open |
-| [unkept-notification](unkept-notification.md) | OPC UA samples were lost a second after they had arrived | Open |
-| [cause-2](cause-2.md) | A standby that doesn't answer delays a turbine's samples by 10 s | Open |
-| [invented-silence](invented-silence.md) | a silence is confirmed for an OPC UA sensor that was being read | Open |
-| [inlet-3](inlet-3.md) | An OPC UA server that hangs leaves its switches known, and their records complete | Open |
-| [inlet-8](inlet-8.md) | A bad status from a server's start holds for good | Open |
-| [peers-1](peers-1.md) | One register costs its neighbours, or the whole turbine | Open |
-| [peers-8](peers-8.md) | One array stops the whole turbine, and browsing | Open |
-| [peers-2](peers-2.md) | A passing refusal splits a block for good | Open |
-| [caveat-23](caveat-23.md) | An OPC UA node that appears 10 s after the connection is not read | Open |
-| [peers-11](peers-11.md) | A controller whose clock is unset misses faults | Open |
-| [engine-3](engine-3.md) | With one disk full or hung, a dead edge keeps its turbines, and they have no alerts | Open |
-| [engine-4](engine-4.md) | With one broken path between edges, a dead edge keeps its turbines too | Open |
-| [engine-5](engine-5.md) | An edge that restarts on a full disk judges nothing, and then confirms false silences | Open |
-| [behind-1](behind-1.md) | One of a big farm's three edges dies, and the other two never catch up. See below | Open |
-| [strain-3](strain-3.md) | After a dozen edits of its rules, a farm stops alerting, and had not recovered two minutes later | Open |
-| [strain-2](strain-2.md) | A backlog is decoded whole, and an edge takes 6.8 GB | Open |
-| [left-501](left-501.md) | A snapshot's feed has no bound on its memory while a frontier waits | Open |
-| [strain-5](strain-5.md) | Alerts and the ledger wait for the uplink's scheduler; a late gateway and 360 alerts make that 8 s | Open |
-| [strain-1](strain-1.md) | One sensor with many small gaps, in one snapshot, delays all of a farm's alerts by 17 s | Open |
-| [strain-4](strain-4.md) | One write of a thinned backlog stops an edge's alerts for 23 to 34 s | Open |
-| [screen-6](screen-6.md) | Change a limit saves 1,8 as 18 | Open |
-| [screen-7](screen-7.md) | Change a limit silently skips some rules | Open |
-| [judge-5](judge-5.md) | `only within` misses alerts on a state or switch | Open |
-| [pilot-5](pilot-5.md) | A report-on-change fault that comes back after the `clear` time doesn't ring | Open |
-| [judge-3](judge-3.md) | A rule on trends that goes by a station never alerts | Open |
-| [judge-8](judge-8.md) | A power curve on trends is blind on turbines with two anemometers | Open |
-| [judge-4](judge-4.md) | A rename or any import ends the judging of a trend rule's last day | Open |
-| [judge-7](judge-7.md) | A false alert on trends stays confirmed and active | Open |
-| [judge-6](judge-6.md) | A station is a member of feeder 1, and hides that feeder's silence | Open |
-| [screen-1](screen-1.md) | The grid report gives no dip for the second of two faults within 30 s | Open |
-| [screen-2](screen-2.md) | The grid report counts a gap in a dip's length | Open |
-| [screen-3](screen-3.md) | The grid report says "Dips 0" when the voltage is missing | Open |
-| [screen-4](screen-4.md) | The grid report says "tripped" across a gap, or of a stop before the event | Open |
-| [screen-5](screen-5.md) | The grid report reads only the nearest snapshot, and says "Dips 0" of time outside it | Open |
-| [pilot-7](pilot-7.md) | The grid report gives an all-clear for a turbine with only bad samples | Open |
-| [pilot-8](pilot-8.md) | The grid report misses a dip that headquarters has saved | Open |
-| [pilot-9](pilot-9.md) | The grid report takes any sensor with "grid voltage" in its name for a phase | Open |
-| [peers-20](peers-20.md) | A file with a sensor in each line loses its units and qualities | Open |
-| [peers-21](peers-21.md) | Rows overwrite each other, and all count as imported | Open |
-| [peers-24](peers-24.md) | Greenbyte's line with the time zone is passed over | Open |
-| [screen-15](screen-15.md) | An import of trends takes -9999, or a minimum above its maximum | Open |
+| [upkeep-1](upkeep-1.md) | a new ledger gave a wrong complete record, false alerts and false reasons | Open |
+| [inlet-1](inlet-1.md) | With a fast clock and over 64 switches, alerts are withdrawn and raised again for minutes | Open |
+| [inlet-6](inlet-6.md) | After a new token or a move to OPC UA, steady switches stay unknown | Open |
+| [judge-1](judge-1.md) | Over ten minutes after a clock steps back, a change is dated in the past | Open |
+| [inlet-4](inlet-4.md) | After a step back of a source with only heartbeats, a switch keeps its old value, unmarked | Open |
+| [inlet-5](inlet-5.md) | A slow clock's heartbeats hide an outage | Open |
+| [trace-3](trace-3.md) | After a clear by hand, a slow clock hides the next fault, unmarked | Open |
+| [behind-1](behind-1.md) | When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late | Open |
+| [strain-3](strain-3.md) | after a dozen edits of its rules, a farm stops alerting | Open |
+| [judge-5](judge-5.md) | A report-on-change value is not tested as its gate opens, so a short gate can miss an alert (also pilot-4) | Open |
+| [pilot-5](pilot-5.md) | A report-on-change fault that returns within a second after the clear time may not ring again | Open |
+| [judge-3](judge-3.md) | A rule on trends that goes by a station is accepted and never alerts | Open |
+| [judge-8](judge-8.md) | A power curve on trends never alerts on a turbine with two anemometers | Open |
+| [judge-4](judge-4.md) | After a rename or import, late samples from before it raise no alert on trends | Open |
+| [judge-7](judge-7.md) | A false alert on trends stays confirmed if a correction closes its gate or its import is removed | Open |
+| [judge-6](judge-6.md) | A station with no feeder counts as part of feeder 1, and hides that feeder's silence | Open |
 | [witness-1](witness-1.md) | One broken path between two edges loses QoS 0 samples, and their alerts, for good | Open |
-| [witness-2](witness-2.md) | An edge that is parted from the others clears a true critical alert at headquarters | Open |
-| [chore-1](chore-1.md) | A restore of HQ cuts off a gateway whose token is newer than the backup, and its farm stops alerting | Open |
-| [chore-2](chore-2.md) | The runbook's steps for a lost site revive a revoked admin's token, also at the farm that knew of the revocation | Open |
-| [chore-3](chore-3.md) | After a restore, a company group that had lost the admin role has it again, with no confirmation | Open |
-| [chore-4](chore-4.md) | A restore takes webhooks back unsaid: the new one is gone, and a removed one gets alerts | Open |
-| [wire-1](wire-1.md) | A cut-off edge's Modbus polls replace kept samples, and a true, confirmed alert is withdrawn | Open |
-| [wire-2](wire-2.md) | The Go client squeezes 2 s of samples into nanoseconds: a missed alert and a false one | Open |
-| [wire-3](wire-3.md) | After a bridge changes edge, a quiet Sparkplug node stays unknown, and gated alerts are missed | Open |
-| [wire-4](wire-4.md) | A Sparkplug device that is born before an import stays dropped, or feeds another turbine | Open |
+| [chore-1](chore-1.md) | A restore cuts off gateways whose tokens are newer than the backup | Open |
+| [chore-2](chore-2.md) | Confirming a backup's accounts before the farms connect revives a revoked token | Open |
+| [chore-3](chore-3.md) | After a restore, a company group has its old role again, with no confirmation | Open |
+| [chore-4](chore-4.md) | A restore takes webhooks back to the backup's, and nothing says so | Open |
+| [wire-2](wire-2.md) | The Go client squeezes 2 s of samples into an instant when it corrects a fast clock | Open |
+| [wire-3](wire-3.md) | After a bridge changes edge, a quiet Sparkplug node stays unknown | Open |
+| [wire-4](wire-4.md) | A Sparkplug device born before its import stays dropped, or feeds another turbine | Open |
 | [wire-5](wire-5.md) | An edge with a full disk acknowledges samples under an old catalogue, and they are never judged | Open |
-| [wire-6](wire-6.md) | A Go gateway's backlog is acknowledged and dropped after `on change` is edited | Open |
-| [wire-7](wire-7.md) | A pager with `--rule` goes quiet for good after `rules apply --prune` | Open |
-| [wire-8](wire-8.md) | Slow Modbus registers all fall due at once, and blind the fast ones | Open |
-| [wire-9](wire-9.md) | A Sparkplug death counts from its arrival, so a dead device's record is complete and wrong | Open |
-| [upkeep-7](upkeep-7.md) | The old site comes back, and its stale archive becomes the newest backup | Open |
-| [left-202](left-202.md) | A sensor that never sent anything gets a confirmed alert and a complete record | Open |
-| [caveat-50](caveat-50.md) | One alert has two snapshot ids | Open |
-| [peers-5](peers-5.md) | A part that was cut short spoils every later backup | Open |
-| [upkeep-11](upkeep-11.md) | One damaged byte leaves a hole in the trends of every later backup | Open |
-| [caveat-15](caveat-15.md) | A restore takes a running rule from the farm | Open |
-| [judge-9](judge-9.md) | An imported row stays in place of a measured one, and `--remove` leaves none | Open |
-| [caveat-12](caveat-12.md) | A trend row lacks part of its period if late samples come after the log has dropped the rest | Open |
-| [upkeep-10](upkeep-10.md) | A new HQ machine serves a part of the trends as the whole | Open |
-| [trace-12](trace-12.md) | An HQ machine that returns answers with trends that lack an import | Open |
-| [upkeep-8](upkeep-8.md) | After `drop-ledger`, complete records turn partial with a false `seal_mismatch` | Open |
-| [upkeep-13](upkeep-13.md) | After a restore, a complete revision 1 comes back empty and partial | Open |
-| [upkeep-12](upkeep-12.md) | Samples that a retired edge had not yet summed never reach the trends | Open |
-| [trace-7](trace-7.md) | An alert that a cut-off edge has shown vanishes if its rule was put on trial | Open |
+| [wire-9](wire-9.md) | A Sparkplug death that comes late leaves the dead time complete | Open |
+| [left-202](left-202.md) | If HQ is put back from a disk image, and a set of sensors grows before the farm connects, the new sensor gets a lost one's samples | Open |
+| [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | Open |
+| [caveat-15](caveat-15.md) | A restore stops the rules that were added after the backup, and their text is lost | Open |
+| [caveat-12](caveat-12.md) | If late samples come after the log has dropped the rest of their ten minutes, the trend has only the larger part | Open |
 | [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Open |
 | [early-final](early-final.md) | a mismatch is called final, and then judged again | Open |
 | [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Open |
@@ -123,42 +47,31 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-93000311](seed-93000311.md) | A gap has a false reason or span, in that seed's story of faults | Open |
 | [seed-93000813](seed-93000813.md) | A gap has a false reason or span, in that seed's story of faults | Open |
 | [caveat-29](caveat-29.md) | After 21,000 alerts on a turbine, its earlier backlog raises none | Open |
-| [trace-8](trace-8.md) | `verify` fails an untouched export of a true alert | Open |
-| [office-14](office-14.md) | `verify` says that an untouched export's rule may have been edited, and the export lists other farms' turbines | Open |
-| [trace-9](trace-9.md) | A person's clear shows as "the value recovered" once late input moves the alert | Open |
-| [trace-11](trace-11.md) | A farm and HQ disagree for good on which alerts were shelved | Open |
-| [office-15](office-15.md) | The first acknowledgement is lost, or the farm's feed never hears of it | Open |
+| [trace-8](trace-8.md) | `verify` failed an untouched export of a true alert | Open |
+| [office-14](office-14.md) | `verify` doubted an untouched export's rule, and the export listed other farms' turbines | Open |
+| [trace-11](trace-11.md) | a farm and headquarters disagreed for good on which alerts were shelved | Open |
+| [office-15](office-15.md) | the first acknowledgement was lost | Open |
 | [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
-| [caveat-8](caveat-8.md) | A dead gateway's door stays shut in a complete record | Open |
-| [inlet-12](inlet-12.md) | After `Resume`, the Go client states a switch's old value as sure | Open |
-| [left-305](left-305.md) | An unreadable MQTT message leaves the old value in a complete record | Open |
-| [inlet-10](inlet-10.md) | A will with a time raises its alert at the connection's start, and none at the death | Open |
-| [caveat-10](caveat-10.md) | A clock that is 10 s slow hides a gated alert, and coverage shows no doubt of that time | Open |
-| [trace-10](trace-10.md) | Coverage says "no data is arriving" of a turbine that the rule has just alerted on | Open |
+| [caveat-8](caveat-8.md) | A dead gateway with no heartbeat or will leaves its switches unmarked | Open |
+| [inlet-12](inlet-12.md) | After Resume, the Go client states an old value as sure | Open |
+| [left-305](left-305.md) | An unreadable MQTT message leaves an old value in a complete record | Open |
+| [inlet-10](inlet-10.md) | A will with a time rings at its connection's start | Open |
+| [caveat-10](caveat-10.md) | Two field clocks that differ can hide a gated alert, unmarked | Open |
+| [trace-10](trace-10.md) | Coverage says that no data arrives from a turbine with a slow clock | Open |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Open |
 | [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Open |
 | [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Open |
-| [seed-71990043](seed-71990043.md) | A rightly stamped switch is dated 4 s early, near a step of a clock | Open |
+| [seed-71990043](seed-71990043.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
 | [seed-93000743](seed-93000743.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
 | [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
 | [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |
 | [seed-71650030](seed-71650030.md) | a clock that was put right kept part of its offset for good | Open |
 | [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Open |
-| [caveat-25](caveat-25.md) | A steady OPC UA value of 120 misses `above 95 for 5s`, and raises a false silence | Open |
-| [peers-9](peers-9.md) | Requests are larger than the server has allowed | Open |
-| [peers-10](peers-10.md) | Each failed start leaves an OPC UA session on the controller | Open |
-| [peers-13](peers-13.md) | A keep-alive with an odd number ends the subscription | Open |
-| [peers-26](peers-26.md) | `Scale factor` is passed over | Open |
-| [peers-28](peers-28.md) | A node id loses one of two spaces | Open |
-| [caveat-24](caveat-24.md) | An import that adds one OPC UA node loses up to 0.55 s of the others | Open |
-| [direct-6](direct-6.md) | a Modbus poll that only the standby had made was dropped | Open |
+| [caveat-25](caveat-25.md) | With `on change` left empty for a node whose server sends only changes, a steady value misses its `for` alert and raises a false silence | Open |
+| [caveat-24](caveat-24.md) | an import that adds a node loses a moment of the others | Open |
 | [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
-| [gate-after-gap](gate-after-gap.md) | a gate opens later than its record says | Open |
-| [engine-6](engine-6.md) | A hung disk looks well at headquarters | Open |
-| [inlet-11](inlet-11.md) | A live gateway that repeats old values waits behind other gateways' backlogs | Open |
-| [strain-7](strain-7.md) | With no quorum, each new alert copies all the pending ones | Open |
-| [lone-refill](lone-refill.md) | an edge that is left alone doesn't ask its batch gateway for the past | Open |
+| [strain-7](strain-7.md) | with no quorum, each new alert copies all the pending ones | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K65](K65.md) | a gateway's backlog is judged late | Open |
@@ -168,53 +81,42 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K69](K69.md) | alerts are late under several faults at once | Open |
 | [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Open |
 | [caveat-16](caveat-16.md) | An expired key that was replaced twice renews, and HQ takes it for the farm | Open |
-| [caveat-17](caveat-17.md) | The turbines' OPC UA password goes to a server that an HQ admin names | Open |
-| [caveat-13](caveat-13.md) | A false critical alert, and a false all-clear | Open |
-| [left-206](left-206.md) | A second converter's alarm code doesn't ring after a gap of 80 s | Open |
-| [pilot-6](pilot-6.md) | `rules try --verdicts-of` says that a rule's own text drops its real fault | Open |
-| [pilot-10](pilot-10.md) | `replay` takes an export's turbines for the whole farm | Open |
-| [screen-10](screen-10.md) | Trying a rule on trends says "0 alerts" where there is too little data to judge | Open |
-| [screen-11](screen-11.md) | Trying a rule on trends miscounts `outside` and grouped rules | Open |
-| [office-11](office-11.md) | `rules apply` starts a doubtful rule without `--yes` | Open |
-| [pilot-15](pilot-15.md) | The checker advises a limit that is 1,000 times off | Open |
-| [screen-23](screen-23.md) | A farm that no rule covers shows as watched | Open |
-| [judge-10](judge-10.md) | An alert on trends is confirmed while its input is known to be missing | Open |
-| [judge-12](judge-12.md) | Rules on trends alert at their limit | Open |
-| [caveat-11](caveat-11.md) | A rule on trends misses input that is a day late | Open |
-| [caveat-27](caveat-27.md) | The causes of an alert on trends aren't saved with it | Open |
-| [office-10](office-10.md) | The peers' median of turbines that face north points south | Open |
-| [screen-14](screen-14.md) | Trends rank a turbine last if its first or last days are missing | Open |
-| [screen-16](screen-16.md) | One row with no extremes hides a stored peak in Trends | Open |
-| [screen-17](screen-17.md) | The median of directions near north can be over 360 | Open |
-| [screen-18](screen-18.md) | A spectrum's strongest frequency can be a neighbour's, or come from too short a span | Open |
-| [screen-19](screen-19.md) | The peers' median miscounts turbines that are in a gap | Open |
-| [pilot-12](pilot-12.md) | COMTRADE has the wrong rate, and leaves samples out, with times in milliseconds | Open |
-| [pilot-14](pilot-14.md) | Three alarm codes with one time make a COMTRADE file of 851 MB | Open |
-| [peers-22](peers-22.md) | A `--column` that matches nothing is ignored | Open |
-| [peers-23](peers-23.md) | A file with a sensor in each line is refused at its first weekend | Open |
-| [peers-25](peers-25.md) | `Power (avg)`, `Power (min)` and `Power (max)` name no sensor | Open |
-| [peers-27](peers-27.md) | A power curve with over two decimals is refused | Open |
-| [witness-3](witness-3.md) | A clear at headquarters is answered 200 and then dropped, if late input has moved its alert | Open |
-| [witness-4](witness-4.md) | An alert stays pending, provisional and active at headquarters, with no id, if its rule went on trial | Open |
+| [caveat-13](caveat-13.md) | A total of totals shows a false drop as one member leaves and another returns, and a clear under 3 s can end an alert whose probe fell silent | Open |
+| [left-206](left-206.md) | In a group, a second sensor's same alarm code doesn't ring after a gap of 80 s | Open |
+| [pilot-6](pilot-6.md) | Trying a text on verdicts calls a fault dropped when its snapshot is too short to show the hold | Open |
+| [pilot-10](pilot-10.md) | Replay takes an export's turbines for the whole farm | Open |
+| [screen-10](screen-10.md) | Trying a rule on last month says 0 alerts where there is too little data to judge | Open |
+| [screen-11](screen-11.md) | Trying a rule on last month miscounts two-sided limits and groups | Open |
+| [office-11](office-11.md) | Rules apply and the API start a rule that would alert everywhere at once, with no question | Open |
+| [pilot-15](pilot-15.md) | For a rate in a unit that it doesn't know, the checker advises the same number in another unit | Open |
+| [screen-23](screen-23.md) | a farm that no rule covers shows as watched | Open |
+| [judge-10](judge-10.md) | An alert on trends is confirmed, with no word of it, while some of its input is missing | Open |
+| [judge-12](judge-12.md) | A change, difference or spread on trends can alert when it is only at its limit | Open |
+| [caveat-11](caveat-11.md) | A rule on trends doesn't judge input that comes over a day late, and doesn't say so | Open |
+| [caveat-27](caveat-27.md) | The rows that caused an alert on trends are in neither its snapshot nor its export | Open |
+| [anew-2](anew-2.md) | If an OPC UA server's answers to both edges stall for over 3 s and no sensor reports meanwhile, its values are unknown for that time, so a gated or `for` alert can be missed | Open |
+| [anew-3](anew-3.md) | After a sensor gets a new id, a corrected import of its trends is averaged with the wrong one in longer steps, and `--remove` brings the wrong one back | Open |
+| [anew-4](anew-4.md) | A title line with "UTC" in it silently overrides `--zone`, and trends are stored one or two hours off | Open |
+| [anew-6](anew-6.md) | Once a gateway name has sent an OPC Classic quality, its 0 is bad for good | Open |
+| [anew-7](anew-7.md) | A Modbus register that never answers delays its block's other registers by up to 24 s at each connection, and one that is refused only after seconds goes on costing polls | Open |
 | [witness-5](witness-5.md) | One edge that keeps failing holds back records whose samples are acknowledged | Open |
-| [witness-6](witness-6.md) | A farm that has stopped judging shows as `alerting: yes`, with no problem | Open |
-| [chore-5](chore-5.md) | A restored HQ deletes saved snapshots a minute after its start, by a retention that had been turned off | Open |
-| [chore-6](chore-6.md) | A dead edge that was retired and revoked boots again, and sends false critical alerts to the farm's receivers | Open |
-| [chore-7](chore-7.md) | After a restore, a working edge is listed as revoked, and `join --replace` skips its guard | Open |
+| [chore-5](chore-5.md) | A restored HQ deletes snapshots by the backup's retention and holds, a minute after its start | Open |
+| [chore-6](chore-6.md) | A dead edge that was retired and revoked, and then boots, reads the turbines and can send false alerts to the farm's receivers | Open |
+| [chore-7](chore-7.md) | After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check | Open |
 | [chore-8](chore-8.md) | A rename by `rules apply --prune` leaves the rule's webhook quiet, and nothing says so | Open |
-| [wire-10](wire-10.md) | A cut-off edge reads by an old sheet, and its wrong values replace the right ones | Open |
-| [wire-12](wire-12.md) | After a gap in `seq`, Sparkplug data is read by the old birth's aliases | Open |
-| [wire-13](wire-13.md) | A new QoS 2 change is taken for a resend of an old one, and lost | Open |
+| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Open |
+| [wire-13](wire-13.md) | An untimed QoS 2 change can be taken for a resend of an old one | Open |
 | [wire-14](wire-14.md) | Removing a component's last sensor stops a Go gateway's other components | Open |
 | [wire-15](wire-15.md) | An export for one maker has other farms' models and power curves | Open |
 | [wire-16](wire-16.md) | A withdrawn alert's export reads as a true alert | Open |
 | [wire-17](wire-17.md) | A farm's receiver is not tried each minute | Open |
+| [witness-2b](witness-2b.md) | If an edge that is parted from the others tells headquarters of an alert's end, and never returns, headquarters keeps that end even if the farm finds the alert still active | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
-| [caveat-32](caveat-32.md) | Replacing a dead edge marks its whole 52 s as `unjudged` | Open |
-| [caveat-21](caveat-21.md) | `doctor` passes a lone headquarters that has no backup | Open |
-| [caveat-33](caveat-33.md) | `wipe` always needs `--lose-data`, so that guards nothing | Open |
-| [caveat-7](caveat-7.md) | An admin's clock offset mends no sample that is already kept | Open |
-| [caveat-28](caveat-28.md) | A QoS 2 message can count twice | Open |
+| [caveat-32](caveat-32.md) | Replacing a dead edge lists all its time away as unjudged, though the others judged it | Open |
+| [caveat-21](caveat-21.md) | `doctor` passes a lone HQ that has no backup | Open |
+| [caveat-33](caveat-33.md) | `wipe` needs `--lose-data` even after a clean retirement, so that flag guards nothing | Open |
+| [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
+| [caveat-28](caveat-28.md) | An untimed QoS 2 message counts twice if its first copy was on edges that were away | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [left-613](left-613.md) | A mail server that hangs holds a recipient's mail for 10 minutes, and 64 refused messages hold up a webhook's whole queue | Open |
@@ -224,21 +126,16 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [office-19](office-19.md) | An account that is limited to a farm during HQ's upgrade is spoilt | Open |
 | [office-17](office-17.md) | A one-farm account can't read its own turbines' clock offsets | Open |
 | [office-20](office-20.md) | Requests that come together pass the limit of 20 snapshots by hand | Open |
-| [judge-11](judge-11.md) | A new rule that falls asleep is shown as watching nothing | Open |
-| [office-16](office-16.md) | A one-farm account's grid report says that HQ has no snapshot, when it has | Open |
-| [pilot-13](pilot-13.md) | The grid report can't read steady report-on-change values | Open |
-| [pilot-16](pilot-16.md) | A group's alert names a sensor that its turbine lacks | Open |
-| [screen-9](screen-9.md) | A rule with no name keeps its old limit in its title after Change a limit | Open |
-| [screen-13](screen-13.md) | A shelf or trial shows as in force at a farm that has not had it | Open |
-| [screen-24](screen-24.md) | Fleet tells an account of one farm that there is no backup, and shows a sound rule as broken | Open |
-| [screen-26](screen-26.md) | A receiver's old test result stays beside its later state | Open |
-| [screen-27](screen-27.md) | Two receivers on one host have identical rows | Open |
-| [screen-28](screen-28.md) | Several pages have small untrue or unclear words | Open |
-| [caveat-31](caveat-31.md) | Fleet counts samples that the farm does not have as waiting to upload | Open |
+| [judge-11](judge-11.md) | A new rule that falls asleep can be shown as watching nothing | Open |
+| [pilot-16](pilot-16.md) | A group's alert can name sensors that its turbine or station lacks | Open |
+| [screen-26](screen-26.md) | After a failing receiver is mended, its next alert can wait for the retry that was already due, even after a test was accepted | Open |
+| [screen-28](screen-28.md) | Small faults in the pages: a withdrawn alert's headline keeps its value, and the list of earlier alerts doesn't mark it; "Use this" mends only the first Fahrenheit limit; a lone edge's banner contradicts itself; with over 20 people a new one is behind "Show more"; Sensors' "Show now" clears the filter, and a stopped sensor loses its last value after 70 s; on a phone some of Admin and Sensors is out of view; the grid report's Lowest is the lowest share of a phase's level, not the lowest sample | Open |
+| [caveat-31](caveat-31.md) | Fleet's backlog counts samples that the farm doesn't have, so it can stay above zero for minutes on an idle link | Open |
+| [anew-8](anew-8.md) | Samples that are kept under both of a sensor's ids count twice in the trend of the import's ten minutes | Open |
 | [witness-7](witness-7.md) | Windsnap's own snapshots by hand use up people's 20 | Open |
 | [chore-9](chore-9.md) | `rules export` writes the rule of a running `doctor --test-alert` | Open |
 | [wire-18](wire-18.md) | `more_of` with a newer farm drops the connection | Open |
-| [wire-19](wire-19.md) | One start in 4,096 of the Go client takes an incarnation that is the farm's | Open |
+| [wire-19](wire-19.md) | One start in 4,096 of the Go client has its times shown as not_recorded | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
@@ -246,11 +143,44 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |
 | [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | No fix is possible |
 | [K22](K22.md) | a sample with no time counts twice when it is sent again | No fix is possible |
+| [anew-1](anew-1.md) | a Modbus device that was silent for 15 s is never read again | Mended |
+| [cause-1](cause-1.md) | a slow clock and one broken path gave a confirmed false silence | Mended |
+| [cause-2](cause-2.md) | a standby that doesn't answer delays a turbine's samples by 10 s | Mended |
+| [caveat-1](caveat-1.md) | input that was over 24 hours late was acknowledged, and never judged | Mended |
 | [caveat-14](caveat-14.md) | a day's outage of a receiver dropped the message of an active alert | Mended |
+| [caveat-17](caveat-17.md) | the turbines' password goes to any server that the layout names | Mended |
+| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Mended |
+| [caveat-23](caveat-23.md) | an OPC UA node that was refused once stays unread | Mended |
+| [caveat-3](caveat-3.md) | a record was complete without a sample that its gateway had declared lost | Mended |
+| [caveat-4](caveat-4.md) | Sparkplug samples that come before a birth are acknowledged and lost | Mended |
 | [caveat-5](caveat-5.md) | nobody was paged for a short fault after a restore | Mended |
 | [caveat-6](caveat-6.md) | a folder's profile took the user's token, or any file | Mended |
+| [caveat-9](caveat-9.md) | after an import, a batch gateway's sensor is acknowledged and dropped | Mended |
+| [damaged-index](damaged-index.md) | a damaged index made an edge delete a whole file of good samples | Mended |
+| [direct-6](direct-6.md) | a Modbus poll that only the standby had made was dropped | Mended |
+| [engine-1](engine-1.md) | an old carry hid an acknowledged change | Mended |
+| [engine-2](engine-2.md) | true alerts were withdrawn while their edges were only out of reach | Mended |
+| [engine-3](engine-3.md) | with one disk full or hung, a dead edge keeps its turbines | Mended |
+| [engine-4](engine-4.md) | with one broken path, a dead edge keeps its turbines | Mended |
+| [engine-5](engine-5.md) | an edge that restarts on a full disk judges nothing | Mended |
+| [engine-6](engine-6.md) | a hung disk looks well at HQ | Mended |
+| [gate-after-gap](gate-after-gap.md) | a gate opens later than its record says | Mended |
+| [inlet-11](inlet-11.md) | a live gateway that repeats old values waits behind others' backlogs | Mended |
+| [inlet-2](inlet-2.md) | the standby's samples are dropped where the writer lacks those sensors | Mended |
+| [inlet-3](inlet-3.md) | a hung OPC UA server's switches stay known | Mended |
+| [inlet-7](inlet-7.md) | a batch gateway that names no components blinds the turbine's other switches | Mended |
+| [inlet-8](inlet-8.md) | a bad status from a server's start holds for good | Mended |
+| [invented-silence](invented-silence.md) | a silence is confirmed for an OPC UA sensor that was being read | Mended |
+| [judge-2](judge-2.md) | an import of the catalogue took away all of a sensor's trends | Mended |
+| [judge-9](judge-9.md) | an imported row hid a measured one | Mended |
+| [left-104](left-104.md) | retiring an edge took the last good copy | Mended |
+| [left-105](left-105.md) | a retirement left samples on one disk | Mended |
+| [left-301](left-301.md) | a skipped check could hide a standing alert's `value_mismatch` | Mended |
+| [left-501](left-501.md) | a feed's memory beyond a waiting frontier has no bound | Mended |
+| [lone-refill](lone-refill.md) | an edge that is left alone doesn't ask its batch gateway for the past | Mended |
 | [notify-3](notify-3.md) | a cut-off farm sends two messages with one id | Mended |
 | [office-1](office-1.md) | one edge's bad disk silenced a cut-off farm's own receivers | Mended |
+| [office-10](office-10.md) | the peers' median of directions near north points south | Mended |
 | [office-12](office-12.md) | a webhook's secret path reached the log, and a farm's viewers | Mended |
 | [office-13](office-13.md) | a hung provider held up alerts on live feeds | Mended |
 | [office-2](office-2.md) | a revoked token read and made changes at an edge with a full disk | Mended |
@@ -260,19 +190,90 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [office-7](office-7.md) | a leader that woke from a freeze opened a resolved incident again | Mended |
 | [office-8](office-8.md) | a webhook that pages never heard the end of a shelved alert | Mended |
 | [office-9](office-9.md) | one refused alert blocked all later ones to a farm's own receiver | Mended |
+| [peers-1](peers-1.md) | one Modbus register costs its neighbours, or the whole turbine | Mended |
+| [peers-10](peers-10.md) | each failed start leaves a session on the controller | Mended |
+| [peers-11](peers-11.md) | a controller whose clock is unset misses faults | Mended |
+| [peers-13](peers-13.md) | a keep-alive with an odd number ends the subscription | Mended |
 | [peers-14](peers-14.md) | `prompt=consent` shut out people who may not consent | Mended |
 | [peers-15](peers-15.md) | a provider that refused offline access gave no sign-in | Mended |
 | [peers-16](peers-16.md) | somebody who was removed at the provider kept access for 15 minutes | Mended |
 | [peers-17](peers-17.md) | one slow refresh signed a person out | Mended |
 | [peers-18](peers-18.md) | two of three machines refused an idle session | Mended |
 | [peers-19](peers-19.md) | too many groups were read as none | Mended |
+| [peers-2](peers-2.md) | a passing refusal splits a Modbus block for good | Mended |
+| [peers-20](peers-20.md) | a file with a sensor in each line loses its units and qualities | Mended |
+| [peers-21](peers-21.md) | an import's rows overwrite each other | Mended |
+| [peers-22](peers-22.md) | a --column that matches nothing is ignored | Mended |
+| [peers-23](peers-23.md) | a file with a sensor in each line is refused at its first weekend | Mended |
+| [peers-24](peers-24.md) | a file's line with its time zone is passed over | Mended |
+| [peers-25](peers-25.md) | `Power (avg)` beside `Power (max)` names no sensor | Mended |
+| [peers-26](peers-26.md) | a sheet's `Scale factor` is passed over | Mended |
+| [peers-27](peers-27.md) | a power curve with over two decimals is refused | Mended |
+| [peers-28](peers-28.md) | a node id loses one of two spaces | Mended |
+| [peers-3](peers-3.md) | backups that could not be read showed as good | Mended |
+| [peers-4](peers-4.md) | one 404 while pruning destroyed a kept backup | Mended |
+| [peers-5](peers-5.md) | a part that was cut short spoiled every later backup | Mended |
 | [peers-6](peers-6.md) | after a pager's outage, a short fault woke nobody | Mended |
 | [peers-7](peers-7.md) | with `--hours`, Alertmanager resolved an active alert | Mended |
+| [peers-8](peers-8.md) | one array stops a whole turbine, and browsing | Mended |
+| [peers-9](peers-9.md) | requests are larger than an OPC UA server allows | Mended |
+| [pilot-1](pilot-1.md) | after an edge's planned restart, Mosquitto's client never connects again | Mended |
+| [pilot-12](pilot-12.md) | COMTRADE has a wrong rate if times are in milliseconds | Mended |
+| [pilot-13](pilot-13.md) | the grid report can't read steady report-on-change values | Mended |
+| [pilot-14](pilot-14.md) | three codes with one time make a COMTRADE file of 851 MB | Mended |
+| [pilot-7](pilot-7.md) | the grid report gives an all-clear for bad samples | Mended |
+| [pilot-8](pilot-8.md) | the grid report misses a phase that another snapshot has | Mended |
+| [pilot-9](pilot-9.md) | the grid report takes an unbalance for a phase | Mended |
+| [screen-1](screen-1.md) | the grid report takes an earlier dip for the normal voltage | Mended |
+| [screen-14](screen-14.md) | a turbine with no early or late values is ranked last | Mended |
+| [screen-15](screen-15.md) | an import stores placeholders | Mended |
+| [screen-17](screen-17.md) | the median of directions on the Trends page passes 360 | Mended |
+| [screen-18](screen-18.md) | a spectrum's strongest frequency is another turbine's, or an artefact | Mended |
+| [screen-19](screen-19.md) | a peer's gap looks like the turbine's own | Mended |
+| [screen-2](screen-2.md) | the grid report counts a gap into a dip's length | Mended |
 | [screen-20](screen-20.md) | a stale form made a demoted person an admin again | Mended |
 | [screen-21](screen-21.md) | a stale form gave a removed group its role again | Mended |
 | [screen-22](screen-22.md) | a sign-out that failed left no way to end the session | Mended |
 | [screen-25](screen-25.md) | an open page kept an old role | Mended |
+| [screen-3](screen-3.md) | the grid report says "0 dips" of a voltage that is missing | Mended |
+| [screen-4](screen-4.md) | the grid report invents trips | Mended |
+| [screen-5](screen-5.md) | the grid report reads only the nearest snapshot | Mended |
+| [screen-6](screen-6.md) | Change a limit saves 1,8 as 18 | Mended |
+| [screen-7](screen-7.md) | Change a limit skips rules silently | Mended |
+| [seed-71850116](seed-71850116.md) | a complete record gives an unchecked value as recomputed | Mended |
+| [strain-1](strain-1.md) | one sensor with many small gaps delays all of a farm's alerts | Mended |
+| [strain-2](strain-2.md) | a backlog is decoded whole, and an edge takes 6.8 GB | Mended |
+| [strain-4](strain-4.md) | one write of a thinned backlog stops an edge's alerts | Mended |
+| [strain-5](strain-5.md) | alerts and the ledger wait for the uplink's scheduler | Mended |
+| [strain-6](strain-6.md) | faults that had been announced were raised again when a quorum returned | Mended |
+| [trace-1](trace-1.md) | a Modbus switch keeps a wrong value if only the standby sees a pulse | Mended |
+| [trace-12](trace-12.md) | an HQ machine that returned served trends without an import | Mended |
+| [trace-5](trace-5.md) | a snapshot by hand was complete without a change that the farm had | Mended |
+| [trace-6](trace-6.md) | a lone edge's true alert was withdrawn if that edge was away when the others returned | Mended |
+| [trace-7](trace-7.md) | a shown alert vanished if its rule was put on trial | Mended |
+| [trace-9](trace-9.md) | a person's clear showed as a recovery once late input moved the alert | Mended |
+| [unkept-notification](unkept-notification.md) | OPC UA samples were lost a second after they had arrived | Mended |
+| [upkeep-10](upkeep-10.md) | a new HQ machine served a part of the trends as the whole | Mended |
+| [upkeep-11](upkeep-11.md) | one damaged byte left a hole in the trends of every later backup | Mended |
+| [upkeep-12](upkeep-12.md) | samples that a retired edge had not summed never reached the trends | Mended |
+| [upkeep-13](upkeep-13.md) | after a restore, a complete revision 1 came back empty | Mended |
+| [upkeep-2](upkeep-2.md) | after a restore, a saved snapshot by hand was empty for good | Mended |
+| [upkeep-3](upkeep-3.md) | `fleet retire` at HQ lost the only copy of the trends | Mended |
+| [upkeep-4](upkeep-4.md) | a backup or restore that was cut short in the trends passed for finished | Mended |
+| [upkeep-5](upkeep-5.md) | one machine's wrong date made retention delete fresh snapshots on all | Mended |
+| [upkeep-6](upkeep-6.md) | a restore revived an ended shelf, and critical alerts reached nobody | Mended |
+| [upkeep-7](upkeep-7.md) | the old site came back, and its stale archive became the newest backup | Mended |
+| [upkeep-8](upkeep-8.md) | after `drop-ledger`, complete records turned partial with `seal_mismatch` | Mended |
+| [upkeep-9](upkeep-9.md) | `drop-ledger` threw away an unsent snapshot by hand | Mended |
+| [wire-1](wire-1.md) | a cut-off edge's Modbus polls replace kept samples | Mended |
+| [wire-10](wire-10.md) | a cut-off edge reads by an old sheet, and its values replace the right ones | Mended |
 | [wire-11](wire-11.md) | no other edge tried a receiver that the first could not reach | Mended |
+| [wire-7](wire-7.md) | a pager with `--rule` goes quiet after `rules apply --prune` | Mended |
+| [wire-8](wire-8.md) | slow Modbus registers fall due at once, and blind the fast ones | Mended |
+| [witness-2](witness-2.md) | a parted edge cleared a true alert at headquarters | Mended |
+| [witness-3](witness-3.md) | a clear at headquarters was dropped if late input had moved its alert | Mended |
+| [witness-4](witness-4.md) | an alert stayed pending at headquarters if its rule went on trial | Mended |
+| [witness-6](witness-6.md) | a farm that has stopped judging shows as alerting | Mended |
 | [seed-6001657](seed-6001657.md) | a record lists a millisecond as silent, with nothing lost | Mended |
 | [seed-71410041](seed-71410041.md) | a dead batch gateway's silence is given as `not_dated` | Mended |
 | [seed-71400378](seed-71400378.md) | a birth's sample is kept twice, a minute apart | Mended |

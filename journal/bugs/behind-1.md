@@ -1,5 +1,5 @@
-# behind-1: One of a big farm's three edges dies, and the other two never catch up. See below
+# behind-1: When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late
 
 **Found by** an independent test of the engine and its checks.
 
-**Open.** No fix is in force.
+**Open.** No time: not reproduced, and no scenario written.

@@ -1,5 +1,5 @@
-# caveat-11: A rule on trends misses input that is a day late
+# caveat-11: A rule on trends doesn't judge input that comes over a day late, and doesn't say so
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,5 +1,5 @@
-# caveat-12: A trend row lacks part of its period if late samples come after the log has dropped the rest
+# caveat-12: If late samples come after the log has dropped the rest of their ten minutes, the trend has only the larger part
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -4,4 +4,4 @@
 
 Cause: `registrar.renew` (internal/web/enrolment/registrar.go) keeps no latest key for a name.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

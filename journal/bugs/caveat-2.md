@@ -1,8 +1,13 @@
-# caveat-2: A failed probe raises a confirmed alert after a failover
+# caveat-2: after a failover, OPC Classic's bad quality counts as good
 
-**Found by** an independent test of the manual's stated limits.
+**Found by** a run of the limits that the manual admitted.
 
-An OPC Classic gateway sends quality 192, then 0. Its edge dies. The next edge reads 0 as good: one confirmed alert, and 301 bad samples saved as good.
-Cause: `Write.ReadQuality` (internal/edge/ingest/field/quality.go) keeps the dialect in one edge's memory. A restart, or any move to another edge, should do the same.
+**How it showed.** A gateway sent quality 192, and then 0 for a failed probe. At the next edge, that raised a confirmed alert.
 
-**Open.** No fix is in force.
+**Cause.** Each edge learned a gateway's dialect in its own memory.
+
+**Fix.** The ledger keeps it (`state/note.go`). It counts on the taker at once, and is committed when there is a quorum.
+
+**Test.** `TestQualityZeroIsGoodUnlessItsGatewaySpeaksOPCClassic`, whose writes go to two edges in turn.
+
+**Cost.** A new field in the ledger. A gateway that has never sent any number but 0 is still taken for OPC UA's, since the two give the same input.

@@ -1,5 +1,5 @@
-# caveat-21: `doctor` passes a lone headquarters that has no backup
+# caveat-21: `doctor` passes a lone HQ that has no backup
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

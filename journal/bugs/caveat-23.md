@@ -1,7 +1,11 @@
-# caveat-23: An OPC UA node that appears 10 s after the connection is not read
+# caveat-23: an OPC UA node that was refused once stays unread
 
-**Found by** an independent test of the manual's stated limits.
+**Found by** an independent run of the manual's stated limits.
 
-Its alert had not come after 90 s. Coverage does say `blind`. Cause: `subscription.monitor` (internal/edge/ingest/opcua/items.go) asks once.
+**It showed** when a node appeared 10 s after the connection. Its alert had not come after 90 s.
 
-**Open.** No fix is in force.
+**Cause.** Nodes were asked for once.
+
+**Fix.** Refused nodes are asked for again within 10 s, after reading the namespaces anew.
+
+**Test.** `TestARefusedNodeIsUnreadUntilTheServerHasIt` in `edge/ingest/opcua`.

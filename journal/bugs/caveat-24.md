@@ -1,7 +1,12 @@
-# caveat-24: An import that adds one OPC UA node loses up to 0.55 s of the others
+# caveat-24: an import that adds a node loses a moment of the others
 
-**Found by** an independent test of the manual's stated limits.
+**Found by** an independent run of the manual's stated limits.
 
-The gap's words blame the source or its gateway. Cause: `Readers.dropOutdated` (internal/edge/ingest/direct/readers.go) runs on both edges at once.
+**It showed** as gaps of up to 0.55 s, which blamed the source.
 
-**Open.** No fix is in force.
+**Cause.** Both edges hung up at once.
+
+**Fix.** The writer's old connection goes on with the unchanged sensors until a new one writes. That takes a third session for a moment.
+At first both wrote under one session's number, and on a server that stamps each reading their overlap was listed as a clock's step.
+
+**Test.** `TestAnImportThatAddsASensorLeavesNoGapInTheOthers` in `edge/ingest/direct`.

@@ -1,5 +1,5 @@
-# caveat-27: The causes of an alert on trends aren't saved with it
+# caveat-27: The rows that caused an alert on trends are in neither its snapshot nor its export
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -4,4 +4,4 @@
 
 Narrower than the row: another turbine's backlog is judged. Health says so, but coverage doesn't. Cause: `pruneAlerts` (internal/edge/state/prune.go) moves the start of the whole task, for all its sensors.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,5 +1,5 @@
-# caveat-31: Fleet counts samples that the farm does not have as waiting to upload
+# caveat-31: Fleet's backlog counts samples that the farm doesn't have, so it can stay above zero for minutes on an idle link
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** Not tried: uplink's backlog() needs what the farm holds.

@@ -1,5 +1,5 @@
-# caveat-33: `wipe` always needs `--lose-data`, so that guards nothing
+# caveat-33: `wipe` needs `--lose-data` even after a clean retirement, so that flag guards nothing
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

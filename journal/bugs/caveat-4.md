@@ -1,9 +1,15 @@
-# caveat-4: Acknowledged Sparkplug samples are lost, with their alert
+# caveat-4: Sparkplug samples that come before a birth are acknowledged and lost
 
-**Found by** an independent test of the manual's stated limits.
+**Found by** a run of the limits that the manual admitted.
 
-A bridge moves, and sends 30 samples by alias at QoS 1 on MQTT 3.1.1. Each message gets its PUBACK. All 30 are lost if that edge dies before the rebirth. QoS 0 does the same (1 of 1).
-They are also lost **with no edge failing**, if the rebirth has one more metric. The record then blames the source (`source_silent`).
-Cause: `sparkplug.hold` and `release` (internal/edge/ingest/mqtt/held.go).
+**How it showed.** A bridge moved, and sent 30 samples by alias. All were lost if that edge died before the rebirth, or if the rebirth had one more metric.
 
-**Open.** No fix is in force.
+**Cause.** They waited in one connection's memory, and were read only if the digest of the whole birth was as before.
+
+**Fix.** They are logged on two disks before any answer (`field/parked.go`), and a note in the ledger says where. Any edge that gets the birth reads them. The ledger has a hash of what each alias stood for, so each metric is checked by itself.
+
+**Test.** `TestDataThatComesBeforeItsBirthOutlastsItsEdge` and `TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases`.
+
+**Cost.** About 6 bytes in the ledger for each alias. A metric is still refused if its alias has changed its meaning: the farm may have missed a birth, and then nothing tells whose value it is.
+
+**Not chosen.** Reading the data at once by the last birth. After a missed birth, that gives values to the wrong sensors, and confirms alerts on them. Holding back the PUBACK: a bridge's window then fills, and the birth never comes. QoS 0 has none, either.

@@ -1,5 +1,5 @@
-# caveat-7: An admin's clock offset mends no sample that is already kept
+# caveat-7: An admin's offset mends no sample that is kept
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,4 +1,4 @@
-# chore-2: The runbook's steps for a lost site revive a revoked admin's token, also at the farm that knew of the revocation
+# chore-2: Confirming a backup's accounts before the farms connect revives a revoked token
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,4 @@
 - **Cause:** `Narrow` removes only accounts that are still `Unconfirmed`, and `ConfirmAccounts` (internal/web/signin/accounts.go) doesn't ask whether farms were compared.
 - **Note:** docs/access.md does say "Let the farms connect first". The runbook and `init`'s own output don't.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

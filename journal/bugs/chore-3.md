@@ -1,4 +1,4 @@
-# chore-3: After a restore, a company group that had lost the admin role has it again, with no confirmation
+# chore-3: After a restore, a company group has its old role again, with no confirmation
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,4 +7,4 @@
 - **Got:** The old session is an admin's again, as is a new sign-in, which made a new admin's token. The real admin's token gets 401 meanwhile. Neither `fleet` nor `users list` mentions the grants.
 - **Cause:** `doubtAccess` (internal/hq/restore/accounts.go) marks only `State.Accounts`. An account from `Provider.Account` is never `Unconfirmed`, and no farm knows the grants.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

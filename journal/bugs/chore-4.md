@@ -1,4 +1,4 @@
-# chore-4: A restore takes webhooks back unsaid: the new one is gone, and a removed one gets alerts
+# chore-4: A restore takes webhooks back to the backup's, and nothing says so
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,4 +7,4 @@
 - **Got:** Only the removed one hears. `fleet` shows no problem, and `doctor` exits 0. "Restoring" doesn't list webhooks among what goes back.
 - **Cause:** A change of webhooks or retention doesn't raise the configuration's version, which is all that `restore.Losses` goes by.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,4 +1,4 @@
-# chore-5: A restored HQ deletes saved snapshots a minute after its start, by a retention that had been turned off
+# chore-5: A restored HQ deletes snapshots by the backup's retention and holds, a minute after its start
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,4 +7,4 @@
 - **Got:** 404, while accounts are still unconfirmed. `fleet` says nothing of it. The manual says that holds are lost, but not that retention goes back.
 - **Cause:** `tidy` (internal/hq/retention.go) sweeps a minute after a start, whatever `restoredLately` says.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,4 +1,4 @@
-# chore-6: A dead edge that was retired and revoked boots again, and sends false critical alerts to the farm's receivers
+# chore-6: A dead edge that was retired and revoked, and then boots, reads the turbines and can send false alerts to the farm's receivers
 
 **Found by** an independent test of the operator's tools.
 
@@ -8,4 +8,4 @@
 - **Cause (from its `doctor`, and in part the code):** The others refuse its certificate, so it never hears that it is retired, and acts as a cut-off edge. HQ's registrar does answer "revoked", but `Keeper.ask` (internal/net/enrol/keeper.go) drops that error.
 - **Elsewhere:** Probably the old machine after `join --replace`. Not run.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

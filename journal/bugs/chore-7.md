@@ -1,4 +1,4 @@
-# chore-7: After a restore, a working edge is listed as revoked, and `join --replace` skips its guard
+# chore-7: After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check
 
 **Found by** an independent test of the operator's tools.
 
@@ -7,4 +7,4 @@
 - **Got:** edge2 is refused, and edge1 is replaced. While edge1 worked, `certificates list` had it as `revoked`. The script shows the skipped guard, and not a lost sample.
 - **Cause:** The register gets the farm's revocation of the old holder, but not the new holder. `mayReplaceEdge` (internal/hq/replace.go) passes any revoked one.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

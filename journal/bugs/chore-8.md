@@ -7,4 +7,4 @@
 - **Got:** Neither. `webhooks list` still says "rule 1", and `fleet` has no problem.
 - **Cause:** `planChanges` (internal/web/rules/apply.go) removes a rule without looking at the webhooks that name its id.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

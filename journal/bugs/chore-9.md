@@ -7,4 +7,4 @@
 - **Got:** `apply` refuses it all. With `--yes`, it adds "TEST of farm 1" as an ordinary rule, whose active warning is not marked `test`.
 - **Cause:** `rulesExport` (internal/cli/rulefiles.go) skips only removed rules.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -11,6 +11,5 @@ Deleting the same index lost nothing.
 
 **Test.** `TestAnIndexIsMadeAgain` in `internal/edge/log`.
 
-**Left.** Damage to one turbine's table in an index is found only by a read or the scrub. Those entries are then reported as lost, and copied from the other edge, though the tail has them.
-Deleting that index while the edge is stopped has it made again. The log could do that itself.
-A farm of one edge has no other copy. `TestKnownDamageToAnIndexLosesNothing` is an expected failure.
+**A second case.** Damage to one turbine's table in an index is found only by a read or the scrub, and those entries were reported as lost, though the tail had them.
+That read makes the table again from the tail, and writes it back in its place (`edge/log/remake.go`). The test is `TestDamageToAnIndexLosesNothing`.

@@ -6,6 +6,7 @@
 
 **Fix.** A message ends before the first slot that has not been polled.
 
-**Left.** A value that reports on change is listed as unknown over a poll that the writer missed, even if the standby made it.
+A value that reports on change was still unknown over a poll that only the writer missed. So statuses say what each edge has read, and the writer waits up to 0.4 s for those before it declares a loss.
+Holding back the loss alone was not built: the message's signs of life would let a record be complete without it.
 
-**Test.** `TestNoWholeMessageReachesIntoASlotThatIsMissed` in `edge/ingest/modbus`. `TestKnownAValueOutlastsAPollThatOnlyTheStandbyMade` is an expected failure.
+**Test.** `TestNoWholeMessageReachesIntoASlotThatIsMissed` in `edge/ingest/modbus`. `TestAValueOutlastsAPollThatOnlyTheStandbyMade` in `edge/ingest/direct`.

@@ -1,25 +1,20 @@
-# engine-2: True alerts are withdrawn while their edges are only out of reach, and the records blame the source
+# engine-2: true alerts were withdrawn while their edges were only out of reach
 
-**Found by** an independent test of the core.
+**Found by** an independent test of the engine, on real processes.
 
-Steps:
-1. Run five edges. Part two from the other three. The gateways are on the side of the two. Both sides reach headquarters.
-2. The two acknowledge every sample.
-3. After 20 s, every gearbox overheats, and stays hot.
+**It showed** when two edges of five, or one of three, were parted from the rest and kept the gateways. Their alerts were withdrawn a minute after the parting, and the records said `source_silent`.
 
-Expected: the alerts stay, provisional if need be. The wait for edges that are away is 3 minutes, and the records say `edges_away`.
+**Cause.** Headquarters hands such an alert to the side that has the ledger. That side took the edges that it had as down to have stopped, so the hole was the source's, and a review that found no samples withdrew the alert.
 
-Got: 4 of the 5 alerts are withdrawn about 42 s after the overheating, which is 60 s after the parting. Webhooks say `alert_withdrawn`.
-One hot turbine of five has an active alert. All five records say `source_silent`, of samples that were acknowledged. `silent` rules are confirmed falsely too.
-It is put right only when the partition heals. In a longer run it stayed wrong for all 170 s.
+**Fix.** An alert that only headquarters knew of shows that an edge which is away was at work, and the ledger keeps that until the edge reports (`edge/state/apart.go`).
 
-It repeated 4 of 4 times, with batch and InfluxDB gateways. With one edge of three parted (`three`), all five alerts are withdrawn, 2 of 2 times. With nothing parted, it passes.
+- A review takes such an alert, and its end, as given wherever it has a hole that the alert did not. It is provisional for 3 minutes, and then names the hole.
+- A missed change leaves no hole. So if the rule reads a report-on-change sensor, an alert that is not found stays provisional until that edge returns or is retired.
+- A record's silences are `edges_away` for that time, and for all the time that two edges are down.
+- The alerts are judged again when the edge returns with its disk.
 
-Cause: `channel.entries` and `explain` in internal/edge/source/fetch.go count edges that are away only inside `c.elsewhere`, which ends 5 s after the takeover.
-`lane.outOfReach` in source/channel.go counts them only when the ledger has no leader. So the majority calls the hole `source_silent`.
-Headquarters hands the minority's alert back to the majority (`handBackPending` in hq/pending.go, then edge/state/notice.go).
-The review finds no cause for it, and withdraws it (`passStart` and `lacksCauseThrough` in edge/flow/given.go).
+**Not chosen.** Giving tasks every hole as `edges_away` while an edge is down. They count no silence in such a hole, so one dead edge would turn off every `silent` rule.
 
-Elsewhere: any hole's reason more than 5 s after a takeover, while the edges that left can still take samples.
+**Cost.** While two edges are down, a source that really is silent shows as `edges_away` too.
 
-**Open.** No fix is in force.
+**Test.** `TestAnAlertIsNotWithdrawnWhileItsEdgesAreOutOfReach`.

@@ -1,23 +1,13 @@
-# engine-3: With one disk full or hung, a dead edge keeps its turbines, and they have no alerts
+# engine-3: with one disk full or hung, a dead edge keeps its turbines
 
-**Found by** an independent test of the core.
+**Found by** an independent test of the engine, on real processes. One follower of three had a full disk, and the other was killed. Half the turbines had no alert after five minutes.
 
-Steps:
-1. Run three edges. Fill one follower's disk, or hang it (`hung`). The farm gets over that.
-2. Kill the other follower.
-3. Every turbine overheats.
+**Cause.** The edge with the bad disk answers heartbeats, so the leader stayed, and could commit nothing. Edges placed work by themselves only when they had no leader. `View.Next` proposed nothing either, since the sound edges were no majority.
 
-Expected: alerts resume within 3 s, if only as provisional.
+**Fix.** An edge whose ledger can't write says that it is `Voteless`. A leader is *stuck* after 1.5 s in which it lacks a majority of votes, or its view has work on a process that has gone, whatever the reason (`edge/presence/lead.go`). Its edges then don't count as led, and place the work themselves. It keeps the link, so HQ still sees the cause.
 
-Got: 3 of 6 turbines have no alert after 40 s. In a longer run they had none after 331 s, and three false `silent` alerts were confirmed afterwards, though the gateways sent throughout.
-The coverage does say that they are blind. Records say `not_arrived`, not `no_quorum`.
+**Tests.** `TestADeadEdgeLosesItsTurbinesWhateverAilsTheRest`, and the transcript `stuck_leader.txt`.
 
-It repeated 4 of 4 times with a full disk, and 2 of 2 with a hung one.
-The control kills the first edge instead, which is the worse fault. All 6 then alert within 1 s.
+**Cost.** One more field in an edge's status, which earlier releases ignore.
 
-Cause: `View.Next` in internal/edge/state/view.go returns nil when the edges that are not stalled are no majority. So `proposeView` (edge/control.go) leaves the dead edge in the view.
-The leader stays leader, since the stalled edge answers its heartbeats. So `Judge.Usable` (edge/presence/place.go) never places the work by itself either.
-
-Elsewhere: every state in which the ledger has a leader but `View.Next` gives nil. engine-4 is another.
-
-**Open.** No fix is in force.
+**What was rejected.** To take every stalled edge for voteless. A farm whose disks are all slow still commits and acknowledges, and would have stopped doing so.

@@ -1,20 +1,11 @@
-# engine-4: With one broken path between edges, a dead edge keeps its turbines too
+# engine-4: with one broken path, a dead edge keeps its turbines
 
-**Found by** an independent test of the core.
+**Found by** an independent test of the engine, on real processes. Two edges of four could not reach each other, and a third was killed. The ledger still committed, but 3 of 8 turbines had no alert, and no acknowledgement.
 
-Steps:
-1. Run four edges. Break the path between two followers. The farm gets over that.
-2. Kill the third follower. The ledger still commits.
-3. Every turbine overheats.
+**Cause.** `View.Next` wanted a majority in which all reach one another. The ledger needs only a majority that reaches the leader.
 
-Expected: alerts resume within 3 s.
+**Fix.** A view needs a leader that hears most of the farm, and two edges that can work together. A live edge that reaches all the other live ones is led, though those are few. Where no view can be made, [engine-3](engine-3.md) applies.
 
-Got: 3 of 8 turbines have no alert after 40 s, and gateways go unacknowledged.
+**Tests.** `TestADeadEdgeLosesItsTurbinesWhateverAilsTheRest/broken_path`.
 
-It repeated 3 of 3 times. The control kills one of the two instead. All 8 then alert within 1 s.
-
-Cause: the same nil from `View.Next`. It wants a majority of which all reach one another, while the ledger wants only a majority that reaches the leader.
-
-Elsewhere: also seen with five edges, with two dead and one broken path, and with a partition in the shape of a star.
-
-**Open.** No fix is in force.
+**Cost.** Two edges may then have all of a larger farm's work.

@@ -5,6 +5,8 @@
 **It showed** after a blackout. The record has the pump unknown through 69.2 s and on from then, and the brake over its limit at 69.2, 69.3 and 69.4 s. The alert is dated 69.4 s, and its `without` ends at 69.2 s.
 The audit wants 69.2 s. By the record's own spans it would be 69.3 s.
 
-**Cause.** Not diagnosed. A guess: the rule gets the pump's value later than the record says that it was known.
+**Cause.** A connection vouched for its first values from their arrival, and the same message's samples are dated before that. This explains the first tick. The second was not explained.
 
-**Test.** `go run ./audit -seed 9104 -fail-on wrong`. It depends on timing, and may not show on an idle computer.
+**Fix.** It vouches from its first message's earliest timely sample.
+
+**Test.** `TestAValueIsKnownFromItsConnectionsFirstSample` in `edge/ingest/direct`.

@@ -1,4 +1,4 @@
-# inlet-1: A fast clock and over 64 switches have a turbine's alerts withdrawn and raised again for minutes
+# inlet-1: With a fast clock and over 64 switches, alerts are withdrawn and raised again for minutes
 
 **Found by** an independent test of the gateways.
 
@@ -15,4 +15,4 @@
   The true offset is measured anew each time, and live samples move by some milliseconds. Why no alert stands at times was not traced.
 - **Elsewhere:** any first report with old times: a Sparkplug birth, or Telegraf's subscription and its poll each minute.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

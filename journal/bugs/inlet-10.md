@@ -1,4 +1,4 @@
-# inlet-10: A will with a time raises its alert at the connection's start, and none at the death
+# inlet-10: A will with a time rings at its connection's start
 
 **Found by** an independent test of the gateways.
 
@@ -8,4 +8,4 @@
 - **Repeats:** 2 of 2.
 - **Cause:** `Sender.EndWithWill` in internal/edge/ingest/field/will.go sets only the time for samples that have none.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

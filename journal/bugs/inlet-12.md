@@ -1,4 +1,4 @@
-# inlet-12: After `Resume`, the Go client states a switch's old value as sure
+# inlet-12: After Resume, the Go client states an old value as sure
 
 **Found by** an independent test of the gateways.
 
@@ -8,4 +8,4 @@
 - **Repeats:** 2 of 2.
 - **Cause:** `Publisher.Resume` in client/publish.go leaves `held` as it is, and `restate` goes on with it.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

@@ -1,12 +1,13 @@
-# inlet-3: An OPC UA server that hangs leaves its switches known, and their records complete
+# inlet-3: a hung OPC UA server's switches stay known
 
-**Found by** an independent test of the gateways.
+**Found by** an independent test of the clients and connectors.
 
-- **Steps:** the server is frozen for 20 s, and goes on with its sessions. A door is open for 4 s of that. `opcua_frozen_server_complete.py`.
-- **Expected:** the door is missing or unsure for that time. The 10 Hz power's gap shows that nothing was sampled.
-- **Got:** the door's record is complete, with no opening and no mark. The farm also confirms a `silent` alert on that door for the same time. A door that stays open is dated 18 s late, with no mark.
-- **Repeats:** 3 of 3, and on node-opcua with a SIGSTOP of 9.5 s.
-- **Cause:** `subscription.deliver` in internal/edge/ingest/opcua sets `Confirms` for all the time since the last publish. `batch.confirm` in internal/edge/ingest/direct/write.go then makes up a heartbeat for each second of it.
-  That is right only after a stall of the network. Subscribing to the server's clock, as docs/telegraf.conf does, would tell the two apart.
+**It showed** when a server froze for 20 s and went on with its sessions. A door's record was complete without its opening.
 
-**Open.** No fix is in force.
+**Cause.** A message confirmed all the time since the one before. That is right only after a stall of the network.
+
+**Fix.** A server counts as sampling only where it published or dated a reading. In any other pause of over 3 s, values are unknown unless another connection read that time. They are stated again once the server has had a step to report changes.
+Judging the first answer after a stall was too early: the backlog may follow it. Subscribing to the server's clock was not built, since it uses up an item and not every server has it.
+So a stall of the network to both edges also leaves values unknown, if no sensor reports in it.
+
+**Test.** `TestAValueIsUnknownWhileItsServerHangs` and `TestAServerThatSampledThroughAStallLosesNothing` in `edge/ingest/opcua`.

@@ -1,4 +1,4 @@
-# inlet-4: After a clock steps back, a switch keeps its old value, with no mark
+# inlet-4: After a step back of a source with only heartbeats, a switch keeps its old value, unmarked
 
 **Found by** an independent test of the gateways.
 
@@ -9,4 +9,4 @@
 - **Cause:** `judgeOrder` in internal/edge/lastvalue/report.go drops the mark wherever the gateway is followed, since its periodic samples would show the step. But a heartbeat also makes it followed, and dating ignores heartbeats (`addSigns` in internal/edge/series/watch.go).
 - **Elsewhere:** a server that restarted with its clock in 2012 had a door as open for 41 s, unmarked. It had shut four times in them.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

@@ -1,4 +1,4 @@
-# inlet-5: A slow clock's heartbeats hide an outage, so the record is complete
+# inlet-5: A slow clock's heartbeats hide an outage
 
 **Found by** an independent test of the gateways.
 
@@ -10,4 +10,4 @@
   On OPC UA, `reader.doubt` is also dated by the edge's clock, and the changes by the server's. Where a gap is listed, it is off by the clock's error.
 - **Elsewhere:** a clock 40 s fast with a flush each 10 s. All of a flush's heartbeats count at its arrival, so the value is nearly always unknown, and an alert with `for 12s` was missed. Seen once, with a right clock passing beside it.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

@@ -1,4 +1,4 @@
-# inlet-6: After a new token, or a move to reading directly, steady switches stay unknown
+# inlet-6: After a new token or a move to OPC UA, steady switches stay unknown
 
 **Found by** an independent test of the gateways.
 
@@ -10,4 +10,4 @@
 - **Cause:** `repeats` and `sensor.take` in internal/edge/series/sensor.go put the report aside as a resend. The change keeps its first gateway, and `Lives.unseen` in internal/edge/lastvalue/life.go goes by that one's signs of life.
 - **Elsewhere:** a pair of redundant gateways of which one dies, or a renamed `source` or measurement. Not run.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

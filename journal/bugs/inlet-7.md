@@ -1,12 +1,15 @@
-# inlet-7: A batch gateway that names no components blinds the turbine's other switches
+# inlet-7: a batch gateway that names no components blinds the turbine's other switches
 
-**Found by** an independent test of the gateways.
+**Found by** an independent test of the clients and connectors.
 
-- **Steps:** the SCADA sensors come by OPC UA or MQTT. A batch gateway sends only vibration, and names no components. So does the manual's example of the Go client, and docs/gateways.md never mentions `Components`. `batch_gateway_blinds_other_switches.py`.
-- **Expected:** both sources work, or the gateway is refused with the reason.
-- **Got:** the pump is "not heard". The rule that it gates misses its alert, a false `silent` alert is confirmed, and records are partial.
-- **Repeats:** 2 of 2 each way, and on 0.3.0.
-- **Cause:** `gateway.handOn` in internal/edge/ingest/server.go has each batch speak for all kinds, also those that it has never sent.
-  `dropRestatedByBatches`, `appendRestatedHearings` and `appendUnsure` in internal/edge/series then end the other source's values. `carriesIn` in internal/edge/source/stale.go takes such a batch for a carry.
+**How it showed.** A batch gateway sent only vibration. The pump, which came by MQTT or OPC UA, was not heard, and the rule that it gated missed its alert.
 
-**Open.** No fix is in force.
+**Cause.** Each batch spoke for all kinds, and so ended the other source's values.
+
+**Fix.** The ledger notes which kinds of a turbine last came from a field gateway (`ingest/notes.go`). A batch speaks for one of those only if it has samples of it, which also takes the kind back.
+
+**Test.** `TestABatchSpeaksForNoKindThatAFieldGatewaySentLast`.
+
+**Cost.** One look at the ledger's state for each batch.
+
+**Not chosen.** Speaking only for what a connection has sent: slow sensors would have a hole after each move. Going by lanes: they never change hands, so a move between protocols would stay blind.

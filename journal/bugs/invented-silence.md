@@ -7,6 +7,8 @@ From 89.5 to 97.5 s its server published each 100 ms, and an edge acknowledged t
 
 In seed 9110 it was dated 66 s after the last fault of an edge, while the farm was still judging again. Its record is complete.
 
-**Cause.** Not diagnosed. A guess: a sample that a standby has held counts as heard when it is written, and not when it arrived.
+**Cause.** A sample counted as heard when it was written, after any hold or turn at the gate.
 
-**Test.** `go run ./audit -seed 9103 -fail-on invented-silence`. It depends on timing, and may not show on an idle computer.
+**Fix.** Each message is written with the time at which it was read. An edge whose messages have waited for over a second reports no further than those, so silences stay provisional. A takeover makes an entry for each message.
+
+**Test.** `TestWhatIsWrittenAgainIsHeardWhenItCame` and `TestAnEdgeThatIsHeldUpSaysSinceWhenItHasLoggedNothing` in `edge/ingest/direct`.

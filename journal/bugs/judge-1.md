@@ -1,4 +1,4 @@
-# judge-1: After a clock's step back, a state's next change is put in the past
+# judge-1: Over ten minutes after a clock steps back, a change is dated in the past
 
 **Found by** an independent test of rules and trends.
 
@@ -26,4 +26,4 @@ So in autumn's repeated hour, this hits each switch, state or alarm code that ch
 - A door that no rule reads, and that changed every 20 s, was right for ten minutes and then froze. `fleet sensors` showed its old value with no problem. Its trends got four rows for a time before its gateway had first sent.
 - A clock was an hour slow from the start, and had its offset. A door that first reported 11 minutes later never got that offset. It raised none of its three alerts, and coverage said `predated`.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

@@ -1,4 +1,4 @@
-# judge-10: An alert on trends is confirmed while its input is known to be missing
+# judge-10: An alert on trends is confirmed, with no word of it, while some of its input is missing
 
 **Found by** an independent test of rules and trends.
 
@@ -12,4 +12,4 @@
 
 **Cause.** `ruleCase.find` (internal/edge/trending/findings.go) always sets `records.Confirmed`, and `ontrends` doesn't report which periods it lacked.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,4 +1,4 @@
-# judge-11: A new rule that falls asleep is shown as watching nothing
+# judge-11: A new rule that falls asleep can be shown as watching nothing
 
 **Found by** an independent test of rules and trends.
 
@@ -13,4 +13,4 @@
 **Cause.** `reader.maySleep` (internal/edge/flow/sleep.go) asks whether the channel has been even for the settling time, and not whether this task has run that long.
 `task.watching` (status.go) then keeps its answer, and `rolling.leap` (internal/rule/stage/hollow.go) doesn't fill `live`.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

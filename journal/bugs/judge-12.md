@@ -1,4 +1,4 @@
-# judge-12: Rules on trends alert at their limit
+# judge-12: A change, difference or spread on trends can alert when it is only at its limit
 
 **Found by** an independent test of rules and trends.
 
@@ -10,4 +10,4 @@
 
 **Cause.** `isBeyond` (internal/rule/ontrends/detect.go) allows only for the limit's own rounding. It has nothing like `Task.snap`. Nor has the count in `Job.take`.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,18 +1,13 @@
-# judge-2: A catalogue import takes away all of a sensor's trends
+# judge-2: an import of the catalogue took away all of a sensor's trends
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends, and again at a pilot site (pilot-11).
 
-**Steps** (`import_loses_a_sensors_trends.py`). HQ has two days of trends. Import the sensor sheet with `oil temp` under another component, and with two bearing temps in place of three. Names, tags and units stay.
+**It showed** when a sensor was moved to another component, or its set lost a probe. 0 of 576 rows were left, and rules on trends had nothing to read.
 
-**Expected:** the trends of `oil temp` and `bearing temp 1` are still there, or the import is refused.
+**Cause.** Rows are stored by a kind's id, which such an import changes. Readers went by the present id alone.
 
-**Got:** 0 of 576 rows, by name, tag or component. The import's answer says "new id" and "restart any batch gateway", and nothing of trends. No page of the manual does either.
-Importing the old sheet again brings back only half: the set that shrank never gets its past again. So two years of history go with one dead probe. Rules on trends have nothing to read until their windows fill, which can be weeks.
+**Fix.** `Catalog.Forerunners` finds a sensor's earlier ids among the kinds that are out of use, by tag or else by name. Downloads and rules read through `Source.Following`, which joins their rows. Nothing new is stored, so this also brings back the trends that earlier imports had hidden.
 
-**Repeated:** 3 of 3. The control changes only the ranges, and keeps 576.
+**Test.** `TestTrendsFollowASensorThroughAChangeOfItsID` in `internal/trend`.
 
-**Cause.** Rows are stored by kind id. `Server.sensors` (internal/web/trends/trends.go) finds only the ids in use, and `input.read` (internal/rule/ontrends/input.go) only the plan's. Neither follows a sensor's earlier ids.
-
-**Elsewhere.** A change of `on change` or of the unit gives a new id too. `Server.queries` also leaves out a turbine that the layout has dropped. The Trends page and a snapshot's 30-day strip were not tried.
-
-**Open.** No fix is in force.
+**Limits.** A new unit still begins new trends, since nothing says whether the values or only the label changed. The row of the import's own ten minutes counts twice the 31 s that are kept under both ids.

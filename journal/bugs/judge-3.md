@@ -1,4 +1,4 @@
-# judge-3: A rule on trends that goes by a station never alerts
+# judge-3: A rule on trends that goes by a station is accepted and never alerts
 
 **Found by** an independent test of rules and trends.
 
@@ -18,4 +18,4 @@ For the second, `rules try --last 30d` says "It watches none of that farm's turb
 
 **Elsewhere.** `rules try --last 30d` and `replay --trends` of any rule with a station use the same code. So does `ontrends.Values`.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

@@ -1,4 +1,4 @@
-# judge-4: A rename or any import ends the judging of a trend rule's last day
+# judge-4: After a rename or import, late samples from before it raise no alert on trends
 
 **Found by** an independent test of rules and trends.
 
@@ -14,4 +14,4 @@
 
 **Elsewhere.** By the code, a false alert from before the new watch can't be withdrawn either. Periods that no leader had judged by then are skipped too.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

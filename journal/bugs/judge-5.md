@@ -1,4 +1,4 @@
-# judge-5: `only within` misses alerts on a state or switch
+# judge-5: A report-on-change value is not tested as its gate opens, so a short gate can miss an alert (also pilot-4)
 
 **Found by** an independent test of rules and trends.
 
@@ -18,4 +18,4 @@
 
 **Elsewhere.** `only while`, as in the manual's own `only while wind speed above 5 | warn if it changes`. A `for` on such a value starts up to a second late. A slow sensor waits for its whole interval.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

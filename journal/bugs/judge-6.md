@@ -1,4 +1,4 @@
-# judge-6: A station is a member of feeder 1, and hides that feeder's silence
+# judge-6: A station with no feeder counts as part of feeder 1, and hides that feeder's silence
 
 **Found by** an independent test of rules and trends.
 
@@ -14,4 +14,4 @@
 
 **Elsewhere.** Any other test on such a group, `only farm 1 feeder 1`, and `snapshot ... from feeder`.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

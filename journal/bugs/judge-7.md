@@ -1,4 +1,4 @@
-# judge-7: A false alert on trends stays confirmed and active
+# judge-7: A false alert on trends stays confirmed if a correction closes its gate or its import is removed
 
 **Found by** an independent test of rules and trends.
 
@@ -14,4 +14,4 @@
 
 **Elsewhere.** By the code, such an alert is in no episode for 24 hours. So it doesn't end when the value is normal, and a true fault raises a second one beside it. Late samples that close a gate or show a counter's reset do the same.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

@@ -1,4 +1,4 @@
-# judge-8: A power curve on trends is blind on turbines with two anemometers
+# judge-8: A power curve on trends never alerts on a turbine with two anemometers
 
 **Found by** an independent test of rules and trends.
 
@@ -12,4 +12,4 @@
 
 **Cause.** `input.pair` (internal/rule/ontrends/steps.go) pairs the winds with the power as second sensors. It does not average them, and drops a turbine whose two lists differ in length.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

@@ -1,8 +1,11 @@
-# left-104: Retiring an edge takes the last good copy
+# left-104: retiring an edge took the last good copy
 
-**Found by** an independent test of what earlier fixes had left.
+**Found by** reading the journal's open limits, and then a run on real processes.
 
-One bit is bad on the other edge, and unread. `retire` agrees, and 500 acknowledged samples are `disk_failed`. With no retirement (`stay`), the record is complete.
-Cause: `poll.spare` (internal/edge/keep/leave.go) trusts the census, which counts an unread copy as good. `join --replace` uses the same check.
+**It showed** with one bad bit on the other edge, which nothing had read. `retire` agreed, and 500 acknowledged samples were `disk_failed`.
 
-**Open.** No fix is in force.
+**Cause.** The census asks only a log's index whether it has an entry.
+
+**Fix.** In the handover of [left-105](left-105.md), an edge reads the entries from its disk before it answers.
+
+**Test.** `TestACheckedLogDoesNotVouchForDamageThatNobodyHadRead` in `internal/edge/log`.

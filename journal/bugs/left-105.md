@@ -1,8 +1,15 @@
-# left-105: One lost disk loses acknowledged samples, just after a retirement
+# left-105: a retirement left samples on one disk
 
-**Found by** an independent test of what earlier fixes had left.
+**Found by** reading the journal's open limits, and then a run on real processes.
 
-One of four edges is retired with no `--lose-data`. As the command returns, another loses its disk. About 220 of 1,576 samples are `copies_lost`, though the retired edge still runs. With 25 s between, none is. The manual says that a real farm's copying can take over an hour.
-Cause: `Edge.retire` (internal/edge/leave.go) removes the edge first, and the others copy afterwards.
+**It showed** when another edge lost its disk as `fleet retire` returned. 220 of 1,576 acknowledged samples were `copies_lost`, though the retired edge still ran.
 
-**Open.** No fix is in force.
+**Cause.** The edge was removed first, and the others copied afterwards.
+
+**Fix.** An edge that works hands over first (`edge/keep/handover.go`). It walks its log until two others have each entry, and then keeps up with its new ones. The request removes it once that is within 5 s of the present, and then waits for the census to copy those seconds. `fleet retire` asks until it is done.
+
+**Test.** `TestAnEdgeLeavesOnlyOnceTwoOthersHaveItsEntries` in `internal/edge/keep`.
+
+**Cost.** Retiring or replacing an edge that works takes a minute or two for each GB of its log. Every edge of the farm must run this release.
+
+**Not chosen.** Taking its work away first would stop new entries, but an edge without work counts as down, and is not read. The handover is four times as fast as a census instead, since a full-size edge logs about as fast as a census copies.

@@ -1,5 +1,11 @@
-# left-301: A skipped check could hide a standing alert's `value_mismatch`
+# left-301: a skipped check could hide a standing alert's `value_mismatch`
 
-**Found by** an independent test of what earlier fixes had left.
+**Found by** reading the cause of [seed-71850116](seed-71850116.md).
 
-**Open.** No fix is in force.
+**It showed** only in a unit test: a confirmed alert's wrong value passed.
+
+**Cause.** That of the seed: a check that was skipped counted as passed.
+
+**Fix.** The same.
+
+**Test.** `TestACheckThatWasSkippedHasNotPassed`.

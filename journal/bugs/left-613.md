@@ -2,4 +2,4 @@
 
 **Found by** an independent test of what earlier fixes had left.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -11,14 +11,8 @@ The gateway has them. But `refill.notice`, in `edge/ingest/recall.go`, wakes onl
 
 **A wrong guess.** That the edge can't know, and the story asks too much. With no episode across the parting, the second symptom still failed 2 of 391 orders.
 
-**The fix, not yet made.** Have `Epoch`, in `edge/sink.go`, change when the edge loses or finds its leader:
+**Fix.** `Epoch`, in `edge/sink.go`, also changes when the edge loses or finds its leader.
 
-    if !s.Led() {
-        return 2*table.View.Epoch + 1
-    }
-    return 2 * table.View.Epoch
+**Cost.** Every gateway of a lone edge sends up to two minutes again. What that costs a full-size farm has not been measured.
 
-In a trial, six stories with alerts from 1 to 8 s into a parting passed with that, of which four fail without it. No seeds have been swept with it.
-It makes every gateway of a lone edge send up to two minutes again. What that costs a full-size farm has not been measured.
-
-**Tests.** `TestKnownALoneEdgeAsksForThePast` and `TestKnownAnAlertJustAfterAPartingIsPrompt` show the two symptoms. `TestKnownReasonsInAPartition` is the story that found them, unchanged. Put it back in `TestReasonsInAPartition` with the fix.
+**Tests.** `TestALoneEdgeAsksForThePast` and `TestAnAlertJustAfterAPartingIsPrompt` show the two symptoms. `TestReasonsInAPartition` is the story that found them.

@@ -1,4 +1,4 @@
-# office-11: `rules apply` starts a doubtful rule without `--yes`
+# office-11: Rules apply and the API start a rule that would alert everywhere at once, with no question
 
 **Found by** an independent test of the API, access and webhooks.
 
@@ -9,4 +9,4 @@
 - **Cause:** `compile` in internal/web/rules/rules.go checks with no live values. Only `CheckRule` fetches those, and neither `rulesApply` nor `ApplyRules` uses it.
 - **Elsewhere:** `apply --dry-run`, and `POST` or `PATCH /rules` from a program.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

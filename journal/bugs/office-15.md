@@ -1,11 +1,13 @@
-# office-15: The first acknowledgement is lost, or the farm's feed never hears of it
+# office-15: the first acknowledgement was lost
 
-**Found by** an independent test of the API, access and webhooks.
+**Found by** an independent test of the operator's tools.
 
-- **Steps:** The link is down. One account acknowledges at HQ, and 10 s later another at the farm. The link returns.
-- **Expected:** The first stays.
-- **Got:** HQ replaces it with the later one's name and time. If the first has a note (`feed`), it does win. But then the farm's feed has no event, so its listeners never get the note.
-- **Repeats:** 2 of 2 each. Control: nobody acts at the farm.
-- **Cause:** `Alert.Shows` in internal/snapshot/records/handling.go calls any acknowledgement with no note a repeat, before `Take` compares times. `handlingOf` in internal/web/model/feed.go compares only whether there is one.
+**It showed** when one person acknowledged at headquarters with the link down, and another later at the farm. If the first had a note it won, but the farm's feed had no event for that.
 
-**Open.** No fix is in force.
+**Cause.** `Alert.Shows` took any acknowledgement without a note for a repeat, whatever its time. The feed compared only whether there was one.
+
+**Fix.** An earlier one takes the place of a later one, and the feed compares all of it.
+
+**Cost.** A farm on release 0.4.0 keeps the later one, so that alert shows `waits_for_farm` until the farm is upgraded.
+
+**Test.** `TestTheFirstAcknowledgementCountsThoughItComesSecond`.

@@ -8,4 +8,4 @@
 - **Cause:** `turbineClocks` in internal/web/offsets.go asserts `model.Timekeeper`, which the backend in internal/web/limited lacks.
 - **Elsewhere:** It lacks `Metered` and `Gauges` too. So its own edge's `/metrics` have no `windsnap_ingest_*`, and `POST /rules/check` says `ok` where others get `ask`. Both were seen.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

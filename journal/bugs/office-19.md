@@ -8,4 +8,4 @@
 - **Repeats:** 2 of 2. Control: both changes are made at upgraded machines.
 - **Cause:** `HQ.Edit` in internal/hq/config.go calls `needUpgrade` only for rules and the catalogue. 0.3.0 writes the accounts back without `Farms`.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

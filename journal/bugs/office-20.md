@@ -7,4 +7,4 @@
 - **Repeats:** 4 of 4. Control: one after another gives 20.
 - **Cause:** `store` in internal/web/alerts/byhand.go counts, and then stores, with no condition.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

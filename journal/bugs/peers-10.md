@@ -1,9 +1,11 @@
-# peers-10: Each failed start leaves an OPC UA session on the controller
+# peers-10: each failed start leaves a session on the controller
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** If the server hangs up while nodes are being added, 20 are open after 25 s. In peers-9, node-opcua came to answer BadTooManySessions, as it would to any other client.
-- **Cause.** `edge/ingest/opcua/subscription.go`: `Subscribe` closes over the dead channel. `edge/ingest/direct/connection.go`: `run` starts afresh after 100 ms, and each lasts 30 s.
-- **Right.** Take the same one up again, or close it over a new channel.
+**It showed** on a server that hung up while nodes were added. It had 20 sessions after 25 s.
 
-**Open.** No fix is in force.
+**Cause.** The session was closed over the dead channel.
+
+**Fix.** If that gets no answer, it is closed over a new one.
+
+**Test.** `TestTheSecureChannelAgainstNodeOPCUA` in `edge/ingest/opcua`.

@@ -1,9 +1,11 @@
-# peers-11: A controller whose clock is unset misses faults
+# peers-11: a controller whose clock is unset misses faults
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** Dated in 2012, faults of 2, 5 and 20 s raise no alert. One of 100 s did. `fleet` names no problem, and `fleet sensors` says "0 of 3 sensors have a problem". A snapshot is complete, with 1 value of over 100, marked `unverified`.
-- **Cause.** `edge/ingest/opcua/subscription.go`: `add` has the server's clock five times a second, as PublishTime, and takes no offset from it.
-- **Right.** Correct the clock by that, or name it as the connection's trouble.
+**It showed** with a clock in 2012, and only report-on-change sensors. Three faults raised no alert.
 
-**Open.** No fix is in force.
+**Cause.** The farm finds a slow clock only by periodic samples.
+
+**Fix.** Where there are none, the edge proposes an offset from the server's publishing times, if those are over 10 minutes behind and date its readings. That alone did not help: the primary took the offset back, so `edge/dating` keeps it too.
+
+**Test.** `TestAServersUnsetClockIsFoundByWhenItPublishes` in `edge/ingest/direct`.

@@ -1,9 +1,11 @@
-# peers-13: A keep-alive with an odd number ends the subscription
+# peers-13: a keep-alive with an odd number ends the subscription
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** The edges connect again at each quiet moment, with pauses of up to 5 s. 1 or 2 of 5 alerts are raised. The reason given, that a notification was missed, is untrue.
-- **Cause.** `edge/ingest/opcua/subscription.go`: `take` asks for a republish whenever the numbers differ, also for one that is behind.
-- **Right.** A number that is behind shows no loss. For one that is ahead, note the doubt and keep the subscription.
+**It showed** on servers whose keep-alives repeat the last number, or use one up. Most alerts were missed.
 
-**Open.** No fix is in force.
+**Cause.** Any other number than the one due counted as a missed notification.
+
+**Fix.** A keep-alive that is behind shows no loss. Nor does a number that the keep-alive just before has had, on an unbroken channel, if the server can't publish it again. A channel that breaks during a republish no longer costs the session.
+
+**Test.** `TestAKeepAlivesOddNumberLosesNothing` in `edge/ingest/opcua`.

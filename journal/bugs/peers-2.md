@@ -1,9 +1,11 @@
-# peers-2: A passing refusal splits a block for good
+# peers-2: a passing refusal splits a Modbus block for good
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers, and as inlet-9 by another.
 
-- **What happens.** After 3 s of exception 2, 60 registers are read one by one for as long as the connection lasts. At 10 ms a request, under 1,000 of 6,000 samples are taken. The connections show no warning. Both edges split, so the standby does no better.
-- **Cause.** The same `pollDue`: `halves` replaces the block, and nothing joins it again.
-- **Right.** Try the whole block again once all its parts answer.
+**It showed** after 3 s of exception 2. Sixty registers were then read one by one, and under 1,000 of 6,000 samples were taken.
 
-**Open.** No fix is in force.
+**Cause.** The halves replaced their block.
+
+**Fix.** A block keeps its halves as parts, and is tried again once both answer. If only the whole is refused, that costs one request every 30 s.
+
+**Test.** `TestABlockIsJoinedAgainAfterAPassingRefusal` in `edge/ingest/modbus`.

@@ -1,9 +1,9 @@
-# peers-20: A file with a sensor in each line loses its units and qualities
+# peers-20: a file with a sensor in each line loses its units and qualities
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. 1.5 MW was stored as 1.5 kW, and a bad 850 °C as it stood.
 
-- **What happens.** 1.5 under `mean (MW)`, or beside `units`, is stored as 1.5 kW. An oil temp of 850 with the quality Bad is stored. No column is listed.
-- **Cause.** `trend/scada/headings.go`: `readHeading` checks units, and fills `LeftOut`, only for wide files. Nothing reads qualities.
-- **Right.** Do both for every file, and heed qualities as `replay` does.
+**Cause.** Only wide files had their headings checked and listed. Nothing read qualities.
 
-**Open.** No fix is in force.
+**Fix.** Both kinds of file are checked and listed. `replay`'s reader of qualities is in `csvfile`, and serves both.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.

@@ -1,9 +1,11 @@
-# peers-21: Rows overwrite each other, and all count as imported
+# peers-21: an import's rows overwrite each other
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. With `Station` before `Turbine`, three turbines' values went to one. An hour that a file had twice lost 77 values.
 
-- **What happens.** With `Station` before `Turbine`, three turbines' values go to turbine 1, and the last stays. `Turbine` is listed as "naming no sensor". A real day of La Haute Borne has its spring hour twice: "Imported 2,016 values", 1,932 are stored, and 77 different ones are gone.
-- **Cause.** `trend/scada/headings.go`: `readHeadings` takes the first heading that fits. `cli/trends.go`: `check` looks for no repeats.
-- **Right.** Refuse two values for one place, or say how many there are. Prefer `turbine`, or refuse two such columns.
+**Cause.** The first heading that fitted was taken, and nothing looked for repeats.
 
-**Open.** No fix is in force.
+**Fix.** `turbine` comes before `station`. Two different values for one place are refused by line, across all files. An equal one is counted, and sent once.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.
+
+The command takes about four bytes of memory for each value.

@@ -1,9 +1,9 @@
-# peers-22: A `--column` that matches nothing is ignored
+# peers-22: a --column that matches nothing is ignored
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. `--column 'Power (kW)='` left nothing out.
 
-- **What happens.** `--column 'Power (kW)='` leaves nothing out, and that column is stored. That is the heading as the messages print it. So the advice to leave out `Power factor (cosphi)` fails too, if it is followed to the letter.
-- **Cause.** `trend/scada/headings.go`: `rename` goes by the exact name without its unit.
-- **Right.** Match the whole heading too, and refuse an option that matches none.
+**Cause.** Only the name without its unit was looked up.
 
-**Open.** No fix is in force.
+**Fix.** The whole heading matches too, and an option that no file has is refused.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.

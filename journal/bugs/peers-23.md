@@ -1,9 +1,9 @@
-# peers-23: A file with a sensor in each line is refused at its first weekend
+# peers-23: a file with a sensor in each line is refused at its first weekend
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. It stopped at Saturday 00:00, as if the clocks had gone back.
 
-- **What happens.** A week of June in order of time stops at Saturday 00:00, with "if the clocks went back that night". With `--zone`, autumn's 01:00 is refused as well.
-- **Cause.** `trend/scada/scada.go`: `place` has a clock for each turbine, so the second sensor's line looks like a repeated hour to `base/csvfile/zone.go`: `clocksWentBack`.
-- **Right.** A clock for each farm, turbine and sensor.
+**Cause.** There was a clock for each turbine, so a second sensor's line looked like a repeated hour.
 
-**Open.** No fix is in force.
+**Fix.** There is one for each farm, turbine and sensor.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.

@@ -1,9 +1,9 @@
-# peers-24: Greenbyte's line with the time zone is passed over
+# peers-24: a file's line with its time zone is passed over
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. `# Time zone: Europe/Stockholm` was read as UTC.
 
-- **What happens.** `# Time zone: Europe/Stockholm` is read as UTC, two hours out. `# Time zone: UTC`, which Kelmarsh's files have, is shifted by `--zone Europe/Berlin`. No real file with another zone was seen.
-- **Cause.** `base/csvfile/zone.go`: `findZone` reads only the heading.
-- **Right.** Use that line, or speak of it.
+**Cause.** Only the times' heading was read for a zone.
 
-**Open.** No fix is in force.
+**Fix.** Such a line comes after the heading, and before `--zone`. One that leaves summer time open, such as CET, asks for `--zone`. This holds for `replay` too.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.

@@ -1,9 +1,9 @@
-# peers-25: `Power (avg)`, `Power (min)` and `Power (max)` name no sensor
+# peers-25: `Power (avg)` beside `Power (max)` names no sensor
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. The file was refused.
 
-- **What happens.** The file is refused. Beside other sensors, the three are listed and left out. `Power [kW] avg` is refused too.
-- **Cause.** `base/csvfile/layout.go`: `columns` puts the brackets back into names that repeat, so `readHeading` finds no sensor for its case of brackets.
-- **Right.** Import them.
+**Cause.** Names that repeat keep their brackets, and then matched nothing.
 
-**Open.** No fix is in force.
+**Fix.** A heading that names no sensor is tried without its brackets, which may hold a unit and a word such as `max`.
+
+**Test.** `TestNoValueIsChangedOrDroppedSilently`.

@@ -1,9 +1,11 @@
-# peers-26: `Scale factor` is passed over
+# peers-26: a sheet's `Scale factor` is passed over
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** The oil reads 613 °C, and the import says nothing. `Byte order` goes the same way.
-- **Cause.** `catalog/sensors.go`: the columns' list has no other names for `scale` and `word order`, and none that is ignored is named.
-- **Right.** List the ignored columns, as `trends import` does.
+**It showed** as oil at 613 °C.
 
-**Open.** No fix is in force.
+**Cause.** Unknown columns are ignored.
+
+**Fix.** `scale factor`, `multiplier` and `byte order` are read. A register's row with no scale is refused if it fills a column such as `gain`, which multiplies for one maker and divides for another. So is one with `word swap` and no word order. At first either a scale or a word order excused both (anew-5).
+
+**Test.** `TestARegistersCodingIsNeverPassedOver` in `catalog`.

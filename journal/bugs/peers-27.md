@@ -1,9 +1,9 @@
-# peers-27: A power curve with over two decimals is refused
+# peers-27: a power curve with over two decimals is refused
 
-**Found by** an independent test of the product against other makers' programs.
+An independent test with other makers' files and programs found it. `4=66.6667` was "not a wind speed and its power".
 
-- **What happens.** `4=66.6667` "is not a wind speed in m/s and its power in kW".
-- **Cause.** `catalog/curve.go`: `curveItem` uses `plainNumber`, which allows two decimals.
-- **Right.** Refuse only three, which could be thousands, and say so.
+**Cause.** The pattern that keeps out 1.500 allowed two decimals.
 
-**Open.** No fix is in force.
+**Fix.** Only a power that could have thousands is refused, with that reason. An export writes such a number with a fourth decimal.
+
+**Test.** `TestPowerCurves`.

@@ -1,9 +1,11 @@
-# peers-28: A node id loses one of two spaces
+# peers-28: a node id loses one of two spaces
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** The server is asked for another id, and refuses it. That is so for the sheet that `browse` drafted from node-opcua too.
-- **Cause.** `catalog/sheet.go`: `text` joins each cell's words with one space.
-- **Right.** Keep a node id as it is.
+**It showed** as a node that the server refused.
 
-**Open.** No fix is in force.
+**Cause.** Every cell's words were joined with one space.
+
+**Fix.** A node id is kept as it is.
+
+**Test.** `TestANodeIDKeepsItsSpaces` in `catalog`.

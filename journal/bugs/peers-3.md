@@ -1,9 +1,13 @@
-# peers-3: Backups that can't be read are shown as good
+# peers-3: backups that could not be read showed as good
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-ins for buckets.
 
-- **What happens.** A store keeps the framing of chunk-signed uploads, which minio-go sends over plain HTTP. After each backup, headquarters (HQ) reads them all and finds them damaged. `fleet` says "backed up 2s ago", with no problem. None restores. One changed byte in each does the same.
-- **Cause.** `hq/backup/save.go`: `Prune` passes over `errUnreadable`. `schedule.go`: `take` has set `Last` before that.
-- **Right.** A backup counts once it has been read back. A kept one that is unreadable is a problem.
+**It showed** with a store that kept the framing of signed uploads. `fleet` showed no problem, and no backup restored.
 
-**Open.** No fix is in force.
+**Cause.** A backup counted once it was sent, and pruning passed over one that it could not read.
+
+**Fix.** Each object is read back and compared before it counts, and deleted if it differs. A kept backup that can't be read is a problem in health.
+
+**Test.** `TestABackupCountsOnceItHasBeenReadBack` in `internal/hq/backup`.
+
+**Cost.** Every byte that is sent to the bucket is read from it once.

@@ -1,9 +1,13 @@
-# peers-4: One 404 destroys a kept backup
+# peers-4: one 404 while pruning destroyed a kept backup
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-ins for buckets.
 
-- **What happens.** A proxy answers one GET with a bare 404. HQ deletes the parts that only that backup needs, if they are over a day old. The backup stays listed, and can't be restored. Nothing is said.
-- **Cause.** `hq/backup/s3.go`: `Get` has NoSuchKey from minio-go for a 404 with no XML too. `bucket.go`: `get` makes that damage. `save.go`: `Prune` then takes the backup to need no parts.
-- **Right.** Delete no part unless every kept backup has been read.
+**It showed** when a proxy answered one read with a bare 404. The parts that only that backup needed were deleted.
 
-**Open.** No fix is in force.
+**Cause.** A backup that could not be read was taken to need no parts.
+
+**Fix.** No part is deleted unless every kept backup has been read. Only those that can be read count towards the six.
+
+**Test.** `TestNoPartIsDeletedUnlessEveryKeptBackupWasRead` in `internal/hq/backup`.
+
+**Cost.** While a damaged backup is kept, which is a week at most, the bucket only grows.

@@ -1,9 +1,13 @@
-# peers-5: A part that was cut short spoils every later backup
+# peers-5: a part that was cut short spoiled every later backup
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-ins for buckets.
 
-- **What happens.** The bucket lists a part with the size 0. HQ's own copy is sound. Later backups use that part and show as good, and a restore lacks its trends. A part that is gone altogether is sent again.
-- **Cause.** `hq/backup/s3.go`: `List` drops the size. `save.go`: `upload.Has` goes by the name.
-- **Right.** Keep each part's size in the backup, and send again one that is listed with another. That needs no reading of parts.
+**It showed** when the bucket listed a part with the size 0. Later backups showed as good, and a restore lacked its trends.
 
-**Open.** No fix is in force.
+**Cause.** A part was taken as stored by its name alone.
+
+**Fix.** A backup has its parts' sizes. One that is listed with another, or that no readable backup names, is read, and sent again if it is damaged.
+
+**Test.** `TestAPartThatTheBucketHasCutShortIsSentAgain` in `internal/hq/backup`.
+
+**Not chosen.** Reading all the parts of 0.4.0, whose sizes nobody noted, would hold up the first backup after an upgrade for as long as a restore takes. They count unless they are empty.

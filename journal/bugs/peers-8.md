@@ -1,9 +1,11 @@
-# peers-8: One array stops the whole turbine, and browsing
+# peers-8: one array stops a whole turbine, and browsing
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** With an array of 65,536 or a matrix of 0 by 0 in the sheet, no sensor is read. With such an array anywhere on the server, `catalog browse` fails, and wrongly says that "the server answers BadEncodingLimitsExceeded". node-opcua showed both, for the long array.
-- **Cause.** gopcua's `Variant.Decode` refuses them. `edge/ingest/opcua/notification.go`: `addChanges` then gives up the subscription. `browse.go`: `describe` reads every variable's value.
-- **Right.** Step over an array, and mark it bad. In browsing, read ValueRank first.
+**It showed** with an array of 65,536 floats, or a matrix of 0 by 0.
 
-**Open.** No fix is in force.
+**Cause.** The library's decoder refuses those, and the whole notification or answer went with it.
+
+**Fix.** Arrays of numbers, text and structures are stepped over. Browsing leaves out what has dimensions before it reads values. The first version also stepped over the server's list of namespaces, so no `nsu=` node was found.
+
+**Test.** `TestAnArrayIsABadValueAndCostsNoOther` in `edge/ingest/opcua`.

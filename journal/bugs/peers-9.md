@@ -1,9 +1,11 @@
-# peers-9: Requests are larger than the server has allowed
+# peers-9: requests are larger than an OPC UA server allows
 
-**Found by** an independent test of the product against other makers' programs.
+**Found by** an independent test against stand-in controllers.
 
-- **What happens.** With a MaxMessageSize of 32 KiB, 500 nodes make a request of 47 kB, and none is ever read. node-opcua with that limit did the same, and could not be browsed. 100 nodes worked.
-- **Cause.** `edge/ingest/opcua/channel/channel.go`: `Open` keeps only the size of a chunk. `session.go`: `inParts` halves only for BadTooManyOperations.
-- **Right.** Fit requests to MaxMessageSize, MaxChunkCount and MaxRequestMessageSize.
+**It showed** with a limit of 32 KiB and 500 nodes, of which none was read.
 
-**Open.** No fix is in force.
+**Cause.** The server's limits were not kept.
+
+**Fix.** The channel refuses a request that passes the message's, the chunks' or the session's limit, and that is then halved.
+
+**Test.** `TestTheSecureChannelAgainstNodeOPCUA` in `edge/ingest/opcua`.

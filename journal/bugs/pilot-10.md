@@ -1,4 +1,4 @@
-# pilot-10: `replay` takes an export's turbines for the whole farm
+# pilot-10: Replay takes an export's turbines for the whole farm
 
 **Found by** an independent test of the product as a site would first use it.
 
@@ -9,4 +9,4 @@
 - **Cause:** `trim` in internal/export/replay.go takes absent turbines and kinds out of the catalogue, so they are no missing members. `Source` has no note for them.
 - **Elsewhere:** Counts, feeders, and `compare with farm` over a few neighbours.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,10 +1,9 @@
-# pilot-12: COMTRADE has the wrong rate, and leaves samples out, with times in milliseconds
+# pilot-12: COMTRADE has a wrong rate if times are in milliseconds
 
-**Found by** an independent test of the product as a site would first use it.
+An independent trial of a pilot site on real processes found it. A 60 Hz sensor was written at 58.82 Hz, without 71 of its 3,601 samples.
 
-- **Steps:** Send a 60 Hz sensor with times in milliseconds, as on Sparkplug. Export as COMTRADE.
-- **Got:** 58.82 Hz, without 71 of 3,601 samples. At 150 Hz, 429 of 9,001 are left out. The 30 Hz tower recording became 30.303 Hz, with a repeated value every 3.3 s. The `.hdr` does count these.
-- **Control:** 50 Hz.
-- **Cause:** `spacing` in internal/export/resample.go takes the median step, 17 ms. The spectrum takes the mean, and is right.
+**Cause.** The step was the median spacing, 17 ms.
 
-**Open.** No fix is in force.
+**Fix.** It is the median or the declared step, if either stays within half a row of the samples throughout. Otherwise it is the mean of the spacings with no gap.
+
+**Test.** `TestTimesInMillisecondsKeepTheirRate`.

@@ -1,10 +1,9 @@
-# pilot-13: The grid report can't read steady report-on-change values
+# pilot-13: the grid report can't read steady report-on-change values
 
-**Found by** an independent test of the product as a site would first use it.
+An independent trial of a pilot site on real processes found it. A complete snapshot of a dip and a trip gave "not known".
 
-- **Steps:** Voltage and power report on change, as the manual asks of a subscription. They are steady, and then dip and trip. The snapshot is complete.
-- **Got:** Dip and outcome `not known`, with no note.
-- **Control:** They change a little before and after.
-- **Cause:** `read` in internal/web/grid/read.go drops the value from before the window. `level` and `findTrip` count samples, and not how long a value stood.
+**Cause.** The value from before the window was dropped, and samples were counted, not their time.
 
-**Open.** No fix is in force.
+**Fix.** Everything is measured on the stretches for which values stood.
+
+**Test.** `TestATripTakesTenKnownSecondsAtTheEvent`.

@@ -1,4 +1,4 @@
-# pilot-15: The checker advises a limit that is 1,000 times off
+# pilot-15: For a rate in a unit that it doesn't know, the checker advises the same number in another unit
 
 **Found by** an independent test of the product as a site would first use it.
 
@@ -7,4 +7,4 @@
 - **Cause:** `convert` in internal/rule/lang/numbers.go speaks before the unread word after the number is noticed.
 - **Elsewhere:** Units ignore capitals. `500 mΩ` on a sensor in MΩ is `ok`, as 500 MΩ, with no note.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,4 +1,4 @@
-# pilot-5: A report-on-change fault that comes back after the `clear` time doesn't ring
+# pilot-5: A report-on-change fault that returns within a second after the clear time may not ring again
 
 **Found by** an independent test of the product as a site would first use it.
 
@@ -7,4 +7,4 @@
 - **Control:** The switch is sampled at 10 Hz.
 - **Cause:** As pilot-4. `newExpiries` and `await` leave out the `clear` time.
 
-**Open.** No fix is in force.
+**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.

@@ -1,4 +1,4 @@
-# pilot-6: `rules try --verdicts-of` says that a rule's own text drops its real fault
+# pilot-6: Trying a text on verdicts calls a fault dropped when its snapshot is too short to show the hold
 
 **Found by** an independent test of the product as a site would first use it.
 
@@ -8,4 +8,4 @@
 - **Cause:** `savedSpan` in internal/web/rules/verdicts.go judges any text that is warm by 15 s after the alert. That takes in holds of 30 to 42 s, which the snapshot can't show.
 - **Elsewhere:** An edit that lengthens a window into that range, and `times in`.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

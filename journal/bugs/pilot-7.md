@@ -1,10 +1,9 @@
-# pilot-7: The grid report gives an all-clear for a turbine with only bad samples
+# pilot-7: the grid report gives an all-clear for bad samples
 
-**Found by** an independent test of the product as a site would first use it.
+An independent trial of a pilot site on real processes found it. A meter that sent only `bad` for 20 s had "0 dips, kept producing".
 
-- **Steps:** A turbine's meter drops out with the dip. For 20 s its gateway sends the last values as `bad`, as Telegraf does.
-- **Expected:** `not known`, or a note. **Got:** 0 dips, `kept producing`, and no note.
-- **Control:** It sends nothing for those 20 s.
-- **Cause:** `read` in internal/web/grid/read.go drops bad samples. `annotate` still calls the stream whole.
+**Cause.** Bad samples were dropped, and the stream still counted as whole.
 
-**Open.** No fix is in force.
+**Fix.** Their time is not known, and is noted.
+
+**Test.** `TestADipIsAFigureABoundOrNotKnown`.

@@ -1,11 +1,9 @@
-# pilot-8: The grid report misses a dip that headquarters has saved
+# pilot-8: the grid report misses a phase that another snapshot has
 
-**Found by** an independent test of the product as a site would first use it.
+An independent trial of a pilot site on real processes found it. A nearer alert on L1 alone hid a saved dip of L2.
 
-- **Steps:** The sheet has `voltage L1`, `L2` and `L3`. L2 dips, and a rule saves all phases. A farm-wide rule on L1 alone fires nearer to the report's time.
-- **Expected:** One dip on each turbine. **Got:** 0 dips, and no note.
-- **Control:** No rule on L1.
-- **Cause:** `sources.add` in internal/web/grid/grid.go keeps one alert for a turbine, not one for each kind.
-- **Elsewhere:** A nearer snapshot that is shorter, or partial, hides a whole one in the same way (from the code).
+**Cause.** Each turbine had one source for all of its voltages.
 
-**Open.** No fix is in force.
+**Fix.** Each kind is read from all snapshots that have it, as in [screen-5](screen-5.md). A phase that none has is not known.
+
+**Test.** `TestAGridReportReadsEveryPhaseAndNothingElse`.

@@ -1,11 +1,11 @@
-# pilot-9: The grid report takes any sensor with "grid voltage" in its name for a phase
+# pilot-9: the grid report takes an unbalance for a phase
 
-**Found by** an independent test of the product as a site would first use it.
+An independent trial of a pilot site on real processes found it. `grid voltage unbalance` gave a steady turbine 10 dips.
 
-- **Steps:** The snapshot also has `grid voltage unbalance`, in %. One turbine dips once, to 500 V.
-- **Got:** 11 dips, the deepest to "0.1 %". A turbine at a steady 690 V has 10 dips.
-- **Control:** The sensor is called `unbalance`.
-- **Cause:** `IsGridVoltage` in internal/catalog/grid.go matches part of a name, and ignores the unit.
-- **Elsewhere:** `grid voltage THD`, `phase voltage angle`, `grid voltage setpoint`.
+**Cause.** Part of a name was enough.
 
-**Open.** No fix is in force.
+**Fix.** A phase is analog, has the unit of a voltage or a share of one, and has no word such as unbalance, THD, angle or setpoint in its name.
+
+**Test.** `TestAGridReportReadsEveryPhaseAndNothingElse`.
+
+The unit alone can't tell: voltages come in % too, and a setpoint in V.

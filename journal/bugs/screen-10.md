@@ -1,5 +1,5 @@
-# screen-10: Trying a rule on trends says "0 alerts" where there is too little data to judge
+# screen-10: Trying a rule on last month says 0 alerts where there is too little data to judge
 
 **Found by** an independent test of the pages in a browser.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

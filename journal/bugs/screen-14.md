@@ -1,5 +1,9 @@
-# screen-14: Trends rank a turbine last if its first or last days are missing
+# screen-14: a turbine with no early or late values is ranked last
 
-**Found by** an independent test of the pages in a browser.
+An independent test of the pages in a browser found it. A bearing that warmed by 9 °C had "–".
 
-**Open.** No fix is in force.
+**Cause.** The change was between the plot's first and last tenth.
+
+**Fix.** It is between those of the turbine's own values.
+
+**Test.** `a turbine with no early values is ranked by those that it has`.

@@ -1,5 +1,11 @@
-# screen-23: A farm that no rule covers shows as watched
+# screen-23: a farm that no rule covers shows as watched
 
-**Found by** an independent test of the pages in a browser.
+An independent test of the pages in a browser found it. With only a rule of farm 1, Fleet said "2 of 2", and the alerts gave an all-clear.
 
-**Open.** No fix is in force.
+**Cause.** Watching went by machines and sensors alone.
+
+**Fix.** The fleet's answer has `no_rule`, and the pages say so.
+
+**Test.** `TestTheFleetSaysWhichFarmsNoRuleCovers`.
+
+Setting `alerting` to "no" was rejected: every new site would have a red bar, and programs that wait for "yes" before they add rules would never go on.

@@ -1,5 +1,11 @@
-# screen-5: The grid report reads only the nearest snapshot, and says "Dips 0" of time outside it
+# screen-5: the grid report reads only the nearest snapshot
 
-**Found by** an independent test of the pages in a browser.
+An independent test of the pages in a browser found it. A snapshot by hand that ended just before a fault gave "0 dips", with no note.
 
-**Open.** No fix is in force.
+**Cause.** Each turbine had one source, and time outside it was not missing.
+
+**Fix.** Each stream is joined from all snapshots, the nearest first. One is opened only if it may add something, so a storm costs few pictures. Time that none has is noted, but for up to 5 s at either end of the minute.
+
+**Test.** `TestAGridReportJoinsSnapshots`.
+
+Making every count unknown for unsaved time at the ends was rejected: a report a second off its alert would say nothing.

@@ -8,6 +8,6 @@
 `Sheet.Fills` did not count it, since no sample was due in that 1 ns. So `hq/judge/derive.go` took the result for whole, and never derived it again.
 With no other value stored, `Picture.Recomputed` gives the alert's own. By the code, the same race could hide a `value_mismatch` of an alert that stands.
 
-**The fix to make.** Have `Derive` say that it skipped the check, and don't take such a result for whole. This was not tried.
+**Fix.** `Scope.IsWhole` takes a result for whole only if its value was checked, so headquarters derives it again when the hole is filled. That goes for standing alerts as for withdrawn ones.
 
-**Test.** `go run ./internal/testbed/seeds 71850116`.
+**Tests.** `TestACheckThatWasSkippedHasNotPassed`, and the seed.

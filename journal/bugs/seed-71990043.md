@@ -1,5 +1,5 @@
-# seed-71990043: A rightly stamped switch is dated 4 s early, near a step of a clock
+# seed-71990043: Samples near a clock's step are misdated, or their two runs aren't declared
 
 **Found by** an independent test of the engine and its checks.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

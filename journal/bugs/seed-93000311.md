@@ -2,4 +2,4 @@
 
 **Found by** an independent test of the engine and its checks.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

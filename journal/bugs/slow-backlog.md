@@ -8,6 +8,6 @@ and its `without` had one or two spans of an hour. Their times, values and recor
 **Cause.** A watch on a sensor's dates begins afresh after a restart or a failover. If its first sample is late, it doubts the hour before that (`edge/dating/watch.go`).
 If the backlog outlasts the 60 s that alerts wait, they keep that span in `without` (`edge/flow/undated.go`), as the manual says. But nothing tells such a span from a hole, so they get a hole's words.
 
-**Not mended.** The span needs a reason of its own.
+**Fix.** Such a span is marked, and the alert says that its source's clock is not yet proved. When it is, the ledger has the alert judged again, which takes the span out of `without`.
 
-**Test.** `TestKnownASlowBacklogIsNoMissingInput` in the simulation is expected to fail.
+**Test.** `TestASlowBacklogIsNoMissingInput`.

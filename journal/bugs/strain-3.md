@@ -1,13 +1,11 @@
-# strain-3: After a dozen edits of its rules, a farm stops alerting, and had not recovered two minutes later
+# strain-3: after a dozen edits of its rules, a farm stops alerting
 
-**Found by** an independent test of the engine under load.
+**Found by** an independent test under stress. 220 limits on 90 turbines were changed twelve times, 9 s apart. Unrelated alerts waited for minutes, and an edge grew from 220 to 1,908 MiB.
 
-- **Steps:** `edited_rules_pile_up.py`. 90 turbines, three edges, 1,740 samples a second, and 220 plain limits that admission accepts. `rules apply` changes their limits twelve times, 9 s apart. Each is accepted.
-- **Expected:** 1 s more at most, or a refusal. **Got:** 175 of 263 unrelated alerts late. An edge grew from 220 to 1,908 MiB. In a longer run, 130 s after the last edit, 130 critical alerts had still not shown anywhere. The oldest had waited 176 s, and memory was still rising. Each edge used its two threads, and two cores were idle.
-- Eight applies 15 s apart gave only 1.8 s, and 60 MiB more for each.
-- **Repeated:** 2 of 2, and once more on busy cores. **Control** (the same text each time): 0 of 262, and 231 MiB.
-- **Cause:** each edit ends 19,800 tasks and begins as many. The ended ones stay for 24 hours (`pruneTasks`), and admission doesn't count them. `route.New`, `Runner.Place` and `PinInputs` go through all of them under the ledger's read lock. `channel.remove` is quadratic in a channel's readers. Each new task fetches its own 35 s, unshared. Once an edit comes before the last is absorbed, it feeds itself: one edge had 52,591 goroutines waiting in `Runner.fetch`, and 5,717 for a review's turn. Tasks that lag get waivers of their own, which `applier.waive` then applies.
-- **Smallest fix** (not tried): take no new configuration while the last one's tasks are still catching up, so that edits coalesce. Then let `catchUpOnce` share fetches as `reviewFetcher` does, and make an ended task only when late input names it.
-- **Elsewhere:** imports begin heirs in the same way.
+**Cause.** Each edit ends 19,800 tasks, which stay for a day, and begins as many. Routing, pins and each second's waivers worked through the ended ones, and a turbine that lagged had each of them listed in the ledger. Taking readers off a channel cost their square, and so did the queue for turns. Each new task fetched the same past.
 
-**Open.** No fix is in force.
+**Fix.** Routing and pins skip the tasks that have judged all their time (`State.Unsummed`), and those share any waiver. Readers leave a channel together, a turn passes in one step, and an edit's tasks share their first fetch. On cores that other work had filled, the slowest alert then took 1.8 s, from 59, the farm recovered between edits, and an edge grew to 770 MiB.
+
+**Tests.** `TestTasksThatEndedLongAgoShareALaggingTurbinesWaiver`.
+
+**Still open.** Applying an edit and placing its tasks still walk every ended task once, under the ledger's lock, and each keeps some memory for a day. Edits don't coalesce, and admission doesn't count ended tasks. The rest of a fix is to make an ended task only when late input names it.

@@ -1,12 +1,12 @@
-# trace-1: A Modbus switch keeps a wrong value for good if only the standby sees a short pulse
+# trace-1: a Modbus switch keeps a wrong value if only the standby sees a pulse
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of the record of clients' requests.
 
-- **Steps.** Two edges poll a turbine. A switch changes for 0.5 s. Just then, one answer to the writing edge takes 0.4 s.
-- **Expected.** The switch is back at its old value, or unknown.
-- **Got.** The farm keeps the pulse's start and never its end. A shut door raises a confirmed critical alert, which stays active. A door that stands open has its alert cleared. Complete records have the wrong value, with no mark. It lasts until the switch next changes, or another edge takes over.
-- **Repeats.** 5 of 5. The control passed 3 of 3. The load also met it with no planted delay, 2 s after an edge's restart (seed 27).
-- **Cause.** `internal/edge/ingest/direct/reader.go`, `look`, and `write.go`, `fill`. The writer missed a poll of a fast block, so that message's span is not `kept`. The standby fills that span, with its change. Its change back lies in a span that the writer has kept, so `look` lets that go unwritten. The writer saw no change, and compares its values with the farm's only in `takeOver`.
-- **Elsewhere.** OPC UA has the same code. Two runs of `trace_switches.py` with pulses did not show it there. This is not `direct-6`, in which the value is unknown.
+**It showed** when one answer to the writer took 0.4 s during a pulse of 0.5 s. A shut door raised a confirmed alert, and complete records had it open.
 
-**Open.** No fix is in force.
+**Cause.** The standby wrote the pulse's start, which lay in a time that the writer had missed. It let go of the end, which lay in a time that the writer had kept.
+
+**Fix.** An edge that writes a change while it is not the writer owes that sensor's next one too. If its connection ends first, its status says so, and the writer compares its values with the farm's.
+Having the writer compare after every such change was the first plan. It would date the pulse's end late, and cost a busy farm a takeover for each message.
+
+**Test.** `TestAPulseThatOnlyTheStandbySawIsKeptWithItsEnd` and `TestAPulseEndsThoughTheStandbyThatSawItLosesTheTurbine` in `edge/ingest/direct`.

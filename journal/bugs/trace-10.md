@@ -1,4 +1,4 @@
-# trace-10: Coverage says "no data is arriving" of a turbine that the rule has just alerted on
+# trace-10: Coverage says that no data arrives from a turbine with a slow clock
 
 **Found by** an independent test of the core, which checked its record against the promises.
 
@@ -8,4 +8,4 @@
 - **Repeats.** 2 of 2. The control passed.
 - **Cause.** `internal/edge/flow/status.go`, `watching`, asks only the front. Reviews judge all these samples.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -1,11 +1,13 @@
-# trace-11: A farm and HQ disagree for good on which alerts were shelved
+# trace-11: a farm and headquarters disagreed for good on which alerts were shelved
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of clients' requests against the promises.
 
-- **Steps.** With the link down, shelve a turbine at one end, and clear its alert at the other.
-- **Expected.** One answer once the link is back. "A cleared alert stays as it was when it cleared."
-- **Got.** `shelved=true` finds different alerts at the two ends. At the farm, a cleared alert's flag changes afterwards.
-- **Repeats.** 2 of 2. The control passed 2 of 2. Most runs of the load with shelves met it too, also when late input moved an end.
-- **Cause.** `internal/hq/rows.go`, `put`, fixes the flag at the first end that HQ sees. `internal/web/alerts/shelved.go`, `isShelved`, works it out afresh at a farm.
+**It showed** when a turbine was shelved at one end of a broken link, and its alert cleared at the other.
 
-**Open.** No fix is in force.
+**Cause.** A farm goes by the shelves that were in force at the alert's end. Headquarters fixed the flag at the first end that it saw, by the shelves that it then had.
+
+**Fix.** Headquarters works it out again when an end moves, and when a farm's shelf comes or changes.
+
+**Cost.** Each change of a farm's shelf has that farm's alerts read in the background, from 30 days before its start. An alert that had been active for longer keeps its flag.
+
+**Test.** `TestAShelfThatComesLateCoversAnAlertThatClearedUnderIt`.

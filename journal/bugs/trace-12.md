@@ -1,11 +1,13 @@
-# trace-12: An HQ machine that returns answers with trends that lack an import
+# trace-12: an HQ machine that returned served trends without an import
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of clients' requests.
 
-- **Steps.** Cut `hq-3` off, import a day of trends at `hq-1`, and reconnect 5 s later.
-- **Expected.** 503 until it has the rows.
-- **Got.** 200 with no rows, for seconds.
-- **Repeats.** 3 of 3, for 2.6 to 4.4 s. The control passed 2 of 2.
-- **Cause.** `internal/hq/trends.go`, `pullTrends`, sets `isFilled` once, even if every pull failed. Nothing clears it.
+**It showed** for about 4 s after a machine was reconnected, which had been cut off during an import.
 
-**Open.** No fix is in force.
+**Cause.** Nothing told it that it had missed anything.
+
+**Fix.** An import takes the machines that it didn't reach out of the record of [upkeep-3](upkeep-3.md), before it is answered. A machine also refuses while its last round reached too few others.
+
+**Test.** `TestAMachineThatMissedAnImportServesNoTrendsWithoutIt` in `internal/hq`.
+
+**Cost.** Such a machine answers 503 for trends until its next round.

@@ -1,4 +1,4 @@
-# trace-3: After a clear, a turbine with a slow clock raises nothing for its next fault
+# trace-3: After a clear by hand, a slow clock hides the next fault, unmarked
 
 **Found by** an independent test of the core, which checked its record against the promises.
 
@@ -9,4 +9,4 @@
 - **Cause.** `internal/edge/state/people.go`, `clearByHand`, dates the clear by the farm's clock. `internal/edge/flow/given.go`, `believe`, applies it at that time of the samples. The second fault is dated before it, and so joins the cleared episode. `predated.go` marks this for a rule's start, but not for a clear.
 - **Elsewhere.** By the code, under any rule a fault that lasts rings again only after the clock's error, not by the next tick.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

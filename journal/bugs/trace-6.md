@@ -1,12 +1,11 @@
-# trace-6: A lone edge's true alert is withdrawn if that edge is away when the others return
+# trace-6: a lone edge's true alert was withdrawn if that edge was away when the others returned
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of clients' requests against the promises.
 
-- **Steps.** A farm reads a turbine by Modbus. Two edges lose power. The third alerts, and HQ gets the alert. The third loses power, and the other two return.
-- **Expected.** The alert waits 3 minutes, and is not withdrawn for want of samples. Its record says `edges_away`.
-- **Got.** It is withdrawn 50 s after its sample, with "the rule raises no alert at this time". Its record says `farm_down` for the time in which the farm raised it.
-- **Repeats.** 2 of 2. The control passed 2 of 2. The load met it on OPC UA (seed 2). There it stood again once the edge was back, and other alerts' ends were taken back meanwhile.
-- **Cause.** `internal/edge/keep/doubt.go`, `Blind`, doubts a time only with two edges away. In a standstill one edge's log can have the only copy. So the hole is not `LostByFarm`, and `internal/edge/flow/holes.go`, `givesUp`, waits 60 s as for a source.
-- **Elsewhere.** MQTT at QoS 0, and so Sparkplug. Also one edge that is parted from the others but reaches HQ, which hands its alert back to them.
+**It showed** on Modbus. Two edges lost power, the third alerted and lost power, and the two returned. The alert was withdrawn 50 s after its sample, and its record said `farm_down`.
 
-**Open.** No fix is in force.
+**Cause.** Only two edges that are away put a time in doubt. Without a quorum, one edge's log can have the only copy.
+
+**Fix.** That of [engine-2](engine-2.md).
+
+**Test.** `TestALoneEdgesAlertIsNotWithdrawnWhileThatEdgeIsAway`.

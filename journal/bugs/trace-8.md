@@ -1,11 +1,11 @@
-# trace-8: `verify` fails an untouched export of a true alert
+# trace-8: `verify` failed an untouched export of a true alert
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of clients' requests against the promises.
 
-- **Steps.** Cut one edge off, with a gateway on its side. Add a gate to the rule, on a sensor whose gateway is late. The oil overheats. Reconnect, and export the alert that stands.
-- **Expected.** `verify` passes.
-- **Got.** Status 1, "the alert's place, rule, severity or time is not that of" its id. That reads as tampering.
-- **Repeats.** 3 of 3, and the control passed. With only the limit edited it is a race, won about one time in three. The load met it in a run with renames and imports (seed 13).
-- **Cause.** `internal/export/causes.go`, `newCauseCheck`, works the id out without `Twin`, which the manifest lacks.
+**It showed** for an alert that a cut-off edge had also raised, under an older version of its rule.
 
-**Open.** No fix is in force.
+**Cause.** Such an alert is a twin, with an id of its own. `verify` worked out only the plain id.
+
+**Fix.** It accepts either. Both bind the alert's place, rule, severity and time, and exports that were already made verify too.
+
+**Test.** `TestATwinsExportVerifies`.

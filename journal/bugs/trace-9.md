@@ -1,11 +1,11 @@
-# trace-9: A person's clear shows as "the value recovered" once late input moves the alert
+# trace-9: a person's clear showed as a recovery once late input moved the alert
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of clients' requests against the promises.
 
-- **Steps.** The oil overheats while a gateway is cut off, and stays hot. Live samples come first. A person clears their alert, with a note. Then the backlog comes.
-- **Expected.** The alert in its place names the person.
-- **Got.** It has ended with an empty `cleared_by`, which means that the value recovered. `internal/web/notify/wording.go` puts those words in messages. The note stays on the withdrawn alert.
-- **Repeats.** 2 of 2. The control passed 2 of 2. The load met it under `clear manually` (seed 15).
-- **Cause.** `internal/edge/flow/given.go`, `passClear` and `endAlerts`, set only `Ended`.
+**It showed** when a backlog moved a cleared alert to its fault's true start. The alert in its place had no `cleared_by`, though the oil was still hot.
 
-**Open.** No fix is in force.
+**Cause.** A task ends such an alert at the time of the clear, and a finding says only when it ended.
+
+**Fix.** The ledger keeps people's clears by their time. An alert of the same rule and key that ends just then names that person. Notes stay with the alert on which they were written.
+
+**Test.** `TestAnAlertInThePlaceOfAClearedOneNamesThePerson`.

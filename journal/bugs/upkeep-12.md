@@ -1,16 +1,13 @@
-# upkeep-12: Samples that a retired edge had not yet summed never reach the trends
+# upkeep-12: samples that a retired edge had not summed never reached the trends
 
 **Found by** an independent test of the operator's tools.
 
-**Steps.** Move a farm of one edge to a new machine. Its gateway is stopped for that, until the ten minutes are over. Retire the old edge without `--lose-data`.
+**It showed** when a farm of one edge moved to a new machine with its gateway stopped. Those ten minutes got no row.
 
-**Expected.** A row for those ten minutes.
-**Got.** No row, 4 minutes after their end. A snapshot of the same samples is complete. The row is right if the gateway goes on sending.
+**Cause.** Only the edge that a census copied from answered for those entries.
 
-**Repeated** 3 of 3, and in one other run. **Control:** the old edge stays.
+**Fix.** An edge answers for a copy too, unless its row was made after it arrived.
 
-**Cause.** `enterNew` (internal/edge/trending/account.go) opens no account for entries that a census has copied. The edge that should answer for them has gone.
+**Test.** `TestACopiedEntryIsAnsweredForUntilItHasARow` in `internal/edge/trending`.
 
-**Elsewhere.** Any farm where both holders of a period leave before it is summed, and late samples that wait to be summed.
-
-**Open.** No fix is in force.
+**Cost.** After a census, the last period is summed again, on a tenth of a processor.

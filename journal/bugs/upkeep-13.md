@@ -1,14 +1,11 @@
-# upkeep-13: After a restore, a complete revision 1 comes back empty and partial
+# upkeep-13: after a restore, a complete revision 1 came back empty
 
 **Found by** an independent test of the operator's tools.
 
-**Steps.** Back up. Add or edit a rule, and let its alert be saved complete. Restore.
+**It showed** with a rule that was newer than the backup. The samples came in revision 2.
 
-**Expected.** `collecting`, and then "one revision with all of it".
-**Got.** Revision 1 is now `partial`, with no streams, and its download is 404. Revision 2 is complete, about 10 s later. No sample is lost.
+**Cause.** HQ saved a void record at once, and asked the farm for the rule afterwards.
 
-**Repeated** 3 of 3, and in five other runs. **Control:** the backup has the rule.
+**Fix.** An alert that is sent again stays `collecting`, in a list of its own, until its farm has answered. It gets the void record only if the farm lacks the rule.
 
-**Cause.** `newRow` (internal/hq/intake.go) saves a void revision at once, before `tendLostRules` has asked the farm for the rule.
-
-**Open.** No fix is in force.
+**Test.** `TestARecordWhoseRuleARestoreHasLostComesBackAsOneRevision` in the simulation.

@@ -1,17 +1,13 @@
-# upkeep-3: `fleet retire` at HQ loses the only copy of the trends
+# upkeep-3: `fleet retire` at HQ lost the only copy of the trends
 
 **Found by** an independent test of the operator's tools.
 
-**Steps.** Move an HQ of one machine to a new one. It has 600 days of imported trends. Join the new machine. Wait until it is ready and `fleet` shows no problem with either, and 3 s more. Retire the old one, without `--lose-data`, and stop it.
+**It showed** when HQ moved to a new machine. The old one was retired once `fleet` showed no problem, and 74% of the rows were gone.
 
-**Expected.** A refusal while the trends are being copied.
-**Got.** "Retired hq1." HQ then had 269,568 of 1,036,800 rows, and none if there was no 3 s wait. `fleet` said nothing, before or after. The runbook's next step is `wipe`. Farms have only the last 32 days.
-Here 47 MB take about 15 s to copy. The manual allows 95 GB for each farm and year.
+**Cause.** Trends lie outside the archive, and only the archive was asked. Nothing recorded which machine had them all.
 
-**Repeated** 3 of 3. **Control:** the operator waits until the new machine serves every row.
+**Fix.** The archive has that record (`hq/trendcopies.go`). A machine enters it once it has pulled all from one that is in it. It leaves it when it misses an import, or can't store. Retiring, replacing, health, reads and backups all go by it.
 
-**Cause.** `mayLeave` (internal/hq/leave.go) asks only `archive.Standings`, and `reportSelf` counts only packs. Trends are outside the archive. No health shows that they are being copied.
+**Test.** `TestNoMachineLeavesWhileAnotherCopiesItsTrends` in `internal/hq`.
 
-**Elsewhere.** `join --replace` at HQ uses the same check. `Keeper.Spare` at a farm doesn't look at trends either.
-
-**Open.** No fix is in force.
+**Cost.** One write to the archive for each farm of an import.

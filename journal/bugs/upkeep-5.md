@@ -1,16 +1,15 @@
-# upkeep-5: One HQ machine's wrong date deletes saved snapshots on all three
+# upkeep-5: one machine's wrong date made retention delete fresh snapshots on all
 
 **Found by** an independent test of the operator's tools.
 
-**Steps.** Set a retention of 30 days. Save a snapshot. Restart one of three machines with its clock 40 days ahead, and let it lead for a minute. Put its clock right.
+**It showed** with a retention of 30 days, and one of three HQ machines 40 days ahead. A minute after it was elected, a snapshot of that hour was gone for good.
 
-**Expected.** The snapshot stays. The manual does ask for NTP, but trends guard against this very fault (`Store.look`).
-**Got.** The snapshot, a minute old, is 404 on all three machines for good.
+**Cause.** The cutoff came from the leader's clock alone. So did the end of old shelves, the dropping of resent alerts, and the pruning of the bucket.
 
-**Repeated** 3 of 3 in which that machine led. **Control:** the clock is right.
+**Fix.** All of those go by `witnessedNow`: the latest time that this machine and most of HQ's have reached, by their heartbeats. A lone machine takes a farm's clock as its witness.
 
-**Cause.** `tidy` (internal/hq/retention.go) takes the cutoff from the leader's own clock, one minute after it is elected. It compares that with no other machine or farm.
+**Test.** `TestALoneMachineDeletesNothingByADateThatNoFarmHasReached` and `TestRetentionGoesByTheDateThatMostMachinesHaveReached` in `internal/hq`.
 
-**Elsewhere.** The wrong cutoff stays in `index.Expired`, so `isPastRetention` should go on dropping resent alerts until that date. `Bucket.Prune` also goes by one clock. Neither was run.
+**Cost.** A lone HQ deletes nothing further while it hears from no farm.
 
-**Open.** No fix is in force.
+**Not chosen.** Letting connected farms only object would have left four older tests as they were, which skip days with no farm. But a date that is years ahead also expires the farms' certificates, so none would be there to object. Those tests have a farm tell the time.

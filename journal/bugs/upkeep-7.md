@@ -1,18 +1,15 @@
-# upkeep-7: The old site comes back, and its stale archive becomes the newest backup
+# upkeep-7: the old site came back, and its stale archive became the newest backup
 
 **Found by** an independent test of the operator's tools.
 
-The runbook does say to keep the old machines off. But they start at boot, and `init --from` says that they are revoked.
+**It showed** in a restore, dated seconds ago, that lacked a rule, a user and a held snapshot of the new site.
 
-**Steps.** Restore HQ at the standby address. Add a rule, a user and a held snapshot, and let those be backed up. Start the old site. Lose the new machine, and restore from the bucket.
+**Cause.** The bucket was checked only for another fleet's backups.
 
-**Expected.** The new site's last backup, or a refusal.
-**Got.** Both sites write to the bucket, and the new site's `fleet` shows no problem. The restore says "Restored every record", as of seconds ago. It lacks the rule, the user and the snapshot.
+**Fix.** A backup says which incarnation of the archive made it, and when that last heard from a farm. A site backs up only if no other in the bucket has heard from one later or, if equally late, was restored later. One that was begun empty never follows another.
 
-**Repeated** 3 of 3. **Control:** the old site stays off.
+**Test.** `TestTheBucketBelongsToTheSiteThatTheFarmsGoTo` in `internal/hq/backup`.
 
-**Cause.** `Bucket.Save` (internal/hq/backup/save.go) checks only the fleet's authority. It has nothing like a folder's `checkFollows`. `Restore` takes the last name, and `Prune` counts both sites' backups towards its six.
+**Cost.** After a restore with `--before`, backups fail until a farm has connected.
 
-**Elsewhere.** A test restore that somebody starts, since `init --from` turns backups on. An HQ that is begun empty with `backup` still set.
-
-**Open.** No fix is in force.
+**Not chosen.** If the latest restore always won, a test restore that somebody starts would stop the working site's backups.

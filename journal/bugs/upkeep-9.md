@@ -1,16 +1,11 @@
-# upkeep-9: `drop-ledger` throws away an unsent snapshot by hand
+# upkeep-9: `drop-ledger` threw away an unsent snapshot by hand
 
 **Found by** an independent test of the operator's tools.
 
-**Steps.** With the link down, take a snapshot by hand at the farm. Begin the ledger again. Bring the link back.
+**It showed** with the link down and every disk whole. The snapshot was 404 at both ends. A shelf of that time went too.
 
-**Expected.** It is saved, or the command says what it would lose.
-**Got.** "It has kept 0 unsent alerts", with status 0. The snapshot is 404 at HQ and at the farm, though every disk was whole.
+**Cause.** Only rules' alerts were kept.
 
-**Repeated** 3 of 3, and in one other run. **Control:** the edges are only restarted.
+**Fix.** A snapshot by hand becomes a notice too, which the new ledger commits with its cut. Shelves wait in a file until the edge has committed them.
 
-**Cause.** `DropLedger` (internal/edge/dropledger.go) skips alerts with `ByHand`.
-
-**Elsewhere.** A shelf that was made at the farm during the outage vanishes too. Seen once.
-
-**Open.** No fix is in force.
+**Test.** `TestDroppingALedgerKeepsItsSnapshotsByHandAndShelves` in the simulation.

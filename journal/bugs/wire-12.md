@@ -1,4 +1,4 @@
-# wire-12: After a gap in `seq`, Sparkplug data is read by the old birth's aliases
+# wire-12: After a lost birth, Sparkplug data is read by the old aliases
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 3 of 3.
 - **Cause:** `edgeNode.lose` leaves `byAlias` in use, though the lost message may have been a birth. A rebirth with another digest takes nothing back.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

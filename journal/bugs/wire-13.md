@@ -1,4 +1,4 @@
-# wire-13: A new QoS 2 change is taken for a resend of an old one, and lost
+# wire-13: An untimed QoS 2 change can be taken for a resend of an old one
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 2 of 2.
 - **Cause:** `mqtt/session.go: take` answers another connection's PUBREL and logs no release. So `field/once.go: firstCopy` gives the new message the old one's time.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

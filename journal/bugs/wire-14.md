@@ -8,4 +8,4 @@
 - **How often:** 2 of 2.
 - **Cause:** `ingest/check.go: Source.Kinds` refuses the whole source. `client/publish_link.go: run` discards each search's error, and tries for ever.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

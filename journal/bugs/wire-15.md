@@ -7,4 +7,4 @@
 - **How often:** 2 of 2.
 - **Cause:** `export/private.go: ownFarms` trims `Farms`, and not `Models`.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -8,4 +8,4 @@
 - **How often:** 2 of 2.
 - **Cause:** `export/lists.go: headline` ignores one alert's standing.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

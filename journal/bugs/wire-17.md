@@ -7,4 +7,4 @@
 - **How often:** 2 of 2 for each form.
 - **Cause:** `receivers.go: Serve` takes HQ's limits, of an hour's pause and five minutes for a greeting. The manual gives those under Delivery, so the words may be what is wrong.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -7,4 +7,4 @@
 - **How often:** 3 of 3.
 - **Cause:** `web/alerts/byhand.go: resolve` finds the farm in the new catalogue, and then uses the old one.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

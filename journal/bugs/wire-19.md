@@ -1,4 +1,4 @@
-# wire-19: One start in 4,096 of the Go client takes an incarnation that is the farm's
+# wire-19: One start in 4,096 of the Go client has its times shown as not_recorded
 
 **Found by** an independent test of the clients and connectors.
 
@@ -7,4 +7,4 @@
 - **How often:** 3 of 3.
 - **Cause:** `client/publish.go` draws `1+rand.Uint32N(math.MaxUint32)`, and the edge doesn't check.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

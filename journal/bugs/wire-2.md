@@ -1,4 +1,4 @@
-# wire-2: The Go client squeezes 2 s of samples into nanoseconds: a missed alert and a false one
+# wire-2: The Go client squeezes 2 s of samples into an instant when it corrects a fast clock
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 3 of 3 with drift (the ramp rule ran in two), and 2 of 2 with `ntp`.
 - **Cause:** `client/publish_clock.go: seal` sets `offset = max(target, sealed+1-earliest)`. With one sample a batch, each lands 1 ns after the last until the target is reached. The offset is not slewed.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

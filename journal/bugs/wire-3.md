@@ -1,4 +1,4 @@
-# wire-3: After a bridge changes edge, a quiet Sparkplug node stays unknown, and gated alerts are missed
+# wire-3: After a bridge changes edge, a quiet Sparkplug node stays unknown
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 3 of 3.
 - **Cause:** `mqtt/sparkplug.go: askForBirths` asks only nodes that have sent on this connection. The ledger's declared sources are not asked when a client subscribes to their NCMD.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

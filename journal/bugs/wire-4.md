@@ -1,4 +1,4 @@
-# wire-4: A Sparkplug device that is born before an import stays dropped, or feeds another turbine
+# wire-4: A Sparkplug device born before its import stays dropped, or feeds another turbine
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 2 of 2 for each form.
 - **Cause:** `mqtt/sparkplug.go: newDevice` chooses the turbine once, at the birth. A new catalogue neither chooses again nor sets `needed`.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

@@ -8,4 +8,4 @@
 - **How often:** 3 of 3.
 - **Cause:** `field.Inputs.NewWrite` goes by the edge's own catalogue, however far behind. The root is office-2's, but a fix for tokens alone would leave this.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

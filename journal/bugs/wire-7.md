@@ -1,11 +1,11 @@
-# wire-7: A pager with `--rule` goes quiet for good after `rules apply --prune`
+# wire-7: a pager with `--rule` goes quiet after `rules apply --prune`
 
-**Found by** an independent test of the clients and connectors.
+**Found by** an independent test of the clients and connectors, and as chore-8 by one of the operator's tools.
 
-- **Steps:** `webhooks add ... --rule 'hot oil'`. Rename the rule in its file, and apply with `--prune`. With `back`, the file is left out of one apply, and is back unchanged in the next. A turbine overheats.
-- **Expected:** a page, or a warning from the apply, `webhooks list` or `fleet`.
-- **Got:** a critical alert, no page and no warning. With `back` a rule of that very name is running. The list shows only `rule 1`.
-- **How often:** 2 of 2 for each form.
-- **Cause:** the filter holds an id. `web/webhooks.go: setFilter` "refuses a filter that could never match" only when it is added.
+**It showed** when a rule was renamed in its file, or left out of one apply. A critical alert then paged nobody.
 
-**Open.** No fix is in force.
+**Cause.** A webhook names rules by id, and the rule had a new one.
+
+**Fix.** A new rule gets the webhooks of a removed one with its name or text. Within one apply, reading the same sensors is enough, so an unrelated new rule on those may page too. A webhook whose rule is removed with no such heir is still quiet, with no warning.
+
+**Test.** `TestAWebhookFollowsARuleThatIsRenamedOrPutBack` in `web`.

@@ -1,4 +1,4 @@
-# wire-9: A Sparkplug death counts from its arrival, so a dead device's record is complete and wrong
+# wire-9: A Sparkplug death that comes late leaves the dead time complete
 
 **Found by** an independent test of the clients and connectors.
 
@@ -8,4 +8,4 @@
 - **How often:** 2 of 2 for each form.
 - **Cause:** `mqtt/sparkplug.go: forget` doubts from `w.Arrived`. It ignores a DDEATH's timestamp and, for a bridged NDEATH, when that node was last heard.
 
-**Open.** No fix is in force.
+**Open.** Mended on branch w-values, which missed the deadline.

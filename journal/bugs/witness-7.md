@@ -8,4 +8,4 @@
 - **How often.** 2 of 2, and the control passed 1 of 1. In the control nothing is late.
 - **Cause.** `askForArrivals` (`hq/judge/arrival.go`) makes one for each rule and turbine, with no limit, and they count towards people's.
 
-**Open.** No fix is in force.
+**Open.** No fix has been tried.

@@ -122,7 +122,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
     <tbody>
       <tr>
         <td class="nowrap"><Twisty open={open} label={`Machines of farm ${farm.id}`} toggle={() => choose(!open)} /> <b>Farm {farm.id}</b> {farm.name} <span class="quiet">{count(farm.turbines, "turbine")}</span></td>
-        <td>{alertingTags[farm.alerting]}</td>
+        <td>{farm.no_rule && farm.alerting === "yes" ? <Tag tone="warn">No rule covers it</Tag> : alertingTags[farm.alerting]}</td>
         <td><LinkState farm={farm} fleet={fleet} /><EachLink farm={farm} /></td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
         <td class={`num ${old}`}><a href={`/sensors?farm=${farm.id}`} title="See each sensor">{count(farm.sensors_seen)}</a> <span class="quiet">of {count(farm.sensors_due)}</span></td>
@@ -164,7 +164,7 @@ export function FleetPage() {
     <>
       <div class="title"><h1>Fleet</h1></div>
       <dl class="card figures">
-        {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes").length} of ${fleet.farms.length}`)}
+        {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes" && !f.no_rule).length} of ${fleet.farms.length}`)}
         {figure("Links known up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
         {figure("Edge machines known live", `${live.length} of ${edges.length}`)}
         {figure("Waiting to be sent", overAll(current.reduce((sum, f) => sum + f.backlog_bytes, 0), bytes))}

@@ -30,6 +30,26 @@ test("a spectrum finds the tower's frequency, and marks the rotor's", async () =
   await page.getByRole("img", { name: "Spectrum of Tower acceleration" }).waitFor();
 });
 
+test("a spectrum names whose peak it gives, and gives none that its span can't show", async () => {
+  await page.route("**/spectra?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: json.map(({ stream }, i) => ({ stream, from: 0, to: 2.4, step_hz: 0.39, amplitudes: [0, i === 1 ? 9 : 1, 0.5] })) });
+  });
+  await press("Spectrum", plot("Gearbox oil temp"));
+  await see(/Strongest in view: under 1\.\d Hz \(T1\)\. The span is too short/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("a peer's gap is named as its own", async () => {
+  await page.route("**/plot?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: json.map((series, i) => ({ ...series, gaps: i === 1 ? [[1, 2]] : undefined })) });
+  });
+  await page.reload();
+  await shows(plot("Gearbox oil temp"), /Gaps in T1, where the median is of the rest/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("an earlier alert is laid over a later one, and stays in its address", async () => {
   await until("the first alert to be well past", () => Date.now() > Date.parse(first.time) + 35_000);
   await site.command("overheat 1 4");

@@ -56,3 +56,23 @@ test("a rule is tried on last month, and told what that hides", async () => {
   await see(/'rolling mean 10s' is taken over 10 min/);
   await see("Farm 1, turbine 4");
 });
+
+test("a turbine with no early values is ranked by those that it has", async () => {
+  const rows = [];
+  for (let time = today - 28 * day; time < today; time += day / 4) {
+    for (const turbine of time < today - 22 * day ? [1, 2, 3, 4] : [1, 2, 3, 4, 5]) {
+      rows.push({ time: new Date(time).toISOString(), farm: 1, turbine, sensor: "nacelle temp", mean: turbine === 5 && time > today - 10 * day ? 39 : 30 });
+    }
+  }
+  await site.api("POST", "/trends", { rows });
+  await page.goto(`${site.hq}/trends?sensor=Nacelle temp&until=${new Date(today - day).toISOString().slice(0, 16)}`);
+  await shows(page.locator("#ranking tbody tr").first(), /^T5\s+\+9\s/);
+});
+
+test("the median of directions near north stays on the compass", async () => {
+  const time = new Date(today - 3 * day).toISOString(), until = new Date(today - 3 * day + 600_000).toISOString();
+  await site.api("POST", "/trends", { rows: [358, 359, 3, 4].map((mean, i) => ({ time, farm: 1, turbine: i + 1, sensor: "nacelle direction", mean })) });
+  await page.goto(`${site.hq}/trends?sensor=nacelle direction&since=${time}&until=${until}`);
+  await page.getByRole("img", { name: "Trend of nacelle direction" }).locator(".u-over").hover();
+  await shows(page.locator(".readout"), /median 1$/);
+});

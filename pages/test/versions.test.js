@@ -44,6 +44,22 @@ test("a rule goes back to any version", async () => {
   await soon(async () => assert.equal((await texts())[1], rules.bearing));
 });
 
+test("a limit is typed as in a rule, and one number in two units ticks nothing", async () => {
+  const added = { warm: "read gearbox oil temp | alert if less than 1,5", low: "read gearbox oil pressure | alert if outside 1.5-6" };
+  await site.api("POST", "/rules/apply", { confirm: true, rules: Object.entries(added).map(([name, text]) => ({ name, text, trial: true })) });
+  await page.goto(`${site.hq}/rules`);
+  await see("warm");
+  await press("Change a limit…");
+  await dialog().getByLabel("From", { exact: true }).fill("1.5");
+  await dialog().getByLabel("To", { exact: true }).pressSequentially("1,8");
+  await shows(dialog(), /different units.*Change 0 rules/s);
+  await dialog().getByLabel("From", { exact: true }).fill("1.5 bar");
+  await dialog().getByLabel("Go ahead").check();
+  await press("Change 1 rule", dialog());
+  await soon(async () => assert.deepEqual((await texts()).slice(-2), [added.warm, added.low.replace("1.5", "1.8")]));
+  for (const { id } of (await site.api("GET", "/rules")).slice(-2)) await site.api("DELETE", `/rules/${id}`);
+});
+
 test("the fleet has each machine's release", async () => {
   await soon(async () => {
     const { hq, farms } = await site.api("GET", "/fleet");

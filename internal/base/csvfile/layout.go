@@ -28,6 +28,7 @@ func (r row) mostly(is func(string) bool) bool { return 2*r.count(is) > r.count(
 // layout is what the start of a file shows.
 type layout struct {
 	separator     rune
+	titles        []row // Those above the header.
 	header, units row
 	lastHeadLine  int
 	data          []row // The first rows, as evidence for decimal marks and dates.
@@ -116,7 +117,7 @@ func layoutOf(rows []row, separator rune, isHeader func([]string) bool) (layout,
 	if header < 0 {
 		return l, false
 	}
-	l.header, l.lastHeadLine, l.data = rows[header], rows[data-1].line, rows[data:]
+	l.titles, l.header, l.lastHeadLine, l.data = rows[:header], rows[header], rows[data-1].line, rows[data:]
 	if data > header+1 {
 		l.units = rows[header+1]
 	}

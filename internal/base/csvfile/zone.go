@@ -17,26 +17,52 @@ var (
 	placeInHeading  = regexp.MustCompile(`[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]+)+`)
 	// A short name may be that of several zones, and loggers write it both with and without summer time.
 	vagueInHeading = regexp.MustCompile(`(?:^|[^A-Z])([CEW]ES?T|MES?Z|[BIJK]ST|(?:[ECMP]|A[ECW]|NZ)[SD]T|(?:Standard|Daylight|Summer) Time|(?:UTC|GMT) ?[-+][\d.]+|[-+]\d\d:?\d\d)(?:$|[^A-Za-z])`)
+	zoneInTitle    = regexp.MustCompile(`(?i)^[# ]*time[ _]?zone[ :=]+(.*\S)`)
+	// Windows calls a zone by its winter offset and its cities, as in "(UTC+01:00) Amsterdam".
+	windowsZone = regexp.MustCompile(`\((UTC|GMT)[^)]*\) *[^ ]`)
 )
 
-// findZone takes the zone of dates that name none from their heading, or else from the options.
+// titleZone returns what a line above the header, such as "# Time zone: UTC", says.
+func (l *layout) titleZone() string {
+	for _, title := range l.titles {
+		if m := zoneInTitle.FindStringSubmatch(strings.Join(title.cells, " ")); m != nil {
+			return m[1]
+		}
+	}
+	return ""
+}
+
+// zoneIn returns the zone that a text settles, or nil.
+func zoneIn(text string) *time.Location {
+	place := placeInHeading.FindString(text)
+	if zone, err := time.LoadLocation(place); err == nil && place != "" {
+		return zone
+	}
+	m := offsetInHeading.FindStringSubmatch(text)
+	if m == nil || m[1] == "" && vagueInHeading.MatchString(text) {
+		return nil
+	}
+	seconds := 60 * (60*atoi(m[2]) + atoi(m[3]))
+	if m[1] != "+" {
+		seconds = -seconds
+	}
+	return time.FixedZone("", seconds)
+}
+
+// findZone takes the zone of dates that name none from their heading, or else from a line above it, or else from the options.
 func (c *Clock) findZone() {
 	var heading string
 	for _, i := range c.Columns {
 		heading += c.r.Columns[i].Heading + " " + c.r.Columns[i].Unit + " "
 	}
-	place := placeInHeading.FindString(heading)
-	if zone, err := time.LoadLocation(place); err == nil && place != "" {
+	title := c.r.layout.titleZone()
+	if zone := zoneIn(heading); zone != nil {
 		c.zone = zone
-	} else if m := offsetInHeading.FindStringSubmatch(heading); m != nil && (m[1] != "" || !vagueInHeading.MatchString(heading)) {
-		seconds := 60 * (60*atoi(m[2]) + atoi(m[3]))
-		if m[1] != "+" {
-			seconds = -seconds
-		}
-		c.zone = time.FixedZone("", seconds)
+	} else if zone := zoneIn(title); zone != nil && !windowsZone.MatchString(title) {
+		c.zone = zone
 	} else if c.r.options.Zone != "" {
 		c.zone = c.r.zone
-	} else if m := vagueInHeading.FindStringSubmatch(heading); m != nil {
+	} else if m := vagueInHeading.FindStringSubmatch(heading + title); m != nil {
 		c.vagueZone = m[1]
 	}
 }

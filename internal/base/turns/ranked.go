@@ -74,5 +74,5 @@ func (r *Ranked) Leave() {
 		return
 	}
 	close(r.waiting[0].turn)
-	r.waiting = slices.Delete(r.waiting, 0, 1)
+	r.waiting[0], r.waiting = nil, r.waiting[1:]
 }

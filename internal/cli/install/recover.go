@@ -39,6 +39,9 @@ func Recover(ctx context.Context, m Machine, source Source) (Result, backup.Rest
 		return Result{}, restored, err
 	}
 	dir := filepath.Join(m.Data, "archive")
+	if err := archive.UnfinishRestore(durable.Private, dir); err != nil { // The machine has no certificate, so that was cut short too.
+		return Result{}, restored, err
+	}
 	restored, damage := backup.Restore(ctx, durable.Private, source.From, source.Before, dir)
 	if damage != nil && !errors.Is(damage, archive.ErrDamaged) {
 		return Result{}, restored, damage

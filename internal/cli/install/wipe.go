@@ -62,7 +62,7 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 var (
 	// alertFiles hold the alerts that the farm's ledger lacks. All but the first, and "samples", are of release 0.1.0.
 	alertFiles  = []string{"notices", "pending-alerts", "shown-alerts"}
-	dataNames   = append([]string{"credentials", "setup-token.hash", "ledger", "log", "samples", "archive", "trends", "diary"}, alertFiles...)
+	dataNames   = append([]string{"credentials", "setup-token.hash", "ledger", "log", "samples", "archive", "trends", "diary", "shelves"}, alertFiles...)
 	sampleFiles = []string{"log/*.tail", "log/*.block", "samples/outbox-*"}
 )
 

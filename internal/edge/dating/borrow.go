@@ -154,7 +154,8 @@ func (l *lender) add(r run) {
 	l.runs = append(l.runs, r)
 	for from, i := 0, 1; i <= len(r); i++ {
 		if i == len(r) || r[i].bridged {
-			l.filled, from = l.filled.Add(r[from:i].span()), i
+			l.filled.Put(r[from:i].span())
+			from = i
 		}
 	}
 }

@@ -92,6 +92,9 @@ func (f *follower) alone(s *Sample) sample.Time {
 	if OnTime(lag, own) {
 		return own
 	}
+	if len(f.guides) == 0 && s.Offset > farBack && (OnTime(lag, s.Offset) || f.last == nil && !InFuture(lag, s.Offset)) {
+		return s.Offset // Its taker has read the source's clock.
+	}
 	for _, g := range f.guides {
 		for _, r := range g.runs {
 			if OnTime(lag, r.offset()) {

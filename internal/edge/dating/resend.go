@@ -142,7 +142,7 @@ func liveAsSent(samples []Sample, step sample.Time) (stamps sample.Spans) {
 	pieces, _ := cut(samples, step, -sample.Forever, func(int) bool { return true })
 	for all := beats(pieces); len(all) > 0; all = all[1:] {
 		if p := all[0]; OnTime(p.lag(), 0) && steadyFrom(all).held >= liveAfter {
-			stamps = stamps.Add(sample.Span{From: p.first - steadyWithin, To: p.last + liveAfter})
+			stamps.Put(sample.Span{From: p.first - steadyWithin, To: p.last + liveAfter})
 		}
 	}
 	return stamps
@@ -159,10 +159,10 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 		return resent && samples[i].Arrived > settled
 	}
 	var paces []*piece
-	filled := c.unstacked
+	filled := slices.Clone(c.unstacked)
 	for _, r := range c.runs {
 		for _, p := range r {
-			filled = filled.Add(sample.Span{From: p.first + p.offset - c.step*2/3, To: p.last + p.offset + c.step*2/3})
+			filled.Put(sample.Span{From: p.first + p.offset - c.step*2/3, To: p.last + p.offset + c.step*2/3})
 		}
 		if i := slices.IndexFunc(r, func(p *piece) bool { return p.live }); i >= 0 && (len(paces) == 0 || paces[len(paces)-1].offset != r.offset()) {
 			paces = append(paces, r[i])
@@ -201,7 +201,7 @@ func (c *Course) hasMostOf(p *piece, offset sample.Time) bool {
 		}
 		for _, other := range r {
 			if other.arrived > p.arrived {
-				stamps = stamps.Add(sample.Span{From: other.first - c.step, To: other.last}.Clip(own))
+				stamps.Put(sample.Span{From: other.first - c.step, To: other.last}.Clip(own))
 			}
 		}
 	}

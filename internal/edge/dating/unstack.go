@@ -30,7 +30,9 @@ func (c *Course) unstack(samples []Sample, pieces []piece, pieceOf func(int) *pi
 	around := func(t sample.Time) sample.Span { return sample.Span{From: t - c.step*2/3, To: t + c.step*2/3} }
 	filled := map[sample.Time]sample.Spans{} // The stamps under each offset.
 	for _, i := range byTime {
-		filled[samples[i].Offset] = filled[samples[i].Offset].Add(around(samples[i].Stamp))
+		stamps := filled[samples[i].Offset]
+		stamps.Put(around(samples[i].Stamp))
+		filled[samples[i].Offset] = stamps
 	}
 	moves := func(i int) bool {
 		s := &samples[i]

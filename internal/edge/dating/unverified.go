@@ -68,7 +68,7 @@ func (c *Course) markBetween(before *piece, loose run, after *piece) {
 	}
 	for _, p := range loose {
 		if !slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) }) {
-			taken = taken.Add(under(p, p.offset))
+			taken.Put(under(p, p.offset))
 		}
 	}
 	for _, p := range loose {
@@ -82,7 +82,7 @@ func (r run) markTwins() {
 	var marked sample.Spans
 	for i, p := range r {
 		if p.unverified {
-			marked = marked.Add(r[i : i+1].span())
+			marked.Put(r[i : i+1].span())
 		}
 	}
 	for i, p := range r {

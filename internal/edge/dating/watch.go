@@ -160,7 +160,7 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		slot = likelyAfter
 	}
 	if n := len(d.sent); n == 0 || d.sent[n-1].Arrived/slot != s.Arrived/slot || !d.sent[n-1].absorb(s, step) {
-		d.sent = append(d.sent, s)
+		d.sent = append(d.sent[:min(n, mostPieces)], s) // With more, the next check ends the doubt anyway.
 	}
 }
 

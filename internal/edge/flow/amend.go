@@ -38,6 +38,9 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	}
 	t.dirty = t.dirty.Add(sample.Span{From: max(t.reviewing.From, v.done), To: min(t.reviewing.To, t.until)})
 	t.reviewing, t.reviewed = sample.Span{}, nil
+	if v.done >= t.skipped.To {
+		t.skipped = sample.Span{}
+	}
 	t.reviewAt = sample.Now() + min(max(restFactor*v.took, shortestRest), longestRest)
 	t.restUntil = sample.Now() + min(restFactor*v.took, longestSharedRest)
 	r.schedule(t)

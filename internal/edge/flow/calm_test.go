@@ -27,7 +27,7 @@ func compareEpisodes(a, b episode) int {
 
 func (f *farm) episodeOf(alert *state.Alert) episode {
 	e := episode{alert.Key.Turbine, alert.Severity, (alert.Time - f.t0).Seconds(), max(0, (alert.Cleared - f.t0).Seconds()), alert.Standing, alert.Unchecked}
-	if alert.ClearedBy == operator {
+	if isInAnothersPlace := alert.StoppedBy != operator && alert.Ended != 0; alert.ClearedBy == operator && !isInAnothersPlace {
 		e.cleared, e.unchecked = -1, false
 	}
 	return e

@@ -94,12 +94,15 @@ func (c *channel) provideFor(t *task, g sample.Group) {
 	}
 }
 
-// remove reports whether any reader is left.
-func (c *channel) remove(gone *reader, g sample.Group) bool {
+// remove takes all the readers that leave at once, and reports whether any is left.
+func (c *channel) remove(gone map[*reader]bool, g sample.Group) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.readers, c.awake = without(c.readers, gone), without(c.awake, gone)
-	c.dropGauge(gone)
+	isGone := func(r *reader) bool { return gone[r] }
+	c.readers, c.awake = slices.DeleteFunc(c.readers, isGone), slices.DeleteFunc(c.awake, isGone)
+	for r := range gone {
+		c.dropGauge(r)
+	}
 	c.settling, c.reach, c.sharedRoom, c.ownRoom = 0, 0, 0, 0
 	for _, r := range c.readers {
 		c.provideFor(r.task, g)

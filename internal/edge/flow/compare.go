@@ -40,6 +40,10 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.hold(f.Found + holdFor)
 			continue
 		}
+		if until := regatheredBy(farm); have == nil && c.has(mayBeHeard) && now < until {
+			diff.hold(until)
+			continue
+		}
 		want, final := t.wanted(farm, f, have, c)
 		f.final = final
 		switch {
@@ -58,6 +62,15 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	} else {
 		front.forgetHoles()
 	}
+}
+
+// regatheredBy returns until when a new silence waits for the edges that may be just behind a quorum's return.
+// One more hearing would move it, and people would be told twice.
+func regatheredBy(farm *state.State) sample.Time {
+	if n := len(farm.Standstills); n > 0 {
+		return farm.Standstills[n-1].Span.To + 1500*sample.Millisecond
+	}
+	return 0
 }
 
 func (d *difference) hold(until sample.Time) {

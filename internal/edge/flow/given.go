@@ -84,7 +84,7 @@ func (r *run) last(key plan.Key) *finding {
 // lacksCauseThrough returns the end of the input that the run lacks to judge an alert at the time that it has come to, or zero.
 // That is what the farm has lost, and for a confirmed alert a value that is now in doubt: a doubt is no sample, and disproves nothing.
 func (r *run) lacksCauseThrough(believed *finding) sample.Time {
-	lost := r.holes.lostThrough(r.bearsOn(r.done, r.done))
+	lost := max(r.holes.lostThrough(r.bearsOn(r.done, r.done)), r.apartThrough(believed))
 	if believed.belief < asConfirmed {
 		return lost
 	}
@@ -94,7 +94,7 @@ func (r *run) lacksCauseThrough(believed *finding) sample.Time {
 // hasAllThatRaised reports whether an alert was itself raised without all that is lost. The run then knows no less than the one that raised it.
 // What a silence names may have been at hand all the same, and one that was taken as given names what the farm has lost since.
 func (r *run) hasAllThatRaised(believed *finding) bool {
-	if believed.Unproven || r.isSilence(believed) || believed.belief >= asConfirmed && r.holes.doubtedThrough(r.done) != 0 {
+	if believed.Unproven || r.isSilence(believed) || r.apartThrough(believed) != 0 || believed.belief >= asConfirmed && r.holes.doubtedThrough(r.done) != 0 {
 		return false
 	}
 	for g, list := range r.holes {
@@ -133,7 +133,7 @@ func (r *run) passStart(believed *finding) {
 		return
 	}
 	r.dropForerunners(believed)
-	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief}
+	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief, isApart: believed.isApart}
 	f.Ended, f.EndUnsure, f.Unchecked, f.Waited, f.Unproven = 0, false, false, nil, true
 	r.raise(f)
 	r.stages.Begin(r.episode(f.Key), max(r.done, lacking))

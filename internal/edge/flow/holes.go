@@ -108,6 +108,9 @@ func (r *run) weigh(f *finding, all holes) {
 			f.holes.add(g, hole)
 			f.lost = f.lost || lost
 			f.waitUntil = max(f.waitUntil, r.givesUp(hole))
+			if f.isApart {
+				f.waitUntil = max(f.waitUntil, span.From+awayFor)
+			}
 		}
 		if len(spans) > listedHoles {
 			spans = sample.Spans{spans[0].Hull(spans[len(spans)-1])}

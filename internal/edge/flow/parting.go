@@ -47,7 +47,11 @@ func (t *task) isUnseenGuess(f *finding, have *state.Alert) bool {
 }
 
 // awaitsReview reports whether the ledger is not to be told of a guess, since it is about to be judged on what all the edges have.
+// The same goes for a fault that may have begun, and been announced, in the time that the task skipped as it started.
 func (t *task) awaitsReview(f *finding, have *state.Alert) bool {
+	if _, shown := t.shown[f.id]; have == nil && !shown && f.restless <= t.skipped.To && t.outdated(t.skipped) {
+		return true
+	}
 	read := t.bearsOn(f.Time, f.Time)
 	return t.isUnseenGuess(f, have) && (t.wasBlind(read) || t.outdated(read))
 }

@@ -122,6 +122,9 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 		t.mu.Lock()
 		t.followSleep()
 		through, ok := t.restsThrough()
+		if t.isDone() {
+			through, ok = now, true
+		}
 		t.mu.Unlock()
 		// The ledger takes no waiver from an earlier routing, so these need no look at it.
 		if ok && through > now-usualLag {

@@ -19,6 +19,7 @@ const (
 	mayBeInherited reason = "it may be part of an episode from before an import"
 	mayBeHeard     reason = "an edge may have heard what seems silent"
 	mayBeOutdated  reason = "a value that it went by may be out of date"
+	mayBeApart     reason = "an edge that is away may have a change that bears it out"
 	mayMove        reason = "its samples may move to other times"
 )
 
@@ -41,6 +42,7 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	c.add(onOneDisk, nil, f.Time > t.secured || f.after >= t.answered)
 	c.add(inputMissing, f.Without, now < f.waitUntil)
 	c.add(mayBeOutdated, f.unnamedUnsure(), false)
+	c.add(mayBeApart, nil, t.mayRestOnAChangeApart(farm, f))
 	input := t.bearsOn(f.restless, f.Time)
 	c.add(inputChanged, nil, t.outdated(input) || t.readsAny(farm.LateAfter(seen), input))
 

@@ -22,11 +22,14 @@ const (
 )
 
 // stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
-type stride struct{ usual, next sample.Time }
+type stride struct {
+	usual, next sample.Time
+	isFirst     bool
+}
 
 func strideOf(rate float64) stride {
 	usual := sample.Time(min(max(stepSamples/max(rate, 1), 1), 600) * float64(sample.Second))
-	return stride{usual, usual}
+	return stride{usual, usual, true}
 }
 
 func (s *stride) after(fetched []*series.Stretch) {
@@ -108,6 +111,11 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
 	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))
+	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
+	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
+	if step.isFirst = false; isShared {
+		get = r.reviewFetcher(front)
+	}
 	t.mu.Unlock()
 
 	isLarge := t.samplesIn(spans) > largeStep
@@ -120,7 +128,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	t.mu.Lock()
 	before := front.done
 	if t.front == front && t.tenures == tenures {
-		r.takeFetched(t, spans, fetched)
+		r.takeFetched(t, spans, fetched, isShared)
 	}
 	stuck := front.done == before && t.front == front && t.behind()
 	t.mu.Unlock()
@@ -142,14 +150,14 @@ func (s *spec) samplesIn(spans []sample.Span) (samples float64) {
 	return samples
 }
 
-func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch) {
+func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch, isShared bool) {
 	deaf := r.placed.Load().table.Deaf
 	for i, stretch := range fetched {
 		if stretch == nil {
 			continue
 		}
 		t.front.feedFetched(i, stretch, deaf)
-		if in := &t.channels[i]; stretch.Span.To < spans[i].To {
+		if in := &t.channels[i]; stretch.Span.To < spans[i].To && !isShared {
 			in.head = max(stretch.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}
 	}

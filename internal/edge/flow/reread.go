@@ -33,7 +33,7 @@ type reread struct {
 	usedAt  sample.Time
 }
 
-// reviewFetcher is fetcherOf for a review, which can take less than it asks for.
+// reviewFetcher is fetcherOf for a run that can take less than it asks for.
 func (r *Runner) reviewFetcher(of *run) fetcher {
 	get, shared, channels := r.fetcherOf(of), &r.placed.Load().rereads, *r.channels.Load()
 	return func(ctx context.Context, input int, span sample.Span, seen uint64) (series.Stretch, error) {

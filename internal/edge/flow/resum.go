@@ -30,7 +30,8 @@ type resum struct {
 // sharesWith reports whether two alerts can be worked out in one run.
 func (a *sealing) sharesWith(other *sealing) bool {
 	apart := max(a.Time-other.Time, other.Time-a.Time)
-	return a.Slot == other.Slot && a.rule == other.rule && a.DataFrom == other.DataFrom && apart <= plan.After
+	isOfOneTask := a.Slot == other.Slot && (a.Slot != state.Slot{} || a.Key == other.Key) // A stray has no slot.
+	return isOfOneTask && a.rule == other.rule && a.DataFrom == other.DataFrom && apart <= plan.After
 }
 
 func (s *sealer) queueResums(list []resum) {

@@ -61,7 +61,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	}
 	for _, f := range list {
 		alert := farm.Alerts[f.id]
-		f.belief = t.beliefIn(f, alert)
+		f.belief, f.isApart = t.beliefIn(f, alert), farm.WasJudgedApart(f.Time) || farm.WasJudgedApart(f.Ended)
 		if f.belief >= asConfirmed {
 			f.Without, f.Losses = alert.Without, alert.Losses // A run may since have found it again on less.
 		}

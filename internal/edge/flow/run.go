@@ -62,6 +62,8 @@ type finding struct {
 	restless sample.Time
 	origin   origin
 	belief   belief
+	// isApart says that an edge which is away may have raised or ended it.
+	isApart bool
 	// moot, if it is absent, is the time up to which no input could bring it back. It may be zero.
 	moot sample.Time
 	// after is the task's count of securings from before it was found by a review.

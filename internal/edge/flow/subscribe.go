@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/source"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // heavyRate is the samples a second, on this edge, from which a rule counts as heavy.
@@ -14,18 +15,23 @@ const heavyRate = 15_000
 
 // subscribe puts a placement in force, and has the channels list its tasks in place of the old one's.
 func (r *Runner) subscribe(old, next *placement) {
-	channels := maps.Clone(*r.channels.Load())
+	channels, leaving := maps.Clone(*r.channels.Load()), map[channelID]*leavers{}
 	rates := map[int]float64{}
 	for _, t := range next.list {
 		rates[t.slot.Line] += t.rate
 	}
 	for _, t := range next.list {
 		t.isHeavy.Store(rates[t.slot.Line] >= heavyRate)
-		r.subscribeTask(t, channels)
+		r.subscribeTask(t, channels, leaving)
 	}
 	for _, t := range old.list {
 		if t.ctx.Err() != nil {
-			r.subscribeTask(t, channels)
+			r.subscribeTask(t, channels, leaving)
+		}
+	}
+	for id, some := range leaving {
+		if !channels[id].remove(some.readers, some.group) {
+			delete(channels, id)
 		}
 	}
 	r.roster.replace(old.list, next.list)
@@ -33,8 +39,14 @@ func (r *Runner) subscribe(old, next *placement) {
 	r.channels.Store(&channels)
 }
 
-// subscribeTask adds a task to its channels or takes it off them, as it needs.
-func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel) {
+// leavers is the readers that one placement takes off a channel.
+type leavers struct {
+	group   sample.Group
+	readers map[*reader]bool
+}
+
+// subscribeTask adds a task to its channels or lists it as leaving them, as it needs.
+func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel, leaving map[channelID]*leavers) {
 	if t.isReading == t.needsPushes() {
 		return
 	}
@@ -48,8 +60,10 @@ func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel) {
 				channels[id] = &channel{runner: r}
 			}
 			t.channels[i].reader = channels[id].add(t, i)
-		case !channels[id].remove(t.channels[i].reader, g):
-			delete(channels, id)
+		case leaving[id] == nil:
+			leaving[id] = &leavers{g, map[*reader]bool{t.channels[i].reader: true}}
+		default:
+			leaving[id].readers[t.channels[i].reader] = true
 		}
 	}
 }

@@ -99,6 +99,8 @@ type task struct {
 	reviewAt  sample.Time // The next review waits until then.
 	restUntil sample.Time // Further late spans put it off, until then at most.
 	failure   error       // Of a review. Its spans then stay in doubt.
+	// skipped is what it left to a review as it started, until one has passed that.
+	skipped sample.Span
 	// blind is the spans that were judged while their samples may have been out of reach.
 	blind sample.Spans
 	// It was last reviewed in the view lookedIn, at lookedAt. The next time waits for lookPause.
@@ -146,8 +148,8 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	t.dirty, t.recalled = waiver.Doubts, waiver.Holes
 	t.doubt(farm.LateAfter(waiver.Seen))
 	if recent := min(sample.Now(), t.until) - farBehind; since < recent {
-		t.dirty = t.dirty.Add(sample.Span{From: since, To: recent + farBehind/2})
-		since = recent + farBehind/2
+		t.skipped = sample.Span{From: since, To: recent + farBehind/2}
+		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
 	}
 	t.secured = since
 	if since < t.until {

@@ -24,7 +24,7 @@ func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without 
 		wait = wait || now < min(u.Until, f.Found+giveUpAfter)
 		named := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Group == u.Group && !skip.Span.Clip(u.Hole).Empty() })
 		if !named {
-			without = append(without, records.Skip{Group: u.Group, Span: u.Hole})
+			without = append(without, records.Skip{Group: u.Group, Span: u.Hole, Undated: true})
 		}
 	}
 	return without, wait

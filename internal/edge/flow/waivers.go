@@ -43,7 +43,9 @@ func condense(p *state.Progress, waivers map[state.Slot]state.Waiver, placed *pl
 			shared = *usual
 		}
 		// The heirs of a task that has finished wait to hear that.
-		if !isCovered(slot, w, &shared) || isUnusual && placed.tasks[slot].finishedAt(w.Through) {
+		t := placed.tasks[slot]
+		saysLess := isUnusual && t.finishedAt(w.Through) && (len(shared.Doubts) > 0 || !t.finishedAt(shared.Through))
+		if !isCovered(slot, w, &shared) || saysLess {
 			w.Seen = usual.Seen
 			p.Except[slot] = w
 		}
@@ -63,6 +65,15 @@ func sharedBy(list []state.Waiver, shared state.Waiver) state.Waiver {
 		}
 	}
 	return shared
+}
+
+// isDone reports whether a task has judged all its time, and nothing waits to hear that. Any waiver stands for it. The caller holds t.mu.
+func (t *task) isDone() bool {
+	if t.front != nil || t.hasHeirs || !t.isOwned || t.stopped || t.reviewed != nil || len(t.blind) > 0 {
+		return false
+	}
+	w := t.waiver()
+	return w.Through >= t.until && len(w.Holes)+len(w.Doubts) == 0
 }
 
 // finishedAt reports whether a time is the end of all that the task judges.

@@ -24,3 +24,19 @@ func TestTasksThatAreStuckKeepWaiversOfTheirOwn(t *testing.T) {
 		t.Errorf("the turbine has %+v, and %d have their own", shared, len(p.Except))
 	}
 }
+
+func TestTasksThatEndedLongAgoShareALaggingTurbinesWaiver(t *testing.T) {
+	now, waivers := 2*sample.Hour, map[state.Slot]state.Waiver{}
+	placed := &placement{tasks: map[state.Slot]*task{}}
+	for line := range 1000 {
+		slot := state.Slot{Line: line, Turbine: 1}
+		placed.tasks[slot], waivers[slot] = &task{until: sample.Hour}, state.Waiver{Through: sample.Hour}
+		if line < 20 {
+			placed.tasks[slot], waivers[slot] = &task{until: sample.Forever}, state.Waiver{Through: now - 10*second}
+		}
+	}
+	p := &state.Progress{Usual: &state.Waiver{Through: now}}
+	if condense(p, waivers, placed, now); len(p.Turbines) != 1 || len(p.Except) != 0 {
+		t.Errorf("%d turbines and %d tasks have waivers of their own", len(p.Turbines), len(p.Except))
+	}
+}

@@ -19,13 +19,15 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 	}
 	var kinds []catalog.Kind
 	for _, id := range cat.Models[turbine.Model].Kinds {
-		if k := cat.Kinds[id]; s.Components == nil || slices.Contains(s.Components, k.Component) {
+		if k := cat.Kinds[id]; s.has(k.Component) {
 			k.Hz = cat.Hz(turbine, id)
 			kinds = append(kinds, k)
 		}
 	}
 	for _, name := range s.Components {
-		if !slices.ContainsFunc(kinds, func(k catalog.Kind) bool { return k.Component == name }) {
+		isOf := func(k catalog.Kind) bool { return k.Component == name }
+		hasMoved := func(k catalog.Kind) bool { return isOf(k) && s.formerKinds(cat, farm)(k.ID) != nil }
+		if !slices.ContainsFunc(kinds, isOf) && !slices.ContainsFunc(cat.Kinds, hasMoved) {
 			return nil, batchproto.Errorf(batchproto.CodeUnknownSource, "turbine %d has no component called %q", s.Turbine, name)
 		}
 	}
@@ -34,8 +36,11 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 
 // checker holds one connection's batches to the rules of Batch.
 type checker struct {
-	through sample.Time // The end of the last batch; zero before the first.
-	kinds   []progress  // By id. One that is not the source's has no sensors.
+	through sample.Time                 // The end of the last batch; zero before the first.
+	kinds   []progress                  // By id. One that is not the source's has no sensors.
+	former  func(sample.KindID) *former // May be nil.
+	// sent has the kinds of the last batch's runs.
+	sent []sample.KindID
 }
 
 // progress is how far a kind's sensors have come.
@@ -71,7 +76,7 @@ func (c *checker) setKinds(kinds []catalog.Kind) {
 }
 
 // check refuses a batch with err, or accepts it. From one that it accepts it removes, in
-// place, the runs of sensors that the source doesn't have, and reports the first as stray.
+// place, the runs of sensors that the source doesn't have, and reports the first as stray. It adds those of heirs.
 func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batchproto.Error) {
 	switch span := b.Span; {
 	case span.From <= 0 || span.To < span.From:
@@ -83,18 +88,28 @@ func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batch
 		return nil, malformed("the batch starts at %d, but the last one ended at %d", span.From, c.through)
 	}
 	var r sample.Run
+	var inherited []byte
 	kept := 0
+	c.sent = c.sent[:0]
 	for at := 0; at < len(b.Runs); {
 		size, parseErr := r.Parse(b.Runs[at:])
 		if parseErr != nil {
 			return nil, malformed("the run at byte %d is cut short, is empty or has unknown flags", at)
 		}
-		if int(r.Kind) >= len(c.kinds) || r.First+r.Sensors > len(c.kinds[r.Kind].each) {
-			if stray == nil {
-				stray = batchproto.Errorf(batchproto.CodeUnknownSensor,
-					"this source has no sensor with index %d of kind %d; the other runs were kept", r.First+r.Sensors-1, r.Kind)
-			}
-		} else {
+		isWhole := c.has(&r)
+		var heirs []sample.Run
+		if !isWhole {
+			heirs, isWhole = c.heirsOf(&r)
+		}
+		if !isWhole && stray == nil {
+			stray = batchproto.Errorf(batchproto.CodeUnknownSensor,
+				"this source has no sensor with index %d of kind %d; the other runs were kept", r.First+r.Sensors-1, r.Kind)
+		}
+		for i := range heirs {
+			inherited, c.sent = heirs[i].Append(inherited), append(c.sent, heirs[i].Kind)
+		}
+		if isWhole || len(heirs) > 0 {
+			c.sent = append(c.sent, r.Kind)
 			if problem := c.checkRun(&r, b.Span); problem != "" {
 				return nil, malformed("the run at byte %d, of kind %d, %s", at, r.Kind, problem)
 			}
@@ -105,8 +120,22 @@ func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batch
 		}
 		at += size
 	}
-	b.Runs, c.through = b.Runs[:kept], b.Span.To
+	b.Runs, c.through = append(b.Runs[:kept:kept], inherited...), b.Span.To
 	return stray, nil
+}
+
+func (c *checker) has(r *sample.Run) bool {
+	return int(r.Kind) < len(c.kinds) && r.First+r.Sensors <= len(c.kinds[r.Kind].each)
+}
+
+func (c *checker) heirsOf(r *sample.Run) (runs []sample.Run, isWhole bool) {
+	if c.former == nil {
+		return nil, false
+	}
+	if f := c.former(r.Kind); f != nil && r.First+r.Sensors <= f.sensors {
+		return f.heirsOf(r)
+	}
+	return nil, false
 }
 
 func (c *checker) checkRun(r *sample.Run, span sample.Span) (problem string) {
@@ -136,7 +165,7 @@ func (c *checker) checkRun(r *sample.Run, span sample.Span) (problem string) {
 			return "has unknown quality flags"
 		}
 	}
-	if !c.kinds[r.Kind].advance(r, end) {
+	if c.has(r) && !c.kinds[r.Kind].advance(r, end) {
 		return notRising
 	}
 	return ""

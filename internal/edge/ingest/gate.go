@@ -209,9 +209,10 @@ func (p *Place) Leave(entries ...log.Entry) {
 	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	restates := p.restates(entries)
 	for i := range entries {
 		e := &entries[i]
-		if p.isLive(e.Span.To) {
+		if p.isLive(e.Span.To) || restates {
 			delete(p.unread, e.Turbine)
 			p.wasLive = p.wasLive || e.Flags == 0
 			continue
@@ -224,6 +225,22 @@ func (p *Place) Leave(entries ...log.Entry) {
 		p.isInside, g.inside = false, g.inside-1
 		chans.Signal(g.wake)
 	}
+}
+
+// restates reports whether a message is live but for a few changes. A gateway may report its values again with the times at which they last changed.
+func (p *Place) restates(entries []log.Entry) (hasLive bool) {
+	old := 0
+	for i := range entries {
+		switch e := &entries[i]; {
+		case p.isLive(e.Span.To):
+			hasLive = true
+		case e.Flags&log.Changes != 0:
+			old += len(e.Data)
+		default:
+			return false
+		}
+	}
+	return hasLive && old <= helpingCost
 }
 
 // line is a heap of the places that wait.

@@ -67,7 +67,7 @@ func (r *refill) notice() {
 func (r *refill) run(ctx context.Context, group sample.Group) {
 	g := r.gateway
 	for {
-		r.kinds = *r.known.Load()
+		r.kinds = r.known.Load().Minus(g.fields.all())
 		acked := g.window.ackedThrough()
 		r.look(ctx, group)
 		for _, hole := range newestFirst(r.lacking) {
@@ -257,7 +257,7 @@ func (g *gateway) checkRecalled(body []byte) (*batchproto.Batch, *batchproto.Err
 	if err != nil {
 		return nil, malformed("%v", err)
 	}
-	alone := checker{kinds: make([]progress, len(g.checker.kinds))}
+	alone := checker{kinds: make([]progress, len(g.checker.kinds)), former: g.checker.former}
 	for kind, p := range g.checker.kinds {
 		alone.kinds[kind].each = make([]sample.Time, len(p.each))
 	}

@@ -96,8 +96,9 @@ type gateway struct {
 	source     Source
 	catalog    *catalog.Catalog
 	checker    checker
-	kinds      sample.Kinds // Of the source.
-	name       string       // Under which its kinds are placed together.
+	kinds      sample.Kinds // Of the source, and any other that it has had samples of.
+	fields     FieldKinds
+	name       string // Under which its kinds are placed together.
 	window     window
 	refill     *refill // Nil unless it answers recalls.
 	batches    int
@@ -183,9 +184,9 @@ func (g *gateway) serve(ctx context.Context) error {
 	}
 }
 
-// anyGroup returns one of the source's groups. Every batch speaks for all of them, so one shows what the farm has.
+// anyGroup returns one of the groups that every batch speaks for, so that it shows what the farm has.
 func (g *gateway) anyGroup() sample.Group {
-	for kind := range g.kinds.All() {
+	for kind := range g.kinds.Minus(g.fields.all()).All() {
 		return sample.Group{Turbine: g.source.Turbine, Kind: kind}
 	}
 	return sample.Group{}
@@ -205,7 +206,7 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine = hello.Turbine
+	g.source.Turbine, g.fields = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine)
 	g.name = "batch " + strings.Join(hello.Components, ",")
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
@@ -226,6 +227,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	}
 	g.catalog = cat
 	g.checker.setKinds(kinds)
+	g.checker.former = g.source.formerKinds(cat, g.Farm)
 	var ids []sample.KindID
 	for i := range kinds {
 		ids = append(ids, kinds[i].ID)
@@ -275,7 +277,8 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 
 // handOn gives the farm a batch, once that has room for it.
 func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
-	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, g.kinds) }
+	kinds := g.spokenFor(sample.KindsOf(g.checker.sent...))
+	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, kinds) }
 	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return err
 	}
@@ -285,10 +288,29 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 		cancel()
 	}
 	came := g.Stalls.batchCame(b.Span, sample.At(g.started), sample.Now())
-	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: g.kinds, Data: slices.Clone(b.Runs)}
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: kinds, Data: slices.Clone(b.Runs)}
 	defer g.window.place.Leave(e)
 	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
+	if kinds == "" {
+		kept()
+		return nil
+	}
 	return g.sink.Add(keeping, g.name, e, kept)
+}
+
+// spokenFor takes the kinds of a batch's runs, and returns those of which it has all samples.
+func (g *gateway) spokenFor(sent sample.Kinds) sample.Kinds {
+	if !sent.Within(g.kinds) {
+		if g.kinds = g.kinds.Or(sent); g.refill != nil {
+			g.refill.learn(sent)
+		}
+	}
+	others := g.fields.all()
+	if !others.Meets(g.kinds) {
+		return g.kinds
+	}
+	g.fields.remove(sent.And(others), sample.Now())
+	return g.kinds.Minus(others).Or(sent)
 }
 
 func sinkError(err error) error {

@@ -23,6 +23,7 @@ var ErrNotReady = errors.New("this edge machine is not ready for data")
 
 // Sink is the farm, as one edge machine's batch gateways see it.
 type Sink interface {
+	Notes
 	// Catalog is nil until headquarters has sent one.
 	Catalog() *catalog.Catalog
 	// Healthy is false while this machine is out of touch with most of its farm.

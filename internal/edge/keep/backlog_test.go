@@ -42,7 +42,7 @@ func TestAnEntryCanBeKeptWhileItHasTwoWorkingDisks(t *testing.T) {
 	story(t, func(f *farm) {
 		canKeep := func() bool { return f.machines["c"].Keeper.CanKeep(1, sample.KindsOf(edgetest.NacelleTemp)) }
 		whole := canKeep()
-		f.machines["b"].Mesh.SetStalled(true)
+		f.machines["b"].Mesh.SetStalled(true, false)
 		time.Sleep(time.Second)
 		stalled := canKeep()
 		f.Evict("b")

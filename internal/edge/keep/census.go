@@ -30,6 +30,16 @@ type count struct {
 	copying, stuck bool
 	// expiredThrough is that of the last clean pass.
 	expiredThrough sample.Time
+	reached        reached
+
+	askedToLeave time.Time
+	handover     handover
+}
+
+// reached says that a pass in some view has gone back to a stamp.
+type reached struct {
+	Epoch uint64
+	Stamp log.Stamp
 }
 
 // pass is one walk through the log, newest first.
@@ -37,6 +47,9 @@ type pass struct {
 	basis   basis
 	through log.Stamp
 	before  log.Stamp // What is left. Zero at the end.
+	// A handover needs no look at the entries up to after.
+	isHandover bool
+	after      log.Stamp
 	// short is the edges that have refused entries. stuck says that all the others did.
 	short   []string
 	stuck   bool
@@ -107,14 +120,19 @@ func (k *Keeper) walk(ctx context.Context, table *route.Table, p *pass) error {
 			parts, next = k.log.Before(p.before)
 		}
 		for _, part := range parts {
+			part = slices.DeleteFunc(part, func(h log.Header) bool { return h.Stamp <= p.after })
 			for headers := range slices.Chunk(part, mostAsked) {
 				if err := k.spread(ctx, table, p, headers); err != nil {
 					return err
 				}
 			}
 		}
-		p.before = next
-		k.noteProgress(p)
+		if p.before = next; next <= p.after {
+			p.before = 0
+		}
+		if !p.isHandover {
+			k.noteProgress(p)
+		}
 	}
 	return nil
 }
@@ -124,6 +142,7 @@ func (k *Keeper) noteProgress(p *pass) {
 	defer k.mu.Unlock()
 	if !p.stuck {
 		k.audit.lone.counted(p.before, p.through)
+		k.count.reached = reached{p.basis.Epoch, p.before}
 	}
 	if p.before != 0 {
 		return

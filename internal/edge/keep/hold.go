@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -88,6 +89,9 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 	if table == nil || repeat {
 		return
 	}
+	if e.Flags&log.Carry != 0 && from.edge != k.Self && !isFromPrimary(laneOf(table, e), copyOf) {
+		e.Belated = true
+	}
 	h := &held{
 		placedAt: table.PlacedAt, turbine: e.Turbine, kinds: e.Kinds, span: reach(e), isField: e.Form == log.Field, content: contentOf(e),
 		pace: pace, patience: p, arrived: e.Arrived, from: from, primary: laneOf(table, e).Primary == k.Self,
@@ -110,6 +114,11 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 	} else {
 		k.sync(pace)
 	}
+}
+
+// isFromPrimary reports whether an entry is a copy from an edge that has been its lane's primary since it logged that.
+func isFromPrimary(lane route.Lane, copyOf *origin) bool {
+	return copyOf != nil && copyOf.edge == lane.Primary && copyOf.placedAt >= lane.Since
 }
 
 // takeRepeat reports whether the log has an entry already. It then only has to be made safe.

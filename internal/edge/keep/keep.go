@@ -15,6 +15,7 @@
 //
 // A copy can be lost later. So after every change of the farm, each edge asks the others which of its entries they
 // have, and gives a second disk to the rest (census.go). Reads and retirements go by that alone (doubt.go, leave.go).
+// An edge that is to leave first hands its entries over (handover.go).
 package keep
 
 import (
@@ -61,6 +62,8 @@ type Keeper struct {
 	number atomic.Uint64 // Of the last entry that it made.
 	moved  chan struct{}
 	placed chan struct{} // Closed once it has a table.
+	// leaving wakes the handover.
+	leaving chan struct{}
 	// openedAt is the log's last stamp from before this process.
 	openedAt log.Stamp
 	// checked says that this process knows whether its disk is an old one.
@@ -72,6 +75,7 @@ type Keeper struct {
 	read   *mesh.Method[log.Query, readReply]
 	tally  *mesh.Method[tallyRequest, tally]
 	ask    *mesh.Method[[]byte, log.Holding]
+	prove  *mesh.Method[[]byte, log.Holding]
 	give   *mesh.Method[[]byte, struct{}]
 
 	// arriving is held for reading from an entry's append until Arrived has returned, and so is its turbine's one of inTurn.
@@ -100,7 +104,7 @@ type Keeper struct {
 // New registers a keeper with its mesh. The log must call Synced.
 func New(opts Options, l *log.Log) *Keeper {
 	k := &Keeper{
-		Options: opts, log: l, streaks: map[int]streak{}, eagerness: map[int]eagerness{},
+		Options: opts, log: l, streaks: map[int]streak{}, eagerness: map[int]eagerness{}, leaving: make(chan struct{}, 1),
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
@@ -116,6 +120,7 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.read = mesh.NewMethod(k.Mesh, mesh.KeepRead, k.answerRead)
 	k.tally = mesh.NewMethod(k.Mesh, mesh.KeepTally, k.answerTally)
 	k.ask = mesh.NewMethod(k.Mesh, mesh.KeepAsk, k.answerAsk)
+	k.prove = mesh.NewMethod(k.Mesh, mesh.KeepProve, k.answerProve)
 	k.give = mesh.NewMethod(k.Mesh, mesh.KeepGive, k.answerGive)
 	return k
 }
@@ -133,6 +138,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { k.runCensus(ctx) })
+	work.Go(func() { k.runHandover(ctx) })
 	beats := chans.Every(ctx, mesh.Beat)
 	for {
 		select {

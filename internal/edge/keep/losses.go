@@ -73,7 +73,7 @@ func (g *Gathered) Doubts(kind sample.KindID) (doubts []Missing) {
 		return nil
 	}
 	for i := range g.logs {
-		own := g.logs[i].atWork(kind)
+		own := g.logs[i].atWork(kind, through)
 		atWork = atWork.Union(own)
 		witnessed = witnessed.Union(own.Minus(lostOf(&g.logs[i], kind)))
 	}
@@ -119,7 +119,8 @@ func (g *Gathered) lostByOthers(except int, kind sample.KindID) (lost sample.Spa
 }
 
 // atWork returns the times at which a log's entries show that it was given all of a kind's, as they came.
-func (l *oneLog) atWork(kind sample.KindID) (spans sample.Spans) {
+// A carry is dated a little back. One that was made after disks were lost shows no work from before that.
+func (l *oneLog) atWork(kind sample.KindID, lost sample.Time) (spans sample.Spans) {
 	var carries, taken []sample.Span
 	for i := range l.Entries {
 		switch e := &l.Entries[i]; {
@@ -128,7 +129,11 @@ func (l *oneLog) atWork(kind sample.KindID) (spans sample.Spans) {
 			spans = spans.Add(sample.Span{From: e.Span.To, To: l.born})
 		case e.Copied:
 		case e.Flags&log.Carry != 0:
-			carries = append(carries, sample.Span{From: e.Span.To, To: e.Span.To})
+			at := e.Span.To
+			if e.Arrived > lost {
+				at = max(at, lost)
+			}
+			carries = append(carries, sample.Span{From: at, To: at})
 		case e.Flags&^log.Changes == 0:
 			taken = append(taken, e.Span)
 		}

@@ -32,11 +32,15 @@ func (k *Keeper) spread(ctx context.Context, table *route.Table, p *pass, header
 		lane := slices.IndexFunc(lanes, func(lane route.Lane) bool { return lane.Kinds.Meets(h.Kinds) })
 		byLane[max(0, lane)] = append(byLane[max(0, lane)], h)
 	}
+	spreadLane := k.spreadLane
+	if p.isHandover {
+		spreadLane = k.handLane
+	}
 	for lane := range max(1, len(lanes)) {
 		if len(byLane[lane]) == 0 {
 			continue
 		}
-		if err := k.spreadLane(ctx, p, k.others(table, laneOf(table, &byLane[lane][0].Entry)), byLane[lane]); err != nil {
+		if err := spreadLane(ctx, p, k.others(table, laneOf(table, &byLane[lane][0].Entry)), byLane[lane]); err != nil {
 			return err
 		}
 	}
@@ -59,7 +63,7 @@ func (k *Keeper) others(table *route.Table, lane route.Lane) (edges []string) {
 func (k *Keeper) spreadLane(ctx context.Context, p *pass, edges []string, lone []log.Header) error {
 	var home string
 	for _, edge := range edges {
-		holding, err := k.askAbout(ctx, edge, lone)
+		holding, err := k.askAbout(ctx, p, edge, lone)
 		if err != nil {
 			return err
 		}
@@ -85,23 +89,26 @@ func (k *Keeper) spreadLane(ctx context.Context, p *pass, edges []string, lone [
 		p.stuck = true
 		return nil
 	}
-	err := k.giveTo(ctx, home, k.log.Load(lone))
+	err := k.giveTo(ctx, p, home, k.log.Load(lone))
 	if err != nil {
 		p.short = append(p.short, home)
 	}
 	return err
 }
 
-func (k *Keeper) askAbout(ctx context.Context, edge string, headers []log.Header) (log.Holding, error) {
+func (k *Keeper) askAbout(ctx context.Context, p *pass, edge string, headers []log.Header) (log.Holding, error) {
 	var encoded []byte
 	for i := range headers {
 		encoded = headers[i].Append(encoded)
 	}
-	defer pace(ctx, len(encoded), askRate)
+	defer p.pace(ctx, len(encoded), askRate)
+	if p.isHandover {
+		return k.prove.Call(ctx, edge, encoded)
+	}
 	return k.ask.Call(ctx, edge, encoded)
 }
 
-func (k *Keeper) giveTo(ctx context.Context, edge string, entries []log.Header) error {
+func (k *Keeper) giveTo(ctx context.Context, p *pass, edge string, entries []log.Header) error {
 	for len(entries) > 0 {
 		var encoded []byte
 		n := 0
@@ -115,12 +122,15 @@ func (k *Keeper) giveTo(ctx context.Context, edge string, entries []log.Header) 
 		k.audit.lone.given(entries[:n])
 		k.mu.Unlock()
 		entries = entries[n:]
-		pace(ctx, len(encoded), giveRate)
+		p.pace(ctx, len(encoded), giveRate)
 	}
 	return nil
 }
 
-func pace(ctx context.Context, bytes int, rate time.Duration) {
+func (p *pass) pace(ctx context.Context, bytes int, rate time.Duration) {
+	if p.isHandover {
+		rate *= handoverHaste
+	}
 	chans.Sleep(ctx, time.Duration(bytes)*time.Second/rate)
 }
 

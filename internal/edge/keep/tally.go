@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -28,11 +29,17 @@ type tally struct {
 	LoneThrough sample.Time `cbor:",omitempty"`
 	// DroppedThrough is up to when a budget, its own or another log's, has left entries with fewer than two copies.
 	DroppedThrough sample.Time `cbor:",omitempty"`
+	Reached        reached     `cbor:",omitzero"`
+	// Handover is the Leaver's, At some time of its own.
+	Handover *handover   `cbor:",omitempty"`
+	At       sample.Time `cbor:",omitempty"`
 }
 
 type tallyRequest struct {
 	// Pin has the log learn first what the ledger wants kept. Until then, it can't know that it lacks some of that.
 	Pin bool `cbor:",omitempty"`
+	// Leaver is an edge that is to hand its entries over.
+	Leaver string `cbor:",omitempty"`
 }
 
 func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, error) {
@@ -52,6 +59,13 @@ func (k *Keeper) answerTally(ctx context.Context, request tallyRequest) (tally, 
 	t.LoneThrough, t.DroppedThrough = max(damaged, k.count.expiredThrough), max(dropped, k.count.expiredThrough)
 	if !k.count.again {
 		t.Clean = k.count.clean
+	}
+	if t.Clean.Epoch != t.Epoch && len(retiredSince(table)) > 0 {
+		t.Reached = k.count.reached
+	}
+	if request.Leaver == k.Self {
+		t.Handover, t.At, k.count.askedToLeave = new(k.count.handover), sample.Now(), time.Now()
+		chans.Signal(k.leaving)
 	}
 	return t, nil
 }

@@ -35,6 +35,8 @@ type ticket struct {
 	made, sent time.Time
 	wait       time.Duration
 	reminded   bool // Its receiver has been asked after it, since it was last sent.
+	// hasGone is set when a carry is first sent.
+	hasGone atomic.Bool
 }
 
 // Keep names an entry, and calls kept once two disks have it, unless ctx ends first.
@@ -139,13 +141,25 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 		})
 		k.noteCopySent(t.held, to)
 	case to == k.Self:
-		k.hold(&t.entry, sender{edge: k.Self, ticket: number}, nil, t.patience)
+		k.hold(t.outgoing(), sender{edge: k.Self, ticket: number}, nil, t.patience)
 	default:
 		k.Mesh.Send(to, mesh.KeepOffer, mesh.Now, func(dst []byte) []byte { return t.appendEntry(le.AppendUint64(dst, number)) })
 	}
 }
 
-func (t *ticket) appendEntry(dst []byte) []byte { return append(t.entry.Append(dst), byte(t.patience)) }
+func (t *ticket) appendEntry(dst []byte) []byte {
+	return append(t.outgoing().Append(dst), byte(t.patience))
+}
+
+// outgoing returns the entry to send. A carry that goes again may have been overtaken by changes.
+func (t *ticket) outgoing() *log.Entry {
+	if t.entry.Flags&log.Carry == 0 || !t.hasGone.Swap(true) {
+		return &t.entry
+	}
+	again := t.entry
+	again.Belated = true
+	return &again
+}
 
 func (k *Keeper) receiveAck(_ string, body []byte) {
 	var answers []answer

@@ -81,11 +81,7 @@ func pack(s *segment) (file []byte, packed *segment) {
 		if table = le.AppendUint32(table[:0], 0); s.isRemnant() {
 			body, table = appendChunks(body, table, p.records, &chunks)
 		}
-		for _, r := range p.records {
-			row := r.Entry
-			row.Data = r.bundles
-			table = row.Append(le.AppendUint64(table, uint64(r.stamp)))
-		}
+		table = appendRows(table, p.records)
 		body, p.Table = appendBlob(body, table)
 		packed.parts[turbine] = &p
 		contents.Parts = append(contents.Parts, &p)
@@ -96,6 +92,16 @@ func pack(s *segment) (file []byte, packed *segment) {
 	packed.bodyAt = int64(len(file))
 	packed.size = packed.bodyAt + contents.BodySize + s.tailSize
 	return append(file, body...), packed
+}
+
+// appendRows appends some records to a table.
+func appendRows(table []byte, list []*record) []byte {
+	for _, r := range list {
+		row := r.Entry
+		row.Data = r.bundles
+		table = row.Append(le.AppendUint64(table, uint64(r.stamp)))
+	}
+	return table
 }
 
 // appendChunks appends one turbine's to a body, and their places to a table that has only its count.

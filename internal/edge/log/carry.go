@@ -7,7 +7,10 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// carry is what is always in memory of a Carry entry.
+// sumsUp reports whether an entry is a Carry that has seen what this log had before it. Any other replaces nothing.
+func (e *Entry) sumsUp() bool { return e.Flags&Carry != 0 && !e.Copied && !e.Belated }
+
+// carry is what is always in memory of such an entry.
 type carry struct {
 	_     struct{} `cbor:",toarray"`
 	Stamp Stamp

@@ -53,6 +53,8 @@ type Entry struct {
 	Flags   Flags
 	// Copied says that this log was given it afterwards, and so may lack what came beside it.
 	Copied bool
+	// Belated says that a Carry did not come straight from the lane's primary. The log may have changes that it has not seen.
+	Belated bool
 	// Paced says that its gateway was being read at the farm's pace, so its arrival shows nothing of when it was sent.
 	Paced bool
 	// Unawaited tells its taker that its gateway gets no answer. It is not kept.
@@ -122,7 +124,7 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced + 4 × belated u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
@@ -140,6 +142,9 @@ func (e *Entry) Append(dst []byte) []byte {
 	}
 	if e.Paced {
 		copied |= 2
+	}
+	if e.Belated {
+		copied |= 4
 	}
 	for code, reason := range beforeCodes {
 		if reason == e.Before {
@@ -185,6 +190,7 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Timing:  timingCodes[encoded[46]>>4],
 		Copied:  encoded[47]&1 != 0,
 		Paced:   encoded[47]&2 != 0,
+		Belated: encoded[47]&4 != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],
 	}, encoded[end:], nil

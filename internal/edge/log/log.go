@@ -172,7 +172,7 @@ func (l *Log) add(s *segment, r *record) {
 	s.add(r)
 	l.unsynced += r.size()
 	l.unpacked += r.size()
-	if r.Flags&Carry != 0 {
+	if r.sumsUp() {
 		l.carries[r.Turbine] = append(l.carries[r.Turbine], carryOf(r))
 	}
 }

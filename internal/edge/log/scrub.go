@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -35,23 +36,41 @@ func (l *Log) scrub(ctx context.Context, s *segment) {
 	}
 	l.mu.Unlock()
 	for _, v := range views {
-		v.records = nil // So that the file is read, even if they are in memory.
-		if ctx.Err() != nil || l.open(v) != nil {
-			continue
+		if ctx.Err() == nil {
+			chans.Sleep(ctx, time.Duration(l.check(v))*time.Second/scrubRate)
 		}
-		read := v.part.Table.Size
-		for _, c := range v.chunks {
-			if _, err := readBlob(v.body, c.place); err != nil {
-				_ = l.unreadable(s, spot{place: c.place}, err) // That notes it.
-			}
-			read += c.Size
-		}
-		readBundles(v.tail, v.bundles(func(row int) sample.Kinds { return v.records[row].Kinds }), func(b *rowBundle, _ []byte, err error) {
-			if read += b.Size; err != nil {
-				_ = l.unreadable(s, spot{b.place, true}, err)
-			}
-		})
-		v.close()
-		chans.Sleep(ctx, time.Duration(read)*time.Second/scrubRate)
 	}
+}
+
+// Check reads the packed parts that may have some entries of one turbine, so that Holds knows of any damage to those.
+func (l *Log) Check(entries []Entry) {
+	views := l.viewsAround(entries)
+	l.mu.Lock()
+	views = slices.DeleteFunc(views, func(v *view) bool { return !v.segment.packed })
+	l.mu.Unlock()
+	for _, v := range views {
+		l.check(v)
+	}
+}
+
+// check notes any damage to a packed part, and returns how many bytes it has read.
+func (l *Log) check(v *view) (read int64) {
+	v.records = nil // So that the file is read, even if they are in memory.
+	if l.open(v) != nil {
+		return 0
+	}
+	defer v.close()
+	read = v.part.Table.Size
+	for _, c := range v.chunks {
+		if _, err := readBlob(v.body, c.place); err != nil {
+			_ = l.unreadable(v.segment, spot{place: c.place}, err) // That notes it.
+		}
+		read += c.Size
+	}
+	readBundles(v.tail, v.bundles(func(row int) sample.Kinds { return v.records[row].Kinds }), func(b *rowBundle, _ []byte, err error) {
+		if read += b.Size; err != nil {
+			_ = l.unreadable(v.segment, spot{b.place, true}, err)
+		}
+	})
+	return read
 }

@@ -148,7 +148,7 @@ func (p *part) add(r *record) {
 		p.Lasting = with(p.Lasting, r.Kinds)
 		p.LastingSpan = p.LastingSpan.Hull(r.extent())
 	}
-	if r.Flags&Carry != 0 {
+	if r.sumsUp() {
 		p.Carries = append(p.Carries, carryOf(r))
 	}
 }

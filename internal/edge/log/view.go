@@ -1,6 +1,7 @@
 package log
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"maps"
@@ -52,6 +53,11 @@ func (l *Log) open(v *view) error {
 	v.file = file
 	v.body = io.NewSectionReader(file, v.segment.bodyAt, v.segment.size)
 	v.records, v.chunks, err = readTable(v.body, v.part.Table)
+	if err != nil && v.segment.inTail {
+		if table := l.remakeTable(v.segment, v.part); table != nil {
+			v.records, v.chunks, err = readTable(bytes.NewReader(table), place{Size: int64(len(table))})
+		}
+	}
 	if err == nil && v.segment.inTail {
 		v.tail, err = l.opts.FS.Open(l.path(v.segment.tailName()))
 	}

@@ -92,6 +92,7 @@ const (
 	KeepUnanswered
 	SourceStandIn
 	Accounts
+	KeepProve
 )
 
 // Mesh is one edge's end. Register all handlers before Run.
@@ -181,7 +182,8 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		}
 		status := m.judge(min(deafAfter+int32(strain/2), deafAtMost))
 		last = time.Now()
-		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf)
+		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Voteless != told.Voteless ||
+			status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf)
 		told = status
 		for _, p := range *m.peers.Load() {
 			if tell && p.name != m.self {
@@ -368,11 +370,11 @@ func (m *Mesh) SetFilled(since sample.Time) {
 	m.status.Filled = since
 }
 
-// SetStalled sets that part of this edge's status.
-func (m *Mesh) SetStalled(stalled bool) {
+// SetStalled sets those parts of this edge's status.
+func (m *Mesh) SetStalled(stalled, voteless bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Stalled = stalled
+	m.status.Stalled, m.status.Voteless = stalled, voteless
 }
 
 // TradeLives gives trade what each peer last said of itself, in reach or not, and has this edge's status say what that returns.

@@ -11,7 +11,7 @@ type Lead int
 const (
 	// Led is an edge that is in touch with a leader, and has caught up with it.
 	Led Lead = iota
-	// Unsound is one that has a leader, but is behind it, can't write its disk, or reaches few edges.
+	// Unsound is one that has a leader, but is behind it, can't write its disk, or reaches few edges. Or its leader gets nothing done.
 	Unsound
 	// Unled is one that has had no leader for a beat.
 	Unled
@@ -39,6 +39,8 @@ type lead struct {
 	// with and without count the beats in a row at which it had a leader, and had none.
 	with, without int
 	lastHad       time.Time
+	// stuck counts those at which its leader could commit nothing, or left work with an edge that has gone.
+	stuck int
 	// spell rises at each break in being led, and proved is whether it has been shown to have caught up since.
 	// To be led doesn't show that: a machine that was frozen wakes up believing so, and hears old messages first.
 	spell     int
@@ -46,12 +48,13 @@ type lead struct {
 	currentAt time.Time
 }
 
-func (l *lead) step(now time.Time, self string, sight *Sight, wasFrozen bool) {
+func (l *lead) step(now time.Time, self string, sight *Sight, live map[string]uint64, wasFrozen bool) {
 	_, reachesLeader := sight.InReach[sight.Leader]
 	reachesMost := 2*len(sight.InReach) > len(sight.Members)
 	if sight.Beat {
 		l.with++
 		l.without++
+		l.stuck++
 	}
 	isAlone := len(sight.InReach) == 1 && !reachesMost // The ledger takes longer to find that out.
 	if reachesLeader && !isAlone {
@@ -59,7 +62,11 @@ func (l *lead) step(now time.Time, self string, sight *Sight, wasFrozen bool) {
 	} else {
 		l.leader, l.with = "", 0
 	}
-	l.sound = sight.Ready && !sight.InReach[self].Stalled && reachesMost
+	if l.leader == "" || !sight.lacksVotes() && !sight.missesOneOf(live) {
+		l.stuck = 0
+	}
+	reachesEnough := reachesMost || l.leader != "" && sight.worksWithAll(self, live)
+	l.sound = sight.Ready && !sight.InReach[self].Stalled && reachesEnough && !l.isStuck()
 	// One that goes on is no election: the farm may have gone on with members that this edge doesn't know.
 	electing := now.Sub(l.lastHad) < LongestElection && !someHearsMore(self, sight)
 	l.inTouch = l.sound && (l.leader != "" || electing)
@@ -70,6 +77,42 @@ func (l *lead) step(now time.Time, self string, sight *Sight, wasFrozen bool) {
 	if l.proved {
 		l.currentAt = now
 	}
+}
+
+// isStuck reports whether the ledger has had its time to place the work, and has not.
+func (l *lead) isStuck() bool { return l.stuck > StrandedAfter }
+
+// lacksVotes reports whether the leader keeps its place only by the answers of edges whose disks fail.
+func (s *Sight) lacksVotes() bool {
+	votes := 0
+	for _, member := range s.Members {
+		if !s.InReach[member].Voteless && !slices.Contains(s.InReach[s.Leader].Deaf, member) {
+			votes++
+		}
+	}
+	return votes < len(s.Members) && 2*votes <= len(s.Members)
+}
+
+// missesOneOf reports whether one of some processes has ended, or is heard neither here nor by the leader.
+func (s *Sight) missesOneOf(boots map[string]uint64) bool {
+	for name, boot := range boots {
+		status, inReach := s.InReach[name]
+		if inReach && status.Boot != boot || !inReach && slices.Contains(s.InReach[s.Leader].Deaf, name) {
+			return s.Ready // Otherwise the ledger may have seen to that.
+		}
+	}
+	return false
+}
+
+// worksWithAll reports whether an edge is live, and reaches the others that are. With broken paths, those may be few of the farm.
+func (s *Sight) worksWithAll(self string, live map[string]uint64) bool {
+	for name, boot := range live {
+		if s.InReach[name].Boot != boot {
+			return false
+		}
+	}
+	_, isLive := live[self]
+	return isLive
 }
 
 // someHearsMore reports whether a peer hears a member that this edge can't reach.

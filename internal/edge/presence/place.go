@@ -21,26 +21,35 @@ const (
 )
 
 type placing struct {
-	byItself   bool      // It last placed the work without the view.
-	manySilent time.Time // Since when the leader has missed several edges.
+	live       map[string]uint64 // The view's, when it last placed the work.
+	byItself   bool              // It last placed the work without the view.
+	manySilent time.Time         // Since when the leader has missed several edges.
 }
 
 // Usable returns the boot of each edge that work may go to, or nil for the view's live edges, which it is given.
 // Without a leader it at first leaves out only those that have gone. An edge that is alone, or has
 // restarted, waits longer: it is likelier that it is cut off, or that the others are starting too.
+// So does one whose leader is stuck.
 func (j *Judge) Usable(live map[string]uint64) map[string]uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	state, wasByItself := j.lead.state(), j.placing.byItself
-	j.placing.byItself = false
-	if state < Leaderless && (!wasByItself || j.lead.with >= handBack) {
+	j.placing.live, j.placing.byItself = live, false
+	stranded := state >= Stranded || j.lead.isStuck()
+	if !stranded && state < Leaderless && (!wasByItself || j.lead.with >= handBack && j.lead.stuck == 0) {
 		return nil
 	}
-	usable, stranded := map[string]uint64{}, state >= Stranded
+	usable, stalled := map[string]uint64{}, map[string]uint64{}
 	for name, status := range j.sight.InReach {
-		if boot, isLive := live[name]; !status.Stalled && (stranded || isLive && boot == status.Boot) {
+		switch boot, isLive := live[name]; {
+		case status.Stalled:
+			stalled[name] = status.Boot
+		case stranded || isLive && boot == status.Boot:
 			usable[name] = status.Boot
 		}
+	}
+	if stranded && len(usable) == 0 { // Alerting goes on without a disk.
+		usable = stalled
 	}
 	_, works := usable[j.self]
 	// A stranded edge whose disk fails must still pass on what its gateways send.

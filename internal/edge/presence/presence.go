@@ -28,6 +28,8 @@ type Status struct {
 	Filled sample.Time
 	// Stalled says that it can't follow the ledger, and so should be given no work.
 	Stalled bool
+	// Voteless says that its disk takes none of the ledger's entries. It answers the leader, and yet is no part of a quorum.
+	Voteless bool `cbor:",omitempty"`
 	// Hearing counts the sensors that reach its source stages as often as they usually do.
 	Hearing int
 	// Lives is its own part of its diary.
@@ -108,7 +110,7 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 	at, arrived := sample.At(now), sample.Time(j.arrived.Load())
 	woke := j.freezes.Last(now).To
 	wasFrozen := woke != j.woke
-	j.lead.step(now, j.self, &sight, wasFrozen)
+	j.lead.step(now, j.self, &sight, j.placing.live, wasFrozen)
 	if wasFrozen || !sameEdges(sight.InReach, j.sight.InReach) {
 		j.calm.steadySince = now
 	}

@@ -44,7 +44,7 @@ type farm struct {
 	names   []string
 	edges   map[string]*edge
 	boots   uint64
-	live    map[string]uint64 // The view: the first process of each edge.
+	live    map[string]uint64 // The view. It begins with the first process of each edge.
 	leader  string
 	ledTill time.Time
 	// These list the edges that are cut off from the others, and that hear gateways and headquarters.
@@ -70,6 +70,11 @@ func (f *farm) do(verb string, words []string) error {
 		}
 	case "leader":
 		f.leader = strings.Join(words, "")
+	case "view":
+		f.live = map[string]uint64{}
+		for _, name := range words {
+			f.live[name] = f.edges[name].status.Boot
+		}
 	case "cut":
 		f.cutOff = words
 	case "gateways":
@@ -102,6 +107,8 @@ func (f *farm) befall(verb, name string) {
 		e.frozen = verb == "freeze"
 	case "stall":
 		e.status.Stalled = true
+	case "fill", "free":
+		e.status.Stalled, e.status.Voteless = verb == "fill", verb == "fill"
 	case "ask":
 		e.spell, _ = e.Unproved()
 		e.asked = f.now

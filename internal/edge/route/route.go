@@ -169,13 +169,13 @@ func (t *Table) placeLanes(s *state.State, crew crew) {
 
 // subscribe lists a share's edge as a reader of those of its groups that are here. A task that has ended reads on until it has judged all its time.
 func (t *Table) subscribe(s *state.State, share state.Share, duty *state.Duty) {
-	if len(duty.Apart) == 0 && !slices.ContainsFunc(t.Lanes[share.Turbine], func(lane Lane) bool { return lane.Primary == t.Self }) {
+	if duty.IsLocal && !slices.ContainsFunc(t.Lanes[share.Turbine], func(lane Lane) bool { return lane.Primary == t.Self }) {
 		return
 	}
 	for kind, reading := range duty.Reads {
 		t.addReader([]sample.Group{{Turbine: share.Turbine, Kind: kind}}, t.owners[share], reading.Silence)
 	}
-	for _, slot := range duty.Apart {
+	for _, slot := range s.Unsummed(share, duty) {
 		task, reader := s.Tasks[slot], t.owners[share]
 		rule, cat := s.RuleOf(task.Watch)
 		if s.WaiverOf(slot).Through >= task.Span.To {

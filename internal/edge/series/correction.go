@@ -59,7 +59,7 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 	shapes, moves = lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
-		for _, samples := range c.read(shape).samples {
+		for _, samples := range c.read(shape).sensors {
 			c.fresh.Add(samples)
 		}
 	}
@@ -94,17 +94,6 @@ func byID(a, b log.ID) int {
 	return cmp.Or(cmp.Compare(a.Taker, b.Taker), cmp.Compare(a.Number, b.Number))
 }
 
-// stamped is a kind's samples that came with times of their own, and have not been voided.
-type stamped struct {
-	shape Shape
-	// samples has each sensor's. The first few may be from carries, and the rest are from entries, in that order.
-	samples [][]dating.Sample
-	carried []int
-	entries []*log.Entry
-	gateway []uint32 // Each sensor's last, or zero.
-	filing  *filing  // Nil unless the kind has had other ids.
-}
-
 // standing returns a kind's entries that have not been voided, and what carries repeat of others.
 func (c *corrector) standing(id sample.KindID) (entries []*log.Entry, repeated []logged) {
 	voided, had := map[log.ID]bool{}, map[log.ID]bool{}
@@ -129,37 +118,6 @@ func (c *corrector) standing(id sample.KindID) (entries []*log.Entry, repeated [
 	return entries, slices.DeleteFunc(repeated, func(l logged) bool { return voided[l.entry] || had[l.entry] })
 }
 
-func (c *corrector) read(shape Shape) *stamped {
-	s := &stamped{shape: shape, samples: make([][]dating.Sample, shape.Sensors), carried: make([]int, shape.Sensors), gateway: make([]uint32, shape.Sensors)}
-	own, repeated := c.standing(shape.Kind)
-	for _, l := range repeated {
-		if s.add(&l.Reading, min(l.arrived, c.terms.Settled), 0) {
-			s.carried[l.Sensor]++
-		}
-	}
-	s.entries, s.filing = c.withFormer(shape.Kind, own)
-	for _, e := range s.entries {
-		sender := c.senders[e.ID]
-		for r := range readingsOf(e, shape.Kind) {
-			if s.add(r, e.Arrived, sender) {
-				added := &s.samples[r.Sensor][len(s.samples[r.Sensor])-1]
-				added.Paced, added.Unverified = e.Paced, e.Timing != ""
-			}
-		}
-	}
-	return s
-}
-
-func (s *stamped) takes(r *Reading) bool { return r.HasTime() && int(r.Sensor) < s.shape.Sensors }
-
-func (s *stamped) add(r *Reading, arrived sample.Time, sender uint32) bool {
-	if s.takes(r) {
-		s.samples[r.Sensor] = append(s.samples[r.Sensor], dating.Sample{Stamp: r.Time, Arrived: arrived, Offset: r.Offset, Says: r.says()})
-		s.gateway[r.Sensor] = cmp.Or(r.Gateway, sender, s.gateway[r.Sensor])
-	}
-	return s.takes(r)
-}
-
 // says stands for a sample's value and quality.
 func (r *Reading) says() uint64 {
 	return math.Float64bits(r.Value) ^ uint64(r.Quality)*0x9e3779b97f4a7c15
@@ -181,7 +139,7 @@ func senderOf(e *log.Entry) uint32 {
 func (c *corrector) datePeriodic(shape Shape, moves bool) {
 	s := c.read(shape)
 	guided := map[uint32]bool{}
-	for i, samples := range s.samples {
+	for i, samples := range s.sensors {
 		if len(samples) == 0 {
 			continue
 		}
@@ -210,6 +168,7 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 	kin := map[uint32][]records.SensorID{}
 	for _, shape := range shapes {
 		s := c.read(shape)
+		s.unpack(0, 0)
 		for i, gateway := range s.gateway {
 			kin[gateway] = append(kin[gateway], records.SensorOf(shape.Kind, uint16(i)))
 		}
@@ -218,7 +177,7 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 		}
 	}
 	for _, s := range own {
-		for i, samples := range s.samples {
+		for i, samples := range s.sensors {
 			if gateway := s.gateway[i]; len(samples) > 0 {
 				guides := slices.Concat(c.guides[gateway], c.guides[0])
 				clock := dating.Changes(samples, guides, kin[gateway], c.terms)
@@ -298,28 +257,6 @@ func (c *corrector) voidSamples(shape Shape, entries []*log.Entry) {
 	}
 	if len(voids) > 0 {
 		c.Voids = append(c.Voids, c.void(shape, span, voids))
-	}
-}
-
-// redated calls f with each entry's samples under their new offsets, whether any is unverified, and whether the entry says otherwise.
-func (s *stamped) redated(f func(e *log.Entry, samples []Reading, unverified, differs bool)) {
-	next := slices.Clone(s.carried)
-	var samples []Reading
-	for _, e := range s.entries {
-		samples = samples[:0]
-		var unverified, differs bool
-		for r := range readingsOf(e, s.shape.Kind) {
-			if r.IsSample() {
-				samples = append(samples, *r)
-			}
-			if s.takes(r) {
-				right := s.samples[r.Sensor][next[r.Sensor]].Offset
-				samples[len(samples)-1].Offset, differs = right, differs || right != r.Offset
-				unverified = unverified || s.samples[r.Sensor][next[r.Sensor]].Unverified
-				next[r.Sensor]++
-			}
-		}
-		f(e, samples, unverified, differs || len(samples) > 0 && unverified != (e.Timing != ""))
 	}
 }
 

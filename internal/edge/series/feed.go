@@ -23,6 +23,9 @@ const (
 	mostAhead = 2 * sample.Second
 )
 
+// mostUnpacked is how many bytes of entries a Feed unpacks at a time. They take about forty times as much then.
+const mostUnpacked = 256 << 10
+
 // Feed is the live end of one group. It gives each span once, as soon as it is whole.
 // It belongs to one goroutine.
 type Feed struct {
@@ -31,6 +34,7 @@ type Feed struct {
 	// unread is steady entries that the group has not been given. It takes them only if it is needed.
 	unread        parts
 	unreadDropped sample.Time // The end of the last that it was never given.
+	unpacked      int         // The bytes that it has been given, towards mostUnpacked.
 	through       sample.Time
 	holed         sample.Time // The end of the last hole that it left.
 	spanned       sample.Time // The latest end of a batch, or of a sign of life.
@@ -109,6 +113,7 @@ func (f *Feed) addUnsteady(e *log.Entry, carriesOn, sign bool) (behind bool) {
 		return e.Span.From < f.through || endsHole
 	}
 
+	defer f.noteUnpacked(len(e.Data))
 	g.origins.ForgetSigns(f.through - g.shape.memory()) // A sparse backlog would pile them up.
 	alive := g.origins.Alive(f.through)
 	earliest := g.addField(e)
@@ -128,9 +133,23 @@ func (f *Feed) Confined() sample.Span { return f.confined }
 func (f *Feed) isSteady() bool { return f.steady.covers(sample.Span{From: f.through, To: f.through}) }
 
 func (f *Feed) readUnread() {
-	if len(f.unread.all) > 0 {
-		f.group.addParts(f.unread.list())
-		f.unread = parts{}
+	for list := f.unread.list(); len(list) > 0; {
+		count, bytes := 0, 0
+		for ; count < len(list) && bytes < mostUnpacked; count++ {
+			bytes += len(list[count].data)
+		}
+		f.group.addParts(list[:count])
+		f.noteUnpacked(bytes)
+		list = list[count:]
+	}
+	f.unread = parts{}
+}
+
+// noteUnpacked has the group forget what the frontier has passed, whenever it has taken much. A backlog comes faster than the frontier moves.
+func (f *Feed) noteUnpacked(bytes int) {
+	if f.unpacked += bytes; f.unpacked >= mostUnpacked && !f.group.shape.OnChange {
+		f.unpacked, f.group.forgot = 0, 0
+		f.group.forget(f.through)
 	}
 }
 
@@ -199,7 +218,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 		if f.isOverdue(now) {
 			patience = leastPatience
 		}
-		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()))
+		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()), f.heldTooLong(now))
 	}
 	if to <= f.through {
 		return Stretch{}, false

@@ -11,6 +11,22 @@ func (f *Feed) Lateness() sample.Time {
 type waiting struct {
 	unreadFrom sample.Time // Zero if there are none.
 	hasWaited  bool
+	// It has had samples up to heldThrough since heldSince.
+	heldThrough, heldSince sample.Time
+}
+
+// longestHeld is how long a feed that waits holds back the samples that it has beyond a gap. That bounds its memory.
+const longestHeld = sample.Minute
+
+// heldTooLong returns how far the frontier must go for that, whatever it waits for.
+func (f *Feed) heldTooLong(now sample.Time) sample.Time {
+	if f.heldThrough <= f.through || f.group.shape.OnChange {
+		f.heldThrough, f.heldSince = min(f.steady.all.end, now)-mostPatience, now
+	}
+	if now-f.heldSince < longestHeld {
+		return f.through
+	}
+	return f.heldThrough
 }
 
 // WaitFor keeps the frontier from going on by the clock past a time from which the farm has yet to read the source.

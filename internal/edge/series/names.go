@@ -37,3 +37,15 @@ func NamesIn(entries []log.Entry, kind sample.KindID, client uint32) Names {
 	}
 	return names
 }
+
+// NamedIn returns a client's Named notices, in order of arrival.
+func NamedIn(entries []log.Entry, kind sample.KindID, client uint32) (named []Reading) {
+	for _, e := range distinct(entries, kind, isNews) {
+		for r := range readingsOf(e, kind) {
+			if r.Mode == Named && r.Gateway == client {
+				named = append(named, *r)
+			}
+		}
+	}
+	return named
+}

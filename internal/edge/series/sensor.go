@@ -47,7 +47,7 @@ func byTime(a, b logged) int {
 	if a.Time != b.Time { // Their offsets differ.
 		return cmp.Compare(a.Time, b.Time)
 	}
-	return byArrival(&a, &b)
+	return cmp.Or(cmp.Compare(b.polledIn(), a.polledIn()), byArrival(&a, &b))
 }
 
 // repeats reports whether two samples say the same of one time.

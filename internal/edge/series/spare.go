@@ -14,6 +14,18 @@ import (
 // twinsWithin is how far apart two edges can sample one change. Each looks at least once a second.
 const twinsWithin = 2 * sample.Second
 
+// SessionsInAView is how many belong to each of the farm's views. They count from 1.
+const SessionsInAView = 64
+
+// polledIn ranks a poll by its edge's view, and is zero for any other sample. Of two polls for one slot, that of the later view stands.
+// The other edge had been dropped, so the farm has judged and saved that time without it, perhaps by a newer catalogue.
+func (r *Reading) polledIn() int {
+	if r.Mode != Polled {
+		return 0
+	}
+	return (int(r.Session) + SessionsInAView - 1) / SessionsInAView
+}
+
 // agrees reports whether two samples differ only in their times.
 func (r *Reading) agrees(other *Reading) bool {
 	return r.says() == other.says() && r.Status == other.Status

@@ -49,10 +49,29 @@ func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f 
 	for _, e := range entries[old:] {
 		f.Add(e)
 		f.steady.forgetNewest(from)
+		f.passBacklog()
 		isChained = isChained || f.steady.outside.end == 0 && f.steady.known.Clip(sample.Span{From: f.unreadDropped, To: from}).Len() >= shape.steadyMemory()
 	}
 	f.firstVoided = len(f.group.voided)
 	return f, isChained
+}
+
+// passBacklog drops the steady entries that lie far behind both the frontier and the rest of their chain. Only their arrival still counts.
+func (f *Feed) passBacklog() {
+	g := &f.group
+	old := min(f.through, f.steady.slowest) - g.shape.memory() - 2*mostPatience
+	for _, e := range f.unread.list() {
+		if e.Span.To >= old {
+			return
+		}
+		if e.Arrived > f.through {
+			for r := range readingsOf(e.entry(), g.shape.Kind) {
+				g.hearLate(int(r.Sensor), e.Arrived)
+			}
+		}
+		f.unread.dropFirst()
+		f.unreadDropped = max(f.unreadDropped, e.Span.To)
+	}
 }
 
 // noteArrival learns what an entry's header shows.

@@ -19,9 +19,13 @@ func (s *Stages) annotate(piece *records.Piece) {
 	shape, rates := table.Shape(piece.Group), table.Rates(piece.Group)
 	unlisted := widened(table.Unlisted(piece.Group), shape)
 	excuse(piece, unlisted, records.NotInCatalogue)
-	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
 	var unrecorded sample.Spans // Releases before 0.3.0 kept no imports, nor that a ledger was begun again.
-	s.Ledger.Read(func(farm *state.State) { unrecorded = unrecorded.Add(sample.Span{To: farm.LevelledAt}) })
+	var apart sample.Spans
+	s.Ledger.Read(func(farm *state.State) {
+		unrecorded, apart = unrecorded.Add(sample.Span{To: farm.LevelledAt}), farm.TakenApart()
+	})
+	excuseGaps(piece, apart.Clip(sample.Span{From: sample.Now() - awayLimit, To: sample.Forever}), records.EdgesAway)
+	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
 	excuse(piece, unrecorded, records.ReasonUnknown)
 	if s.Gaps != nil {
 		nameGaps(piece, s.Gaps(piece.Group), shape.Period)
@@ -58,9 +62,19 @@ func widened(spans sample.Spans, shape series.Shape) (wider sample.Spans) {
 	return wider
 }
 
-// excuse gives another reason to a piece's silences in some spans, but for those that the source has itself declared.
-// A doubt has a known cause, and keeps that unless the farm was down.
+// excuse is excuseGaps, for the silences of single sensors too.
 func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
+	excuseGaps(piece, spans, reason)
+	for _, span := range spans.Clip(piece.Span) {
+		if piece.Filled().Meets(span) { // Only headquarters finds the silences of single sensors.
+			piece.Gaps = append(piece.Gaps, records.Note(span, reason))
+		}
+	}
+}
+
+// excuseGaps gives another reason to a piece's silences in some spans, but for those that the source has itself declared.
+// A doubt has a known cause, and keeps that unless the farm was down.
+func excuseGaps(piece *records.Piece, spans sample.Spans, reason records.Reason) {
 	if spans = spans.Clip(piece.Span); len(spans) == 0 {
 		return
 	}
@@ -75,15 +89,10 @@ func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
 		for _, gap.Span = range spans.Holes(whole) {
 			gaps = append(gaps, gap)
 		}
-		gap.Reason = reason
+		gap.Reason, gap.Open = reason, gap.Open || reason == records.EdgesAway
 		for _, gap.Span = range spans.Clip(whole) {
 			gaps = append(gaps, gap)
 		}
 	}
 	piece.Gaps = gaps
-	for _, span := range spans {
-		if piece.Filled().Meets(span) { // Only headquarters finds the silences of single sensors.
-			piece.Gaps = append(piece.Gaps, records.Note(span, reason))
-		}
-	}
 }

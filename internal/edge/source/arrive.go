@@ -44,6 +44,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 	if isWatched {
 		l.watchUnread(e, at)
 	}
+	l.noteSkips(e)
 	l.share(e)
 	for _, c := range l.fed {
 		if !e.Kinds.Has(c.group.Kind) {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -155,7 +156,12 @@ func (c *channel) logCarry(ctx context.Context, span sample.Span, now sample.Tim
 	c.revise(had)
 	c.addSigns(ctx, had, span)
 	var section []byte
-	c.Background.Do(ctx, func() { section = series.Carry(had.Entries, c.shape, span.To) })
+	c.Background.Do(ctx, func() {
+		if at, isOvertaken := overtakenCarry(had.Entries, c.group.Kind, span); isOvertaken {
+			section = series.Carry(had.Entries, c.shape, at)
+		}
+		section = append(section, series.Carry(had.Entries, c.shape, span.To)...)
+	})
 	c.lock()
 	c.hasValues = section != nil
 	c.unlock()
@@ -167,4 +173,22 @@ func (c *channel) logCarry(ctx context.Context, span sample.Span, now sample.Tim
 		Kinds: sample.KindsOf(c.group.Kind), Data: section,
 	}
 	return through, c.Keeper.Keep(ctx, e, func() {}) == nil
+}
+
+// overtakenCarry returns the time of the last carry within a span, if a change may have landed behind it while it was being made,
+// and another follows it. The log takes the first change for replaced, and the values at the span's end don't have it either.
+// So the span's own carry, which every read in the span gets, repeats the values of that time too.
+func overtakenCarry(entries []log.Entry, kind sample.KindID, span sample.Span) (at sample.Time, isOvertaken bool) {
+	carries, _ := carriesIn(entries, kind)
+	n, _ := slices.BinarySearch(carries, span.To)
+	if n == 0 || carries[n-1] <= span.From {
+		return 0, false
+	}
+	changesIn := func(part sample.Span) bool {
+		return slices.ContainsFunc(entries, func(e log.Entry) bool {
+			return e.Flags == log.Changes && e.Kinds.Has(kind) && !e.Span.Clip(part).Empty()
+		})
+	}
+	at = carries[n-1]
+	return at, changesIn(sample.Span{From: span.From, To: at}) && changesIn(sample.Span{From: at, To: span.To})
 }

@@ -106,8 +106,11 @@ func (c *channel) hurry(through sample.Time) {
 
 // beat gives each lane its own.
 func (s *Stages) beat(number int) {
-	unread := s.Backlogs.Unread()
+	unread, isLed := s.Backlogs.Unread(), s.Ledger.Led()
 	for l := range s.each {
+		if isLed {
+			l.ledAt = sample.Now()
+		}
 		if l.endFaults(); len(l.all) > 0 {
 			now := time.Now()
 			l.beat(now, (number+l.turbine)%beatsASecond == 0, s.Presence.Verdict(now), unread)
@@ -146,14 +149,14 @@ func (c *channel) advance(now sample.Time, goOn bool) {
 		}
 		c.outOfReach(stretch.Holes, c.blind)
 		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
-			mistrust(&stretch)
+			mistrust(&stretch, stretch.Span, series.Hole{})
 		}
 		stretch.Early = c.early.Take(stretch.Span)
 		if stops := c.unsureStops(); stops != nil {
 			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
 		}
 		c.creditAdmins(&stretch)
-		c.push(&stretch)
+		c.push(c.forTasks(&stretch))
 		c.recordLive(&stretch)
 		c.markPassed()
 		c.wake()

@@ -69,7 +69,10 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 	case span.Empty():
 		return series.Stretch{Span: span}, nil
 	}
-	return c.read(ctx, span, request.Heard), nil
+	stretch := c.read(ctx, span, request.Heard)
+	c.lock()
+	defer c.unlock()
+	return *c.forTasks(&stretch), nil
 }
 
 // around returns the span whose entries bear on a span.
@@ -109,7 +112,11 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 
 // read returns a span of a channel, with the true reason for each hole.
 func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series.Stretch {
-	had := c.entries(ctx, span, heard)
+	return c.readFrom(ctx, c.entries(ctx, span, heard), span, heard)
+}
+
+// readFrom is read, from the span's entries.
+func (c *channel) readFrom(ctx context.Context, had *found, span sample.Span, heard bool) series.Stretch {
 	var unheard []series.Hole
 	if heard {
 		unheard = lostArrivals(had.Gathered, c.group.Kind, span)

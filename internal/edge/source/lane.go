@@ -36,6 +36,7 @@ type lane struct {
 	// No entry that starts beyond unfedServed bears on what was read of a channel without a feed.
 	unfedServed sample.Time
 	standingBy  standingBy
+	ledAt       sample.Time // The last beat at which the edge had a leader.
 
 	lateInput
 	dates     misdated

@@ -65,6 +65,9 @@ func (s *Stages) runReports(ctx context.Context) {
 		var reported map[string]state.Audited
 		s.Ledger.Read(func(farm *state.State) { reported = maps.Clone(farm.Audited) })
 		through := sample.Now()
+		if s.LoggedThrough != nil {
+			through = s.LoggedThrough()
+		}
 		strays, audited := s.Keeper.Audit(table, reported)
 		for _, stray := range strays {
 			late = keep.AddLate(late, stray)

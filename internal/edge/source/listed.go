@@ -158,8 +158,8 @@ func (r *repair) note(late *state.Late) {
 	if late.Lost {
 		r.lost = r.lost.Add(late.Span)
 	}
-	if late.Stray {
-		r.addElsewhere(late.Span)
+	if late.Stray { // It counts as heard when it arrived, which may be at any time up to now.
+		r.addElsewhere(sample.Span{From: late.Span.From, To: max(late.Span.To, sample.Now())})
 	}
 	if late.Stray || late.Lost || late.Span.From < r.changedThrough {
 		r.carryFrom, r.needsCarry = min(r.carryFrom, late.Span.From), true

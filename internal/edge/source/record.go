@@ -40,6 +40,10 @@ type recording struct {
 	reading []sample.Span
 	// eagerFrom is when the stage took over. The one before has shipped most of what is older, so that waits to be pulled.
 	eagerFrom sample.Time
+	// recordedThrough is the furthest that it has recorded, or is about to.
+	recordedThrough sample.Time
+	numbering       series.Numbering
+	isNumbering     bool // The entry at hand is its newest batch.
 }
 
 func (r *recording) isReading(span sample.Span) bool {
@@ -104,7 +108,7 @@ func (c *channel) recordLive(stretch *series.Stretch) {
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
 		c.record(c.tape, c.partOf(stretch, span), c.seen, closes)
-		c.marked, c.tapeAt = c.marked.Add(span), span.To
+		c.marked, c.tapeAt, c.recordedThrough = c.marked.Add(span), span.To, max(c.recordedThrough, span.To)
 		if closes {
 			c.tape = 0
 		}
@@ -291,7 +295,7 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 	for _, span := range spans {
 		all = all.Hull(span)
 	}
-	c.reading = append(c.reading, all)
+	c.reading, c.recordedThrough = append(c.reading, all), max(c.recordedThrough, all.To)
 	if c.feed == nil {
 		c.serve(all.To)
 	}
@@ -300,8 +304,10 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 	for _, rest := range spans {
 		for !rest.Empty() {
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
-			stretch := c.read(ctx, span, false)
+			had := c.entries(ctx, span, false)
+			stretch := c.readFrom(ctx, had, span, false)
 			p := c.partOf(&stretch, span) // Not under the lock, for which live entries wait.
+			p.gaps = append(p.gaps, c.skipNotes(had.Entries, span)...)
 			c.lock()
 			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
 				c.record(c.open(span.From), p, edition, true)

@@ -68,6 +68,8 @@ type Options struct {
 	Dating *turns.Turns
 	// Gaps, if set, says when and why this edge's own connection to a turbine has lacked a group's samples.
 	Gaps func(sample.Group) []records.Gap
+	// LoggedThrough, if set, gives the time up to which those connections have passed on all that they heard.
+	LoggedThrough func() sample.Time
 }
 
 // host is what an edge's lanes share.

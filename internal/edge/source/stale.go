@@ -85,13 +85,14 @@ func (f *found) staleThrough() (through sample.Time) {
 }
 
 // mistrust leaves a stretch its values, so that alerting goes on, and has all that comes of them count as provisional.
-func mistrust(stretch *series.Stretch) {
+func mistrust(stretch *series.Stretch, within sample.Span, like series.Hole) {
+	like.Reason, like.Open, like.Some = records.EdgesAway, true, true
 	var holes sample.Spans
 	for _, hole := range stretch.Holes {
 		holes = holes.Add(hole.Span)
 	}
-	for _, span := range holes.Holes(stretch.Span) {
-		stretch.Holes = append(stretch.Holes, series.Hole{Span: span, Reason: records.EdgesAway, Open: true, Some: true})
+	for _, like.Span = range holes.Holes(within) {
+		stretch.Holes = append(stretch.Holes, like)
 	}
 	slices.SortFunc(stretch.Holes, byStart)
 }

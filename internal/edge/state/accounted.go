@@ -17,6 +17,7 @@ func (a *applier) noteThrough(r *Report) {
 		a.Accounted = map[string]sample.Time{}
 	}
 	a.relistStrays(r.Edge)
+	a.rejudgeApart(r)
 	before := a.AccountedThrough()
 	a.Accounted[r.Edge] = max(a.Accounted[r.Edge], r.Through)
 	a.rejudgeSilences(sample.Span{From: before, To: a.AccountedThrough()})

@@ -76,7 +76,7 @@ func (a *applier) countCopies(c *Command) {
 		a.Census = census
 		a.Changes.Routing = true
 	}
-	if c.Relay != nil && c.Relay.Refounded && a.Census.LostThrough < a.Started {
+	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && a.Census.LostThrough < a.Started {
 		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
 		a.Changes.Routing = true
 	}

@@ -24,15 +24,29 @@ func (a *applier) noteTime(c *Command) {
 	allRestarted := c.View != nil && c.View.Epoch == a.View.Epoch && !a.View.sharesAProcess(c.View.Edges)
 	allFrozen := c.Woken && a.now-a.Now >= presence.LongFreeze
 	if a.Now != 0 && (a.now-a.Now > Pause || allRestarted || allFrozen) {
-		recent := a.Deaf.Clip(sample.Span{From: a.now - LateLimit, To: sample.Forever})
+		keptFrom := a.standstillsKeptFrom()
+		recent := a.Deaf.Clip(sample.Span{From: keptFrom, To: sample.Forever})
 		deaf := sample.Span{From: a.Now, To: a.now}
 		a.Deaf = recent.Add(deaf)
-		a.Standstills = slices.DeleteFunc(a.Standstills, func(still Standstill) bool { return still.Span.To < a.now-LateLimit })
+		a.Standstills = slices.DeleteFunc(a.Standstills, func(still Standstill) bool { return still.Span.To < keptFrom })
 		a.Standstills = append(a.Standstills, Standstill{deaf, len(a.View.Edges)})
 		a.list(Late{Span: deaf, Deaf: true})
 		a.Changes.Routing = true
 	}
 	a.Now = max(a.Now, a.now)
+}
+
+// standstillsKeptFrom keeps a day's, and more if they are few, since late input has silences judged again however old they are.
+func (a *applier) standstillsKeptFrom() sample.Time {
+	const kept = 100
+	switch n := len(a.Standstills); {
+	case a.logic < Logic5:
+		return a.now - LateLimit
+	case n < kept:
+		return 0
+	default:
+		return min(a.now-LateLimit, a.Standstills[n-kept].Span.From)
+	}
 }
 
 // sharesAProcess reports whether some edge works in both v and the next view, and has not restarted between them.

@@ -21,10 +21,12 @@ type Share struct {
 // Duty is the tasks of one share, summed up. It never changes.
 type Duty struct {
 	Slots []Slot // In the order of CompareSlots.
-	// Reads is what a lane's running tasks read of its turbine. Apart lists the other tasks.
+	// Reads is what a lane's running tasks read of its turbine. apart lists the other tasks.
 	Reads map[sample.KindID]Reading
-	Apart []Slot
-	tasks []slotted // In no order.
+	apart []slotted
+	// IsLocal says that none reads another turbine.
+	IsLocal bool
+	tasks   []slotted // In no order.
 }
 
 type slotted struct {
@@ -53,6 +55,22 @@ func (s *State) Duties() map[Share]*Duty {
 		return s.listDuties()
 	}
 	return s.duties()
+}
+
+// Unsummed lists the tasks that the Reads of a duty leave out. Of a local one, it skips those that have judged all their time,
+// which each edit of a rule leaves for a day.
+func (s *State) Unsummed(share Share, duty *Duty) (slots []Slot) {
+	shared, _ := s.sharedWaiver(s.Tasks[duty.Slots[0]].Owner, share.Turbine)
+	for _, t := range duty.apart {
+		through := shared.Through
+		if own, has := s.Waivers[t.slot]; has {
+			through = own.Through
+		}
+		if through < t.Span.To || !duty.IsLocal {
+			slots = append(slots, t.slot)
+		}
+	}
+	return slots
 }
 
 // regroup is for a command that changes the duties.
@@ -110,7 +128,7 @@ func (s *State) dutiesOf(tasks iter.Seq2[Slot, *Task]) map[Share]*Duty {
 		share := s.shareOf(slot, t)
 		duty := duties[share]
 		if duty == nil {
-			duty = &Duty{Reads: map[sample.KindID]Reading{}}
+			duty = &Duty{Reads: map[sample.KindID]Reading{}, IsLocal: share.Line == 0}
 			duties[share] = duty
 		}
 		in := byWatch[t.Watch]
@@ -118,8 +136,9 @@ func (s *State) dutiesOf(tasks iter.Seq2[Slot, *Task]) map[Share]*Duty {
 			in = s.inputsOf(t.Watch)
 			byWatch[t.Watch] = in
 		}
+		duty.IsLocal = duty.IsLocal && !in.usesStations
 		if duty.tasks = append(duty.tasks, slotted{slot, t}); share.Line != 0 || t.Span.To != sample.Forever || in.usesStations {
-			duty.Apart = append(duty.Apart, slot)
+			duty.apart = append(duty.apart, slotted{slot, t})
 			continue
 		}
 		duty.read(in, in.catalog.Farm(s.Farm).Turbine(slot.Turbine))

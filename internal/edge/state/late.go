@@ -3,11 +3,10 @@ package state
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// LateLimit is how late input can come and still be judged, if the log has what lies around it.
+// LateLimit is how long the ledger keeps what has ended, such as a task, in case input comes late.
 const LateLimit = 24 * sample.Hour
 
 // Late is a span in which some groups have samples that a task or a cut may have gone without.
@@ -75,11 +74,11 @@ func (a *applier) report(r *Report) {
 	}
 	a.noteLagging(r.Lagging)
 	for _, late := range r.Late {
-		if a.missesSomeRule(&late) {
+		judged := a.judgedOf(late.Span)
+		if a.missesSomeRule(&late, judged) {
 			a.Unjudged, a.UnjudgedAt = new(late), a.now
 		}
-		late.Span.From = max(late.Span.From, a.now-LateLimit)
-		if !late.Span.Empty() {
+		for _, late.Span = range judged {
 			a.list(late)
 			a.reopen(&late)
 		}
@@ -97,23 +96,6 @@ func (a *applier) noteLost(late Late) {
 		a.list(late)
 		a.reopen(&late)
 	}
-}
-
-// missesSomeRule reports whether a rule ran in part of a late span that can no longer be judged.
-func (a *applier) missesSomeRule(late *Late) bool {
-	limit := a.now - LateLimit
-	if late.Span.From >= max(limit, a.ForgotThrough) {
-		return false
-	}
-	for slot, t := range a.Tasks {
-		rule, cat := a.RuleOf(t.Watch)
-		reads := late.Kinds.Meets(sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...))
-		lost := sample.Span{From: t.Began, To: min(t.Span.To, max(t.Span.From, limit))}
-		if reads && (slot.Turbine == 0 || slices.Contains(rule.Plan.WithStations(cat, a.Farm, []int{slot.Turbine}), late.Turbine)) && !lost.Clip(late.Span).Empty() {
-			return true
-		}
-	}
-	return false
 }
 
 func (a *applier) list(late Late) {

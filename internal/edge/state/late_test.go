@@ -34,18 +34,6 @@ func TestALateSpanWaitsForTheSuccessorOfATaskThatNeverSawIt(t *testing.T) {
 	}
 }
 
-func TestInputThatIsTooLateIsDeclared(t *testing.T) {
-	l := newLedger(t, hot, "a")
-	l.late(sample.Hour, 1, between(second, 2*second))
-	if l.Unjudged != nil {
-		t.Fatal("input that is an hour late must be judged")
-	}
-	l.late(2*state.LateLimit, 1, between(second, 2*second))
-	if l.Unjudged == nil || l.Unjudged.Turbine != 1 {
-		t.Errorf("the farm declares %+v", l.Unjudged)
-	}
-}
-
 func TestALogsReportHoldsOnlyWhileNoLaneHasMoved(t *testing.T) {
 	l := newLedger(t, hot, "a", "b", "c")
 	report := state.Report{Edge: "b", As: l.View.Edges["b"], Audited: state.Audited{All: 100}, PlacedAt: l.PlacedAt}

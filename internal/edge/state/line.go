@@ -322,7 +322,7 @@ func (a *applier) forgetRules() {
 		catalogs[rule.Catalog] = true
 	}
 	for _, alert := range a.Alerts {
-		if alert.ByHand != nil && a.Cuts[alert.Snapshot] != nil {
+		if alert.ByHand != nil && (a.logic >= Logic5 || a.Cuts[alert.Snapshot] != nil) { // A restored headquarters asks for it.
 			catalogs[alert.ByHand.Catalog] = true
 		}
 	}

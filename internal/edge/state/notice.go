@@ -31,8 +31,18 @@ func (a *applier) notice(n *Notice) {
 	if a.Config == nil || a.Has(n) {
 		return
 	}
+	if n.Alert.ByHand != nil { // The farm's last ledger had yet to send it.
+		a.takeByHand(n.Alert)
+		return
+	}
 	f := n.Finding
-	if have := a.Alerts[n.Alert.ID()]; have != nil {
+	switch have := a.Alerts[n.Alert.ID()]; {
+	case have == nil:
+	case have.Trial && a.logic >= Logic5:
+		a.dropTrial(have)
+	case have.Has(n):
+		return
+	default:
 		a.revise(have.ID(), func(alert *Alert) {
 			alert.Ended = f.Ended
 			alert.showEnd()
@@ -50,6 +60,23 @@ func (a *applier) notice(n *Notice) {
 		return
 	}
 	a.takeStray(n)
+}
+
+// dropTrial frees the id of a trial's hidden alert for one that has been shown. The trial finds its own again, as a twin.
+func (a *applier) dropTrial(alert *Alert) {
+	id := alert.ID()
+	for _, t := range a.Tasks {
+		if i := slices.Index(t.Alerts, Dated{Time: alert.Time, ID: id}); i >= 0 {
+			t.Alerts = slices.Delete(t.Alerts, i, i+1)
+			a.restart(t)
+		}
+	}
+	if line := a.Lines[alert.Slot.Line]; line != nil {
+		a.count(line, alert, -1)
+		a.doubt(alert.Slot, alert.Time)
+	}
+	a.Order = slices.DeleteFunc(a.Order, func(other records.AlertID) bool { return other == id })
+	delete(a.Alerts, id)
 }
 
 // takeStray commits, as withdrawn, an alert whose edge was cut off and went on with a rule that had been changed.
@@ -90,7 +117,7 @@ func (a *applier) listStray(alert *Alert) {
 func (s *State) Has(n *Notice) bool {
 	id := n.Alert.ID()
 	if alert := s.Alerts[id]; alert != nil {
-		return alert.Has(n)
+		return alert.Has(n) && !alert.Trial
 	}
 	return s.Forgotten[id] != 0
 }

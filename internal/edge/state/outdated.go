@@ -87,11 +87,13 @@ func (a *applier) outdateUnfinished() {
 	for _, id := range a.Order {
 		alert := a.Alerts[id]
 		wants := a.lateChanges[alert.Snapshot]
-		if len(wants) == 0 || alert.ByHand != nil || alert.State == records.Complete && !slices.ContainsFunc(wants, a.mayBeMoved) {
+		if len(wants) == 0 || alert.ByHand != nil && a.logic < Logic5 || alert.State == records.Complete && !slices.ContainsFunc(wants, a.mayBeMoved) {
 			continue
 		}
 		parts := a.Outdated[id].Parts
-		if parts == nil {
+		if alert.ByHand != nil {
+			parts = partsByHand(alert.ByHand)
+		} else if parts == nil {
 			parts, _ = a.partsOf(alert, alert.Lead)
 		}
 		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return slices.ContainsFunc(parts, want.Meets) }) {

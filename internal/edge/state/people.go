@@ -16,12 +16,18 @@ func (a *applier) act(action records.Action) {
 	if alert == nil {
 		return
 	}
-	if action.Clear && alert.Cleared == 0 && (a.Tasks[alert.Slot] != nil || alert.OnTrends) {
+	if action.Clear && (alert.Cleared == 0 || a.wasSeenActive(alert, action)) && (a.Tasks[alert.Slot] != nil || alert.OnTrends) {
 		a.clearByHand(alert, action)
 	}
-	if !a.Alerts[action.Alert].Shows(action) {
+	if alert = a.Alerts[action.Alert]; !alert.HasLike(action) || a.logic >= Logic5 && !alert.Shows(action) {
 		a.revise(action.Alert, func(alert *Alert) { alert.Take(action) })
 	}
+}
+
+// wasSeenActive reports whether a clear has crossed with its alert's withdrawal. It then counts for any alert in that one's place.
+// Nobody who sees an alert as ended can clear it but to add a note.
+func (a *applier) wasSeenActive(alert *Alert, action records.Action) bool {
+	return a.logic >= Logic5 && alert.ClearedBy == withdrawal && !alert.OnTrends && (action.Note == "" || action.At <= alert.Cleared)
 }
 
 // clearByHand clears an alert, with those before it in its episode that are no graver.
@@ -30,8 +36,9 @@ func (a *applier) clearByHand(named *Alert, action records.Action) {
 	at := max(named.Time, min(action.At, a.now), a.now-backdateLimit)
 	for _, alert := range a.episodeOf(named) {
 		isGraver := alert.Severity > named.Severity
-		if alert.Key == named.Key && alert.Time <= named.Time && alert.Cleared == 0 && !isGraver {
+		if alert.Key == named.Key && alert.Time <= named.Time && (alert.Cleared == 0 || alert == named) && !isGraver {
 			a.revise(alert.ID(), func(alert *Alert) { alert.stop(at, action.By) })
+			a.noteClear(a.Alerts[alert.ID()])
 		}
 	}
 	if !named.OnTrends {

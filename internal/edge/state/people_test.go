@@ -80,3 +80,44 @@ func TestNoNoteIsLostInAnyOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstAcknowledgementCountsThoughItComesSecond(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, second)
+	l.tell(second, f)
+	first := records.Action{Alert: idOf(f), Ack: records.Ack{By: "desk", At: t0 + 2*second}}
+	l.apply(5*second, state.Command{Actions: []records.Action{{Alert: idOf(f), Ack: records.Ack{By: "crew", Note: "on it", At: t0 + 5*second}}}})
+	if l.alert(f).Shows(first) {
+		t.Error("headquarters would take the first for delivered")
+	}
+	l.apply(6*second, state.Command{Actions: []records.Action{first}})
+	if alert := l.alert(f); *alert.Ack != first.Ack || len(alert.Notes()) != 1 || !alert.Shows(first) {
+		t.Errorf("it has %+v, and the notes %+v", alert.Ack, alert.Notes())
+	}
+}
+
+func TestAnAlertInThePlaceOfAClearedOneNamesThePerson(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, 3*second)
+	l.tell(3*second, f)
+	l.clear(5*second, f, "ada")
+	l.idle(6 * second)
+	moved, other := ended(found(1, second), 5*second), ended(found(2, second), 5*second)
+	for _, next := range []state.Finding{standing(f, records.Withdrawn), moved, other} {
+		l.tell(7*second, next)
+	}
+	if l.alert(moved).ClearedBy != "ada" || l.alert(other).ClearedBy != "" {
+		t.Errorf("they are %+v and %+v", l.alert(moved), l.alert(other))
+	}
+	if l.tell(8*second, ended(moved, 2*second)); l.alert(moved).ClearedBy != "" {
+		t.Errorf("once it has proved to recover, it is %+v", l.alert(moved))
+	}
+}
+
+func TestAClearThatCrossesWithAWithdrawalStillCounts(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, 3*second)
+	l.tell(3*second, f)
+	l.tell(6*second, standing(f, records.Withdrawn))
+	l.apply(7*second, state.Command{Actions: []records.Action{{Alert: idOf(f), Clear: true, Ack: records.Ack{By: "ada", At: t0 + 5*second}}}})
+	if alert := l.alert(f); alert.Stopped != t0+5*second || alert.ClearedBy != "ada" || len(l.unseen(f.Slot)) != 1 {
+		t.Errorf("it is %+v, and its task is asked to judge %+v", alert, l.unseen(f.Slot))
+	}
+}

@@ -118,7 +118,7 @@ func (s *State) PinInputs(pins Pins) {
 				pins.add(sample.Group{Turbine: share.Turbine, Kind: kind}, sample.Span{From: from, To: sample.Forever})
 			}
 		}
-		for _, slot := range duty.Apart {
+		for _, slot := range s.Unsummed(share, duty) {
 			s.pinInputsOf(pins, slot)
 		}
 	}
@@ -147,6 +147,13 @@ func (s *State) pinInputsOf(pins Pins, slot Slot) {
 func (s *State) PinNotices(pins Pins, notices []Notice) {
 	for i := range notices {
 		alert := &notices[i].Alert
+		if alert.ByHand != nil {
+			for _, part := range partsByHand(alert.ByHand) {
+				for _, g := range s.Groups(&part) {
+					pins.add(g, part.Span)
+				}
+			}
+		}
 		rule, cat := s.Rule(alert.Rule, alert.Version)
 		if rule == nil {
 			continue

@@ -116,7 +116,7 @@ func (f *Finding) reason() string {
 }
 
 func (f *Finding) standingReason() string {
-	lacks := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Unsure == "" })
+	lacks := slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Unsure == "" && !skip.Undated })
 	switch {
 	case f.Standing == records.Withdrawn:
 		return "Judged again on all the samples that the farm now has, the rule raises no alert at this time."
@@ -126,6 +126,8 @@ func (f *Finding) standingReason() string {
 		return "The farm has not yet made sure of all the rule's input."
 	case lacks:
 		return "It was judged without some of the rule's input, which did not come."
+	case slices.ContainsFunc(f.Without, func(skip records.Skip) bool { return skip.Undated }):
+		return "Its samples came late, and the farm has not made sure that their source's clock was right."
 	}
 	return ""
 }
@@ -210,6 +212,7 @@ func (a *applier) find(t *Task, f *Finding) {
 	case have != nil && have.Differs(f) && !a.isStale(f, have):
 		a.revise(id, func(alert *Alert) {
 			alert.take(f, a.now)
+			a.creditClear(alert)
 			a.endWithLast(alert)
 		})
 		a.count(line, have, -1)
@@ -234,6 +237,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	id := alert.ID()
 	alert.Slot, alert.Trial = f.Slot, rule.Trial
 	alert.take(f, a.now)
+	a.creditClear(alert)
 	if t := a.Tasks[f.Slot]; t != nil {
 		t.insert(Dated{Time: alert.Time, ID: id})
 		if t.Span.To != sample.Forever {

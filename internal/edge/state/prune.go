@@ -30,6 +30,7 @@ func (a *applier) prune() {
 		clear(a.Forgotten)
 	}
 	a.pruneAlerts()
+	a.pruneClears()
 	if len(a.Forgotten) > mostForgotten {
 		oldestKept := slices.Sorted(maps.Values(a.Forgotten))[len(a.Forgotten)/10]
 		maps.DeleteFunc(a.Forgotten, func(_ records.AlertID, index uint64) bool { return index < oldestKept })
@@ -109,7 +110,7 @@ func (s *State) judgedThrough(slot Slot, at sample.Time) bool {
 func (a *applier) prunePast() {
 	excess := len(a.Past) - keptAlerts
 	a.Past = slices.DeleteFunc(a.Past, func(past *Past) bool {
-		old := excess > 0 || past.Span.To < a.now-LateLimit
+		old := excess > 0 || a.logic < Logic5 && past.Span.To < a.now-LateLimit
 		excess--
 		return old && a.Cuts[past.ID] == nil
 	})

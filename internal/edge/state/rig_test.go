@@ -53,7 +53,7 @@ func newLedger(t *testing.T, rule string, edges ...string) *ledger {
 
 func (l *ledger) apply(at sample.Time, c state.Command) {
 	l.t.Helper()
-	c.Now = t0 + at
+	c.Now, c.Logic = t0+at, state.Logic5
 	var restored state.State
 	var copied state.Command
 	l.clone(l.State, &restored)
@@ -170,6 +170,6 @@ func (l *ledger) ship(at sample.Time) {
 // idle applies enough empty commands for the state to drop what it no longer needs.
 func (l *ledger) idle(at sample.Time) {
 	for range 256 {
-		l.Apply(l.Index+1, &state.Command{Now: t0 + at})
+		l.Apply(l.Index+1, &state.Command{Now: t0 + at, Logic: state.Logic5})
 	}
 }

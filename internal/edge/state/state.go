@@ -68,6 +68,7 @@ type State struct {
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
+	Notes     Notes                   `cbor:",omitempty"`
 	Outages   Outages                 `cbor:",omitempty"`
 	Lapses    Lapses                  `cbor:",omitempty"`
 	Imports   []Import                `cbor:",omitempty"` // Oldest first.
@@ -87,6 +88,8 @@ type State struct {
 	// Strayed is, by edge, when it lately took entries that may be on its disk alone.
 	Strayed map[string]sample.Spans `cbor:",omitempty"`
 	Lives   []Life                  `cbor:",omitempty"` // The latest last.
+	// Apart holds, for each edge that is away, the times of the alerts that it may have raised meanwhile.
+	Apart map[string]sample.Span `cbor:",omitempty"`
 	// Unjudged is the latest input that came too late to be judged.
 	Unjudged   *Late
 	UnjudgedAt sample.Time
@@ -103,6 +106,8 @@ type State struct {
 	Forgotten     map[records.AlertID]uint64
 	ForgotThrough sample.Time
 	Shelves       []records.Shelf
+	// Clears has the alerts that people have cleared, by the time from which that counts.
+	Clears map[sample.Time][]records.AlertID `cbor:",omitempty"`
 
 	Open         cut.Open
 	LastSnapshot int
@@ -138,6 +143,7 @@ type Command struct {
 	Claims   []Claim           `cbor:",omitempty"`
 	Clock    *records.Clock    `cbor:",omitempty"`
 	Birth    *Birth            `cbor:",omitempty"`
+	Note     *Note             `cbor:",omitempty"`
 	Outages  Outages           `cbor:",omitempty"`
 	Report   *Report           `cbor:",omitempty"`
 	Progress *Progress         `cbor:",omitempty"`
@@ -155,12 +161,16 @@ type Command struct {
 	Trends   *TrendFindings    `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
 	Ambiguous *Ambiguous `cbor:",omitempty"`
+	// HandedBack says that the notices come from headquarters, since no edge in reach has committed them.
+	HandedBack bool `cbor:",omitempty"`
 	// Release moves a share to its first choice.
 	Release *Share `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
 	Woken bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
 	TurnBack bool `cbor:",omitempty"`
+	// Logic is the proposer's. An entry that release 0.4.0 wrote has zero, and must lead to the decisions that it did then.
+	Logic Logic `cbor:",omitempty"`
 }
 
 // Changes tells what a command changed.
@@ -183,6 +193,7 @@ type applier struct {
 	*State
 	Changes Changes
 	now     sample.Time
+	logic   Logic
 	// regrouped says that it may have given any share new tasks.
 	regrouped bool
 	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
@@ -195,7 +206,7 @@ type applier struct {
 
 // Apply applies the command at a ledger index.
 func (s *State) Apply(index uint64, c *Command) Changes {
-	a := applier{State: s, now: c.Now, released: c.Release}
+	a := applier{State: s, now: c.Now, logic: c.Logic, released: c.Release}
 	s.Index = index
 	if s.duties == nil || s.Started == 0 || c.Config != nil || c.TurnBack {
 		a.regroup()
@@ -217,6 +228,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	if c.Birth != nil {
 		s.Births = s.Births.With(*c.Birth)
 	}
+	if c.Note != nil {
+		s.Notes = s.Notes.With(c.Note, index)
+	}
 	if len(c.Outages) > 0 {
 		s.Outages = s.Outages.With(c.Outages, s.Now)
 	}
@@ -233,6 +247,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 		a.noteLost(late)
 	}
 	for i := range c.Notices {
+		if c.HandedBack {
+			a.noteApart(&c.Notices[i])
+		}
 		a.notice(&c.Notices[i])
 	}
 	a.outdateUnfinished()

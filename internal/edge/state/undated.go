@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // undatedKeptFor is how long an Undated that was never resolved is remembered.
@@ -63,9 +64,25 @@ func (a *applier) noteUndated(reported []Undated) {
 		hasLapsed := !old.IsMove() && (old.Until < a.now-undatedKeptFor || isOfAnotherClock)
 		return hasLapsed || slices.ContainsFunc(reported, isSame)
 	})
+	proved := map[records.Skip]bool{}
 	for _, u := range reported {
 		if u.Until != 0 {
 			a.Undated = append(a.Undated, u)
+		} else {
+			proved[records.Skip{Group: u.Group, Span: u.Hole, Undated: true}] = true
+		}
+	}
+	if len(proved) > 0 {
+		a.rejudgeWithout(proved)
+	}
+}
+
+// rejudgeWithout has the alerts judged again that had given up waiting for some spans.
+func (a *applier) rejudgeWithout(skips map[records.Skip]bool) {
+	for _, id := range a.Order {
+		alert := a.Alerts[id]
+		if alert.Standing == records.Confirmed && slices.ContainsFunc(alert.Without, func(skip records.Skip) bool { return skips[skip] }) {
+			a.doubt(alert.Slot, alert.Time)
 		}
 	}
 }

@@ -76,13 +76,14 @@ type Sighting struct {
 	Boot   uint64
 	Deaf   []string // Edges that it has not heard for a while.
 	Filled bool     // It has caught up, as a joining edge.
+	Unfit  bool     // Its disk or its clock is bad.
 }
 
 // Next returns the members of the view that should follow v, or nil if v is right.
-// The working edges all hear each other, and are most of the farm.
+// The working edges all hear each other, and are enough for two copies. The leader hears most of the farm.
 func (v View) Next(now sample.Time, leader string, members []string, seen map[string]Sighting) map[string]Member {
 	working := v.clique(leader, seen)
-	if 2*len(working) <= len(members) {
+	if 2*len(seen) <= len(members) || len(working) < min(2, len(members)) {
 		return nil
 	}
 	roles, live := map[string]Role{}, 0
@@ -113,11 +114,11 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 	return next
 }
 
-// clique drops the edge with the most broken paths until none is left. Between two
+// clique drops the unfit edges, and then the edge with the most broken paths until none is left. Between two
 // that can't hear each other, the one that is not yet live goes, or else the deaf one:
 // it may be about to lose the others too.
 func (v View) clique(leader string, seen map[string]Sighting) []string {
-	names := slices.Sorted(maps.Keys(seen))
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(seen)), func(name string) bool { return seen[name].Unfit })
 	for {
 		worst, most := -1, 0
 		for i, name := range names {

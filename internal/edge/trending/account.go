@@ -97,18 +97,35 @@ func (m *Maker) pageIDs() []pageID {
 
 // enterNew enters what has been logged since the last round.
 func (m *Maker) enterNew(ctx context.Context, table *route.Table) {
-	now := sample.Now()
+	now, made := sample.Now(), map[rowID]sample.Time{}
 	for stamp, e := range m.Samples.Since(m.read) {
 		if ctx.Err() != nil {
 			return
 		}
+		isDue := e.Flags&log.Unsent == 0 && (!e.Copied || !m.hasRowSince(ctx, &e, made))
 		m.mu.Lock()
-		if !e.Copied && e.Flags&log.Unsent == 0 { // The edge that a census copies from answers for its entries.
+		if isDue {
 			m.enter(table, stamp, &e, now)
 		}
 		m.read = stamp
 		m.mu.Unlock()
 	}
+}
+
+// hasRowSince reports whether an entry's last row was made after it arrived. Until then, a copy must be answered for too,
+// since the edge that it is from may leave. made keeps the times that have been looked up.
+func (m *Maker) hasRowSince(ctx context.Context, e *log.Entry, made map[rowID]sample.Time) bool {
+	for kind := range e.Kinds.All() {
+		id := rowID{pageID{e.Turbine, trend.PeriodOf(e.Span.To)}, kind}
+		if _, isKnown := made[id]; !isKnown {
+			row, _ := m.Store.Row(ctx, m.Farm, id.group(kind), id.period) // One that can't be read has no version.
+			made[id] = sample.Time(row.Version) * sample.Millisecond
+		}
+		if made[id] > e.Arrived { // A turbine's kinds are summed together, and some may have no row.
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Maker) enter(table *route.Table, stamp log.Stamp, e *log.Entry, now sample.Time) {

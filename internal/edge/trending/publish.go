@@ -65,7 +65,7 @@ func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uin
 	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
 	row = t.row()
 	for sensor, stat := range row.Stats {
-		if was := old.Stat(sensor); was.Count > stat.Count && (was.Imported || !t.mayShrink) {
+		if was := old.Stat(sensor); was.Imported && stat.Count == 0 || !was.Imported && was.Count > stat.Count && !t.mayShrink {
 			row.Stats[sensor] = was
 		}
 	}

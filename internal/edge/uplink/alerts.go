@@ -49,8 +49,6 @@ func (s *session) sendAlerts(ctx context.Context) error {
 		})
 		told = pending
 		s.Farm.Read(func(state *state.State) {
-			s.mu.Lock()
-			defer s.mu.Unlock()
 			ids, isKnown := state.UnsentSince(&cursor)
 			if !isKnown {
 				ids = slices.AppendSeq(slices.Collect(maps.Keys(s.sent)), maps.Keys(state.Unsent))
@@ -83,7 +81,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 					s.shelves[shelf.ID], shelves = shelf.Changed, append(shelves, shelf)
 				}
 			}
-			s.newCuts = true
+			s.newCuts.Store(true)
 		})
 		err := errors.Join(s.sendList(fresh, satlink.Urgent), s.sendList(revised, satlink.Tail))
 		if err == nil && len(shelves) > 0 {
@@ -103,7 +101,7 @@ func (s *session) sendAlerts(ctx context.Context) error {
 
 // sendList sends alerts at once, but for the noted ones.
 func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
-	s.mu.Lock()
+	s.notedMu.Lock()
 	alerts = slices.DeleteFunc(alerts, func(a *records.Alert) bool {
 		if noteBytes(a) <= longNotes {
 			return false
@@ -114,7 +112,7 @@ func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 		chans.Signal(s.notes)
 		return true
 	})
-	s.mu.Unlock()
+	s.notedMu.Unlock()
 	ofRule := map[int]int{}
 	for _, a := range alerts {
 		ofRule[a.Rule]++
@@ -146,12 +144,12 @@ func (s *session) sendTogether(alerts []*records.Alert, class satlink.Class) err
 // sendNoted sends the noted alerts as they last were, each message once headquarters has saved the one before.
 func (s *session) sendNoted(ctx context.Context) error {
 	for {
-		s.mu.Lock()
+		s.notedMu.Lock()
 		var noted []*records.Alert
 		for _, a := range s.noted {
 			noted = append(noted, &a)
 		}
-		s.mu.Unlock()
+		s.notedMu.Unlock()
 		next := s.notes
 		if len(noted) > 0 {
 			slices.SortFunc(noted, records.CompareAlerts)
@@ -172,8 +170,8 @@ func (s *session) sendNoted(ctx context.Context) error {
 
 // forgetNoted takes alerts off the list, unless they have changed again.
 func (s *session) forgetNoted(alerts []records.Alert) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.notedMu.Lock()
+	defer s.notedMu.Unlock()
 	for i := range alerts {
 		a := &alerts[i]
 		if waiting := s.noted[a.ID()]; waiting.Rev == a.Rev && waiting.Cleared == a.Cleared {
@@ -220,9 +218,7 @@ func (s *session) sendBatch(batch []records.Alert, class satlink.Class, rank int
 			meaning.alerts = append(meaning.alerts, state.Sent{Alert: batch[i].ID(), Rev: batch[i].Rev})
 		}
 	}
-	s.mu.Lock()
-	n, knowsStorms := s.number(meaning), s.welcomedAt != 0
-	s.mu.Unlock()
+	n, knowsStorms := s.awaited.add(meaning), s.isWelcomed.Load()
 	up := records.Up{N: n, Alerts: batch, Shelves: shelves.Naming(batch), Detour: s.isDetour}
 	if knowsStorms && len(batch) > records.StormAbove {
 		up.Alerts, up.Storm = nil, records.Gather(batch)

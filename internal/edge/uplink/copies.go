@@ -145,7 +145,7 @@ func (s *session) beginCopying(w *watched, to satlink.Conn) {
 			N uint64 `cbor:"1,keyasint"`
 		}
 		if m := &w.recent[i]; m.bytes != nil && records.Unmarshal(m.bytes, &up) == nil {
-			if _, isUnsaved := s.unsaved[up.N]; isUnsaved {
+			if _, isUnsaved := s.awaited.find(up.N); isUnsaved {
 				w.copy(m)
 			}
 		}

@@ -139,7 +139,7 @@ func (u *Uplink) standIn(ctx context.Context) {
 	rest := s.briefing(true)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if len(s.unsaved) > 0 && u.briefedAt.Before(began) {
+	if s.awaited.count() > 0 && u.briefedAt.Before(began) {
 		u.briefed.Ends = rest.Ends
 	}
 }

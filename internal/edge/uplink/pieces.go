@@ -25,13 +25,12 @@ func (s *session) sendPieces(ctx context.Context) error {
 		case <-timer.C:
 		}
 		s.mu.Lock()
-		ready, newCuts := s.scheduler != nil && len(s.unsaved) < maxUnsaved, s.newCuts
-		s.newCuts = s.newCuts && !ready
+		ready := s.scheduler != nil && s.awaited.count() < maxUnsaved
 		s.mu.Unlock()
 		if !ready {
 			continue
 		}
-		if newCuts {
+		if s.newCuts.Swap(false) {
 			var outdated map[records.AlertID]state.Outdated
 			var relayed map[string]int
 			s.Farm.Read(func(farm *state.State) { outdated, relayed = maps.Clone(farm.Outdated), maps.Clone(farm.Relayed) })
@@ -105,7 +104,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	short, period := piece.WithoutRate()
 	short, timed := short.WithoutTimed()
 	send := func() error {
-		up := records.Up{N: s.number(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+		up := records.Up{N: s.awaited.add(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
 		return s.sendFor(p, up)
 	}
 	if !p.doubted || piece.HasGaps() {
@@ -114,7 +113,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking := meaning
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
-	up := records.Up{N: s.number(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+	up := records.Up{N: s.awaited.add(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
 	return s.sendFor(p, up)
 }
 

@@ -41,12 +41,12 @@ func (s *session) sendDiffering(numbers []uint64) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, n := range numbers {
-		send := s.unsaved[n].instead
-		if send == nil {
+		meaning, _ := s.awaited.find(n)
+		if meaning.instead == nil {
 			continue
 		}
-		delete(s.unsaved, n)
-		if err := send(); err != nil {
+		s.awaited.end(n, false)
+		if err := meaning.instead(); err != nil {
 			return err
 		}
 	}
@@ -67,14 +67,13 @@ func (s *session) take(down *records.Down) {
 		s.scheduler.learn(down.Holdings)
 		chans.Signal(s.pump)
 	}
-	if len(s.unsaved) >= maxUnsaved || len(s.asked) > 0 || s.scheduler != nil && len(s.scheduler.updates) > 0 {
+	if s.awaited.count() >= maxUnsaved || len(s.asked) > 0 || s.scheduler != nil && len(s.scheduler.updates) > 0 {
 		chans.Signal(s.pump)
 	}
 	learnt := &s.learnt
 	for _, n := range down.Saved {
-		meaning := s.unsaved[n]
-		delete(s.unsaved, n)
-		s.impatience, learnt.Sent = 0, append(learnt.Sent, meaning.alerts...)
+		meaning := s.awaited.end(n, true)
+		learnt.Sent = append(learnt.Sent, meaning.alerts...)
 		if meaning.saved != nil {
 			close(meaning.saved)
 		}
@@ -95,7 +94,7 @@ func (s *session) take(down *records.Down) {
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
 	learnt.ByHand = append(learnt.ByHand, down.ByHand...)
 	for i := range down.Pending {
-		learnt.Notices = append(learnt.Notices, state.NoticeOf(&down.Pending[i]))
+		learnt.Notices, learnt.HandedBack = append(learnt.Notices, state.NoticeOf(&down.Pending[i])), true
 	}
 	if !reflect.ValueOf(*learnt).IsZero() {
 		chans.Signal(s.learn)

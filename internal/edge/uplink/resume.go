@@ -29,7 +29,8 @@ func (s *session) resume(ends []End) {
 	if len(ends) == 0 {
 		return
 	}
-	s.scheduler, s.newCuts = newScheduler(nil, s.Farm.Rate), true
+	s.scheduler = newScheduler(nil, s.Farm.Rate)
+	s.newCuts.Store(true)
 	s.scheduler.resumed = make(map[sample.Group]sample.Time, len(ends))
 	for _, end := range ends {
 		s.scheduler.resumed[end.Group] = end.From
@@ -38,7 +39,9 @@ func (s *session) resume(ends []End) {
 
 // welcome needs s.mu held.
 func (s *session) welcome(have []records.Have) {
-	if s.newCuts, s.welcomedAt = true, sample.Now(); s.scheduler == nil {
+	s.newCuts.Store(true)
+	s.isWelcomed.Store(true)
+	if s.welcomedAt = sample.Now(); s.scheduler == nil {
 		s.scheduler = newScheduler(have, s.Farm.Rate)
 		s.scheduler.known = s.greeted
 		return

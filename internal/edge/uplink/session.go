@@ -48,33 +48,25 @@ type session struct {
 	isSuccessor bool
 	trends      chan []byte // Nil until headquarters has spoken of them.
 
+	// Alerts need only these, so none waits for the scheduler.
+	newCuts, isWelcomed atomic.Bool
+	awaited             awaited
+	notedMu             sync.Mutex
+	noted               map[records.AlertID]records.Alert // Those that wait for sendNoted.
+	// sendAlerts owns these two. sent has the Rev that is on its way, or saved but not yet in the ledger.
+	sent    map[records.AlertID]int
+	shelves map[string]sample.Time
+
+	// mu may be held for long, so it is never taken while the ledger's state is read.
 	mu         sync.Mutex
 	scheduler  *scheduler // Nil until the Welcome, unless the session resumes another.
 	welcomedAt sample.Time
-	newCuts    bool
-	greeted    sample.Spans // Hello.Wanted.
-	lastN      uint64
-	unsaved    map[uint64]unsaved
-	impatience int                               // Towards ackPatience.
-	queued     int                               // The bytes that waited for the link at the last status.
-	noted      map[records.AlertID]records.Alert // Those that wait for sendNoted.
-	sent       map[records.AlertID]int           // The Rev that is on its way, or saved but not yet in the ledger.
-	shelves    map[string]sample.Time
+	greeted    sample.Spans   // Hello.Wanted.
+	queued     int            // The bytes that waited for the link at the last status.
 	relayAt    sample.Time    // Of the latest Relay.
 	asked      []records.Cut  // Those of its cuts that still want an answer.
 	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
 	learnt     state.Command  // For the ledger.
-}
-
-// unsaved is what a message's acknowledgement will mean.
-type unsaved struct {
-	alerts  []state.Sent
-	saved   chan struct{}
-	piece   *records.Piece
-	edition uint64
-	// instead is what to do if headquarters says that its samples differ. After a check it sends the
-	// piece, and after a piece it has that pulled again.
-	instead func() error
 }
 
 // cuts returns the open cuts, and a function that lists a part's groups.
@@ -89,7 +81,7 @@ func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
 		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(),
-		unsaved: map[uint64]unsaved{}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
+		awaited: awaited{messages: map[uint64]unsaved{}}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
 }
 
@@ -143,16 +135,6 @@ func (s *session) hello() error {
 		s.work.Go(func() error { return s.conn.Send(records.Pack(records.Up{Lists: &lists}), satlink.Bulk, 0) })
 	}
 	return s.conn.Send(records.Pack(records.Up{Hello: &hello}), satlink.Tail, 0)
-}
-
-// number registers a message that headquarters will acknowledge. The caller holds s.mu.
-func (s *session) number(meaning unsaved) uint64 {
-	if len(s.unsaved) == 0 {
-		s.impatience = 0
-	}
-	s.lastN++
-	s.unsaved[s.lastN] = meaning
-	return s.lastN
 }
 
 func (s *session) saved(g sample.Group) sample.Spans {

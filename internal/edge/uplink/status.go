@@ -103,10 +103,8 @@ func (s *session) settle(now sample.Time, unsealed map[string]bool, tidy bool) e
 		return nil
 	}
 	queued := s.conn.Queued(satlink.Bulk, math.MaxInt64)
-	if crossing := queued < s.queued; !crossing && len(s.unsaved) > 0 {
-		s.impatience++
-	}
-	if s.queued = queued; s.impatience > ackPatience {
+	crossing := queued < s.queued
+	if s.queued = queued; !crossing && s.awaited.losesPatience() {
 		return errStuck
 	}
 	if tidy {

@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -12,8 +14,8 @@ import (
 func (sh *shipped) hasTold(gap records.Gap) bool {
 	var same sample.Spans
 	for _, told := range sh.told {
-		if told.Reason == gap.Reason && told.Detail == gap.Detail {
-			same = same.Add(told.Span)
+		if !told.Span.Clip(gap.Span).Empty() && told.Reason == gap.Reason && told.Detail == gap.Detail {
+			same.Put(told.Span)
 		}
 	}
 	return same.Covers(gap.Span)
@@ -23,7 +25,7 @@ func (sh *shipped) hasTold(gap records.Gap) bool {
 func (sh *shipped) promised() (spans sample.Spans) {
 	for _, told := range sh.told {
 		if told.Reason == assemble.NotArrived {
-			spans = spans.Add(told.Span)
+			spans.Put(told.Span)
 		}
 	}
 	return spans.Minus(sh.saved) // Those have no retry.
@@ -37,6 +39,9 @@ func (sh *shipped) tell(gap records.Gap) {
 
 // forgetTold notes that what was sent of the open gaps in some spans no longer stands.
 func (sh *shipped) forgetTold(spans sample.Spans) {
+	if !slices.ContainsFunc(sh.told, func(gap records.Gap) bool { return spans.Meets(gap.Span) }) {
+		return
+	}
 	var rest []records.Gap
 	for _, gap := range sh.told {
 		for _, gap.Span = range spans.Holes(gap.Span) {

@@ -31,12 +31,27 @@ type Copy struct {
 // Dialer connects to a machine's Service.
 type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
+// Beside copies something that belongs to a backup, and lies outside the archive. No backup or restore is finished before that is.
+// With ErrDamaged, it has copied all that it could.
+type Beside func() error
+
+func copyBeside(all []Beside, damage *error) error {
+	for _, beside := range all {
+		err := beside()
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		*damage = errors.Join(*damage, err)
+	}
+	return nil
+}
+
 // Backup copies a running archive, as it stands at one moment, into a folder.
 // An earlier backup in the folder is
 // checked and brought up to date, and stays usable if this one is cut short.
 //
 // If some samples have no good copy, it saves the rest and returns ErrDamaged.
-func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir string) (Copy, error) {
+func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir string, beside ...Beside) (Copy, error) {
 	packs, lock, err := claim(disk, dir)
 	if err != nil {
 		return Copy{}, err
@@ -76,6 +91,9 @@ func Backup(ctx context.Context, dial Dialer, addrs []string, disk vfs.FS, dir s
 	})
 	if errors.Is(err, errOtherHistory) {
 		return Copy{}, fmt.Errorf("%s %w", dir, err)
+	}
+	if err == nil {
+		err = copyBeside(beside, &damage)
 	}
 	if err == nil {
 		err = disk.Rename(draft, dump)
@@ -183,19 +201,19 @@ func copyPack(ctx context.Context, to *packs, id packID, size int, due *berths, 
 // with other empty machines, it founds a new group, and they copy from it.
 //
 // If some samples in the backup are damaged, it restores the rest and returns ErrDamaged.
-func Restore(ctx context.Context, disk vfs.FS, backup, dir string) (Copy, error) {
+func Restore(ctx context.Context, disk vfs.FS, backup, dir string, beside ...Beside) (Copy, error) {
 	if _, err := disk.Stat(disk.PathJoin(backup, dumpName)); errors.Is(err, fs.ErrNotExist) {
 		return Copy{}, fmt.Errorf("%s is not a finished backup: it has no %s", backup, dumpName)
 	}
 	from := &packs{fs: disk, dir: disk.PathJoin(backup, packsDir)}
-	return restore(ctx, disk, disk.PathJoin(backup, dumpName), dir, func() error { return nil }, func(_ context.Context, at place, take func([]byte) bool) error {
+	return restore(ctx, disk, disk.PathJoin(backup, dumpName), dir, beside, func() error { return nil }, func(_ context.Context, at place, take func([]byte) bool) error {
 		take(from.read(at))
 		return nil
 	})
 }
 
 // restore calls makeDump once it has the folder, and then reads the file dump.
-func restore(ctx context.Context, disk vfs.FS, dump, dir string, makeDump func() error, fetch fetcher) (Copy, error) {
+func restore(ctx context.Context, disk vfs.FS, dump, dir string, beside []Beside, makeDump func() error, fetch fetcher) (Copy, error) {
 	to, lock, err := claim(disk, dir)
 	if err != nil {
 		return Copy{}, err
@@ -229,6 +247,9 @@ func restore(ctx context.Context, disk vfs.FS, dump, dir string, makeDump func()
 	made, damage, err := copyPacks(ctx, to, &seen, due, nil, fetch)
 	if errors.Is(err, errOtherHistory) {
 		return Copy{}, fmt.Errorf("%s already holds other samples; move it away first", dir)
+	}
+	if err == nil {
+		err = copyBeside(beside, &damage)
 	}
 	if err == nil {
 		err = adoptDraft(disk, dir)

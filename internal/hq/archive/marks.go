@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/durable"
@@ -35,6 +36,26 @@ func finishRestore(disk vfs.FS, dir string) error {
 		return err
 	}
 	return durable.SyncDir(disk, dir)
+}
+
+// UnfinishRestore lets a restore be run again, if its archive has never been at work.
+func UnfinishRestore(disk vfs.FS, dir string) error {
+	restored, err := Restored(disk, dir)
+	begun, ledgerErr := hasMark(disk, dir, ledgerDir)
+	if err = errors.Join(err, ledgerErr); err != nil || !restored || begun {
+		return err
+	}
+	return disk.Rename(disk.PathJoin(dir, restoredMark), disk.PathJoin(dir, restoringMark))
+}
+
+// HasPast reports whether the archive goes on from an earlier incarnation, as after a restore.
+func (a *Archive) HasPast() (has bool, err error) {
+	err = a.read(func(db *pebble.DB) error {
+		s, err := readState(db)
+		has = s.Base > 0
+		return err
+	})
+	return has, err
 }
 
 func checkNotRestoring(disk vfs.FS, dir string) error {

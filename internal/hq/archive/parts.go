@@ -177,12 +177,12 @@ func (g *giver) readPack(ctx context.Context, r pebble.Reader, id packID, size i
 }
 
 // RestoreParts is Restore for a backup in parts. get returns ErrDamaged for one that the store has lost.
-func RestoreParts(ctx context.Context, disk vfs.FS, parts Parts, get func(PartName) ([]byte, error), dir string) (Copy, error) {
+func RestoreParts(ctx context.Context, disk vfs.FS, parts Parts, get func(PartName) ([]byte, error), dir string, beside ...Beside) (Copy, error) {
 	dump := disk.PathJoin(dir, dumpName+".new")
 	defer func() { _ = disk.Remove(dump) }() // It may not have been made.
 	var pack []byte
 	var packOf packID
-	return restore(ctx, disk, dump, dir, func() error { return joinDump(disk, dump, parts.Index, get) }, func(_ context.Context, at place, take func([]byte) bool) (err error) {
+	return restore(ctx, disk, dump, dir, beside, func() error { return joinDump(disk, dump, parts.Index, get) }, func(_ context.Context, at place, take func([]byte) bool) (err error) {
 		if at.Pack != packOf {
 			if pack, err = get(parts.Packs[at.Pack]); err != nil && !errors.Is(err, ErrDamaged) {
 				return err

@@ -19,6 +19,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 	"github.com/windsnap/windsnap/internal/testbed/peers"
@@ -36,13 +37,13 @@ type memory struct {
 	failure error // Of every Put.
 }
 
-func (m *memory) List(_ context.Context, folder string) (map[string]time.Time, error) {
+func (m *memory) List(_ context.Context, folder string) (map[string]Listed, error) {
 	m.Lock()
 	defer m.Unlock()
-	list := map[string]time.Time{}
+	list := map[string]Listed{}
 	for name, o := range m.objects {
 		if name, ok := strings.CutPrefix(name, folder); ok {
-			list[name] = o.at
+			list[name] = Listed{o.at, int64(len(o.data))}
 		}
 	}
 	return list, nil
@@ -84,18 +85,19 @@ type rig struct {
 	bucket    *Bucket
 	authority *trust.Authority
 	machines  []*Schedule
+	world     *memnet.World
 }
 
 func newRig(t *testing.T, machines int, bucket *Bucket) *rig {
-	r, world, addrs := &rig{T: t, bucket: bucket, authority: must.Get(trust.NewAuthority())}, memnet.New(1), map[string]string{}
+	r, addrs := &rig{T: t, bucket: bucket, authority: must.Get(trust.NewAuthority()), world: memnet.New(1)}, map[string]string{}
 	for i := range machines {
 		addrs[fmt.Sprint("hq", i)] = fmt.Sprintf("10.0.0.%d:1", i)
 	}
 	for name, addr := range addrs {
 		log := slog.New(slog.DiscardHandler)
-		a := must.Get(archive.Open(archive.Config{Name: name, Peers: addrs, Dir: "/archive", FS: memdisk.New(), Net: world.Host(addr, trust.Identity{Role: trust.HQ, Name: name}), Log: log}))
+		a := must.Get(archive.Open(archive.Config{Name: name, Peers: addrs, Dir: "/archive", FS: memdisk.New(), Net: r.world.Host(addr, trust.Identity{Role: trust.HQ, Name: name}), Log: log}))
 		t.Cleanup(func() { a.Close() })
-		r.machines = append(r.machines, &Schedule{Machine: name, Archive: a, Trends: trendsOn(memdisk.New()), HasTrends: a.Ready, Log: log, Open: func() (*Bucket, *trust.Authority, error) { return bucket, r.authority, nil }})
+		r.machines = append(r.machines, &Schedule{Machine: name, Archive: a, Trends: trendsOn(memdisk.New()), HasTrends: a.Ready, Now: sample.Now, Log: log, Open: func() (*Bucket, *trust.Authority, error) { return bucket, r.authority, nil }})
 	}
 	for !r.machines[0].Archive.Ready() {
 		time.Sleep(50 * time.Millisecond)
@@ -107,7 +109,7 @@ func inMemory(t *testing.T, machines int, test func(*rig, *memory)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		store := &memory{objects: map[string]object{}}
-		test(newRig(t, machines, &Bucket{store, "a long and secret passphrase", time.Minute}), store)
+		test(newRig(t, machines, &Bucket{Store: store, Passphrase: "a long and secret passphrase", Every: time.Minute}), store)
 	})
 }
 
@@ -180,7 +182,7 @@ func TestOldBackupsGoAndTheRestStayWhole(t *testing.T) {
 		for _, want := range []int{keptLatest + 1, keptLatest} {
 			r.restores(times[1], "value 0")
 			time.Sleep(4 * day)
-			if must.Do(r.bucket.Prune(r.Context(), r.authority)); len(store.objects) != 2*want {
+			if must.Do(r.bucket.Prune(r.Context(), r.authority, time.Now())); len(store.objects) != 2*want {
 				r.Errorf("%d objects are left, for %d backups of one part", len(store.objects), want)
 			}
 			r.restores(times[4], "value 3")
@@ -205,7 +207,7 @@ func TestARealBucket(t *testing.T) {
 	for i := range keptLatest + 3 {
 		r.save(fmt.Sprint("value ", i))
 	}
-	must.Do(r.bucket.Prune(t.Context(), r.authority))
+	must.Do(r.bucket.Prune(t.Context(), r.authority, time.Now()))
 	if labels := must.Get(r.bucket.labels(t.Context())); len(labels) > keptLatest+2 { // It may be midnight.
 		t.Errorf("%d backups are left", len(labels))
 	}

@@ -3,11 +3,12 @@
 //	backups/TIME_FLEET_KEY   one backup: its parts' names, and the fleet's authority
 //	parts/KEY/NAME           a run of the index, a pack, or six hours of a farm's trends
 //
-// No object ever changes, and each is encrypted. A backup is stored after all its parts, so one that is
+// Each object is encrypted, and read back once it is stored. Only a damaged one is stored again. A backup is stored after all its parts, so one that is
 // cut short spoils nothing. FLEET is a digest of the authority, and KEY tells one passphrase from another.
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
@@ -44,6 +45,9 @@ type Bucket struct {
 	Store      Store
 	Passphrase string
 	Every      time.Duration
+
+	// sound has the sizes of the parts that tries since the last backup have read back. It may be nil.
+	sound map[string]int64
 }
 
 // Open reads a file of settings.Bucket, and calls nobody.
@@ -53,13 +57,14 @@ func Open(file string) (*Bucket, error) {
 		return nil, err
 	}
 	store, err := newS3(set)
-	return &Bucket{store, set.Passphrase, time.Duration(set.EveryMinutes * float64(time.Minute))}, err
+	return &Bucket{Store: store, Passphrase: set.Passphrase, Every: time.Duration(set.EveryMinutes * float64(time.Minute))}, err
 }
 
 // label is what a backup's name says.
 type label struct {
 	at         time.Time
 	fleet, key string
+	stored     time.Time // By the bucket's clock. The name lacks it.
 }
 
 func (l label) name() string {
@@ -72,7 +77,12 @@ type contents struct {
 	Trends []store.Part `cbor:",omitempty"`
 	// Authority and AuthorityKey let a machine at another site be trusted by the farms.
 	Authority, AuthorityKey []byte
+	// Sizes has those of the parts' objects, in the order of names. Release 0.4.0 stored neither these nor the Site.
+	Sizes []int64 `cbor:",omitempty"`
+	Site  site    `cbor:",omitzero"`
 }
+
+func (c *contents) names() []archive.PartName { return append(c.Parts.Names(), namesOf(c.Trends)...) }
 
 // labels lists the backups, oldest first.
 func (b *Bucket) labels(ctx context.Context) (labels []label, err error) {
@@ -83,7 +93,7 @@ func (b *Bucket) labels(ctx context.Context) (labels []label, err error) {
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		fields := strings.Split(name, "_")
 		if at, err := time.Parse(timeLayout, fields[0]); err == nil && len(fields) == 3 {
-			labels = append(labels, label{at, fields[1], fields[2]})
+			labels = append(labels, label{at, fields[1], fields[2], stored[name].Stored})
 		}
 	}
 	return labels, nil
@@ -111,12 +121,20 @@ func (s *safe) fileOf(part archive.PartName) string {
 	return hex.EncodeToString(mac.Sum(nil)[:len(part)])
 }
 
-// put binds the object to its name, so that none can pass for another.
-func (s *safe) put(ctx context.Context, name string, data []byte) error {
-	if err := s.store.Put(ctx, name, s.cipher.Seal(nil, nil, zstdbuf.Encode(nil, data), []byte(name))); err != nil {
-		return fmt.Errorf("store %s: %w", name, err)
+// put binds the object to its name, so that none can pass for another. It returns the object's size, once it has read that back.
+func (s *safe) put(ctx context.Context, name string, data []byte) (int64, error) {
+	sealed := s.cipher.Seal(nil, nil, zstdbuf.Encode(nil, data), []byte(name))
+	if err := s.store.Put(ctx, name, sealed); err != nil {
+		return 0, fmt.Errorf("store %s: %w", name, err)
 	}
-	return nil
+	back, err := s.store.Get(ctx, name)
+	if err == nil && !bytes.Equal(back, sealed) {
+		err = errors.Join(errors.New("the bucket gives other bytes than it was sent"), s.store.Delete(ctx, name))
+	}
+	if err != nil {
+		return 0, fmt.Errorf("read back %s: %w", name, err)
+	}
+	return int64(len(sealed)), nil
 }
 
 // get returns archive.ErrDamaged for an object that is missing or changed.
@@ -132,7 +150,7 @@ func (s *safe) get(ctx context.Context, name string) ([]byte, error) {
 	return zstdbuf.Decode(nil, packed)
 }
 
-var errUnreadable = errors.New("is damaged: restore an earlier one, with --before")
+var errUnreadable = errors.New("is damaged")
 
 func (s *safe) read(ctx context.Context, l label) (c contents, err error) {
 	data, err := s.get(ctx, l.name())

@@ -13,7 +13,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/trend/share"
 )
 
 // Restored describes a backup that has been restored.
@@ -45,8 +44,8 @@ func Restore(ctx context.Context, disk vfs.FS, from string, before time.Time, di
 	if !before.IsZero() {
 		return r, errors.New("a folder has only one backup, so leave out --before")
 	}
-	r.Copy, err = archive.Restore(ctx, disk, from, dir)
-	return r, thenTrends(err, func() error { return share.Restore(ctx, disk, from, disk.PathDir(dir)) })
+	r.Copy, err = fromFolder(ctx, disk, from, dir)
+	return r, err
 }
 
 // Restore is the function of that name, for one bucket.
@@ -68,7 +67,9 @@ func (b *Bucket) Restore(ctx context.Context, disk vfs.FS, before time.Time, dir
 		return r, fmt.Errorf("the backup of %s was made with another passphrase", last.at.Format(time.RFC3339))
 	}
 	c, err := s.read(ctx, last)
-	if err != nil {
+	if errors.Is(err, errUnreadable) {
+		return r, fmt.Errorf("%w: restore an earlier one, with --before", err)
+	} else if err != nil {
 		return r, err
 	}
 	cert, err := x509.ParseCertificate(c.Authority)
@@ -81,8 +82,10 @@ func (b *Bucket) Restore(ctx context.Context, disk vfs.FS, before time.Time, dir
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.At = last.at
-	r.Copy, err = archive.RestoreParts(ctx, disk, c.Parts, s.readAhead(ctx, c.Parts.Names()), dir)
-	return r, thenTrends(err, func() error { return s.restoreTrends(ctx, disk, c.Trends, disk.PathDir(dir)) })
+	r.Copy, err = archive.RestoreParts(ctx, disk, c.Parts, s.readAhead(ctx, c.Parts.Names()), dir, func() error {
+		return s.restoreTrends(ctx, disk, c.Trends, disk.PathDir(dir))
+	})
+	return r, err
 }
 
 // readAhead returns a function that gets a part, and begins on those that follow it.

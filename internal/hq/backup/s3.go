@@ -17,10 +17,16 @@ import (
 // callLimit ends a call that hangs. With all its transfers at once, a backup needs about 1 Mbps to stay within it.
 const callLimit = 10 * time.Minute
 
+// Listed is what a Store says of an object.
+type Listed struct {
+	Stored time.Time
+	Size   int64
+}
+
 // Store keeps whole objects by name.
 type Store interface {
-	// List returns when each object of a folder was stored, by its name within that.
-	List(ctx context.Context, folder string) (map[string]time.Time, error)
+	// List returns the objects of a folder, by their names within that.
+	List(ctx context.Context, folder string) (map[string]Listed, error)
 	// Get returns fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
 	Put(ctx context.Context, name string, data []byte) error
@@ -44,15 +50,15 @@ func newS3(set settings.Bucket) (Store, error) {
 	return &s3{client, bucket, folder}, err
 }
 
-func (s *s3) List(ctx context.Context, folder string) (map[string]time.Time, error) {
+func (s *s3) List(ctx context.Context, folder string) (map[string]Listed, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	stored := map[string]time.Time{}
+	stored := map[string]Listed{}
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.folder + folder, Recursive: true}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		stored[strings.TrimPrefix(object.Key, s.folder+folder)] = object.LastModified
+		stored[strings.TrimPrefix(object.Key, s.folder+folder)] = Listed{object.LastModified, object.Size}
 	}
 	return stored, ctx.Err()
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,13 +16,6 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend/store"
-)
-
-const (
-	// The latest keptLatest backups stay, and the first of each day for keptFor.
-	keptLatest = 6
-	keptFor    = 7 * day
-	day        = 24 * time.Hour
 )
 
 // Save stores a backup, and returns its time unless that has failed. With archive.ErrDamaged, it lacks some samples.
@@ -40,7 +34,17 @@ func (b *Bucket) Save(ctx context.Context, from *archive.Archive, trends *store.
 	if c.AuthorityKey, err = authority.Key(); err != nil {
 		return time.Time{}, err
 	}
-	damage := s.takeParts(ctx, from, trends, &c)
+	if c.Site, err = siteOf(from); err != nil {
+		return time.Time{}, err
+	}
+	u := &upload{safe: s, sound: b.sound}
+	if u.sound == nil {
+		u.sound = map[string]int64{}
+	}
+	if err := u.follow(ctx, labels, c.Site); err != nil {
+		return time.Time{}, err
+	}
+	damage := u.takeParts(ctx, from, trends, &c)
 	if damage != nil && !errors.Is(damage, archive.ErrDamaged) {
 		return time.Time{}, damage
 	}
@@ -48,9 +52,10 @@ func (b *Bucket) Save(ctx context.Context, from *archive.Archive, trends *store.
 	if n := len(labels); n > 0 && !made.at.After(labels[n-1].at) { // A clock was wrong, and a restore takes the last name.
 		named.at = labels[n-1].at.Add(time.Millisecond)
 	}
-	if err := s.put(ctx, named.name(), records.Marshal(c)); err != nil {
+	if _, err := s.put(ctx, named.name(), records.Marshal(c)); err != nil {
 		return time.Time{}, err
 	}
+	clear(u.sound)
 	return made.at, damage
 }
 
@@ -59,72 +64,85 @@ func fleetOf(authority *trust.Authority) string {
 	return hex.EncodeToString(sum[:8])
 }
 
-func (s *safe) takeParts(ctx context.Context, from *archive.Archive, trends *store.Store, c *contents) error {
-	stored, err := s.store.List(ctx, s.partsFolder())
-	if err != nil {
+// upload is an archive.PartTaker.
+type upload struct {
+	*safe
+	listed map[string]Listed
+	work   *errgroup.Group
+	ctx    context.Context
+
+	mu    sync.Mutex
+	sound map[string]int64 // The size that each part had when it was read back.
+}
+
+// follow learns from the earlier backups which parts are sound, unless a site's must not come after those.
+func (u *upload) follow(ctx context.Context, earlier []label, next site) (err error) {
+	if u.listed, err = u.store.List(ctx, u.partsFolder()); err != nil {
 		return err
 	}
-	u := &upload{safe: s, stored: stored}
+	var sites []site
+	for _, l := range earlier {
+		if l.key != u.key {
+			continue
+		}
+		c, err := u.read(ctx, l)
+		if err != nil && !errors.Is(err, errUnreadable) { // Prune tells of that.
+			return err
+		}
+		sites = append(sites, c.Site)
+		for i, part := range c.names() {
+			if file := u.fileOf(part); c.Sizes != nil {
+				u.sound[file] = c.Sizes[i]
+			} else if size := u.listed[file].Size; size > 0 { // Reading all that release 0.4.0 stored could hold up backups for days.
+				u.sound[file] = size
+			}
+		}
+	}
+	return next.mayFollow(sites)
+}
+
+func (u *upload) takeParts(ctx context.Context, from *archive.Archive, trends *store.Store, c *contents) (err error) {
 	u.work, u.ctx = errgroup.WithContext(ctx)
 	u.work.SetLimit(transfers)
 	if c.Trends, err = giveTrends(u.ctx, trends, u); err == nil {
 		c.Parts, err = from.GiveParts(u.ctx, u)
 	}
-	return cmp.Or(u.work.Wait(), err)
+	err = cmp.Or(u.work.Wait(), err)
+	for _, part := range c.names() {
+		c.Sizes = append(c.Sizes, u.sound[u.fileOf(part)])
+	}
+	return err
 }
 
-// upload is an archive.PartTaker.
-type upload struct {
-	*safe
-	stored map[string]time.Time
-	work   *errgroup.Group
-	ctx    context.Context
-}
-
+// Has reads a part that is listed, unless it is known to be sound at that size.
 func (u *upload) Has(part archive.PartName) bool {
-	_, has := u.stored[u.fileOf(part)]
-	return has
+	file := u.fileOf(part)
+	listed, isListed := u.listed[file]
+	u.mu.Lock()
+	size, isKnown := u.sound[file]
+	u.mu.Unlock()
+	if !isListed || isKnown && size == listed.Size {
+		return isListed
+	}
+	_, err := u.get(u.ctx, u.partsFolder()+file)
+	return u.note(file, listed.Size, err) == nil
 }
 
 func (u *upload) Take(part archive.PartName, data []byte) error {
-	u.work.Go(func() error { return u.put(u.ctx, u.partsFolder()+u.fileOf(part), data) })
+	u.work.Go(func() error {
+		file := u.fileOf(part)
+		size, err := u.put(u.ctx, u.partsFolder()+file, data)
+		return u.note(file, size, err)
+	})
 	return u.ctx.Err()
 }
 
-// Prune deletes old backups, and then the parts that no other needs. It leaves those of other passphrases.
-func (b *Bucket) Prune(ctx context.Context, authority *trust.Authority) error {
-	s := b.safeOf(fleetOf(authority))
-	unused, err := b.Store.List(ctx, s.partsFolder())
-	if err != nil {
-		return err
+// note takes the outcome of reading a part, and returns its error.
+func (u *upload) note(file string, size int64, err error) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err == nil {
+		u.sound[file] = size
 	}
-	labels, err := b.labels(ctx)
-	if err != nil {
-		return err
-	}
-	labels = slices.DeleteFunc(labels, func(l label) bool { return l.key != s.key })
-	for i, l := range labels {
-		isDaily := time.Since(l.at) < keptFor && (i == 0 || labels[i-1].at.Before(l.at.Truncate(day)))
-		if !isDaily && i < len(labels)-keptLatest {
-			if err := b.Store.Delete(ctx, l.name()); err != nil {
-				return err
-			}
-			continue
-		}
-		c, err := s.read(ctx, l)
-		if err != nil && !errors.Is(err, errUnreadable) {
-			return err
-		}
-		for _, part := range append(c.Parts.Names(), namesOf(c.Trends)...) {
-			delete(unused, s.fileOf(part))
-		}
-	}
-	work, ctx := errgroup.WithContext(ctx)
-	work.SetLimit(transfers)
-	for file, stored := range unused {
-		if time.Since(stored) > day { // A newer one may be of a backup that is still being made.
-			work.Go(func() error { return b.Store.Delete(ctx, s.partsFolder()+file) })
-		}
-	}
-	return work.Wait()
+	return err
 }

@@ -55,9 +55,13 @@ type Schedule struct {
 	Trends  *store.Store
 	// HasTrends reports whether this machine has copied those of the others.
 	HasTrends func() bool
+	// Now is the time by which old backups are deleted. It must not rest on one clock.
+	Now func() sample.Time
 	// Open is called for each backup, so new keys need no restart.
 	Open func() (*Bucket, *trust.Authority, error)
 	Log  *slog.Logger
+
+	sound map[string]int64 // For each try's Bucket.
 
 	mu       sync.Mutex
 	every    time.Duration
@@ -92,6 +96,7 @@ func (s *Schedule) Problems() (problems []string) {
 
 // Run returns when ctx has ended.
 func (s *Schedule) Run(ctx context.Context) {
+	s.sound = map[string]int64{}
 	for pause := lookEvery; chans.Sleep(ctx, pause); {
 		err := s.next(ctx)
 		if ctx.Err() != nil {
@@ -147,6 +152,8 @@ func (s *Schedule) take(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	bucket = new(*bucket)
+	bucket.sound = s.sound
 	at, damage := bucket.Save(ctx, s.Archive, s.Trends, authority)
 	if at.IsZero() {
 		return damage
@@ -155,8 +162,8 @@ func (s *Schedule) take(ctx context.Context) error {
 	if err := s.change(ctx, func(p *progress) { p.Last = sample.Now() - sample.Time(time.Since(at)) }); err != nil {
 		return err
 	}
-	if err := bucket.Prune(ctx, authority); err != nil {
-		return fmt.Errorf("delete old backups: %w", err)
+	if err := bucket.Prune(ctx, authority, s.Now().UTC()); err != nil {
+		return fmt.Errorf("check the earlier backups, and delete old ones: %w", err)
 	}
 	return damage
 }

@@ -15,27 +15,33 @@ import (
 	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
+func nameOf(part store.Part) archive.PartName {
+	sum := sha256.Sum256(fmt.Appendf(nil, "trends %d %d %d", part.Farm, part.From, part.Digest))
+	return archive.PartName(sum[:])
+}
+
 func namesOf(parts []store.Part) (names []archive.PartName) {
 	for _, part := range parts {
-		sum := sha256.Sum256(fmt.Appendf(nil, "trends %d %d %d", part.Farm, part.From, part.Digest))
-		names = append(names, archive.PartName(sum[:]))
+		names = append(names, nameOf(part))
 	}
 	return names
 }
 
+// giveTrends names each part by what it has read. It fails at new damage, which another machine can mend before the next try.
 func giveTrends(ctx context.Context, from *store.Store, to archive.PartTaker) ([]store.Part, error) {
+	losses := from.Losses()
 	parts, err := from.Parts(ctx)
-	for i, name := range namesOf(parts) {
-		if to.Has(name) {
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if to.Has(nameOf(parts[i])) {
 			continue
 		}
-		chunks, err := from.ReadPart(ctx, parts[i])
-		if err == nil {
-			err = to.Take(name, records.Marshal(chunks))
+		var chunks []trend.Chunk
+		if chunks, parts[i].Digest, err = from.ReadPart(ctx, parts[i]); err == nil {
+			err = to.Take(nameOf(parts[i]), records.Marshal(chunks))
 		}
-		if err != nil {
-			return nil, err
-		}
+	}
+	if err == nil && from.Losses() != losses {
+		err = errors.New("some of this machine's trends were damaged, so it will try again")
 	}
 	return parts, err
 }
@@ -66,16 +72,4 @@ func (s *safe) restoreTrends(ctx context.Context, disk vfs.FS, parts []store.Par
 		}
 	}
 	return damage
-}
-
-// thenTrends restores those, unless the archive's restore has failed.
-func thenTrends(damage error, restore func() error) error {
-	if damage != nil && !errors.Is(damage, archive.ErrDamaged) {
-		return damage
-	}
-	err := restore()
-	if err != nil && !errors.Is(err, archive.ErrDamaged) {
-		return fmt.Errorf("not all trends were restored, so move the archive folder away and restore again: %w", err)
-	}
-	return errors.Join(damage, err)
 }

@@ -28,7 +28,7 @@ func TestBackupsHoldTrendsAndCopyEachPartOnce(t *testing.T) {
 				r.Errorf("one more row took %d objects", len(bucket.objects)-had)
 			}
 		}
-		must.Do(r.bucket.Prune(r.Context(), r.authority))
+		must.Do(r.bucket.Prune(r.Context(), r.authority, time.Now()))
 		disk := memdisk.New()
 		must.Get(r.bucket.Restore(r.Context(), disk, time.Time{}, "/archive"))
 		if got := trendsOn(disk).Days(7, 0); len(got) != 2 || !slices.Equal(got, trends.Days(7, 0)) {

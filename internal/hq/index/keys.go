@@ -47,6 +47,7 @@ const (
 	Offsets  Table = 'c' // farm, turbine: the last records.Clock that an admin has set.
 	Machines Table = 'm' // name: a headquarters machine's own report.
 	Backups  Table = 'B' // When the last scheduled backup was, and which machine is taking one.
+	Trends   Table = 'T' // Which headquarters machines have all the trends.
 	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided.
 
 	HookEvents    Table = 'e' // webhook, time, alert id, event: alert ids.

@@ -22,10 +22,12 @@ var (
 	Every = Term{kind: '*'}
 	// Active lists the alerts that have not cleared.
 	Active = Term{kind: 'a'}
-	// Open lists the rows that are Open, which includes all that have no record yet.
+	// Open lists the rows that are Open.
 	Open = Term{kind: 'o'}
 	// ByHand lists the snapshots by hand.
 	ByHand = Term{kind: 'm'}
+	// Ruleless lists the rows that get no record until their farms have been asked for their rules.
+	Ruleless = Term{kind: 'l'}
 	// Pending lists the alerts that have no snapshot id.
 	Pending     = ofSnapshot("")
 	partial     = Term{kind: 'p'}
@@ -86,6 +88,7 @@ func appendTerms(out []Term, r *Row) []Term {
 		}
 	}
 	add(r.Open, Open)
+	add(r.Recovered && !r.Open && len(r.Revisions) == 0, Ruleless)
 	add(a.State == records.Partial, partial)
 	add(a.Cleared == 0, Active)
 	add(a.Ack != nil, acked)

@@ -67,7 +67,7 @@ func (j *judge) deriveSome(jobs []*job, causes *causes, crowd bool) {
 				if err != nil {
 					return err
 				}
-				result.whole = causes.sheet.Fills(scopes[i].DerivedFrom()) && (d == nil || len(d.Missing) == 0)
+				result.whole = scopes[i].IsWhole(d, causes.sheet)
 				if result.whole {
 					result.version = wholeVersions[i]
 				}

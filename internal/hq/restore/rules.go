@@ -94,20 +94,9 @@ func RecoverRule(from index.Reader, b *archive.Batch, farm, id, version int, ask
 	if rule == nil || rule.ID != id || rule.Version != version {
 		return ErrNotAtFarm
 	}
-	stored, err := index.Get[catalog.Catalog](from, index.LostCatalogs.Key(uint64(rule.Catalog), uint64(farm)))
+	cat, err := RecoverCatalog(from, b, farm, rule.Catalog, ask)
 	if err != nil {
 		return err
-	}
-	b.If = append(b.If, stored.Unchanged())
-	cat := stored.Value
-	if cat == nil {
-		if answer, err = ask(records.Ask{Catalog: rule.Catalog}); err != nil {
-			return err
-		}
-		if cat = answer.Catalog; cat == nil || cat.Version != rule.Catalog || cat.Validate() != nil {
-			return ErrNotAtFarm
-		}
-		index.Set(b, stored.Key, cat)
 	}
 	if err := rule.Plan.Check(cat); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotAtFarm, err)
@@ -116,11 +105,29 @@ func RecoverRule(from index.Reader, b *archive.Batch, farm, id, version int, ask
 	return nil
 }
 
-// AwaitsRule reports whether an alert was stored without its rule.
+// RecoverCatalog asks a farm for a version, unless it has given that back, and adds it to a batch.
+func RecoverCatalog(from index.Reader, b *archive.Batch, farm, version int, ask func(records.Ask) (*records.Answer, error)) (*catalog.Catalog, error) {
+	stored, err := index.Get[catalog.Catalog](from, index.LostCatalogs.Key(uint64(version), uint64(farm)))
+	if b.If = append(b.If, stored.Unchanged()); err != nil || stored.Value != nil {
+		return stored.Value, err
+	}
+	answer, err := ask(records.Ask{Catalog: version})
+	if err != nil {
+		return nil, err
+	}
+	cat := answer.Catalog
+	if cat == nil || cat.Version != version || cat.Validate() != nil {
+		return nil, ErrNotAtFarm
+	}
+	index.Set(b, stored.Key, cat)
+	return cat, nil
+}
+
+// AwaitsRule reports whether an alert was stored without its rule or, for a snapshot by hand, its catalogue.
 func AwaitsRule(row *index.Row) bool {
-	if !row.Committed() || row.Open || row.Alert.ByHand != nil {
+	if !row.Committed() || row.Open {
 		return false
 	}
 	latest := row.Latest()
-	return latest.IsVoid()
+	return len(row.Revisions) == 0 || latest.IsVoid()
 }

@@ -16,7 +16,7 @@ import (
 // nor open their logs. A group that is upgraded one member at a time is then only partitioned for a while.
 const (
 	firstProtocol = 1 // Releases 0.1.0 and 0.2.0.
-	ownProtocol   = 3 // Release 0.3.0 has 2.
+	ownProtocol   = 4 // Release 0.3.0 has 2, and 0.4.0 has 3.
 )
 
 func (c *Config) protocol() uint32 {

@@ -146,6 +146,9 @@ func (s *step) limit(v *value) (float64, span) {
 }
 
 func (s *step) convert(l limit, v *value) float64 {
+	if isTest(s) {
+		s.alertLimits = append(s.alertLimits, l)
+	}
 	own := v.measure
 	switch {
 	case v.mixed && l.hasUnit && l.unit != v.unit:

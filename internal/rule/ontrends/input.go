@@ -63,7 +63,7 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 				}
 			}
 		}
-		if err := in.Source(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
+		if err := in.Source.Following(in.Catalog, in.Farm, 1)(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
 			own, at := byTurbine[r.Group.Turbine], int(r.Period-in.From)
 			for i := range own {
 				if s := r.Stat(own[i].Key.Sensor - 1); s.Count > 0 && !in.closed[r.Group.Turbine][at] {

@@ -54,6 +54,7 @@ func (t *Track) check(place Place, want shape) {
 		}
 		told.silent, told.steps = t.named.of(l.First)
 		holes := t.ratedHoles(l.Stretches, want, told)
+		holes = append(holes, t.named.skippedHoles(l.First, l.Stretches, holes)...)
 		if want.onChange {
 			holes = append(holes, unknownHoles(told.silent.Minus(told.gaps), holes)...)
 		} else {

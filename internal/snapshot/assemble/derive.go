@@ -43,7 +43,7 @@ func Derive(scope *Scope, causes *Sheet, read func(Place) ([]byte, error)) (*Der
 	for step, streams := range steps {
 		d.step(step, streams)
 	}
-	d.checkValue(tested)
+	d.checkValue(tested, causes)
 	if len(d.cond.Steps) == 0 && d.out.Value == nil && len(d.out.Missing) == 0 {
 		return nil, nil
 	}

@@ -15,6 +15,9 @@ import (
 // A later edition comes from the farm's logs, which may since have lost what the first one had. So only a
 // note that samples have moved lets any go. The piece must have passed Summarize. Keep returns how many it added.
 func Keep(source Source, place Place, piece *records.Piece) (added int, err error) {
+	if len(piece.Filled()) == 0 {
+		return 0, nil // A gap takes nothing away.
+	}
 	track, err := LoadTrack(source, place, piece.Span)
 	if err != nil {
 		return 0, err

@@ -136,3 +136,15 @@ func TestAPauseAtAClocksStepSaysThatNothingMayBeLost(t *testing.T) {
 		t.Errorf("it lacks %+v", missing)
 	}
 }
+
+func TestAChangeThatIsSkippedAtTheWindowsEndIsListed(t *testing.T) {
+	l := newLone(t, true)
+	rows := regular(second, sample.Span{From: l.Window.From, To: l.Window.To - second})
+	piece, skip := l.piece(l.Window, rows), sample.Span{From: rows[len(rows)-1].time, To: l.Window.To}
+	noted := piece
+	noted.Gaps = []records.Gap{records.NoteOn(2, 1, skip, records.Skipped)}
+	missing := assembled(t, l.Scope, store{l.place: {piece, noted}}).Missing
+	if len(missing) != 1 || missing[0].Key.Sensor != 3 || missing[0].Streams != 1 || missing[0].Span != skip || missing[0].Reason != assemble.SequenceGap {
+		t.Errorf("it lacks %q", describe(missing))
+	}
+}

@@ -81,7 +81,7 @@ func settledTrack(pieces []records.Piece, summaries []*Summary) *Track {
 	var once, twice sample.Spans
 	for i := range pieces {
 		twice = twice.Union(once.Clip(pieces[i].Span))
-		once = once.Add(pieces[i].Span)
+		once.Put(pieces[i].Span)
 	}
 	all, apart := make([]decoded, len(pieces)), map[int]bool{}
 	for i := range pieces {
@@ -218,6 +218,9 @@ func (t *Track) addNote(note records.Gap) {
 }
 
 func cutGaps(gaps []records.Gap, spans sample.Spans) []records.Gap {
+	if !slices.ContainsFunc(gaps, func(g records.Gap) bool { return spans.Meets(g.Span) }) {
+		return gaps
+	}
 	var out []records.Gap
 	for _, g := range gaps {
 		for _, span := range spans.Holes(g.Span) {

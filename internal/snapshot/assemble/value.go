@@ -32,7 +32,7 @@ func (s *Scope) DerivedFrom() sample.Span {
 }
 
 // checkValue compares the alert's value with what the samples give at its time.
-func (d *deriver) checkValue(tested []stage.Reading) {
+func (d *deriver) checkValue(tested []stage.Reading, causes *Sheet) {
 	a := d.Alert
 	if !d.cond.HasKey(d.Catalog, a.Farm, a.Key) { // A farm on release 0.2.0 can raise one just before an import.
 		d.out.Missing = append(d.out.Missing, Missing{
@@ -47,7 +47,7 @@ func (d *deriver) checkValue(tested []stage.Reading) {
 	if len(tested) == 0 || slices.ContainsFunc(tested, func(t stage.Reading) bool { return t.Value == a.Value }) {
 		return
 	}
-	if d.lacksCauses() {
+	if d.lacksCauses(causes) {
 		return // The record lists those, and cannot say what the whole would give.
 	}
 	nearest := tested[0]
@@ -77,18 +77,19 @@ func (d *deriver) checkValue(tested []stage.Reading) {
 	})
 }
 
-// lacksCauses reports whether the farm may have had samples that bear on the alert's value, and that are not here.
-func (d *deriver) lacksCauses() bool {
-	reach := d.cond.LookBack() + plan.StaleAfter(d.cond.Read)
-	causes := sample.Span{From: d.Alert.Time - reach, To: d.Alert.Time}
-	for _, holes := range d.holes {
-		for _, h := range holes {
-			if h.Span.From < causes.To && h.Span.To > causes.From && !h.seenByRule() {
-				return true
-			}
-		}
-	}
-	return false
+// IsWhole reports whether Derive has made every check from a sheet, and each has passed. Nothing that comes later can then change its result.
+func (s *Scope) IsWhole(d *Derived, causes *Sheet) bool {
+	return causes.Fills(s.DerivedFrom()) && !s.lacksCauses(causes) && (d == nil || len(d.Missing) == 0)
+}
+
+// lacksCauses reports whether the farm may have had samples that bear on the alert's value, and that a sheet lacks.
+// Derive then leaves that value unchecked.
+func (s *Scope) lacksCauses(sheet *Sheet) bool {
+	cond := &s.Rule.Plan.Condition
+	causes := sample.Span{From: s.Alert.Time - cond.LookBack() - plan.StaleAfter(cond.Read), To: s.Alert.Time}
+	return slices.ContainsFunc(sheet.Holes, func(h Hole) bool {
+		return h.Test.Spoils(s.Parts[0].Span) && h.Span.From < causes.To && h.Span.To > causes.From && !h.seenByRule()
+	})
 }
 
 // Recomputed returns what the picture's samples give as the alert's value, if that was checked.

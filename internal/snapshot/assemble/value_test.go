@@ -31,3 +31,23 @@ func TestOnlyAGapThatBearsOnTheValueKeepsItFromBeingChecked(t *testing.T) {
 		}
 	}
 }
+
+// The samples from 1 ns before the alert have yet to come, and none is due in that nanosecond.
+func TestACheckThatWasSkippedHasNotPassed(t *testing.T) {
+	for _, standing := range []records.Standing{records.Withdrawn, records.Confirmed} {
+		scope, s := sealed(t, "read gearbox oil temp | warn if above 8", "gearbox oil temp", 0)
+		scope.Alert.Standing, scope.Alert.Value = standing, 1e6
+		id := assemble.StreamID{Farm: 1, Key: scope.Alert.Key}
+		early := &assemble.Sheet{Holes: []assemble.Hole{{
+			Missing:  assemble.Missing{StreamID: id, Streams: 1, Span: rel(-1, 61*ms), Reason: assemble.NotArrived, Open: true},
+			Test:     assemble.Test{After: at + 60*ms, Before: at + 61*ms, Since: -sample.Forever},
+			Unfilled: true,
+		}}}
+		d, err := assemble.Derive(scope, early, func(place assemble.Place) ([]byte, error) {
+			return assemble.ReadRuns(s.source(), place, scope.DerivedFrom(), early.Choice(place))
+		})
+		if err != nil || scope.IsWhole(d, early) {
+			t.Errorf("a %s alert's wrong value has passed: %+v, %v", standing, d, err)
+		}
+	}
+}

@@ -29,8 +29,13 @@ func (a *Alert) Notes() []Action {
 	return withRemark(a.Remarks, Action{Alert: a.ID(), Ack: *a.Ack})
 }
 
-// Shows reports whether an action would add nothing to the alert.
+// Shows reports whether an action would change nothing of the alert. The first acknowledgement counts, whenever it comes.
 func (a *Alert) Shows(action Action) bool {
+	return a.HasLike(action) && (action.Clear || action.Note != "" || a.Ack.At <= action.At)
+}
+
+// HasLike reports whether somebody has done what an action does, with the same note if it has one.
+func (a *Alert) HasLike(action Action) bool {
 	switch {
 	case action.Clear && a.Cleared == 0:
 		return false

@@ -158,6 +158,8 @@ type EdgeHealth struct {
 	Release string `cbor:",omitempty"`
 
 	Log *LogHealth `cbor:",omitempty"`
+	// Voteless says that its disk takes none of the ledger's entries, so it is no part of a quorum.
+	Voteless bool `cbor:",omitempty"`
 }
 
 // LogHealth lets headquarters tell that an edge's log is an old copy.

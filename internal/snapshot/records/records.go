@@ -22,6 +22,8 @@ type Config struct {
 	// Floor is the least that a new rule's id, or a removed rule's next version, may be.
 	// Farms may have used lower ones before headquarters was restored from a backup.
 	Floor int `cbor:",omitempty"`
+	// Refounded is as in Relay, and is set in the first one that a new ledger gets. That must know it before it judges or cuts anything.
+	Refounded bool `cbor:",omitempty"`
 }
 
 // Rule is one version of a rule. A new catalogue makes a new version of every rule.
@@ -161,6 +163,8 @@ type Skip struct {
 	Lost bool `cbor:",omitempty"`
 	// Unsure, if set, is why it may have lacked a change in the span. It went on with the last value.
 	Unsure Reason `cbor:",omitempty"`
+	// Undated says that the span may lack nothing. Samples would move there if their clock proved wrong.
+	Undated bool `cbor:",omitempty"`
 }
 
 // Cut asks one farm for raw data. Its parts only ever grow, and Rev with them.

@@ -59,7 +59,7 @@ func (p *pinger) Run(ctx context.Context, conn net.Conn, keepAlive uint16) error
 		}
 		select {
 		case <-p.answered:
-		case <-time.After(patience):
+		case <-time.After(answerWithin):
 			return errors.New("the edge has not answered a ping")
 		case <-ctx.Done():
 			return nil

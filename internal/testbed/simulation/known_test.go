@@ -5,7 +5,6 @@ package simulation
 import (
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -69,31 +68,6 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 		}
 	})
 }
-
-// partedFromItsPast parts all edges at 30 s. Turbine 4's gateway is with the one that holds no copy of its lane.
-func partedFromItsPast(t *testing.T, trips ...sample.Time) {
-	onEach(t, []kind{kind(batch)}, func(t *testing.T, s *script) {
-		s.turbines, s.rules = 4, []rule{everything}
-		for _, at := range trips {
-			s.trip(everything, 1, 4, at)
-		}
-		for machine := 1; machine <= s.edges; machine++ {
-			s.add(fault{kind: isolate, at: 30 * second, length: 25 * second, farm: 1, machine: machine})
-		}
-		play(t, s, nil, allComplete)
-	})
-}
-
-// Only the gateway can show that the first episode had ended.
-func TestKnownALoneEdgeAsksForThePast(t *testing.T) { partedFromItsPast(t, 26*second, 38*second) }
-
-func TestKnownAnAlertJustAfterAPartingIsPrompt(t *testing.T) { partedFromItsPast(t, 31*second) }
-
-// About one run in 25 leaves the gateway with such an edge after the first parting.
-func TestKnownReasonsInAPartition(t *testing.T) { onEach(t, []kind{kind(batch)}, partedTwice) }
-
-// About one run in 25 withdraws one, and raises it again.
-func TestKnownASilenceIsRaisedOnce(t *testing.T) { gatewaysLeave(t, true, standingAlone(3)) }
 
 // About one run in 25 takes longer.
 func TestKnownAPictureIsPromptOnAFadedLink(t *testing.T) { byHandOnAFadedLink(t, 52*second) }

@@ -74,9 +74,8 @@ func TestSilenceOnASlightlyFastClockSaysSinceWhen(t *testing.T) {
 }
 
 // The gateways leave as the other edges do. They have stopped, or else they are with those edges, and all is well there.
-// That stopped ones raise no further alert, which is then withdrawn, is TestKnownASilenceIsRaisedOnce.
 func TestAnEdgeThatHearsNoGatewaySaysThatItJudgesNoSilence(t *testing.T) {
-	t.Run("stopped", func(t *testing.T) { gatewaysLeave(t, true, standing(3)) })
+	t.Run("stopped", func(t *testing.T) { gatewaysLeave(t, true, standingAlone(3)) })
 	t.Run("elsewhere", func(t *testing.T) { gatewaysLeave(t, false, standingAlone(0)) })
 }
 

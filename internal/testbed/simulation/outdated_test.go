@@ -23,27 +23,30 @@ func lateChangeAt15() *script {
 // hasTheChangeWhenComplete checks each revision of a rule's only alert.
 func hasTheChangeWhenComplete(rule int) func(*run) {
 	return func(r *run) {
-		isChange := func(x api.Sample) bool {
-			return x.Stream.Farm == 1 && x.Stream.Kind == len(r.whole.Kinds)-1 && x.Value == 0 && sample.Time(x.Time) == r.origin+15*second
-		}
 		r.at(130*second, func() {
-			alerts := slices.DeleteFunc(r.list(r.groups[0]), func(a api.Alert) bool { return a.Rule != rule })
-			if len(alerts) != 1 || alerts[0].State != api.Complete {
-				r.Errorf("its alerts are %+v", alerts)
-				return
-			}
-			rec, err := r.fetchAll(alerts[0])
-			r.check(err)
-			for _, earlier := range rec.before {
-				has := false
-				for _, samples := range earlier.samples {
-					has = has || slices.ContainsFunc(samples, isChange)
-				}
-				if earlier.Alert.State == api.Complete && !has {
-					r.Errorf("revision %d is complete without the change at 15 s", earlier.Alert.Revision)
-				}
-			}
+			r.wantTheChangeWhenComplete(slices.DeleteFunc(r.list(r.groups[0]), func(a api.Alert) bool { return a.Rule != rule }))
 		})
+	}
+}
+
+func (r *run) wantTheChangeWhenComplete(alerts []api.Alert) {
+	isChange := func(x api.Sample) bool {
+		return x.Stream.Farm == 1 && x.Stream.Kind == len(r.whole.Kinds)-1 && x.Value == 0 && sample.Time(x.Time) == r.origin+15*second
+	}
+	if len(alerts) != 1 || alerts[0].State != api.Complete {
+		r.Errorf("its alerts are %+v", alerts)
+		return
+	}
+	rec, err := r.fetchAll(alerts[0])
+	r.check(err)
+	for _, earlier := range rec.before {
+		has := false
+		for _, samples := range earlier.samples {
+			has = has || slices.ContainsFunc(samples, isChange)
+		}
+		if earlier.Alert.State == api.Complete && !has {
+			r.Errorf("revision %d is complete without the change at 15 s", earlier.Alert.Revision)
+		}
 	}
 }
 
@@ -70,4 +73,16 @@ func TestAnotherFarmsShareHasItsLateChanges(t *testing.T) {
 	s.trip(everywhere, 2, 1, 5*second)
 	s.add(fault{kind: linkDown, at: 75 * second, length: 40 * second, farm: 1}, fault{kind: linkDown, at: second, length: 89 * second, farm: 2})
 	play(t, s, hasTheChangeWhenComplete(3), nil)
+}
+
+func TestAFilledGapDoesNotCompleteASnapshotByHandBeforeItsLateChanges(t *testing.T) {
+	s := lateChangeAt15()
+	s.events, s.gateways[0].steady = nil, false
+	s.add(fault{kind: linkDown, at: 70 * second, length: 30 * second, farm: 1})
+	play(t, s, func(r *run) {
+		r.at(2*second, func() {
+			r.ask(1, api.SnapshotRequest{Turbines: []int{1}})
+			r.at(130*second, func() { r.wantTheChangeWhenComplete(r.byHand(1)) })
+		})
+	}, nil)
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -33,8 +34,7 @@ func TestEdgesThatAreOutOfReachHaveLostNothing(t *testing.T) {
 	})
 }
 
-// On the batch protocol this is TestKnownReasonsInAPartition, since an alert is sometimes late.
-func TestReasonsInAPartition(t *testing.T) { onEach(t, fieldProtocols, partedTwice) }
+func TestReasonsInAPartition(t *testing.T) { onEach(t, protocols, partedTwice) }
 
 // partedTwice parts each edge from the others twice, while alerts come and gateways and headquarters reach them all.
 func partedTwice(t *testing.T, s *script) {
@@ -48,3 +48,22 @@ func partedTwice(t *testing.T, s *script) {
 	}
 	play(t, s, nil, allComplete)
 }
+
+// partedFromItsPast parts all edges at 30 s. Turbine 4's gateway is with the one that holds no copy of its lane.
+func partedFromItsPast(t *testing.T, trips ...sample.Time) {
+	onEach(t, []kind{kind(batch)}, func(t *testing.T, s *script) {
+		s.turbines, s.rules = 4, []rule{everything}
+		for _, at := range trips {
+			s.trip(everything, 1, 4, at)
+		}
+		for machine := 1; machine <= s.edges; machine++ {
+			s.add(fault{kind: isolate, at: 30 * second, length: 25 * second, farm: 1, machine: machine})
+		}
+		play(t, s, nil, allComplete)
+	})
+}
+
+// Only the gateway can show that the first episode had ended.
+func TestALoneEdgeAsksForThePast(t *testing.T) { partedFromItsPast(t, 26*second, 38*second) }
+
+func TestAnAlertJustAfterAPartingIsPrompt(t *testing.T) { partedFromItsPast(t, 31*second) }

@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
@@ -65,6 +66,8 @@ type world struct {
 	operator  *memnet.Host
 	groups    []*group // Headquarters, and then each farm.
 	traffic   traffic
+	// protocols, if set, gives a process its way to the turbines that it reads itself.
+	protocols func(edge string, p *process) map[string]direct.Protocol
 	begun     bool // The origin has come, and disks take their time.
 }
 
@@ -220,8 +223,13 @@ func (w *world) boot(m *machine) {
 		for _, h := range w.groups[0].machines {
 			set.HQ = append(set.HQ, h.addr())
 		}
+		var protocols map[string]direct.Protocol
+		if w.protocols != nil {
+			protocols = w.protocols(m.name, p)
+		}
 		e, err := edge.Start(edge.Options{
-			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
+			Protocols: protocols,
+			Settings:  set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
 			Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 				return w.dialHQ(ctx, m, p, addr, opts)
 			},

@@ -3,6 +3,7 @@ package scada
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -23,13 +24,19 @@ const (
 	absent = -1
 )
 
+const idWords = `([ _]?(name|id|number|no))?$`
+
 const statWords = `(?:(mean|average|avg|ave)|(min|minimum)|(max|maximum)|(std|sd|sdv|stdev|std[ _.]*dev|standard[ _]deviation|deviation))`
 
 var (
 	statAlone  = regexp.MustCompile(`(?i)^` + statWords + `$`)
 	statAfter  = regexp.MustCompile(`(?i)[ _,.:-]*` + statWords + `\.?$`)
 	statBefore = regexp.MustCompile(`(?i)^` + statWords + `[ _,.:-]+`)
-	ofTurbines = regexp.MustCompile(`(?i)^((wind[ _]?)?turbine|wtg|station|asset)([ _]?(name|id|number|no))?$`)
+	ofTurbines = regexp.MustCompile(`(?i)^((wind[ _]?)?turbine|wtg)` + idWords)
+	ofAssets   = regexp.MustCompile(`(?i)^(station|asset)` + idWords) // Beside a column of turbines, it is of sites.
+	ofUnits    = regexp.MustCompile(`(?i)^((eng(ineering)?[ _.]*)?units?([ _]of[ _]measure(ment)?)?|uom)$`)
+	ofExports  = regexp.MustCompile(`^(count|imported)$`)
+	inBrackets = regexp.MustCompile(`\s*[(\[]([^()\[\]]*[^()\[\]\d][^()\[\]]*)[)\]]`)
 )
 
 // layout is the columns of a file. A long file names a sensor in each line, and a wide one has columns for each.
@@ -39,11 +46,14 @@ type layout struct {
 }
 
 type sensor struct {
-	name    string // Empty in a long file.
-	columns [stats]int
+	name      string // Empty in a long file.
+	columns   [stats]int
+	qualities []csvfile.Qualities
 }
 
-func newSensor(name string) sensor { return sensor{name, [stats]int{absent, absent, absent, absent}} }
+func newSensor(name string) sensor {
+	return sensor{name: name, columns: [stats]int{absent, absent, absent, absent}}
+}
 
 // cutStat returns a heading without the word that a pattern finds, and what that word stands for.
 func cutStat(pattern *regexp.Regexp, heading string) (name string, stat int) {
@@ -64,6 +74,7 @@ func named(word string) func(string) bool {
 
 func (f *File) rename(name string) string {
 	if other, given := f.options.Columns[name]; given {
+		f.Renamed[name] = true
 		return other
 	}
 	return name
@@ -71,19 +82,31 @@ func (f *File) rename(name string) string {
 
 func (f *File) readHeadings() error {
 	f.layout = layout{farm: f.column(named("farm")), turbine: f.column(ofTurbines.MatchString), sensor: f.column(named("sensor")), unit: absent}
+	if f.turbine == absent {
+		f.turbine = f.column(ofAssets.MatchString)
+	}
 	switch {
 	case f.turbine == absent && f.options.Turbine == "":
 		return errors.New(`no column is headed "turbine": say which one the file is of, with --turbine`)
 	case f.turbine != absent && f.options.Turbine != "":
 		return fmt.Errorf("the column %q names the turbines, so leave out --turbine", f.table.Columns[f.turbine].Heading)
 	case f.sensor != absent:
-		f.unit, f.sensors = f.column(named("unit")), []sensor{newSensor("")}
+		f.unit, f.sensors = f.column(ofUnits.MatchString), []sensor{newSensor("")}
 	}
+	var unread []int
 	for i := range f.table.Columns {
 		if !f.clock.Has(i) && !slices.Contains([]int{f.farm, f.turbine, f.sensor, f.unit}, i) {
-			if err := f.readHeading(i); err != nil {
+			if isRead, err := f.readHeading(i); err != nil {
 				return err
+			} else if !isRead {
+				unread = append(unread, i)
 			}
+		}
+	}
+	heeded := f.findQualities()
+	for _, i := range unread {
+		if heading := f.table.Columns[i].Heading; heading != "" && !heeded[i] && (f.sensor == absent || !ofExports.MatchString(heading)) {
+			f.LeftOut = append(f.LeftOut, heading)
 		}
 	}
 	for _, s := range f.sensors {
@@ -97,36 +120,77 @@ func (f *File) readHeadings() error {
 	return nil
 }
 
-func (f *File) readHeading(column int) error {
+// findQualities gives each sensor its columns of qualities, and returns those. In a long file, all are about the line's value.
+func (f *File) findQualities() map[int]bool {
+	heeded, found := map[int]bool{}, f.table.Qualities()
+	for _, about := range slices.Sorted(maps.Keys(found)) {
+		at := slices.IndexFunc(f.sensors, func(s sensor) bool {
+			return f.sensor != absent || about != absent && slices.Contains(s.columns[:], about)
+		})
+		for _, q := range found[about] {
+			if at != absent && f.rename(f.table.Columns[q.Column].Heading) != "" {
+				f.sensors[at].qualities, heeded[q.Column] = append(f.sensors[at].qualities, q), true
+			}
+		}
+	}
+	return heeded
+}
+
+// readHeading reports whether a column has something of a sensor.
+func (f *File) readHeading(column int) (bool, error) {
 	c := f.table.Columns[column]
+	if f.rename(c.Heading) == "" {
+		return false, nil
+	}
 	name, stat := cutStat(statAlone, c.Name)
 	if f.sensor == absent {
 		var kinds []*catalog.Kind
-		name, stat, kinds = f.sensorOf(c.Name)
-		if _, inBrackets := cutStat(statAlone, c.Unit); stat == mean && inBrackets != absent {
-			stat, c.Unit = inBrackets, ""
-		}
+		name, stat, kinds = f.sensorIn(&c)
 		for _, kind := range kinds {
 			if c.Unit != "" && !lang.SameUnit(c.Unit, kind.Unit) {
-				return fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
+				return false, fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
 			}
 		}
 	}
 	if stat == absent {
-		if c.Heading != "" && f.sensor == absent {
-			f.LeftOut = append(f.LeftOut, c.Heading)
-		}
-		return nil
+		return false, nil
 	}
 	at := slices.IndexFunc(f.sensors, func(s sensor) bool { return s.name == name || slices.Equal(f.single(s.name), f.single(name)) })
 	if at == absent {
 		at, f.sensors = len(f.sensors), append(f.sensors, newSensor(name))
 	}
 	if other := f.sensors[at].columns[stat]; other != absent {
-		return fmt.Errorf("the columns %q and %q stand for the same thing: leave one out with --column", f.table.Columns[other].Heading, c.Heading)
+		return false, fmt.Errorf("the columns %q and %q stand for the same thing: leave one out with --column", f.table.Columns[other].Heading, c.Heading)
 	}
 	f.sensors[at].columns[stat] = column
-	return nil
+	return true, nil
+}
+
+// sensorIn reads a wide file's heading, whose brackets may hold a unit and a word such as "max". It leaves the column only the unit.
+func (f *File) sensorIn(c *csvfile.Column) (name string, stat int, kinds []*catalog.Kind) {
+	if f.Renamed[c.Heading] {
+		c.Name = c.Heading
+	}
+	words := []string{c.Unit}
+	if name, stat, kinds = f.sensorOf(c.Name); kinds == nil && !f.Renamed[c.Name] {
+		name, stat, kinds = f.sensorOf(inBrackets.ReplaceAllString(c.Name, ""))
+		for _, match := range inBrackets.FindAllStringSubmatch(c.Name, -1) {
+			words = append(words, strings.TrimSpace(match[1]))
+		}
+	}
+	c.Unit = ""
+	mayHaveStat := stat == mean
+	for _, word := range words {
+		switch _, said := cutStat(statAlone, word); {
+		case mayHaveStat && said != absent:
+			stat = said
+		case c.Unit != "" && c.Unit != word:
+			return "", absent, nil
+		default:
+			c.Unit = word
+		}
+	}
+	return name, stat, kinds
 }
 
 // single returns the one sensor that a name stands for in each model.
@@ -139,7 +203,7 @@ func (f *File) single(name string) (sensors []catalog.Sensor) {
 	return sensors
 }
 
-// sensorOf reads a wide file's heading. One that is a sensor's name as it stands is that one's mean, whatever it ends in.
+// sensorOf reads a heading with no unit. One that is a sensor's name as it stands is that one's mean, whatever it ends in.
 func (f *File) sensorOf(heading string) (name string, stat int, kinds []*catalog.Kind) {
 	for _, pattern := range []*regexp.Regexp{nil, statAfter, statBefore} {
 		if name, stat = heading, mean; pattern != nil {

@@ -1,5 +1,5 @@
 // Package scada reads the ten-minute values that a site's SCADA system has exported as CSV, or that windsnap has.
-// Memory does not grow with the file.
+// It takes about four bytes of memory for each value.
 package scada
 
 import (
@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/csvfile"
@@ -26,18 +25,27 @@ type Options struct {
 	StampedAtEnd bool
 	// Columns gives sensors' names to those that the file uses. An empty one leaves its columns out.
 	Columns map[string]string
+	// Seen, if set, is shared by files that must not contradict each other.
+	Seen Seen
+	// Unchecked lets bad, impossible and contradicting values pass, for taking an import away.
+	Unchecked bool
 }
 
 // File is an open one.
 type File struct {
 	// LeftOut has the headings that name no sensor.
 	LeftOut []string
+	// Renamed has the keys of Options.Columns that it has come upon.
+	Renamed map[string]bool
+	// Bad, Impossible and Repeated count the values that Each has passed over.
+	Bad, Impossible, Repeated int
+	FirstImpossible           error
 
 	layout
 	options  Options
 	table    *csvfile.Reader
 	clock    *csvfile.Clock
-	clocks   map[string]*csvfile.Clock // By turbine, since each has autumn's repeated hour in its own order.
+	clocks   map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
 	cat      *catalog.Catalog
 	names    *catalog.Names
 	importer *trend.Importer
@@ -52,11 +60,14 @@ func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
 	if o.Farm == 0 && len(cat.Farms) == 1 {
 		o.Farm = cat.Farms[0].ID
 	}
-	f := &File{options: o, table: table, clock: table.Clock(), clocks: map[string]*csvfile.Clock{}, cat: cat, names: cat.Names(), importer: trend.NewImporter(cat)}
+	if o.Seen == nil {
+		o.Seen = Seen{}
+	}
+	f := &File{Renamed: map[string]bool{}, options: o, table: table, clock: table.Clock(), clocks: map[[3]string]*csvfile.Clock{}, cat: cat, names: cat.Names(), importer: trend.NewImporter(cat)}
 	return f, f.readHeadings()
 }
 
-// Each gives visit every value in the file's order, both as the API takes it and as that will be stored.
+// Each gives visit every usable value once, in the file's order, both as the API takes it and as that will be stored.
 func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 	for f.table.Next() {
 		place, err := f.place()
@@ -82,10 +93,11 @@ func (f *File) place() (row api.TrendRow, err error) {
 	if f.turbine != absent {
 		name = f.table.Text(f.turbine)
 	}
-	if f.clocks[name] == nil {
-		f.clocks[strings.Clone(name)] = f.table.Clock()
+	key := [...]string{f.table.Text(f.farm), name, f.table.Text(f.sensor)}
+	if f.clocks[key] == nil {
+		f.clocks[key] = new(*f.clock)
 	}
-	at, err := f.clocks[name].Time()
+	at, err := f.clocks[key].Time()
 	switch {
 	case err != nil:
 		return row, err
@@ -117,7 +129,7 @@ func (f *File) place() (row api.TrendRow, err error) {
 	return row, nil
 }
 
-// value reads one sensor of the current line. The row has no mean if the line has none.
+// value reads one sensor of the current line. The row has no mean if the line has none that can be used.
 func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value, err error) {
 	for stat, into := range [...]**float32{mean: &row.Mean, lowest: &row.Min, highest: &row.Max, deviation: &row.Deviation} {
 		if s.columns[stat] == absent {
@@ -143,10 +155,53 @@ func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value
 	if v, err = f.importer.Value(&row); err != nil {
 		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d: %s", row.Sensor, row.Turbine, err)
 	}
-	if f.unit != absent {
-		if unit, own := f.table.Text(f.unit), f.cat.Kinds[v.Group.Kind].Unit; unit != "" && !lang.SameUnit(unit, own) {
-			return row, v, f.table.Errorf(f.unit, "the catalogue has %s in %q", row.Sensor, own)
-		}
+	kind := &f.cat.Kinds[v.Group.Kind]
+	if err := f.checkUnits(s, row.Sensor, kind); err != nil {
+		return row, v, err
+	}
+	if isUsable, err := f.isUsable(s, &row, kind); !isUsable {
+		return api.TrendRow{}, v, err
+	}
+	if isRepeat, differs := f.options.Seen.add(row.Farm, v); differs && !f.options.Unchecked {
+		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d has another value for these ten minutes in an earlier line or file: keep one of them", row.Sensor, row.Turbine)
+	} else if isRepeat {
+		f.Repeated++
+		return api.TrendRow{}, v, nil
 	}
 	return row, v, nil
+}
+
+// checkUnits is for a long file, whose headings' units can be checked only once a line names the sensor.
+func (f *File) checkUnits(s *sensor, name string, kind *catalog.Kind) error {
+	if f.sensor == absent {
+		return nil
+	}
+	for _, column := range append(s.columns[:], f.unit) {
+		unit := f.table.Text(column)
+		if column != absent && column != f.unit {
+			unit = f.table.Columns[column].Unit
+		}
+		if unit != "" && !lang.SameUnit(unit, kind.Unit) {
+			return f.table.Errorf(column, "the catalogue has %s in %q", name, kind.Unit)
+		}
+	}
+	return nil
+}
+
+// isUsable counts a value that is not.
+func (f *File) isUsable(s *sensor, row *api.TrendRow, kind *catalog.Kind) (bool, error) {
+	if f.options.Unchecked {
+		return true, nil
+	}
+	if isGood, err := f.table.IsGood(s.qualities); !isGood {
+		f.Bad++
+		return false, err
+	}
+	why := trend.Impossible(row, kind)
+	if why != nil {
+		if f.Impossible++; f.Impossible == 1 {
+			f.FirstImpossible = f.table.Errorf(s.columns[mean], "%s", why)
+		}
+	}
+	return why == nil, nil
 }

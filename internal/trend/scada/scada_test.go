@@ -73,3 +73,33 @@ func TestFilesWithTwoReadingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestNoValueIsChangedOrDroppedSilently(t *testing.T) {
+	const at, power = "\n2024-03-01 00:10,", "1 Mar 00:10 T1 power 5 NaN NaN NaN"
+	berlin := Options{Options: csvfile.Options{Zone: "Europe/Berlin"}}
+	for name, c := range map[string]struct {
+		text    string
+		options Options
+		want    string
+	}{
+		"a unit in a long file's heading": {"time,turbine,sensor,mean (MW)" + at + "1,power,5", Options{}, `line 2, column "mean (MW)": the catalogue has power in "kW"`},
+		"a column of units":               {"time,turbine,sensor,units,mean" + at + "1,power,MW,5", Options{}, `line 2, column "units": the catalogue has power in "kW"`},
+		"a long file's qualities":         {"time,turbine,sensor,mean,note,Quality" + at + "1,power,5,1,Good" + at + "2,power,6,1,Bad", Options{}, "note; " + power},
+		"a wide file's qualities":         {"time,turbine,power,power quality" + at + "1,5,192" + at + "2,6,0", Options{}, power},
+		"a station and a turbine":         {"time,Station,Turbine,power" + at + "3,1,5", Options{}, "Station; " + power},
+		"a line twice":                    {"time,turbine,power" + at + "1,5" + at + "1,5", Options{}, power},
+		"two values": {"time,turbine,power" + at + "1,5" + at + "1,6", Options{},
+			`line 3, column "power": "power" of turbine 1 has another value for these ten minutes in an earlier line or file: keep one of them`},
+		"placeholders":              {"time,turbine,power,power min,power max" + at + "1,5,," + at + "2,-9999,," + at + "3,5,6,4", Options{}, power},
+		"whole headings as options": {"time,turbine,Power (kW),Better (kW)" + at + "1,7,5", Options{Columns: map[string]string{"Power (kW)": "", "Better (kW)": "power"}}, "Power (kW); " + power},
+		"words in brackets":         {"time,turbine,Power (avg),Power (min),Power [kW] max" + at + "1,5,4,6", Options{}, "1 Mar 00:10 T1 power 5 4 6 NaN"},
+		"a long file's weekend": {"time,turbine,sensor,mean\n2024-06-01 00:00,1,power,5\n2024-06-01 00:00,1,wind speed,6", Options{},
+			"1 Jun 00:00 T1 power 5 NaN NaN NaN; 1 Jun 00:00 T1 wind speed 6 NaN NaN NaN"},
+		"a zone above the headings": {"# Time zone: Europe/Stockholm\n#\n# time,turbine,power\n2024-03-01 01:10,1,5", Options{}, power},
+		"that and another zone":     {"# Time zone: UTC\n# time,turbine,power" + at + "1,5", berlin, power},
+	} {
+		if got := read(c.text+"\n", c.options); got != c.want {
+			t.Errorf("%s:\ngot  %s\nwant %s", name, got, c.want)
+		}
+	}
+}

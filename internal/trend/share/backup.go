@@ -1,15 +1,21 @@
 package share
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/store"
 )
@@ -38,18 +44,68 @@ func Backup(ctx context.Context, dial func(ctx context.Context, addr string) (ne
 	if len(failures) == len(addrs) {
 		return fmt.Errorf("no machine gave a copy of its trends:\n%w", errors.Join(failures...))
 	}
+	if len(failures) > 0 { // The one that answered may only be new.
+		clear(oldest)
+	}
+	if err := listDays(s, oldest); err != nil {
+		return err
+	}
 	for farm, day := range oldest {
-		if len(failures) == 0 { // Otherwise the one that answered may only be new.
-			err = errors.Join(err, s.DropBefore(ctx, farm, day))
-		}
+		err = errors.Join(err, s.DropBefore(ctx, farm, day))
 	}
 	return err
 }
 
+// daysFile lists a finished backup's days by farm, so that a restore can tell one that has gone. It is beside the folder of trends.
+const daysFile = "trends.days"
+
+// ErrIncomplete says that a restore has had to do without some trends.
+var ErrIncomplete = errors.New("some of the backup's trends are missing")
+
+func listDays(s *store.Store, from map[int]trend.Period) error {
+	days := map[int][]store.Digest{}
+	for _, farm := range s.Farms() {
+		days[farm] = s.Days(farm, from[farm])
+	}
+	folder := s.FS.PathDir(s.Dir)
+	if err := durable.MakeDir(s.FS, folder); err != nil {
+		return err
+	}
+	file, err := durable.Replace(s.FS, s.FS.PathJoin(folder, daysFile), records.Marshal(days))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// checkDays returns ErrIncomplete if a backup that has been read was damaged, or lacks one of its days.
+func checkDays(s *store.Store) error {
+	if s.Losses() > 0 {
+		return ErrIncomplete
+	}
+	data, err := durable.Read(s.FS, s.FS.PathJoin(s.FS.PathDir(s.Dir), daysFile))
+	if errors.Is(err, fs.ErrNotExist) { // Release 0.4.0 wrote none.
+		return nil
+	}
+	var days map[int][]store.Digest
+	if err = cmp.Or(err, records.Unmarshal(data, &days)); err != nil {
+		return fmt.Errorf("%w, or may be: read %s: %w", ErrIncomplete, daysFile, err)
+	}
+	for farm, due := range days {
+		has := s.Days(farm, 0)
+		for _, day := range due {
+			if !slices.ContainsFunc(has, func(d store.Digest) bool { return d.Period == day.Period }) {
+				return fmt.Errorf("%w, such as farm %d's of %s", ErrIncomplete, farm, day.Period.Start().UTC().Format(time.DateOnly))
+			}
+		}
+	}
+	return nil
+}
+
 // mirror pulls every farm, and lowers oldest to the first day that the machine has of each.
 func (r Remote) mirror(ctx context.Context, s *store.Store, oldest map[int]trend.Period) error {
-	all, err := r.call(ctx, request{Farms: true})
-	for _, farm := range all.Farms {
+	farms, err := r.Farms(ctx)
+	for _, farm := range farms {
 		days, err := r.Ask(ctx, Ask{Farm: farm})
 		if err == nil {
 			err = (&Puller{Store: s, Farm: farm, Peer: r.Ask}).Pull(ctx, 0)
@@ -66,7 +122,7 @@ func (r Remote) mirror(ctx context.Context, s *store.Store, oldest map[int]trend
 	return err
 }
 
-// Restore adds the trends in a backup's folder to those in a stopped machine's data folder.
+// Restore adds the trends in a backup's folder to those in a stopped machine's data folder. With ErrIncomplete, it has added the rest.
 func Restore(ctx context.Context, disk vfs.FS, folder, data string) error {
 	from, err := store.Open(store.Options{FS: disk, Dir: store.DirIn(folder), Log: slog.Default()})
 	if err != nil {
@@ -79,5 +135,5 @@ func Restore(ctx context.Context, disk vfs.FS, folder, data string) error {
 			err = (&Puller{Store: to, Farm: farm, Peer: peer}).Pull(ctx, 0)
 		}
 	}
-	return err
+	return cmp.Or(err, checkDays(from))
 }

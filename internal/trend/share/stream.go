@@ -79,6 +79,12 @@ func (r Remote) Ask(ctx context.Context, ask Ask) (Answer, error) {
 	return r.call(ctx, request{Ask: ask})
 }
 
+// Farms lists those of which the other machine has rows.
+func (r Remote) Farms(ctx context.Context) ([]int, error) {
+	answer, err := r.call(ctx, request{Farms: true})
+	return answer.Farms, err
+}
+
 // Put returns once the other machine has some rows on its disk.
 func (r Remote) Put(ctx context.Context, farm int, chunks []trend.Chunk) error {
 	for len(chunks) > 0 {

@@ -52,8 +52,8 @@ func (b *book) listParts(ctx context.Context) (parts []Part, err error) {
 	return parts, err
 }
 
-// ReadPart returns a part's rows, or those that have since replaced them.
-func (s *Store) ReadPart(ctx context.Context, part Part) (chunks []trend.Chunk, err error) {
+// ReadPart returns a part's rows, or those that have since replaced them, and the digest of what it has read.
+func (s *Store) ReadPart(ctx context.Context, part Part) (chunks []trend.Chunk, digest uint64, err error) {
 	cells, err := s.Cells(ctx, part.Farm, part.From)
 	for _, c := range cells {
 		if c.Cell.Period.Floor(partLength) != part.From {
@@ -61,11 +61,12 @@ func (s *Store) ReadPart(ctx context.Context, part Part) (chunks []trend.Chunk, 
 		}
 		rows, err := s.Rows(ctx, part.Farm, c.Cell)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
+		digest += digestOf(c.Cell, rows)
 		chunks = append(chunks, trend.Chunk{Cell: c.Cell, Rows: appendRows(nil, rows)})
 	}
-	return chunks, err
+	return chunks, digest, err
 }
 
 func appendRows(dst []byte, rows []trend.Encoded) []byte {

@@ -77,7 +77,7 @@ func (s *Store) DropBefore(ctx context.Context, farm int, day trend.Period) (err
 func (s *Store) Scrub(ctx context.Context) error {
 	parts, err := s.Parts(ctx)
 	for i := 0; i < len(parts) && err == nil; i++ {
-		_, err = s.ReadPart(ctx, parts[i])
+		_, _, err = s.ReadPart(ctx, parts[i])
 	}
 	return err
 }

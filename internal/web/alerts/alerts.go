@@ -209,7 +209,7 @@ func (s *Server) act(c *serve.Call, clear bool) (any, error) {
 			return nil, serve.Conflict("%s is a snapshot by hand, so there is no alert to acknowledge or clear", a.Snapshot)
 		}
 		action := records.Action{Alert: a.ID(), Clear: clear, Ack: ack}
-		if a.Shows(action) {
+		if a.HasLike(action) {
 			continue
 		}
 		if ack.Note != "" && len(a.Remarks) >= maxNotes {

@@ -4,7 +4,6 @@ package grid
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -19,16 +18,30 @@ import (
 // Server answers this package's route.
 type Server struct{ *serve.Core }
 
-// source is an alert, whose picture is opened when it is first needed.
-type source struct {
+// alert is one whose picture is opened when it is first needed.
+type alert struct {
 	*model.Alert
 	picture *assemble.Picture
+}
+
+// source is an alert, and the time that it saves of a block.
+type source struct {
+	*alert
+	span sample.Span
+}
+
+// block is voltages or power that some alerts save of the same turbines.
+type block struct {
+	cat     *catalog.Catalog
+	ofGrid  []sample.KindID // All of the catalogue's voltages and powers.
+	kinds   []sample.KindID // Those that it has.
+	sources []source        // The nearest to the event comes first.
 }
 
 type turbineID struct{ farm, turbine int }
 
 // sources has where each turbine's voltages, and its power, were saved.
-type sources struct{ voltage, power map[turbineID]*source }
+type sources map[turbineID][]*block
 
 // Report writes the page, or its JSON.
 func (s Server) Report(c *serve.Call) error {
@@ -48,7 +61,7 @@ func (s Server) Report(c *serve.Call) error {
 		return err
 	}
 	defer leave()
-	saved := sources{map[turbineID]*source{}, map[turbineID]*source{}}
+	saved := sources{}
 	if err := s.Compute(c, func() error { return s.find(c, saved, at) }); err != nil {
 		return err
 	}
@@ -64,73 +77,79 @@ func (s Server) Report(c *serve.Call) error {
 		return s.Send(c, "application/json", serve.MustJSON(report))
 	}
 	c.Attach("text/html; charset=utf-8", "grid-"+at.UTC().Format("20060102-150405")+".html")
-	return page.Execute(c, report)
+	return page.Execute(c, pageData{report, s.Visible != nil})
 }
 
-// find gives each turbine the alerts nearest to the event that saved its streams.
+// find gives each turbine the alerts that saved its streams around the event.
 func (s Server) find(c *serve.Call, saved sources, at sample.Time) error {
-	alerts, err1 := s.Backend.Alerts(c.Context(), model.Query{Since: at - plan.After, Until: at + plan.Before})
+	alerts, err1 := s.Backend.Alerts(c.Context(), model.Query{Since: at - plan.After - plan.Before, Until: at + plan.After + plan.Before})
 	byHand, err2 := s.Backend.Alerts(c.Context(), model.Query{Since: at - sample.Hour, Until: at + sample.Hour, ByHand: true})
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
 	alerts = slices.Concat(alerts, byHand)
 	slices.SortStableFunc(alerts, func(a, b model.Alert) int { return cmp.Compare(max(a.Time-at, at-a.Time), max(b.Time-at, at-b.Time)) })
-	seen := map[string]bool{}
+	blocks, ofGrid := map[string]*block{}, map[int][]sample.KindID{}
 	for i := range alerts {
 		scope, err := s.Scope(&alerts[i])
-		if err != nil || !scope.Window.Has(at-levelTime) || !scope.Window.Has(at) {
-			continue // Its turbines are listed as not saved.
+		if err != nil {
+			continue // Its turbines are listed as not saved, or not for this account.
 		}
-		from := &source{Alert: &alerts[i]}
+		from, cat := &alert{Alert: &alerts[i]}, scope.Catalog
+		if _, ok := ofGrid[cat.Version]; !ok {
+			ofGrid[cat.Version] = slices.DeleteFunc(cat.InUse(), func(id sample.KindID) bool { return !cat.Kinds[id].IsGridVoltage() && !cat.Kinds[id].IsPower() })
+		}
 		for _, part := range scope.Parts {
-			if block := string(assemble.AppendBlock(nil, &part)); !seen[block] {
-				seen[block] = true
-				saved.add(from, scope.Catalog, &part)
+			if part.Span.Clip(plan.Window(at)).Empty() {
+				continue
 			}
+			key := string(assemble.AppendBlock(nil, &part))
+			if blocks[key] == nil {
+				blocks[key] = saved.add(cat, ofGrid[cat.Version], &part)
+			}
+			blocks[key].sources = append(blocks[key].sources, source{from, part.Span})
 		}
 	}
 	return nil
 }
 
-func (s sources) add(from *source, cat *catalog.Catalog, part *plan.Part) {
-	for _, id := range part.Kinds {
-		into := s.power
-		if kind := &cat.Kinds[id]; kind.IsGridVoltage() {
-			into = s.voltage
-		} else if !kind.IsPower() {
-			continue
-		}
-		for _, turbine := range part.Turbines {
-			if at := (turbineID{part.Farm, turbine}); into[at] == nil && cat.Has(cat.Farm(part.Farm).Turbine(turbine), id) {
-				into[at] = from
-			}
+// add gives a part's turbines a new block.
+func (s sources) add(cat *catalog.Catalog, ofGrid []sample.KindID, part *plan.Part) *block {
+	b := &block{cat: cat, ofGrid: ofGrid, kinds: slices.DeleteFunc(slices.Clone(ofGrid), func(id sample.KindID) bool { return !slices.Contains(part.Kinds, id) })}
+	for _, turbine := range part.Turbines {
+		if slices.ContainsFunc(b.kinds, func(id sample.KindID) bool { return cat.Has(cat.Farm(part.Farm).Turbine(turbine), id) }) {
+			at := turbineID{part.Farm, turbine}
+			s[at] = append(s[at], b)
 		}
 	}
+	return b
+}
+
+// noSnapshot begins a sentence. An account of some farms can't see a snapshot that has others too.
+func (s Server) noSnapshot() string {
+	if s.Visible != nil {
+		return "No snapshot that this account may see"
+	}
+	return "No snapshot"
 }
 
 func (s Server) readFarm(c *serve.Call, saved sources, farm *catalog.Farm, at sample.Time) (api.GridFarm, error) {
 	out := api.GridFarm{Farm: farm.ID, Name: farm.Name}
 	for _, turbine := range farm.Turbines {
-		id, row := turbineID{farm.ID, turbine.ID}, api.GridTurbine{Turbine: turbine.ID, Name: turbine.Name}
+		blocks, r := saved[turbineID{farm.ID, turbine.ID}], row{api.GridTurbine{Turbine: turbine.ID, Name: turbine.Name, Outcome: api.NotKnown}, &out, at}
 		err := s.Compute(c, func() error {
-			phases, _, err1 := s.read(c, &row, saved.voltage[id], id, (*catalog.Kind).IsGridVoltage, at)
-			powers, isWhole, err2 := s.read(c, &row, saved.power[id], id, (*catalog.Kind).IsPower, at)
-			findDips(&row, phases, at)
-			findTrip(&row, append(powers, track{})[0], isWhole, at)
+			phases, span, err1 := s.read(c, &r, blocks, "grid voltage", (*catalog.Kind).IsGridVoltage)
+			findDips(&r, phases, span)
+			powers, span, err2 := s.read(c, &r, blocks, "power", (*catalog.Kind).IsPower)
+			for i := 0; i < len(powers) && r.Outcome == api.NotKnown; i++ {
+				findTrip(&r, powers[i], span)
+			}
 			return errors.Join(err1, err2)
 		})
 		if err != nil {
 			return out, err
 		}
-		for i, from := range []*source{saved.voltage[id], saved.power[id]} {
-			if from == nil {
-				row.Notes = append(row.Notes, fmt.Sprintf("No snapshot has its %s.", [...]string{"grid voltage", "power"}[i]))
-			} else if name := cmp.Or(from.Snapshot, "one that has no id yet"); !slices.Contains(out.Snapshots, name) {
-				out.Snapshots = append(out.Snapshots, name)
-			}
-		}
-		out.Turbines = append(out.Turbines, row)
+		out.Turbines = append(out.Turbines, r.GridTurbine)
 	}
 	if out.Snapshots == nil {
 		out.Turbines = nil

@@ -2,100 +2,153 @@ package grid
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 const (
-	// A stream's earlier level is the median of its first levelTime.
-	levelTime = 5 * sample.Second
+	// A level takes levelTime of values.
+	levelTime = 3 * sample.Second
 	// These are shares of that level.
 	dipsAt, recoversAt, stopsAt = 0.9, 0.92, 0.05
+	// No grid swells to highestSwell times its level and stays there, so a voltage that does was in a dip before.
+	highestSwell = 1.25
 	// A turbine has tripped if its power stays down for tripTime.
 	tripTime = 10 * sample.Second
+	// What happens within nearTime of an event is part of it.
+	nearTime = 5 * sample.Second
 )
 
-// track is a stream's good samples.
-type track struct {
-	kind   *catalog.Kind
-	points []sample.Point
+// isWaveform reports whether a voltage swings through zero, as no rms does.
+func isWaveform(phase signal) bool {
+	var low, high float64
+	for _, s := range phase.stretches {
+		low, high = min(low, s.value), max(high, s.value)
+	}
+	return low < -high/2
 }
 
-// level is zero unless the track begins well before the event.
-func (t track) level(event sample.Time) (level float64, ok bool) {
-	if len(t.points) == 0 || t.points[0].Time+levelTime > event {
-		return 0, false
-	}
-	var values []float64
-	for _, p := range t.points {
-		if p.Time < t.points[0].Time+levelTime {
-			values = append(values, p.Value)
-		}
-	}
-	slices.Sort(values)
-	return values[len(values)/2], true
+// reading is a phase's voltage from some time on. Its share of the level is NaN if it is not known.
+type reading struct {
+	time         sample.Time
+	phase        int
+	value, share float64
 }
 
-// findDips leaves out a phase that swings through zero, since that is a waveform and no rms.
-func findDips(out *api.GridTurbine, phases []track, event sample.Time) {
-	type reading struct {
-		sample.Point
-		phase int
-		share float64
-	}
-	var readings []reading
+// readingsOf also reports whether the phases are known throughout a span.
+func readingsOf(phases []signal, event sample.Time, span sample.Span) (readings []reading, isWhole bool) {
+	isWhole = len(phases) > 0
 	for i, phase := range phases {
-		level, _ := phase.level(event)
-		if level <= 0 || slices.ContainsFunc(phase.points, func(p sample.Point) bool { return p.Value < -level }) {
+		level, ok := phase.median(0, event)
+		if later, _ := phase.median(event, sample.Forever); later > highestSwell*level {
+			level = later
+		}
+		if !ok || level <= 0 {
+			isWhole = false
 			continue
 		}
-		for _, p := range phase.points {
-			readings = append(readings, reading{p, i, p.Value / level})
+		isWhole = isWhole && phase.known.Covers(span)
+		for n, s := range phase.stretches {
+			readings = append(readings, reading{s.from, i, s.value, s.value / level})
+			if n+1 == len(phase.stretches) || phase.stretches[n+1].from > s.to {
+				readings = append(readings, reading{s.to, i, 0, math.NaN()})
+			}
 		}
 	}
-	slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.Time, b.Time) })
-	var dips []api.GridDip
-	isLow := make([]bool, len(phases))
-	for _, r := range readings {
-		was := slices.Contains(isLow, true)
-		if isLow[r.phase] = r.share < dipsAt || isLow[r.phase] && r.share < recoversAt; !was && !isLow[r.phase] {
-			continue
-		} else if !was {
-			dips = append(dips, api.GridDip{From: api.Time(r.Time), Percent: 100})
+	slices.SortStableFunc(readings, func(a, b reading) int { return cmp.Compare(a.time, b.time) })
+	return readings, isWhole
+}
+
+// dipsOf returns each time in which some phase is known to be low. Two with no recovery seen between them count as one.
+func dipsOf(readings []reading, phases []signal) (dips []api.GridDip, count int) {
+	isLow, isNormal := make([]bool, len(phases)), make([]bool, len(phases))
+	wasLow, wasNormal, hasRecovered := false, false, true
+	for len(readings) > 0 {
+		now, lowest := readings[0].time, reading{share: 1}
+		for ; len(readings) > 0 && readings[0].time == now; readings = readings[1:] {
+			r := readings[0]
+			isLow[r.phase] = r.share < dipsAt || isLow[r.phase] && r.share < recoversAt
+			if isNormal[r.phase] = !isLow[r.phase] && !math.IsNaN(r.share); r.share < lowest.share {
+				lowest = r
+			}
 		}
-		d := &dips[len(dips)-1]
-		d.Seconds, d.Unfinished = (r.Time - sample.Time(d.From)).Seconds(), slices.Contains(isLow, true)
-		if 100*r.share < d.Percent {
-			d.Lowest, d.Unit, d.Percent = r.Value, phases[r.phase].kind.Unit, 100*r.share
+		low, normal := slices.Contains(isLow, true), !slices.Contains(isNormal, false)
+		if low && !wasLow {
+			dips = append(dips, api.GridDip{From: api.Time(now), Percent: 100, BeganUnseen: !wasNormal})
+			if hasRecovered {
+				count++
+			}
 		}
+		if low || wasLow {
+			d := &dips[len(dips)-1]
+			d.Seconds = float64(time.Duration(now-sample.Time(d.From)).Round(time.Microsecond)) / float64(time.Second)
+			if d.Unfinished = d.BeganUnseen || !normal; 100*lowest.share < d.Percent {
+				d.Lowest, d.Unit, d.Percent = lowest.value, phases[lowest.phase].unit, 100*lowest.share
+			}
+		}
+		wasLow, wasNormal, hasRecovered = low, normal, normal || hasRecovered && !low
 	}
-	if out.HasVoltage, out.Dips = readings != nil, len(dips); dips != nil {
-		out.Deepest = new(slices.MinFunc(dips, func(a, b api.GridDip) int { return cmp.Compare(a.Percent, b.Percent) }))
+	return dips, count
+}
+
+// findDips says that there was none only if every phase is known throughout a span.
+func findDips(out *row, phases []signal, span sample.Span) {
+	phases = slices.DeleteFunc(phases, isWaveform)
+	readings, isWhole := readingsOf(phases, out.event, span)
+	dips, count := dipsOf(readings, phases)
+	if out.HasVoltage, out.Dips, out.AtLeast = isWhole || count > 0, count, !isWhole && count > 0; count == 0 {
+		return
+	}
+	began := func(d api.GridDip) float64 { return (sample.Time(d.From) - out.event).Seconds() }
+	away := func(d api.GridDip) float64 { return max(nearTime.Seconds(), began(d), -began(d)-d.Seconds) }
+	byDepth := func(a, b api.GridDip) int { return cmp.Compare(a.Percent, b.Percent) }
+	out.Deepest = new(slices.MinFunc(dips, func(a, b api.GridDip) int { return cmp.Or(cmp.Compare(away(a), away(b)), byDepth(a, b)) }))
+	if other := slices.MinFunc(dips, byDepth); other.Percent < out.Deepest.Percent {
+		out.note("It has a deeper dip, to %.0f%%, at %+.2f s.", other.Percent, began(other))
 	}
 }
 
-// findTrip calls nothing a ride through unless the power is whole, and long enough to have shown a trip.
-func findTrip(out *api.GridTurbine, power track, isWhole bool, event sample.Time) {
-	level, ok := power.level(event)
-	if out.Outcome = api.NotKnown; !ok {
-		return
-	} else if level <= 0 {
-		out.Outcome = api.NotProducing
+// findTrip calls nothing a ride through unless the power is known from the event to the end of a span, and for long enough to have shown a trip.
+func findTrip(out *row, power signal, span sample.Span) {
+	first, last := out.event, out.event
+	if d := out.Deepest; d != nil {
+		first, last = min(first, sample.Time(d.From)), max(last, sample.Time(d.From))
+	}
+	level, ok := power.median(0, first)
+	if !ok {
 		return
 	}
-	var down, last sample.Time
-	for _, p := range power.points {
-		if last = p.Time; p.Value > stopsAt*level {
+	latest, _ := power.median(first-nearTime, first)
+	if level = max(level, latest); level <= 0 {
+		if power.known.Covers(sample.Span{From: first - levelTime, To: first}) {
+			out.Outcome = api.NotProducing
+		}
+		return
+	}
+	var down, end sample.Time
+	for _, s := range power.stretches {
+		if s.value > stopsAt*level {
 			down = 0
-		} else if down = cmp.Or(down, p.Time); p.Time-down >= tripTime {
-			out.Outcome, out.TrippedAt = api.Tripped, api.Time(down)
+		} else if down == 0 || s.from > end {
+			down = s.from
+		}
+		switch end = s.to; {
+		case down == 0 || end <= first:
+		case down < first-nearTime:
+			out.Outcome = api.NotProducing
+			return
+		case end-down >= tripTime:
+			if out.Outcome, out.TrippedAt = api.Tripped, api.Time(down); !power.known.Covers(instant(down - sample.Millisecond)) {
+				out.note("It may have tripped earlier.")
+			}
 			return
 		}
 	}
-	if isWhole && down == 0 && last >= event+tripTime {
+	if down == 0 && power.known.Covers(sample.Span{From: first - levelTime, To: max(span.To, last+tripTime)}) {
 		out.Outcome = api.RodeThrough
 	}
 }

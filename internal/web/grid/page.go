@@ -18,6 +18,11 @@ var page = template.Must(template.New("").Funcs(template.FuncMap{
 	"sum":   sumOf,
 }).Parse(pageText))
 
+type pageData struct {
+	api.GridReport
+	IsLimited bool // The account is of some farms only.
+}
+
 // sum counts a farm's turbines.
 type sum struct {
 	Dipped, Tripped, Unknown, Noted int

@@ -125,7 +125,7 @@ func (b *backend) Catalog(version int) (*catalog.Catalog, error) {
 
 func (b *backend) Fleet(ctx context.Context) (model.Fleet, error) {
 	whole, err := b.whole.Fleet(ctx)
-	fleet := model.Fleet{Farms: only(whole.Farms, func(farm model.Farm) bool { return b.farms.Has(farm.ID) })}
+	fleet := model.Fleet{BackedUp: whole.BackedUp, Farms: only(whole.Farms, func(farm model.Farm) bool { return b.farms.Has(farm.ID) })}
 	for _, machine := range whole.HQ {
 		machine.Problems = nil // They may name any farm.
 		fleet.HQ = append(fleet.HQ, machine)

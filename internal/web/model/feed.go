@@ -102,6 +102,7 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 
 // handling is what an "updated" event tells of.
 type handling struct {
+	ack                                                records.Ack
 	acked, unchecked, endUnsure, shelved, waitsForFarm bool
 	standing                                           records.Standing
 	reason                                             string
@@ -111,7 +112,11 @@ type handling struct {
 }
 
 func handlingOf(a *Alert) handling {
-	return handling{a.Ack != nil, a.Unchecked, a.EndUnsure, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
+	var ack records.Ack
+	if a.Ack != nil {
+		ack = *a.Ack
+	}
+	return handling{ack, a.Ack != nil, a.Unchecked, a.EndUnsure, a.Shelved, a.WaitsForFarm, a.Stands(), a.StandingReason, a.Review, math.Float64bits(a.Value), len(a.Remarks)}
 }
 
 // Update announces as updated the alerts that read returns. One that was published meanwhile

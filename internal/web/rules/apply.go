@@ -38,8 +38,10 @@ func (s *Server) ApplyRules(c *serve.Call) (any, error) {
 		if req.DryRun {
 			e.Rules = nil
 		}
-		out.Changes, err = s.describeChanges(c, config, changes)
-		return err
+		if out.Changes, err = s.describeChanges(c, config, changes); err != nil {
+			return err
+		}
+		return s.passOnWebhooks(c, config, e)
 	})
 	if err == nil && !req.DryRun && changes != nil {
 		s.Audit(c, "applied %s: the rules' history has each", api.Count(len(changes), "change"))

@@ -116,7 +116,10 @@ func (s *Server) saveRule(c *serve.Call, fill func(*records.Config, *model.Edit)
 		if err := checkName(config, rule); err != nil || rule.Test {
 			return err
 		}
-		return s.admitRules(config, e, nil)
+		if err := s.admitRules(config, e, nil); err != nil {
+			return err
+		}
+		return s.passOnWebhooks(c, config, e)
 	})
 	if err == nil && changes != nil {
 		rule, trial := &changes[0].Rule, ""

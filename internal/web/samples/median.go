@@ -2,10 +2,11 @@ package samples
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
@@ -21,7 +22,7 @@ func (s *Server) Median(c *serve.Call) (any, error) {
 	var m *median
 	err = s.eachStream(c, revision, pick, func(v view, read stream) {
 		if m == nil {
-			m = &median{view: v, first: streamOf(read.id), values: make([][]float64, v.buckets)}
+			m = &median{view: v, first: read, values: make([][]float64, v.buckets)}
 		}
 		m.add(read)
 	})
@@ -34,7 +35,7 @@ func (s *Server) Median(c *serve.Call) (any, error) {
 // median has the values that some streams are known to have at the end of each bucket.
 type median struct {
 	view
-	first  api.Stream
+	first  stream
 	values [][]float64
 }
 
@@ -66,11 +67,15 @@ func (m *median) series() api.Series {
 		if n := len(values); n == 0 {
 			gaps = gaps.Add(sample.Span{From: m.end(i - 1), To: m.end(i)})
 		} else {
-			slices.Sort(values)
-			points = append(points, sample.Point{Time: m.end(i), Value: values[(n-1)/2]/2 + values[n/2]/2})
+			stage.Sort(values, m.first.scale != trend.Line)
+			low, high := values[(n-1)/2], values[n/2]
+			if m.first.isCode {
+				high = low
+			}
+			points = append(points, sample.Point{Time: m.end(i), Value: m.first.scale.Wrap(low/2 + high/2)})
 		}
 	}
 	out := m.thin(points, gaps)
-	out.Stream = m.first
+	out.Stream = streamOf(m.first.id)
 	return out
 }

@@ -8,9 +8,11 @@ import (
 	"strconv"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
@@ -125,6 +127,17 @@ type stream struct {
 	points []sample.Point
 	gaps   sample.Spans
 	isHeld bool // It reports only its changes.
+	isCode bool // Nothing lies between two of its values.
+	scale  trend.Scale
+}
+
+// streamIn returns one with no points yet.
+func streamIn(scope *assemble.Scope, id assemble.StreamID) stream {
+	if id.Step > 0 {
+		return stream{id: id}
+	}
+	kind := &scope.Catalog.Kinds[id.Key.Kind]
+	return stream{id: id, isHeld: kind.OnChange, isCode: kind.Class == catalog.State || kind.Class == catalog.Switch, scale: trend.ScaleOf(kind)}
 }
 
 // eachStream reads some streams of the alert in the path, and nothing else of it.
@@ -175,7 +188,9 @@ func (s *Server) eachStream(c *serve.Call, revision int, pick selection, visit f
 				gaps = gaps.Add(m.Span)
 			}
 		}
-		visit(v, stream{id, points, gaps, id.Step == 0 && pic.Catalog.Kinds[id.Key.Kind].OnChange})
+		read := streamIn(pic.Scope, id)
+		read.points, read.gaps = points, gaps
+		visit(v, read)
 	}
 	return nil
 }

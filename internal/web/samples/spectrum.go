@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/spectrum"
+	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
 
@@ -20,6 +21,9 @@ func (s *Server) Spectra(c *serve.Call) (any, error) {
 	var out []api.Spectrum
 	err = s.eachStream(c, revision, pick, func(v view, read stream) {
 		one := api.Spectrum{Stream: streamOf(read.id)}
+		if read.scale != trend.Line {
+			unwind(read.points)
+		}
 		switch found, err := spectrum.Of(slices.DeleteFunc(read.points, func(p sample.Point) bool { return !v.span.Has(p.Time) })); {
 		case read.isHeld:
 			one.Problem = "it reports only its changes"
@@ -34,4 +38,15 @@ func (s *Server) Spectra(c *serve.Call) (any, error) {
 		out = append(out, one)
 	})
 	return out, err
+}
+
+// unwind has a direction go the short way round from each good sample to the next.
+func unwind(points []sample.Point) {
+	last := 0.0
+	for i, p := range points {
+		if p.IsGood() {
+			last += trend.Signed.Wrap(p.Value - last)
+			points[i].Value = last
+		}
+	}
 }

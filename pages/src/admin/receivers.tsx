@@ -38,14 +38,16 @@ function ReceiverDialog({ made }: { made(hook: Webhook): void }): VNode {
   );
 }
 
-function TestButton({ id }: { id: string }): VNode {
+/** A test's success is shown until a delivery fails after it. */
+function TestButton({ hook: { id, failing = [] } }: { hook: Webhook }): VNode {
   const { busy, error, run } = useAction();
-  const [wasSent, setSent] = useState(false);
+  const [failedBefore, setSent] = useState<string[]>(), failures = failing.map((f) => f.since);
+  const wasSent = failedBefore && failures.every((since) => failedBefore.includes(since));
   return (
     <>
       <Problem error={error} />
       {wasSent && !busy && !error && <span role="status">Accepted </span>}
-      <button class="small" disabled={busy} onClick={() => run(() => call("POST", `/webhooks/${id}/test`).then(() => setSent(true)))}>Send a test</button>
+      <button class="small" disabled={busy} onClick={() => run(() => call("POST", `/webhooks/${id}/test`).then(() => setSent(failures)))}>Send a test</button>
     </>
   );
 }
@@ -58,11 +60,11 @@ function cells(h: Webhook): VNode {
   return (
     <>
       <td class="wide">
-        {h.format} to {h.to?.join(", ") ?? h.url}
+        {h.format} to {h.to?.join(", ") ?? h.url} <code class="quiet">{h.id}</code>
         <p class="quiet">{[...only, h.events?.join(", ")].filter(Boolean).join("; ")}</p>
         {h.failing?.map((f) => <p class="problem">Not delivering {f.to && `to ${f.to.join(", ")} `}since {when(f.since)} UTC: {f.reason}</p>)}
       </td>
-      <td class="num"><TestButton id={h.id!} /></td>
+      <td class="num"><TestButton hook={h} /></td>
     </>
   );
 }

@@ -44,7 +44,9 @@ function calmWords(search: Search, { fleet, dead, node }: Site, doubted: boolean
   if (farm && node.farm && farm !== node.farm) return `This is farm ${node.farm}, which knows nothing of farm ${farm}'s alerts. Ask headquarters.`;
   if (farm && fleet && !fleet.farms.some((f) => f.id === farm)) return `There is no farm ${farm}.`;
   const doubtful = fleet?.farms.filter((f) => f.alerting !== "yes" && (!farm || f.id === farm)) ?? [];
-  if (fleet && !dead && !doubted && !doubtful.length) return searching ? "No active alert matches." : "No active alerts.";
+  const bare = fleet?.farms.filter((f) => f.no_rule && (!farm || f.id === farm)).map((f) => f.id) ?? [];
+  const but = bare.length ? ` That is no all-clear: no rule covers ${numbered("farm", bare)}.` : "";
+  if (fleet && !dead && !doubted && !doubtful.length) return (searching ? "No active alert matches." : "No active alerts.") + but;
   const why = doubtful.length ? ` That is no all-clear for ${numbered("farm", doubtful.map((f) => f.id))}: see the warning above.` : "";
   return `This machine knows of no active alert${searching ? " that matches" : ""}.${why}`;
 }

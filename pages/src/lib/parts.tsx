@@ -98,7 +98,7 @@ export function FormDialog({ title, verb, act, disabled, children }: Children & 
   useLayoutEffect(() => box.current!.showModal(), []);
   return (
     <dialog ref={box} onClose={close} aria-label={title}>
-      <form class="stack" onSubmit={submit((fields) => act(fields).then(close))}>
+      <form class="stack" onSubmit={submit((fields) => act(fields).then(() => box.current && close()))}>
         <h2>{title}</h2>
         {children}
         <Problem error={error} />

@@ -1,37 +1,52 @@
 // Changing one limit on several rules at once.
 import type { VNode } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { call } from "../lib/api";
-import { Field, FormDialog, useMore } from "../lib/parts";
-import type { Rule } from "../lib/types";
+import { Field, FormDialog, Problem, useMore } from "../lib/parts";
+import type { NewLimit, Rule } from "../lib/types";
 import { count } from "../lib/words";
 
-const decimal = String.raw`-?\d+(?:\.\d+)?`;
-/** Quoted text and comments are matched only so that what they hold is left alone. */
-const alertStep = /"[^"\n]*"|#.*|(?<=(?:^|\|)\s*)((?:warn|alert|critical)\b[^|#"\n]*)/gim;
-const limit = new RegExp(String.raw`(?<=(?:\b(?:above|below|over|under|outside|between|to|and|least|most)\s+|[<>]=?\s*))${decimal}(?![\d.,])`, "gi");
+const pauseMs = 200;
 
-/** Returns a rule's text with a new number wherever an alert's limit is the old one. */
-function withLimit(text: string, from: string, to: string): string {
-  return text.replaceAll(alertStep, (all: string, step?: string) => step?.replaceAll(limit, (n) => (Number(n) === Number(from) ? to : n)) ?? all);
+/** Asks for the rules' new texts once typing pauses. It gives nothing that is of other limits than these. */
+function useNewLimits(rules: Rule[], from: string, to: string): { found?: NewLimit[]; error?: Error } {
+  const [got, setGot] = useState<{ from: string; to: string; found?: NewLimit[]; error?: Error }>();
+  useEffect(() => {
+    if (!from.trim() || !to.trim()) return;
+    let wanted = true;
+    const timer = setTimeout(async () => {
+      const result = await call<NewLimit[]>("POST", "/rules/limits", { texts: rules.map((rule) => rule.text), from, to }).then((found) => ({ found }), (error: Error) => ({ error }));
+      if (wanted) setGot({ from, to, ...result });
+    }, pauseMs);
+    return () => {
+      wanted = false;
+      clearTimeout(timer);
+    };
+  }, [from, to]);
+  return got?.from === from && got.to === to ? got : {};
 }
 
 export function ChangeLimit({ rules }: { rules: Rule[] }): VNode {
   const [from, setFrom] = useState(""), [to, setTo] = useState("");
-  const [spared, setSpared] = useState<number[]>([]);
-  const changed = from && to ? rules.map((rule) => ({ rule, text: withLimit(rule.text, from, to) })).filter(({ rule, text }) => text !== rule.text) : [];
-  const chosen = changed.filter(({ rule }) => !spared.includes(rule.id));
+  const [ticks, setTicks] = useState<Record<number, boolean>>({});
+  const { found, error } = useNewLimits(rules, from, to);
+  const changed = (found ?? []).map((one, i) => ({ ...one, rule: rules[i] })).filter(({ rule, text }) => text !== rule.text);
+  const units = [...new Set(changed.map(({ unit }) => unit || "no unit"))];
+  const isTicked = (id: number): boolean => ticks[id] ?? units.length === 1, chosen = changed.filter(({ rule }) => isTicked(rule.id));
   const [shown, more] = useMore(changed, 20);
   const act = ({ confirm }: Record<string, string>): Promise<unknown> =>
     call("POST", "/rules/apply", { confirm: Boolean(confirm), rules: chosen.map(({ rule: { name, trial, version }, text }) => ({ name, text, trial, version, source: name })) });
   return (
     <FormDialog title="Change a limit" verb={`Change ${count(chosen.length, "rule")}`} disabled={!chosen.length} act={act}>
       <p>It looks among the {count(rules.length, "rule")} of the list, and each keeps its unit. All of the changes are made, or none.</p>
-      <Field label="From"><input type="number" step="any" value={from} onInput={(e) => setFrom(e.currentTarget.value)} required /></Field>
-      <Field label="To"><input type="number" step="any" value={to} onInput={(e) => setTo(e.currentTarget.value)} required /></Field>
+      <Field label="From"><input value={from} onInput={(e) => setFrom(e.currentTarget.value)} required /></Field>
+      <Field label="To"><input value={to} onInput={(e) => setTo(e.currentTarget.value)} required /></Field>
+      <Problem error={error} />
+      {found && !changed.length && <p class="quiet">That changes none of these rules.</p>}
+      {units.length > 1 && <p class="verdict ask">These limits are in different units: {units.join(", ")}. Write the unit after the number in From, or tick the rules that you mean.</p>}
       {shown.map(({ rule: { id, name }, text }) => (
         <div key={id}>
-          <label><input type="checkbox" checked={!spared.includes(id)} onInput={(e) => setSpared(e.currentTarget.checked ? spared.filter((other) => other !== id) : [...spared, id])} /> {name}</label>
+          <label><input type="checkbox" checked={isTicked(id)} onInput={(e) => setTicks({ ...ticks, [id]: e.currentTarget.checked })} /> {name}</label>
           <pre>{text}</pre>
         </div>
       ))}

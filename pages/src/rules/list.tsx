@@ -22,11 +22,12 @@ const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{t
 function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; counts: VNode }) {
   const { watched, turbines, would_fire = 0, partly = 0, farms } = rule.coverage!;
   const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
+  const isPartCount = farms.some((f) => f.stale || f.version !== rule.version);
   return (
     <tr>
       <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
       <td class="nowrap">
-        {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">would have raised {count(would_fire)}</p></> : "Running"}
+        {rule.trial ? <><Tag tone="busy">On trial</Tag><p class="quiet">{isPartCount && !would_fire ? "not every farm has reported" : `would have raised ${count(would_fire)}${isPartCount ? " or more" : ""}`}</p></> : "Running"}
         <p><ShelvedTag rule={rule} shelves={shelves} /></p>
         <p><Waiting farms={rule.waiting_farms} words={`Version ${rule.version} not yet on`} /></p>
       </td>

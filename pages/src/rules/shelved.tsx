@@ -3,7 +3,7 @@ import type { VNode } from "preact";
 import { useLoad } from "../lib/api";
 import { Tag, Waiting } from "../lib/parts";
 import type { Rule, Shelf } from "../lib/types";
-import { count, placeWords, when } from "../lib/words";
+import { count, numbered, placeWords, when } from "../lib/words";
 
 export const useShelves = (): Shelf[] => useLoad<Shelf[]>("/shelves", { every: 5000 }).data ?? [];
 
@@ -14,7 +14,8 @@ export function ShelvedTag({ rule, shelves }: { rule: Rule; shelves: Shelf[] }):
   const own = shelves.filter((s) => s.rule === rule.id);
   if (!own.length) return null;
   const wide = own.find((s) => !s.farm) ?? own.find((s) => !s.turbine) ?? own[0];
-  return <Tag tone="warn">Shelved on {where(wide)}{own.length > 1 && `, and ${count(own.length - 1)} more`}</Tag>;
+  const waiting = !wide.ended && wide.waiting_farms?.length ? ` (still rings on ${numbered("farm", wide.waiting_farms)})` : "";
+  return <Tag tone="warn">Shelved on {where(wide)}{waiting}{own.length > 1 && `, and ${count(own.length - 1)} more`}</Tag>;
 }
 
 /** Lists a rule's own shelves, and those of whole turbines on its farms. */

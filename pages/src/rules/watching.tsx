@@ -23,7 +23,7 @@ export function Coverage({ rule }: { rule: Rule }) {
               <td class="wide">
                 {f.stale && <Tag tone="bad">No link: as last reported</Tag>}{" "}
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
-                {rule.trial && `, would have raised ${count(f.would_fire ?? 0, "alert")}`}
+                {rule.trial && (f.version === rule.version ? `, would have raised ${count(f.would_fire ?? 0, "alert")}` : " It has not reported on this trial.")}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
                 {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} may have changed since {when(u.since)} UTC. {u.detail}</p>)}

@@ -65,7 +65,7 @@ function linesIn(earlier: Picture, picture: Picture, spec: PlotSpec): Line[] {
 }
 
 /** Fetches the lines that are laid over one plot, and says what they are. Their gaps show only as breaks. */
-export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, earlier?: Picture): { drawn: Drawn[]; note: string; error?: Error } {
+export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, own: Drawn[], earlier?: Picture): { drawn: Drawn[]; note: string; error?: Error } {
   const lines = earlier && !isBand(spec) ? linesIn(earlier, picture, spec) : [];
   const then = useLoad<Series[]>(lines.length ? plotPath(earlier!, lines.map((line) => line.stream), view, buckets) : undefined);
   const middle = useLoad<Series>(spec.peers && streamsPath("median", picture, spec.peers, view, buckets), { version: arrival(picture) });
@@ -74,6 +74,10 @@ export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, earli
     if (middle.data) all.push({ line: { stream: "median", label: "", colour: "var(--ink)", weight: "strong" }, series: middle.data });
     return all.map(({ line, series }) => ({ line, series: { ...series, gaps: undefined, flagged: undefined } }));
   }, [then.data, middle.data]);
-  const notes = [then.data && "Dashed: the earlier alert", middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`];
+  const gapped = own.filter(({ line, series }) => line.weight === "dashed" && series.gaps?.some(([from, to]) => from < view[1] && to > view[0])).map(({ line }) => line.label);
+  const notes = [
+    then.data && "Dashed: the earlier alert", middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`,
+    gapped.length > 0 && `Gaps in ${gapped.length > 5 ? count(gapped.length, "other") : gapped.join(", ")}${middle.data ? ", where the median is of the rest" : ""}`,
+  ];
   return { drawn, note: notes.filter(Boolean).join(". "), error: then.error ?? middle.error };
 }

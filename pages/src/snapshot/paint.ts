@@ -48,9 +48,10 @@ export function rule({ ctx, colour }: Sheet, x1: number, y1: number, x2: number,
   ctx.setLineDash([]);
 }
 
+/** Another turbine's gaps show only as breaks in its line. */
 function hatch(sheet: Sheet, drawn: Drawn[]) {
   const { ctx, x, left, top, width, height } = sheet;
-  const gaps = new Map(drawn.flatMap((d) => d.series.gaps ?? []).map((gap) => [String(gap), gap]));
+  const gaps = new Map(drawn.filter((d) => d.line.weight !== "dashed").flatMap((d) => d.series.gaps ?? []).map((gap) => [String(gap), gap]));
   if (!gaps.size) return;
   ctx.save();
   ctx.beginPath();

@@ -39,7 +39,7 @@ export function Plot({ spec, timeline, overlays, height, remove }: { spec: PlotS
   const [focus, setFocus] = useState<string>();
   const drawn = useMemo(() => spec.lines.flatMap((line) => data?.filter((s) => s.stream === line.stream).map((series) => ({ line, series })) ?? []), [data, String(streams)]);
   const view = shown?.view ?? wantedView;
-  const over = useOverlaid(spec, picture, view, overlays.earlier);
+  const over = useOverlaid(spec, picture, view, drawn, overlays.earlier);
   const [hasSpectrum, setHasSpectrum] = useState(false);
   const y = useMemo(() => (isBand(spec) ? undefined : valueRange(spec, [...drawn, ...over.drawn], view)), [drawn, over.drawn, view]);
   const paint = useCallback((sheet: Sheet) => {

@@ -11,6 +11,8 @@ import { arrival, kindsOn, parse, plotPath, streamName, streamsPath, type PlotSp
 import type { Timeline } from "./timeline";
 
 const mostLines = 16;
+/** A peak with fewer cycles than this in its span may be the edge of a slower one. */
+const fewestCycles = 3;
 
 /** The lowest and highest rate at which a stream's rotor turned, in hertz, if the snapshot has its speed. */
 function useRotor(picture: Picture, stream: string, view: Range): Range | undefined {
@@ -40,6 +42,9 @@ export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: Plot
   const all: Range = [0, Math.max(0, ...found.map((s) => s.step_hz * (s.amplitudes!.length - 1)))];
   const range = zoomed ?? [0, Math.min(all[1], 2 * Math.max(3 * (rotor?.[1] ?? 0), ...found.map(lastPeakOf))) || all[1]];
   const [hz, highest] = found.map((s) => peakOf(s, range)).reduce((a, b) => (b[1] > a[1] ? b : a), [0, 0]);
+  const strongest = found.find((s) => peakOf(s, range)[1] === highest);
+  const whose = lines.length > 1 && lines.find((line) => line.stream === strongest?.stream)?.label;
+  const slowest = strongest ? fewestCycles / (strongest.to - strongest.from) : 0;
   const shortest = found.toSorted((a, b) => a.to - a.from - (b.to - b.from))[0];
   const problems = [...new Set(data?.flatMap((s) => s.problem ?? []))];
   const paint = (sheet: Sheet): void => {
@@ -62,7 +67,8 @@ export function SpectrumPlot({ spec, timeline: { picture, view } }: { spec: Plot
     <div class="plot spectrum" aria-busy={!data && !error} style={{ "--height": "170px" }}>
       <div class="about">
         <h3>Its spectrum <span class="quiet">{spec.unit}</span></h3>
-        {highest > 0 && <p>Strongest in view: <b>{number(hz, 3)} Hz</b>, {number(highest, 3)} {spec.unit}</p>}
+        {highest > 0 && hz >= slowest && <p>Strongest in view: <b>{number(hz, 3)} Hz</b>, {number(highest, 3)} {spec.unit}{whose && ` (${whose})`}</p>}
+        {highest > 0 && hz < slowest && <p>Strongest in view: under {number(slowest, 2)} Hz{whose && ` (${whose})`}. The span is too short to tell more.</p>}
         <p class="quiet">{rotor ? `1P is ${[...new Set(rotor.map((rate) => number(rate, 3)))].join(" to ")} Hz.` : "1P and 3P need the rotor speed."}</p>
         {shortest && <p class="quiet">{found.length > 1 ? "The shortest is of" : "Of"} {offset(shortest.from)} to {offset(shortest.to)}.</p>}
         {spec.lines.length > mostLines && <p class="quiet">The first {mostLines} lines.</p>}

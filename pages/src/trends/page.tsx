@@ -18,17 +18,20 @@ const statisticNames = { mean: "Mean", min: "Lowest", max: "Highest", deviation:
 const shownAs = (v?: number): string => (v === undefined || Number.isNaN(v) ? "–" : number(v, 4));
 const signed = (v: number): string => (v > 0 ? "+" : "") + (Number.isNaN(v) ? "–" : number(v, 3));
 const moment = (seconds: number): string => `${day(utc(seconds))} ${clock(utc(seconds)).slice(0, 5)}`;
+/** A time with no zone is in UTC, as everywhere. */
+const secondsOf = (time = ""): number => Date.parse(time.replace(/[T ](\d\d:[\d:.]+)$/, "T$1Z")) / 1000;
 
 function sensorsOn(catalog: Catalog, farm: CatalogFarm): Map<string, Kind> {
   const ids = new Set(farm.turbines.flatMap((t) => catalog.models[t.model].kinds));
   return new Map(catalog.kinds.filter((k) => ids.has(k.id)).flatMap((k) => upTo(k.count).map((n) => [sensorName(k, n), k])));
 }
 
-/** Lists the turbines by how far they have moved from the median, between the first and the last tenth of what is drawn. */
+/** Lists the turbines by how far they have moved from the median, between the first and the last tenth of their own values that are drawn. */
 function Ranking({ lines, unit, chosen, choose, farm }: { lines: Lines; unit: string; farm: number; chosen: number; choose(turbine: number): void }): VNode {
-  const ranked = useMemo(() => [...lines.apart].map(([id, line]) => {
+  const ranked = useMemo(() => [...lines.apart].map(([id, drawn]) => {
+    const line = drawn.filter((v) => !Number.isNaN(v));
     const tenth = Math.ceil(line.length / 10), early = average(line.subarray(0, tenth)), late = average(line.subarray(-tenth));
-    return { id, figures: [late - early, early, late, average(line)] };
+    return { id, figures: [line.length > 1 ? late - early : NaN, early, late, average(line)] };
   }), [lines]);
   const [by, sortBy] = useState(0), size = (r: (typeof ranked)[number]) => Math.abs(r.figures[by]) || 0;
   const [listed, more] = useMore(ranked.toSorted((a, b) => size(b) - size(a) || a.id - b.id), 10);
@@ -38,7 +41,7 @@ function Ranking({ lines, unit, chosen, choose, farm }: { lines: Lines; unit: st
         <thead>
           <tr>
             <th>Turbine</th>
-            {["Change", "In the first tenth", "In the last tenth", "Throughout"].map((name, i) => (
+            {["Change", "In its first tenth", "In its last tenth", "Throughout"].map((name, i) => (
               <th aria-sort={i === by ? "descending" : undefined}><button class="link" onClick={() => sortBy(i)}>{name}{i === by && " ↓"}</button></th>
             ))}
           </tr>
@@ -72,10 +75,11 @@ function Readout({ lines, at, farm, chosen }: { lines: Lines; at?: number; farm:
 function FarmTrends({ search, catalog, farm }: { search: Record<string, string>; catalog: Catalog; farm: CatalogFarm }): VNode {
   const { farms, fleet, node } = useSite();
   const sensors = useMemo(() => sensorsOn(catalog, farm), [catalog, farm]);
-  const sensor = search.sensor ?? sensors.keys().next().value!, kind = sensors.get(sensor), chosen = Number(search.turbine) || 0;
+  const sensor = [...sensors.keys()].find((name) => name.toLowerCase() === (search.sensor ?? name).trim().toLowerCase()) ?? search.sensor;
+  const kind = sensors.get(sensor), chosen = Number(search.turbine) || 0;
   const statistic = statistics.find((s) => s === search.show) ?? "mean", days = Number(search.days) || 30;
   const now = useMemo(() => millis((fleet ?? node).now) / 1000, [sensor, days, farm]);
-  const until = Date.parse(search.until) / 1000 || now, span: Range = [Date.parse(search.since) / 1000 || until - days * daySeconds, until];
+  const until = secondsOf(search.until) || now, span: Range = [secondsOf(search.since) || until - days * daySeconds, until];
   const asked = { farm: farm.id, sensor, span };
   const { table, error } = useTable(kind && asked, 400);
   const lines = useMemo(() => (table?.turbines.size ? linesOf(table, statistic, kind?.class === "direction", !!search.relative) : undefined), [table, statistic, search.relative]);

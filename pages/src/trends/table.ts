@@ -50,7 +50,9 @@ function medianOf(values: number[], wraps: boolean): number {
     sorted = [...sorted.slice(start), ...sorted.slice(0, start)];
   }
   const low = sorted[(sorted.length - 1) >> 1];
-  return sorted.length < 3 ? NaN : low + less(sorted[sorted.length >> 1], low, wraps) / 2;
+  const high = sorted[sorted.length >> 1], middle = low + less(high, low, wraps) / 2;
+  // Between two that lie on either side of the scale's end, it may have passed that: 180 if it is signed, or else 360.
+  return sorted.length < 3 ? NaN : high < low && middle >= (high < 0 ? 180 : 360) ? middle - 360 : middle;
 }
 
 export const medianLine = (lines: Float64Array[], wraps: boolean): Float64Array => lines[0].map((_, i) => medianOf(lines.map((line) => line[i]), wraps));

@@ -20,46 +20,57 @@ type comparison struct {
 	lacking []Reading
 	// last is the newest. If the farm has it under another time, it has that time.
 	last latest
+	// isShared says that another edge has written the newest. That one then sees the value change again.
+	isShared bool
+	// restates says that the first is a connection's first value, and the one that the farm ends with.
+	restates bool
 	// belied says that the farm would end with another value than that, which has the source time beliedAt.
 	// Either this connection has yet to sample a change, or the one before it saw the start of a pulse and not its end.
 	belied   bool
 	beliedAt sample.Time
 }
 
-// compare takes the oldest messages that are held, and returns each sensor's comparison.
-func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
+// compare takes a range of the held messages, and returns each sensor's comparison. It leaves out those that fail a test.
+func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor int) bool) []comparison {
+	messages, before := r.held[from:to], slices.Clone(r.latest)
+	noteLatest(before, r.held[:from])
 	own, compared := make([][]Reading, len(r.Sensors)), make([]comparison, len(r.Sensors))
 	leads := make([]bool, len(r.Sensors)) // Whether own begins with the latest.
 	since := messages[0].at - messages[0].Span.Len()
-	for i, l := range r.latest {
+	for i, l := range before {
 		// Another connection may sample a moment later, and end before it has this one.
 		// An older periodic sample is kept, though before what is gathered. Written again, it would end its sensor's silence.
 		isPast := r.isPeriodic[i] && since-l.at > r.Sensors[i].Interval()+sample.Second
 		compared[i].last, leads[i] = l, l.connected == messages[0].connected && !isPast
-		if leads[i] {
+		if l.message = -1; leads[i] {
 			own[i] = append(own[i], l.Reading)
 		}
 	}
-	for _, m := range messages {
+	for at, m := range messages {
 		for _, reading := range m.Readings {
+			reading.message = int32(at)
 			own[reading.Sensor], compared[reading.Sensor].last = append(own[reading.Sensor], reading), latest{reading, m.connected, m.at}
 		}
 	}
-	entries := r.gather(ctx, since)
-	kept := r.all.rivalsOf(r.Device, sample.Now()).kept
+	entries := r.gather(ctx, since, isWanted)
+	v := r.rivals(sample.Now())
 	var points [][]sample.Point
 	for i := range r.Sensors {
 		s := &r.Sensors[i]
 		if s.Index == 0 {
 			points = series.Samples(entries, s.Shape)
 		}
-		if len(own[i]) == 0 {
+		if len(own[i]) == 0 || !isWanted(i) {
 			continue
 		}
 		c, farms := &compared[i], atSource(points[s.Index])
 		first := own[i][0]
-		isCovered := leads[i] || s.OnChange && first.Initial && kept.Covers(sample.Span{From: first.Time - 1, To: first.Time})
-		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], kept), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
+		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
+		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
+		c.restates = s.OnChange && first.Initial && len(farms) > 0 && farms[len(farms)-1].agrees(first)
+		if at := own[i][len(own[i])-1].message; at >= 0 {
+			c.isShared = len(c.lacking) == 0 && !c.last.Lost && !messages[at].offered && !r.share.Has(i)
+		}
 		if n := len(farms); n > 0 && !farms[n-1].agrees(c.last.Reading) {
 			c.beliedAt = farms[n-1].Time
 			c.belied = c.beliedAt >= c.last.Time || !slices.ContainsFunc(c.lacking, c.last.Is)
@@ -69,13 +80,16 @@ func (r *reader) compare(ctx context.Context, messages []*held) []comparison {
 }
 
 // withoutLosses leaves out those of a sensor's that another connection has made up for.
-func withoutLosses(own []Reading, kept sample.Spans) (rest []Reading) {
+func withoutLosses(own []Reading, messages []*held, v *rivals) (rest []Reading) {
 	for i, r := range own {
 		lost := sample.Span{From: r.Time, To: r.Time + outlivedBy}
 		if i+1 < len(own) && own[i+1].Time > r.Time {
 			lost.To = own[i+1].Time
 		}
-		if !r.Lost || !kept.Covers(lost) {
+		if r.message >= 0 {
+			lost.To = max(lost.To, messages[r.message].Span.To)
+		}
+		if !r.Lost || !v.haveRead(r.Sensor, lost) {
 			rest = append(rest, r)
 		}
 	}
@@ -83,13 +97,15 @@ func withoutLosses(own []Reading, kept sample.Spans) (rest []Reading) {
 }
 
 // gather reads what has come to the farm of the device since a time, and the samples just before that.
-func (r *reader) gather(ctx context.Context, since sample.Time) (entries []log.Entry) {
+func (r *reader) gather(ctx context.Context, since sample.Time, isWanted func(sensor int) bool) (entries []log.Entry) {
 	var fast, slow []sample.KindID
 	var slowest sample.Time
-	for _, s := range r.Sensors {
-		if s.Interval() <= sample.Second {
+	for i, s := range r.Sensors {
+		switch {
+		case !isWanted(i):
+		case s.Interval() <= sample.Second:
 			fast = append(fast, s.Kind)
-		} else {
+		default:
 			slow, slowest = append(slow, s.Kind), max(slowest, s.Period)
 		}
 	}
@@ -156,6 +172,8 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 			isNext := (i == 0 || own[i-1].Time < t && !own[i-1].Lost) && (i+1 == len(own) || own[i+1].Time > t)
 			return isNext && (wasCovered || max(t-r.Time, r.Time-t) <= step)
 		}
+		// A poll's is any of its slot.
+		isInSlot := func(at int) bool { return at >= 0 && at < len(farms) && farms[at].Time/s.Period == r.Time/s.Period }
 		lastTime = r.Time
 		switch {
 		case has:
@@ -165,6 +183,8 @@ func lacking(s *Sensor, own, farms []Reading, isCovered bool) (missing []Reading
 			has, lastTime = true, farms[next-1].Time
 		case s.OnChange && isCounterpart(next):
 			has, lastTime = true, farms[next].Time
+		case !s.OnChange && s.Coding != nil && (isInSlot(next-1) || isInSlot(next)):
+			has = true
 		case wasCovered:
 			has = next < len(farms)
 		case !s.OnChange:

@@ -25,14 +25,18 @@ type received struct {
 	Message
 	read, connected sample.Time // When it was read, and its connection's first message.
 	// at is when it can have come at the latest, to judge by its span. That is long before it was read, if this process has stood still.
-	at    sample.Time
-	isEnd bool
+	at sample.Time
+	// sampled is just before its earliest timely reading, in a connection's first message. In any other it is at.
+	sampled sample.Time
+	epoch   uint64 // Of the farm's view when it was read.
+	isEnd   bool
 }
 
 // connection keeps a device connected, and is the Line of its Protocol.
 type connection struct {
 	ctx   context.Context
 	log   *slog.Logger
+	epoch func() uint64
 	inbox chan *received
 	rooms chan []Reading // Of messages that have been let go.
 
@@ -77,11 +81,18 @@ func (c *connection) once(d *Device, protocol Protocol) (err error) {
 }
 
 func (c *connection) Deliver(m Message) {
+	epoch := c.epoch()
 	now := sample.Now()
 	c.mu.Lock()
 	at := min(now, c.heard+m.Span.Len()+slack)
+	sampled := at
 	if c.connected == 0 {
-		c.connected, at = now, now
+		c.connected, at, sampled = now, now, now
+		for _, r := range m.Readings {
+			if r.Time > now-series.Timely {
+				sampled = min(sampled, r.Time-sample.Millisecond)
+			}
+		}
 	}
 	if g := c.gaps.open(); g != nil {
 		g.Span.To = now
@@ -93,7 +104,7 @@ func (c *connection) Deliver(m Message) {
 		c.log.Info("connected to a turbine")
 	}
 	c.heard, c.pace, c.problem = at, m.Pace, ""
-	r := &received{Message: m, read: now, at: at, connected: c.connected}
+	r := &received{Message: m, read: now, at: at, sampled: sampled, epoch: epoch, connected: c.connected}
 	c.mu.Unlock()
 	c.inbox <- r
 }
@@ -158,6 +169,12 @@ func (c *connection) noteOthers(areLive bool, now sample.Time) {
 	} else if !areLive && c.problem != "" {
 		c.gaps.begin(now-patience(c.pace), nil)
 	}
+}
+
+func (c *connection) hasProblem() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.problem != ""
 }
 
 // status leaves out what only the reader knows.

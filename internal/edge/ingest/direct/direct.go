@@ -2,7 +2,7 @@
 //
 // The primary of a turbine's lane is the owner of its connection, and the lane's standby is the connection's too.
 // Both are connected, and each holds what it gets until some edge has that time on two disks. One of them writes: the first that hears
-// the turbine. When the other takes over, it reads the farm's logs, and writes what those lack of all that it holds.
+// the turbine. The other writes only the sensors that it alone reads. When it takes over, it reads the farm's logs, and writes what those lack of all that it holds.
 //
 // Edges go by each other's Status, which may be out of date. That costs only time or work: what nobody has written is still held,
 // and a sample that two have written is read once.
@@ -10,6 +10,8 @@ package direct
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -46,6 +48,8 @@ type Message struct {
 	Confirms bool
 	// Lacks, unless empty, says why some of the span's readings are missing.
 	Lacks Cause
+	// Unread has the sensors that the connection was not reading at the span's end. One that reports on change has a reading when it is read again.
+	Unread Set
 }
 
 // Reading is one sample.
@@ -59,6 +63,8 @@ type Reading struct {
 	Lost bool
 	// Initial is what the sensor had when the connection began. It may be old.
 	Initial bool
+
+	message int32 // In a comparison, its place among those compared, or -1 if it came before them.
 }
 
 // ID names a device within its farm.
@@ -135,6 +141,15 @@ func deviceOf(table *route.Table, t *catalog.Turbine, protocol string) Device {
 		}
 	}
 	return d
+}
+
+// digest differs between two imports that give the device other sensors. It is never zero.
+func (d *Device) digest() uint32 {
+	var ids []byte
+	for _, s := range d.Sensors {
+		ids = fmt.Appendln(ids, s.Kind, s.Index)
+	}
+	return crc32.ChecksumIEEE(ids) | 1
 }
 
 // placed returns the device's owner and its standby. Either may be "".

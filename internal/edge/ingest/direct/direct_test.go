@@ -29,6 +29,8 @@ import (
 // The turbine's kinds, which are also its sensors.
 const ticks, counter, door = 0, 1, 2
 
+const sensors, layout = "name,unit,hz,on change,node\nticks,,10,,i=1\ncounter,,10,yes,i=2\ndoor,,10,yes,i=3", "farm,turbine,address\n1,1,opc.tcp://plc"
+
 const step = 100 * sample.Millisecond
 
 // farm is three edges and one turbine, in virtual time.
@@ -44,6 +46,8 @@ type farm struct {
 	// The answers of this edge, if any, reach no other.
 	unheard    atomic.Pointer[edge]
 	hasNoTicks atomic.Bool
+	// connectsIn is how long a new connection takes.
+	connectsIn, connections atomic.Int64
 }
 
 type edge struct {
@@ -60,9 +64,16 @@ type edge struct {
 	seemsIdle atomic.Bool
 	// behind is how many messages a busy server has queued for it. Each gets its span only when it is sent.
 	behind atomic.Int64
+	// The server gives one that is limited only the counter.
+	limited atomic.Bool
+	// If one misses polls, each of its messages lacks some.
+	missesPolls atomic.Bool
+	missesAt    atomic.Int64
+	heldUntil   atomic.Int64 // Its writes wait for that time.
 }
 
 func (e *edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
+	time.Sleep(time.Duration(e.heldUntil.Load()) - time.Duration(sample.Now()))
 	if e.mute.Load() {
 		return nil
 	}
@@ -78,7 +89,6 @@ func onBothServers(t *testing.T, story func(*farm)) {
 }
 
 func newFarm(t *testing.T, stampsEachReading bool) *farm {
-	sensors, layout := "name,unit,hz,on change,node\nticks,,10,,i=1\ncounter,,10,yes,i=2\ndoor,,10,yes,i=3", "farm,turbine,address\n1,1,opc.tcp://plc"
 	cat := must.Get(catalog.Import(nil, strings.NewReader(sensors), strings.NewReader(layout)))
 	f := &farm{Log: ingesttest.NewLog(t, cat), t: t, edges: map[string]*edge{}, stampsEachReading: stampsEachReading}
 	f.place("a", "b")
@@ -86,7 +96,9 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 		inputs := f.OwnField()
 		e := &edge{Sink: inputs.Sink, phase: phase * sample.Millisecond}
 		inputs.Sink, f.edges[name] = e, e
-		subscribe := func(ctx context.Context, _ *Device, line Line) error { return f.serve(ctx, e, line) }
+		subscribe := func(ctx context.Context, _ *Device, line Line) error {
+			return f.serve(ctx, e, missesOnce{line, &e.missesAt})
+		}
 		e.readers = New(Options{Inputs: inputs, Ledger: &f.ledger, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
 		e.readers.Table = func() *route.Table {
 			if !e.frozen.Load() {
@@ -127,6 +139,9 @@ func (f *farm) place(owner, standby string) {
 
 // serve gives a tick for each step, and a count for every third. The door stays shut.
 func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
+	f.connections.Add(1)
+	defer f.connections.Add(-1)
+	chans.Sleep(ctx, time.Duration(f.connectsIn.Load()))
 	m, last := Message{Span: sample.Span{From: sample.Now()}}, [3]float64{-1, -1, -1}
 	var unread *Message // It lies in the socket of a frozen edge.
 	var queued [][]Reading
@@ -142,7 +157,13 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			if f.stampsEachReading {
 				r.Time = now
 			}
-			if r.Value != last[sensor] && (sensor != ticks || !f.hasNoTicks.Load()) {
+			if e.limited.Load() && sensor != counter {
+				if sensor == door && last[door] >= 0 {
+					m.Readings = append(m.Readings, Reading{Sensor: door, Time: m.Span.From, Lost: true})
+					m.Lacks = PollMissed
+				}
+				last[sensor] = -1
+			} else if r.Value != last[sensor] && (sensor != ticks || !f.hasNoTicks.Load()) {
 				m.Readings, last[sensor] = append(m.Readings, r), r.Value
 			}
 		}
@@ -154,6 +175,10 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 				m.Readings = append(m.Readings, queued[0]...)
 			}
 			m.Span.To, m.Pace, m.Confirms = now, 2*step, true
+			m.Unread = SetOf(len(last), func(sensor int) bool { return e.limited.Load() && sensor != counter })
+			if e.missesPolls.Load() {
+				m.Lacks = PollMissed
+			}
 			unread, m = new(m), Message{Span: sample.Span{From: now}}
 		}
 		if !e.frozen.Load() {

@@ -21,7 +21,7 @@ type Ledger interface {
 }
 
 // causes has the vaguest first.
-var causes = []Cause{NotConnected, PollMissed, QueueOverflowed, MessageMissed, ServerRestarted}
+var causes = []Cause{ServerPaused, NotConnected, PollMissed, QueueOverflowed, MessageMissed, ServerRestarted}
 
 func (id ID) outage(cause string) state.Outage {
 	return state.Outage{Turbine: id.Turbine, Protocol: id.Protocol, Cause: cause}

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -35,6 +36,8 @@ type Readers struct {
 	Options
 	work       sync.WaitGroup
 	hasDevices atomic.Bool
+	// epoch is that of the last view which had this edge, once the readers have that time's catalogue. Samples rank by it.
+	epoch atomic.Uint64
 
 	mu      sync.Mutex
 	readers map[ID]*reader
@@ -70,6 +73,9 @@ func (all *Readers) Run(ctx context.Context) {
 			all.hasDevices.Store(len(devices) > 0)
 			all.dropOutdated(devices)
 		}
+		if table.View.Edges[table.Self].Role != state.Down {
+			all.epoch.Store(table.View.Epoch)
+		}
 		for _, d := range devices {
 			if slices.Contains(d.placed(table), table.Self) {
 				all.start(ctx, d)
@@ -83,13 +89,17 @@ func (all *Readers) Run(ctx context.Context) {
 	}
 }
 
-// dropOutdated ends the connections whose devices an import has changed.
+// dropOutdated retires the readers whose devices an import has changed.
 func (all *Readers) dropOutdated(devices []*Device) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for id, r := range all.readers {
-		if !slices.ContainsFunc(devices, func(d *Device) bool { return reflect.DeepEqual(d, r.Device) }) {
-			r.hangUp()
+		var next *Device
+		if i := slices.IndexFunc(devices, func(d *Device) bool { return d.ID == id }); i >= 0 {
+			next = devices[i]
+		}
+		if !reflect.DeepEqual(next, r.Device) {
+			r.retire(next)
 			delete(all.readers, id)
 		}
 	}
@@ -141,6 +151,20 @@ func (all *Readers) askPeers(ctx context.Context, table *route.Table) {
 	}
 }
 
+// LoggedThrough returns the present or, if a connection's messages have waited for over a second, since when. Nobody knows that a sensor was silent after that.
+func (all *Readers) LoggedThrough() sample.Time {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now := sample.Now()
+	through := now
+	for _, r := range all.readers {
+		if attended := sample.Time(r.attended.Load()); now-attended > sample.Second {
+			through = min(through, attended-copyAfter)
+		}
+	}
+	return through
+}
+
 // HasDevices reports whether the farm reads any turbine itself.
 func (all *Readers) HasDevices() bool { return all.hasDevices.Load() }
 
@@ -160,7 +184,7 @@ func (all *Readers) Connections() (list []records.Connection) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.readers {
-		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.status().Writing}
+		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.isInUse()}
 		r.line.mu.Lock()
 		c.Connected, c.Problem, c.Warnings = r.line.connected != 0 && r.line.problem == "", r.line.problem, r.line.warnings
 		r.line.mu.Unlock()

@@ -16,23 +16,25 @@ type rivals struct {
 	higher, lower Status
 	// isUnsure says that the owner or the standby has not answered lately. allSettled is of those two.
 	isUnsure, allSettled bool
-	kept                 sample.Spans
-	// hasStalled says that one of them has. vouched is when any of them last did.
-	hasStalled bool
-	vouched    sample.Time
+	isUnsureOfHigher     bool
+	// fresh has the statuses that have come lately, from edges that have the same sensors in their catalogues.
+	fresh []Status
+	// hasStalled says that one of them has. vouched and unsettled are the latest of any.
+	hasStalled         bool
+	vouched, unsettled sample.Time
 	// pendingFrom is where the work begins that some other writer has yet to finish, or sample.Forever.
 	pendingFrom sample.Time
 }
 
-func (all *Readers) rivalsOf(d *Device, now sample.Time) rivals {
-	table := all.Table()
-	placed := d.placed(table)
+func (r *reader) rivals(now sample.Time) rivals {
+	all, table := r.all, r.all.Table()
+	placed := r.placed(table)
 	own := slices.Index(placed, table.Self)
 	v := rivals{isPlaced: own >= 0, allSettled: true, pendingFrom: sample.Forever}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for edge, p := range all.peers {
-		rank, s, isFresh := slices.Index(placed, edge), p.statuses[d.ID], now-p.asked <= freshFor
+		rank, s, isFresh := slices.Index(placed, edge), p.statuses[r.ID], now-p.asked <= freshFor
 		if edge == table.Self || rank < 0 && !isFresh {
 			continue
 		}
@@ -41,11 +43,15 @@ func (all *Readers) rivalsOf(d *Device, now sample.Time) rivals {
 		}
 		side := &v.lower
 		if rank >= 0 && (own < 0 || rank < own) || rank < 0 && own < 0 && edge < table.Self {
-			side = &v.higher
+			side, v.isUnsureOfHigher = &v.higher, v.isUnsureOfHigher || !isFresh
 		}
 		side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
-		if isFresh {
-			v.kept, v.hasStalled = v.kept.Union(s.Kept), v.hasStalled || s.Stalled
+		v.hasStalled = v.hasStalled || isFresh && s.Stalled
+		if isFresh && (s.Digest == r.digest || s.Digest == 0 && len(s.Kept) > 0) {
+			v.fresh = append(v.fresh, s)
+		}
+		if s.Unsettled <= now {
+			v.unsettled = max(v.unsettled, s.Unsettled)
 		}
 		if s.Vouched <= now { // Else its clock is ahead, and the farm does not go by it yet.
 			v.vouched = max(v.vouched, s.Vouched)
@@ -64,6 +70,59 @@ func (v *rivals) shouldStop() bool { return !v.isUnsure && (v.higher.Settled || 
 
 // mayStart is for one that is not. A lower writer stops when it hears that this one has settled.
 // One that can go on from the last writer with no gap comes before any that can't, whatever their ranks.
+// A lower reader that doesn't answer stops nobody.
 func (v *rivals) mayStart(leavesNoGap bool) bool {
-	return !v.isUnsure && !v.shouldStop() && !v.lower.Writing && (leavesNoGap || !v.higher.Live && !v.lower.Settled)
+	return !v.isUnsureOfHigher && !v.higher.Settled && !v.higher.Writing && !v.lower.Writing && (leavesNoGap || !v.higher.Live && !v.lower.Settled)
+}
+
+func (v *rivals) areConnected() bool { return v.higher.Live || v.lower.Live || v.hasStalled }
+
+func (v *rivals) haveWriter() bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Writing })
+}
+
+// leftOver returns the sensors that a writer does not read.
+func (v *rivals) leftOver() (unread Set) {
+	for _, s := range v.fresh {
+		if s.Writing {
+			unread = max(unread, Set(s.Unread)) // There are two only for a moment, and either's will do.
+		}
+	}
+	return unread
+}
+
+// needsNoMore reports whether an edge reads all of a message's sensors that are not kept yet.
+func (m *held) needsNoMore(s *Status) bool {
+	return Set(s.Unread).minus(m.Unread).minus(m.keptShare) == ""
+}
+
+func (v *rivals) haveKept(m *held) bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Kept.Covers(m.Span) && m.needsNoMore(&s) })
+}
+
+// haveInHand reports whether a message's time waits only for the disks. A second write would wait for the same.
+func (v *rivals) haveInHand(m *held) bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Writing && s.Read.Covers(m.Span) && m.needsNoMore(&s) })
+}
+
+// haveRead reports whether one of them has got all of a sensor's changes in a span. That one sees to it that the farm does.
+func (v *rivals) haveRead(sensor int32, span sample.Span) bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool {
+		return !span.Empty() && !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(span) || s.Kept.Covers(span))
+	})
+}
+
+// readThrough returns how far they have read a sensor, or zero if none is reading it.
+func (v *rivals) readThrough(sensor int) (through sample.Time) {
+	for _, s := range v.fresh {
+		if s.Live && !Set(s.Unread).Has(sensor) {
+			through = max(through, s.Through)
+		}
+	}
+	return through
+}
+
+// areBefore reports whether one that is live has yet to get the message that has some time.
+func (v *rivals) areBefore(t sample.Time) bool {
+	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Live && s.Through < t })
 }

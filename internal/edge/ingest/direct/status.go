@@ -17,8 +17,15 @@ type Status struct {
 	Stalled bool `cbor:",omitempty"`
 	// Vouched is when it last vouched for a value, on any connection.
 	Vouched sample.Time `cbor:",omitempty"`
-	// Kept has the latest spans of the messages that it has on two disks.
-	Kept sample.Spans `cbor:",omitempty"`
+	// Unsettled is when it last wrote of a value that it won't go on with. Whoever writes that sensor must then compare it, and vouch again.
+	Unsettled sample.Time `cbor:",omitempty"`
+	// Read has the latest spans in which it has missed nothing, and Kept those that it has on two disks. Neither speaks of the Set Unread.
+	Read, Kept sample.Spans `cbor:",omitempty"`
+	Unread     []byte       `cbor:",omitempty"`
+	// Through is the end of its last message's span.
+	Through sample.Time `cbor:",omitempty"`
+	// Digest is that of the device's sensors, as its catalogue has them. Release 0.4.0 gives none.
+	Digest uint32 `cbor:",omitempty"`
 	// Gaps has its latest, so that any edge can name them in a record.
 	Gaps []records.Gap `cbor:",omitempty"`
 }
@@ -30,6 +37,7 @@ type Cause string
 const (
 	NotConnected    Cause = "The farm had no connection to the turbine."
 	ServerRestarted Cause = "The turbine's OPC UA server restarted."
+	ServerPaused    Cause = "The turbine's OPC UA server sent nothing, and has not shown that it went on sampling."
 	MessageMissed   Cause = "A notification from the turbine's OPC UA server was missed, and the server could not publish it again."
 	QueueOverflowed Cause = "The queue in the turbine's OPC UA server overflowed."
 	PollMissed      Cause = "A Modbus poll was missed: the turbine refused it or answered too slowly, or the edge machine was busy."

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -33,17 +33,32 @@ type batch struct {
 	session uint16
 	// opensView says that it is this edge's first takeover in the farm's view. After a restart of the farm, every value must be reported again.
 	opensView bool
+	// came, unless zero, is when this edge got the readings of its next write.
+	came sample.Time
+	// sinceTurn counts the readings since its last turn at the gate, and one more for each write.
+	sinceTurn int
+	// unsettles is for Status.Unsettled.
+	unsettles bool
 }
 
-func (r *reader) newBatch(ctx context.Context) *batch {
-	return &batch{reader: r, ctx: ctx, place: r.place, session: sessionIn(r.all.Table())}
+// newBatch takes the newest message that it will have.
+func (r *reader) newBatch(ctx context.Context, m *held) *batch {
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(m.epoch)}
+	b.checkClock(m)
+	return b
 }
 
 // sessionIn is this edge's own, and is higher in a later view. So where two edges have written one value, the sample that stands is
 // nearly always the one that the farm has judged already. The other way round costs only judging it again.
-func sessionIn(table *route.Table) uint16 {
-	const edges, views = 64, 1023
-	return uint16(1 + int(table.View.Epoch%views)*edges + max(0, slices.Index(table.Edges(), table.Self))%edges)
+// An outdated reader has another, or its samples among its successor's would look like a clock's step back.
+func (r *reader) sessionIn(epoch uint64) uint16 {
+	const each, views = series.SessionsInAView, 1023
+	table := r.all.Table()
+	own := max(0, slices.Index(table.Edges(), table.Self))
+	if r.retired.Load() != nil {
+		own += each / 2
+	}
+	return uint16(1 + int(epoch%views)*each + own%each)
 }
 
 // hasRoom begins a write if need be, and reports whether that could be done.
@@ -54,7 +69,12 @@ func (b *batch) hasRoom() bool {
 	if b.write == nil && b.err == nil {
 		in := b.all.Inputs
 		who := trust.Identity{Role: trust.Gateway, Farm: in.Farm, Name: gateway, Turbines: []int{b.Turbine}}
-		if b.write, b.err = field.InTurn(b.ctx, b.place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
+		var place *ingest.Place
+		if b.sinceTurn == 0 || b.sinceTurn >= field.HalfFull {
+			place, b.sinceTurn = b.place, 0
+		}
+		if b.write, b.err = field.InTurn(b.ctx, place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
+			b.write.HeldSince(cmp.Or(b.came, b.write.Arrived))
 			b.part = b.write.Turbine(0, nil)
 		}
 	}
@@ -66,6 +86,7 @@ func (b *batch) flush() {
 		b.part.MarkPolled()
 	}
 	if b.write != nil {
+		b.sinceTurn += 1 + b.write.Len()
 		b.waits, b.write, b.part = append(b.waits, b.write.Start(b.ctx)), nil, nil
 	}
 }
@@ -105,11 +126,14 @@ func (b *batch) confirm(m *held) {
 	}
 }
 
-// writeNext writes a message that follows the last one written.
-func (r *reader) writeNext(ctx context.Context, m *held) {
-	b := r.newBatch(ctx)
+// writeNext writes the share of a message that follows the last one written.
+func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
+	b := r.newBatch(ctx, m)
 	usual := field.Reading{Session: b.session}
 	for i := range m.Readings {
+		if !r.writing && !r.share.Has(int(m.Readings[i].Sensor)) {
+			continue
+		}
 		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
 			usual.Time, usual.Value, usual.Quality, usual.Status = one.Time, one.Value, one.Quality, one.Status
 			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
@@ -117,7 +141,11 @@ func (r *reader) writeNext(ctx context.Context, m *held) {
 		}
 		reading := m.Readings[i]
 		switch last := &r.lastChange[reading.Sensor]; {
-		case !r.Sensors[reading.Sensor].OnChange || reading.Lost:
+		case reading.Lost:
+			if *last = 0; !v.haveRead(reading.Sensor, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
+				b.add(reading, field.Live, 0)
+			}
+		case !r.Sensors[reading.Sensor].OnChange:
 			b.add(reading, field.Live, 0)
 		case *last == 0:
 			b.vouch(reading, m)
@@ -128,58 +156,113 @@ func (r *reader) writeNext(ctx context.Context, m *held) {
 			b.add(reading, field.InOrder, 0)
 		}
 	}
+	if r.writing {
+		b.loseUnread(m, v, false)
+	}
 	b.confirm(m)
-	r.await([]*held{m}, b.start())
+	r.await([]*held{m}, r.share, b)
 }
 
 // fill writes what the farm lacks of the oldest messages.
 func (r *reader) fill(ctx context.Context, messages []*held) {
-	b := r.newBatch(ctx)
-	for _, c := range r.compare(ctx, messages) {
-		for _, reading := range c.lacking {
-			b.add(reading, field.InOrder, 0)
-		}
-	}
-	for _, m := range messages {
-		b.confirm(m)
-	}
-	r.await(messages, b.start())
+	b, compared := r.newBatch(ctx, messages[len(messages)-1]), r.compare(ctx, 0, len(messages), r.every.Has)
+	b.addUnvouched(messages, compared)
+	b.addPeriodic(messages, compared)
+	r.await(messages, r.every, b)
 }
 
-// takeOver writes what the farm lacks of all that is held, and has the connection vouch for its values from its last message on.
-func (r *reader) takeOver(ctx context.Context, epoch uint64) {
+// copy is fill for a range of the held messages that another edge may yet write. They stay held.
+func (r *reader) copy(ctx context.Context, from, to int, v *rivals) {
+	messages, isRead := r.held[from:to], make([]bool, len(r.Sensors))
+	for _, m := range messages {
+		for _, reading := range m.Readings {
+			isRead[reading.Sensor] = true
+		}
+	}
+	b, compared := r.newBatch(ctx, r.held[to-1]), r.compare(ctx, from, to, func(sensor int) bool { return isRead[sensor] })
+	for i, c := range compared {
+		// Another connection may yet show that a first value is no change. It may make up for a loss, and else tells of its own.
+		mayWait := func(r Reading) bool { return r.message < 0 || r.Initial && c.restates || r.Lost && v.areConnected() }
+		compared[i].lacking = slices.DeleteFunc(c.lacking, mayWait)
+	}
+	b.addUnvouched(messages, compared)
+	b.addPeriodic(messages, compared)
+	for _, m := range messages {
+		m.offered = true
+	}
+	r.await(nil, "", b)
+}
+
+// addUnvouched adds the changes that the farm lacks of some messages.
+func (b *batch) addUnvouched(messages []*held, compared []comparison) {
+	for i, c := range compared {
+		if b.isPeriodic[i] {
+			continue
+		}
+		for _, reading := range c.lacking {
+			b.add(reading, field.InOrder, 0)
+			b.owed[reading.Sensor], b.unsettles = true, b.unsettles || reading.Lost || messages[0].connected <= b.ended
+		}
+		if c.isShared {
+			delete(b.owed, int32(i))
+		}
+	}
+}
+
+// addPeriodic gives each message's lacking samples and signs of life a write of their own, which says when they came. A test of silence goes by that.
+func (b *batch) addPeriodic(messages []*held, compared []comparison) {
+	lacking := make([][]Reading, len(messages))
+	for i, c := range compared {
+		for _, reading := range c.lacking {
+			if at := max(0, reading.message); b.isPeriodic[i] {
+				lacking[at] = append(lacking[at], reading)
+			}
+		}
+	}
+	for at, m := range messages {
+		if m.read != b.came {
+			b.flush()
+			b.came = m.read
+		}
+		b.session = b.sessionIn(m.epoch)
+		for _, reading := range lacking[at] {
+			b.add(reading, field.Live, 0)
+		}
+		b.confirm(m)
+	}
+}
+
+// takeOver writes what the farm lacks of its share of all that is held, and has the connection vouch for those values from its last message on.
+func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	r.mu.Lock()
 	r.takeovers, r.whole = r.takeovers+1, true
 	r.mu.Unlock()
-	b, compared, last := r.newBatch(ctx), r.compare(ctx, r.held), r.held[len(r.held)-1]
-	b.opensView, r.epoch, r.tookOver = epoch != r.epoch, epoch, last.at
+	last := r.held[len(r.held)-1]
+	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.share.Has)
+	b.opensView, r.epoch, r.tookOver = last.epoch != r.epoch, last.epoch, last.at
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
-		if r.Sensors[i].OnChange && !b.addChanges(i, &c, last) {
+		if r.Sensors[i].OnChange && r.share.Has(i) && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
 			r.whole = false
 			r.mu.Unlock()
 		}
 	}
+	if r.writing {
+		b.loseUnread(last, v, true)
+		clear(r.owed)
+	}
 	if r.hasChanges && b.hasRoom() {
 		// Whichever connection has ended since the oldest of these messages, this one has missed nothing.
 		b.write.Unbroken(b.part, sample.Span{From: max(last.connected, r.held[0].at-2*series.AliveGap), To: last.at})
 	}
-	for i, c := range compared {
-		for _, reading := range c.lacking {
-			if !r.Sensors[i].OnChange {
-				b.add(reading, field.Live, 0)
-			}
-		}
-	}
-	for _, m := range r.held {
-		b.confirm(m)
-	}
-	r.await(r.held, b.start())
+	b.addPeriodic(r.held, compared)
+	r.await(r.held, r.share, b)
 }
 
 // addChanges is takeOver for a report-on-change sensor. It reports false if that must be done again with the next message.
 func (b *batch) addChanges(sensor int, c *comparison, m *held) (isDone bool) {
 	isKnown := c.last.connected == m.connected && !c.last.Lost
+	b.owed[int32(sensor)] = true
 	unsampled := sample.Span{From: m.Span.To - b.Sensors[sensor].Interval() - m.Pace, To: m.Span.To + records.OnTime}
 	mustWait := isKnown && c.belied && (unsampled.Has(c.beliedAt) || sample.Now()-m.at > patience(m.Pace))
 	if !b.disputes[sensor].note(c, m, b.Sensors[sensor].Interval()) && isKnown && c.belied {
@@ -209,20 +292,26 @@ func (b *batch) vouch(r Reading, m *held) {
 	}
 	// A birth disputes any later change that came before it, and another edge may have one, above all across a partition.
 	needsBirth := r.Initial || r.Time == field.NoTime || b.opensView && r.Time <= m.Span.To-records.OnTime
+	born := m.at
+	if r.Initial {
+		born = m.sampled
+	}
 	if needsBirth && b.all.Inputs.Sink.Healthy() {
-		b.add(r, field.Birth, m.at)
+		b.add(r, field.Birth, born)
 	} else if b.add(r, field.InOrder, 0); b.part != nil {
-		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, m.at)
+		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, born)
 	}
 }
 
 // doubt tells the farm that a connection no longer vouches for the values that came by some times. It goes on trying until that is on two disks.
-func (r *reader) doubt(ctx context.Context, vouched sample.Time, from ...sample.Time) {
+func (r *reader) doubt(ctx context.Context, vouched sample.Time, unread Set, from ...sample.Time) {
 	write := func() (wait func() error) {
 		b := &batch{reader: r, ctx: ctx}
 		for i := range r.Sensors {
 			for _, t := range from {
-				b.add(Reading{Sensor: int32(i), Time: max(t, vouched+sample.Millisecond)}, field.Doubt, vouched)
+				if !unread.Has(i) {
+					b.add(Reading{Sensor: int32(i), Time: max(t, vouched+sample.Millisecond)}, field.Doubt, vouched)
+				}
 			}
 		}
 		return b.start()

@@ -1,20 +1,20 @@
 package field
 
-import "hash/fnv"
+import (
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/state"
+)
 
-// deviceID names one of the gateway's devices on every edge.
-func (w *Write) deviceID(device string) uint64 {
-	h := fnv.New64a()
-	_, _ = h.Write([]byte(w.who.Name + "/" + device)) // A hash takes anything.
-	return h.Sum64()
+// deviceKey names one of the gateway's devices on every edge.
+func (w *Write) deviceKey(device string) uint64 { return ingest.NoteKey(w.who.Name + "/" + device) }
+
+// Declared returns what has been kept of a device's last birth on any connection, or nil.
+func (w *Write) Declared(device string) []byte { return w.in.Sink.Noted(w.deviceKey(device)) }
+
+// Declare has the farm keep that.
+func (w *Write) Declare(device string, birth []byte) {
+	w.in.Sink.Note(state.Note{Key: w.deviceKey(device), Value: birth})
 }
 
-// Declared returns the digest of a device's last birth on any connection, or zero.
-func (w *Write) Declared(device string) uint64 { return w.in.Sink.Declared(w.deviceID(device)) }
-
-// Declare tells the farm the digest of a device's birth, unless it knows. That may be lost, so repeat it now and then.
-func (w *Write) Declare(device string, digest uint64) {
-	if w.Declared(device) != digest {
-		w.in.Sink.Declare(w.deviceID(device), digest)
-	}
-}
+// DeclaredDigest returns what release 0.4.0 kept in its place, or zero.
+func (w *Write) DeclaredDigest(device string) uint64 { return w.in.Sink.Declared(w.deviceKey(device)) }

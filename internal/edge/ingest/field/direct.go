@@ -2,12 +2,32 @@ package field
 
 import (
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // This file is for a source that the edge reads itself, so that it knows more of the connection than any message says.
+
+// HeldSince dates the write's arrival, before anything is added to it.
+func (w *Write) HeldSince(t sample.Time) { w.Arrived, w.Came, w.untimed = t, t, t }
+
+// MeasureSlowClock takes how far a sensor's clock was behind this edge's at a source time. If its offset is short of that by over some error,
+// it proposes a new one, for the sensors and times that a function gives. An admin's offset stands.
+func (w *Write) MeasureSlowClock(p *Part, s records.SensorID, source, lag, byOver sample.Time, scope func() records.Clock) {
+	t := w.in.turbine(p.entry.ID)
+	clocks := t.currentClocks()
+	if lag += w.in.Sink.Behind(); lag-offsetAt(clocks, s, source) <= byOver || records.LastAdminClock(clocks).At != 0 || !w.in.Sink.Healthy() {
+		return
+	}
+	c := scope()
+	c.Turbine, c.Offset, c.At = t.id, dating.Shared(clocks, lag), w.Arrived
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clocks.unsaved = records.AddClock(t.clocks.unsaved, c)
+}
 
 // Alive says that the source would have reported any change in a span of its own times. heard is when this edge got word of that.
 func (w *Write) Alive(p *Part, span sample.Span, heard sample.Time) {

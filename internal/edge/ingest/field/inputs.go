@@ -19,6 +19,7 @@ import (
 
 // Sink is the farm, as an edge's field protocols see it.
 type Sink interface {
+	ingest.Notes
 	// Catalog is nil until headquarters has sent one.
 	Catalog() *catalog.Catalog
 	// Healthy is false while this machine is out of touch with most of its farm.
@@ -27,10 +28,8 @@ type Sink interface {
 	Standing() sample.Time
 	// Behind returns how far this machine's clock is behind those of most of its farm.
 	Behind() sample.Time
-	// Declared returns the digest that the ledger has of a Sparkplug device's last birth, or zero.
+	// Declared returns the digest that release 0.4.0 kept of a Sparkplug device's last birth, or zero.
 	Declared(device uint64) (digest uint64)
-	// Declare proposes one, and never waits. It may be lost.
-	Declare(device, digest uint64)
 	// Add takes an entry, and never waits. It calls kept once two disks have it, unless ctx ends first.
 	Add(ctx context.Context, gateway string, e log.Entry, kept func()) error
 	// Gather reads the logs of all the edges in reach.
@@ -70,11 +69,11 @@ type Inputs struct {
 	index     atomic.Pointer[index]
 	warned    atomic.Int64
 	parts     sync.Pool
-	// classic has the gateways that have sent one of OPC Classic's qualities.
-	classic sync.Map
 
 	mu       sync.Mutex
 	turbines map[int]*turbine
+	// unkept has the lots that may have reached no log yet.
+	unkept []*Lot
 }
 
 // New returns an edge's inputs.
@@ -101,6 +100,7 @@ func (in *Inputs) turbine(id int) *turbine {
 	t := in.turbines[id]
 	if t == nil {
 		t = &turbine{id: id, sink: in.Sink, origins: map[lastvalue.Origin]*origin{}, repeats: map[records.SensorID]repeat{}}
+		t.sent = ingest.NewFieldKinds(in.Sink, id)
 		in.turbines[id] = t
 	}
 	return t

@@ -87,6 +87,14 @@ func (p *Part) add(s catalog.Sensor, r series.Reading) {
 	p.readings[s.Kind] = append(p.readings[s.Kind], r)
 }
 
+// sampled returns those of some kinds that have samples.
+func (p *Part) sampled(kinds []sample.KindID) sample.Kinds {
+	hasNone := func(kind sample.KindID) bool {
+		return !slices.ContainsFunc(p.readings[kind], func(r series.Reading) bool { return r.IsSample() })
+	}
+	return sample.KindsOf(slices.DeleteFunc(slices.Clone(kinds), hasNone)...)
+}
+
 // sensors ranges over each sensor's readings.
 func (p *Part) sensors() iter.Seq2[records.SensorID, []series.Reading] {
 	return func(yield func(records.SensorID, []series.Reading) bool) {

@@ -27,3 +27,19 @@ func TestTwoEdgesPollsCountOnceAndAMissedOneIsAGap(t *testing.T) {
 		t.Errorf("got %+v, with the holes %+v", points, holes)
 	}
 }
+
+func TestOfTwoPollsThatOfTheLaterViewStands(t *testing.T) {
+	cat := must.Get(catalog.Import(nil, strings.NewReader("name,unit,hz\npower,kW,10"), strings.NewReader("farm,turbine\n1,1")))
+	farm, slot := ingesttest.NewLog(t, cat), sample.Now()-sample.Second
+	const cutOff, writer, standby = 3, 65, 66
+	for i, session := range []uint16{cutOff, writer, standby} {
+		w := must.Get(farm.OwnField().NewWrite("modbus", ingesttest.Gateway))
+		w.HeldSince(slot + sample.Time(i)*sample.Millisecond)
+		w.Add(0, w.Turbine(0, []byte("1")), []byte("power"), field.Reading{Time: slot, Value: float64(session), Session: session})
+		w.Turbine(0, []byte("1")).MarkPolled()
+		must.Do(w.Start(t.Context())())
+	}
+	if points := farm.Points(1, 0, 0); len(points) != 1 || points[0].Value != writer {
+		t.Errorf("got %+v", points)
+	}
+}

@@ -3,6 +3,8 @@ package field
 import (
 	"math"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -24,21 +26,28 @@ func (l *lastStatus) parse(text []byte) (sample.Status, error) {
 }
 
 // ReadQuality sets a reading's, as line protocol and JSON write it. The number 0 is OPC UA's good. It is also
-// OPC Classic's bad, and is taken for that once the gateway has sent this edge another of those numbers.
+// OPC Classic's bad, and is taken for that once the gateway has sent any edge another of those numbers.
 func (w *Write) ReadQuality(r *Reading, text []byte) error {
 	s, err := w.status.parse(text)
 	switch isClassic := s.IsDecimal && s.Code <= math.MaxUint8; {
 	case !isClassic || w.isClassic:
 	case s.Code != 0:
 		w.isClassic = true
-		w.in.classic.Store(w.gateway(), true)
+		w.in.Sink.Note(state.Note{Key: w.classicKey(), Value: []byte{1}})
 	default:
-		if _, w.isClassic = w.in.classic.Load(w.gateway()); !w.isClassic {
+		if !w.knowsDialect {
+			w.isClassic, w.knowsDialect = w.in.Sink.Noted(w.classicKey()) != nil, true
+		}
+		if !w.isClassic {
 			s.Quality = 0
 		}
 	}
 	r.Quality, r.Overflowed = s.Quality, s.Overflowed()
 	return err
+}
+
+func (w *Write) classicKey() uint64 {
+	return ingest.NoteKey("classic " + w.protocol + " " + w.who.Name)
 }
 
 // ParseQuality reads a quality as Sparkplug and Kepware write it, where 0 is bad.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -26,6 +27,7 @@ type turbine struct {
 	origins   map[lastvalue.Origin]*origin
 	repeats   map[records.SensorID]repeat
 	clocks    clockWatch
+	sent      ingest.FieldKinds
 	staleCame sample.Time // Of the last changes that were read after a stall.
 }
 
@@ -74,6 +76,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.sent.Add(p.sampled(kinds), arrived)
 	present := slices.DeleteFunc(slices.Clone(onChange), func(kind sample.KindID) bool { return gone[kind] != 0 })
 	signer := &signer{turbine: t, w: w, p: p, onChange: present, periodic: periodic, signs: signs}
 	signer.markCurrent()

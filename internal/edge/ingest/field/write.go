@@ -61,8 +61,11 @@ type Write struct {
 	refusing  bool            // What is being added has been refused.
 	voices    map[int]voices  // By turbine.
 	isClassic bool            // Its gateway writes qualities as OPC Classic does.
-	status    lastStatus
-	willOf    uint32 // The client whose will it has, or zero.
+	// knowsDialect says that the farm has been asked for that.
+	knowsDialect bool
+	status       lastStatus
+	parking      parking
+	willOf       uint32 // The client whose will it has, or zero.
 }
 
 // Problem is the first thing that was refused at one place.

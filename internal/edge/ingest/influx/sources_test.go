@@ -160,7 +160,6 @@ func TestChangesThatAQueueHadNoRoomForAreAHole(t *testing.T) {
 
 func TestQualityZeroIsGoodUnlessItsGatewaySpeaksOPCClassic(t *testing.T) {
 	withTelegraf(t, func(g *telegraf) {
-		g.edges[1] = g.edges[0]
 		for i, c := range []struct {
 			code  string
 			means sample.Quality

@@ -36,6 +36,7 @@ type Log struct {
 	entries map[int][]log.Entry // By turbine, as they came.
 	clocks  map[int][]records.Clock
 	births  state.Births
+	notes   state.Notes
 	holding bool
 	held    []func() // Acknowledgements.
 }
@@ -69,7 +70,21 @@ func (l *Log) Declared(device uint64) uint64 {
 	return l.births.Of(device)
 }
 
-// Declare implements field.Sink.
+// Noted implements ingest.Notes.
+func (l *Log) Noted(key uint64) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.notes[key].Value
+}
+
+// Note implements ingest.Notes.
+func (l *Log) Note(n state.Note) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.notes = l.notes.With(&n, 0)
+}
+
+// Declare keeps a birth's digest, as release 0.4.0 did.
 func (l *Log) Declare(device, digest uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -2,8 +2,11 @@ package modbus
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
+
+	"github.com/simonvetter/modbus"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
@@ -21,9 +24,12 @@ type block struct {
 	interval sample.Time
 	sensors  []int // Among the device's.
 
-	slot    sample.Time // The start of the interval in which it was last asked for.
-	polled  sample.Time // When it was last read, or zero if a poll has been missed since.
-	refusal error       // Of its last request.
+	due sample.Time // When it is next asked for.
+	// refusedSince is zero while it is answered. Its parts are read in its place meanwhile, so that a wrong register costs only its own sensor.
+	refusedSince sample.Time
+	parts        []*block
+	// isMute says that it got no answer at all. hasAnswered is of this connection.
+	isMute, hasAnswered bool
 }
 
 func blockOf(sensors []direct.Sensor, i int) *block {
@@ -58,6 +64,68 @@ func (b *block) join(next *block) bool {
 	}
 	b.length, b.sensors = max(b.length, begins+next.length), append(b.sensors, next.sensors...)
 	return true
+}
+
+// split gives a block its halves as parts, if it has over one sensor.
+func (b *block) split(sensors []direct.Sensor) {
+	if len(b.sensors) == 1 || b.parts != nil {
+		return
+	}
+	for at, i := range b.sensors {
+		if single := blockOf(sensors, i); at == 0 || at == len(b.sensors)/2 || !b.parts[len(b.parts)-1].join(single) {
+			single.isMute, b.parts = b.isMute, append(b.parts, single)
+		}
+	}
+}
+
+// isWorthAsking is false while one of its parts is refused.
+func (b *block) isWorthAsking() bool {
+	return !slices.ContainsFunc(b.parts, func(part *block) bool { return part.refusedSince != 0 || !part.hasAnswered })
+}
+
+// putOff takes a refusal. The block waits for as long as it has been refused, up to a limit, and for a second or its next slot at least.
+func (b *block) putOff(now, longest sample.Time) {
+	b.refusedSince = cmp.Or(b.refusedSince, now)
+	b.due = max(min(b.slotAt(now)+b.interval, now+sample.Second), now+min(now-b.refusedSince, longest))
+}
+
+func (b *block) slotAt(t sample.Time) sample.Time { return t - t%b.interval }
+
+// walk ranges over some blocks, each before its parts. It takes those as they are once the block has been dealt with.
+func walk(blocks []*block) iter.Seq[*block] {
+	return func(yield func(*block) bool) {
+		for _, b := range blocks {
+			if !yield(b) {
+				return
+			}
+			for part := range walk(b.parts) {
+				if !yield(part) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// read gives a word for each register or bit.
+func (b *block) read(c Client) ([]uint16, error) {
+	address, count, readBits := uint16(b.first.Address), uint16(b.length), c.ReadCoils
+	switch b.first.Table {
+	case catalog.Holding:
+		return c.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
+	case catalog.Input:
+		return c.ReadRegisters(address, count, modbus.INPUT_REGISTER)
+	case catalog.Discrete:
+		readBits = c.ReadDiscreteInputs
+	}
+	bits, err := readBits(address, count)
+	words := make([]uint16, len(bits))
+	for i, isSet := range bits {
+		if isSet {
+			words[i] = 1
+		}
+	}
+	return words, err
 }
 
 // valueOf takes the words from a sensor's register on. A whole number that can't be kept exactly is a bad reading, as is one that is no number.

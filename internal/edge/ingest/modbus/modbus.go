@@ -11,6 +11,7 @@ import (
 	"log"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/simonvetter/modbus"
@@ -28,188 +29,254 @@ const (
 	shortestPace, longestPace = 50 * sample.Millisecond, 200 * sample.Millisecond
 	// longestIdle is how long a connection is left unused. Many devices hang up after a minute.
 	longestIdle = 10 * sample.Second
+	// A register that is refused is asked for again within askAgain. One that gets no answer, and a block whose parts are being read, are within tryAgain.
+	askAgain, tryAgain = sample.Second, 30 * sample.Second
 )
 
 var (
-	// A device that gives one of these will give it again.
-	lasting = []error{modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue}
-	passing = []error{modbus.ErrServerDeviceBusy, modbus.ErrServerDeviceFailure, modbus.ErrAcknowledge, errLate}
-	errLate = errors.New("the answer came too late to be dated")
+	// Any one of a request's registers may be the cause of these.
+	ofARegister = []error{
+		modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure,
+		modbus.ErrMemoryParityError, modbus.ErrGWPathUnavailable, modbus.ErrGWTargetFailedToRespond, modbus.ErrRequestTimedOut,
+	}
+	ofTheDevice = []error{modbus.ErrServerDeviceBusy, modbus.ErrAcknowledge, errLate}
+	errLate     = errors.New("the answer came too late to be dated")
 )
 
-// client is all that is used of the library's, so nothing here can write to a turbine.
-type client interface {
+// isRefusal reports whether the connection can go on after an error. The library has only words for a maker's own exceptions.
+func isRefusal(err error) bool {
+	return slices.Contains(ofARegister, err) || slices.Contains(ofTheDevice, err) || strings.HasPrefix(err.Error(), "unknown exception code")
+}
+
+// Client is all that is used of the library's, so nothing here can write to a turbine.
+type Client interface {
 	ReadCoils(address, count uint16) ([]bool, error)
 	ReadDiscreteInputs(address, count uint16) ([]bool, error)
 	ReadRegisters(address, count uint16, table modbus.RegType) ([]uint16, error)
+	Close() error
 }
 
 // Poll is a direct.Protocol.
 func Poll(ctx context.Context, d *direct.Device, line direct.Line) error {
-	c, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + d.Address.Host, Timeout: answerPatience, Logger: log.New(io.Discard, "", 0)})
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(c.SetUnitId(d.Address.Unit), c.Open()); err != nil {
-		return err
-	}
-	defer c.Close()
-	return poll(ctx, c, d.Sensors, line)
+	return PollOver(ctx, func() (Client, error) {
+		c, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + d.Address.Host, Timeout: answerPatience, Logger: log.New(io.Discard, "", 0)})
+		if err != nil {
+			return nil, err
+		}
+		return c, errors.Join(c.SetUnitId(d.Address.Unit), c.Open())
+	}, d.Sensors, line)
 }
 
 // poller is one connection.
 type poller struct {
-	client  client
+	client  Client
+	prober  prober
+	line    direct.Line
 	sensors []direct.Sensor
+	states  []state
 	blocks  []*block
-	last    []direct.Reading // Of each sensor that reports on change.
-	asked   sample.Time      // When the last request was sent.
+	asked   sample.Time // When the last request was sent.
 	message direct.Message
-	isNews  bool // Some block's refusal has changed.
+	isNews  bool // Some sensor's refusal has changed.
 }
 
-func poll(ctx context.Context, c client, sensors []direct.Sensor, line direct.Line) error {
-	p := &poller{client: c, sensors: sensors, blocks: blocksOf(sensors), last: make([]direct.Reading, len(sensors))}
+// state is how one sensor's polls have gone.
+type state struct {
+	slot    sample.Time // The start of the interval in which it was last read.
+	polled  sample.Time // When that was, or zero if a poll has been missed since.
+	value   float64
+	refusal error // Of its last request.
+}
+
+// PollOver is Poll for connections that a function makes.
+func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct.Sensor, line direct.Line) error {
+	c, err := dial()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	p := &poller{client: c, prober: prober{dial: dial, sensors: sensors}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
 	p.message.Span.From = sample.Now()
-	for {
-		began := sample.Now()
+	for began := sample.Now(); ; {
 		if err := p.pollDue(ctx); errors.Is(err, io.EOF) {
 			return errors.New("the device hung up: it may allow fewer connections than two")
 		} else if err != nil {
 			return err
 		}
-		if p.isNews {
-			line.Warn(p.warnings())
-		}
 		now := sample.Now()
-		next := now + longestPace
-		for _, b := range p.blocks {
-			next = min(next, b.slot+b.interval)
+		next, nextFast := p.nextDue(sample.Forever), p.nextDue(sample.Second)
+		// A slot that has begun may yet be missed, and another edge must then make up for it. No alert waits for that of a slow sensor.
+		end := min(now, nextFast-1)
+		from := p.message.Span.From
+		isDelivered := now-from >= shortestPace && end > from || now < from
+		if next == sample.Forever {
+			if p.prober.witness != nil || now-from > tryAgain {
+				return modbus.ErrRequestTimedOut
+			}
+			nextMute(p.blocks, sample.Forever).wake() // No other waits for it.
+			next = now
+		} else if isDelivered {
+			p.deliver(end, min(longestPace+now-began, records.OnTime))
 		}
-		if now-p.message.Span.From >= shortestPace || now < p.message.Span.From {
-			end := min(now, next-1) // A slot that has begun may yet be missed, and another edge must then make up for it.
-			p.message.Span.To, p.message.Pace, p.message.Confirms = end, min(longestPace+now-began, records.OnTime), true
-			line.Deliver(p.message)
-			p.message = direct.Message{Span: sample.Span{From: end}, Readings: line.Room()}
-		}
-		if !chans.Sleep(ctx, time.Duration(next-sample.Now())) || ctx.Err() != nil {
+		if !chans.Sleep(ctx, time.Duration(min(next, now+longestPace)-sample.Now())) || ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if isDelivered || next > now {
+			began = sample.Now()
 		}
 	}
 }
 
-// pollDue reads each block that has a new slot.
+// nextDue returns when the next poll is among those of up to some interval, or sample.Forever.
+func (p *poller) nextDue(slowest sample.Time) sample.Time {
+	next := sample.Forever
+	for b := range walk(p.blocks) {
+		if b.parts == nil && !b.isMute && b.interval <= slowest {
+			next = min(next, b.due)
+		}
+	}
+	return next
+}
+
+func (p *poller) deliver(end, pace sample.Time) {
+	m := p.message
+	if p.isNews {
+		p.line.Warn(p.warnings())
+		p.isNews, m.Unread = false, direct.SetOf(len(p.states), func(i int) bool { return p.states[i].refusal != nil })
+	}
+	m.Span.To, m.Pace, m.Confirms = end, pace, true
+	p.line.Deliver(m)
+	p.message = direct.Message{Span: sample.Span{From: end}, Readings: p.line.Room(), Unread: m.Unread}
+}
+
+// pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
-	for i := 0; i < len(p.blocks) && ctx.Err() == nil; i++ {
-		b, now := p.blocks[i], sample.Now()
-		slot := now - now%b.interval
-		if slot == b.slot {
+	if p.prober.witness != nil {
+		p.prober.goOn(p.blocks)
+	}
+	hasSteppedBack := sample.Now() < p.asked
+	var interval, fasterDue sample.Time // Of the last request.
+	for b := range walk(p.blocks) {
+		if hasSteppedBack {
+			b.due = 0
+		}
+		now := sample.Now()
+		if ctx.Err() != nil || b.isMute || !b.isWorthAsking() || now < b.due && now-p.asked < longestIdle {
 			continue
 		}
-		if b.slot != 0 && slot != b.slot+b.interval {
-			p.miss(b)
-			p.message.Lacks = direct.PollMissed
+		if b.interval != interval {
+			interval, fasterDue = b.interval, p.nextDue(b.interval-1)
+		} else if now >= fasterDue && (b.due == 0 || now < b.due+b.interval) {
+			continue
 		}
-		b.slot = slot
-		err := p.pollOne(b, now)
-		switch {
+		p.asked = now
+		switch err := p.pollOne(b, now); {
 		case err == nil:
-		case slices.Contains(passing, err):
-			p.miss(b)
-			p.message.Lacks = direct.PollMissed
-		case !slices.Contains(lasting, err):
+			p.noteAnswer(b)
+			b.due, b.refusedSince, b.parts, b.hasAnswered = b.slotAt(now)+b.interval, 0, nil, true
+		case !isRefusal(err), errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
 			return err
-		case len(b.sensors) > 1:
-			p.miss(b)
-			p.blocks, i = slices.Replace(p.blocks, i, i+1, p.halves(b)...), i-1
 		default:
-			p.miss(b)
+			p.refuse(b, err)
 		}
-		p.isNews, b.refusal = p.isNews || !errors.Is(err, b.refusal), err
-	}
-	if sample.Now()-p.asked < longestIdle {
-		return nil
-	}
-	if _, err := p.read(p.blocks[0]); !slices.Contains(lasting, err) && !slices.Contains(passing, err) {
-		return err
 	}
 	return nil
 }
 
-// halves splits a block that was refused, so that a wrong register costs only its own sensor.
-func (p *poller) halves(b *block) (blocks []*block) {
-	for at, i := range b.sensors {
-		if single := blockOf(p.sensors, i); at == 0 || at == len(b.sensors)/2 || !blocks[len(blocks)-1].join(single) {
-			blocks = append(blocks, single)
+// noteAnswer takes a block that has been read. Until one has, it may be the whole device that is mute.
+func (p *poller) noteAnswer(b *block) {
+	if p.prober.witness == nil {
+		for other := range walk(p.blocks) {
+			if other.isMute {
+				other.wake()
+			}
 		}
 	}
-	return blocks
+	p.prober.witness = b
+}
+
+func (p *poller) refuse(b *block, err error) {
+	isDevices := slices.Contains(ofTheDevice, err)
+	if b.isMute = errors.Is(err, modbus.ErrRequestTimedOut); b.isMute {
+		p.line.Interrupted(err)
+	}
+	if !isDevices {
+		b.split(p.sensors)
+	}
+	if b.isMute || b.parts != nil {
+		b.putOff(sample.Now(), tryAgain)
+	} else {
+		b.putOff(sample.Now(), askAgain)
+	}
+	for part := range walk([]*block{b}) {
+		if part.parts != nil || part != b && !part.isMute {
+			continue // It may yet be read in this slot.
+		}
+		for _, i := range part.sensors {
+			if p.miss(i); isDevices {
+				p.message.Lacks = direct.PollMissed
+			}
+			p.setRefusal(i, err)
+		}
+	}
+}
+
+func (p *poller) setRefusal(sensor int, err error) {
+	s := &p.states[sensor]
+	p.isNews, s.refusal = p.isNews || !errors.Is(err, s.refusal), err
 }
 
 func (p *poller) pollOne(b *block, now sample.Time) error {
-	words, err := p.read(b)
+	words, err := b.read(p.client)
 	if err != nil {
 		return err
 	}
-	dated := now - (now-b.slot)%sample.Second // A slow sensor's first poll is far into its slot.
+	slot := b.slotAt(now)
+	dated := now - (now-slot)%sample.Second // A slow sensor's first poll is far into its slot.
 	if sample.Now()-dated > records.OnTime {
 		return errLate
 	}
 	for _, i := range b.sensors {
-		s, r := &p.sensors[i], direct.Reading{Time: dated, Sensor: int32(i)}
+		s, last, r := &p.sensors[i], &p.states[i], direct.Reading{Time: dated, Sensor: int32(i)}
+		if p.setRefusal(i, nil); last.slot == slot && (last.polled != 0 || !s.OnChange) {
+			continue
+		}
+		if last.slot != 0 && last.slot+b.interval != slot || p.message.Unread.Has(i) {
+			p.miss(i)
+			p.message.Lacks = direct.PollMissed
+		}
 		r.Value, r.Quality = valueOf(s, words[s.Register.Address-b.first.Address:])
 		if s.OnChange {
-			if b.polled != 0 && math.Float64bits(r.Value) == math.Float64bits(p.last[i].Value) {
-				continue
-			}
-			r.Time, p.last[i] = now-now%sample.Millisecond, r
+			r.Time = now - now%sample.Millisecond
 		}
-		p.message.Readings = append(p.message.Readings, r)
+		if !s.OnChange || last.polled == 0 || math.Float64bits(r.Value) != math.Float64bits(last.value) {
+			p.message.Readings = append(p.message.Readings, r)
+		}
+		last.slot, last.polled, last.value = slot, now, r.Value
 	}
-	b.polled = now
 	return nil
 }
 
-// miss notes that a block's report-on-change values are unknown since it was last read.
-func (p *poller) miss(b *block) {
-	for _, i := range b.sensors {
-		if p.sensors[i].OnChange && b.polled != 0 {
-			p.message.Readings = append(p.message.Readings, direct.Reading{Time: b.polled, Sensor: int32(i), Lost: true})
-		}
+// miss notes the first poll that a sensor lacks. If it reports on change, it is unknown since it was last read.
+func (p *poller) miss(sensor int) {
+	s := &p.states[sensor]
+	if s.polled == 0 {
+		return
 	}
-	b.polled = 0
-}
-
-// read gives a word for each register or bit.
-func (p *poller) read(b *block) ([]uint16, error) {
-	p.asked = sample.Now()
-	address, count, readBits := uint16(b.first.Address), uint16(b.length), p.client.ReadCoils
-	switch b.first.Table {
-	case catalog.Holding:
-		return p.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
-	case catalog.Input:
-		return p.client.ReadRegisters(address, count, modbus.INPUT_REGISTER)
-	case catalog.Discrete:
-		readBits = p.client.ReadDiscreteInputs
+	if p.sensors[sensor].OnChange {
+		p.message.Readings = append(p.message.Readings, direct.Reading{Time: s.polled, Sensor: int32(sensor), Lost: true})
 	}
-	bits, err := readBits(address, count)
-	words := make([]uint16, len(bits))
-	for i, isSet := range bits {
-		if isSet {
-			words[i] = 1
-		}
-	}
-	return words, err
+	s.polled, p.message.Lacks = 0, direct.PollMissed
 }
 
 func (p *poller) warnings() []string {
 	var refused []string
-	for _, b := range p.blocks {
-		if b.refusal != nil {
-			refused = append(refused, fmt.Sprintf("%s (%s: %v)", p.sensors[b.sensors[0]].Name, b.first, b.refusal))
+	for i, s := range p.states {
+		if s.refusal != nil {
+			refused = append(refused, fmt.Sprintf("%s (%s: %v)", p.sensors[i].Name, p.sensors[i].Register, s.refusal))
 		}
 	}
-	if p.isNews = false; refused == nil {
+	if refused == nil {
 		return nil
 	}
 	return []string{"The device does not give " + catalog.SomeOf(refused) + "."}

@@ -58,9 +58,13 @@ func TestBlocksHaveNoHolesAndFitARequest(t *testing.T) {
 
 // slowOnce is a device whose third answer takes 350 ms.
 type slowOnce struct {
-	client
+	Client
 	requests atomic.Int32
 }
+
+func (s *slowOnce) dial() (Client, error) { return s, nil }
+
+func (*slowOnce) Close() error { return nil }
 
 func (s *slowOnce) ReadRegisters(_, count uint16, _ modbus.RegType) ([]uint16, error) {
 	if s.requests.Add(1) == 3 {
@@ -73,7 +77,7 @@ func TestAMissedPollIsAGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := sample.Now()
 		line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
-			return poll(ctx, new(slowOnce), d.Sensors, line)
+			return PollOver(ctx, new(slowOnce).dial, d.Sensors, line)
 		}, directtest.Device(header+"power,,10,,,input 0,int16\nstate,,10,yes,,input 1,int16", "modbus://plc", ""))
 		time.Sleep(750 * time.Millisecond)
 		line.Look(func(g *directtest.Got) {
@@ -106,7 +110,7 @@ func TestNoWholeMessageReachesIntoASlotThatIsMissed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 750*time.Millisecond)
 		defer cancel()
 		began, line := sample.Now(), &wholeSpans{Line: new(directtest.Line)}
-		_ = poll(ctx, new(slowOnce), directtest.Device(header+"power,,10,,,input 0,int16", "modbus://plc", "").Sensors, line) // It ends with ctx.
+		_ = PollOver(ctx, new(slowOnce).dial, directtest.Device(header+"power,,10,,,input 0,int16", "modbus://plc", "").Sensors, line) // It ends with ctx.
 		missed := sample.Span{From: began + 300*sample.Millisecond, To: began + 500*sample.Millisecond}
 		if len(line.spans) != 2 || line.spans.Meets(missed) {
 			t.Errorf("it has missed %v, and says that it has %v", missed, line.spans)

@@ -294,7 +294,7 @@ func (c *connection) answer() {
 			if deaf == nil {
 				_ = c.write(c.farewell(err))
 			}
-			c.conn.NetConn().Close()
+			c.conn.Close()
 		case deaf == nil:
 			// A client that has hung up takes no answers, but what it sent is still to be read.
 			deaf = c.write(next.answers)

@@ -1,112 +1,160 @@
 package mqtt
 
 import (
-	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"hash/fnv"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A bridge that moves to another edge brings data whose birth went to the last one. That data is held until the birth
-// that the edge asks for. It is read by that one only if it declares just what the last did, as the ledger's digest shows.
+// A bridge that moves to another edge brings data whose birth went to the last one. That data is parked in the logs until the
+// birth that the edge asks for. The farm may have missed a birth in between, so a metric is read only if its alias
+// stands for the same in that birth as in the last, of which the ledger has a hash for each alias.
 
+// noPacket is the place of a refusal that is not about a packet in hand.
+const noPacket = -1
+
+// These are in a parked metric's Form, above the number of its value's field.
 const (
-	// mostHeld bounds a connection's held metrics, so that they fit the write that has their birth.
-	mostHeld = field.HalfFull - maxMetrics/2
-	holdFor  = sample.Minute
-	// declareEvery is how often a birth's digest is offered to the ledger, until it has it.
-	declareEvery = 5 * sample.Second
-	// noPacket is the place of a refusal that is not about a packet in hand.
-	noPacket = -1
+	isNull = 1 << (8 + iota)
+	followsGap
 )
 
-var (
-	errNoRebirth    = errors.New("data that came before its birth was dropped, since no birth followed")
-	errOtherAliases = errors.New("data that came before its birth was dropped, since that birth differs from the last")
-)
+var errOtherAliases = errors.New("data that came before its birth was dropped, since its alias has another meaning in that birth than in the last")
 
-// held is the metrics of one device that wait for its birth.
+// held is a device whose data waits for its birth.
 type held struct {
-	digest  uint64 // Of the birth under which they were sent.
-	since   sample.Time
-	metrics []metric
-	newest  sample.Time
-	lost    []sample.Time // After which messages are missing.
+	meanings map[uint64]uint32 // By alias, in its last birth.
+	digest   uint64            // Of that birth, if release 0.4.0 took it.
+	unbroken bool              // No message is missing since its last.
 }
 
 func (t topic) source() string { return t.group + "/" + t.node + "/" + t.device }
 
-// digest doesn't depend on the order of the birth's metrics, and is never zero.
+func (m *declared) describe() []byte {
+	return fmt.Appendf(nil, "%d %d %s", m.alias, m.datatype, m.name)
+}
+
+// meanings returns what the farm keeps of a birth: each alias, and a hash of what it stands for.
+func (d *device) meanings() (birth []byte) {
+	for _, alias := range slices.Sorted(maps.Keys(d.byAlias)) {
+		birth = binary.LittleEndian.AppendUint32(binary.AppendUvarint(birth, alias), crc32.ChecksumIEEE(d.byAlias[alias].describe()))
+	}
+	return birth
+}
+
+func parseMeanings(birth []byte) map[uint64]uint32 {
+	meanings := map[uint64]uint32{}
+	for len(birth) > 0 {
+		alias, n := binary.Uvarint(birth)
+		meanings[alias], birth = binary.LittleEndian.Uint32(birth[n:]), birth[n+4:]
+	}
+	return meanings
+}
+
+// digest is all that release 0.4.0 kept of a birth. It doesn't depend on the order of the metrics, and is never zero.
 func (d *device) digest() (sum uint64) {
 	for _, m := range d.byName {
 		h := fnv.New64a()
-		_, _ = fmt.Fprintf(h, "%d %d %s", m.alias, m.datatype, m.name) // A hash takes anything.
+		_, _ = h.Write(m.describe()) // A hash takes anything.
 		mixed := h.Sum64()
 		sum += mixed * (mixed>>32 | 1)
 	}
 	return sum | 1
 }
 
-// hold reports whether it has kept a metric for the device's next birth.
-func (sp *sparkplug) hold(w *field.Write, t topic, node *edgeNode, m metric) bool {
-	if sp.tellsRefusals || sp.held >= mostHeld || m.millis == 0 || len(m.name) > maxName {
-		return false
-	}
-	h := node.held[t.device]
-	if h == nil {
-		h = &held{digest: w.Declared(t.source()), since: w.Arrived}
-		node.held[t.device] = h
-	}
-	if h.digest == 0 {
-		return false
-	}
-	m.name = bytes.Clone(m.name)
-	h.metrics, h.newest = append(h.metrics, m), max(h.newest, m.time())
-	sp.held++
-	return true
+func meaningUnder(digest, alias uint64) uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d", digest, alias))
 }
 
-// release adds what was held for a device that has just been born.
-func (sp *sparkplug) release(w *field.Write, t topic, node *edgeNode, d *device) {
-	h := node.held[t.device]
-	if h == nil || h.digest != d.declares {
-		sp.drop(w, node, t.device, errOtherAliases)
-		return
+// meaningOf returns a hash that only the same metric has in the device's next birth.
+func (h *held) meaningOf(m *metric) (meaning uint32, isKnown bool) {
+	if len(m.name) > 0 {
+		return crc32.ChecksumIEEE(m.name), true
 	}
-	for i := range h.metrics {
-		m := &h.metrics[i]
-		if !d.identify(m) {
-			w.Malformed(noPacket, undeclared(t, node, d, m))
-		} else if part := w.Turbine(noPacket, d.turbine); part != nil && !isHousekeeping(m.name) {
-			d.add(w, noPacket, part, m, field.Live)
-		}
+	if len(h.meanings) == 0 {
+		return meaningUnder(h.digest, m.alias), m.hasAlias && h.digest != 0
 	}
-	for _, after := range h.lost {
-		d.doubt(w, noPacket, field.LostAfter, after)
-	}
-	sp.held -= len(h.metrics)
-	delete(node.held, t.device)
+	meaning, isKnown = h.meanings[m.alias]
+	return meaning, isKnown && m.hasAlias
 }
 
-// drop refuses what was held for a device.
-func (sp *sparkplug) drop(w *field.Write, node *edgeNode, device string, why error) {
-	if h := node.held[device]; h != nil {
-		for range h.metrics {
-			w.Malformed(noPacket, why)
+// byMeaning is the reverse of meaningOf.
+func (d *device) byMeaning() map[uint32]*declared {
+	all, digest := map[uint32]*declared{}, d.digest()
+	for _, m := range d.byName {
+		all[crc32.ChecksumIEEE(m.name)] = m
+	}
+	for alias, m := range d.byAlias {
+		all[crc32.ChecksumIEEE(m.describe())], all[meaningUnder(digest, alias)] = m, m
+	}
+	return all
+}
+
+// holder returns a function for one message's metrics, which reports whether it has parked one for the device's next birth.
+func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*metric) bool {
+	var lot *field.Lot
+	return func(m *metric) bool {
+		h := n.held[t.device]
+		if h == nil {
+			h = &held{meanings: parseMeanings(w.Declared(t.source())), digest: w.DeclaredDigest(t.source())}
+			n.held[t.device] = h
 		}
-		sp.held -= len(h.metrics)
-		delete(node.held, device)
+		meaning, isKnown := h.meaningOf(m)
+		if !isKnown || m.millis == 0 {
+			return false
+		}
+		if lot == nil {
+			part := w.Turbine(place, d.turbine)
+			if part == nil {
+				return false
+			}
+			lot = w.Lot(part, t.source())
+		}
+		form := uint16(m.valueField)
+		if m.null {
+			form |= isNull
+		}
+		if !h.unbroken {
+			form, h.unbroken = form|followsGap, true
+		}
+		lot.Park(field.Parked{Time: m.time(), Bits: m.bits, Sensor: meaning, Form: form, Quality: m.quality})
+		return true
 	}
 }
 
-// dropHeld refuses what a node has had held since some time or before.
-func (sp *sparkplug) dropHeld(w *field.Write, node *edgeNode, since sample.Time) {
-	for device, h := range node.held {
-		if h.since <= since {
-			sp.drop(w, node, device, errNoRebirth)
+// release adds what any connection has parked for a device that has just been born.
+func (n *edgeNode) release(w *field.Write, t topic, d *device) {
+	var byMeaning map[uint32]*declared
+	var newest sample.Time
+	w.Unpark(t.source(), func(w *field.Write, s field.Parked) {
+		if byMeaning == nil {
+			byMeaning = d.byMeaning()
 		}
+		if s.Form&followsGap != 0 && newest != 0 && newest < s.Time {
+			d.doubt(w, noPacket, field.LostAfter, newest)
+		}
+		newest = max(newest, s.Time)
+		of := byMeaning[s.Sensor]
+		if of == nil {
+			w.Malformed(noPacket, errOtherAliases)
+		} else if part := w.Turbine(noPacket, d.turbine); part != nil && !of.isHousekeeping {
+			d.add(w, noPacket, part, &metric{
+				name: of.name, datatype: of.datatype, declared: of, millis: uint64(s.Time / sample.Millisecond),
+				bits: s.Bits, valueField: protowire.Number(uint8(s.Form)), null: s.Form&isNull != 0, quality: s.Quality,
+			}, field.Live)
+		}
+	})
+	if h := n.held[t.device]; newest != 0 && (h == nil || !h.unbroken) {
+		d.doubt(w, noPacket, field.LostAfter, newest)
 	}
+	delete(n.held, t.device)
 }

@@ -17,9 +17,10 @@ func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
 		want            []float64
 		refused         int
 	}{
-		"the same birth":   {1, 2, time.Second, []float64{1, 2, 3, 4}, 0},
-		"other aliases":    {2, 1, time.Second, []float64{1, 4}, 2},
-		"a birth too late": {1, 2, 2 * time.Minute, []float64{1, 4}, 2},
+		"the same birth":                         {1, 2, time.Second, []float64{1, 2, 3, 4}, 0},
+		"other aliases":                          {2, 1, time.Second, []float64{1, 4}, 2},
+		"a late birth":                           {1, 2, 2 * time.Minute, []float64{1, 2, 3, 4}, 0},
+		"a birth in which another alias differs": {1, 3, time.Second, []float64{1, 2, 3, 4}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(b *bench) {
@@ -33,12 +34,28 @@ func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
 				time.Sleep(c.after)
 				refused += b.node("NBIRTH", 0, metric("wind speed", c.windIs, 0), metric("power", c.powerIs, 4))
 				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
-				if refused != c.refused || b.sparkplug.held != 0 {
-					b.Errorf("%d refused, and %d still held", refused, b.sparkplug.held)
+				if refused != c.refused {
+					b.Errorf("%d refused", refused)
 				}
 			})
 		})
 	}
+}
+
+func TestDataThatComesBeforeItsBirthOutlastsItsEdge(t *testing.T) {
+	onBench(t, func(b *bench) {
+		metric := func(name string, value float32) []byte { return appendMetric(nil, name, 1, nowMillis(), value) }
+		b.node("NBIRTH", 0, metric("power", 1))
+		for seq := range int64(2) {
+			b.reconnect()
+			time.Sleep(20 * time.Second)
+			b.node("NDATA", 7+seq, metric("", float32(2+seq)))
+		}
+		b.reconnect()
+		time.Sleep(time.Second)
+		b.node("NBIRTH", 0, metric("power", 4))
+		checkValues(b.T, b.farm.Points(1, power, 0), 1, 2, 3, 4)
+	})
 }
 
 func TestAGapInHeldDataEndsTheValueBeforeIt(t *testing.T) {

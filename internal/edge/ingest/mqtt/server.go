@@ -29,17 +29,38 @@ const (
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	connected := &clients{paces: ingest.NewPaces(), byID: map[clientID]*connection{}}
 	defer inputs.Watch(ctx)()
-	mtls.Serve(ctx, netutil.LimitListener(mtls.SmallSockets(l, socketHolds, readSize), maxConnections), func(raw net.Conn) {
-		conn := tls.Server(raw, config)
+	l = tls.NewListener(netutil.LimitListener(mtls.SmallSockets(l, socketHolds, readSize), maxConnections), config)
+	mtls.Serve(ctx, politeListener{l}, func(accepted net.Conn) {
+		conn := accepted.(politeConn)
 		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
-		accepted, err := s.connect()
+		connack, err := s.connect()
 		if err == nil {
-			err = newConnection(s).serve(ctx, connected, accepted)
+			err = newConnection(s).serve(ctx, connected, connack)
 		}
 		if errors.Is(err, errMalformed) {
 			inputs.Refused(protocol, s.who.Name, field.Malformed, 1, errMalformed.Error())
 		}
 	})
+}
+
+// politeConn ends with TLS's close_notify. Without that, Mosquitto's client takes the end for a fatal error, and never connects again.
+type politeConn struct{ *tls.Conn }
+
+// Close doesn't wait long for a client that has stopped reading.
+func (c politeConn) Close() error {
+	defer time.AfterFunc(lastWords, func() { c.NetConn().Close() }).Stop()
+	_ = c.CloseWrite() // Unlike Close, it waits for a write that is under way. The connection ends either way.
+	return c.NetConn().Close()
+}
+
+type politeListener struct{ net.Listener }
+
+func (l politeListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return politeConn{conn.(*tls.Conn)}, nil
 }
 
 // clientID is a client's id among those of its gateway. One gateway can't end another's connection.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +30,7 @@ var errNotAuthorized = errors.New("the gateway may no longer send")
 // What must outlast it, to take a QoS 2 message once, is in the farm's logs.
 type session struct {
 	inputs         *field.Inputs
-	conn           *tls.Conn
+	conn           politeConn
 	codec          codec
 	hello          packet
 	who, certified trust.Identity
@@ -314,7 +313,7 @@ func (s *session) farewell(cause error) []byte {
 	if s.codec.version != 5 {
 		return nil
 	}
-	p := packet{typ: v5.DISCONNECT, code: unspecifiedError, reason: cause.Error()}
+	p := packet{typ: v5.DISCONNECT, reason: cause.Error()}
 	switch {
 	case errors.Is(cause, errTakenOver):
 		p.code, p.reason = sessionTakenOver, errTakenOver.Error()
@@ -324,6 +323,8 @@ func (s *session) farewell(cause error) []byte {
 		p.code, p.reason = malformedPacket, errMalformed.Error()
 	case errors.Is(cause, errNotAuthorized):
 		p.code = notAuthorized
+	default:
+		return nil // The client is to come back, and Mosquitto's doesn't after a DISCONNECT.
 	}
 	return s.appendPacket(nil, p)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -274,7 +275,9 @@ func TestNoAnswerWithoutTwoDisks(t *testing.T) {
 		for qos := byte(1); qos <= 2; qos++ {
 			c := dial(t, port, hello{version: version})
 			c.publish(qos, "\x00\x01", "windsnap/1/power", "1")
-			c.expectEnd("\x80")
+			if first, err := c.in.ReadByte(); !errors.Is(err, io.EOF) {
+				t.Errorf("in place of the end, it got %#x and %v", first, err)
+			}
 		}
 	})
 }

@@ -32,7 +32,6 @@ type sparkplug struct {
 	came, read sample.Time
 	ahead      sample.Time // The most that a message's timestamp has been ahead of its reading.
 	measured   bool        // A timestamp has been read as it came, so that ahead is all of the clock's error.
-	held       int         // Metrics.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
 	standing      sample.Time // This edge's, when it was last looked at.
@@ -60,9 +59,6 @@ type device struct {
 	byAlias map[uint64]*declared
 	// recent is byAlias by an alias's low bits, which are cheaper to try. Most gateways count their aliases up.
 	recent []*declared
-	// declares is the digest of its birth, and declared when that was last offered to the ledger.
-	declares uint64
-	declared sample.Time
 }
 
 type declared struct {
@@ -130,7 +126,6 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	} else {
 		node.follow(w, place, uint8(m.seq))
 	}
-	sp.dropHeld(w, node, w.Arrived-holdFor)
 	node.heard, node.sent, node.history = w.Arrived, 0, 0
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
@@ -183,7 +178,6 @@ func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64) {
 	stale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq
 	if !stale {
 		sp.forgetAll(w, place, node)
-		sp.dropHeld(w, node, sample.Forever)
 		delete(sp.nodes, key)
 	}
 }
@@ -203,9 +197,7 @@ func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
 func (n *edgeNode) lose(w *field.Write, place int) {
 	n.skipped, n.needed = n.born, true
 	for _, h := range n.held {
-		if last := len(h.lost) - 1; h.newest != 0 && (last < 0 || h.lost[last] != h.newest) {
-			h.lost = append(h.lost, h.newest)
-		}
+		h.unbroken = false
 	}
 	for _, d := range n.devices {
 		d.doubt(w, place, field.Lost, n.heard)
@@ -243,6 +235,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		sp.metrics++
 	}
 	var part *field.Part
+	hold := node.holder(w, place, t, d)
 	payload.eachMetric(func(m *metric, unread error) {
 		m.millis = cmp.Or(m.millis, payload.millis)
 		var err error
@@ -255,7 +248,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		case d.identify(m):
 		case m.selfContained():
 			node.needed, err = true, sp.declare(d, m)
-		case !d.born && unread == nil && sp.hold(w, t, node, *m):
+		case !d.born && unread == nil && !sp.tellsRefusals && hold(m):
 			node.needed = true
 			return
 		default:
@@ -289,12 +282,8 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		d.add(w, place, part, m, node.modeOf(m, birth))
 	})
 	if birth {
-		d.declares = d.digest()
-		sp.release(w, t, node, d)
-	}
-	if d.born && w.Arrived-d.declared >= declareEvery {
-		d.declared = w.Arrived
-		w.Declare(t.source(), d.declares)
+		node.release(w, t, d)
+		w.Declare(t.source(), d.meanings())
 	}
 	return nil
 }
@@ -456,7 +445,6 @@ func (sp *sparkplug) forgetAll(w *field.Write, place int, node *edgeNode) {
 // node that has been born again on another connection is not affected.
 func (sp *sparkplug) hangUp(w *field.Write, heard sample.Time) {
 	for _, node := range sp.nodes {
-		sp.dropHeld(w, node, sample.Forever)
 		for _, d := range node.devices {
 			sp.end(w, 0, d, heard)
 		}

@@ -35,13 +35,19 @@ func (s *session) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	opened.Limit(s.largestRequest)
 	return s.activate(ctx, keys)
 }
 
-func (s *session) close() {
-	if s.channel != nil {
-		s.channel.Close(s.token)
+// close opens another channel if need be. A server has room for few sessions, and keeps one that is left for keptFor.
+func (s *session) close(ctx context.Context) {
+	if s.channel == nil || s.channel.Close(s.token) || s.token == nil {
+		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, channel.AnswerPatience)
+	defer cancel()
+	_ = s.connect(ctx) // A session that can't be activated may still be closed.
+	s.channel.Close(s.token)
 }
 
 func (s *session) make(ctx context.Context, keys *uapolicy.EncryptionAlgorithm) error {
@@ -58,10 +64,10 @@ func (s *session) make(ctx context.Context, keys *uapolicy.EncryptionAlgorithm) 
 	if err != nil {
 		return err
 	}
+	s.token, s.nonce, s.largestRequest = answer.AuthenticationToken, answer.ServerNonce, answer.MaxRequestMessageSize
 	if !s.IsNone() && (len(answer.ServerNonce) < nonceSize || keys.VerifySignature(slices.Concat(s.Certificate, nonce), answer.ServerSignature.Signature) != nil) {
 		return errors.New("the server has not signed the session")
 	}
-	s.token, s.nonce = answer.AuthenticationToken, answer.ServerNonce
 	return nil
 }
 

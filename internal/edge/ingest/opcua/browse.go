@@ -31,7 +31,7 @@ func (c *Client) Browse(ctx context.Context, address catalog.Address, certificat
 	if err != nil {
 		return nil, err
 	}
-	defer s.close()
+	defer s.close(ctx)
 	root, err := s.nodeID(under)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not a node id of this server", under)
@@ -120,6 +120,15 @@ func (s *session) describe(ctx context.Context, nodes []*found) (variables []cat
 		values, failure := s.read(ctx, attribute, ids)
 		err = errors.Join(err, failure)
 		return values
+	}
+	if ranks := read(ua.AttributeIDValueRank, ""); err == nil { // Arrays may not fit an answer.
+		all := nodes
+		nodes = nil
+		for i, n := range all {
+			if dimensions, _ := ranks[i].(int32); dimensions <= 0 {
+				nodes = append(nodes, n)
+			}
+		}
 	}
 	values, types, intervals := read(ua.AttributeIDValue, ""), read(ua.AttributeIDDataType, ""), read(ua.AttributeIDMinimumSamplingInterval, "")
 	units, ranges := read(ua.AttributeIDValue, "EngineeringUnits"), read(ua.AttributeIDValue, "EURange")

@@ -1,6 +1,7 @@
 package opcua
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -69,7 +70,7 @@ func TestTheSecureChannelAgainstNodeOPCUA(t *testing.T) {
 				must.Do(s.connect(t.Context()))
 				must.Do(s.channel.(*channel.Channel).Renew(t.Context()))
 				answer, err := ask[ua.ReadResponse](t.Context(), s, &ua.ReadRequest{NodesToRead: many})
-				if s.close(); err != nil || len(answer.Results) != len(many) || answer.Results[len(many)-1].Value.Value() != "A-17" {
+				if s.close(t.Context()); err != nil || len(answer.Results) != len(many) || answer.Results[len(many)-1].Value.Value() != "A-17" {
 					t.Errorf("%s: %d results, %v", policy, len(answer.Results), err)
 				}
 			}
@@ -95,6 +96,35 @@ func TestTheSecureChannelAgainstNodeOPCUA(t *testing.T) {
 				t.Errorf("spoilt channel %d was opened", i)
 			}
 			spoil.Store(nil)
+		}
+	})
+
+	t.Run("a session is closed though its channel has broken", func(t *testing.T) {
+		s, cut := choose(policies[0]), func(chunk []byte) []byte { return make([]byte, len(chunk)) }
+		must.Do(s.connect(t.Context()))
+		spoil.Store(&cut)
+		if s.readServer(t.Context()) == nil {
+			t.Error("the channel has not broken")
+		}
+		spoil.Store(nil)
+		s.close(t.Context())
+		if err := s.connect(t.Context()); !errors.Is(err, ua.StatusBadSessionIDInvalid) {
+			t.Errorf("taking it up again gives %v", err)
+		}
+	})
+
+	t.Run("requests are made to fit the server's limit", func(t *testing.T) {
+		s := choose(policies[0])
+		must.Do(s.connect(t.Context()))
+		defer s.close(t.Context())
+		s.channel.(*channel.Channel).Limit(2048)
+		serial := ua.NewStringNodeID(2, "Serial")
+		many := slices.Repeat([]*ua.ReadValueID{{NodeID: serial, AttributeID: ua.AttributeIDValue, DataEncoding: &ua.QualifiedName{}}}, 300)
+		if _, err := ask[readResponse](t.Context(), s, &ua.ReadRequest{NodesToRead: many}); !errors.Is(err, ua.StatusBadRequestTooLarge) {
+			t.Errorf("one that is too large gives %v", err)
+		}
+		if values, err := s.read(t.Context(), ua.AttributeIDValue, slices.Repeat([]*ua.NodeID{serial}, 300)); err != nil || values[299] != "A-17" {
+			t.Errorf("got %d values and %v", len(values), err)
 		}
 	})
 

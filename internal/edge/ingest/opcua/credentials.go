@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ const (
 	keyFile         = "client.pem" // Its certificate and key.
 	certificateFile = "client.der" // A copy of the certificate, as servers import it.
 	loginFile       = "login.toml"
+	serversFile     = "servers.txt"
 )
 
 // FolderIn returns the client's folder within an edge's data.
@@ -113,10 +115,20 @@ func (c *Client) makeIdentity() (*Identity, error) {
 type login struct {
 	User     string `toml:"user"`
 	Password string `toml:"password"`
+	// withheld says why it is anonymous, if the file has a user.
+	withheld error
 }
 
-// login reads the one for a server's host. Its errors quote nothing of the file.
-func (c *Client) login(host string) (login, error) {
+// explain adds to an error that the password was not sent, if that is so.
+func (l login) explain(err error) error {
+	if l.withheld == nil {
+		return err
+	}
+	return fmt.Errorf("%w, and %w", err, l.withheld)
+}
+
+// login reads the one for a server's host:port. Its errors quote nothing of the file.
+func (c *Client) login(server string) (login, error) {
 	path := filepath.Join(c.Folder, loginFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -135,8 +147,15 @@ func (c *Client) login(host string) (login, error) {
 		}
 		return login{}, fmt.Errorf("%s: write user = 'NAME' and password = 'PASSWORD', with the quotes, on a line each", path)
 	}
+	host, _, _ := net.SplitHostPort(server)
 	if own, ok := all.Hosts[host]; ok {
 		return own, nil
+	}
+	if all.User == "" {
+		return login{}, nil
+	}
+	if isListed, err := c.isListed(server); !isListed {
+		return login{withheld: fmt.Errorf("the server gets no password until %s lists %s", filepath.Join(c.Folder, serversFile), server)}, err
 	}
 	return all.login, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/gopcua/opcua/ua"
 
@@ -24,11 +25,21 @@ type item struct {
 	// last is its last reading. unusable says why that one's value could not be kept.
 	last     direct.Reading
 	unusable error
+	// sentTime is the time that came with that. isUndated says that the one which it has is not its source's.
+	sentTime  sample.Time
+	isUndated bool
+	// It has had no reading since it was refused, or since a pause of the server's.
+	wasRefused, isLost bool
 }
 
 func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }
 
 func (it *item) isRefused() bool { return it.granted.StatusCode&ua.StatusBad != 0 }
+
+// step is how often the server samples it.
+func (it *item) step() sample.Time {
+	return max(it.Interval(), sample.Time(min(it.granted.RevisedSamplingInterval, millis(sample.Hour)))*sample.Millisecond)
+}
 
 // requestFor asks for a periodic sensor's sample whenever it has a new time, and not only a new value.
 func requestFor(s *direct.Sensor, node *ua.NodeID, handle int) *ua.MonitoredItemCreateRequest {
@@ -48,12 +59,43 @@ func requestFor(s *direct.Sensor, node *ua.NodeID, handle int) *ua.MonitoredItem
 // monitor creates an item for each sensor. One that the server refuses costs only itself.
 func (sub *subscription) monitor(ctx context.Context, sensors []direct.Sensor) error {
 	sub.items = make([]item, len(sensors))
-	var wanted []*item
 	for i := range sensors {
-		it := &sub.items[i]
-		it.Sensor, it.granted.StatusCode = &sensors[i], ua.StatusBadNodeIDUnknown
-		if node, err := sub.nodeID(it.Node); err == nil {
-			it.request, wanted = requestFor(it.Sensor, node, i+1), append(wanted, it)
+		sub.items[i].Sensor, sub.items[i].granted.StatusCode = &sensors[i], ua.StatusBadNodeIDUnknown
+	}
+	if err := sub.askForRefused(ctx); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(sub.items, func(it item) bool { return !it.isRefused() }) {
+		return errors.New("the server gives none of the sheet's nodes, such as " + sub.items[0].refusal())
+	}
+	return nil
+}
+
+// askAgain asks for the nodes that were refused, if it is time. A server that is starting may lack some, and whole namespaces.
+// It waits for as long as it has so far, up to a limit. Its error is one of the channel's.
+func (sub *subscription) askAgain(ctx context.Context) error {
+	const soonest, latest = time.Second, 10 * time.Second
+	if sub.refusedAt.IsZero() || time.Since(sub.refusedAt) < max(soonest, sub.refusedFor) {
+		return nil
+	}
+	sub.refusedAt, sub.refusedFor = time.Now(), min(sub.refusedFor+time.Since(sub.refusedAt), latest)
+	err := sub.readServer(ctx)
+	if err == nil {
+		err = sub.askForRefused(ctx)
+	}
+	if err != nil && isChannels(err) {
+		return err
+	}
+	return nil
+}
+
+func (sub *subscription) askForRefused(ctx context.Context) error {
+	var wanted []*item
+	for i := range sub.items {
+		if it := &sub.items[i]; it.isRefused() {
+			if node, err := sub.nodeID(it.Node); err == nil {
+				it.request, wanted = requestFor(it.Sensor, node, i+1), append(wanted, it)
+			}
 		}
 	}
 	if err := sub.create(ctx, wanted); err != nil {
@@ -67,8 +109,11 @@ func (sub *subscription) monitor(ctx context.Context, sensors []direct.Sensor) e
 	if err := sub.create(ctx, wanted); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(sub.items, func(it item) bool { return !it.isRefused() }) {
-		return errors.New("the server gives none of the sheet's nodes, such as " + sub.items[0].refusal())
+	sub.refusedAt, sub.isNews = time.Time{}, true
+	for i := range sub.items {
+		if it := &sub.items[i]; it.isRefused() {
+			it.wasRefused, sub.refusedAt = true, time.Now()
+		}
 	}
 	return nil
 }
@@ -124,6 +169,9 @@ func (sub *subscription) warnings() (list []string) {
 	add("The server samples more slowly than was asked", slow)
 	add("The server queues fewer samples than was asked, so a short stall loses some", short)
 	add("These count as bad readings", unusable)
+	if refused != nil && sub.user.withheld != nil {
+		list = append(list, "The edge is anonymous there, since "+sub.user.withheld.Error()+".")
+	}
 	if sub.interval > publishEvery {
 		list = append(list, fmt.Sprintf("The server publishes every %.6g ms, not %.6g, which delays alerts.", millis(sub.interval), millis(publishEvery)))
 	}

@@ -61,12 +61,12 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 		}
 		size := v.readUsual(rest[numberSize:])
 		if size == 0 {
-			var data ua.DataValue
+			var data dataValue
 			var err error
 			if size, err = data.Decode(rest[numberSize:]); err != nil {
 				return errUnreadable
 			}
-			v = valueOf(&data, published)
+			v = valueOf((*ua.DataValue)(&data), published)
 		}
 		sub.addValue(int32(sensor), &v)
 		rest = rest[numberSize+size:]
@@ -89,7 +89,7 @@ func (v *value) readUsual(data []byte) (size int) {
 	if v.number, size = scalarOf(ua.TypeID(data[1]), le.Uint64(data[2:])); size == 0 || v.number-v.number != 0 {
 		return 0
 	}
-	size, v.status, v.unusable = size+2, sample.Status{}, nil
+	size, v.status, v.unusable, v.isUndated = size+2, sample.Status{}, nil, false
 	if has&ua.DataValueStatusCode != 0 {
 		size, v.status = size+4, sample.StatusOf(le.Uint32(data[size:]))
 	}

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,6 +38,8 @@ var policies = []string{ua.SecurityPolicyURIBasic256Sha256, ua.SecurityPolicyURI
 type Client struct {
 	// Folder has its certificate, its key and any passwords. They are read again for each connection.
 	Folder string
+	// Servers gives the host:port of each that the layout names. It is nil where a person names the server.
+	Servers func() []string
 
 	mu sync.Mutex
 }
@@ -53,20 +54,21 @@ func (e *UntrustedError) Error() string {
 // secureChannel is a channel.Channel.
 type secureChannel interface {
 	Call(ctx context.Context, token *ua.NodeID, request ua.Request, answer any) error
-	Close(token *ua.NodeID)
+	Close(token *ua.NodeID) (isAnswered bool)
 }
 
 // session is a client's with one server.
 type session struct {
 	channel.Security
-	address    string
-	user       login
-	userPolicy *ua.UserTokenPolicy
-	channel    secureChannel
-	token      *ua.NodeID // Nil until the server has made the session.
-	nonce      []byte     // The server's last.
-	namespaces []string
-	started    time.Time // When the server did, if it says.
+	address        string
+	user           login
+	userPolicy     *ua.UserTokenPolicy
+	channel        secureChannel
+	token          *ua.NodeID // Nil until the server has made the session.
+	nonce          []byte     // The server's last.
+	largestRequest uint32     // As the server has said for the session, or zero.
+	namespaces     []string
+	started        time.Time // When the server did, if it says.
 }
 
 // open takes the fingerprints of the certificates that the server may show, or else catalog.Unsecured.
@@ -85,8 +87,8 @@ func (c *Client) open(ctx context.Context, address catalog.Address, certificates
 		err = s.readServer(ctx)
 	}
 	if err != nil {
-		s.close()
-		return nil, c.explain(err)
+		s.close(ctx)
+		return nil, s.user.explain(c.explain(err))
 	}
 	return s, nil
 }
@@ -122,15 +124,16 @@ func (c *Client) choose(address catalog.Address, endpoints []*ua.EndpointDescrip
 	if shown := Fingerprint(endpoint.ServerCertificate); !slices.Contains(certificates, shown) {
 		return nil, &UntrustedError{shown}
 	}
-	host, _, _ := net.SplitHostPort(address.Host)
-	if s.user, err = c.login(host); err != nil {
+	if s.user, err = c.login(address.Host); err != nil {
 		return nil, err
 	}
 	s.Security = channel.Security{Policy: endpoint.SecurityPolicyURI, Certificate: own.Certificate, Key: own.Key, Server: endpoint.ServerCertificate}
 	if s.userPolicy = userPolicyOf(endpoint, ua.UserTokenTypeUserName); s.user.User == "" || s.userPolicy == nil {
 		s.userPolicy = userPolicyOf(endpoint, ua.UserTokenTypeAnonymous)
 	}
-	if s.userPolicy == nil {
+	if s.userPolicy == nil && s.user.withheld != nil {
+		return nil, s.user.withheld
+	} else if s.userPolicy == nil {
 		return nil, fmt.Errorf("the server needs a user and a password: put them in %s", filepath.Join(c.Folder, loginFile))
 	}
 	return s, nil
@@ -200,6 +203,12 @@ func (s *session) readServer(ctx context.Context) error {
 	return err
 }
 
+// readResponse has the first fields of the library's type of that name.
+type readResponse struct {
+	Header  *ua.ResponseHeader
+	Results []*dataValue
+}
+
 // read returns an attribute of each of some nodes, or nil where the server gives none.
 func (s *session) read(ctx context.Context, attribute ua.AttributeID, nodes []*ua.NodeID) ([]any, error) {
 	return inParts(nodes, func(nodes []*ua.NodeID) ([]any, error) {
@@ -207,7 +216,7 @@ func (s *session) read(ctx context.Context, attribute ua.AttributeID, nodes []*u
 		for _, node := range nodes {
 			request.NodesToRead = append(request.NodesToRead, &ua.ReadValueID{NodeID: node, AttributeID: attribute, DataEncoding: &ua.QualifiedName{}})
 		}
-		answer, err := ask[ua.ReadResponse](ctx, s, request)
+		answer, err := ask[readResponse](ctx, s, request)
 		if err != nil {
 			return nil, err
 		}
@@ -221,12 +230,17 @@ func (s *session) read(ctx context.Context, attribute ua.AttributeID, nodes []*u
 	})
 }
 
+func isTooMuch(err error) bool {
+	code, _ := errors.AsType[ua.StatusCode](err)
+	return slices.Contains([]ua.StatusCode{ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge, ua.StatusBadEncodingLimitsExceeded}, code)
+}
+
 // inParts gets an answer for each of some things, in requests of a size that the server takes.
 func inParts[Thing, Answer any](things []Thing, request func([]Thing) ([]Answer, error)) (all []Answer, _ error) {
 	for size := perRequest; len(things) > 0; {
 		size = min(size, len(things))
 		switch answers, err := request(things[:size]); {
-		case errors.Is(err, ua.StatusBadTooManyOperations) && size > 1:
+		case isTooMuch(err) && size > 1:
 			size /= 2
 		case err != nil:
 			return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -36,7 +37,18 @@ type subscription struct {
 	next           uint32 // The sequence number that is due.
 	unacknowledged []*ua.SubscriptionAcknowledgement
 	message        direct.Message
-	isNews         bool // The warnings have changed.
+	isNews         bool // The warnings may have changed, or which items are read.
+
+	// refusedAt is when some nodes were last refused, or zero if none is.
+	refusedAt  time.Time
+	refusedFor time.Duration
+	// wasKeptAlive says that the last answer was a keep-alive with the number that is due, and that no other can have been lost since.
+	// countsKeepAlives says that the server uses up a number for each, against the standard.
+	wasKeptAlive, countsKeepAlives bool
+	// sampled has times since the last whole message at which the server was at work, by its clock. That is sourceLag ahead of the readings'.
+	sampled   []sample.Time
+	sourceLag sample.Time
+	resumed   sample.Time // The end of the server's last pause, while any item is lost.
 }
 
 // Subscribe is a direct.Protocol.
@@ -45,13 +57,13 @@ func (c *Client) Subscribe(ctx context.Context, d *direct.Device, line direct.Li
 	if err != nil {
 		return err
 	}
-	defer s.close()
+	defer s.close(ctx)
 	if !s.started.IsZero() {
 		line.Started(sample.At(s.started))
 	}
 	sub := &subscription{session: s, line: line, next: 1, isNews: true}
 	if err := sub.begin(ctx, d.Sensors); err != nil {
-		return plain(err)
+		return s.user.explain(plain(err))
 	}
 	return plain(sub.run(ctx))
 }
@@ -78,9 +90,14 @@ func (sub *subscription) run(ctx context.Context) error {
 	for heard := time.Now(); ; {
 		answer, err := ask[publishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: sub.unacknowledged})
 		if err == nil {
-			heard, sub.unacknowledged = time.Now(), nil
-			if err := sub.take(ctx, answer); err != nil {
+			sub.unacknowledged = nil
+			err = sub.take(ctx, answer)
+			if broken, ok := errors.AsType[brokenRepublish](err); ok {
+				err = broken.by // This answer is not acknowledged either, so both can still be had.
+			} else if err != nil {
 				return err
+			} else {
+				heard, err = time.Now(), sub.askAgain(ctx)
 			}
 		}
 		for wait := 50 * time.Millisecond; err != nil; wait = min(2*wait, time.Second) {
@@ -90,6 +107,7 @@ func (sub *subscription) run(ctx context.Context) error {
 			if sub.line.Interrupted(plain(err)); !chans.Sleep(ctx, wait) {
 				return err
 			}
+			sub.wasKeptAlive = false
 			again, cancel := context.WithTimeout(ctx, channel.AnswerPatience)
 			err = sub.connect(again)
 			cancel()
@@ -111,33 +129,67 @@ func isChannels(err error) bool {
 	return !isStatus || slices.Contains(ofAChannel, code)
 }
 
-func (sub *subscription) take(ctx context.Context, answer *publishResponse) error {
-	n := &answer.Notification
-	for count := 0; sub.next != n.SequenceNumber; count++ { // A keep-alive has the number that is to come.
+// brokenRepublish is a notification that stays missed unless the session is taken up again.
+type brokenRepublish struct {
+	direct.Cause
+	by error
+}
+
+// catchUp has the server publish again the notifications before one. A keep-alive has the number that is to come, or on some servers the last.
+func (sub *subscription) catchUp(ctx context.Context, n *notification) error {
+	for count := 0; sub.next != n.SequenceNumber && (len(n.Data) > 0 || int32(n.SequenceNumber-sub.next) > 0); count++ {
 		again, err := ask[republishResponse](ctx, sub.session, &ua.RepublishRequest{SubscriptionID: sub.id, RetransmitSequenceNumber: sub.next})
-		if err != nil || count == mostRepublished || again.Notification.SequenceNumber != sub.next {
+		switch {
+		case err != nil && isChannels(err):
+			return brokenRepublish{direct.MessageMissed, err}
+		case err != nil && count == 0 && sub.wasKeptAlive && n.SequenceNumber == following(sub.next):
+			sub.next, sub.countsKeepAlives = n.SequenceNumber, true
+		case err != nil || count == mostRepublished || again.Notification.SequenceNumber != sub.next:
 			return direct.MessageMissed
-		}
-		if err := sub.add(&again.Notification); err != nil {
-			return err
+		default:
+			if err := sub.add(&again.Notification); err != nil {
+				return err
+			}
 		}
 	}
+	if sub.wasKeptAlive = len(n.Data) == 0 && n.SequenceNumber == sub.next; sub.wasKeptAlive && sub.countsKeepAlives {
+		sub.next, sub.wasKeptAlive = following(sub.next), false
+	}
+	return nil
+}
+
+func following(sequence uint32) uint32 { return sequence%math.MaxUint32 + 1 }
+
+func (sub *subscription) take(ctx context.Context, answer *publishResponse) error {
+	n := &answer.Notification
+	if err := sub.catchUp(ctx, n); err != nil {
+		return err
+	}
+	had := len(sub.message.Readings)
 	if err := sub.add(n); err != nil {
 		return err
 	}
 	// Until a backlog ends, some items' queues have not been read at all.
-	if isWhole := !answer.More; isWhole || len(sub.message.Readings) >= perMessage {
+	if isWhole := !answer.More && !sub.awaitsBacklog(sub.message.Readings[had:]); isWhole || len(sub.message.Readings) >= perMessage {
 		sub.deliver(isWhole)
 	}
 	return nil
 }
 
 func (sub *subscription) deliver(isWhole bool) {
+	m := sub.message
+	if isWhole {
+		sub.losePauses(&m)
+	}
+	if sub.noteSampling(&m, isWhole); isWhole {
+		sub.restate(&m)
+	}
 	if sub.isNews {
 		sub.line.Warn(sub.warnings())
+		m.Unread = direct.SetOf(len(sub.items), func(i int) bool { return sub.items[i].wasRefused || sub.items[i].isLost })
 	}
-	m := sub.message
-	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: sub.line.Room()}
+	sub.isNews, sub.message = false, direct.Message{Span: m.Span, Readings: sub.line.Room(), Unread: m.Unread}
+	m.Pace = sub.pace
 	if m.Confirms = isWhole; isWhole {
 		sub.message.Span.From = m.Span.To
 	}
@@ -150,11 +202,11 @@ func (sub *subscription) add(n *notification) error {
 	if span.To = timeOf(n.PublishTime, sample.Now()); span.From == 0 || span.From >= span.To || span.Len() > sample.Hour {
 		span.From = span.To - 1 // It is the first, or the server's clock has stepped.
 	}
-	if len(n.Data) == 0 {
+	if sub.sampled = append(sub.sampled, span.To); len(n.Data) == 0 {
 		return nil
 	}
 	sub.unacknowledged = append(sub.unacknowledged, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: sub.next})
-	sub.next = sub.next%math.MaxUint32 + 1
+	sub.next = following(sub.next)
 	for _, data := range n.Data {
 		switch data.Type.IntID() {
 		case id.DataChangeNotification_Encoding_DefaultBinary:
@@ -173,17 +225,30 @@ func (sub *subscription) add(n *notification) error {
 func (sub *subscription) addValue(sensor int32, v *value) {
 	it, m := &sub.items[sensor], &sub.message
 	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Status: v.status.OfValue(), Quality: v.status.Quality, Initial: it.last.Time == 0}
+	if it.isRefused() && it.request != nil { // The answer that granted it was lost.
+		it.granted = ua.MonitoredItemCreateResult{RevisedQueueSize: it.request.RequestedParameters.QueueSize}
+	}
+	sent := it.last
+	sent.Time = it.sentTime
 	// A queue of one never says that it has overflowed.
 	mayHaveSkipped := it.granted.RevisedQueueSize <= 1 && m.Span.Len() > max(it.Interval(), sub.interval)+sub.pace
 	if v.status.Overflowed() || mayHaveSkipped {
 		if m.Lacks = direct.QueueOverflowed; it.OnChange {
 			m.Readings = append(m.Readings, direct.Reading{Time: min(max(it.last.Time, v.time-m.Span.Len()), v.time-sample.Millisecond), Sensor: sensor, Lost: true})
 		}
-	} else if r.Is(it.last) { // node-opcua sends each last value again when a session is taken up.
+	} else if r.Is(sent) { // node-opcua sends each last value again when a session is taken up.
 		return
 	}
 	if (v.unusable == nil) != (it.unusable == nil) {
 		sub.isNews, it.unusable = true, v.unusable
+	}
+	if it.wasRefused || it.isLost {
+		sub.isNews, it.wasRefused, it.isLost = true, false, false
+	}
+	// An item's notifications come in order. A failure is dated when it is seen, and the value may then return with the time of its last change.
+	isOutOfOrder := it.OnChange && r.Time <= it.last.Time && (it.isUndated || r.Quality != it.last.Quality) && m.Span.To+records.OnTime >= it.last.Time
+	if it.sentTime, it.isUndated = r.Time, v.isUndated || isOutOfOrder; isOutOfOrder {
+		r.Time = max(m.Span.To, it.last.Time+sample.Millisecond)
 	}
 	it.last, m.Readings = r, append(m.Readings, r)
 }

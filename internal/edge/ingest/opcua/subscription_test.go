@@ -26,6 +26,8 @@ type transcript struct {
 
 func (*transcript) Room() []direct.Reading { return nil }
 
+func (*transcript) Warn([]string) {}
+
 func (l *transcript) Deliver(m direct.Message) {
 	for _, r := range m.Readings {
 		if seconds := (r.Time - sample.At(noon)).Seconds(); r.Lost {
@@ -52,6 +54,7 @@ func asRead(n *ua.NotificationMessage) *publishResponse {
 func subscribed(queue uint32) (*subscription, *transcript) {
 	device, line := directtest.Device("name,unit,hz,on change,node\ndoor,,1,yes,i=1", "opc.tcp://plc", ""), new(transcript)
 	door := item{Sensor: &device.Sensors[0], granted: ua.MonitoredItemCreateResult{RevisedQueueSize: queue}}
+	door.request = requestFor(door.Sensor, ua.NewTwoByteNodeID(1), 1)
 	return &subscription{session: &session{channel: deaf{}}, line: line, next: 1, items: []item{door}}, line
 }
 
@@ -68,8 +71,11 @@ func published(sequence uint32, second time.Duration, status ua.StatusCode, coun
 func TestAnOverflowLosesOnlyTheTimeSinceTheLastNotification(t *testing.T) {
 	for queue, status := range map[uint32]ua.StatusCode{10: 0x480, 1: 0} {
 		sub, line := subscribed(queue)
-		keepAlive := asRead(&ua.NotificationMessage{SequenceNumber: 2, PublishTime: noon.Add(time.Minute)})
-		for _, answer := range []*publishResponse{published(1, 0, 0, 1), keepAlive, published(2, 80, status, 1)} {
+		answers := []*publishResponse{published(1, 0, 0, 1)}
+		for second := range 60 {
+			answers = append(answers, notified(2, float64(second+1)))
+		}
+		for _, answer := range append(answers, published(2, 80, status, 1)) {
 			must.Do(sub.take(t.Context(), answer))
 		}
 		if want := "1 at 0, lost after 60, 2 at 80, " + string(direct.QueueOverflowed); line.String() != want {

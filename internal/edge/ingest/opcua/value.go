@@ -20,11 +20,14 @@ type value struct {
 	number   float64
 	status   sample.Status
 	unusable error
+	// isUndated says that its source gave it no time.
+	isUndated bool
 }
 
 // valueOf dates a value by its source or, failing that, by its server, or by when that published it.
 func valueOf(data *ua.DataValue, published sample.Time) value {
 	v := value{time: timeOf(data.SourceTimestamp, timeOf(data.ServerTimestamp, published)), number: math.NaN(), status: sample.StatusOf(uint32(data.Status))}
+	v.isUndated = data.SourceTimestamp.IsZero()
 	if data.Value != nil && data.Value.Value() != nil {
 		v.number, v.unusable = numberOf(data.Value.Value())
 	}

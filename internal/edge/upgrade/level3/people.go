@@ -19,7 +19,7 @@ func (a *applier) act(action records.Action) {
 	if action.Clear && alert.Cleared == 0 && a.Tasks[alert.Slot] != nil {
 		a.clearByHand(alert, action)
 	}
-	if !a.Alerts[action.Alert].Shows(action) {
+	if !a.Alerts[action.Alert].HasLike(action) {
 		a.revise(action.Alert, func(alert *Alert) { alert.Take(action) })
 	}
 }

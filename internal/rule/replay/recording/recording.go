@@ -66,7 +66,7 @@ type Batch struct {
 type column struct {
 	csvfile.Column
 	index     int // In the file.
-	qualities []qualities
+	qualities []csvfile.Qualities
 	sensor    catalog.Sensor
 	fault     error // It matters only if the column is read.
 
@@ -85,7 +85,7 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 		return nil, err
 	}
 	r := &Recording{table: t, clock: t.Clock(), ready: make(chan error, 1)}
-	qualities := findQualities(t)
+	qualities := t.Qualities()
 	for i, c := range t.Columns {
 		switch {
 		case c.Name == "" || r.clock.Has(i):
@@ -174,14 +174,9 @@ func (r *Recording) read() error {
 
 // cell returns a column's text in the current row. A sample that rules must ignore has no value.
 func (r *Recording) cell(c *column) string {
-	for _, q := range c.qualities {
-		isGood, err := q.isGood(r.table.Text(q.index))
-		if err != nil && c.fault == nil {
-			c.fault = r.table.Errorf(q.index, "%s", err)
-		}
-		if !isGood {
-			return "nan"
-		}
+	if isGood, err := r.table.IsGood(c.qualities); !isGood {
+		c.fault = cmp.Or(c.fault, err)
+		return "nan"
 	}
 	return r.table.Text(c.index)
 }

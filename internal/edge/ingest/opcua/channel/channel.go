@@ -52,8 +52,9 @@ func (s *Security) Asymmetric(policy string) (*uapolicy.EncryptionAlgorithm, err
 // Channel is open until it is closed, or a call fails other than by the server's own word.
 type Channel struct {
 	Security
-	conn      net.Conn
-	chunkSize int // The most that the server takes.
+	conn net.Conn
+	// The most that the server takes.
+	chunkSize, requestSize int
 	// The last chunk, and the last answer to a PublishRequest.
 	in, published []byte
 
@@ -79,11 +80,20 @@ func Open(ctx context.Context, address string, security Security) (*Channel, err
 		return nil, err
 	}
 	c := &Channel{Security: security, conn: conn, chunkSize: int(min(conn.SendBufSize(), conn.ReceiveBufSize(), largestChunk)), opening: keys{EncryptionAlgorithm: asymmetric}}
+	c.requestSize = int(conn.MaxChunkCount()) * (c.chunkSize - framing)
+	c.Limit(conn.MaxMessageSize())
 	if err := c.getKeys(ctx, ua.SecurityTokenRequestTypeIssue); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return c, nil
+}
+
+// Limit takes the size of the server's longest request, or zero. A longer one fails with BadRequestTooLarge, and is not sent.
+func (c *Channel) Limit(size uint32) {
+	if chunks := 1 + int(size)/max(1, c.chunkSize-framing); size != 0 {
+		c.requestSize = min(c.requestSize, int(size)-chunks*framing) // Some servers count that too.
+	}
 }
 
 func (c *Channel) getKeys(ctx context.Context, how ua.SecurityTokenRequestType) error {
@@ -135,6 +145,8 @@ func (c *Channel) call(ctx context.Context, sort string, token *ua.NodeID, reque
 	switch {
 	case err == nil:
 		return decode(body, request, answer)
+	case errors.Is(err, ua.StatusBadRequestTooLarge), errors.Is(err, ua.StatusBadResponseTooLarge): // Only that message is given up.
+		return err
 	case ctx.Err() != nil: // The session can still be closed.
 		return ctx.Err()
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -164,6 +176,9 @@ func (c *Channel) send(sort string, token *ua.NodeID, request ua.Request) error 
 	message.WriteStruct(ua.NewFourByteNodeID(0, ua.ServiceTypeID(request)))
 	if message.WriteStruct(request); message.Error() != nil {
 		return message.Error()
+	}
+	if sort == ordinary && len(message.Bytes()) > c.requestSize {
+		return ua.StatusBadRequestTooLarge
 	}
 	parts := slices.Collect(slices.Chunk(message.Bytes(), c.chunkSize-framing))
 	for i, part := range parts {
@@ -197,11 +212,13 @@ func decode(body []byte, request ua.Request, answer any) error {
 
 // Close also ends the session that has a token, unless that is nil. It waits a moment for the server to take that in.
 // A server that doesn't ends both by itself in time.
-func (c *Channel) Close(token *ua.NodeID) {
+func (c *Channel) Close(token *ua.NodeID) (isAnswered bool) {
 	defer c.conn.Close()
 	_ = c.conn.SetDeadline(time.Now().Add(time.Second))
 	if token != nil {
-		_, _ = c.exchange(ordinary, token, &ua.CloseSessionRequest{DeleteSubscriptions: true})
+		_, err := c.exchange(ordinary, token, &ua.CloseSessionRequest{DeleteSubscriptions: true})
+		isAnswered = err == nil
 	}
 	_ = c.send(closing, nil, &ua.CloseSecureChannelRequest{})
+	return isAnswered
 }

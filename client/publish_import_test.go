@@ -1,0 +1,87 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// replaceOil imports a catalogue in which the oil temperature has a new id.
+func (p *probe) replaceOil(change func(*catalog.Kind)) sample.KindID {
+	cat := catalog.Reference(1, 3)
+	heir := cat.Kinds[oilTemp]
+	heir.ID = sample.KindID(len(cat.Kinds))
+	change(&heir)
+	cat.Version, cat.Kinds = cat.Version+1, append(cat.Kinds, heir)
+	for i := range cat.Models {
+		m := &cat.Models[i]
+		m.Kinds = append(slices.DeleteFunc(slices.Clone(m.Kinds), func(id sample.KindID) bool { return id == oilTemp }), heir.ID)
+	}
+	p.site.SetCatalog(cat)
+	return heir.ID
+}
+
+func TestASensorThatGetsANewIDIsKeptUnderBoth(t *testing.T) {
+	for _, components := range [][]string{nil, {"gearbox"}} {
+		withProbe(t, PublishOptions{Components: components}, func(p *probe) {
+			p.send(time.Second)
+			p.expectAll(0)
+			heir := p.replaceOil(func(k *catalog.Kind) { k.Component = "drivetrain" })
+			p.send(time.Second)
+			p.expectAll(0)
+			if got := p.site.Points(1, heir, 0); len(got) != 10 || got[0].Value != 10 {
+				p.Errorf("under its new id it has %+v", got)
+			}
+		})
+	}
+}
+
+func TestASensorWhoseUnitHasChangedMustBeLookedUpAgain(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		heir := p.replaceOil(func(k *catalog.Kind) { k.Unit = "°F" })
+		p.send(2 * tenth)
+		time.Sleep(tenth)
+		if err := p.Add(p.oil, time.Now(), 60); !errors.Is(err, ErrUnitChanged) {
+			p.Errorf("in the old unit: %v", err)
+		}
+		p.oil, _ = p.Sensors("Gear_Oil_Temp")
+		p.send(tenth)
+		if got := p.site.Await(1, heir, 0, 1); len(got) != 1 || got[0].Value != 2 {
+			p.Errorf("under its new id it has %+v", got)
+		}
+	})
+}
+
+func TestABatchSpeaksForNoKindThatAFieldGatewaySentLast(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		const pump = 2
+		name := p.site.Catalog().Kinds[pump].Name
+		expect := func(value float64) {
+			p.Helper()
+			p.send(5 * time.Second)
+			var points []sample.Point
+			for r := range sample.Runs(p.site.Read(1, pump, sample.Span{From: sample.Now() - 4*sample.Second, To: sample.Now() - sample.Second}).Runs) {
+				points = r.AppendPoints(points, 0)
+			}
+			if len(points) != 3 || slices.ContainsFunc(points, func(p sample.Point) bool { return p.Value != value }) {
+				p.Errorf("want %v each second, and have %+v", value, points)
+			}
+		}
+		w, err := p.site.Field().NewWrite("test", ingesttest.Gateway)
+		must(p.T, err)
+		w.Add(0, w.Turbine(0, []byte("T1")), []byte(name), field.Reading{Time: sample.Now(), Value: 1})
+		_, _, err = w.Commit(p.Context())
+		must(p.T, err)
+		expect(1)
+
+		set, err := p.Sensors(name)
+		must(p.T, errors.Join(err, p.Add(set, time.Now().Add(time.Millisecond), 2)))
+		expect(2)
+	})
+}

@@ -1,0 +1,85 @@
+package csvfile
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+var (
+	marks = regexp.MustCompile(`[^\pL\d]+`)
+	// qualityName parts a heading with no marks into a sensor's name and a word for its quality.
+	qualityName = regexp.MustCompile(`^(.*?)(?:opc|data)?(quality|qualität|qual|status)(code|flag)?$`)
+	// remarks are what an export writes of a sample that its source called good.
+	remarks = []string{"", "restated", "no value", "infinity", "minus infinity"}
+)
+
+// Qualities is a column that says which of another's samples are good.
+type Qualities struct {
+	Column     int
+	mayBeState bool // It is headed "status", so only words for a bad sample count.
+	zeroIsBad  bool // It has OPC Classic's numbers, and not OPC UA's.
+}
+
+// Qualities returns them by the column that they are about: the one that their heading names, or else the one before.
+func (r *Reader) Qualities() map[int][]Qualities {
+	bare := func(heading string) string { return marks.ReplaceAllString(strings.ToLower(heading), "") }
+	named := map[string]int{}
+	for i, c := range r.Columns {
+		named[bare(c.Name)], named[bare(c.Heading)] = i, i
+	}
+	found := map[int][]Qualities{}
+	for i, c := range r.Columns {
+		m := qualityName.FindStringSubmatch(bare(c.Heading))
+		if m == nil {
+			continue
+		}
+		named[""] = i - 1
+		if about, ok := named[m[1]]; ok {
+			found[about] = append(found[about], Qualities{i, m[2] == "status", slices.ContainsFunc(r.FirstCells(i), isClassicGood)})
+		}
+	}
+	return found
+}
+
+func isClassicGood(cell string) bool {
+	code, err := strconv.ParseFloat(cell, 64)
+	return err == nil && code >= 192 && code <= 255
+}
+
+// isGood reads one cell. An export's may list several words, of which the worst is first.
+func (q Qualities) isGood(cell string) (bool, error) {
+	cell, _, _ = strings.Cut(cell, " / ")
+	code, err := strconv.ParseFloat(cell, 64)
+	isSmallNumber := err == nil && code >= 0 && code < 1<<30
+	switch {
+	case slices.Contains(remarks, cell) || q.mayBeState && isSmallNumber:
+		return true, nil
+	case isSmallNumber && code == 0:
+		return !q.zeroIsBad, nil
+	}
+	status, err := sample.ParseStatus([]byte(cell))
+	switch _, notBool := strconv.ParseBool(cell); {
+	case q.mayBeState && (err != nil || notBool == nil):
+		return true, nil
+	case err != nil || isSmallNumber && !q.zeroIsBad:
+		return false, fmt.Errorf("%.40q could be good or bad: write good, uncertain, bad or an OPC status, or give the column another heading", cell)
+	}
+	return status.Quality == 0, nil
+}
+
+// IsGood reports whether all of some columns call the current row's sample good.
+func (r *Reader) IsGood(columns []Qualities) (bool, error) {
+	for _, q := range columns {
+		if isGood, err := q.isGood(r.Text(q.Column)); err != nil {
+			return false, r.Errorf(q.Column, "%s", err)
+		} else if !isGood {
+			return false, nil
+		}
+	}
+	return true, nil
+}

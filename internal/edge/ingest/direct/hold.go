@@ -1,0 +1,163 @@
+package direct
+
+import (
+	"context"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A message goes to disk unless it is known to be on its way there, and is held until it is known to be on two.
+
+const (
+	// At the age copyAfter, this edge writes what the farm lacks of a message that no writer has in hand. Those of copyWith or more go with it.
+	copyAfter, copyWith = 500 * sample.Millisecond, 200 * sample.Millisecond
+	// What the farm did not lack then may be on one disk alone. So it is compared again, from leastHold on, once no edge is at work on its time.
+	leastHold = 2 * sample.Second
+	// After mostHold it is anyway. That is longer than any write waits for its disks.
+	mostHold = 10 * sample.Second
+	// One that has been written is held until it is on two disks, or for writtenHold. It is then in the log of an edge that is alone.
+	writtenHold = 20 * sample.Second
+	mostSpans   = 8 // Of each sort, in a Status.
+)
+
+// held is a message that may not be on two disks yet.
+type held struct {
+	*received
+	// offered says that this edge has given the farm what that lacked of its samples.
+	offered bool
+	// regains says that a sensor is read again from some time in it.
+	regains bool
+
+	// The reader's mutex guards the rest.
+	written, kept bool
+	keptShare     Set // The sensors that are on two disks, where this edge has written only some.
+}
+
+// look lets go of the messages that the farm has, and writes those that it may not get otherwise.
+func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
+	if due := r.due(v, now); due > 0 {
+		r.fill(ctx, r.held[:due])
+	}
+	if from, to := r.unattended(v, now); from < to {
+		r.copy(ctx, from, to, v)
+	}
+	r.release(now)
+}
+
+// due counts the oldest messages, up to the last that no other edge will keep.
+func (r *reader) due(v *rivals, now sample.Time) (due int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, m := range r.held {
+		age := now - m.at
+		if age < leastHold {
+			break
+		}
+		m.kept = m.kept || v.haveKept(m)
+		isOthersWork := v.isUnsure || m.Span.To > v.pendingFrom || m.Lacks != "" && v.areConnected()
+		if !m.kept && !m.written && (age >= mostHold || !isOthersWork) {
+			due = i + 1
+		}
+	}
+	return due
+}
+
+// unattended returns the range of the held messages that must be copied now.
+func (r *reader) unattended(v *rivals, now sample.Time) (from, to int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, m := range r.held {
+		age := now - m.read
+		if v.haveWriter() { // A server that seldom publishes gives the writer the same samples that much later.
+			age -= max(0, min(m.Pace, leastHold)-copyAfter)
+		}
+		if age < copyWith || age < copyAfter && to == 0 {
+			break
+		}
+		if r.owes(m) || !m.offered && !m.kept && !v.haveKept(m) && !v.haveInHand(m) {
+			if to == 0 {
+				from = i
+			}
+			to = i + 1
+		}
+	}
+	return from, to
+}
+
+// owes reports whether a message may have the end of a pulse whose start only this edge has written.
+func (r *reader) owes(m *held) bool {
+	return len(r.owed) > 0 && !m.offered && slices.ContainsFunc(m.Readings, func(reading Reading) bool { return r.owed[reading.Sensor] })
+}
+
+func (r *reader) release(now sample.Time) {
+	r.mu.Lock()
+	n := slices.IndexFunc(r.held, func(m *held) bool { return !m.kept && (!m.written || now-m.at < writtenHold) || r.owes(m) })
+	r.mu.Unlock()
+	if n < 0 {
+		n = len(r.held)
+	}
+	noteLatest(r.latest, r.held[:n])
+	for _, m := range r.held[:n] {
+		r.line.giveBack(m.Readings)
+	}
+	r.held = slices.Delete(r.held, 0, n)
+}
+
+// latest is a sensor's last reading among some messages.
+type latest struct {
+	Reading
+	connected sample.Time // Names its connection, or is zero for none.
+	at        sample.Time // When its message came.
+}
+
+// noteLatest goes back only until it has met every sensor, which is usually in the last message.
+func noteLatest(bySensor []latest, messages []*held) {
+	isMet, left := make([]bool, len(bySensor)), len(bySensor)
+	for _, m := range slices.Backward(messages) {
+		for i := len(m.Readings) - 1; i >= 0 && left > 0; i-- {
+			if reading := &m.Readings[i]; !isMet[reading.Sensor] {
+				isMet[reading.Sensor], bySensor[reading.Sensor] = true, latest{*reading, m.connected, m.at}
+				left--
+			}
+		}
+	}
+}
+
+// await starts a batch that has a share of some messages, and notes how it ends.
+func (r *reader) await(messages []*held, share Set, b *batch) {
+	wait, isAll := b.start(), share == r.every
+	messages, r.wrote = slices.Clone(messages), sample.Now()
+	r.mu.Lock()
+	takeovers := r.takeovers
+	for _, m := range messages {
+		m.written, m.offered = m.written || isAll, m.offered || isAll
+	}
+	r.mu.Unlock()
+	r.all.work.Go(func() {
+		err := wait()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if b.unsettles {
+			r.unsettled = sample.Now()
+		}
+		for _, m := range messages {
+			switch {
+			case err == nil && isAll:
+				m.kept, r.kept = true, r.with(r.kept, m)
+			case err == nil:
+				m.keptShare = share
+			case takeovers == r.takeovers: // Else it has been written again since.
+				m.written, r.whole = false, false
+			}
+		}
+	})
+}
+
+// with adds a message to some spans of a Status, unless it lacks more than that says. It needs the mutex held.
+func (r *reader) with(spans sample.Spans, m *held) sample.Spans {
+	if m.Lacks == "" && !m.regains && m.Unread.minus(r.unread) == "" {
+		spans = spans.Add(m.Span)
+	}
+	return spans[max(0, len(spans)-mostSpans):]
+}

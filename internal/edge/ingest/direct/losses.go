@@ -1,0 +1,96 @@
+package direct
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A report-on-change value is unknown for the time in which no connection read it.
+
+// lossPatience is how long a writer waits to hear whether another edge has read what it has missed.
+// The whole message waits, since its signs of life would let a record be complete without that loss.
+const lossPatience = 400 * sample.Millisecond
+
+// awaitRivals returns them once they have got as far as a message, if that has a loss.
+func (r *reader) awaitRivals(ctx context.Context, m *held, v rivals) rivals {
+	if m.Lacks == "" || !slices.ContainsFunc(m.Readings, func(reading Reading) bool { return reading.Lost }) {
+		return v
+	}
+	for v.areBefore(m.Span.To) && sample.Now()-m.at < lossPatience && chans.Sleep(ctx, lookEvery/6) {
+		v = r.rivals(sample.Now())
+	}
+	return v
+}
+
+// elsewhere is what an edge knows of a sensor that its own connection does not read.
+type elsewhere struct {
+	readThrough sample.Time // By any connection, on the clock of the messages' spans. It is zero if that is not known.
+	isLost      bool        // This edge has told the farm that none reads it.
+}
+
+// noteUnread takes the next message.
+func (r *reader) noteUnread(m *held, v *rivals) {
+	if m.Unread == "" && r.unread == "" {
+		return
+	}
+	for i := range r.Sensors {
+		if !m.Unread.Has(i) {
+			r.elsewhere[i] = elsewhere{}
+			continue
+		}
+		r.lastChange[i] = 0
+		if through := v.readThrough(i); through != 0 {
+			r.elsewhere[i] = elsewhere{readThrough: through}
+		} else if !r.unread.Has(i) {
+			r.elsewhere[i].readThrough = m.Span.From
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m.regains = r.unread.minus(m.Unread) != ""; m.regains {
+		r.read, r.kept = nil, nil
+	}
+	r.unread = m.Unread
+}
+
+// loseUnread is for a writer, whose signs of life would keep known the values that no connection reads.
+// A takeover says so again, since it voids the doubts of the connection that read them last.
+func (b *batch) loseUnread(m *held, v *rivals, again bool) {
+	for i := range min(len(b.Sensors), 8*len(m.Unread)) {
+		e := &b.elsewhere[i]
+		if !m.Unread.Has(i) || !b.Sensors[i].OnChange || e.isLost && !again || v.readThrough(i) != 0 {
+			continue
+		}
+		// That connection may have written a change since its last status.
+		for _, t := range slices.Compact([]sample.Time{min(cmp.Or(e.readThrough, m.Span.To), m.Span.To), m.Span.To}) {
+			b.add(Reading{Sensor: int32(i), Time: t, Lost: true}, field.Live, 0)
+		}
+		b.unsettles = b.unsettles || !e.isLost
+		*e = elsewhere{isLost: true}
+	}
+}
+
+// loseUnkept ends each value that may yet be written after its connection's end, since a doubt is only about those that came before it.
+// It needs the mutex held.
+func (r *reader) loseUnkept() {
+	if len(r.held) == 0 {
+		return
+	}
+	last, isLost := r.held[len(r.held)-1], make([]bool, len(r.Sensors))
+	end := &received{Message: Message{Span: sample.Span{From: last.Span.To, To: last.Span.To + outlivedBy}}, read: last.read, at: last.at, connected: last.connected}
+	for _, m := range r.held {
+		for _, reading := range m.Readings {
+			if !m.kept && m.connected == last.connected && r.Sensors[reading.Sensor].OnChange && !isLost[reading.Sensor] {
+				isLost[reading.Sensor], end.Readings = true, append(end.Readings, Reading{Time: last.Span.To, Sensor: reading.Sensor, Lost: true})
+			}
+		}
+	}
+	if end.Lacks = NotConnected; end.Readings != nil {
+		r.held = append(r.held, &held{received: end})
+	}
+}

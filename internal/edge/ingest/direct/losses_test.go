@@ -1,0 +1,111 @@
+package direct
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// missesOnce turns the message that has some time into a missed poll.
+type missesOnce struct {
+	Line
+	at *atomic.Int64
+}
+
+func (l missesOnce) Deliver(m Message) {
+	if at := sample.Time(l.at.Load()); m.Span.Has(at) {
+		m.Lacks, m.Readings = PollMissed, []Reading{{Sensor: door, Time: m.Span.From, Lost: true}}
+	} else if m.Span.Has(at + step) {
+		m.Readings = append(m.Readings, Reading{Sensor: door, Time: m.Span.To})
+	}
+	l.Line.Deliver(m)
+}
+
+func TestAValueOutlastsAPollThatOnlyTheStandbyMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, true)
+		owner, missed := f.edges["a"], sample.Now()+sample.Minute
+		owner.missesAt.Store(int64(missed))
+		f.place("b", "c")
+		time.Sleep(30 * time.Second)
+		f.place("a", "b")
+		time.Sleep(time.Minute)
+		if got := f.Read(1, door, sample.Span{From: missed - 5*sample.Second, To: missed + 5*sample.Second}); len(got.Holes) > 0 {
+			t.Errorf("the door is unknown for %+v", got.Holes)
+		}
+	})
+}
+
+// A rule that the door gates would miss the connection's first samples.
+func TestAValueIsKnownFromItsConnectionsFirstSample(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		from := sample.Now()
+		for _, isDeaf := range []bool{true, false} {
+			f.edges["a"].deaf.Store(isDeaf)
+			f.edges["b"].deaf.Store(isDeaf)
+			time.Sleep(6 * time.Second)
+		}
+		span := sample.Span{From: from + sample.Second, To: sample.Now() - sample.Second}
+		first := sample.Forever
+		for r := range sample.Runs(f.Read(1, ticks, span).Runs) {
+			first = min(first, r.Start)
+		}
+		if known := f.Read(1, door, span).Holes[0].Span.To; known >= first {
+			t.Errorf("the door is known %.3f s after the first sample", (known - first).Seconds())
+		}
+	})
+}
+
+// comeBackLimited has the owner connect again, and get only the counter.
+func (f *farm) comeBackLimited() {
+	f.edges["a"].deaf.Store(true)
+	time.Sleep(3 * time.Second)
+	f.edges["a"].limited.Store(true)
+	f.edges["a"].deaf.Store(false)
+	time.Sleep(15 * time.Second)
+}
+
+func TestTheStandbyWritesTheSensorsThatTheOwnerIsRefused(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.comeBackLimited()
+		f.checkWhole("a")
+		f.edges["b"].seesPulse.Store(true)
+		time.Sleep(time.Duration(2 * step))
+		if got := f.Points(1, door, 0); got[len(got)-1].Value != 1 {
+			f.t.Error("the door's opening has not been written at once")
+		}
+	})
+}
+
+func TestAnOwnerThatIsRefusedSensorsForAWhileLeavesNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		f.edges["a"].limited.Store(true)
+		time.Sleep(5 * time.Second)
+		f.edges["a"].limited.Store(false)
+		time.Sleep(5 * time.Second)
+		f.edges["b"].deaf.Store(true)
+		f.checkWhole("a")
+	})
+}
+
+func TestAValueIsKnownOnlyWhileSomeConnectionReadsIt(t *testing.T) {
+	for _, names := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		onBothServers(t, func(f *farm) {
+			f.edges[names[0]].limited.Store(true)
+			time.Sleep(5 * time.Second)
+			f.edges[names[1]].deaf.Store(true)
+			lost := sample.Now()
+			time.Sleep(5 * time.Second)
+			f.edges[names[1]].deaf.Store(false)
+			time.Sleep(20 * time.Second)
+			if got := f.Value(door, lost-sample.Second) + f.Value(door, lost+2*sample.Second) + f.Value(door, sample.Now()-sample.Second); got != "0?0" {
+				f.t.Errorf("with %s refused the door, it is %s", names[0], got)
+			}
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package uplink
+
+import (
+	"context"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/allocs"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func TestAskingAgainForManyGapsCostsLittleForEach(t *testing.T) {
+	var gaps []records.Gap
+	for i := range sample.Time(300) {
+		from := t0 + i*50*sample.Millisecond
+		gaps = append(gaps, records.Gap{Span: sample.Span{From: from, To: from + 10*sample.Millisecond}, Reason: records.SourceSilent, Open: true})
+	}
+	d := drive(31*second, nil, cutOf("s1", 1, 0, 1000))
+	const rounds = 5
+	if each := allocs.Bytes(func() { d.run(rounds*second, gaps...) }) / uint64(rounds*len(gaps)); each > 100_000 {
+		t.Errorf("each pull of a gap took %d bytes", each)
+	}
+}
+
+// lastWord is a connection that keeps the last message.
+type lastWord struct {
+	satlink.Conn
+	message []byte
+}
+
+func (c *lastWord) Send(message []byte, _ satlink.Class, _ int64) error {
+	c.message = message
+	return nil
+}
+
+// If it does wait, this never ends.
+func TestAnAlertDoesNotWaitForTheScheduler(t *testing.T) {
+	r, conn := &rig{t: t, state: state.New(1)}, new(lastWord)
+	u := new(Uplink)
+	u.Farm, r.uplink = r, u
+	s := u.newSession(conn, nil)
+	r.raise(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := s.sendAlerts(ctx); conn.message == nil {
+		t.Errorf("nothing was sent: %v", err)
+	}
+}

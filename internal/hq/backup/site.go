@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// site tells apart two headquarters of one fleet, such as one that has been restored and the one that it replaces.
+type site struct {
+	Incarnation uint64
+	Heard       sample.Time // From any farm, for the last time.
+	Floor       int         // That of restore.Lineage, which each restore raises.
+	HasPast     bool
+}
+
+func siteOf(a *archive.Archive) (s site, err error) {
+	s.Incarnation = a.Incarnation()
+	s.HasPast, err = a.HasPast()
+	farms, farmsErr := index.All[index.Farm](a, index.Farms.Range())
+	for _, farm := range farms {
+		s.Heard = max(s.Heard, farm.Value.LastContact)
+	}
+	lineage, lineageErr := index.Get[restore.Lineage](a, index.Lineage.Key())
+	if lineage.Value != nil {
+		s.Floor = lineage.Value.Floor
+	}
+	return s, errors.Join(err, farmsErr, lineageErr)
+}
+
+// mayFollow refuses to let a site's backup pass for newer than those in the bucket. That belongs to the site which the farms go to.
+func (s site) mayFollow(earlier []site) error {
+	hasBeenHere := slices.ContainsFunc(earlier, func(other site) bool { return other.Incarnation == s.Incarnation })
+	for _, other := range earlier {
+		switch {
+		case other.Incarnation == 0 || other.Incarnation == s.Incarnation:
+		case !s.HasPast && !hasBeenHere, cmp.Or(cmp.Compare(other.Heard, s.Heard), cmp.Compare(other.Floor, s.Floor)) > 0:
+			return errors.New("it holds backups of another headquarters of this fleet, which this one does not go on from. If that has replaced this one, stop this one. Otherwise name another folder in url")
+		}
+	}
+	return nil
+}

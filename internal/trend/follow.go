@@ -1,0 +1,95 @@
+package trend
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Following returns a Source that also gives what each sensor has had under its earlier ids. step is the length of the rows.
+func (source Source) Following(cat *catalog.Catalog, farm int, step Period) Source {
+	return func(kind sample.KindID, from, to Period, visit func(*Row) error) error {
+		earlier := cat.Forerunners(kind)
+		if earlier == nil {
+			return source(kind, from, to, visit)
+		}
+		for next := from; from < to; from = next {
+			next = min(to, from.Floor(Day)+Day)
+			day := joining{kind: &cat.Kinds[kind], step: step, rows: map[rowPlace]*Row{}}
+			err := source(kind, from, next, func(r *Row) error { day.add(r, nil); return nil })
+			for _, old := range earlier {
+				err = cmp.Or(err, source(old.Kind, from, next, func(r *Row) error {
+					if cat.Has(cat.Farm(farm).Turbine(r.Group.Turbine), kind) {
+						day.add(r, old.Places)
+					}
+					return nil
+				}))
+			}
+			if err == nil {
+				err = day.give(visit)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+type rowPlace struct {
+	period  Period
+	turbine int
+}
+
+// joining makes one kind's rows out of those of several ids, which come with the latest first.
+type joining struct {
+	kind *catalog.Kind
+	step Period
+	rows map[rowPlace]*Row
+}
+
+// add takes a row of a forerunner with its places, or else of the kind itself.
+func (j *joining) add(r *Row, places []int) {
+	at := rowPlace{r.Period, r.Group.Turbine}
+	row := j.rows[at]
+	if row == nil {
+		row = &Row{Group: sample.Group{Turbine: at.turbine, Kind: j.kind.ID}, Period: at.period, Version: r.Version, Scale: ScaleOf(j.kind), Stats: make([]Stat, j.kind.Count)}
+		j.rows[at] = row
+	}
+	for sensor := range row.Stats {
+		if places == nil {
+			row.Stats[sensor] = r.Stat(sensor)
+		} else if places[sensor] >= 0 {
+			row.Stats[sensor] = j.join(row.Stats[sensor], r.Stat(places[sensor]))
+		}
+	}
+}
+
+// join adds up the two parts of the time in which an id changed. A backlog is kept under both ids, and counts once.
+func (j *joining) join(later, earlier Stat) Stat {
+	switch {
+	case later.Count == 0:
+		return earlier
+	case earlier.Count == 0, later == earlier, j.step == 1 && earlier.Imported:
+		return later
+	case j.step == 1 && later.Imported:
+		return earlier
+	}
+	var sum Sum
+	sum.AddStat(ScaleOf(j.kind), later)
+	sum.AddStat(ScaleOf(j.kind), earlier)
+	return sum.Stat(ScaleOf(j.kind))
+}
+
+// give visits the rows by time and turbine.
+func (j *joining) give(visit func(*Row) error) error {
+	for _, at := range slices.SortedFunc(maps.Keys(j.rows), func(a, b rowPlace) int { return cmp.Or(cmp.Compare(a.period, b.period), a.turbine-b.turbine) }) {
+		if err := visit(j.rows[at]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

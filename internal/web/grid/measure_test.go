@@ -1,0 +1,105 @@
+package grid
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+const (
+	event         = 1000 * sample.Hour
+	absent, wrong = -1, -2
+)
+
+// shape has a value, absent or wrong between two times in seconds. At other times it is 700.
+type shape [][3]float64
+
+func (s shape) signal(onChange bool) signal {
+	var points []sample.Point
+	var missing sample.Spans
+	const step = sample.Second / 10
+	last := math.NaN()
+	for i := -400; i <= 300; i++ {
+		p := sample.Point{Time: event + sample.Time(i)*step, Value: 700}
+		for _, part := range s {
+			if at := float64(i) / 10; at >= part[0] && at < part[1] {
+				p.Value = part[2]
+			}
+		}
+		isRepeat := onChange && p.Value == last
+		if last = p.Value; p.Value == wrong {
+			p.Value, p.Quality = 700, sample.Bad
+		}
+		if p.Value == absent {
+			missing.Put(sample.Span{From: p.Time - step, To: p.Time + step - 1})
+		} else if !isRepeat {
+			points = append(points, p)
+		}
+	}
+	t := track{kind: &catalog.Kind{OnChange: onChange}}
+	t.add(points, missing.Holes(sample.Span{To: sample.Forever}), plan.Window(event))
+	out, _ := t.signal()
+	return out
+}
+
+func TestADipIsAFigureABoundOrNotKnown(t *testing.T) {
+	for name, c := range map[string]struct {
+		voltage shape
+		want    string
+	}{
+		"steady":                     {nil, "0"},
+		"one dip":                    {shape{{0, 0.2, 350}}, "1: 50% at 0 for 0.2"},
+		"a fault as the time begins": {shape{{-30, -26, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
+		"a deeper fault before":      {shape{{-20, -17, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
+		"a long fault before":        {shape{{-29, -8, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
+		"a swell after":              {shape{{0, 31, 805}}, "0"},
+		"a gap over its end":         {shape{{0, 2.1, 350}, {1.2, 7, absent}}, "1 or more: 50% at 0 for 1.1 or more"},
+		"a gap over its start":       {shape{{0, 2, 350}, {-1, 1.5, absent}}, "1 or more: 50% at 1.5 or before for 0.5 or more"},
+		"a gap within it":            {shape{{0, 3, 350}, {1, 2, absent}}, "1 or more: 50% at 0 for 0.9 or more"},
+		"a gap over all of it":       {shape{{-1, 4, absent}}, "not known"},
+		"bad samples":                {shape{{0, 20, wrong}}, "not known"},
+	} {
+		for _, onChange := range []bool{false, true} {
+			r := row{event: event}
+			findDips(&r, []signal{shape{}.signal(onChange), c.voltage.signal(onChange)}, plan.Window(event))
+			more := map[bool]string{true: " or more"}
+			got := fmt.Sprint(r.Dips, more[r.AtLeast])
+			if d := r.Deepest; d != nil {
+				got += fmt.Sprintf(": %v%% at %v%s for %v%s", d.Percent, (sample.Time(d.From) - event).Seconds(), map[bool]string{true: " or before"}[d.BeganUnseen], d.Seconds, more[d.Unfinished])
+			} else if !r.HasVoltage {
+				got = "not known"
+			}
+			if got != c.want {
+				t.Errorf("%s, on change %v: got %s, want %s", name, onChange, got, c.want)
+			}
+		}
+	}
+}
+
+func TestATripTakesTenKnownSecondsAtTheEvent(t *testing.T) {
+	for name, c := range map[string]struct {
+		power shape
+		want  string
+	}{
+		"steady":                  {nil, api.RodeThrough},
+		"down for good":           {shape{{0, 31, 0}}, api.Tripped},
+		"down for a moment":       {shape{{0, 2, 0}}, api.RodeThrough},
+		"down around a gap":       {shape{{0, 13.5, 0}, {1, 13, absent}}, api.NotKnown},
+		"down and back before it": {shape{{-20, -8, 0}}, api.RodeThrough},
+		"started just before it":  {shape{{-40, -8, 0}, {0, 31, 0}}, api.Tripped},
+		"stopped well before it":  {shape{{-12, 31, 0}}, api.NotProducing},
+		"bad samples":             {shape{{0, 20, wrong}}, api.NotKnown},
+	} {
+		for _, onChange := range []bool{false, true} {
+			r := row{event: event, GridTurbine: api.GridTurbine{Outcome: api.NotKnown}}
+			if findTrip(&r, c.power.signal(onChange), plan.Window(event)); r.Outcome != c.want {
+				t.Errorf("%s, on change %v: got %s, want %s", name, onChange, r.Outcome, c.want)
+			}
+		}
+	}
+}
