@@ -98,8 +98,9 @@ func (k *Keeper) check(number uint64, t *ticket, found *resends) bool {
 		found.answers = k.giveUp(number, t, found.answers)
 		return false
 	}
-	receiver, tenure := k.receiver(t)
 	overdue := time.Since(t.sent) > t.wait
+	t.isOnlyHere = t.isOnlyHere || t.patience == unawaited && time.Since(t.made) >= firstResend
+	receiver, tenure := k.receiver(t)
 	if overdue {
 		t.wait = min(2*t.wait, lastResend)
 	}

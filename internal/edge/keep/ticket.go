@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
 )
 
 const (
@@ -35,6 +36,8 @@ type ticket struct {
 	made, sent time.Time
 	wait       time.Duration
 	reminded   bool // Its receiver has been asked after it, since it was last sent.
+	// isOnlyHere says that no gateway will send it again, and that it has waited for its primary for as long as it may.
+	isOnlyHere bool
 	// hasGone is set when a carry is first sent.
 	hasGone atomic.Bool
 }
@@ -102,6 +105,8 @@ func laneOf(table *route.Table, e *log.Entry) route.Lane {
 
 func (k *Keeper) issue(t *ticket) {
 	t.made, t.wait = time.Now(), firstResend
+	// No lane will move for the sake of an edge that is out of the view.
+	t.isOnlyHere = t.patience == unawaited && (t.held != nil || k.table.Load().Member.Role == state.Down)
 	k.mu.Lock()
 	k.lastTicket++
 	number := k.lastTicket
@@ -118,7 +123,24 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 	if t.held != nil && lane.Primary == k.Self {
 		return lane.Standby, route.Tenure{}
 	}
+	if t.isOnlyHere && lane.Primary != k.Self && !k.Mesh.Reachable(lane.Primary) {
+		return k.standIn(t), route.Tenure{}
+	}
 	return lane.Primary, lane.Tenure
+}
+
+// standIn returns where an entry goes that can't wait for its primary: into this edge's log, and from there to any other's.
+// The audit then reports it as a stray.
+func (k *Keeper) standIn(t *ticket) string {
+	if t.held == nil {
+		return k.Self
+	}
+	for _, edge := range k.table.Load().View.With(state.Live) {
+		if edge != k.Self && k.Mesh.Reachable(edge) {
+			return edge
+		}
+	}
+	return ""
 }
 
 // address notes that a ticket is about to be sent, and returns where. The caller holds k.mu.
