@@ -17,6 +17,9 @@ func (m *Manifest) headline() string {
 	if asked := a.ByHand; asked != nil {
 		return strings.TrimSpace(fmt.Sprintf("Snapshot %s of farm %d at %s, asked for by %s. %s", a.Snapshot, a.Farm, a.Time, asked.By, asked.Note))
 	}
+	if m.Picture != nil && a.Standing != "" && a.Standing != api.Confirmed {
+		return strings.TrimSpace(fmt.Sprintf("%s. Alert %s, at %s, is %s. %s", m.Picture.Headline, a.ID, a.Time, strings.ToUpper(a.Standing), a.StandingReason))
+	}
 	if m.Picture != nil {
 		return fmt.Sprintf("%s. Alert %s, at %s.", m.Picture.Headline, a.ID, a.Time)
 	}

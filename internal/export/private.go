@@ -39,16 +39,23 @@ func dropNotes(a *api.Alert) {
 	}
 }
 
-// ownFarms returns a catalogue with only the farms of some parts, and not where their turbines listen.
+// ownFarms returns a catalogue with only the farms of some parts and their models, and not where their turbines listen.
 func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
 	cat := *fleet
 	cat.Farms = slices.DeleteFunc(slices.Clone(cat.Farms), func(farm catalog.Farm) bool {
 		return !slices.ContainsFunc(parts, func(p plan.Part) bool { return p.Farm == farm.ID })
 	})
+	cat.Models = nil
+	places := map[int]int{}
 	for i := range cat.Farms {
 		turbines := slices.Clone(cat.Farms[i].Turbines)
 		for j := range turbines {
 			turbines[j].Addresses, turbines[j].Certificates = nil, nil
+			model := turbines[j].Model
+			if _, isListed := places[model]; !isListed {
+				places[model], cat.Models = len(cat.Models), append(cat.Models, fleet.Models[model])
+			}
+			turbines[j].Model = places[model]
 		}
 		cat.Farms[i].Turbines = turbines
 	}

@@ -15,6 +15,7 @@ func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
 	j := scene(t)
 	cat, p := j.Picture.Catalog, j.Status.Picture
 	cat.Farms = append(cat.Farms, catalog.Farm{ID: 2, Name: "secret farm", Turbines: cat.Farms[0].Turbines})
+	cat.Models = append(cat.Models, catalog.Model{Name: "secret model", Kinds: cat.Models[0].Kinds})
 	ack := api.Ack{Note: "secret note"}
 	p.Review = &api.Review{Note: "secret review"}
 	p.Alert.Review, p.Alert.Ack, p.Alert.Notes = p.Review, &ack, []api.Note{{Ack: ack}}
@@ -29,7 +30,7 @@ func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
 			for _, file := range unpack(t, j, Options{Format: Parquet}) {
 				all.Write(file.Data)
 			}
-			for _, secret := range []string{"secret farm", "secret note", "secret review"} {
+			for _, secret := range []string{"secret farm", "secret model", "secret note", "secret review"} {
 				if has := strings.Contains(all.String(), secret); has != j.Full {
 					t.Errorf("full %v: has %q: %v", j.Full, secret, has)
 				}

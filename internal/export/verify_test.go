@@ -184,3 +184,11 @@ func TestATwinsExportVerifies(t *testing.T) {
 		t.Error(r)
 	}
 }
+
+func TestAWithdrawnAlertsExportSaysSo(t *testing.T) {
+	j := scene(t)
+	j.Status.Picture.Alert.Standing = api.Withdrawn
+	f := unpack(t, j, Options{Format: CSV})
+	wantIn(t, f.text("README.txt"), "WITHDRAWN")
+	wantIn(t, f.verify(t).String(), "WITHDRAWN")
+}
