@@ -23,9 +23,10 @@ func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
 	inputs := field.New(field.Options{
 		Farm: set.Farm, Sink: sink{e}, Token: e.gatewayTokens(), Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log, Gate: e.gate,
-		Stalls:  &e.stalls,
-		Dropped: func() catalog.Dropped { return e.table.Load().Dropped },
-		Former:  func() []catalog.Former { return e.table.Load().Former },
+		Outdated: e.hasMissedAnImport,
+		Stalls:   &e.stalls,
+		Dropped:  func() catalog.Dropped { return e.table.Load().Dropped },
+		Former:   func() []catalog.Former { return e.table.Load().Former },
 	})
 	e.inputs, e.readers.Inputs = inputs, inputs
 	e.work.Go(func() { e.runNotes(ctx) })

@@ -33,6 +33,9 @@ func (e *Edge) look(beat bool) {
 	e.looking.Lock()
 	defer e.looking.Unlock()
 	e.mesh.SetStalled(e.stalled(), e.ledger.Stalled())
+	if table := e.table.Load(); table != nil {
+		e.mesh.SetCatalog(table.Catalog.Version)
+	}
 	sight := presence.Sight{
 		Beat: beat, Leader: e.ledger.Leader(), Ready: e.ledger.Ready(),
 		InReach: e.mesh.Statuses(), HearsPeer: e.mesh.HearsAPeer(), HearsHQ: e.uplink.HearsHeadquarters(),
@@ -51,6 +54,11 @@ func (e *Edge) verdict() presence.Verdict { return e.presence.Verdict(time.Now()
 func (e *Edge) Led() bool { return e.verdict().Lead == presence.Led }
 
 func (e *Edge) stalled() bool { return e.ledger.Stalled() || e.log.Stalled() }
+
+// hasMissedAnImport reports whether an edge in reach has a newer catalogue, which this one is not about to get.
+func (e *Edge) hasMissedAnImport() bool {
+	return !e.Led() && e.mesh.NewestCatalog() > e.table.Load().Catalog.Version
+}
 
 // runProofs has the ledger show, after each break in being led, that this edge has every change.
 func (e *Edge) runProofs(ctx context.Context) {

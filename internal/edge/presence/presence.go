@@ -36,6 +36,8 @@ type Status struct {
 	Lives Diary `cbor:",omitempty"`
 	// Unrouted says that it has alerts for headquarters, and has failed to get through.
 	Unrouted bool `cbor:",omitempty"`
+	// Catalog is the version by which it reads gateways' names.
+	Catalog int `cbor:",omitempty"`
 }
 
 // Sight is what an edge sees at one moment.

@@ -26,6 +26,9 @@ func InTurn(ctx context.Context, place *ingest.Place, begin func() (*Write, erro
 		return nil, err
 	}
 	w, err := begin()
+	if err == nil && w.in.Outdated != nil && w.in.Outdated() {
+		err = ingest.ErrNotReady
+	}
 	if err != nil {
 		place.Leave()
 		return nil, err

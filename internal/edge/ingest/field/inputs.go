@@ -50,6 +50,8 @@ type Options struct {
 	Former func() []catalog.Former
 	// Dropped, if set, gives the names that imports have taken away.
 	Dropped func() catalog.Dropped
+	// Outdated, if set, reports whether the farm has a newer catalogue than the sink. Names may then mean other sensors, so nothing is taken.
+	Outdated func() bool
 	// Token returns the gateway that a token belongs to.
 	Token func(token string) (trust.Identity, bool)
 	// Credentials, if set, know which gateways' certificates are revoked.
