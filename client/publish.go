@@ -20,6 +20,9 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
+// farmsIncarnations is the first that the protocol leaves to the farm.
+const farmsIncarnations = 0xfff00000
+
 // PublishOptions describes one source: a gateway's part of one turbine.
 type PublishOptions struct {
 	// Edges lists the ingest address of each of the farm's edge machines.
@@ -72,6 +75,8 @@ func Publish(ctx context.Context, options PublishOptions) (*Publisher, error) {
 	switch {
 	case len(options.Edges) == 0:
 		return nil, errors.New("list at least one edge machine")
+	case options.Incarnation >= farmsIncarnations:
+		return nil, fmt.Errorf("incarnations from %#x on are the farm's", uint32(farmsIncarnations))
 	case options.TLS == nil && options.Dial == nil:
 		return nil, errors.New("a publisher needs gateway credentials")
 	case options.Dial == nil:
@@ -87,7 +92,7 @@ func Publish(ctx context.Context, options PublishOptions) (*Publisher, error) {
 
 	p := &Publisher{link: newEdgeLink(options), done: make(chan struct{})}
 	p.clock = sourceClock{read: options.Clock, farm: &p.link.clock}
-	p.pending.incarnation = cmp.Or(options.Incarnation, 1+rand.Uint32N(math.MaxUint32))
+	p.pending.incarnation = cmp.Or(options.Incarnation, 1+rand.Uint32N(math.MaxInt32))
 	p.clock.start()
 	p.link.clock.ahead.Store(int64(p.clock.skew))
 	first, err := p.link.first(ctx)
@@ -271,7 +276,7 @@ func (p *Publisher) Flush(through time.Time) error {
 }
 
 // Resume declares that the source was silent from the last flush until a time. Call it
-// before adding the samples that follow.
+// before adding the samples that follow. A report-on-change sensor is then unknown until it is reported again.
 func (p *Publisher) Resume(at time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -283,6 +288,7 @@ func (p *Publisher) Resume(at time.Time) error {
 		return errors.New("resume: flush the samples that were added first")
 	}
 	p.clock.flushed, p.clock.silent = t, true
+	p.pending.noteSilence()
 	return nil
 }
 

@@ -42,6 +42,7 @@ type sourceClock struct {
 	leaps       sample.Spans // The source times, not yet flushed, between two readings with a small step forward.
 	target      sample.Time  // The offset to use as soon as farm time would still rise.
 	offset      sample.Time  // The last batch's.
+	unbroken    sample.Time  // The offset with which farm time would carry straight on.
 
 	flushed, highest sample.Time // Source times since the last step; zero for none.
 	floor            sample.Time // The earliest source time that the last step explains.
@@ -70,9 +71,11 @@ func (c *sourceClock) start() {
 // farm time carries straight on. A new measurement could move a sample later, out of the
 // end of a window, where it would seem never to have been sent. So it also rounds down.
 func (c *sourceClock) step() {
+	c.unbroken += c.smallSteps() // The skew has those already.
 	before, floor := c.skew, max(c.floor, c.flushed-stepSlack)-c.smallSteps()
 	c.start()
 	c.floor = floor + c.skew - before
+	c.unbroken += before - c.skew
 	c.target += before - c.skew
 	c.target -= (c.target%sample.Millisecond + sample.Millisecond) % sample.Millisecond
 	if within(sample.Time(c.farm.ahead.Load())-c.skew, batchproto.ClockTolerance) {
@@ -163,7 +166,8 @@ func (c *sourceClock) reach(t sample.Time) {
 func (c *sourceClock) seal(earliest, through sample.Time) (batchproto.Batch, sample.Time) {
 	c.follow()
 	c.aim()
-	c.offset = max(c.target, c.sealed+1-earliest)
+	c.offset = max(c.slewed(through), c.sealed+1-earliest)
+	c.unbroken = c.offset
 	b := batchproto.Batch{Span: sample.Span{From: c.sealed, To: through + c.offset}}
 	if c.silent || c.sealed == 0 {
 		from := earliest - 1
@@ -176,6 +180,19 @@ func (c *sourceClock) seal(earliest, through sample.Time) (batchproto.Batch, sam
 	c.leaps = c.leaps.Clip(sample.Span{From: through, To: sample.Forever})
 	c.flushed, c.sealed, c.silent = through, b.Span.To, false
 	return b, c.offset
+}
+
+// slewed returns the offset for a batch up to some source time. A small correction backwards is spread out,
+// since farm time must rise: made at once, it would squeeze that much of the samples into an instant.
+func (c *sourceClock) slewed(through sample.Time) sample.Time {
+	const share, mostSlewed = 10, batchproto.ClockTolerance + sample.Second
+	if left := c.unbroken - c.target; c.sealed == 0 || left <= clockNoise || left > mostSlewed {
+		return c.target
+	}
+	if c.flushed == 0 {
+		return c.unbroken
+	}
+	return max(c.target, c.unbroken-(through-c.flushed)/share)
 }
 
 // timingOf returns what the farm must know of the clock in a span of source time, if anything.

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +85,24 @@ func TestABatchSpeaksForNoKindThatAFieldGatewaySentLast(t *testing.T) {
 		must(p.T, errors.Join(err, p.Add(set, time.Now().Add(time.Millisecond), 2)))
 		expect(2)
 	})
+}
+
+func TestASourceOutlastsOneOfItsComponents(t *testing.T) {
+	withProbe(t, PublishOptions{Components: []string{"gearbox", "generator"}}, func(p *probe) {
+		cat := catalog.Reference(1, 3)
+		cat.Version++
+		for i := range cat.Models {
+			m := &cat.Models[i]
+			m.Kinds = slices.DeleteFunc(slices.Clone(m.Kinds), func(id sample.KindID) bool { return cat.Kinds[id].Component == "generator" })
+		}
+		p.site.SetCatalog(cat)
+		p.send(time.Second)
+		p.expectAll(0)
+	})
+}
+
+func TestAnIncarnationOfTheFarmsIsRefused(t *testing.T) {
+	if _, err := Publish(t.Context(), PublishOptions{Edges: []string{"edge-1"}, Incarnation: 0xfff00000}); err == nil || !strings.Contains(err.Error(), "the farm's") {
+		t.Errorf("it gives %v", err)
+	}
 }

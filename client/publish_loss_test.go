@@ -295,3 +295,21 @@ func TestASteadySourceIsDatedRightlyAcrossAStepBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueIsNotRestatedAfterASilenceUntilItIsReported(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		s := p.switchSensor()
+		must(p.T, p.Add(s, time.Now(), 0))
+		p.send(time.Second)
+		time.Sleep(15 * time.Second)
+		must(p.T, p.Resume(time.Now()))
+		for _, want := range []bool{false, true} {
+			p.send(5 * time.Second)
+			points := p.site.Points(1, onChange, 0)
+			if got := sample.Now()-points[len(points)-1].Time < 2*sample.Second; got != want {
+				t.Errorf("restated: %v", got)
+			}
+			must(p.T, p.Add(s, time.Now().Add(time.Millisecond), 0))
+		}
+	})
+}

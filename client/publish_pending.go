@@ -47,6 +47,8 @@ type pendingSensor struct {
 	held  sample.Point // The last sample sent or restated, of a report-on-change sensor.
 	// knownFrom is the number after the last change that was lost. No sample from before it is restated.
 	knownFrom uint64
+	// unheard says that its source has been silent since its last report.
+	unheard bool
 }
 
 // lose skips the numbers of some samples.
@@ -63,7 +65,7 @@ func (s *pendingSensor) refuse(last sample.Point, n uint64) {
 	repeats := last.Time == s.dated && last.Value == s.latest.Value && last.Quality == s.latest.Quality
 	switch {
 	case repeats:
-		s.next += n - 1
+		s.next, s.unheard = s.next+n-1, false
 	case last.Time < s.latest.Time:
 		s.next += n
 	default:
@@ -131,6 +133,14 @@ func (p *pendingSamples) hasSkipped() bool {
 	return slices.ContainsFunc(p.kinds, func(k *pendingKind) bool {
 		return !k.onChange && slices.ContainsFunc(k.sensors, func(s pendingSensor) bool { return s.knownFrom != 0 && s.knownFrom >= s.latest.Seq })
 	})
+}
+
+func (p *pendingSamples) noteSilence() {
+	for _, k := range p.kinds {
+		for i := range k.sensors {
+			k.sensors[i].unheard = k.onChange
+		}
+	}
 }
 
 func (p *pendingSamples) forgetTimes() {
@@ -227,12 +237,13 @@ func (p *pendingSamples) restate(batch []byte, k *pendingKind, end sample.Time) 
 		if last := r.Rows(r.Count-1, r.Count); r.Kind == k.id {
 			for sensor := r.First; sensor < r.First+r.Sensors; sensor++ {
 				k.sensors[sensor].held = last.AppendPoints(k.points[sensor][:0], sensor)[0]
+				k.sensors[sensor].unheard = false
 			}
 		}
 	}
 	for i := range k.sensors {
 		s := &k.sensors[i]
-		known := s.held.Time != 0 && s.held.Seq >= s.knownFrom
+		known := s.held.Time != 0 && s.held.Seq >= s.knownFrom && !s.unheard
 		if known && end-s.held.Time >= column.RestateEvery {
 			s.held = column.Restate(s.held, end)
 			k.points[i] = append(k.points[i], s.held)

@@ -1,11 +1,13 @@
-# inlet-10: A will with a time rings at its connection's start
+# inlet-10: a will with a time raises its alert at the connection's start, and none at the death
 
-**Found by** an independent test of the gateways.
+**Found by** an independent test of the clients and connectors.
 
-- **Steps:** the will is `{"offline":1, "time":...}`, made like the gateway's other messages. The gateway dies 15 s after connecting. `will_with_a_time.py`.
-- **Expected:** an active alert, dated at the death.
-- **Got:** an alert dated 15 s before, and cleared already. The value is unknown from the death on.
-- **Repeats:** 2 of 2.
-- **Cause:** `Sender.EndWithWill` in internal/edge/ingest/field/will.go sets only the time for samples that have none.
+**How it showed.** The alert was dated 15 s before the death, and had cleared.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** Only a will's untimed samples were dated by the connection's end.
+
+**Fix.** A will's own time is passed over, since it was written before its connection began.
+
+**Test.** `TestAWillsOwnTimeDoesNotDateIt`.
+
+**Cost.** That time is not kept.

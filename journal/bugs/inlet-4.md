@@ -1,12 +1,13 @@
-# inlet-4: After a step back of a source with only heartbeats, a switch keeps its old value, unmarked
+# inlet-4: after a clock steps back, a switch keeps its old value, with no mark
 
-**Found by** an independent test of the gateways.
+**Found by** an independent test of the clients and connectors.
 
-- **Steps:** a turbine has only report-on-change sensors, by OPC UA or with a `heartbeat`. Its clock is set back by 37 s. A door opens, and stays open. `step_back_freezes_switch_unmarked.py`.
-- **Expected:** the door is open, or at least `order_unknown`.
-- **Got:** a minute later the rule reads it as shut. The record is complete and `as_sent`, with nothing unsure. Coverage says "watching 1 of 1". No alert is active.
-- **Repeats:** 2 of 2 each way. With the heartbeat left out (`influx bare`), the value is rightly `order_unknown`.
-- **Cause:** `judgeOrder` in internal/edge/lastvalue/report.go drops the mark wherever the gateway is followed, since its periodic samples would show the step. But a heartbeat also makes it followed, and dating ignores heartbeats (`addSigns` in internal/edge/series/watch.go).
-- **Elsewhere:** a server that restarted with its clock in 2012 had a door as open for 41 s, unmarked. It had shut four times in them.
+**How it showed.** A source had only changes and heartbeats. After a step of 37 s, an open door read as shut, in a complete record.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** `order_unknown` was left out wherever a gateway had signs of life, as if those were periodic samples. Dating ignored heartbeats.
+
+**Fix.** Heartbeats that go back, and then keep one lag for 3 s, give their source's changes that offset (`field/pulse.go`). A change before that is marked `order_unknown`.
+
+**Test.** `TestChangesFollowTheirHeartbeatsStepBack`.
+
+**Cost.** Only the edge that heard the step knows of it, until a change has put it in the ledger. After a move before that, the value is marked, and not corrected.

@@ -1,13 +1,15 @@
-# inlet-5: A slow clock's heartbeats hide an outage
+# inlet-5: a slow clock's heartbeats hide an outage, so the record is complete
 
-**Found by** an independent test of the gateways.
+**Found by** an independent test of the clients and connectors.
 
-- **Steps:** a source with heartbeats has a clock that is 25 s slow. It is down for 15 s, and a change is lost. `slow_heartbeat_hides_pause.py`, on line protocol or with `opcua`.
-- **Expected:** a partial record, and on line protocol `gateway_paused` afterwards. The control has those.
-- **Got:** a complete record without the change, and nothing unsure. An admin's right offset doesn't help.
-- **Repeats:** 2 of 2 each way.
-- **Cause:** in internal/edge/ingest/field/signs.go, `signAt` gives a heartbeat no offset, and `appendUnsampled` counts it both at its own time and at its arrival. Each series fills the other's pause.
-  On OPC UA, `reader.doubt` is also dated by the edge's clock, and the changes by the server's. Where a gap is listed, it is off by the clock's error.
-- **Elsewhere:** a clock 40 s fast with a flush each 10 s. All of a flush's heartbeats count at its arrival, so the value is nearly always unknown, and an alert with `for 12s` was missed. Seen once, with a right clock passing beside it.
+**How it showed.** A source whose clock was 25 s slow was down for 15 s, and lost a change. The record was complete, with nothing unsure.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** A heartbeat counted at its own time and at its arrival, and each series filled the other's pause.
+
+**Fix.** Once their lag is steady, heartbeats count at one time: the one that their source's samples have (`field/pulse.go`).
+
+**Test.** `TestASlowClocksHeartbeatsHideNoPause`.
+
+**Cost.** With a clock that is up to 10 minutes slow and no other evidence, a held value is judged that much later, as periodic samples are.
+
+**Not chosen.** Always their own times: a value would never be known at the present, though the gateway's other samples are on time. A first try counted the first 3 s at their own times before going by arrival, which invented a pause.

@@ -1,12 +1,13 @@
-# trace-3: After a clear by hand, a slow clock hides the next fault, unmarked
+# trace-3: after a clear, a turbine with a slow clock raises nothing for its next fault
 
-**Found by** an independent test of the core, which checked its record against the promises.
+**Found by** an independent check of recorded requests against the promises.
 
-- **Steps.** A field clock is 60 s slow. A rule with `clear manually` rings, and a person clears the alert. A second overheat begins 15 s later.
-- **Expected.** A second alert, or `predated` in coverage.
-- **Got.** No alert in the next 70 s, by when the samples had passed the clear. Coverage lists no span. By the code, the blind time is the clock's error, so up to 10 minutes after each clear.
-- **Repeats.** 2 of 2. The control passed 2 of 2.
-- **Cause.** `internal/edge/state/people.go`, `clearByHand`, dates the clear by the farm's clock. `internal/edge/flow/given.go`, `believe`, applies it at that time of the samples. The second fault is dated before it, and so joins the cleared episode. `predated.go` marks this for a rule's start, but not for a clear.
-- **Elsewhere.** By the code, under any rule a fault that lasts rings again only after the clock's error, not by the next tick.
+**How it showed.** With a clock 60 s slow, a fault 15 s after a clear by hand raised nothing, and coverage listed no doubt.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** The clear is dated by the farm's clock. The fault's samples were dated before it, and joined the cleared episode.
+
+**Fix.** A delay of 60 s gives the same input, and there the fault does precede the clear. So the rule's coverage lists those samples as `predated`, as it does at a rule's start.
+
+**Test.** `TestARuleSaysThatASlowClocksSamplesPredateAClearByHand`.
+
+**Cost.** The alert is still not raised, unless the fault lasts or an admin has set the offset. A rule has one such span, which grows to hold each clear.

@@ -1,11 +1,13 @@
-# wire-13: An untimed QoS 2 change can be taken for a resend of an old one
+# wire-13: a new QoS 2 change is taken for a resend of an old one, and lost
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** A client uses the lowest free packet id, and no times. A door opens and shuts, and each PUBREL goes on a new connection. 25 s later the door opens again, and only the DUP copy arrives.
-- **Expected:** a second alert.
-- **Got:** PUBCOMP, no alert, and a complete record with the door shut.
-- **How often:** 2 of 2.
-- **Cause:** `mqtt/session.go: take` answers another connection's PUBREL and logs no release. So `field/once.go: firstCopy` gives the new message the old one's time.
+**How it showed.** A client used one packet id again, with the same untimed payload, and only its DUP copy arrived.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** The first message's PUBREL had come on a later connection, which didn't know where to log its release.
+
+**Fix.** The ledger notes a client's last 64 such releases. A first copy counts only if it is later than its id's.
+
+**Test.** `TestAnIDThatIsReleasedOnAnotherConnectionNamesANewMessage`.
+
+**Cost.** One entry of the ledger for each such PUBREL.

@@ -1,11 +1,13 @@
-# wire-14: Removing a component's last sensor stops a Go gateway's other components
+# wire-14: removing a component's last sensor stops a Go gateway's other components
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** A gateway has `Components: gearbox, rotor`, and sends only oil temp. An import removes rotor speed. The oil overheats.
-- **Expected:** the alert, or an error to the program.
-- **Got:** no alert. Nothing is acknowledged any more, and `Add` and `Flush` go on returning nil.
-- **How often:** 2 of 2.
-- **Cause:** `ingest/check.go: Source.Kinds` refuses the whole source. `client/publish_link.go: run` discards each search's error, and tries for ever.
+**How it showed.** Nothing was acknowledged any more, and the program got no error.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** The edge refused the whole source for one component that the turbine lacked.
+
+**Fix.** A component that the catalogue has had is passed over, if the source has anything else.
+
+**Test.** `TestASourceOutlastsOneOfItsComponents`.
+
+**Cost.** A component of another model is passed over too.

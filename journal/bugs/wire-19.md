@@ -1,10 +1,13 @@
-# wire-19: One start in 4,096 of the Go client has its times shown as not_recorded
+# wire-19: one start in 4,096 of the Go client takes an incarnation that is the farm's
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** The script sets such a number by `PublishOptions.Incarnation`. That the default can draw one is from the code. A fleet of 1,260 then has one a quarter of the time.
-- **Expected:** times are `measured`. **Got:** `not_recorded`: "from a release that did not record how far times can be trusted".
-- **How often:** 3 of 3.
-- **Cause:** `client/publish.go` draws `1+rand.Uint32N(math.MaxUint32)`, and the edge doesn't check.
+**How it showed.** Its times showed as `not_recorded`.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** The default was drawn from all 32 bits.
+
+**Fix.** It is drawn from 31, and `Publish` refuses one of the farm's.
+
+**Test.** `TestAnIncarnationOfTheFarmsIsRefused`.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# wire-4: A Sparkplug device born before its import stays dropped, or feeds another turbine
+# wire-4: a Sparkplug device that is born before an import stays dropped, or feeds another turbine
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** Commissioning: the device `Hilltop` is born, and then an import adds that turbine. 40 s later its oil overheats. `numbered`: the edge node is called `1`. `sensor`: the turbine was known, and the import adds a report-on-change sensor that the birth had.
-- **Expected:** an alert on turbine 2.
-- **Got:** every sample gets its PUBACK (3.1.1) and is refused, with `name the turbine ... not ""`. `numbered`: the critical alert is raised on **turbine 1**. `sensor`: the state stays unknown, and the gated alert is missed. No rebirth is asked for.
-- **How often:** 2 of 2 for each form.
-- **Cause:** `mqtt/sparkplug.go: newDevice` chooses the turbine once, at the birth. A new catalogue neither chooses again nor sets `needed`.
+**How it showed.** An import added the turbine `Hilltop`. Its samples were still refused, or went to the turbine that its node's name gave.
 
-**Open.** Mended on branch w-values, which missed the deadline.
+**Cause.** A device's turbine was chosen once, at its birth.
+
+**Fix.** It is chosen again under each catalogue. The edge asks for a birth if that changes it, or if some of the last was refused.
+
+**Test.** `TestADeviceThatWasBornBeforeAnImportFindsItsTurbine`.
+
+**Cost.** One rebirth for each such node and import.

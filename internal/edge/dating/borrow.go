@@ -100,7 +100,7 @@ func (l *lender) place(r run) {
 		r.setOffset(offers[prompt])
 	case OnTime(lag, 0) && hasRoom(l.filled, r.under(Tolerance)): // A fast clock's run is dated late by its delay.
 		r.setOffset(0)
-	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-farBack):
+	case !InFuture(lag, l.usual(r)) && (!mayBeRight || r.under(l.usual(r)).From >= floor-FarBack):
 		r.setOffset(l.usual(r))
 		l.markOverlaid(r)
 	case !InFuture(lag, 0):

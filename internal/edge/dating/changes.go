@@ -92,7 +92,7 @@ func (f *follower) alone(s *Sample) sample.Time {
 	if OnTime(lag, own) {
 		return own
 	}
-	if len(f.guides) == 0 && s.Offset > farBack && (OnTime(lag, s.Offset) || f.last == nil && !InFuture(lag, s.Offset)) {
+	if len(f.guides) == 0 && s.Offset > FarBack && (OnTime(lag, s.Offset) || f.last == nil && !InFuture(lag, s.Offset)) {
 		return s.Offset // Its taker has read the source's clock.
 	}
 	for _, g := range f.guides {
@@ -101,6 +101,9 @@ func (f *follower) alone(s *Sample) sample.Time {
 				return r.offset()
 			}
 		}
+	}
+	if len(f.guides) == 0 && f.followsHeartbeats(s) {
+		return s.Offset
 	}
 	const longestOvertaken = sample.Minute
 	mayBeDelayed := !InFuture(lag, own) && (f.last == nil || s.Stamp+own >= f.last.farm()-longestOvertaken)
@@ -114,7 +117,12 @@ func (f *follower) alone(s *Sample) sample.Time {
 	case !InFuture(lag, f.admin.Offset):
 		return f.admin.Offset
 	}
-	return Shared(f.clocks, lag)
+	return Shared(f.clocks, s.Arrived-max(s.Stamp, s.Newest)) // Its own stamp may be that of a value which has long been steady.
+}
+
+// followsHeartbeats reports whether a change has the offset of a step back that the ledger has. With no periodic samples, only heartbeats can have shown that.
+func (f *follower) followsHeartbeats(s *Sample) bool {
+	return s.Offset > f.own()+Tolerance && slices.ContainsFunc(f.clocks, func(c records.Clock) bool { return c.Offset > 0 && c.Offset == s.Offset && c.At > f.admin.At })
 }
 
 // beside returns the piece of the sensor's clock that spans a change's stamp, or nil. After a step back two may. Then it is

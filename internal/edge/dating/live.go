@@ -74,7 +74,7 @@ type era struct {
 
 // dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
 func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece) {
-	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: farBack + 2*step, step: step, settled: true}
+	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: FarBack + 2*step, step: step, settled: true}
 	e.chains = chains
 	for i := range pieces {
 		p := &pieces[i]

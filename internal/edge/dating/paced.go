@@ -13,7 +13,7 @@ type pacing struct{ lag, since, met sample.Time }
 // mayExplain takes each of a sensor's pieces in turn, and reports whether the farm's pace may be all that keeps it far back.
 func (h *pacing) mayExplain(p *piece) bool {
 	switch {
-	case p.lag() <= farBack:
+	case p.lag() <= FarBack:
 		return false
 	case distance(p.lag(), h.lag) <= steadyWithin:
 		h.met = p.arrived

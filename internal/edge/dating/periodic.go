@@ -18,6 +18,8 @@ type Sample struct {
 	Says uint64
 	// Paced says that the farm was reading its gateway more slowly than that could send.
 	Paced bool
+	// Newest, for a change, is the latest stamp among its source's changes in its message.
+	Newest sample.Time
 }
 
 func (s *Sample) lag() sample.Time  { return s.Arrived - s.Stamp }

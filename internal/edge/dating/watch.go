@@ -80,7 +80,7 @@ func (w *Watch) learn(pause sample.Time) {
 
 // Recall takes samples from before the watch began, unless they may be of a slow clock.
 func (w *Watch) Recall(s Sent) {
-	if late := s.lag() - s.Offset; late <= Tolerance || late <= farBack && s.Offset != 0 {
+	if late := s.lag() - s.Offset; late <= Tolerance || late <= FarBack && s.Offset != 0 {
 		w.learn(s.First - cmp.Or(w.newest.Last, s.First))
 		w.newest, w.allLate, w.delay = s, late > Tolerance, delay{usual: min(late, Tolerance)}
 	}

@@ -26,8 +26,9 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 	}
 	for _, name := range s.Components {
 		isOf := func(k catalog.Kind) bool { return k.Component == name }
-		hasMoved := func(k catalog.Kind) bool { return isOf(k) && s.formerKinds(cat, farm)(k.ID) != nil }
-		if !slices.ContainsFunc(kinds, isOf) && !slices.ContainsFunc(cat.Kinds, hasMoved) {
+		// An import may have emptied the component. The source goes on, if it has anything left to send.
+		hasGone := func(k catalog.Kind) bool { return isOf(k) && (len(kinds) > 0 || s.formerKinds(cat, farm)(k.ID) != nil) }
+		if !slices.ContainsFunc(kinds, isOf) && !slices.ContainsFunc(cat.Kinds, hasGone) {
 			return nil, batchproto.Errorf(batchproto.CodeUnknownSource, "turbine %d has no component called %q", s.Turbine, name)
 		}
 	}

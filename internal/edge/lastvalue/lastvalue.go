@@ -20,7 +20,7 @@
 //	A farm's only edge crashes                   unsure, EdgeCrashed    it is repeated
 //
 // A connection vouches for a value with a Sparkplug birth, or by reporting it under a will. A value is confirmed by
-// that, or by a repeat that is Current. Unknown outranks unsure.
+// that, or by a repeat that is Current. Unknown outranks unsure. A value that several origins have reported stands as the best of them has it.
 //
 // The package does no I/O and reads no clock. What it says depends only on the set of things that it was told.
 package lastvalue
@@ -56,6 +56,8 @@ const (
 	Numbered
 	// Overflowed follows changes that its source had no room for.
 	Overflowed
+	// Unguided has an old time, and no periodic samples that would show a step of its clock.
+	Unguided
 )
 
 // Change is one sample of a report-on-change sensor.
@@ -94,19 +96,31 @@ func (v *Verdict) addUnsure(span sample.Span, why records.Reason, since sample.T
 }
 
 // Judge takes a span in which a change is the sensor's last. Before it are those that share its time.
-func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Lives) (v Verdict) {
+func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Lives) Verdict {
 	wider := held
 	if held.From > c.At {
 		wider.From--
 	}
-	doubted := s.doubted(c, wider, lives)
-	unknown := lives.unseen(c, wider, false).Union(doubted)
-	for _, span := range unknown {
+	v := s.judgeAlone(c, before, wider, lives)
+	for twin, span := range s.twins(c, wider, lives) {
+		if len(v.Unknown)+len(v.Unsure) > 0 {
+			v.improve(s.judgeAlone(twin, before, span, lives), span)
+		}
+	}
+	for _, span := range v.Unknown {
 		if held.Has(span.To + 1) {
 			v.Regained = append(v.Regained, span.To+1)
 		}
 	}
-	v.Doubted, v.Unknown = doubted.Clip(held), unknown.Clip(held)
+	v.Doubted, v.Unknown = v.Doubted.Clip(held), v.Unknown.Clip(held)
+	v.Unsure = within(v.Unsure, sample.Spans{held})
+	return v
+}
+
+// judgeAlone goes by the change's own origin.
+func (s *Sensor) judgeAlone(c *Change, before []Change, held sample.Span, lives *Lives) (v Verdict) {
+	v.Doubted = s.doubted(c, held, lives)
+	v.Unknown = lives.unseen(c, held, false).Union(v.Doubted)
 	lives.judgeQuiet(&v, c, held)
 	s.judgePauses(&v, c, held, lives)
 	s.judgeOrder(&v, c, held, lives)
@@ -120,6 +134,16 @@ func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Live
 // Unheard returns the parts of such a span that count as the sensor's silence.
 // For that, a gateway is alive when the farm heard it, and not at the times of its samples.
 func (s *Sensor) Unheard(c *Change, held sample.Span, lives *Lives) sample.Spans {
+	unheard := s.unheardAlone(c, held, lives)
+	for twin, span := range s.twins(c, held, lives) {
+		if unheard.Meets(span) {
+			unheard = unheard.Minus(s.unheardAlone(twin, span, lives).Holes(span))
+		}
+	}
+	return unheard
+}
+
+func (s *Sensor) unheardAlone(c *Change, held sample.Span, lives *Lives) sample.Spans {
 	return lives.unseen(c, held, true).Union(s.doubted(c, held, lives)).Union(lives.quiet(c, held, true))
 }
 

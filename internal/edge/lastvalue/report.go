@@ -35,17 +35,21 @@ func (s *Sensor) arrivedBy(t sample.Time) int {
 	return sort.Search(len(s.reports), func(i int) bool { return s.reports[i].Arrived > t })
 }
 
-// reportsInForce returns, of those dated up to a time, the last, the last that is Current, and all that take effect later.
+// reportsInForce returns, of those dated up to a time, the last, the last that is Current, each origin's last, and all that take effect later.
 func (s *Sensor) reportsInForce(t sample.Time) (inForce []Notice) {
 	var hasLast, hasCurrent bool
+	var origins []Origin
 	for _, r := range slices.Backward(s.reports) {
 		isCurrent := r.Traits&Current != 0
-		if r.Time > t || hasLast && (hasCurrent || !isCurrent) {
+		isOriginsLast := len(origins) < mostReporters && !slices.Contains(origins, r.Origin)
+		if r.Time > t || hasLast && (hasCurrent || !isCurrent) && !isOriginsLast {
 			continue
 		}
 		inForce = append(inForce, r)
 		if r.Arrived <= t-confirmsAfter {
-			hasLast, hasCurrent = true, isCurrent
+			if hasLast, hasCurrent = true, hasCurrent || isCurrent; isOriginsLast {
+				origins = append(origins, r.Origin)
+			}
 		}
 	}
 	return inForce
@@ -109,7 +113,7 @@ func (s *Sensor) judgeOrder(v *Verdict, c *Change, held sample.Span, lives *Live
 			span.To = s.reports[i+1].Arrived
 		}
 		var told sample.Spans
-		if r.Traits&Current == 0 && r.Arrived-r.Time > records.OnTime {
+		if r.Traits&(Current|Unguided) == 0 && r.Arrived-r.Time > records.OnTime {
 			told = lives.gatewayOf(c).followed(c, false)
 		}
 		for _, part := range told.Holes(span) {

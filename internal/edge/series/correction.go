@@ -166,10 +166,19 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 	var own []*stamped
 	kin := map[uint32][]records.SensorID{}
+	type message struct {
+		gateway, source uint32
+		arrived         sample.Time
+	}
+	newest := map[message]sample.Time{}
 	for _, shape := range shapes {
 		s := c.read(shape)
-		s.unpack(0, 0)
+		samples, carried := s.unpack(0, shape.Sensors)
 		for i, gateway := range s.gateway {
+			for _, one := range samples[i][carried[i]:] {
+				m := message{gateway, s.source[i], one.Arrived}
+				newest[m] = max(newest[m], one.Stamp)
+			}
 			kin[gateway] = append(kin[gateway], records.SensorOf(shape.Kind, uint16(i)))
 		}
 		if moves.Has(shape.Kind) {
@@ -179,6 +188,9 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 	for _, s := range own {
 		for i, samples := range s.sensors {
 			if gateway := s.gateway[i]; len(samples) > 0 {
+				for j := range samples {
+					samples[j].Newest = newest[message{gateway, s.source[i], samples[j].Arrived}]
+				}
 				guides := slices.Concat(c.guides[gateway], c.guides[0])
 				clock := dating.Changes(samples, guides, kin[gateway], c.terms)
 				for _, id := range c.lineages.idsOf(s.shape.Kind, i) {
@@ -196,6 +208,7 @@ func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
 		return
 	}
 	clock.Turbine, clock.Sensors, clock.At = c.entries[0].Turbine, []records.SensorID{sensor}, c.now
+	clock.Spares = true
 	c.terms.Clocks = records.AddClock(c.terms.Clocks, clock)
 	for i := range c.Clocks {
 		if other := &c.Clocks[i]; other.Offset == clock.Offset && dating.OnTime(other.From, clock.From) {

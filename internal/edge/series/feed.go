@@ -327,12 +327,17 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 		}
 		change := &s.kept[n-1]
 		changed = max(changed, change.at())
-		if origin, isWatched := g.origins.Watching(change.change(), now+1); isWatched {
-			c := g.clockOf(origin)
-			reached = append(reached, min(c.newest, unfollowed+c.ahead))
-		} else {
-			reached = append(reached, unfollowed+aheadBy(change.Farm(), change.arrived))
+		furthest := -sample.Forever
+		for _, reporter := range s.value.Reporters(change.change(), now+1, &g.origins) {
+			if origin, isWatched := g.origins.Watching(reporter, now+1); isWatched {
+				c := g.clockOf(origin)
+				furthest = max(furthest, min(c.newest, unfollowed+c.ahead))
+			}
 		}
+		if furthest == -sample.Forever {
+			furthest = unfollowed + aheadBy(change.Farm(), change.arrived)
+		}
+		reached = append(reached, furthest)
 	}
 	if len(reached) == 0 {
 		return f.through

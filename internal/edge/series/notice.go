@@ -148,7 +148,7 @@ func (g *group) forgetNotices(t sample.Time) {
 
 func (g *group) hasValueOf(o lastvalue.Origin) bool {
 	for i := range g.sensors {
-		if slices.ContainsFunc(g.sensors[i].kept, func(l logged) bool { return l.origin() == o }) {
+		if slices.ContainsFunc(g.sensors[i].kept, func(l logged) bool { return l.origin() == o }) || g.sensors[i].value.HasReportOf(o) {
 			return true
 		}
 	}

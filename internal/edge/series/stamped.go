@@ -15,11 +15,11 @@ const mostDated = 8 << 20
 type stamped struct {
 	shape Shape
 	// Each sensor's first few may be repeated by carries, and the rest are from entries, in that order.
-	repeated []logged
-	entries  []*log.Entry
-	senders  map[log.ID]uint32
-	filing   *filing  // Nil unless the kind has had other ids.
-	gateway  []uint32 // Each sensor's last, or zero. unpack finds those.
+	repeated        []logged
+	entries         []*log.Entry
+	senders         map[log.ID]uint32
+	filing          *filing  // Nil unless the kind has had other ids.
+	gateway, source []uint32 // Each sensor's last, or zero. unpack finds those.
 	// dates is what each sensor's samples in entries were left with.
 	dates [][]dateRun
 }
@@ -36,7 +36,7 @@ func (c *corrector) read(shape Shape) *stamped {
 	for i := range repeated {
 		repeated[i].arrived = min(repeated[i].arrived, c.terms.Settled)
 	}
-	s := &stamped{shape: shape, repeated: repeated, senders: c.senders, gateway: make([]uint32, shape.Sensors), dates: make([][]dateRun, shape.Sensors)}
+	s := &stamped{shape: shape, repeated: repeated, senders: c.senders, gateway: make([]uint32, shape.Sensors), source: make([]uint32, shape.Sensors), dates: make([][]dateRun, shape.Sensors)}
 	s.entries, s.filing = c.withFormer(shape.Kind, own)
 	return s
 }
@@ -71,6 +71,7 @@ func (s *stamped) unpack(first, count int) (samples [][]dating.Sample, carried [
 			return
 		}
 		s.gateway[r.Sensor] = cmp.Or(r.Gateway, sender, s.gateway[r.Sensor])
+		s.source[r.Sensor] = r.Source
 		if i := int(r.Sensor) - first; 0 <= i && i < count {
 			as.Stamp, as.Offset, as.Says = r.Time, r.Offset, r.says()
 			samples[i] = append(samples[i], as)

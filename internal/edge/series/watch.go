@@ -223,7 +223,11 @@ func (w *Watch) addChange(kind sample.KindID, r *Reading, arrived sample.Time, c
 	mayHaveStepped := dating.OnTime(arrived-r.Time, 0) || dating.SteppedLately(clocks, now)
 	// A fast clock's change that was held for as long seems to come on time.
 	mayBeFast := r.Offset == 0 && slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.IsFast() && c.At >= last.Farm() })
-	if last.Time != 0 && r.Offset != last.Offset || mayHaveStepped && (mayBeFast || !dating.OnTime(arrived-r.Time, r.Offset)) {
+	// A sensor that first reports long after its clock was found to be slow has no offset yet.
+	mayBeSlow := slices.ContainsFunc(clocks, func(c records.Clock) bool {
+		return c.Offset > r.Offset+dating.Tolerance && !dating.InFuture(arrived-r.Time, c.Offset) && arrived-r.Time-c.Offset <= changesReverseWithin
+	})
+	if last.Time != 0 && r.Offset != last.Offset || mayBeSlow || mayHaveStepped && (mayBeFast || !dating.OnTime(arrived-r.Time, r.Offset)) {
 		w.wait(sample.Span{From: r.Farm() - 1, To: r.Farm()}, arrived-changesReverseWithin, arrived, arrived, now)
 		w.hold(now, now+alertsWait)
 		w.wantsLook = true

@@ -22,7 +22,10 @@ func (u *untoldLagging) forReport(s *Stages, number int64) []state.Lagging {
 	s.mu.Unlock()
 	u.list, u.report = s.appendLagging(u.list), number
 	s.Ledger.Read(func(farm *state.State) {
-		u.list = slices.DeleteFunc(u.list, func(l state.Lagging) bool { return !farm.SomeLineBeganIn(l.Span) })
+		for i := range u.list {
+			u.list[i].Cleared = farm.ClearsIn(&u.list[i])
+		}
+		u.list = slices.DeleteFunc(u.list, func(l state.Lagging) bool { return l.Cleared == nil && !farm.SomeLineBeganIn(l.Span) })
 	})
 	return slices.Clone(u.list)
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// MaxClocks is how many of a turbine's clocks the ledger keeps.
-const MaxClocks = 64
+// MaxClocks is how many of a turbine's clocks the ledger keeps, or mostInForce if they all are.
+const MaxClocks, mostInForce = 64, 4096
 
 // LongestHold is how long a farm holds back pieces whose samples may yet be dated again.
 const LongestHold = 2 * sample.Minute
@@ -24,6 +24,8 @@ type Clock struct {
 	By      string      `cbor:",omitempty"` // The admin who set it.
 	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
 	Replaces *sample.Time `cbor:",omitempty"`
+	// Spares says that no clock which is in force is dropped for this one. Those of 0.4.0 and earlier lack it.
+	Spares bool `cbor:",omitempty"`
 }
 
 // LastAdminClock returns the last of a turbine's clocks that an admin has set, or a zero one.
@@ -45,7 +47,7 @@ func AdminClock(clocks []Clock, turbine int, offset sample.Time, by string, now 
 			break
 		}
 	}
-	return Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by}
+	return Clock{Turbine: turbine, From: now - behind, Offset: offset, At: now, By: by, Spares: true}
 }
 
 // SensorID names a sensor within its turbine.
@@ -111,9 +113,7 @@ func AddClock(clocks []Clock, c Clock) []Clock {
 		other := &clocks[i]
 		sameStep := max(other.From-c.From, c.From-other.From) <= 2*sample.Second
 		if sameStep && other.Agrees(c.Offset) && !other.ForAll() {
-			sensors := slices.Concat(other.Sensors, c.Sensors)
-			slices.Sort(sensors)
-			other.Sensors, other.From = slices.Compact(sensors), min(other.From, c.From)
+			other.join(&c)
 			return clocks
 		}
 		if slices.ContainsFunc(c.Sensors, other.Has) {
@@ -128,9 +128,46 @@ func bounded(clocks []Clock) []Clock {
 	if len(clocks) <= MaxClocks {
 		return clocks
 	}
+	if clocks[len(clocks)-1].Spares {
+		if clocks = shortened(clocks); len(clocks) <= mostInForce {
+			return clocks
+		}
+	}
 	oldest := 0
 	if clocks[0].ForAll() && !slices.ContainsFunc(clocks[1:], func(c Clock) bool { return c.ForAll() }) {
 		oldest = 1
 	}
 	return slices.Delete(clocks, oldest, oldest+1)
+}
+
+// shortened joins the last clock to an earlier one with its offset, or else drops the oldest that is no sensor's last, if there is one.
+func shortened(clocks []Clock) []Clock {
+	last := len(clocks) - 1
+	for i, c := last-1, &clocks[last]; i >= 0 && !c.ForAll() && !slices.ContainsFunc(c.Sensors, clocks[i].Has); i-- {
+		if clocks[i].Offset == c.Offset {
+			clocks[i].join(c)
+			return clocks[:last]
+		}
+	}
+	spare, hasAdmins, later := -1, false, map[SensorID]bool{}
+	for i, c := range slices.Backward(clocks) {
+		had := len(later)
+		for _, sensor := range c.Sensors {
+			later[sensor] = true
+		}
+		if hasAdmins || !c.ForAll() && len(later) == had {
+			spare = i
+		}
+		hasAdmins = hasAdmins || c.ForAll()
+	}
+	if spare < 0 {
+		return clocks
+	}
+	return slices.Delete(clocks, spare, spare+1)
+}
+
+func (c *Clock) join(other *Clock) {
+	sensors := slices.Concat(c.Sensors, other.Sensors)
+	slices.Sort(sensors)
+	c.Sensors, c.From = slices.Compact(sensors), min(c.From, other.From)
 }

@@ -120,7 +120,7 @@ func (a *audit) isPredated(farm, rule int, key api.Key, span sample.Span) bool {
 }
 
 // checkPredated wants each turbine that a rule lists for that to have had a field sample of that time come late.
-// The span must begin with such a sample, and end by the time that the rule began.
+// The span must begin with such a sample, and end by the time that the rule began, or at a clear by hand.
 func (a *audit) checkPredated(farm int, began sample.Time, p *api.Predated) {
 	span, late, beginsWithOne := spanOf(p.Span), map[int]bool{}, false
 	for _, g := range a.sent.gateways {
@@ -136,9 +136,12 @@ func (a *audit) checkPredated(farm int, began sample.Time, p *api.Predated) {
 			}
 		}
 	}
+	endsIt := func(x api.Alert) bool {
+		return x.ClearedBy == operator && distance(sample.Time(x.Cleared), span.To) <= milli
+	}
 	if i := slices.IndexFunc(p.Turbines, func(turbine int) bool { return !late[turbine] }); i >= 0 {
 		a.fail("promise 8, unjudged: farm %d lists turbine %d as predated from %s, and its samples came in time", farm, p.Turbines[i], a.relative(span))
-	} else if !beginsWithOne || span.To > began {
+	} else if !beginsWithOne || span.To > began && !slices.ContainsFunc(a.listed, endsIt) {
 		a.fail("promise 8, unjudged: farm %d lists %s as predated, which is more than from a late sample to its rule's start at %s", farm, a.relative(span), a.when(began))
 	}
 }

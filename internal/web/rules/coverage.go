@@ -134,7 +134,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
 	}
 	if predated != nil {
-		out.Summary += "; late samples dated before it began were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
+		out.Summary += "; late samples dated before it began, or before a clear by hand, were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
 	}
 	if ambiguous != nil {
 		out.Summary += "; it may lack alerts around a clock's step in the last day on " + api.Numbered("farm", ambiguous)

@@ -18,3 +18,6 @@ func (w *Write) Declare(device string, birth []byte) {
 
 // DeclaredDigest returns what release 0.4.0 kept in its place, or zero.
 func (w *Write) DeclaredDigest(device string) uint64 { return w.in.Sink.Declared(w.deviceKey(device)) }
+
+// Version is that of the catalogue by which the write reads names.
+func (w *Write) Version() int { return w.index.cat.Version }

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -40,7 +41,7 @@ func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time
 	if len(clocks) > 0 || p.times.To > arrived+tolerance {
 		arrived += t.sink.Behind() // To an edge whose own clock is slow, every source would seem fast.
 	}
-	if len(clocks) == 0 && p.times.To <= arrived+tolerance {
+	if len(clocks) == 0 && p.times.To <= arrived+tolerance && len(p.steps) == 0 {
 		return
 	}
 	if t.examine(p, clocks, arrived) {
@@ -54,6 +55,9 @@ func (t *turbine) correctTimes(ctx context.Context, p *Part, arrived sample.Time
 				continue
 			}
 			r.Offset = offsetAt(clocks, sensor, r.Time)
+			if r.Gateway != 0 {
+				r.Offset = changeOffset(clocks, sensor, r, arrived)
+			}
 			switch lag := arrived - r.Time; {
 			case dating.InFuture(lag, r.Offset):
 				r.Offset = earlierOffset(clocks, sensor, r.Time, arrived)
@@ -97,6 +101,19 @@ func offsetAt(clocks []records.Clock, sensor records.SensorID, source sample.Tim
 	return 0
 }
 
+// changeOffset is for a change that has the offset of its time. After a step back, its sensor's clock begins just
+// past the last earlier change, which a gateway may go on repeating. Later changes have times before that.
+func changeOffset(clocks []records.Clock, sensor records.SensorID, r *series.Reading, arrived sample.Time) sample.Time {
+	last := records.LastClock(clocks, sensor, sample.Forever)
+	if last == nil || last.ForAll() || last.Offset <= r.Offset || r.Time == last.From-1 {
+		return r.Offset
+	}
+	if since := (sample.Span{From: last.At, To: arrived + tolerance}); !since.Has(r.Time + last.Offset) {
+		return r.Offset
+	}
+	return last.Offset
+}
+
 // earlierOffset is for a sample that its last clock would date after its arrival, as one from before a step back in the same message.
 func earlierOffset(clocks []records.Clock, sensor records.SensorID, source, arrived sample.Time) sample.Time {
 	for _, c := range slices.Backward(clocks) {
@@ -125,6 +142,7 @@ func (t *turbine) examine(p *Part, clocks []records.Clock, arrived sample.Time) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var times []sample.Time
+	changed := p.changesAhead(arrived)
 	for sensor, readings := range p.sensors() {
 		times = times[:0]
 		for _, r := range readings {
@@ -132,16 +150,50 @@ func (t *turbine) examine(p *Part, clocks []records.Clock, arrived sample.Time) 
 				times = append(times, r.Time)
 			}
 		}
-		if c, found := measure(clocks, sensor, times, arrived); found {
-			c.Turbine, c.Sensors, c.At = t.id, []records.SensorID{sensor}, arrived
+		var beside sample.Span
+		var step sample.Time
+		if i := slices.IndexFunc(readings, func(r series.Reading) bool { return r.HasTime() }); i >= 0 && readings[i].Gateway != 0 {
+			beside, step = changed[readings[i].Source], p.steps[readings[i].Source]
+		}
+		c, found := measure(clocks, sensor, times, beside, arrived)
+		if !found && step != 0 {
+			c, found = followStep(clocks, sensor, times, step, arrived)
+		}
+		if found {
+			c.Turbine, c.Sensors, c.At, c.Spares = t.id, []records.SensorID{sensor}, arrived, true
 			t.clocks.unsaved = records.AddClock(t.clocks.unsaved, c)
 		}
 	}
 	return len(t.clocks.unsaved) > 0 && arrived-t.clocks.failed >= retryAfter
 }
 
+// changesAhead returns, by source, the times of the part's changes that lie after their arrival.
+func (p *Part) changesAhead(arrived sample.Time) map[uint32]sample.Span {
+	ahead := map[uint32]sample.Span{}
+	for _, readings := range p.readings {
+		for i := range readings {
+			if r := &readings[i]; r.Gateway != 0 && r.HasTime() && r.Time > arrived+tolerance {
+				ahead[r.Source] = ahead[r.Source].Hull(instant(r.Time))
+			}
+		}
+	}
+	return ahead
+}
+
+// followStep returns a new clock for changes that have come since their source's heartbeats stepped back, and now need some offset.
+func followStep(clocks []records.Clock, sensor records.SensorID, times []sample.Time, offset, arrived sample.Time) (records.Clock, bool) {
+	offset = dating.Shared(clocks, offset)
+	for _, t := range times {
+		if dating.OnTime(arrived-t, offset) && offsetAt(clocks, sensor, t) < offset-tolerance {
+			return records.Clock{From: t, Offset: offset}, true
+		}
+	}
+	return records.Clock{}, false
+}
+
 // measure returns a new clock if some of a sensor's source times would lie after their arrival.
-func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Time, arrived sample.Time) (records.Clock, bool) {
+// A steady value has an old time, so a change takes those of the changes beside it too.
+func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Time, beside sample.Span, arrived sample.Time) (records.Clock, bool) {
 	var ahead sample.Span
 	for i, t := range times {
 		if t+offsetAt(clocks, sensor, t) <= arrived+tolerance {
@@ -154,6 +206,12 @@ func measure(clocks []records.Clock, sensor records.SensorID, times []sample.Tim
 	}
 	if ahead.Empty() {
 		return records.Clock{}, false
+	}
+	if ahead.To > arrived+tolerance {
+		ahead.To = max(ahead.To, beside.To)
+		if records.LastClock(clocks, sensor, sample.Forever) == nil {
+			ahead = ahead.Hull(beside) // They then share one clock.
+		}
 	}
 	c := records.Clock{From: ahead.From + 1, Offset: dating.Shared(clocks, arrived-ahead.To)}
 	if dating.OnTime(arrived-ahead.To, 0) {

@@ -3,11 +3,15 @@ package field
 import (
 	"context"
 	"hash/crc32"
+	"slices"
+	"strconv"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -96,6 +100,8 @@ type Message struct {
 	Name uint32
 	// Resent says that the client may have sent it before.
 	Resent bool
+	// ID is the part of its name that the client uses again.
+	ID uint16
 
 	receipts []receipt
 }
@@ -133,6 +139,38 @@ func (w *Write) Release(place int, m *Message) {
 	}
 }
 
+// release is when a client released an id on a later connection than its message's.
+type release struct {
+	ID uint16
+	At sample.Time
+}
+
+func (w *Write) releases(s *Sender) (key uint64, list []release) {
+	key = w.deviceKey("releases of " + strconv.Itoa(int(s.client)))
+	if note := w.in.Sink.Noted(key); note != nil {
+		must.Do(records.Unmarshal(note, &list))
+	}
+	return key, list
+}
+
+// ReleaseID is Release for a message that came on an earlier connection, of which only the id is known.
+func (w *Write) ReleaseID(s *Sender, id uint16) {
+	const most = 64
+	key, list := w.releases(s)
+	list = append(list[max(0, len(list)+1-most):], release{id, w.Came})
+	w.in.Sink.Note(state.Note{Key: key, Value: records.Marshal(list)})
+}
+
+func (w *Write) releasedAt(s *Sender, id uint16) sample.Time {
+	_, list := w.releases(s)
+	for _, r := range slices.Backward(list) {
+		if r.ID == id {
+			return r.At
+		}
+	}
+	return 0
+}
+
 // stampFor returns the stamp for a sensor's sample that has no time.
 func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
 	w.noteStall(p, s)
@@ -160,7 +198,7 @@ func (w *Write) firstCopy(m *Message, g sample.Group) (first sample.Time, found 
 	case m.Resent:
 		names := w.names(s, look{group: g})
 		first, found = names.Times[m.Name]
-		return first, found && first > names.Released
+		return first, found && first > max(names.Released, w.releasedAt(s, m.ID))
 	case w.Arrived-s.pause.To < longPause:
 		since := s.pause.From + sample.Millisecond // Past the times of its own messages.
 		first, found = w.names(s, look{g, since}).Times[m.Name]

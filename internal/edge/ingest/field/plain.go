@@ -30,6 +30,9 @@ func (w *Write) plainAfter(p *Part) sample.Time {
 
 // Add adds a reading of the sensor with a name or tag.
 func (w *Write) Add(place int, p *Part, name []byte, r Reading) {
+	if w.willOf != 0 {
+		r.Time = NoTime // It was written before its connection began.
+	}
 	if !w.addPlain(p, &p.index.spellingOf(p, name).Memo, &r) {
 		w.addAny(place, p, name, r)
 	}

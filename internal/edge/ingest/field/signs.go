@@ -23,7 +23,9 @@ const Heartbeat = "heartbeat"
 type voice struct {
 	kinds   []sample.KindID // Of its periodic samples.
 	sampled []sample.Time   // The farm times of those that are signs of life. The gateway's go by their entries.
-	beats   []sample.Time   // The source times of its heartbeats.
+	beats   []sample.Time   // The source times of its heartbeats, and their farm times after dateBeats.
+	// isSteady says that those have kept one lag, and lags that their times are behind the farm's.
+	isSteady, lags bool
 	// subscribed says that it is a subscription, and has sent changes.
 	subscribed bool
 }
@@ -63,7 +65,7 @@ func (w *Write) signAt(t sample.Time) sample.Time {
 	if t < year1990 {
 		return w.Came
 	}
-	return min(t, w.Arrived)
+	return t
 }
 
 // signer adds a part's signs of life to its entries. It is used with the turbine's mutex held.
@@ -163,6 +165,9 @@ func (s *signer) isLive() bool {
 		}
 	}
 	for _, v := range s.w.voices[s.id] {
+		if v.lags && !v.isSteady {
+			return false
+		}
 		for _, t := range v.beats {
 			oldest = min(oldest, t)
 		}
@@ -182,8 +187,11 @@ func (s *signer) markCurrent() {
 			if !r.HasTime() || s.w.Arrived-r.Farm() <= records.OnTime {
 				continue
 			}
-			if last := s.repeats[records.SensorOf(kind, r.Sensor)]; last.times > 0 && last.is(*r) || isLive() {
+			if last := s.repeats[reporter{s.p.gateway, records.SensorOf(kind, r.Sensor)}]; last.times > 0 && last.is(*r) || isLive() {
 				r.Traits |= lastvalue.Current
+			}
+			if s.mayBeLive(r) {
+				r.Traits |= lastvalue.Unguided
 			}
 		}
 	}
@@ -254,10 +262,10 @@ func (s *signer) unsampled() (entries []log.Entry) {
 	for _, source := range slices.Sorted(maps.Keys(s.w.voices[s.id])) {
 		v := s.w.voices[s.id][source]
 		if len(v.beats) > 0 {
-			entries = s.appendUnsampled(entries, s.origin(source), 0, v.beats)
+			entries = s.appendUnsampled(entries, s.origin(source), 0, v.beats, !v.isSteady)
 		}
 		if v.subscribed {
-			entries = s.appendUnsampled(entries, s.origin(source), lastvalue.Subscribed, s.changeTimes(source))
+			entries = s.appendUnsampled(entries, s.origin(source), lastvalue.Subscribed, s.changeTimes(source), true)
 		}
 	}
 	return entries
@@ -275,12 +283,15 @@ func (s *signer) changeTimes(source uint32) (times []sample.Time) {
 	return times
 }
 
-// appendUnsampled takes times whose clock may be wrong, so their arrival counts too.
-func (s *signer) appendUnsampled(entries []log.Entry, o *origin, traits lastvalue.Traits, times []sample.Time) []log.Entry {
+// appendUnsampled is told whether the times' clock may be wrong, so that their arrival counts too.
+func (s *signer) appendUnsampled(entries []log.Entry, o *origin, traits lastvalue.Traits, times []sample.Time, mayBeWrong bool) []log.Entry {
 	if len(s.onChange) == 0 {
 		return entries
 	}
-	runs := runsOf(append(times, cmp.Or(s.w.heard, s.w.Came)), longestEntry)
+	if mayBeWrong {
+		times = append(times, cmp.Or(s.w.heard, s.w.Came))
+	}
+	runs := runsOf(times, longestEntry)
 	for _, run := range runs[max(0, len(runs)-mostEntries):] {
 		if isNews := run.To < s.w.Came || o.tellsAll(run); isNews || traits == 0 {
 			e := log.Entry{Turbine: s.id, Form: log.Field, Arrived: s.w.Arrived, Span: run}

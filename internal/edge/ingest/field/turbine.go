@@ -25,10 +25,16 @@ type turbine struct {
 
 	mu        sync.Mutex
 	origins   map[lastvalue.Origin]*origin
-	repeats   map[records.SensorID]repeat
+	repeats   map[reporter]repeat
 	clocks    clockWatch
 	sent      ingest.FieldKinds
 	staleCame sample.Time // Of the last changes that were read after a stall.
+}
+
+// reporter is one gateway's sensor.
+type reporter struct {
+	gateway uint32
+	sensor  records.SensorID
 }
 
 // repeat is an old sample that was the last to be kept of its sensor.
@@ -40,13 +46,14 @@ type repeat struct {
 }
 
 func (r *repeat) is(other series.Reading) bool {
-	return r.Time == other.Time && r.Quality == other.Quality && math.Float64bits(r.Value) == math.Float64bits(other.Value)
+	return r.Time == other.Time && r.Source == other.Source && r.Quality == other.Quality && math.Float64bits(r.Value) == math.Float64bits(other.Value)
 }
 
 // prepare turns a part into entries. Call kept once they are.
 func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log.Entry, kept func()) {
 	cat, arrived := w.index.cat, w.Arrived
 	losses := p.datedLosses()
+	t.dateBeats(w, p)
 	t.correctTimes(ctx, p, arrived)
 	w.sender.vouch(w, p, losses)
 	if len(losses) > 0 {
@@ -116,14 +123,15 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 
 // dropRepeats thins out what a gateway sends when it polls a value with the time of its last change.
 // It drops a sample only if this edge has just kept the same one twice. It returns what to remember of the rest.
-func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID]repeat {
+func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[reporter]repeat {
 	old := arrived - 2*sample.Second
 	if len(t.repeats) == 0 && (p.times.Empty() || p.times.From >= old) {
 		return nil
 	}
-	remember := map[records.SensorID]repeat{}
+	remember := map[reporter]repeat{}
 	dropped := map[records.SensorID]bool{}
-	for sensor, readings := range p.sensors() {
+	for id, readings := range p.sensors() {
+		sensor := reporter{p.gateway, id}
 		last, first := t.repeats[sensor], readings[0]
 		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived}
 		differs := func(r series.Reading) bool { return !r.HasTime() || !same.is(r) }
@@ -134,7 +142,7 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[records.SensorID
 			t.repeats[sensor] = repeat{Reading: first, since: arrived}
 			remember[sensor] = same
 		case last.times >= 2 && arrived-last.kept < keepRepeatEvery:
-			dropped[sensor] = true
+			dropped[id] = true
 		default:
 			same.since, same.times = last.since, last.times+1
 			remember[sensor] = same

@@ -146,12 +146,14 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	s.hear(w)
 	s.sender.VouchAgain(w)
 	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
+	s.sparkplug.noteCatalogue(w)
 	place := 0
 	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
 		err = s.take(w, place, &packets[place])
 		place++
 	}
 	s.sparkplug.noteRead(w)
+	s.recallNodes(w)
 	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err
 }
@@ -198,6 +200,7 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 			w.Release(place, m)
 		} else {
 			reply.code = packetIDNotFound
+			w.ReleaseID(s.sender, p.id)
 		}
 		delete(s.unreleased, p.id)
 		s.send(reply)
@@ -225,7 +228,7 @@ func (s *session) takePublish(w *field.Write, place int, p *packet) {
 	case p.qos < 2:
 		s.decode(w, place, p)
 	case message == nil:
-		message = &field.Message{From: s.sender, Name: p.name(), Resent: p.resent}
+		message = &field.Message{From: s.sender, Name: p.name(), Resent: p.resent, ID: p.id}
 		w.AddMessage(message, func() { s.decode(w, place, p) })
 	}
 	reply := packet{typ: v5.PUBACK, id: p.id}

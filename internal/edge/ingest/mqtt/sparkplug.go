@@ -28,6 +28,10 @@ const (
 type sparkplug struct {
 	nodes   map[[2]string]*edgeNode // By group and name.
 	metrics int
+	version int // Of the catalogue by which devices have their turbines.
+	// recalled says that it has the nodes of its client's last connection. listed is how many the farm knows of.
+	recalled bool
+	listed   int
 	// came is when its last message did. That is before it was read, if this process had stood still.
 	came, read sample.Time
 	ahead      sample.Time // The most that a message's timestamp has been ahead of its reading.
@@ -59,6 +63,8 @@ type device struct {
 	byAlias map[uint64]*declared
 	// recent is byAlias by an alias's low bits, which are cheaper to try. Most gateways count their aliases up.
 	recent []*declared
+	// refused says that some of its birth was.
+	refused bool
 }
 
 type declared struct {
@@ -109,7 +115,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	}
 	sp.noteArrival(w, timeOf(m.millis))
 	if t.typ == "NDEATH" {
-		sp.bury(w, place, t, m.bdSeq())
+		sp.bury(w, place, t, m.bdSeq(), timeOf(m.millis))
 		return nil
 	}
 	node, err := sp.node(t)
@@ -127,6 +133,9 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.follow(w, place, uint8(m.seq))
 	}
 	node.heard, node.sent, node.history = w.Arrived, 0, 0
+	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
+		d.diedAt(w, place, timeOf(m.millis))
+	}
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
@@ -169,7 +178,7 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 }
 
 // bury ends a node, unless the death is an earlier session's, which a broker may notice after the next birth.
-func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64) {
+func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64, stamp sample.Time) {
 	key := [2]string{t.group, t.node}
 	node := sp.nodes[key]
 	if node == nil {
@@ -177,6 +186,7 @@ func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64) {
 	}
 	stale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq
 	if !stale {
+		node.backdateDeath(w, place, stamp)
 		sp.forgetAll(w, place, node)
 		delete(sp.nodes, key)
 	}
@@ -229,7 +239,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		if sp.metrics >= maxMetrics || len(t.device) > maxName {
 			return errTooMany
 		}
-		d = newDevice(w, t.device, t.node)
+		d = &device{turbine: turbineOf(w, t.device, t.node), byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
 		d.born, d.since = birth, sp.came
 		node.devices[t.device] = d
 		sp.metrics++
@@ -282,6 +292,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		d.add(w, place, part, m, node.modeOf(m, birth))
 	})
 	if birth {
+		_, d.refused = w.ProblemAt(place)
 		node.release(w, t, d)
 		w.Declare(t.source(), d.meanings())
 	}
@@ -300,15 +311,14 @@ func undeclared(t topic, node *edgeNode, d *device, m *metric) error {
 
 var errTooMany = fmt.Errorf("one connection may declare %d metrics and devices, with names of up to %d bytes", maxMetrics, maxName)
 
-// newDevice takes its turbine from the device's name, or else from its node's.
-func newDevice(w *field.Write, names ...string) *device {
-	d := &device{byName: map[string]*declared{}, byAlias: map[uint64]*declared{}}
+// turbineOf takes a device's name and its node's, and returns the first that is a turbine's.
+func turbineOf(w *field.Write, names ...string) []byte {
 	for _, name := range names {
-		if _, ok := w.TurbineNumber(name); ok && d.turbine == nil {
-			d.turbine = []byte(name)
+		if _, ok := w.TurbineNumber(name); ok {
+			return []byte(name)
 		}
 	}
-	return d
+	return nil
 }
 
 func (sp *sparkplug) declare(d *device, m *metric) error {

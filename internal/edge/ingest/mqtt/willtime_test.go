@@ -184,3 +184,16 @@ func TestAWillWhoseCloseIsDelayedComesBeforeEveryLaterConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestAWillsOwnTimeDoesNotDateIt(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.will = new(change(nowMillis(), 0))
+		time.Sleep(110 * time.Millisecond)
+		b.deliver(change(nowMillis(), 1))
+		time.Sleep(15 * time.Second)
+		must(b, b.hangUp(b.Context(), nil)())
+		if got := b.farm.Value(stopCommand, sample.Now()+sample.Second); got != "0" {
+			t.Errorf("after the death it is %q", got)
+		}
+	})
+}

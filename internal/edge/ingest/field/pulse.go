@@ -1,0 +1,107 @@
+package field
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/dating"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A heartbeat counts at one time, which is the one that its source's samples have. If it counted both at its own time
+// and at its arrival, each series would fill the other's pauses. Only until its lag is steady does it count at both.
+
+// pulse is what an origin's heartbeats have shown this edge of its clock.
+type pulse struct {
+	newest     sample.Time // The source time of the last.
+	lag, since sample.Time // They have kept about that lag since that arrival.
+	offset     sample.Time
+	// wentBack says that their times did as this lag began, and not into the pause in which a backlog would lie.
+	wentBack bool
+	pause    sample.Span
+	// stepped says that the offset is that of a step back, which changes are to follow.
+	stepped bool
+	// undecided has source times that count only if they prove to be a backlog's.
+	undecided []sample.Time
+}
+
+// hear takes the source times of one message's, and reports whether their lag is steady.
+func (p *pulse) hear(times sample.Span, came sample.Time) (isSteady bool) {
+	if p.newest != 0 && times.From > p.newest+series.AliveGap && p.pause.To < p.newest {
+		p.pause = sample.Span{From: p.newest, To: times.From}
+	}
+	if lag := came - times.To; p.since == 0 || !dating.OnTime(lag, p.lag) {
+		p.lag, p.since, p.wentBack = lag, came, times.To < p.newest && !p.pause.Has(times.To)
+	} else {
+		p.lag = min(p.lag, lag)
+	}
+	p.newest = times.To
+	return came-p.since >= series.AliveGap
+}
+
+// dateBeats gives a part's heartbeats their farm times.
+func (t *turbine) dateBeats(w *Write, p *Part) {
+	for source, v := range w.voices[t.id] {
+		if len(v.beats) > 0 {
+			t.dateBeatsOf(w, p, source, t.currentClocks())
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, o := range t.origins {
+		if id.Gateway != p.gateway || !o.pulse.stepped {
+			continue
+		}
+		if p.steps == nil {
+			p.steps = map[uint32]sample.Time{}
+		}
+		p.steps[id.Source] = o.pulse.offset
+	}
+}
+
+func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records.Clock) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s, v, came := signer{turbine: t, p: p}, w.voices[t.id][source], cmp.Or(w.heard, w.Arrived)
+	gateway, pulse := s.origin(0), &s.origin(source).pulse
+	v.isSteady = pulse.hear(sample.Span{From: slices.Min(v.beats), To: slices.Max(v.beats)}, came)
+	admins := records.LastAdminClock(clocks).Offset
+	// Samples that are on time show that the gateway has no delay.
+	isPrompt := dating.OnTime(came-p.times.To, 0) || !gateway.live.Empty() && came-gateway.live.To <= series.AliveGap
+	isKnown := slices.ContainsFunc(clocks, func(c records.Clock) bool { return c.Offset > 0 && !c.ForAll() && dating.OnTime(pulse.lag, c.Offset) })
+	hasStepped := gateway.signs == "" && (pulse.wentBack || isKnown)
+	goesByArrival := hasStepped || isPrompt || isKnown || pulse.lag > dating.FarBack
+	var backlog []sample.Time
+	if pulse.since == came {
+		backlog, pulse.undecided, pulse.stepped = pulse.undecided, nil, false
+	}
+	switch v.lags = pulse.lag > admins+tolerance; {
+	case dating.OnTime(pulse.lag, admins):
+		pulse.offset, pulse.stepped, v.isSteady = admins, false, v.isSteady && admins != 0
+	case !v.lags:
+		pulse.offset = dating.Shared(clocks, pulse.lag)
+	case v.isSteady && goesByArrival:
+		pulse.offset, pulse.stepped, pulse.undecided = pulse.lag, hasStepped, nil
+	case v.isSteady:
+		pulse.offset = admins
+	case goesByArrival && slices.Max(v.beats)-slices.Min(v.beats) <= longestFlush:
+		pulse.undecided, v.beats = append(pulse.undecided, v.beats...), []sample.Time{min(came, w.Came) - pulse.offset}
+	}
+	v.beats = append(v.beats, backlog...)
+	for i := range v.beats {
+		v.beats[i] = min(v.beats[i]+pulse.offset, w.Arrived)
+	}
+}
+
+// mayBeLive reports whether a change with an old time may be of a clock that has stepped back, with no periodic samples to show that.
+func (s *signer) mayBeLive(r *series.Reading) bool {
+	for _, source := range [...]uint32{r.Source, 0} {
+		if o := s.origins[lastvalue.Origin{Gateway: s.p.gateway, Source: source}]; o != nil && o.pulse.newest != 0 {
+			return o.signs == "" && o.pulse.lag > tolerance && !o.pulse.pause.Has(r.Time)
+		}
+	}
+	return false
+}
