@@ -98,7 +98,7 @@ type Turbine struct {
 	ID         int    `json:"id"`             // From 1, within the farm.
 	Name       string `json:"name,omitempty"` // The site's own, such as HOT_T10.
 	Model      int    `json:"model"`          // Index into Models.
-	Feeder     int    `json:"feeder"`
+	Feeder     int    `json:"feeder"`         // Zero for a station that is on none.
 	Neighbours []int  `json:"neighbours,omitempty"`
 	// Station says that it is no turbine, but has sensors of the farm. People know it by its name alone.
 	Station bool `json:"station,omitempty"`

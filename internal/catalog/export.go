@@ -56,9 +56,13 @@ func (c *Catalog) LayoutSheet() []byte {
 			if t.Station {
 				model, station = "", model
 			}
+			feeder := ""
+			if t.Feeder != 0 {
+				feeder = strconv.Itoa(t.Feeder)
+			}
 			neighbours := strings.ReplaceAll(strings.Trim(fmt.Sprint(t.Neighbours), "[]"), " ", ";")
 			rows = append(rows, []string{
-				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), model, strconv.Itoa(t.Feeder), neighbours, hz, t.Name,
+				strconv.Itoa(f.ID), f.Name, strconv.Itoa(t.ID), model, feeder, neighbours, hz, t.Name,
 				strings.Join(t.Addresses, ";"), strings.Join(t.Certificates, ";"), curves[t.Model], station,
 			})
 			curves[t.Model] = ""

@@ -107,7 +107,7 @@ func (im *importer) stationModel(name string) int {
 // station reads a row of the layout sheet that names one. It keeps the number that it had, if the row gives none.
 func (im *importer) station(s *sheet, farm, previous *Farm) Turbine {
 	name := s.text("station")
-	t := Turbine{Station: true, Feeder: 1, Name: cmp.Or(s.text("turbine name"), name)}
+	t := Turbine{Station: true, Name: cmp.Or(s.text("turbine name"), name)}
 	if i := slices.IndexFunc(im.stations, func(m int) bool { return Fold(im.cat.Models[m].Name) == Fold(name) }); i >= 0 {
 		t.Model = im.stations[i]
 	} else {

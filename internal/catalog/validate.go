@@ -131,7 +131,7 @@ func (c *Catalog) clashes(report func(kind sample.KindID, reason string)) {
 // turbineFault says what is wrong with a turbine of a farm whose turbines are in order.
 func (c *Catalog) turbineFault(f *Farm, t *Turbine) string {
 	switch {
-	case t.ID < 1 || t.ID > MaxNumber || t.Feeder < 1 || t.Feeder > MaxNumber:
+	case t.ID < 1 || t.ID > MaxNumber || t.Feeder < 0 || t.Feeder == 0 && !t.Station || t.Feeder > MaxNumber:
 		return fmt.Sprintf("turbines and feeders are numbered from 1 to %d", MaxNumber)
 	case t.Model < 0 || t.Model >= len(c.Models):
 		return "its model is not in the catalogue"

@@ -1,17 +1,11 @@
-# judge-6: A station with no feeder counts as part of feeder 1, and hides that feeder's silence
+# judge-6: a station counts as part of feeder 1, and hides its outage
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends. With a met mast in the layout, `group by feeder | alert if silent` never rang for feeder 1.
 
-**Steps** (`station_hides_a_silent_feeder.py`). Two feeders, and a met mast with no feeder in the layout. The rule is `read all sensors | group by feeder | alert if silent for 5s`. Each feeder's turbines stop in turn.
+**Cause.** The importer gave every station feeder 1, unless its row had another.
 
-**Expected:** an alert for each feeder.
+**Fix.** Such a station has feeder 0. A rule that groups by feeder doesn't watch it, and the checker says so. A stored catalogue can't be mended unasked, since a station may truly be on feeder 1.
 
-**Got:** one for feeder 2, and none for feeder 1. Coverage shows no doubt.
+**Test.** `TestAStationIsOnlyOnTheFeederThatTheLayoutGivesIt`.
 
-**Repeated:** 2 of 2. The control has no mast, and gets both.
-
-**Cause.** `importer.station` (internal/catalog/station.go) sets `Feeder: 1`, and never reads the row's `feeder`. `layout.widen` (internal/rule/stage/layout.go) then groups it with those turbines.
-
-**Elsewhere.** Any other test on such a group, `only farm 1 feeder 1`, and `snapshot ... from feeder`.
-
-**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.
+**Cost.** The layout must be imported once more. Release 0.4.0 doesn't open an export whose catalogue has such a station.

@@ -58,7 +58,9 @@ func (s *step) groupBy() {
 	if !wider(level, s.value.level) {
 		s.stop(s.span(), "", "By this step there is already one value for each %s, so there is nothing to group.", s.value.level)
 	}
-	s.group = level
+	if s.group = level; level == plan.Feeder {
+		s.leaveOutFeederless()
+	}
 }
 
 // merge uses up the waiting "group by", and returns it with the most values in one group.

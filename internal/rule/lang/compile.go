@@ -138,6 +138,7 @@ func (c *checker) compile() {
 	c.questionAbsentStations()
 	c.relate()
 	c.relateStations()
+	c.questionFeederless()
 	c.checkLimits()
 }
 

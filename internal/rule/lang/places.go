@@ -254,7 +254,9 @@ func (s *step) turbineList(what string, farms []int) func(*catalog.Turbine) bool
 	var exist []int
 	for _, id := range farms {
 		for _, t := range s.subjects(id) {
-			exist = append(exist, of(&t))
+			if of(&t) != 0 {
+				exist = append(exist, of(&t))
+			}
 		}
 	}
 	ids := s.numberList(strings.TrimSuffix(what, "s"), sortedSet(exist))

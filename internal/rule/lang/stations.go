@@ -111,3 +111,34 @@ func (c *checker) relateStations() {
 		c.plan.Related = append(c.plan.Related, plan.Related{Kinds: sortedSet(kinds), From: plan.Farm})
 	}
 }
+
+// feederless returns the watched stations that are on no feeder.
+func (c *checker) feederless() places {
+	out := places{}
+	c.eachWatched(func(farm int, t *catalog.Turbine) {
+		if t.Feeder == 0 {
+			out[farm] = append(out[farm], t.ID)
+		}
+	})
+	return out
+}
+
+// leaveOutFeederless is for "group by feeder".
+func (s *step) leaveOutFeederless() {
+	stations := s.feederless()
+	if len(stations) == 0 {
+		return
+	}
+	if s.watched = s.watched.filter(stations, false); len(s.watched) == 0 {
+		s.stop(s.span(), "group by farm", "These sensors are a station's, which the layout puts on no feeder. Write 'group by farm'.")
+	}
+	s.note("A station that is on no feeder is left out.")
+}
+
+// questionFeederless asks about a rule that watches only such stations, and saves from their feeder.
+func (c *checker) questionFeederless() {
+	savesFeeder := slices.ContainsFunc(c.plan.Related, func(r plan.Related) bool { return r.From == plan.Feeder })
+	if stations := c.feederless(); savesFeeder && len(stations) > 0 && len(c.watched.filter(stations, false)) == 0 {
+		c.ask(c.readAt, noFix, "The layout puts this station on no feeder, so 'from feeder' saves nothing of any turbine. %s", asMeant)
+	}
+}

@@ -168,7 +168,7 @@ func (c *Condition) AcrossTurbines() bool {
 		slices.ContainsFunc(c.Tests, func(t Test) bool { return across(t.Group) })
 }
 
-// Watched lists the turbines of a farm that the rule reads.
+// Watched lists the turbines of a farm that the rule reads. One that groups by feeder leaves out a station that is on none.
 func (c *Condition) Watched(cat *catalog.Catalog, farmID int) []int {
 	farm := cat.Farm(farmID)
 	if farm == nil {
@@ -177,7 +177,7 @@ func (c *Condition) Watched(cat *catalog.Catalog, farmID int) []int {
 	var out []int
 	for i := range farm.Turbines {
 		t := &farm.Turbines[i]
-		if (c.Turbines == nil || slices.Contains(c.Turbines[farmID], t.ID)) &&
+		if (c.Turbines == nil || slices.Contains(c.Turbines[farmID], t.ID)) && (t.Feeder != 0 || !c.Uses(Feeder)) &&
 			slices.ContainsFunc(c.Read, func(s Sensors) bool { return cat.Has(t, s.Kind) }) {
 			out = append(out, t.ID)
 		}
@@ -229,7 +229,7 @@ func widen(farm *catalog.Farm, turbines []int, level Level) []int {
 		t := &farm.Turbines[i]
 		if level == Farm || slices.ContainsFunc(turbines, func(id int) bool {
 			own := farm.Turbine(id)
-			return id == t.ID || own != nil && (level == Feeder && own.Feeder == t.Feeder ||
+			return id == t.ID || own != nil && (level == Feeder && own.Feeder != 0 && own.Feeder == t.Feeder ||
 				level == Neighbours && slices.Contains(own.Neighbours, t.ID))
 		}) {
 			out = append(out, t.ID)

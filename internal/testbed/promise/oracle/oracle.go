@@ -41,7 +41,7 @@ type Rule struct {
 // Turbines lists the watched turbines that a key stands for.
 func (r *Rule) Turbines(key api.Key) (ids []int) {
 	for _, t := range r.Farm.Turbines {
-		if (r.Condition.Turbines == nil || slices.Contains(r.Condition.Turbines[r.Farm.ID], t.ID)) &&
+		if (r.Condition.Turbines == nil || slices.Contains(r.Condition.Turbines[r.Farm.ID], t.ID)) && (t.Feeder != 0 || !r.Uses(plan.Feeder)) &&
 			(key.Turbine == 0 || key.Turbine == t.ID) && (key.Feeder == 0 || key.Feeder == t.Feeder) {
 			ids = append(ids, t.ID)
 		}
