@@ -1,17 +1,11 @@
-# judge-4: After a rename or import, late samples from before it raise no alert on trends
+# judge-4: a rename or import ends the judging of a trend rule's last day
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends. A backlog that came after a rename raised no alert.
 
-**Steps** (`rename_ends_rejudging_of_trends.py rename`, and `import`). A gateway is away for twenty minutes, ten of them with a fault. Rename the rule, or add a sensor that no rule reads. Then the gateway sends its backlog.
+**Cause.** Only the latest version of a rule was judged, from when it came into force.
 
-**Expected:** the alert, or that span in `unjudged`.
+**Fix.** The last day is cut into terms, in each of which all versions find the same. Each is judged by its own plan and catalogue, and hands its open episodes to the next. To judge the whole day by the latest version would be simpler, but a new power curve would then withdraw alerts that were right.
 
-**Got:** no alert, ever, and nothing in coverage. The rows are right, and `rules try` finds the alert in them.
+**Test.** `TestLateRowsAreJudgedByTheVersionOfTheirTime` and `TestAnEpisodeGoesOnThroughAnImport`.
 
-**Repeated:** 2 of 2 each. The control changes nothing, and alerts (3 of 3).
-
-**Cause.** `Maker.cases` (internal/edge/trending/rules.go) takes only a line's latest watch, with `line.Since()`. `ruleCase.find` (findings.go) judges nothing before that. Each edit and import makes a new watch.
-
-**Elsewhere.** By the code, a false alert from before the new watch can't be withdrawn either. Periods that no leader had judged by then are skipped too.
-
-**Open.** A fix with tests is on branch w-rules, not landed: it missed the deadline.
+**Cost.** The ledger's findings on trends have one more field. For a day, an import that changes what a rule reads costs one more calculation each ten minutes.

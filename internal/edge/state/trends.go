@@ -13,6 +13,8 @@ import (
 type TrendFindings struct {
 	Line, Watch int
 	Findings    []Finding
+	// Under has, by finding, the watch that was in force at its time. Without it, that is Watch.
+	Under []int `cbor:",omitempty"`
 }
 
 var trendReasons = map[records.Standing]string{
@@ -26,8 +28,11 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 		return
 	}
 	for i := range found.Findings {
-		f := &found.Findings[i]
-		raised := &Alert{Alert: f.Alert(a.Farm, a.Rules[found.Watch], line.DataFrom), Watch: found.Watch}
+		f, watch := &found.Findings[i], found.Watch
+		if i < len(found.Under) && a.Rules[found.Under[i]] != nil {
+			watch = found.Under[i]
+		}
+		raised := &Alert{Alert: f.Alert(a.Farm, a.Rules[watch], line.DataFrom), Watch: watch}
 		raised.OnTrends = true
 		switch id := raised.ID(); {
 		case a.Alerts[id] == nil && f.Standing != records.Withdrawn && f.Time > a.ForgotThrough:
@@ -43,6 +48,9 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 		}
 	}
 }
+
+// FindTheSame reports whether two watches give the same alerts on the whole farm.
+func (s *State) FindTheSame(x, y int) bool { return sameWork(s.bindingOf(x), s.bindingOf(y))(0) }
 
 // TrendAlerts lists those of a line that is on trends, or with zero of all such, in the order of their commitment.
 func (s *State) TrendAlerts(line int) (alerts []*Alert) {

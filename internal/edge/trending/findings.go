@@ -1,7 +1,7 @@
 package trending
 
 import (
-	"math"
+	"errors"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -12,15 +12,26 @@ import (
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
-// ruleCase is one version of a rule on trends, and what the ledger has of it.
+// ruleCase is a rule on trends, in its latest version, and what the ledger has of it.
 type ruleCase struct {
 	ontrends.Job
 	rule        *records.Rule
 	line, watch int
-	// since is when the version came into force, and forgotten the end of the last alert that the ledger has dropped.
-	since, forgotten sample.Time
-	alerts           []*state.Alert
+	// forgotten is the end of the last alert that the ledger has dropped.
+	forgotten sample.Time
+	watches   []state.Watch
+	terms     []term
+	alerts    []*state.Alert
 }
+
+// term is a time in which all versions of a rule found the same. It lasts until the next begins.
+type term struct {
+	ontrends.Job
+	since sample.Time
+}
+
+// timeOf returns when a period counts as judged: at its end or, for the last one before the term, as that begins.
+func (t *term) timeOf(p trend.Period) sample.Time { return max(p.End(), t.since) }
 
 type alertName struct {
 	key      plan.Key
@@ -28,58 +39,149 @@ type alertName struct {
 	period   trend.Period
 }
 
-// timeOf returns when a period counts as judged: at its end or, for the last one before the version, as that begins.
-func (c *ruleCase) timeOf(p trend.Period) sample.Time { return max(p.End(), c.since) }
+func nameOf(a *ontrends.Alert) alertName { return alertName{a.Key, a.Severity, a.Period} }
 
-// find judges the last day, as far as the version has been in force, and returns where that differs from the ledger.
+func asJudged(a *state.Alert) ontrends.Alert {
+	return ontrends.Alert{Key: a.Key, Severity: a.Severity, Period: ontrends.JudgedAt(a.Time), Value: a.Value}
+}
+
+// recall reads the rule's past from the ledger.
+func (c *ruleCase) recall(farm *state.State) {
+	line := farm.Lines[c.line]
+	if line == nil || line.Latest() != c.watch {
+		return
+	}
+	c.alerts, c.forgotten, c.watches = farm.TrendAlerts(c.line), farm.ForgotThrough, slices.Clone(line.Watches)
+	for i, w := range c.watches {
+		if i == 0 || !farm.FindTheSame(c.watches[i-1].ID, w.ID) {
+			c.terms = append(c.terms, term{since: w.From})
+		}
+		rule, cat := farm.RuleOf(w.ID)
+		c.terms[len(c.terms)-1].Job = ontrends.Job{Condition: &rule.Plan.Condition, Catalog: cat, Farm: c.Farm, Source: c.Source}
+	}
+}
+
+// watchesOf returns the watch that was in force at the time of each finding.
+func (c *ruleCase) watchesOf(findings []state.Finding) (watches []int) {
+	line := state.Line{Watches: c.watches}
+	for i := range findings {
+		watches = append(watches, line.At(findings[i].Time+1))
+	}
+	return watches
+}
+
+// hearing is one pass through a rule's last day.
+type hearing struct {
+	known  map[alertName]*state.Alert
+	raised []*state.Alert   // Those of that day that stand.
+	active []ontrends.Alert // As the next term begins.
+	found  []state.Finding
+	places map[alertName]int // In found.
+}
+
+// find judges the last day, each part by the version that was in force, and returns where that differs from the ledger.
 func (c *ruleCase) find(last trend.Period) (findings []state.Finding, lines []ontrends.Line, err error) {
-	first := max(ontrends.JudgedAt(c.since), last+1-ontrends.Rejudged)
-	if c.timeOf(first) <= c.forgotten {
+	if len(c.terms) == 0 {
+		return nil, nil, errors.New("it has just been changed")
+	}
+	first := max(ontrends.JudgedAt(c.terms[0].since), last+1-ontrends.Rejudged)
+	if c.terms[0].timeOf(first) <= c.forgotten {
 		first = ontrends.JudgedAt(c.forgotten) + 1
 	}
-	known, unfound := map[alertName]*state.Alert{}, map[*state.Alert]bool{}
-	past := ontrends.Past{IsCleared: func(a *ontrends.Alert, p trend.Period) bool {
-		have := known[alertName{a.Key, a.Severity, a.Period}]
-		return have != nil && have.Stopped != 0 && have.Stopped < c.timeOf(p) && p > a.Period
-	}}
-	for _, a := range c.alerts {
-		name := alertName{a.Key, a.Severity, ontrends.JudgedAt(a.Time)}
-		if stands := a.Standing != records.Withdrawn; a.Time >= c.timeOf(first) {
-			known[name], unfound[a] = a, stands
-		} else if stands && (a.Ended == 0 || a.Ended >= c.timeOf(first)) {
-			known[name], past.Active = a, append(past.Active, ontrends.Alert{Key: a.Key, Severity: a.Severity, Period: name.period, Value: a.Value})
+	h := c.open(c.terms[0].timeOf(first))
+	for i, t := range c.terms {
+		until := sample.Forever
+		t.From, t.To = max(first, ontrends.JudgedAt(t.since)), last+1
+		if i+1 < len(c.terms) {
+			until = c.terms[i+1].since
+			t.To = min(t.To, ontrends.JudgedAt(until)+1)
+		}
+		if t.From < t.To {
+			lines, err = h.judge(&t, until)
+		} else if until == sample.Forever { // Its coverage needs the latest values.
+			t.From = last
+			lines, err = t.Calculate()
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
-	c.From, c.To = min(first, last), last+1
-	alerts, lines, err := c.Judge(past)
-	if err != nil || first > last {
-		return nil, lines, err
-	}
-	for _, a := range alerts {
-		f := state.Finding{
-			Slot: state.Slot{Line: c.line}, Key: a.Key, Severity: a.Severity, Time: c.timeOf(a.Period),
-			Value: a.Value, Unchecked: a.Unchecked, Standing: records.Confirmed,
-		}
-		if a.Ended != 0 {
-			f.Ended = c.timeOf(a.Ended - 1)
-		}
-		have := known[alertName{a.Key, a.Severity, a.Period}]
-		if have != nil {
-			f.Time, unfound[have] = have.Time, false
-		}
-		if have == nil || have.Differs(&f) && have.Ended <= c.timeOf(last) { // An earlier leader may have come further.
+	for _, f := range h.found {
+		have := h.known[alertName{f.Key, f.Severity, ontrends.JudgedAt(f.Time)}]
+		if have == nil || have.Differs(&f) && ontrends.JudgedAt(have.Ended) <= last { // An earlier leader may have come further.
 			findings = append(findings, f)
 		}
 	}
-	for _, a := range c.alerts {
-		isDisproved := func(l ontrends.Line) bool { // Rows that are gone with their disks prove nothing.
-			at := int(ontrends.JudgedAt(a.Time) - first)
-			return l.Key == a.Key && at < len(l.Values) && !math.IsNaN(l.Values[at])
-		}
-		if f := a.Finding(); unfound[a] && slices.ContainsFunc(lines, isDisproved) {
+	for _, a := range h.raised {
+		name := nameOf(new(asJudged(a)))
+		if _, isFound := h.places[name]; !isFound && name.period <= last {
+			f := a.Finding()
 			f.Standing = records.Withdrawn
 			findings = append(findings, f)
 		}
 	}
+	for i := range findings {
+		findings[i].Slot = state.Slot{Line: c.line}
+	}
 	return findings, lines, nil
+}
+
+// open returns a hearing that begins at some time.
+func (c *ruleCase) open(from sample.Time) *hearing {
+	h := &hearing{known: map[alertName]*state.Alert{}, places: map[alertName]int{}}
+	for _, a := range c.alerts {
+		judged, stands := asJudged(a), a.Standing != records.Withdrawn
+		if stands || h.known[nameOf(&judged)] == nil {
+			h.known[nameOf(&judged)] = a
+		}
+		if stands && a.Time >= from {
+			h.raised = append(h.raised, a)
+		} else if stands && (a.Ended == 0 || a.Ended >= from) {
+			h.active = append(h.active, judged)
+		}
+	}
+	return h
+}
+
+// judge goes through a term, which lasts until some time.
+func (h *hearing) judge(t *term, until sample.Time) ([]ontrends.Line, error) {
+	past := ontrends.Past{Active: h.active, IsCleared: func(a *ontrends.Alert, p trend.Period) bool {
+		have := h.known[nameOf(a)]
+		return have != nil && have.Stopped != 0 && have.Stopped < t.timeOf(p) && p > a.Period
+	}}
+	for _, a := range h.raised {
+		if judged := asJudged(a); t.since <= a.Time && a.Time < until && judged.Period < t.To {
+			past.Raised = append(past.Raised, judged)
+		}
+	}
+	alerts, lines, err := t.Judge(past)
+	for _, a := range h.active { // The ledger stopped those that it had when their keys went.
+		place, isFound := h.places[nameOf(&a)]
+		if have := h.known[nameOf(&a)]; isFound && (have == nil || have.Stopped == 0) && !t.Watches(t.Catalog, t.Farm, a.Key) {
+			h.found[place].Ended = t.since
+		}
+	}
+	h.active = nil
+	for _, a := range alerts {
+		f := h.findingOf(t, &a)
+		if f.Unchecked = a.Unchecked; a.Ended != 0 {
+			f.Ended = t.timeOf(a.Ended - 1)
+		} else {
+			h.active = append(h.active, a)
+		}
+	}
+	return lines, err
+}
+
+// findingOf adds an alert's finding, unless an earlier term has.
+func (h *hearing) findingOf(t *term, a *ontrends.Alert) *state.Finding {
+	name := nameOf(a)
+	if _, isFound := h.places[name]; !isFound {
+		f := state.Finding{Key: a.Key, Severity: a.Severity, Time: t.timeOf(a.Period), Value: a.Value, Standing: records.Confirmed}
+		if have := h.known[name]; have != nil {
+			f.Time = have.Time
+		}
+		h.places[name], h.found = len(h.found), append(h.found, f)
+	}
+	return &h.found[h.places[name]]
 }

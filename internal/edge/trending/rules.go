@@ -80,7 +80,7 @@ func (m *Maker) cases() (all []*ruleCase) {
 		for id, line := range farm.Lines {
 			if rule, cat := farm.RuleOf(line.Latest()); rule.Plan.OnTrends && line.Span.To == sample.Forever {
 				job := ontrends.Job{Condition: &rule.Plan.Condition, Catalog: cat, Farm: m.Farm}
-				all = append(all, &ruleCase{Job: job, rule: rule, line: id, watch: line.Latest(), since: line.Since(), forgotten: farm.ForgotThrough})
+				all = append(all, &ruleCase{Job: job, rule: rule, line: id, watch: line.Latest()})
 			}
 		}
 	})
@@ -91,8 +91,8 @@ func (m *Maker) cases() (all []*ruleCase) {
 // judge brings the ledger up to date with a rule, through some period. If that fails, the verdict has no period.
 func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verdict {
 	v, began := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}, time.Now()
-	m.Read(func(farm *state.State) { c.alerts = farm.TrendAlerts(c.line) })
 	c.Source = store.Source(ctx, m.Store.Read, m.Farm)
+	m.Read(c.recall)
 	findings, lines, err := c.find(last)
 	_ = store.Rest(ctx, began) // If ctx has ended, so does the commit.
 	if len(findings) > 0 {
@@ -103,7 +103,7 @@ func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verd
 	}
 	for some := range slices.Chunk(findings, findingsACommand) {
 		if err == nil {
-			err = m.Commit(ctx, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Findings: some}})
+			err = m.Commit(ctx, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Findings: some, Under: c.watchesOf(some)}})
 		}
 	}
 	if err != nil {

@@ -22,6 +22,8 @@ type Alert struct {
 type Past struct {
 	// Active lists the alerts that were as the job begins.
 	Active []Alert
+	// Raised lists those of the job's own periods that stand. One is taken as given if the rows that could disprove it are absent.
+	Raised []Alert
 	// IsCleared reports whether a person has cleared an alert before a period is judged.
 	IsCleared func(*Alert, trend.Period) bool
 }
@@ -39,7 +41,10 @@ func Hold(c *plan.Condition) trend.Period {
 func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 	held, hold := j, Hold(j.Condition)
 	held.From -= hold
-	lines, err = held.Calculate()
+	if lines, err = held.Calculate(); err != nil {
+		return nil, nil, err
+	}
+	given, err := held.unproven(past.Raised, lines)
 	active := map[plan.Key][]Alert{}
 	for _, a := range past.Active {
 		active[a.Key] = append(active[a.Key], a)
@@ -48,7 +53,13 @@ func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 		d := detector{Job: &j, past: &past, alerts: active[l.Key], beyond: make([]trend.Period, len(j.Tests))}
 		for at, v := range l.Values {
 			if met := d.count(v); at >= int(hold) {
-				d.decide(Alert{Key: l.Key, Severity: met, Period: held.From + trend.Period(at), Value: v})
+				period := held.From + trend.Period(at)
+				d.decide(Alert{Key: l.Key, Severity: met, Period: period, Value: v})
+				for _, a := range given[l.Key] {
+					if a.Unchecked = true; a.Period == period {
+						d.alerts = append(d.alerts, a)
+					}
+				}
 			}
 		}
 		alerts, lines[i].Values = append(alerts, d.alerts...), l.Values[hold:]

@@ -1,9 +1,11 @@
 package ontrends
 
 import (
+	"maps"
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/trend"
 )
@@ -52,21 +54,39 @@ func holds(g *plan.Gate, key plan.Key, s trend.Stat) bool {
 	return (staysOnOneSide || wrapsOutside) && g.Passes(key.Kind, low) && g.Passes(key.Kind, high)
 }
 
-// read returns a line for each of some sensors on each watched turbine, in which take has set the open periods that have rows.
+// holderOf returns the place whose rows of some sensors a turbine goes by, or nil.
+func holderOf(cat *catalog.Catalog, farm, turbine int, s plan.Sensors) *catalog.Turbine {
+	holder := cat.Farm(farm).Turbine(turbine)
+	if s.OfFarm {
+		holder = cat.HolderOf(cat.Farm(farm), holder, s.Kind)
+	}
+	if !cat.Has(holder, s.Kind) {
+		return nil
+	}
+	return holder
+}
+
+// read returns a line for each of some sensors that each watched turbine has or goes by, in which take has set the open periods that have rows.
 func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.Stat)) (lines []Line, err error) {
 	for _, sensors := range list {
-		byTurbine := map[int][]Line{}
+		byHolder, hasRow := map[int][]Line{}, map[int][]bool{}
 		for _, id := range in.watched {
+			holder := holderOf(in.Catalog, in.Farm, id, sensors)
 			for i := range in.Catalog.Kinds[sensors.Kind].Count {
-				if in.Catalog.Has(in.Catalog.Farm(in.Farm).Turbine(id), sensors.Kind) && (sensors.Only == nil || slices.Contains(sensors.Only, i)) {
-					byTurbine[id] = append(byTurbine[id], Line{Key: plan.Key{Turbine: id, Kind: sensors.Kind, Sensor: i + 1}, Values: unknowns(int(in.To - in.From))})
+				if holder != nil && (sensors.Only == nil || slices.Contains(sensors.Only, i)) {
+					l := Line{Key: plan.Key{Turbine: id, Kind: sensors.Kind, Sensor: i + 1}, Values: unknowns(int(in.To - in.From))}
+					byHolder[holder.ID] = append(byHolder[holder.ID], l)
 				}
 			}
 		}
+		for holder := range byHolder {
+			hasRow[holder] = make([]bool, in.To-in.From)
+		}
 		if err := in.Source.Following(in.Catalog, in.Farm, 1)(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
-			own, at := byTurbine[r.Group.Turbine], int(r.Period-in.From)
+			own, at := byHolder[r.Group.Turbine], int(r.Period-in.From)
 			for i := range own {
-				if s := r.Stat(own[i].Key.Sensor - 1); s.Count > 0 && !in.closed[r.Group.Turbine][at] {
+				hasRow[r.Group.Turbine][at] = true
+				if s := r.Stat(own[i].Key.Sensor - 1); s.Count > 0 && !in.closed[own[i].Key.Turbine][at] {
 					take(&own[i], at, s)
 				}
 			}
@@ -74,8 +94,10 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 		}); err != nil {
 			return nil, err
 		}
-		for _, id := range in.watched {
-			lines = append(lines, byTurbine[id]...)
+		for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
+			if lines = append(lines, byHolder[holder]...); in.standsIn {
+				in.standIn(byHolder[holder], hasRow[holder])
+			}
 		}
 	}
 	return lines, nil

@@ -1,6 +1,7 @@
 package ontrends
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,10 +25,8 @@ func Values(c *plan.Condition, cat *catalog.Catalog, farm int, judged trend.Peri
 	}
 	for _, id := range c.Watched(cat, farm) {
 		for _, s := range lists {
-			if n := len(s.Only); cat.Has(cat.Farm(farm).Turbine(id), s.Kind) && n > 0 {
-				values += n
-			} else if cat.Has(cat.Farm(farm).Turbine(id), s.Kind) {
-				values += cat.Kinds[s.Kind].Count
+			if holderOf(cat, farm, id, s) != nil {
+				values += cmp.Or(len(s.Only), cat.Kinds[s.Kind].Count)
 			}
 		}
 	}

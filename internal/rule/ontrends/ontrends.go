@@ -35,6 +35,8 @@ type Job struct {
 	Source   trend.Source
 	// Extreme, if it is plan.Max or plan.Min, takes that of each period in place of its mean, unless an import lacks it.
 	Extreme plan.Func
+	// standsIn puts made-up values in place of absent rows.
+	standsIn bool
 }
 
 // Periods returns how many it takes to fill a length of time.

@@ -166,14 +166,15 @@ func (j *Job) compare(s *plan.Step, lines []Line) {
 	}
 }
 
-// pair leaves out the lines whose turbines have no second sensor for them.
-func (in *input) pair(s *plan.Step, lines []Line) (paired []Line, err error) {
+// references returns, by turbine, what a step sets its values against: its second sensors, or the power curve at their mean.
+func (in *input) references(s *plan.Step) (map[int][]Line, error) {
 	loaded, err := in.load(s.Other, "")
+	if s.Curves != nil {
+		mean := window{fn: plan.Mean, length: int(max(1, Periods(s.OtherWindow))), share: LeastShare(in.Condition)}
+		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) []float64 { return mean.over(winds, in.From) })
+	}
 	others := map[int][]Line{}
 	for _, l := range loaded {
-		if s.OtherWindow > 0 {
-			l.Values = window{fn: plan.Mean, length: int(Periods(s.OtherWindow)), share: LeastShare(in.Condition)}.over([]Line{l}, in.From)
-		}
 		curve := s.CurveOf(in.Farm, l.Key.Turbine)
 		for at, v := range l.Values {
 			if l.Values[at] = float64(v*s.Scale) + s.Shift; s.Curves != nil {
@@ -182,13 +183,26 @@ func (in *input) pair(s *plan.Step, lines []Line) (paired []Line, err error) {
 		}
 		others[l.Key.Turbine] = append(others[l.Key.Turbine], l)
 	}
+	return others, err
+}
+
+// pair leaves out the lines whose turbines have no second sensor for them.
+func (in *input) pair(s *plan.Step, lines []Line) (paired []Line, err error) {
+	others, err := in.references(s)
 	for _, own := range groups(lines, func(k plan.Key) int { return k.Turbine }) {
 		theirs := others[own[0].Key.Turbine]
-		for i := 0; i < len(own) && (len(theirs) == 1 || len(theirs) == len(own)); i++ {
-			for at, reference := range theirs[i%len(theirs)].Values {
-				own[i].Values[at] = against(s, own[i].Values[at], reference)
+		for i, l := range own {
+			partner := slices.IndexFunc(theirs, func(o Line) bool { return len(theirs) == 1 || o.Key.Sensor == l.Key.Sensor })
+			if len(theirs) == len(own) {
+				partner = i
 			}
-			paired = append(paired, own[i])
+			if partner < 0 {
+				continue
+			}
+			for at, reference := range theirs[partner].Values {
+				l.Values[at] = against(s, l.Values[at], reference)
+			}
+			paired = append(paired, l)
 		}
 	}
 	return paired, err

@@ -1,0 +1,138 @@
+package trending
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+const firstJudged trend.Period = 3_000_000
+
+// judged is a farm's ledger with one rule on trends. Its periods count from firstJudged.
+type judged struct {
+	*testing.T
+	farm *state.State
+	cat  *catalog.Catalog
+	text string
+	// stat gives a sensor's part of a row, or nil if there is no row.
+	stat func(sensor string, turbine int, p trend.Period) *trend.Stat
+}
+
+func flat(v float32) *trend.Stat { return &trend.Stat{Mean: v, Min: v, Max: v, Count: 600} }
+
+func (j *judged) apply(at trend.Period, c state.Command) {
+	c.Now, c.Logic = (firstJudged+at).Start()+3*sample.Minute, state.Logic5
+	j.farm.Apply(j.farm.Index+1, &c)
+}
+
+// importLayout gives the rule a new version, as any import does.
+func (j *judged) importLayout(at trend.Period, rows string) {
+	if j.farm == nil {
+		j.farm = state.New(1)
+	}
+	j.cat = must.Get(catalog.Import(j.cat, strings.NewReader(fmt.Sprintf("name,unit,hz\npower,kW,1\nwind speed,m/s,1\ndoor,,%d", at+1)), strings.NewReader("farm,turbine\n"+rows)))
+	rule := records.Rule{ID: 1, Version: j.cat.Version, Catalog: j.cat.Version, Text: j.text, Plan: *lang.Check(j.text, j.cat, nil).Plan}
+	j.apply(at, state.Command{Config: &records.Config{Version: j.cat.Version, Catalog: j.cat, Rules: []records.Rule{rule}}})
+}
+
+// want judges up to a period, and compares the ledger's alerts. To judge once more must find nothing new.
+func (j *judged) want(last trend.Period, want string) {
+	j.Helper()
+	var m Maker
+	m.Farm, m.Read = 1, func(read func(*state.State)) { read(j.farm) }
+	for again := range 2 {
+		c := m.cases()[0]
+		c.Source = j.rows
+		c.recall(j.farm)
+		findings, _, err := c.find(firstJudged + last)
+		if err != nil || again > 0 && findings != nil {
+			j.Fatal(findings, err)
+		}
+		j.apply(last+1, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Findings: findings, Under: c.watchesOf(findings)}})
+	}
+	var got []string
+	for _, a := range j.farm.TrendAlerts(0) {
+		text := fmt.Sprintf("T%d v%d %s %d-", a.Key.Turbine, a.Version, a.Standing, asJudged(a).Period-firstJudged)
+		if a.Ended != 0 {
+			text += fmt.Sprint(trend.PeriodOf(a.Ended) - 1 - firstJudged)
+		}
+		got = append(got, text)
+	}
+	if strings.Join(got, ", ") != want {
+		j.Errorf("after period %d the ledger has %q, want %q", last, got, want)
+	}
+}
+
+func (j *judged) rows(kind sample.KindID, from, to trend.Period, visit func(*trend.Row) error) error {
+	for p := from; p < to; p++ {
+		for turbine := 1; turbine <= 2; turbine++ {
+			if s := j.stat(j.cat.Kinds[kind].Name, turbine, p-firstJudged); s != nil {
+				must.Do(visit(&trend.Row{Group: sample.Group{Turbine: turbine, Kind: kind}, Period: p, Stats: []trend.Stat{*s}}))
+			}
+		}
+	}
+	return nil
+}
+
+func TestLateRowsAreJudgedByTheVersionOfTheirTime(t *testing.T) {
+	for _, layout := range []string{"1,1", "1,1\n1,2", "1,2"} {
+		var peak float32
+		j := &judged{T: t, text: "read power | change over 70 min | warn if above 20", stat: func(_ string, _ int, p trend.Period) *trend.Stat {
+			return flat(map[trend.Period]float32{2: peak}[p])
+		}}
+		j.importLayout(0, "1,1")
+		j.want(4, "")
+		j.importLayout(5, layout)
+		peak = 40
+		j.want(6, "T1 v1 confirmed 2-3")
+		peak = 10
+		j.want(7, "T1 v1 withdrawn 2-3")
+	}
+}
+
+func TestAnEpisodeGoesOnThroughAnImport(t *testing.T) {
+	j := &judged{T: t, text: "read power | rolling max 70 min | warn if above 20", stat: func(_ string, _ int, p trend.Period) *trend.Stat {
+		return flat(map[trend.Period]float32{2: 40}[p])
+	}}
+	j.importLayout(0, "1,1")
+	j.want(3, "T1 v1 confirmed 2-")
+	j.importLayout(5, "1,1\n1,2")
+	j.want(4, "T1 v1 confirmed 2-, T2 v2 confirmed 4-")
+	j.want(12, "T1 v1 confirmed 2-9, T2 v2 confirmed 4-9")
+	for last := trend.Day; last < trend.Day+12; last++ {
+		j.want(last, "T1 v1 confirmed 2-9, T2 v2 confirmed 4-9")
+	}
+}
+
+func TestOnlyAbsentRowsLeaveAnAlertStandingWithNoValue(t *testing.T) {
+	for name, c := range map[string]struct {
+		power, wind *trend.Stat
+		want        string
+	}{
+		"the gate was closed":   {flat(0), flat(1), "T1 v1 withdrawn -1-"},
+		"the import is removed": {&trend.Stat{}, &trend.Stat{}, "T1 v1 withdrawn -1-"},
+		"the rows are lost":     {nil, nil, "T1 v1 confirmed -1-2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			early := map[string]*trend.Stat{"power": flat(0), "wind speed": flat(10)}
+			j := &judged{T: t, text: "read power | only while wind speed above 6 | rolling mean 2 hours | warn if below 100", stat: func(sensor string, _ int, p trend.Period) *trend.Stat {
+				if p > 0 {
+					return flat(200)
+				}
+				return early[sensor]
+			}}
+			j.importLayout(0, "1,1")
+			j.want(0, "T1 v1 confirmed -1-")
+			early["power"], early["wind speed"] = c.power, c.wind
+			j.want(5, c.want)
+		})
+	}
+}
