@@ -133,7 +133,7 @@ func (s *spec) startStages(from sample.Time) *stage.Task {
 	stages := s.newStages(from)
 	stages.InForceAt(s.inForce)
 	stages.AddedAt(s.added)
-	stages.ExpireAfter(s.levelledAt)
+	stages.ExpireAfter(s.levelledAt, s.before5)
 	stages.HearApart()
 	return stages
 }

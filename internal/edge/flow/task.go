@@ -40,8 +40,8 @@ type spec struct {
 	began  sample.Time
 	added  map[plan.Key]sample.Time
 	strays []records.AlertID
-	// levelledAt is the end of the time that is judged as release 0.2.0 did.
-	levelledAt sample.Time
+	// levelledAt is the end of the time that is judged as release 0.2.0 did, and before5 as 0.4.0 did.
+	levelledAt, before5 sample.Time
 	// unfit says that the rule can't be run. The task then judges nothing.
 	unfit bool
 
@@ -132,7 +132,7 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
-		levelledAt: farm.Levelled(),
+		levelledAt: farm.Levelled(), before5: farm.Before5(),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm) })
@@ -205,7 +205,7 @@ func (t *task) lookAhead() {
 // that one may have changed its alerts.
 func (t *task) suits(farm *state.State) bool {
 	entry := farm.Tasks[t.slot]
-	return entry.OwnedAt == t.ownedAt && farm.Rules[entry.Watch].Catalog == t.rule.Catalog && farm.Levelled() == t.levelledAt
+	return entry.OwnedAt == t.ownedAt && farm.Rules[entry.Watch].Catalog == t.rule.Catalog && farm.Levelled() == t.levelledAt && farm.Before5() == t.before5
 }
 
 // follow takes in a new routing. It reports whether the task has more to review.

@@ -36,6 +36,8 @@ type State struct {
 	Now   sample.Time
 	// LevelledAt is the end of the time that release 0.2.0 or an earlier one judged. Tasks must find the same alerts there.
 	LevelledAt sample.Time `cbor:",omitempty"`
+	// Logic5At is the same for release 0.4.0. It is zero until a later one has proposed a command.
+	Logic5At sample.Time `cbor:",omitempty"`
 	// Started is when the farm first had both a view and a catalogue.
 	Started sample.Time
 	// Deaf is when no edge heard a gateway or another edge, and the ledger stood still. That is nobody's silence.
@@ -208,6 +210,7 @@ type applier struct {
 func (s *State) Apply(index uint64, c *Command) Changes {
 	a := applier{State: s, now: c.Now, logic: c.Logic, released: c.Release}
 	s.Index = index
+	a.noteLogic(c)
 	if s.duties == nil || s.Started == 0 || c.Config != nil || c.TurnBack {
 		a.regroup()
 	}

@@ -67,7 +67,7 @@ type detector struct {
 	judge
 	silence  *silence  // Nil without a "silent" test.
 	roll     *roll     // Nil unless limits are judged on a step's merge.
-	expiries *expiries // Nil unless a "for" is of a report-on-change sensor.
+	expiries *expiries // Nil unless a test is of a report-on-change sensor.
 	judging  bool      // There is a test other than "silent".
 	grouped  bool      // Such tests see each member of a group, as no step merges them.
 
@@ -137,7 +137,7 @@ func (d *detector) take(t sample.Time, column int, values []float64, restated bo
 	instances := d.instances[column:][:len(values)]
 	for i, v := range values {
 		m := &instances[i]
-		if m.resting && d.low < v && v < d.high && t-m.at <= plan.Stale && d.in.openSince(column+i, t) <= m.at {
+		if m.resting && d.low < v && v < d.high && t-m.at+m.age <= plan.Stale && d.in.openSince(column+i, t) <= m.at {
 			m.value, m.at = v, t
 		} else if key := d.keyOf[column+i]; d.note(column+i, t, v, restated) && !d.isChanged[key] {
 			d.isChanged[key], d.changed = true, append(d.changed, key)

@@ -149,7 +149,7 @@ func (t *Task) Leap(to sample.Time) {
 	}
 	for i := range t.detector.instances {
 		if m := &t.detector.instances[i]; m.verdict != 0 {
-			m.at = to
+			m.at, m.age = to, 0
 		}
 	}
 	t.now = to

@@ -44,6 +44,7 @@ type instance struct {
 	away      bool // It is on an excursion.
 	value     float64
 	at        sample.Time
+	age       sample.Time // Of the value at that time, if expiries restated it.
 	changed   sample.Time // Since when the value has been the same.
 	stirred   sample.Time // Its last sample that was not back.
 	left      sample.Time // The start of its last excursion.
@@ -91,7 +92,7 @@ func (j *judge) note(column int, t sample.Time, v float64, restated bool) bool {
 		return was != 0
 	}
 	holds := j.holds[column*len(tests):][:len(tests)]
-	if m.verdict == 0 || t-m.at > j.in.staleAfter(column) || opened > m.at {
+	if m.verdict == 0 || t-m.at+m.age > j.in.staleAfter(column) || opened > m.at {
 		*m, j.tested = instance{value: unknown, stirred: m.stirred, left: never}, true
 		clear(holds)
 	}
@@ -193,7 +194,7 @@ func surelyBeyond(test *plan.Test, low, high float64) bool {
 // current returns a column's verdict, unless it has lapsed by t.
 func (j *judge) current(column int, t sample.Time) verdict {
 	m := &j.instances[column]
-	if t-m.at >= j.in.staleAfter(column) || j.in.openSince(column, t) > m.at {
+	if t-m.at+m.age >= j.in.staleAfter(column) || j.in.openSince(column, t) > m.at {
 		return 0
 	}
 	return m.verdict

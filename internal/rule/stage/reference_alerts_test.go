@@ -1,7 +1,6 @@
 package stage_test
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -17,8 +16,10 @@ type finding struct {
 	met               []bool // By test.
 	still             []bool // By test of "stuck": the value has not changed for that long.
 	recovered, moving bool
-	restating         bool        // It is still, and only restated.
-	stirred           sample.Time // The last sample so far that was not back.
+	restating         bool          // It is still, and only restated.
+	stirred           sample.Time   // The last sample so far that was not back.
+	given             sample.Time   // When the value came from its source.
+	timers            []sample.Time // When each that is running runs out.
 }
 
 // lastedFor reports for each finding whether so has held for d with no break.
@@ -32,7 +33,7 @@ func lastedFor(list []finding, joined []bool, d sample.Time, so func(int) bool) 
 		if start < 0 || !joined[i] {
 			start = i
 		}
-		out[i] = list[i].Time-list[start].Time >= d
+		out[i], list[i].timers = list[i].Time-list[start].Time >= d, append(list[i].timers, list[start].Time+d)
 	}
 	return out
 }
@@ -50,52 +51,51 @@ func (r *reference) enough(key plan.Key, test *plan.Test, list []finding, outsid
 			starts = append(starts, f.Time)
 		}
 		starts, last = slices.DeleteFunc(starts, func(t sample.Time) bool { return t < opened || t < f.Time-test.Within }), i
-		out[i] = len(starts) >= test.Times
+		if out[i] = len(starts) >= test.Times; out[i] && test.Times > 0 {
+			list[i].timers = append(list[i].timers, starts[len(starts)-test.Times]+test.Within+1)
+		}
 	}
 	return out
 }
 
-// withExpiries restates a report-on-change value where a "for" runs out, up to 1.5 s after one of its points.
-func (r *reference) withExpiries(key plan.Key, points []sample.Point) (out []sample.Point) {
+// judge restates a report-on-change value where its gate opens or a timer runs out, up to 1.5 s after one of its points.
+func (r *reference) judge(key plan.Key, sent []sample.Point) []finding {
 	if len(r.c.Steps) > 0 || !r.cat.Kinds[key.Kind].OnChange {
-		return points
+		return r.judgeEach(key, sent, sent)
 	}
-	since := map[int]sample.Time{} // By test, while the value is beyond its limit.
-	for i, p := range points {
-		known := good(p) && r.opened(key, p.Time) <= p.Time
-		if n := len(out); !known || n > 0 && (p.Time-out[n-1].Time > staleAfter(key, 0) || r.opened(key, p.Time) > out[n-1].Time) {
-			clear(since)
+	points := slices.Clone(sent)
+	restate := func(at sample.Time) bool {
+		n, place := through(sent, at), through(points, at)
+		if n == 0 || at > min(r.span.To, sent[n-1].Time+1500*milli) || points[place-1].Time == at || !good(sent[n-1]) || r.opened(key, at) > at {
+			return false
 		}
-		out = append(out, p)
-		stands := sample.Span{From: p.Time, To: min(r.span.To, p.Time+1500*sample.Millisecond)}
-		if i+1 < len(points) {
-			stands.To = min(stands.To, points[i+1].Time-1)
-		}
-		var due []sample.Time
-		for n, test := range r.c.Tests {
-			if !known || !test.HasLimit() || !(test.Check != plan.Below && p.Value > test.High || test.Check != plan.Above && p.Value < test.Low) {
-				delete(since, n)
-				continue
+		points = slices.Insert(points, place, column.Restate(sent[n-1], at))
+		return true
+	}
+	for _, closed := range r.shut[key.Turbine] {
+		restate(closed.To)
+	}
+	for {
+		list, next := r.judgeEach(key, points, sent), sample.Forever
+		for i, f := range list {
+			for _, at := range f.timers {
+				if at > f.Time && (i+1 == len(list) || at < list[i+1].Time) && at <= f.given+1500*milli && r.opened(key, at) <= f.Time {
+					next = min(next, at)
+				}
 			}
-			since[n] = cmp.Or(since[n], p.Time)
-			if at := since[n] + test.For; stands.Has(at) && r.opened(key, at) <= p.Time {
-				due = append(due, at)
-			}
 		}
-		slices.Sort(due)
-		for _, at := range slices.Compact(due) {
-			out = append(out, column.Restate(p, at))
+		if !restate(next) {
+			return list
 		}
 	}
-	return out
 }
 
-func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
-	points = r.withExpiries(key, points)
+func (r *reference) judgeEach(key plan.Key, points, sent []sample.Point) []finding {
 	list, joined, changed := make([]finding, len(points)), make([]bool, len(points)), make([]sample.Time, len(points))
 	for i, p := range points {
 		list[i] = finding{Point: p, known: good(p) && r.opened(key, p.Time) <= p.Time, met: make([]bool, len(r.c.Tests)), still: make([]bool, len(r.c.Tests))}
-		joined[i] = i > 0 && list[i-1].known && p.Time-points[i-1].Time <= staleAfter(key, len(r.c.Steps)) && r.opened(key, p.Time) <= points[i-1].Time
+		list[i].given = sent[through(sent, p.Time)-1].Time
+		joined[i] = i > 0 && list[i-1].known && p.Time-list[i-1].given <= staleAfter(key, len(r.c.Steps)) && r.opened(key, p.Time) <= points[i-1].Time
 		if changed[i] = p.Time; joined[i] && p.Value == points[i-1].Value {
 			changed[i] = changed[i-1]
 		}
@@ -121,13 +121,14 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		}
 		sure := slices.Clone(list)
 		for i := range sure {
-			sure[i].known = sure[i].known && (outside[i] || !maybe[i])
+			sure[i].known, sure[i].timers = sure[i].known && (outside[i] || !maybe[i]), nil
 		}
 		met, enough := outside, r.enough(key, &test, sure, outside)
 		if test.Check != plan.Stuck {
 			met = lastedFor(list, joined, test.For, func(i int) bool { return outside[i] })
 		}
 		for i, p := range points {
+			list[i].timers = append(list[i].timers, sure[i].timers...)
 			list[i].met[n] = met[i] && enough[i] && (test.Check != plan.Stuck || real(p))
 			list[i].still[n] = test.Check == plan.Stuck && met[i] && enough[i]
 			into[i] = into[i] || outside[i] || maybe[i] || test.Times > 0 && enough[i]
@@ -146,6 +147,7 @@ func (r *reference) judge(key plan.Key, points []sample.Point) []finding {
 		for j := i; r.c.Clear.For < 400*sample.Millisecond && list[i].Time-list[j].Time < 400*sample.Millisecond && list[j].known; j-- {
 			isFirst := j == 0 || !joined[j] || !list[j-1].known
 			if !isInside(j) && (isFirst || isInside(j-1)) {
+				list[i].timers = append(list[i].timers, list[j].Time+400*milli)
 				return false
 			}
 			if isFirst {
@@ -269,7 +271,7 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		for place, k := range members {
 			f := findingAt(findings[k], m.t)
 			stirred = stirred || unmerged && m.t-f.stirred <= r.c.Clear.For
-			if f.known && m.t-f.Time < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
+			if f.known && m.t-f.given < staleAfter(k, len(r.c.Steps)) && r.opened(k, m.t) <= f.Time {
 				now = append(now, f)
 				continue
 			}

@@ -84,7 +84,7 @@ func (d *detector) noteTimers(s *stillness) {
 		s.note(m.left + plan.ChatterGap)
 		s.note(m.moving.since + clearing)
 		if d.expiries != nil {
-			s.note(m.at + d.in.staleAfter(column))
+			s.note(m.at - m.age + d.in.staleAfter(column))
 		}
 		for i := range tests {
 			timer := column*len(tests) + i

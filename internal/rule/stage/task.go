@@ -246,6 +246,7 @@ func (t *Task) run(to sample.Time) {
 		for _, g := range t.own {
 			g.advance(t.now)
 		}
+		t.detector.awaitGates()
 		for _, r := range t.partners {
 			r.drain(t.now)
 		}

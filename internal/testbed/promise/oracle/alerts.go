@@ -67,12 +67,15 @@ type member struct {
 	stirred   sample.Time // Its last sample that was not back.
 	left      sample.Time // The start of its last excursion, since the last break.
 	away      bool
+	returned  sample.Time // When it last stopped being that.
 	calmed    sample.Time // The one after that.
 	equal     sample.Time // Since when the value has not changed.
 	tests     []excursions
-	// A report-on-change value counts as restated where a "for" runs out, up to stands. runsOut is the next such time, or zero.
-	onChange        bool
-	stands, runsOut sample.Time
+	// A report-on-change value counts as restated where its gate opens or a timer runs out. runsOut is the next such time, or zero.
+	onChange bool
+	runsOut  sample.Time
+	sent     *stream     // Such a member's samples, with those behind a closed gate.
+	given    sample.Time // When last came from its source.
 }
 
 // excursions follows one member against one limit.
@@ -105,20 +108,46 @@ func (m *member) next() sample.Time {
 	return next
 }
 
+// addOpenings restates a report-on-change member's value wherever its gate opens.
+func (m *member) addOpenings(sent []Point) {
+	m.onChange, m.sent, m.points = true, &stream{points: sent}, slices.Clone(m.points)
+	for _, open := range m.gate {
+		at := open.From + 1
+		if n := m.sent.through(at); n > 0 && sent[n-1].Time < at && at-sent[n-1].Time <= usualStale/2 && known(sent[n-1].Value) {
+			m.points = slices.Insert(m.points, m.through(at), Point{Time: at, Value: sent[n-1].Value})
+		}
+	}
+}
+
 // step takes the member's next sample.
 func (m *member) step(r *Rule) {
 	p := Point{Time: m.next(), Value: m.last.Value}
 	if len(m.points) > 0 && m.points[0].Time == p.Time {
-		p, m.points, m.stands = m.points[0], m.points[1:], p.Time+usualStale/2
+		p, m.points = m.points[0], m.points[1:]
 	}
 	m.see(r, p)
-	m.runsOut = 0
+	if m.runsOut, m.given = 0, p.Time; !m.onChange || !known(p.Value) {
+		return
+	}
+	m.given = m.sent.points[m.sent.through(p.Time)-1].Time
+	back := max(m.steady, m.returned)
+	if r.Clear.TooSoon(back - m.left) {
+		back = m.left + plan.ChatterGap
+	}
+	var timers []sample.Time
+	if !m.away {
+		timers = append(timers, back, back+r.Clear.For)
+	}
 	for i, test := range r.Tests {
-		e := &m.tests[i]
-		if !m.onChange || !known(p.Value) || !e.beyond || test.Times > 0 {
-			continue
+		switch e := &m.tests[i]; {
+		case test.Times > 0 && len(e.began) >= test.Times:
+			timers = append(timers, e.began[len(e.began)-test.Times]+test.Within+1)
+		case test.Times == 0 && e.beyond:
+			timers = append(timers, m.beyondSince(e)+test.For)
 		}
-		if at := m.beyondSince(e) + test.For; p.Time < at && at <= m.stands && opened(m.gate, at) <= p.Time {
+	}
+	for _, at := range timers {
+		if p.Time < at && at <= m.given+usualStale/2 && opened(m.gate, at) <= p.Time {
 			m.runsOut = min(cmp.Or(m.runsOut, at), at)
 		}
 	}
@@ -131,7 +160,7 @@ func (m *member) beyondSince(e *excursions) sample.Time {
 
 func (m *member) see(r *Rule, p Point) {
 	tests, opening := r.Tests, opened(m.gate, p.Time)
-	if !known(m.last.Value) || p.Time-m.last.Time > m.stale || opening > m.last.Time {
+	if !known(m.last.Value) || p.Time-m.given > m.stale || opening > m.last.Time {
 		m.steady, m.left, m.away = p.Time, 0, false
 	}
 	if m.steady == p.Time || p.Value != m.last.Value {
@@ -188,6 +217,8 @@ func (m *member) noteExcursion(r *Rule) {
 	}
 	if m.away && !wasAway {
 		m.left = m.last.Time
+	} else if wasAway && !m.away {
+		m.returned = m.last.Time
 	}
 }
 
@@ -231,7 +262,9 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 	if !r.OnlySilent() {
 		for _, k := range r.Members(len(r.Steps), key) {
 			m := &member{key: k, stream: r.stream(len(r.Steps), k), last: Point{Value: unknown}, tests: make([]excursions, len(r.Tests))}
-			m.onChange = len(r.Steps) == 0 && r.Catalog.Kinds[k.Kind].OnChange
+			if len(r.Steps) == 0 && r.Catalog.Kinds[k.Kind].OnChange {
+				m.addOpenings(r.Read(0, k))
+			}
 			for _, side := range sides {
 				m.sides = append(m.sides, side.stream(len(r.Steps), k))
 			}
@@ -308,7 +341,7 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 				alerts[len(alerts)-1].Value = members[0].last.Value
 			}
 		}
-		if !back || t-before > longestGap || opened(gate, t) > before {
+		if !back || t-before > longestGap || opened(gate, t) > before || len(members) == 1 && members[0].steady == t {
 			backSince = sample.Forever
 		}
 		if before = t; back {
@@ -350,7 +383,7 @@ func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTi
 		test := &r.Tests[i]
 		var judged, met, back int
 		for _, m := range members {
-			if test.Check != plan.Silent && known(m.last.Value) && t-m.last.Time < m.stale && opened(m.gate, t) <= m.last.Time {
+			if test.Check != plan.Silent && known(m.last.Value) && t-m.given < m.stale && opened(m.gate, t) <= m.last.Time {
 				isMet, isBack := m.judge(test, &m.tests[i], r.Clear)
 				if over, under := merged.doubt(test, t); over+under > 0 && isMet {
 					isMet, _ = beyond(test.Check, test.Low, test.High, m.last.Value-over, m.last.Value+under)

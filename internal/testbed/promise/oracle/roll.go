@@ -14,7 +14,7 @@ type rollCall struct {
 }
 
 func (m *member) isMissing(t sample.Time) bool {
-	return !known(m.last.Value) || t-m.last.Time >= m.stale || opened(m.gate, t) > m.last.Time
+	return !known(m.last.Value) || t-m.given >= m.stale || opened(m.gate, t) > m.last.Time
 }
 
 // isBack reports whether a member's own samples show it back for a time. That it has sent nothing since shows nothing.
