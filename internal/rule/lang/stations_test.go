@@ -29,7 +29,7 @@ breaker state,1,,1,state,substation`), strings.NewReader("farm,turbine,station\n
 		{"read speeds | only while producing | alert if above 25 | snapshot busbar voltages", OK, "read wind speed |", "[[1] [1] [1] [60002]]"},
 		{"read wind speed | only farm 1 | except farm 1 turbine 3 | alert if above 25", OK, "only farm 1 turbines 1 and 2 |", "[[1] [1]]"},
 		{"read busbar voltages | only farm 1 | alert if below 30 | snapshot wind speed from whole farm", OK, "on 1 station", "[[60002] [60002] [1 2 3 60001 60002]]"},
-		{"read all sensors | only farm 1 feeder 1 | group by turbine | alert if silent for 1 min | snapshot wind speed from feeder", OK, "on 3 turbines", "[[1] [1] [1 2 3]]"},
+		{"read all sensors | only farm 1 feeder 1 | group by turbine | alert if silent for 1 min | snapshot wind speed from feeder", OK, "on 3 of 4 turbines", "[[1] [1] [1 2 3]]"},
 		{"read busbar voltages | group by feeder | alert if below 30", Stop, "on no feeder", ""},
 		{"read busbar voltages | alert if below 30 | snapshot wind speed from feeder", Ask, "on no feeder", ""},
 		{"read wind speed, mast wind speed | only while busbar voltages above 30 | alert if above 25", Stop, "two rules", ""},
