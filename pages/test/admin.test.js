@@ -110,6 +110,15 @@ test("an admin from the provider adds a colleague, and routes farm 1's critical 
   await see("The token script is not shown again", ida);
 });
 
+test("a receiver shows its id, and no success from before a failure", async () => {
+  const [hook] = await site.api("GET", "/webhooks"), card = ida.locator("#webhooks");
+  await shows(card, new RegExp(`${hook.id}.*Accepted`, "s"));
+  await ida.route("**/webhooks", (route) => route.fulfill({ json: [{ ...hook, failing: [{ since: "2027-01-05T12:00:00.000000000Z", reason: "refused" }] }] }));
+  await shows(card, /Not delivering/);
+  assert.doesNotMatch(await card.innerText(), /Accepted/);
+  await ida.unroute("**/webhooks");
+});
+
 test("a stale form changes only what was edited in it", async () => {
   await site.api("POST", "/users", { name: "dee", role: "admin", password });
   await page.reload();

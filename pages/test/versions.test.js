@@ -60,6 +60,16 @@ test("a limit is typed as in a rule, and one number in two units ticks nothing",
   for (const { id } of (await site.api("GET", "/rules")).slice(-2)) await site.api("DELETE", `/rules/${id}`);
 });
 
+test("the list claims no shelf and no trial for a farm that has not had them", async () => {
+  const [rule] = await site.api("GET", "/rules");
+  await page.route("**/api/v1/shelves", (route) => route.fulfill({ json: [{ id: "s", rule: rule.id, waiting_farms: [1] }] }));
+  await page.route(/api\/v1\/rules(\?|$)/, (route) => route.fulfill({ json: [{ ...rule, trial: true, version: 99 }] }));
+  await page.goto(`${site.hq}/rules`);
+  await see("Shelved on every farm (still rings on farm 1)");
+  await see("not every farm has reported");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("the fleet has each machine's release", async () => {
   await soon(async () => {
     const { hq, farms } = await site.api("GET", "/fleet");

@@ -49,7 +49,7 @@ func (b *book) path(suffix string) string {
 
 // peek learns the digests from one entry of each file, since a year has too many indexes to read at a start.
 func (b *book) peek() error {
-	if summed, err := b.entryAt(summarySuffix, false); err == nil {
+	if summed, err := b.entryAt(summarySuffix, false); err == nil && summed.side == summaryEdition {
 		b.tidied = summed.dayDigest
 	}
 	last, err := b.entryAt(indexSuffix, true)

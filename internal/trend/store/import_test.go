@@ -1,7 +1,9 @@
 package store
 
 import (
+	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,5 +31,25 @@ func TestImportsReplaceOnlyImports(t *testing.T) {
 	measured := imported(2) + imported(3)
 	if row := must.Get(s.Row(t.Context(), 1, g, p)); measured != 2 || row.Stats[0] != fromFarm.Stats[0] || row.Stats[1].Mean != 3 {
 		t.Errorf("it has left %d, and has %+v", measured, row)
+	}
+}
+
+func TestAStepKeepsTheExtremesThatItHas(t *testing.T) {
+	s := must.Get(Open(Options{FS: vfs.Default, Dir: DirIn(t.TempDir()), Log: slog.Default()}))
+	g, day, unknown := sample.Group{Turbine: 1}, trend.PeriodOf(sample.Now()).Floor(trend.Day)-trend.Day, float32(math.NaN())
+	bare, full := trend.Stat{Mean: 50, Min: unknown, Max: unknown, Count: 1, Imported: true}, trend.Stat{Mean: 60, Min: 55, Max: 99, Count: 1, Imported: true}
+	must.Do(s.Put(t.Context(), 1, trend.Chunks([]trend.Row{
+		{Group: g, Period: day, Version: 1, Stats: []trend.Stat{bare, bare}}, {Group: g, Period: day + 1, Version: 1, Stats: []trend.Stat{full, bare}},
+	})))
+	for _, from := range []string{"rows", "a summary"} {
+		var got string
+		must.Do(s.Read(t.Context(), Query{Farm: 1, From: day, To: day + trend.Day, Step: trend.Day}, func(r *trend.Row) error {
+			got = fmt.Sprint(r.Stats[0].Min, r.Stats[0].Max, r.Stats[1].Min, r.Stats[1].Max)
+			return nil
+		}))
+		b := s.booksOf(1)[0]
+		if must.Do(b.summarise(t.Context(), b.digest.Load())); got != "50 99 NaN NaN" || b.summary(0) == nil {
+			t.Errorf("from %s, got %s", from, got)
+		}
 	}
 }

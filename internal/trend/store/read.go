@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -45,7 +46,37 @@ func (s *Store) Read(ctx context.Context, q Query, visit func(*trend.Row) error)
 // total is what one turbine's rows of a step come to.
 type total struct {
 	scale trend.Scale
-	sums  []trend.Sum
+	sums  []stepSum
+}
+
+// stepSum keeps the extremes that some of a step's rows have, even if others have none. Those count with their means.
+type stepSum struct {
+	sum            trend.Sum
+	hasMin, hasMax bool
+}
+
+func (s *stepSum) add(scale trend.Scale, stat trend.Stat) {
+	fill := func(extreme *float32, has *bool) {
+		if math.IsNaN(float64(*extreme)) {
+			*extreme = stat.Mean
+		} else if stat.Count > 0 {
+			*has = true
+		}
+	}
+	fill(&stat.Min, &s.hasMin)
+	fill(&stat.Max, &s.hasMax)
+	s.sum.AddStat(scale, stat)
+}
+
+func (s *stepSum) stat(scale trend.Scale) trend.Stat {
+	out := s.sum.Stat(scale)
+	if !s.hasMin && out.Count > 0 {
+		out.Min = float32(math.NaN())
+	}
+	if !s.hasMax && out.Count > 0 {
+		out.Max = float32(math.NaN())
+	}
+	return out
 }
 
 // sum adds up the rows of each step.
@@ -81,10 +112,10 @@ func (q *Query) add(totals map[int]*total, row *trend.Row) {
 		t = &total{scale: row.Scale}
 		totals[row.Group.Turbine] = t
 	}
-	t.sums = append(t.sums, make([]trend.Sum, max(0, len(row.Stats)-len(t.sums)))...)
+	t.sums = append(t.sums, make([]stepSum, max(0, len(row.Stats)-len(t.sums)))...)
 	for sensor, stat := range row.Stats {
 		if q.Sensors == nil || slices.Contains(q.Sensors, sensor) {
-			t.sums[sensor].AddStat(t.scale, stat)
+			t.sums[sensor].add(t.scale, stat)
 		}
 	}
 }
@@ -96,7 +127,7 @@ func (q *Query) give(totals map[int]*total, step trend.Period, row *trend.Row, v
 		t := totals[turbine]
 		*row = trend.Row{Group: sample.Group{Turbine: turbine, Kind: q.Kind}, Period: step, Version: 1, Scale: t.scale, Stats: row.Stats[:0]}
 		for i := range t.sums {
-			row.Stats = append(row.Stats, t.sums[i].Stat(t.scale))
+			row.Stats = append(row.Stats, t.sums[i].stat(t.scale))
 		}
 		if err := visit(row); err != nil {
 			return err

@@ -13,10 +13,13 @@ import (
 // as it was summed up, whose chunk is an index, and then the chunks of that. One that is outdated or damaged is not used.
 const summaryStep = 6 * trend.Hour
 
+// summaryEdition is the side of that entry. Release 0.4.0 wrote zero, and gave a step no extremes if any of its rows had none.
+const summaryEdition = 1
+
 // summary returns a kind's rows by step, or nil if the book has no good summary.
 func (b *book) summary(kind sample.KindID) map[trend.Period][]trend.Encoded {
 	head, err := b.entryAt(summarySuffix, false)
-	if err != nil || head.dayDigest != b.digest.Load() {
+	if err != nil || head.side != summaryEdition || head.dayDigest != b.digest.Load() {
 		return nil
 	}
 	f, err := b.store.FS.Open(b.path(summarySuffix))
@@ -64,7 +67,7 @@ func (b *book) summarise(ctx context.Context, digest uint64) error {
 	for _, c := range chunks {
 		entries, data = ix.appendNext(entries, c.Cell, c.Rows, 0), append(data, c.Rows...)
 	}
-	head := entry{place: place{entrySize, uint32(len(entries)), checksum(entries)}, dayDigest: digest}
+	head := entry{place: place{entrySize, uint32(len(entries)), checksum(entries)}, side: summaryEdition, dayDigest: digest}
 	return b.replace(summarySuffix, slices.Concat(head.append(nil), entries, data))
 }
 

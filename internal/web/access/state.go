@@ -117,7 +117,8 @@ func (s *State) FindToken(token string) *Account {
 // Add adds an account, or says in plain words why not.
 func (s *State) Add(a Account) error {
 	odd := func(r rune) bool {
-		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune(" .-_@'", r)
+		isVowelSign := unicode.IsMark(r) && !unicode.In(r, unicode.Inherited, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !isVowelSign && !strings.ContainsRune(" .-_@'", r)
 	}
 	first, _ := utf8.DecodeRuneInString(a.Name)
 	switch {

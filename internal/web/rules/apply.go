@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/api"
@@ -77,6 +78,11 @@ func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, config *recor
 			rule.ID = lastID
 			addChange(e, c, model.RuleAdded, *rule)
 		default:
+			// Two names that follow their texts may come out alike.
+			if slices.ContainsFunc(e.Rules, func(other model.RuleChange) bool { return other.Rule.Name == rule.Name }) {
+				rule.Name = fmt.Sprintf("%s (%d)", rule.Name, rule.ID)
+			}
+			sources[catalog.Fold(rule.Name)] = source
 			addChange(e, c, model.RuleChanged, *rule)
 		}
 	}
@@ -110,12 +116,16 @@ func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api
 	if !isSameText {
 		rule.Text, rule.Test = want.Text, false
 	}
-	_, err := compile(&rule, s.Names.Of(config.Catalog), confirmed || isSameText)
+	check, err := compile(&rule, s.Names.Of(config.Catalog), confirmed || isSameText)
 	if err := cmp.Or(err, checkName(&records.Config{}, &rule)); err != nil {
 		return nil, err
 	}
 	if isSameText && rule.Name == old.Name && rule.Trial == old.Trial && old.HasCondition(&rule.Plan) {
 		return nil, nil
+	}
+	// A name that was made from the old text would misdescribe the new one. A file, which gives no version, finds its rules by name.
+	if !isSameText && want.Version != 0 && s.hasDefaultName(config, old) {
+		rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
 	}
 	rule.Version++
 	return &rule, stillAt(old, want.Version)

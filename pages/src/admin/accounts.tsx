@@ -5,7 +5,7 @@ import { call } from "../lib/api";
 import { Field, FormDialog, Tag } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Token, User } from "../lib/types";
-import { when } from "../lib/words";
+import { numbered, when } from "../lib/words";
 import { Choose, FarmsField, farmsIn, grantWords, roles } from "./grants";
 import { Managed } from "./list";
 
@@ -62,19 +62,20 @@ function TokenDialog({ made }: { made(token: Token): void }): VNode {
 }
 
 export function Tokens(): VNode {
+  const { fleet, node } = useSite();
   const [fresh, setFresh] = useState<Token>();
   const add = (done: () => void): VNode => <TokenDialog made={(token) => { setFresh(token); done(); }} />;
   const cells = (t: Token): VNode => (
     <>
       <td>{t.name}</td>
-      <td class="wide">{grantWords(t.role, t.farm ? [t.farm] : t.farms)} {t.unconfirmed && unconfirmed}</td>
-      <td class="nowrap quiet">{t.expires && `Until ${when(t.expires)} UTC`}</td>
+      <td class="wide">{grantWords(t.role, t.farm ? [t.farm] : t.farms)}{t.turbines && `, ${numbered("turbine", t.turbines)}`} {t.unconfirmed && unconfirmed}</td>
+      <td class="nowrap quiet">{t.expires && (t.expires < (fleet ?? node).now ? <Tag tone="warn">Expired {when(t.expires)} UTC</Tag> : `Until ${when(t.expires)} UTC`)}</td>
     </>
   );
   return (
     <>
       {fresh && <p class="verdict ask" role="status">The token {fresh.name} is not shown again: <code>{fresh.secret}</code></p>}
-      <Managed<Token> title="Tokens" path="/tokens" adding="Make a token…" warning={warning} add={add} nameOf={(t) => t.name} cells={cells} />
+      <Managed<Token> title="Tokens" path="/tokens" adding="Make a token…" warning={warning} add={add} nameOf={(t) => t.name} cells={cells} removed={(name) => name === fresh?.name && setFresh(undefined)} />
     </>
   );
 }

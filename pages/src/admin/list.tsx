@@ -12,15 +12,16 @@ interface Props<T> {
   warning: string;
   add(done: () => void): VNode;
   nameOf(item: T): string;
+  removed?(name: string): void;
   cells(item: T, changed: () => void): ComponentChildren;
 }
 
-export function Managed<T>({ title, path, adding, warning, add, nameOf, cells }: Props<T>): VNode {
+export function Managed<T>({ title, path, adding, warning, add, nameOf, removed, cells }: Props<T>): VNode {
   const { showDialog } = useSite();
   const { data, error, reload } = useLoad<T[]>(path, { every: 5000 });
   const [shown, more] = useMore(data ?? [], 20);
   const remove = (name: string): void => showDialog(
-    <FormDialog title={`Remove ${name}?`} verb="Remove" act={() => call("DELETE", `${path}/${encodeURIComponent(name)}`).then(reload)}><p>{warning}</p></FormDialog>,
+    <FormDialog title={`Remove ${name}?`} verb="Remove" act={() => call("DELETE", `${path}/${encodeURIComponent(name)}`).then(() => removed?.(name)).then(reload)}><p>{warning}</p></FormDialog>,
   );
   return (
     <Card title={title} id={path.slice(1)} aside={<button class="small" onClick={() => showDialog(add(reload))}>{adding}</button>}>
