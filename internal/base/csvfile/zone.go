@@ -18,8 +18,8 @@ var (
 	// A short name may be that of several zones, and loggers write it both with and without summer time.
 	vagueInHeading = regexp.MustCompile(`(?:^|[^A-Z])([CEW]ES?T|MES?Z|[BIJK]ST|(?:[ECMP]|A[ECW]|NZ)[SD]T|(?:Standard|Daylight|Summer) Time|(?:UTC|GMT) ?[-+][\d.]+|[-+]\d\d:?\d\d)(?:$|[^A-Za-z])`)
 	zoneInTitle    = regexp.MustCompile(`(?i)^[# ]*time[ _]?zone[ :=]+(.*\S)`)
-	// Windows calls a zone by its winter offset and its cities, as in "(UTC+01:00) Amsterdam".
-	windowsZone = regexp.MustCompile(`\((UTC|GMT)[^)]*\) *[^ ]`)
+	// Beside other words, as in "CET (UTC+01:00)" or "(UTC) Dublin", an offset may be only that of winter.
+	onlyOffset = regexp.MustCompile(`(?i)^(utc|gmt|[-+−\d:() ])+$`)
 )
 
 // titleZone returns what a line above the header, such as "# Time zone: UTC", says.
@@ -58,7 +58,7 @@ func (c *Clock) findZone() {
 	title := c.r.layout.titleZone()
 	if zone := zoneIn(heading); zone != nil {
 		c.zone = zone
-	} else if zone := zoneIn(title); zone != nil && !windowsZone.MatchString(title) {
+	} else if zone := zoneIn(title); zone != nil && (zone.String() != "" || onlyOffset.MatchString(title)) {
 		c.zone = zone
 	} else if c.r.options.Zone != "" {
 		c.zone = c.r.zone

@@ -96,6 +96,7 @@ func TestNoValueIsChangedOrDroppedSilently(t *testing.T) {
 		"a long file's weekend": {"time,turbine,sensor,mean\n2024-06-01 00:00,1,power,5\n2024-06-01 00:00,1,wind speed,6", Options{},
 			"1 Jun 00:00 T1 power 5 NaN NaN NaN; 1 Jun 00:00 T1 wind speed 6 NaN NaN NaN"},
 		"a zone above the headings": {"# Time zone: Europe/Stockholm\n#\n# time,turbine,power\n2024-03-01 01:10,1,5", Options{}, power},
+		"a zone's winter offset":    {"# Time zone: CET (UTC+01:00)\n# time,turbine,power\n2024-07-01 02:00,1,5", berlin, "1 Jul 00:00 T1 power 5 NaN NaN NaN"},
 		"that and another zone":     {"# Time zone: UTC\n# time,turbine,power" + at + "1,5", berlin, power},
 	} {
 		if got := read(c.text+"\n", c.options); got != c.want {
