@@ -7,7 +7,8 @@ import (
 
 func TestABareReadGivesAllButTheData(t *testing.T) {
 	losses := 0
-	for fraction := 0.05; fraction < 1; fraction += 0.1 {
+	for percent := range 100 { // The file has 10 or 11 frames, so fewer places could all be in their heads.
+		fraction := float64(percent) / 100
 		inBubble(t, 0, unlimited, func(r *rig) {
 			r.stream(28)
 			r.stop()
