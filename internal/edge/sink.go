@@ -90,6 +90,11 @@ func (s sink) Lacking(ctx context.Context, g sample.Group) sample.Spans {
 	return covered.Holes(recent.Clip(sample.Span{To: found.MayHaveLostThrough()}))
 }
 
+func (s sink) MayBeParted() bool {
+	table := s.table.Load()
+	return table != nil && table.View.PartedFrom() != sample.Forever
+}
+
 // Epoch also changes when this edge loses or finds its leader, since no view is made without one.
 func (s sink) Epoch() uint64 {
 	table := s.table.Load()

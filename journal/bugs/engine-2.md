@@ -15,6 +15,7 @@
 
 **Not chosen.** Giving tasks every hole as `edges_away` while an edge is down. They count no silence in such a hole, so one dead edge would turn off every `silent` rule.
 
-**Cost.** While two edges are down, a source that really is silent shows as `edges_away` too.
+**Cost.** While two edges are down, a field source that really is silent shows as `edges_away` too.
+At first a batch source did as well, which `TestSilenceIsNoLossOfCopies` caught. Its gateway is now asked every 2 s for as long as both last, and its word is logged.
 
 **Test.** `TestAnAlertIsNotWithdrawnWhileItsEdgesAreOutOfReach`.

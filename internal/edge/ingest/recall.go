@@ -44,10 +44,13 @@ type refill struct {
 	// lacking is what the farm lacked in the view lookedIn.
 	lacking  sample.Spans
 	lookedIn uint64
+	// toldThrough is how far this connection has had batches, or has been asked for them. isQuiet says that this is a while ago.
+	toldThrough atomic.Int64
+	isQuiet     chan struct{}
 }
 
 func newRefill(g *gateway) *refill {
-	r := &refill{gateway: g, woken: make(chan struct{}, 1), answers: make(chan *batchproto.Batch, 1)}
+	r := &refill{gateway: g, woken: make(chan struct{}, 1), isQuiet: make(chan struct{}, 1), answers: make(chan *batchproto.Batch, 1)}
 	r.known.Store(new(g.kinds))
 	r.epoch.Store(g.sink.Epoch())
 	return r
@@ -56,8 +59,11 @@ func newRefill(g *gateway) *refill {
 // learn takes the source's kinds in a new catalogue.
 func (r *refill) learn(kinds sample.Kinds) { r.known.Store(new(r.known.Load().Or(kinds))) }
 
-// notice wakes the refill if edges have come or gone.
+// notice wakes the refill if edges have come or gone, or if those that are away could be thought to have its source's samples.
 func (r *refill) notice() {
+	if sample.Now()-sample.Time(r.toldThrough.Load()) >= sample.Time(askAgainAfter) && r.gateway.sink.MayBeParted() {
+		chans.Signal(r.isQuiet)
+	}
 	epoch := r.gateway.sink.Epoch()
 	if r.epoch.Swap(epoch) != epoch {
 		chans.Signal(r.woken)
@@ -66,6 +72,7 @@ func (r *refill) notice() {
 
 func (r *refill) run(ctx context.Context, group sample.Group) {
 	g := r.gateway
+	r.toldThrough.CompareAndSwap(0, int64(sample.Now()))
 	for {
 		r.kinds = r.known.Load().Minus(g.fields.all())
 		acked := g.window.ackedThrough()
@@ -75,12 +82,36 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 				return // The connection has ended, or will at its next batch.
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if r.awaitChange(ctx) != nil {
 			return
-		case <-r.woken:
 		}
 	}
+}
+
+// awaitChange returns when edges have come or gone, and vouches for the source's silences meanwhile.
+func (r *refill) awaitChange(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.woken:
+			return nil
+		case <-r.isQuiet:
+			if err := r.vouchIfQuiet(ctx); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (r *refill) vouchIfQuiet(ctx context.Context) error {
+	now := sample.Now()
+	quiet := sample.Span{From: sample.Time(r.toldThrough.Swap(int64(now))), To: now}
+	answer, err := r.ask(ctx, sample.Span{From: quiet.From, To: quiet.From + 1})
+	if err != nil || answer == nil || answer.Span.To > quiet.From {
+		return err
+	}
+	return r.vouch(ctx, quiet)
 }
 
 func (r *refill) look(ctx context.Context, group sample.Group) {

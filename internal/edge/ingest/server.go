@@ -261,6 +261,9 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 		refusal.Batch = g.batches
 		return refusal
 	}
+	if g.refill != nil {
+		g.refill.toldThrough.Store(int64(b.Span.To))
+	}
 	if err := g.handOn(ctx, &b); err != nil {
 		return sinkError(err)
 	}

@@ -35,6 +35,8 @@ type Sink interface {
 	Reached(ctx context.Context, g sample.Group) sample.Time
 	// Lacking returns the spans that a gateway may still have, and of which every copy of a group's batches may be gone.
 	Lacking(ctx context.Context, g sample.Group) sample.Spans
+	// MayBeParted reports whether so many edges are away that they could acknowledge samples by themselves.
+	MayBeParted() bool
 	// Epoch changes whenever edges come or go.
 	Epoch() uint64
 	// Add takes an entry, with its data, and never waits. It calls kept once two disks have it, unless

@@ -1,6 +1,9 @@
 package source
 
 import (
+	"context"
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -20,11 +23,7 @@ func (s *Stages) annotate(piece *records.Piece) {
 	unlisted := widened(table.Unlisted(piece.Group), shape)
 	excuse(piece, unlisted, records.NotInCatalogue)
 	var unrecorded sample.Spans // Releases before 0.3.0 kept no imports, nor that a ledger was begun again.
-	var apart sample.Spans
-	s.Ledger.Read(func(farm *state.State) {
-		unrecorded, apart = unrecorded.Add(sample.Span{To: farm.LevelledAt}), farm.TakenApart()
-	})
-	excuseGaps(piece, apart.Clip(sample.Span{From: sample.Now() - awayLimit, To: sample.Forever}), records.EdgesAway)
+	s.Ledger.Read(func(farm *state.State) { unrecorded = unrecorded.Add(sample.Span{To: farm.LevelledAt}) })
 	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
 	excuse(piece, unrecorded, records.ReasonUnknown)
 	if s.Gaps != nil {
@@ -40,6 +39,16 @@ func (s *Stages) annotate(piece *records.Piece) {
 		if then := rate.Span.Clip(piece.Span); !then.Empty() {
 			piece.Gaps = append(piece.Gaps, records.RateNote(then, rate.Period))
 		}
+	}
+}
+
+// excuseApart puts a piece's silences down to edges that may have taken samples out of reach, unless their gateway has said that it sent none.
+func (c *channel) excuseApart(ctx context.Context, piece *records.Piece) {
+	var apart sample.Spans
+	c.Ledger.Read(func(farm *state.State) { apart = farm.TakenApart() })
+	apart = apart.Clip(piece.Span).Clip(sample.Span{From: sample.Now() - awayLimit, To: sample.Forever})
+	if slices.ContainsFunc(piece.Gaps, func(g records.Gap) bool { return g.Reason == records.SourceSilent && apart.Meets(g.Span) }) {
+		excuseGaps(piece, apart.Minus(unsentIn(c.entries(ctx, piece.Span, false).Entries, c.group.Kind)), records.EdgesAway)
 	}
 }
 

@@ -59,8 +59,10 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 			c.advance(at, false)
 		}
 	}
-	if e.Flags&log.Carry == 0 {
+	if e.Flags&(log.Carry|log.Unsent) == 0 {
 		l.noteHeard(now, e)
+	}
+	if e.Flags&log.Carry == 0 {
 		l.noteLanding(e, &behind)
 	}
 }

@@ -210,12 +210,7 @@ func explain(hole series.Hole, kind sample.KindID, had *keep.Gathered, losses []
 		blame(left.Clip(loss.Span), loss.Reason, loss.Reason == records.EdgesAway)
 	}
 	if lost := had.MayHaveLostThrough(); lost > hole.Span.From {
-		suspect := left.Clip(sample.Span{From: hole.Span.From, To: lost})
-		for i := range had.Entries {
-			if e := &had.Entries[i]; e.Flags&log.Unsent != 0 && e.Kinds.Has(kind) {
-				suspect = suspect.Minus(sample.Spans{e.Span})
-			}
-		}
+		suspect := left.Clip(sample.Span{From: hole.Span.From, To: lost}).Minus(unsentIn(had.Entries, kind))
 		blame(suspect.Minus(elsewhere.Holes(hole.Span)), had.WhyNoCopy(), len(had.Away) > 0)
 	}
 	blame(left, hole.Reason, hole.Open)

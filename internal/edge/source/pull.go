@@ -112,6 +112,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
 	c.excuseUndated(ctx, &piece)
+	c.excuseApart(ctx, &piece)
 	c.ownUpToBreak(&piece)
 	piece.Gaps = append(piece.Gaps, c.neighbourNotes(ctx, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }

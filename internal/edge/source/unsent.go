@@ -41,3 +41,13 @@ func (c *channel) isDated(span sample.Span) bool {
 }
 
 func isBatchGateways(e *log.Entry) bool { return e.Form == log.Batch || e.Flags&log.Unsent != 0 }
+
+// unsentIn returns the spans for which a kind's batch gateway has said that it sent nothing.
+func unsentIn(entries []log.Entry, kind sample.KindID) (spans sample.Spans) {
+	for i := range entries {
+		if e := &entries[i]; e.Flags&log.Unsent != 0 && e.Kinds.Has(kind) {
+			spans = spans.Add(e.Span)
+		}
+	}
+	return spans
+}

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -54,17 +52,21 @@ func (s *State) WasJudgedApart(at sample.Time) bool {
 // TakenApart returns when edges that are away may have taken samples: while one is known to have been at work,
 // and while two could have acknowledged them.
 func (s *State) TakenApart() (spans sample.Spans) {
-	var left []sample.Time
-	for edge, member := range s.View.Edges {
+	for edge := range s.View.Edges {
 		if span, wasApart := s.Apart[edge]; wasApart {
 			spans = spans.Add(sample.Span{From: s.Accounted[edge], To: plan.Window(span.To).To})
 		}
+	}
+	return spans.Add(sample.Span{From: s.View.PartedFrom(), To: sample.Forever})
+}
+
+// PartedFrom returns since when two edges have been down, or sample.Forever.
+func (v *View) PartedFrom() sample.Time {
+	first, second := sample.Forever, sample.Forever
+	for _, member := range v.Edges {
 		if member.Role == Down {
-			left = append(left, member.Since)
+			first, second = min(first, member.Since), min(second, max(first, member.Since))
 		}
 	}
-	if slices.Sort(left); len(left) >= 2 {
-		spans = spans.Add(sample.Span{From: left[1], To: sample.Forever})
-	}
-	return spans
+	return second
 }

@@ -68,6 +68,9 @@ func (e *Edge) Lacking(context.Context, sample.Group) sample.Spans {
 	return e.lost
 }
 
+// MayBeParted implements ingest.Sink.
+func (e *Edge) MayBeParted() bool { return false }
+
 // Epoch implements ingest.Sink.
 func (e *Edge) Epoch() uint64 {
 	e.mu.Lock()
