@@ -16,8 +16,8 @@ func (source Source) Following(cat *catalog.Catalog, farm int, step Period) Sour
 		if earlier == nil {
 			return source(kind, from, to, visit)
 		}
-		for next := from; from < to; from = next {
-			next = min(to, from.Floor(Day)+Day)
+		for ; from < to; from = from.Floor(Day) + Day {
+			next := min(to, from.Floor(Day)+Day)
 			day := joining{kind: &cat.Kinds[kind], step: step, rows: map[rowPlace]*Row{}}
 			err := source(kind, from, next, func(r *Row) error { day.add(r, nil); return nil })
 			for _, old := range earlier {
