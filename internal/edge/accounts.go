@@ -71,7 +71,7 @@ func (e *Edge) runAccounts(ctx context.Context) {
 // Current implements model.Follower.
 func (b backend) Current(context.Context) error {
 	if b.retired.Load() {
-		return errors.New("this machine has been retired")
+		return errors.New("this machine has been retired or revoked")
 	}
 	needed := b.accounts.needed.Load()
 	if needed == 0 {

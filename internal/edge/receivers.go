@@ -56,6 +56,9 @@ func (e *Edge) startTelling(ctx context.Context) error {
 }
 
 func (f tellerFarm) Stranded(others receivers.Told) (alerts []model.Alert) {
+	if f.retired.Load() {
+		return nil
+	}
 	r := f.replica
 	r.mu.RLock()
 	defer r.mu.RUnlock()

@@ -29,7 +29,7 @@ const (
 	lackingPatience = time.Second
 )
 
-var errRetired = errors.New("this edge machine has been retired: send to another")
+var errRetired = errors.New("this edge machine has been retired or revoked: send to another")
 
 // sink is the edge as the gateways' servers see it.
 type sink struct{ *Edge }

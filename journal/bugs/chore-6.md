@@ -1,11 +1,13 @@
-# chore-6: A dead edge that was retired and revoked, and then boots, reads the turbines and can send false alerts to the farm's receivers
+# chore-6: a dead edge that was retired and revoked sent false alerts when it booted
 
 **Found by** an independent test of the operator's tools.
 
-- **Steps:** edge4 dies. Retire and revoke it. Raise a rule's limit from 50 to 90, and revoke a token. Its power returns. An OPC UA turbine runs at 80.
-- **Expected:** It does nothing, as when it is retired and not revoked.
-- **Got:** It reads the turbine, and sends a provisional critical alert under the old limit, which the farm doesn't have. The revoked token gets 200 there, in the control too, as office-2 noted.
-- **Cause (from its `doctor`, and in part the code):** The others refuse its certificate, so it never hears that it is retired, and acts as a cut-off edge. HQ's registrar does answer "revoked", but `Keeper.ask` (internal/net/enrol/keeper.go) drops that error.
-- **Elsewhere:** Probably the old machine after `join --replace`. Not run.
+**How it showed.** It read the turbines, judged them by an old limit, told the farm's receivers, and took a revoked token.
 
-**Open.** No fix has been tried.
+**Cause.** The others refuse its certificate, so it never heard that it was retired. The registrar did answer "revoked", and the keeper dropped that error.
+
+**Fix.** That answer is stored as the machine's own revocation, and an edge that has one acts as a retired one. It asks at its start. A retired edge tells no receiver.
+
+**Test.** `TestAnEdgeThatWasRevokedWhileItWasOffStopsItsWork`.
+
+**What is left.** Until it first reaches headquarters, it can't tell this from being cut off, and a cut-off edge must go on alerting.

@@ -144,6 +144,15 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call[Status](ctx, c, PathStatus, struct{}{})
 }
 
+// Revocations returns those that concern a machine. If it is revoked itself, headquarters tells it only that.
+func (c *Client) Revocations(ctx context.Context, own trust.Identity) ([]trust.Revocation, error) {
+	status, err := c.Status(ctx)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Message == (trust.RevokedError{Holder: own}).Error() {
+		return []trust.Revocation{{Role: own.Role, Farm: own.Farm, Name: own.Name, Below: own.Serial + 1}}, nil
+	}
+	return status.Revoked, err
+}
+
 // Renew returns the same identity with a new key and certificate.
 func (c *Client) Renew(ctx context.Context) (*trust.Credentials, error) {
 	key, err := trust.NewRequest()

@@ -106,8 +106,9 @@ func (k Keeper) remember(ctx context.Context) {
 
 // ask fetches revocations past the farm's leader. They also come with the rules, but only
 // the leader has the link, and headquarters tells a revoked leader nothing. That one may hand the lead over.
+// It asks at once, since the machine may have been revoked while it was off.
 func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Revocation) {
-	for asked, leader := time.Now(), ""; chans.Sleep(ctx, checkEvery); {
+	for asked, leader := (time.Time{}), ""; ctx.Err() == nil; chans.Sleep(ctx, checkEvery) {
 		look, cancel := context.WithTimeout(ctx, checkEvery/2)
 		up := k.LinkUp(look)
 		if cancel(); up && leader == k.Leader() && time.Since(asked) < askEvery {
@@ -115,10 +116,10 @@ func (k Keeper) ask(ctx context.Context, client *Client, news chan<- []trust.Rev
 		}
 		asked = time.Now()
 		under := k.Leader()
-		if status, err := client.Status(ctx); err == nil { // The uplink reports a link that is down.
+		if revoked, err := client.Revocations(ctx, k.Creds.Identity()); err == nil { // The uplink reports a link that is down.
 			leader = under
 			select {
-			case news <- status.Revoked:
+			case news <- revoked:
 			case <-ctx.Done():
 			}
 		}

@@ -37,6 +37,8 @@ type Identity struct {
 	Turbines []int
 	// Serial rises each time that a name is given out anew. Renewal keeps it.
 	Serial int64
+	// Renewals counts the keys that came before this one, under its Serial.
+	Renewals int `cbor:",omitempty"`
 }
 
 // String names the holder for a log or a message.
@@ -103,6 +105,9 @@ func (id Identity) uri() *url.URL {
 	if id.Serial != 0 {
 		q.Set("serial", strconv.FormatInt(id.Serial, 10))
 	}
+	if id.Renewals != 0 {
+		q.Set("renewals", strconv.Itoa(id.Renewals))
+	}
 	return &url.URL{Scheme: uriScheme, Host: uriVersion, Path: "/" + string(id.Role), RawQuery: q.Encode()}
 }
 
@@ -125,6 +130,11 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	if q.Has("serial") {
 		if id.Serial, err = strconv.ParseInt(q.Get("serial"), 10, 64); err != nil {
 			return Identity{}, fmt.Errorf("read the certificate's serial: %w", err)
+		}
+	}
+	if q.Has("renewals") {
+		if id.Renewals, err = strconv.Atoi(q.Get("renewals")); err != nil {
+			return Identity{}, fmt.Errorf("read the certificate's renewals: %w", err)
 		}
 	}
 	if q.Has("turbines") {

@@ -56,6 +56,13 @@ func (c *Credentials) Revoke(list ...Revocation) bool {
 	}
 }
 
+// RevokedError refuses the holder of a revoked certificate.
+type RevokedError struct{ Holder Identity }
+
+func (e RevokedError) Error() string {
+	return fmt.Sprintf("the certificate of %s is revoked", e.Holder)
+}
+
 // Revoked returns an error if id is revoked. It is cheap enough to ask for every message.
 // Nil credentials refuse nobody.
 func (c *Credentials) Revoked(id Identity) error {
@@ -63,10 +70,13 @@ func (c *Credentials) Revoked(id Identity) error {
 		return nil
 	}
 	if known, _ := c.revocations(); id.Serial < known[holder{id.Role, id.Farm, id.Name}] {
-		return fmt.Errorf("the certificate of %s is revoked", id)
+		return RevokedError{id}
 	}
 	return nil
 }
+
+// AreRevoked reports whether the credentials know of their own revocation. They may be nil.
+func (c *Credentials) AreRevoked() bool { return c != nil && c.Revoked(c.Identity()) != nil }
 
 // Revocations lists what Revoke has been told, in no order.
 func (c *Credentials) Revocations() []Revocation {

@@ -92,20 +92,6 @@ func statusFor(id trust.Identity, revoked []trust.Revocation) enrol.Status {
 	})}
 }
 
-// renew needs no quorum, so that machines whose certificates have all expired can meet again.
-// That is safe with an old list of revocations, since the new certificate has the old Serial.
-func (r registrar) renew(c *serve.Call, id trust.Identity) (any, error) {
-	var req enrol.RenewRequest
-	if err := c.ReadUpTo(8<<10, &req); err != nil {
-		return nil, err
-	}
-	issued, err := issue(r.authority, id, req.Request, trust.Lifetime, trust.Hosts(c.TLS.PeerCertificates[0]))
-	if err == nil {
-		r.Log.Info("renewed a certificate", "holder", id.String(), "from", c.Address())
-	}
-	return issued, err
-}
-
 func issue(authority *trust.Authority, id trust.Identity, request []byte, lifetime time.Duration, hosts []string) (enrol.Issued, error) {
 	key, err := trust.RequestedKey(request)
 	if err != nil {
