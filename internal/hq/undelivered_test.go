@@ -100,3 +100,20 @@ func TestWhoeverHearsOfAnAlertHearsOfItsWithdrawal(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAcceptedTestEndsAReceiversPause(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		hook, rule, f := r.listen(api.HookAlertRaised), r.rule(oilRule), r.connected(1)
+		receiver := &answering{RoundTripper: r.hooks, status: http.StatusGone}
+		r.hooks = receiver
+		scope := r.alert(rule, 1, 1, sample.Now())
+		f.raise(scope)
+		f.wait(140 * time.Second)
+		receiver.isMended.Store(true)
+		_, other := r.roles()
+		r.check(other.TestWebhook(r.Context(), other.Policy().Webhooks[0]))
+		if f.wait(3 * time.Second); len(hook.about(scope)) != 1 {
+			r.Errorf("it heard %v", hook.about(scope))
+		}
+	})
+}

@@ -1,10 +1,13 @@
-# wire-17: A farm's receiver is not tried each minute
+# wire-17: a farm's receiver was not tried each minute
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** The link is down. The receiver's first answer is 503 with `Retry-After: 3600`. With `mail`, the server's first connection never greets. Any later try would work.
-- **Expected:** a second try within a minute. **Got:** none in 85 s. With `mail`, health says nothing.
-- **How often:** 2 of 2 for each form.
-- **Cause:** `receivers.go: Serve` takes HQ's limits, of an hour's pause and five minutes for a greeting. The manual gives those under Delivery, so the words may be what is wrong.
+**How it showed.** One answer with `Retry-After: 3600`, or one mail connection that never greeted, held a cut-off farm's alert back.
 
-**Open.** No fix has been tried.
+**Cause.** A farm took headquarters' limits of an hour's pause and five minutes for a greeting.
+
+**Fix.** A farm's pause is at most 45 s. While a mail server has not greeted, another connection is tried every 50 s, and the first that greets gets the message.
+
+**Test.** `TestAReceiverIsTriedEachMinuteWhateverItAsks` and `TestAMailGoesOnAnotherConnectionIfOneNeverGreets`.
+
+**Not chosen.** Giving a greeting up after a minute. A server that always takes longer would get no mail.

@@ -95,3 +95,18 @@ func TestARefusedAlertHoldsBackNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAReceiverIsTriedEachMinuteWhateverItAsks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{edges: map[string]*Teller{}, status: http.StatusOK}
+		s.raise(plan.Alert)
+		busyUntil := time.Now().Add(3 * patience)
+		s.startAs(t, "a", edgeOf{s, "a"}, path(func(r *http.Request) (*http.Response, error) {
+			if time.Now().Before(busyUntil) {
+				return &http.Response{StatusCode: http.StatusServiceUnavailable, Header: http.Header{"Retry-After": {"3600"}}, Body: http.NoBody}, nil
+			}
+			return s.RoundTrip(r)
+		}))
+		s.hasGot(t, 2*patience+time.Minute, "1 alert_raised")
+	})
+}

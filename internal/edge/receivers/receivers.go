@@ -26,6 +26,9 @@ import (
 // patience is the time between looks. An alert is told at the second that finds it, so a failover's delay sends nothing.
 const patience = 5 * time.Second
 
+// longestPause leaves room in a minute for a try that gets no answer.
+const longestPause = 45 * time.Second
+
 // Told has the alerts that a receiver has heard of, and whether it last heard that they were withdrawn.
 type Told map[records.AlertID]bool
 
@@ -83,10 +86,10 @@ func (t *Teller) Serve(ctx context.Context, number int, hook model.Webhook) {
 		if !chans.Sleep(ctx, pause) {
 			return
 		}
-		if err, pause = r.look(ctx), min(2*pause, time.Minute); err == nil || errors.Is(err, notify.ErrContent) {
+		if err, pause = r.look(ctx), min(2*pause, longestPause); err == nil || errors.Is(err, notify.ErrContent) {
 			pause = patience
 		} else if asked, ok := errors.AsType[notify.PauseError](err); ok {
-			pause = time.Until(asked.Until)
+			pause = min(time.Until(asked.Until), longestPause)
 		}
 	}
 }

@@ -108,10 +108,7 @@ func (c *Config) drain(ctx context.Context, id string) {
 		default:
 			retry = notify.FirstRetry
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		c.rest(ctx, id, pause)
 	}
 }
 

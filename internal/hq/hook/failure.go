@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -55,6 +57,27 @@ func (c *Config) attempt(ctx context.Context, hook model.Webhook, message *post)
 		return writeErr
 	}
 	return err
+}
+
+// rest waits before a queue's next attempt, unless a test shows meanwhile that its failure is over.
+func (c *Config) rest(ctx context.Context, hookID string, pause time.Duration) {
+	hasFailed := func() bool {
+		stored, err := index.Get[failure](c.Archive, failureKey(hookID))
+		return err != nil || stored.Value != nil
+	}
+	until, hadFailed := time.Now().Add(pause), pause > time.Second && hasFailed()
+	for chans.Sleep(ctx, min(time.Until(until), time.Second)) && time.Now().Before(until) {
+		if hadFailed && !hasFailed() {
+			return
+		}
+	}
+}
+
+// forgetFailure has a queue's next attempt made at once, by whichever machine leads. If that can't be stored, it comes when it is due.
+func (c *Config) forgetFailure(ctx context.Context, hookID string) {
+	if stored, _ := index.Get[failure](c.Archive, failureKey(hookID)); stored.Value != nil {
+		_, _ = c.Archive.Write(ctx, &archive.Batch{Vital: true, Delete: [][]byte{stored.Key}})
+	}
 }
 
 // Undelivered lists the receivers that their messages are not reaching.

@@ -26,6 +26,8 @@ func SendTest(ctx context.Context, c Config, hook model.Webhook) (err error) {
 	for _, lane := range lanesOf(hook) {
 		if failed := c.Sender.Send(ctx, lane, must.Get(json.Marshal(m))); failed != nil {
 			err = errors.Join(err, errors.New(notify.ForAdmins(failed)))
+		} else {
+			c.forgetFailure(ctx, lane.ID)
 		}
 	}
 	return err

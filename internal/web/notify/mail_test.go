@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -146,5 +147,23 @@ func TestAServersVerdictOnATextIsAwaitedAndUnderstood(t *testing.T) {
 		if (err == nil) != (refusal == nil) || errors.Is(err, ErrContent) != (refusal != nil && refusal.Code == 554) {
 			t.Errorf("the verdict %v after %v gave %v", session.verdict, session.takes, err)
 		}
+	}
+}
+
+func TestAMailGoesOnAnotherConnectionIfOneNeverGreets(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) { return &oneMail{conn: c}, nil }))
+	go func() {
+		defer must.Get(listener.Accept()).Close()
+		_ = server.Serve(listener)
+	}()
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	shared := newMailServer()
+	shared.redialAfter = 4 * time.Second
+	hook := model.Webhook{URL: "smtp://" + listener.Addr().String(), From: "a@example.com", To: []string{"b@example.com"}}
+	if err := sendMail(ctx, shared, hook, &api.Delivery{ID: "1"}, []string{"Alert"}); err != nil {
+		t.Error(err)
 	}
 }

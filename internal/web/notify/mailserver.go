@@ -29,13 +29,16 @@ type letter struct {
 // how many one sender has, and may say so at any step. So a message that fails beside others is tried again as those end.
 type mailServer struct {
 	dialling, retrying sync.Mutex
+	redialAfter        time.Duration
 
 	mu    sync.Mutex
 	open  int
 	ended chan struct{} // Closed, and replaced, whenever an attempt ends.
 }
 
-func newMailServer() *mailServer { return &mailServer{ended: make(chan struct{})} }
+func newMailServer() *mailServer {
+	return &mailServer{ended: make(chan struct{}), redialAfter: 50 * time.Second}
+}
 
 func (s *mailServer) send(ctx context.Context, address *url.URL, message letter) error {
 	room, err := s.attempt(ctx, address, message)
@@ -79,31 +82,19 @@ func (s *mailServer) attempt(ctx context.Context, address *url.URL, message lett
 }
 
 func (s *mailServer) converse(ctx context.Context, address *url.URL, message letter) error {
-	// Connections are opened in turn, but one that the server is slow to greet gives its turn up.
-	s.dialling.Lock()
-	endTurn := sync.OnceFunc(s.dialling.Unlock)
-	defer endTurn()
-	defer time.AfterFunc(postLimit, endTurn).Stop()
-	wire, err := dialMail(ctx, address)
-	if err != nil {
-		return err
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	session := s.firstToGreet(ctx, address)
+	if session.err != nil {
+		return session.err
 	}
-	defer wire.Close()
-	defer context.AfterFunc(ctx, func() { wire.Close() })()
-	client, err := mailClient(address, wire)
-	if err != nil {
-		return err
-	}
-	conn, err := client.DialToSMTPClientWithContext(ctx)
-	endTurn()
-	if err != nil {
-		return err
-	}
+	defer session.wire.Close()
+	client, conn := session.client, session.conn
 	message.SetBodyWriter(mail.TypeTextPlain, func(w io.Writer) (int64, error) {
 		n, err := io.WriteString(w, message.text)
 		return int64(n), errors.Join(err, conn.UpdateDeadline(verdictLimit))
 	})
-	err = client.SendWithSMTPClient(conn, message.Msg)
+	err := client.SendWithSMTPClient(conn, message.Msg)
 	_ = conn.UpdateDeadline(postLimit)   // It fails only if the connection is closed.
 	_ = client.CloseWithSMTPClient(conn) // The server need not answer the goodbye.
 	if message.IsDelivered() {           // A server may hang up once it has taken one.
