@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -86,6 +87,24 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 			model.ErrRefused, change, strings.Join(waitingFor, " and "))
 	}
 	return err
+}
+
+// mayLimitAccounts is needUpgrade for a change of the accounts that limits one to farms. No other change of them waits.
+func (h *HQ) mayLimitAccounts(ctx context.Context, before, after []byte) error {
+	if h.archive.Upgraded() {
+		return nil
+	}
+	old, oldErr := access.Decode(before)
+	next, err := access.Decode(after)
+	if err := cmp.Or(oldErr, err); err != nil {
+		return err
+	}
+	for _, account := range next.Accounts {
+		if was := old.Find(account.Name); len(account.Farms) > 0 && (was == nil || len(was.Farms) == 0) {
+			return h.needUpgrade(ctx, "an account's farms")
+		}
+	}
+	return nil
 }
 
 // awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.

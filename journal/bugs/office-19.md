@@ -1,11 +1,11 @@
-# office-19: An account that is limited to a farm during HQ's upgrade is spoilt
+# office-19: an account that was limited to a farm during headquarters' upgrade was spoilt
 
 **Found by** an independent test of the API, access and webhooks.
 
-- **Steps:** Two of three machines run 0.4.0. A token is made there for farm 1. Any account is then made at the machine on 0.3.0, and the upgrade is finished.
-- **Expected:** The token works, or was refused at first.
-- **Got:** It gets 403, and is listed as `limited responder` with no farms. By the code, giving such a person their role again gives them every farm.
-- **Repeats:** 2 of 2. Control: both changes are made at upgraded machines.
-- **Cause:** `HQ.Edit` in internal/hq/config.go calls `needUpgrade` only for rules and the catalogue. 0.3.0 writes the accounts back without `Farms`.
+**How it showed.** After a machine on 0.3.0 had changed the accounts, it had no farms and a role that allows nothing.
 
-**Open.** No fix has been tried.
+**Cause.** Changes of the accounts never waited for the upgrade.
+
+**Fix.** A change that limits an account to farms is refused until every machine is upgraded. Revocations still go through.
+
+**Test.** `TestHeadquartersIsUpgradedOneMachineAtATime`.

@@ -45,6 +45,9 @@ func TestHeadquartersIsUpgradedOneMachineAtATime(t *testing.T) {
 		"a snapshot by hand": func() error {
 			return errorOf(first.TakeSnapshot(ctx, api.SnapshotRequest{Farm: 1, Turbines: []int{1}}))
 		},
+		"an account for one farm": func() error {
+			return errorOf(first.AddToken(ctx, api.Token{Name: "maker", Role: api.Viewer, Farms: []int{1}}))
+		},
 		"retention": func() error { return errorOf(first.SetRetention(ctx, api.Retention{Days: 30})) },
 	}
 	for what, change := range changes {
