@@ -92,6 +92,8 @@ type Rule struct {
 	Text    string `json:"text"`
 	Trial   bool   `json:"trial,omitempty"`
 	Catalog int    `json:"catalog"` // The catalogue version that it was checked against.
+	// Test is the short-lived rule of a test alert.
+	Test bool `json:"test,omitempty"`
 	// Unchanged answers a request to add or change a rule that was so already.
 	Unchanged bool `json:"unchanged,omitempty"`
 	Removed   bool `json:"removed,omitempty"`

@@ -131,7 +131,7 @@ func rulesExport() *cobra.Command {
 		}
 		dir, texts := s.Args[0], map[string]string{}
 		for _, rule := range rules {
-			if rule.Removed {
+			if rule.Removed || rule.Test {
 				continue
 			}
 			stem := filepath.Join(dir, fileFor(rule.Name))

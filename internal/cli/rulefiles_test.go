@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
 func (sh *shell) wantRules(want string) {
@@ -78,4 +79,12 @@ func TestAddingAnEditedFileDoesNotRunBothVersions(t *testing.T) {
 	sh.run("rules,add,a.rule", "Added rule 1, version 1: hot")
 	sh.write("a.rule", "name hot\n"+hot+" for 5s")
 	sh.run("rules,add,a.rule", "error:", "already named")
+}
+
+func TestAnExportLeavesOutTheRuleOfATestAlert(t *testing.T) {
+	sh := newShell(t)
+	sh.run("rules,add,"+hot, "Added")
+	sh.run("rules,add,read gearbox oil temp | critical if above 90", "Added")
+	sh.backend.With(func(s *webtest.State) { s.Config.Rules[1].Test = true })
+	sh.run("rules,export,out", "Wrote 1 rule ")
 }

@@ -123,3 +123,22 @@ func TestALimitedAccountWorksOnlyWhereTheLimitHolds(t *testing.T) {
 	refused(t, errOf(c.AddToken(t.Context(), api.Token{Name: "x", Role: api.Operator, Farms: []int{2}})), api.CodeBadRequest, "only a viewer or a responder")
 	refused(t, errOf(c.AddToken(t.Context(), api.Token{Name: "x", Farms: []int{0}})), api.CodeNotFound, "no farm 0")
 }
+
+// farmBackend has what only an edge has.
+type farmBackend struct {
+	model.Backend
+	model.Timekeeper
+}
+
+func (farmBackend) Clocks(int) []records.Clock { return []records.Clock{{By: "the site's admin"}} }
+func (farmBackend) Measure(m model.Meter)      { m.Gauge("of_the_edge", "", 1) }
+
+func TestALimitedAccountSeesAllOfItsOwnFarmsEdge(t *testing.T) {
+	c := newContractor(t)
+	c.Site = webtest.Serve(t, c.backend, web.Options{Farm: 2, Backend: farmBackend{Backend: c.backend}})
+	for path, want := range map[string]string{api.Prefix + "/turbines/1/offsets": "the site's admin", "/metrics": "windsnap_of_the_edge 1"} {
+		if got := c.do("GET", path, ""); !strings.Contains(got.body, want) {
+			t.Errorf("%s: got %d %.300s", path, got.status, got.body)
+		}
+	}
+}

@@ -1,10 +1,11 @@
-# chore-8: A rename by `rules apply --prune` leaves the rule's webhook quiet, and nothing says so
+# chore-8: a rename by `rules apply --prune` left the rule's webhook quiet
 
 **Found by** an independent test of the operator's tools.
 
-- **Steps:** A webhook has `--rule`. Change that rule's name in its file, and apply with `--prune`. A critical alert comes.
-- **Expected:** A message, or a warning. That a new name makes a new rule is in the manual.
-- **Got:** Neither. `webhooks list` still says "rule 1", and `fleet` has no problem.
-- **Cause:** `planChanges` (internal/web/rules/apply.go) removes a rule without looking at the webhooks that name its id.
+**How it showed.** A webhook had `--rule`. After the rule's name was changed in its file, a critical alert reached nobody.
 
-**Open.** No fix has been tried.
+**Cause.** A new name makes a new rule, and the webhook kept the old id.
+
+**Fix.** A removed rule's webhooks pass to the rules that are added in its place (`internal/web/rules/heirs.go`).
+
+**Test.** `TestAWebhookFollowsARuleThatIsRenamedOrPutBack`.

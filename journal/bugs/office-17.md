@@ -1,11 +1,11 @@
-# office-17: A one-farm account can't read its own turbines' clock offsets
+# office-17: a one-farm account could not read its own turbines' offsets
 
 **Found by** an independent test of the API, access and webhooks.
 
-- **Steps:** A viewer of farm 1 asks farm 1's edge for `GET /turbines/1/offsets`, or runs `fleet offset 1`.
-- **Expected and got:** 200, and 409 with "use the address of one of that farm's edges".
-- **Repeats:** 3 of 3. Control: a viewer with no limit.
-- **Cause:** `turbineClocks` in internal/web/offsets.go asserts `model.Timekeeper`, which the backend in internal/web/limited lacks.
-- **Elsewhere:** It lacks `Metered` and `Gauges` too. So its own edge's `/metrics` have no `windsnap_ingest_*`, and `POST /rules/check` says `ok` where others get `ask`. Both were seen.
+**How it showed.** Its own edge answered 409. That edge's metrics lacked their figures of ingest, and a check of a rule used no live values.
 
-**Open.** No fix has been tried.
+**Cause.** The limited backend lacked three interfaces that routes ask for at run time.
+
+**Fix.** It has them, with live values of its own farms only.
+
+**Test.** `TestALimitedAccountSeesAllOfItsOwnFarmsEdge`.

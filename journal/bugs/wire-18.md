@@ -1,10 +1,11 @@
-# wire-18: `more_of` with a newer farm drops the connection
+# wire-18: `more_of` with a newer farm dropped the connection
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** Save a snapshot. An import adds farm 2, and gives one of that snapshot's sensors a new id. `POST /snapshots {more_of, farm: 2}`.
-- **Expected:** an answer. **Got:** the connection closes. HQ goes on. A newer turbine or sensor gets an untrue "farm 1 has no turbine 2", or "No sensor is called 'sway'".
-- **How often:** 3 of 3.
-- **Cause:** `web/alerts/byhand.go: resolve` finds the farm in the new catalogue, and then uses the old one.
+**How it showed.** After an import that added a farm and changed a sensor, the request got no answer. A newer turbine was said not to exist.
 
-**Open.** No fix has been tried.
+**Cause.** The farm was found in the new catalogue, and then looked up in the snapshot's.
+
+**Fix.** The snapshot's catalogue is used only for a farm on which it has lost streams. A name that only the new catalogue has is refused in true words.
+
+**Test.** `TestMoreOfASnapshotAfterAnImportThatAddsAndDrops`.

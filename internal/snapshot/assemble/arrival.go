@@ -77,7 +77,7 @@ func arrivalRequest(scope *Scope, groups []Kinds, window sample.Span, now sample
 	}
 	sum := sha256.Sum256(fmt.Append(nil, scope.Alert.Snapshot, groups, window))
 	asked := &records.ByHand{
-		Number: binary.BigEndian.Uint64(sum[:]), By: "windsnap", MoreOf: scope.Alert.Snapshot, Catalog: scope.Catalog.Version, Window: window,
+		Number: binary.BigEndian.Uint64(sum[:]), By: records.ByWindsnap, MoreOf: scope.Alert.Snapshot, Catalog: scope.Catalog.Version, Window: window,
 		Note: "Some streams came steadily late. If their clock is slow, these are the samples from around the alert's true time.",
 	}
 	asked.Parts, _ = plan.ReachBack(scope.Catalog, parts, window, plan.Lead)

@@ -49,6 +49,8 @@ type Query struct {
 	NoVerdict              bool
 	// ByHand selects snapshots by hand, in place of alerts. A search for one snapshot finds either.
 	ByHand bool
+	// ByPeople leaves out those that windsnap has asked for itself.
+	ByPeople bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
 	// Until is then no later than Before.Time.
 	Before Position
@@ -70,6 +72,9 @@ func (p Position) Compare(o Position) int {
 func (q *Query) Match(a *Alert) bool {
 	is := func(want *bool, have bool) bool { return want == nil || *want == have }
 	rightSort := q.ByHand == (a.ByHand != nil) || q.Snapshot != "" && !q.ByHand
+	if q.ByPeople && a.ByHand != nil && a.ByHand.By == records.ByWindsnap {
+		return false
+	}
 	return rightSort && (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&

@@ -26,6 +26,9 @@ type ByHand struct {
 	Parts []plan.Part
 }
 
+// ByWindsnap is the By of a request that no person has made.
+const ByWindsnap = "windsnap"
+
 // Alert returns the record of a request that was made at one time, about another.
 func (h *ByHand) Alert(farm, turbine int, asked, about sample.Time) Alert {
 	return Alert{

@@ -89,7 +89,12 @@ func (s *Server) takeNew(c *serve.Call, req *api.SnapshotRequest, number uint64)
 
 // store keeps a request if its farm has room for one more, unless it is a dry run.
 func (s *Server) store(c *serve.Call, asked model.Alert, dryRun bool) (model.Alert, error) {
-	collecting, err := s.Backend.Alerts(c.Context(), model.Query{ByHand: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
+	leave, err := s.Asking.Enter(c)
+	if err != nil {
+		return asked, err
+	}
+	defer leave()
+	collecting, err := s.Backend.Alerts(c.Context(), model.Query{ByHand: true, ByPeople: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
 	switch {
 	case err != nil:
 		return asked, err
@@ -114,10 +119,10 @@ type origin struct {
 	catalog       *catalog.Catalog // Likewise, or nil.
 }
 
-// losesGroupsIn reports whether a later catalogue lacks some of the snapshot's streams.
-func (o *origin) losesGroupsIn(cat *catalog.Catalog) bool {
+// losesGroupsIn reports whether a later catalogue lacks some of the snapshot's streams on a farm.
+func (o *origin) losesGroupsIn(cat *catalog.Catalog, farm int) bool {
 	return slices.ContainsFunc(o.parts, func(p plan.Part) bool {
-		return slices.ContainsFunc(p.Groups(o.catalog), func(g sample.Group) bool { return !cat.Has(cat.Farm(p.Farm).Turbine(g.Turbine), g.Kind) })
+		return p.Farm == farm && slices.ContainsFunc(p.Groups(o.catalog), func(g sample.Group) bool { return !cat.Has(cat.Farm(p.Farm).Turbine(g.Turbine), g.Kind) })
 	})
 }
 
@@ -139,9 +144,6 @@ func (s *Server) resolve(c *serve.Call, req *api.SnapshotRequest, number uint64,
 		return records.Alert{}, err
 	}
 	cat := config.Catalog
-	if from.losesGroupsIn(cat) {
-		cat = from.catalog
-	}
 	farm, err := s.FindFarm(config, cmp.Or(req.Farm, from.farm, s.FarmOfNames(cat, req.TurbineNames...)))
 	if err != nil {
 		return records.Alert{}, err
@@ -151,6 +153,12 @@ func (s *Server) resolve(c *serve.Call, req *api.SnapshotRequest, number uint64,
 		return records.Alert{}, err
 	}
 	parts, err := s.streamsOf(req, from, cat, farm)
+	if existsNow := err == nil; from.losesGroupsIn(cat, farm) {
+		cat = from.catalog
+		if parts, err = s.streamsOf(req, from, cat, farm); err != nil && existsNow {
+			err = serve.Conflict("that names a turbine or sensor which is newer than the earlier snapshot, whose own sensors have changed since: ask for it without more_of")
+		}
+	}
 	if err != nil {
 		return records.Alert{}, err
 	}

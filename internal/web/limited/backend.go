@@ -8,11 +8,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -68,6 +70,9 @@ func (f Farms) Backend(whole model.Backend) model.Backend {
 	b := &backend{whole: whole, farms: f}
 	if hq, ok := whole.(model.Headquarters); ok {
 		return headquarters{b, hq}
+	}
+	if own, ok := whole.(wholeEdge); ok {
+		return edge{b, own}
 	}
 	return b
 }
@@ -138,6 +143,16 @@ func (b *backend) Reception(ctx context.Context, farm, turbine int) (*records.Re
 		return nil, err
 	}
 	return b.whole.Reception(ctx, farm, turbine)
+}
+
+func (b *backend) Readings(ctx context.Context, kinds []sample.KindID) map[assemble.Place][]float64 {
+	gauges, ok := b.whole.(model.Gauges)
+	if !ok {
+		return nil
+	}
+	readings := maps.Clone(gauges.Readings(ctx, kinds))
+	maps.DeleteFunc(readings, func(place assemble.Place, _ []float64) bool { return !b.farms.Has(place.Farm) })
+	return readings
 }
 
 func (b *backend) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error) {

@@ -23,7 +23,7 @@ type queues struct {
 	// and Decoded for each that long downloads and exports have set aside.
 	unsent, Decoded *semaphore.Weighted
 
-	Hashing, Editing, Importing, Listing, Downloading, Exporting, Listening gate
+	Hashing, Editing, Asking, Importing, Listing, Downloading, Exporting, Listening gate
 }
 
 const (
@@ -42,6 +42,7 @@ func newQueues() queues {
 		unsent:      semaphore.NewWeighted(maxUnsent),
 		Hashing:     newGate("sign-ins", fair.Limits{Size: 1, Waiting: 64}),
 		Editing:     newGate("changes", fair.Limits{Size: 1, Waiting: 1024}),
+		Asking:      newGate("requests for snapshots", fair.Limits{Size: 1, Waiting: 256}),
 		Importing:   newGate("changes of the catalogue", fair.Limits{Size: 1, Waiting: 4}),
 		Listing:     newGate("searches", fair.Limits{Size: 768, Spare: 256, Waiting: 1024}),
 		Downloading: newGate("downloads", fair.Limits{Size: 24, Spare: 8, Waiting: 1024}),

@@ -25,7 +25,7 @@ type Site struct {
 	URL    string
 }
 
-// Serve serves a Backend until the test ends: as headquarters, unless o.Farm is set.
+// Serve serves a Backend until the test ends: as headquarters, unless o.Farm is set. o.Backend may wrap it.
 func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 	t.Helper()
 	var err error
@@ -34,6 +34,7 @@ func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 			t.Fatal(err)
 		}
 	}
+	wrapped := o.Backend
 	o.Backend, o.Node = b, settings.Node{Name: "hq1", Data: t.TempDir()}
 	if o.Farm != 0 {
 		o.Node.Name, o.Backend = "e1", struct {
@@ -41,6 +42,9 @@ func Serve(t testing.TB, b *Backend, o web.Options) *Site {
 			model.Injector
 			model.Timekeeper
 		}{b, b, b}
+	}
+	if wrapped != nil {
+		o.Backend = wrapped
 	}
 	if err := access.WriteSetup(o.Node.Data, Token); err != nil {
 		t.Fatal(err)
