@@ -74,6 +74,6 @@ func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {
 		if a == nil || a.Role != api.Gateway || a.Expired(sample.Now()) {
 			return trust.Identity{}, false
 		}
-		return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines}, true
+		return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines, Serial: int64(a.Created)}, true
 	}
 }

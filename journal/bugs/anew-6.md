@@ -2,11 +2,14 @@
 
 **Found by** an independent test of the latest fixes.
 
-- **0.4.0:** only until the edge restarted. A side effect of 204affa0. The manual states the rule, but no way back.
-- **Steps:** a gateway sends quality 192, and is later moved to OPC UA, where 0 is good. Restart the edge, revoke the token, and issue a new one under the same name. Send oil at 120 with quality 0.
-- **Expected:** the alert, as in 0.4.0.
-- **Got:** 75 writes get 204, and there is no alert.
-- **Cause:** field/quality.go `classicKey` is of the protocol and name, and nothing ever removes that note.
-- **How often:** 2 of 2.
+**How it showed.** A gateway sent quality 192, and was then moved to OPC UA, where 0 is good. Under a new token with the same name, 75 hot samples got 204 and raised nothing.
 
-**Open.** No fix has been tried.
+**Cause.** The fix of [caveat-2](caveat-2.md) kept the dialect by the gateway's name, and nothing removed it.
+
+**Fix.** The note has the serial of the credentials, which a renewal keeps. New ones inherit the dialect for 10 s from their first 0, and keep it only by sending a number from 1 to 255 (`field/quality.go`).
+
+**Test.** `TestNewCredentialsLoseTheirNamesDialectUnlessTheyShowIt`.
+
+**Cost.** After such a move, 10 s of good samples are kept as bad.
+
+**Not chosen.** Starting afresh at once: a routine change of token would let a failed probe's first message pass for good. Ending the dialect at an OPC UA status: one Telegraf can relay both sorts.

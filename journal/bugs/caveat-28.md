@@ -2,4 +2,4 @@
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix has been tried.
+It is [K21](K21.md), found a second time, and is listed under that name. That entry shows why no fix is possible, and has the test.

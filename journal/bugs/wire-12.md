@@ -2,10 +2,14 @@
 
 **Found by** an independent test of the clients and connectors.
 
-- **Steps:** A node behind a broker restarts with its aliases in another order. Its birth (QoS 0) is lost, and no death comes first. It is reborn 1 s later.
-- **Expected:** that second's data waits for the birth, as on a new connection.
-- **Got:** power is stored as oil temp, with a confirmed alert of 1,000 °C that stays after the rebirth.
-- **How often:** 3 of 3.
-- **Cause:** `edgeNode.lose` leaves `byAlias` in use, though the lost message may have been a birth. A rebirth with another digest takes nothing back.
+**How it showed.** A node behind a broker restarted with its aliases in another order, and its birth was lost. Power was stored as oil temp, with a confirmed alert of 1,000 °C.
 
-**Open.** No fix has been tried.
+**Cause.** A gap in `seq` asked for a rebirth, and left the aliases in use meanwhile.
+
+**Fix.** After a gap, or a birth that can't be read, data by alias is parked until the next birth, as in [caveat-4](caveat-4.md). The node is then asked again after 1 s in place of 5 s.
+
+**Test.** `TestDataAfterAGapWaitsForTheNextBirth`.
+
+**Cost.** After a gap, alerts wait for the rebirth.
+
+**Not chosen.** Parking after every gap of a client that has no subscription to commands. One lost message would blind its turbine until the node restarts. Its data waits only if the gap takes in the number 0, which is an NBIRTH's.

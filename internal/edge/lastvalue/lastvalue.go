@@ -15,6 +15,8 @@
 //	Its source's signs of life stop              unknown                they go on, or a backlog fills the pause
 //	They go on, and the pause stays unfilled     unsure, GatewayPaused  it is confirmed
 //	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
+//	With no such signs, a connection breaks      unsure, ConnectionLost it is repeated
+//	A message may have had any change            unsure, MessageUnread  it is repeated
 //	Stamps and arrivals disagree on the last     unsure, OrderUnknown   it is repeated
 //	All edges restart                            unsure, FarmRestarted  it is repeated, or headquarters vouches
 //	A farm's only edge crashes                   unsure, EdgeCrashed    it is repeated
@@ -123,6 +125,7 @@ func (s *Sensor) judgeAlone(c *Change, before []Change, held sample.Span, lives 
 	v.Unknown = lives.unseen(c, held, false).Union(v.Doubted)
 	lives.judgeQuiet(&v, c, held)
 	s.judgePauses(&v, c, held, lives)
+	s.judgeBreaks(&v, c, held, lives)
 	s.judgeOrder(&v, c, held, lives)
 	judgeTie(&v, c, before, held)
 	if c.isWill() && s.isDisputed(c) {

@@ -21,6 +21,8 @@ type life struct {
 	// beats is sent without the changes. It is remembered for as long as a value may hold.
 	beats signs
 	words signs // A subscription's changes, of any kind.
+	// These are its breaks.
+	hangUps, unread notices
 }
 
 // Lives has those of one group's origins. The zero Lives has none.
@@ -84,6 +86,10 @@ func (all *Lives) Add(n Notice) {
 		l.beats.add(sample.Span{From: n.Time - 1, To: n.Time}) // It ends a pause as a sign would.
 	case Replay:
 		l.addReplay(n)
+	case HungUp:
+		l.hangUps.addBreak(n)
+	case Unread:
+		l.unread.addBreak(n)
 	default:
 		l.summed(n.Traits).add(sample.Span{From: n.From, To: n.Time})
 	}
@@ -229,6 +235,7 @@ func (all *Lives) InForce(t sample.Time, sensors []Notice) (inForce []Notice) {
 			inForce = append(inForce, Notice{Kind: Follow, Origin: l.Origin, From: rest.follows[0], Time: rest.follows[0]})
 		}
 		inForce = append(inForce, rest.unfollows.through(t)...)
+		inForce = slices.Concat(inForce, l.hangUps.thinned(t).through(t), l.unread.thinned(t).through(t))
 		if len(l.replays) > 0 {
 			inForce = append(inForce, l.replays[max(0, len(l.replays.through(t))-1)])
 		}
@@ -271,7 +278,7 @@ func (all *Lives) ForgetSigns(t sample.Time) {
 // Forget also drops notices. It keeps the Replays that could void a Doubt from some time on.
 func (all *Lives) Forget(t, oldestDoubt sample.Time) {
 	for _, l := range all.list {
-		l.following = l.from(t)
+		l.following, l.hangUps, l.unread = l.from(t), l.hangUps.thinned(t), l.unread.thinned(t)
 		l.replays = l.replays[max(0, len(l.replays.through(oldestDoubt-AliveGap))-1):]
 	}
 	all.ForgetSigns(t)

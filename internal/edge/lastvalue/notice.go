@@ -37,6 +37,10 @@ const (
 	Replay
 	// Lived sums up signs of life that had no pause since From.
 	Lived
+	// HungUp says that a connection of the gateway, which was last heard at From, has ended with no goodbye.
+	HungUp
+	// Unread says that a message of the gateway may have had any change.
+	Unread
 )
 
 // Notice is something that bears on values, and is none itself.

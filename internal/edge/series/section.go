@@ -90,6 +90,9 @@ const (
 	Unbind
 	// Polled is dated by the edge that asked for it. A periodic sensor has one such sample for a time, however many edges have asked.
 	Polled
+	// HungUp and Unread are for the whole kind. Package lastvalue explains them.
+	HungUp
+	Unread
 )
 
 // Stalled is a notice for the whole kind. See StallOf.

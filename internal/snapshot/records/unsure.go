@@ -9,24 +9,28 @@ import (
 
 // Why a report-on-change value may be out of date, as Caveat.Unsure gives it.
 const (
-	GatewayPaused Reason = "gateway_paused"
-	SourceQuiet   Reason = "source_quiet"
-	OrderUnknown  Reason = "order_unknown"
-	WillDisputed  Reason = "will_disputed"
-	FarmRestarted Reason = "farm_restarted"
-	EdgeCrashed   Reason = "edge_crashed"
+	GatewayPaused  Reason = "gateway_paused"
+	SourceQuiet    Reason = "source_quiet"
+	OrderUnknown   Reason = "order_unknown"
+	WillDisputed   Reason = "will_disputed"
+	FarmRestarted  Reason = "farm_restarted"
+	EdgeCrashed    Reason = "edge_crashed"
+	ConnectionLost Reason = "connection_lost"
+	MessageUnread  Reason = "message_unread"
 	// NoSignOfLife is only in the coverage of a rule that tests for silence.
 	NoSignOfLife Reason = "no_sign_of_life"
 )
 
 var unsureWords = map[Reason]string{
-	GatewayPaused: "The gateway's samples have a gap, in which a change may have been dropped.",
-	SourceQuiet:   "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
-	OrderUnknown:  "The times and the arrivals of the latest changes don't show which was the last.",
-	WillDisputed:  "It is the will of one connection, and the gateway may have gone on with another.",
-	FarmRestarted: "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
-	EdgeCrashed:   "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
-	NoSignOfLife:  "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
+	GatewayPaused:  "The gateway's samples have a gap, in which a change may have been dropped.",
+	SourceQuiet:    "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
+	OrderUnknown:   "The times and the arrivals of the latest changes don't show which was the last.",
+	WillDisputed:   "It is the will of one connection, and the gateway may have gone on with another.",
+	FarmRestarted:  "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
+	EdgeCrashed:    "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
+	ConnectionLost: "The gateway's connection has ended with no goodbye, and it has not reported the value since.",
+	MessageUnread:  "A message of the gateway was cut short or could not be read, and may have had a change.",
+	NoSignOfLife:   "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 
 // UnsureWords says in a sentence why a value may be out of date.

@@ -105,6 +105,7 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 // prepare turns the parts into entries, and gives what to call once they are kept.
 func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []func()) {
 	for _, p := range w.parts {
+		w.settleZeros(p)
 		more, noteKept := w.in.turbine(p.entry.ID).prepare(ctx, w, p)
 		w.arriveByFarmTime(more)
 		entries = append(entries, more...)

@@ -39,6 +39,7 @@ type Sender struct {
 	looks     map[look]series.Names
 	// latest has the farm time of each sensor's last change.
 	latest   map[turbineSensor]sample.Time
+	turbines []string // The names of those sensors' turbines, in order.
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
@@ -56,10 +57,12 @@ type look struct {
 
 // NewSender takes a client's id among those of the write's gateway, and when it connected.
 func (w *Write) NewSender(id string, connected sample.Time) *Sender {
-	return &Sender{
+	s := &Sender{
 		client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), connected: connected, heard: w.Arrived,
 		looks: map[look]series.Names{}, latest: map[turbineSensor]sample.Time{},
 	}
+	s.recallTurbines(w)
+	return s
 }
 
 // Hear notes that the connection has been read.
@@ -79,6 +82,9 @@ func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
 	for _, kind := range onChange {
 		for _, r := range p.readings[kind] {
 			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.IsSample() {
+				if s.latest[key] == 0 {
+					s.noteTurbine(p.name)
+				}
 				s.latest[key] = max(s.latest[key], r.Farm())
 			}
 		}

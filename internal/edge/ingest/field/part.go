@@ -39,6 +39,7 @@ type Part struct {
 	// replayed has a source time from each second of the samples that are flagged as a backlog.
 	replayed []sample.Time
 	losses   []loss
+	breaks   []series.Reading // Notices for each report-on-change kind.
 	// steps has, by source, the offset that its heartbeats need since they stepped back.
 	steps map[uint32]sample.Time
 	// Room for a section's body, and for an entry's data.

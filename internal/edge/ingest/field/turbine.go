@@ -91,6 +91,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 	signer.splitBySource()
 	signer.follow()
 	for _, kind := range onChange {
+		p.readings[kind] = append(p.readings[kind], p.breaks...)
 		for _, at := range p.replayed {
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Gateway: p.gateway, Mode: series.Replay})
 		}

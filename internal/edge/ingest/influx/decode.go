@@ -78,7 +78,7 @@ func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) 
 		return err
 	}
 	p.measurement = append(p.measurement, measurement...)
-	p.reading.Quality, p.reading.Overflowed = 0, false
+	p.reading.Quality, p.reading.Status, p.reading.Overflowed = 0, 0, false
 	if err := p.readTags(w, d); err != nil {
 		return err
 	}
@@ -97,8 +97,10 @@ func (p *point) setQuality(w *field.Write, text []byte) {
 }
 
 var (
-	keys      = regexp.MustCompile(`(?:\\.|[^ ,=\\])+=`)
-	unescaper = strings.NewReplacer(`\ `, " ", `\,`, ",", `\=`, "=")
+	// endsInName finds a line that is cut short: it has no fields, or the last has no value.
+	endsInName = regexp.MustCompile(`^(?:\\.|[^ \\])*(?: (?:.*,)?(?:\\.|[^ ,="\\])*)?$`)
+	keys       = regexp.MustCompile(`(?:\\.|[^ ,=\\])+=`)
+	unescaper  = strings.NewReplacer(`\ `, " ", `\,`, ",", `\=`, "=")
 )
 
 // addNamed adds each sensor that a line names, though it could not be read.
@@ -108,6 +110,9 @@ func (p *point) addNamed(w *field.Write, place int, line []byte, unit sample.Tim
 		return
 	}
 	line = bytes.TrimSpace(line)
+	if endsInName.Match(line) && !w.Knows(part, p.measurement) {
+		w.AddUnread(place, p.turbine)
+	}
 	r := field.Reading{Time: field.NoTime}
 	if p.readTime(line[bytes.LastIndexByte(line, ' ')+1:], unit) == nil {
 		r.Time = p.reading.Time

@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A bridge that moves to another edge brings data whose birth went to the last one. That data is parked in the logs until the
+// A bridge that moves to another edge brings data whose birth went to the last one, and a gap in the numbers may hide one. Such data is parked in the logs until the
 // birth that the edge asks for. The farm may have missed a birth in between, so a metric is read only if its alias
 // stands for the same in that birth as in the last, of which the ledger has a hash for each alias.
 
@@ -109,7 +110,7 @@ func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*m
 			n.held[t.device] = h
 		}
 		meaning, isKnown := h.meaningOf(m)
-		if !isKnown || m.millis == 0 {
+		if !isKnown {
 			return false
 		}
 		if lot == nil {
@@ -126,6 +127,7 @@ func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*m
 		if !h.unbroken {
 			form, h.unbroken = form|followsGap, true
 		}
+		m.millis = cmp.Or(m.millis, uint64(w.Came/sample.Millisecond))
 		lot.Park(field.Parked{Time: m.time(), Bits: m.bits, Sensor: meaning, Form: form, Quality: m.quality})
 		return true
 	}

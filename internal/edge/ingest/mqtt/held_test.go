@@ -87,3 +87,35 @@ func TestAnEdgeThatWasDroppedAsksForNewBirths(t *testing.T) {
 		}
 	})
 }
+
+func TestDataAfterAGapWaitsForTheNextBirth(t *testing.T) {
+	metric := func(name string, alias int, value float32) []byte {
+		time.Sleep(100 * time.Millisecond)
+		return appendMetric(nil, name, alias, nowMillis(), value)
+	}
+	for name, c := range map[string]struct {
+		filters   []string
+		seq       int64
+		powerIs   int
+		meanwhile []float64
+		want      []float64
+	}{
+		"a lost NBIRTH with other aliases":  {nil, 1, 2, []float64{1}, []float64{1, 3}},
+		"any lost birth with other aliases": {[]string{"spBv1.0/#"}, 9, 2, []float64{1}, []float64{1, 3}},
+		"lost data":                         {[]string{"spBv1.0/#"}, 9, 1, []float64{1}, []float64{1, 2, 3}},
+		"lost data, and no way to be asked": {nil, 9, 1, []float64{1, 2}, []float64{1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.filters = c.filters
+				b.node("NBIRTH", 0, metric("power", 1, 1), metric("wind speed", 2, 0))
+				b.node("NDATA", 1)
+				b.node("NDATA", 2)
+				b.node("NDATA", c.seq, metric("", 1, 2))
+				checkValues(b.T, b.farm.Points(1, power, 0), c.meanwhile...)
+				b.node("NBIRTH", 0, metric("power", c.powerIs, 3), metric("wind speed", 3-c.powerIs, 0))
+				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
+			})
+		})
+	}
+}

@@ -46,14 +46,29 @@ func decodeJSON(w *field.Write, place int, topic string, payload []byte) {
 	in := scanner(payload)
 	if err := m.payload(&in); err != nil {
 		m.refuse(fmt.Errorf("the payload is not JSON: %w", err), in, m.named, field.NoTime)
+		if tag == "" && !isClosed(payload) {
+			w.AddUnread(place, m.orTopics(m.named))
+		}
 	}
+}
+
+// isClosed reports whether a text that is not JSON ends as that would, so that it has all its names.
+func isClosed(text []byte) bool {
+	count := func(of string) int { return bytes.Count(text, []byte(of)) }
+	return bytes.ContainsAny(text[len(text)-1:], "]}") && count("{") == count("}") && count("[") == count("]")
+}
+
+// orTopics takes the turbine that a record names, or nil.
+func (m *jsonMessage) orTopics(turbine []byte) []byte {
+	if turbine == nil {
+		return m.turbine
+	}
+	return turbine
 }
 
 // refuse refuses some text, as being about the topic's sensor and each that it has in quotes.
 func (m *jsonMessage) refuse(problem error, text, turbine []byte, t sample.Time) {
-	if turbine == nil {
-		turbine = m.turbine
-	}
+	turbine = m.orTopics(turbine)
 	m.write.RefuseAll(m.place, field.Malformed, problem, func() {
 		if part := m.write.Turbine(m.place, turbine); part != nil {
 			m.write.Add(m.place, part, m.tag, field.Reading{Time: t})
@@ -116,7 +131,7 @@ func (m *jsonMessage) element(in *scanner, outer *record) error {
 	start, problem := *in, errNoObject
 	r := record{Reading: field.Reading{Time: field.NoTime}, values: m.values[:0]}
 	if outer != nil {
-		r.Quality, r.Mode = outer.Quality, outer.Mode
+		r.Quality, r.Status, r.Mode = outer.Quality, outer.Status, outer.Mode
 	}
 	if in.peek() == '{' {
 		problem = r.read(in, m.write)

@@ -205,6 +205,7 @@ func (s *session) take(w *field.Write, place int, p *packet) error {
 		delete(s.unreleased, p.id)
 		s.send(reply)
 	case v5.PINGREQ:
+		s.sender.Idle(w)
 		s.send(packet{typ: v5.PINGRESP})
 	case v5.SUBSCRIBE:
 		s.subscribe(p)
@@ -256,7 +257,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
-		s.sparkplug.tellsRefusals = p.qos > 0 && s.codec.version == 5
+		s.sparkplug.tellsRefusals, s.sparkplug.filters = p.qos > 0 && s.codec.version == 5, s.filters
 		s.sparkplug.decode(w, place, rest, p.payload)
 	case isBridgeState(p.topic):
 	default:
@@ -268,7 +269,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 func (s *session) loseUnread(w *field.Write, place int, root, rest string) {
 	switch root {
 	case jsonRoot:
-		decodeJSON(w, place, rest, []byte("null"))
+		decodeJSON(w, place, rest, []byte("{")) // As if it were cut short.
 	case sparkplugRoot:
 		s.sparkplug.lose(w, place, rest)
 	}
@@ -300,11 +301,12 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 	w.ReadOn(s.connected, s.hungUp)
 	s.hear(w)
 	s.sparkplug.hangUp(w, s.heard)
+	ended := w.Came
+	if errors.Is(cause, os.ErrDeadlineExceeded) {
+		ended = s.came // The end was noticed late.
+	}
+	s.sender.End(w, s.heard, ended, s.saidGoodbye.Load())
 	if s.hasJSONWill() && !errors.Is(cause, errNotAuthorized) {
-		ended := w.Came
-		if errors.Is(cause, os.ErrDeadlineExceeded) {
-			ended = s.came // The end was noticed late.
-		}
 		s.sender.EndWithWill(w, ended)
 		s.decode(w, 0, s.will)
 	}

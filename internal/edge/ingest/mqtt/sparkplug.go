@@ -18,7 +18,7 @@ const (
 	sparkplugRoot = "spBv1.0"
 	// Limits on what one connection's births make an edge remember.
 	maxNodes, maxMetrics, maxName = 256, 1 << 17, 512
-	askEvery                      = 5 * sample.Second
+	askEvery, askSoonest          = 5 * sample.Second, sample.Second
 	// birthsApart keeps a birth that is read on waking after the one that it replaces. A Doubt names its birth to within a millisecond.
 	birthsApart = 2 * sample.Millisecond
 )
@@ -38,17 +38,19 @@ type sparkplug struct {
 	measured   bool        // A timestamp has been read as it came, so that ahead is all of the clock's error.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
+	filters       []string    // The client's, when that came.
 	standing      sample.Time // This edge's, when it was last looked at.
 }
 
 type edgeNode struct {
-	devices map[string]*device // "" is the node itself.
-	held    map[string]*held   // By device.
-	born    bool
-	bdSeq   uint64 // Of its birth.
-	seq     uint8
-	needed  bool // A new birth is.
-	asked   sample.Time
+	devices  map[string]*device // "" is the node itself.
+	held     map[string]*held   // By device.
+	born     bool
+	bdSeq    uint64 // Of its birth.
+	seq      uint8
+	needed   bool // A new birth is.
+	asked    sample.Time
+	isUrgent bool // Its aliases have been suspended since.
 	// heard is when its last message arrived. sent is the newest source time in that, and history the newest historical one, or zero.
 	heard, sent, history sample.Time
 	// skipped says that a message has been lost since its birth, so that its history is not whole.
@@ -65,6 +67,8 @@ type device struct {
 	recent []*declared
 	// refused says that some of its birth was.
 	refused bool
+	// isSuspended says that a later birth may have been lost, so that byAlias is not to be used.
+	isSuspended bool
 }
 
 type declared struct {
@@ -130,7 +134,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.born, node.needed, node.skipped = true, false, false
 		node.bdSeq, node.seq = m.bdSeq(), uint8(m.seq)
 	} else {
-		node.follow(w, place, uint8(m.seq))
+		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
 	}
 	node.heard, node.sent, node.history = w.Arrived, 0, 0
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
@@ -192,13 +196,27 @@ func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64, stam
 	}
 }
 
-// follow checks a message's number.
-func (n *edgeNode) follow(w *field.Write, place int, seq uint8) {
-	lost := seq != n.seq+1
+// follow checks a message's number. What is lost may have been a birth, so aliases then wait for the next.
+// A node that can't be asked for that might never send one. Its aliases wait only if the gap has the number of an NBIRTH.
+func (n *edgeNode) follow(w *field.Write, place int, seq uint8, canAsk func() bool) {
+	lost, skipsZero := seq != n.seq+1, seq != 0 && seq < n.seq
 	n.seq = seq
 	n.needed = n.needed || lost || !n.born
 	if lost {
 		n.lose(w, place)
+	}
+	if lost && (skipsZero || canAsk()) {
+		n.suspendAliases()
+	}
+}
+
+// suspendAliases also has the node asked sooner, since alerts wait for its answer.
+func (n *edgeNode) suspendAliases() {
+	for _, d := range n.devices {
+		if d.born && !d.isSuspended && len(d.byAlias) > 0 {
+			n.isUrgent = true
+		}
+		d.isSuspended = d.born
 	}
 }
 
@@ -228,7 +246,9 @@ func (sp *sparkplug) lose(w *field.Write, place int, topicText string) {
 
 func (sp *sparkplug) loseOf(w *field.Write, place int, t topic) {
 	if node := sp.nodes[[2]string{t.group, t.node}]; node != nil {
-		node.lose(w, place)
+		if node.lose(w, place); strings.HasSuffix(t.typ, "BIRTH") {
+			node.suspendAliases()
+		}
 	}
 }
 
@@ -258,7 +278,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 		case d.identify(m):
 		case m.selfContained():
 			node.needed, err = true, sp.declare(d, m)
-		case !d.born && unread == nil && !sp.tellsRefusals && hold(m):
+		case (d.isSuspended || !d.born && !sp.tellsRefusals) && unread == nil && hold(m):
 			node.needed = true
 			return
 		default:
@@ -345,7 +365,7 @@ func (d *device) identify(m *metric) bool {
 	var entry *declared
 	if len(m.name) > 0 || !m.hasAlias {
 		entry = d.byName[string(m.name)]
-	} else {
+	} else if !d.isSuspended {
 		entry = d.withAlias(m.alias)
 	}
 	if entry != nil {
@@ -472,15 +492,17 @@ func (sp *sparkplug) noteStanding(standing sample.Time) {
 	}
 }
 
+func commandTopic(group, node string) string { return sparkplugRoot + "/" + group + "/NCMD/" + node }
+
 // askForBirths asks the nodes that need one.
 func (sp *sparkplug) askForBirths(s *session, now sample.Time) {
 	for key, node := range sp.nodes {
-		if !node.needed || now-node.asked < askEvery {
+		if !node.needed || now-node.asked < askEvery && (!node.isUrgent || now-node.asked < askSoonest) {
 			continue
 		}
-		command := packet{topic: sparkplugRoot + "/" + key[0] + "/NCMD/" + key[1], payload: rebirthCommand(now)}
+		command := packet{topic: commandTopic(key[0], key[1]), payload: rebirthCommand(now)}
 		if s.publish(command) {
-			node.asked = now
+			node.asked, node.isUrgent = now, false
 		}
 	}
 }

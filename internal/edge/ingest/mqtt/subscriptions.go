@@ -49,12 +49,16 @@ func (s *session) unsubscribe(p *packet) {
 
 // publish sends a message if the client has subscribed to it, and reports whether it has.
 func (s *session) publish(p packet) bool {
-	subscribed := slices.ContainsFunc(s.filters, func(filter string) bool { return matches(filter, p.topic) })
+	subscribed := isSubscribed(s.filters, p.topic)
 	if subscribed {
 		p.typ = v5.PUBLISH
 		s.send(p)
 	}
 	return subscribed
+}
+
+func isSubscribed(filters []string, topic string) bool {
+	return slices.ContainsFunc(filters, func(filter string) bool { return matches(filter, topic) })
 }
 
 // isFilter reports whether each wildcard is a whole level, with # only as the last.

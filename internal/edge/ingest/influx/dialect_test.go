@@ -1,0 +1,74 @@
+package influx
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// writeUnder uses credentials with some serial, and minds no refusal.
+func (g *telegraf) writeUnder(serial int64, body string) {
+	who := ingesttest.Gateway
+	who.Serial = serial
+	w := must.Get(g.edges[0].NewWrite(protocol, who))
+	newLines([]byte(body), 1, new(point)).decode(w)
+	must.Do(w.Start(g.Context())())
+}
+
+// readsZeroAs sends a sample with quality 0 after a second, and other sensors' with some more qualities.
+func (g *telegraf) readsZeroAs(serial int64, more ...int) sample.Quality {
+	time.Sleep(time.Second)
+	body := fmt.Sprintf("m,turbine=1 k%dx=5,quality=0i %d\n", polled, sample.Now())
+	for _, quality := range more {
+		body += fmt.Sprintf("m,turbine=1 k%dx=5,quality=%di %d\n", alsoPolled, quality, sample.Now())
+	}
+	g.writeUnder(serial, body)
+	points := g.farm.Points(1, polled, 0)
+	return points[len(points)-1].Quality
+}
+
+func TestQualityZeroIsBadIfTheRestOfItsWriteIsOPCClassics(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		if g.readsZeroAs(1, 192) != sample.Bad {
+			g.Error("it is good")
+		}
+	})
+}
+
+func TestNewCredentialsLoseTheirNamesDialectUnlessTheyShowIt(t *testing.T) {
+	for other, want := range map[int]sample.Quality{0: 0, 192: sample.Bad} {
+		withTelegraf(t, func(g *telegraf) {
+			g.readsZeroAs(1, 192)
+			if g.readsZeroAs(2) != sample.Bad {
+				g.Error("their first 0 is good")
+			}
+			g.readsZeroAs(2, other)
+			time.Sleep(10 * time.Second)
+			if got := g.readsZeroAs(2); got != want {
+				g.Errorf("after a %d, a 0 reads as %d", other, got)
+			}
+		})
+	}
+}
+
+func TestALineThatIsCutShortLeavesItsGatewaysValuesUnsure(t *testing.T) {
+	for line, want := range map[string]string{
+		"m,turbine=1 k4":         "1 message_unread",
+		"m,turbine=1 k1x=5,k4":   "1 message_unread",
+		"m,turbine=1 k1x=":       "1",
+		"m,turbine=1 k1x=five 1": "1",
+	} {
+		withTelegraf(t, func(g *telegraf) {
+			g.write(fmt.Sprintf("m,turbine=1 k%dx=1 %d", still, g.start))
+			time.Sleep(time.Second)
+			g.writeUnder(0, line)
+			if got := g.farm.Value(still, g.start+sample.Minute); got != want {
+				g.Errorf("after %q, the value is %q", line, got)
+			}
+		})
+	}
+}

@@ -1,0 +1,23 @@
+//go:build known
+
+package mqtt
+
+import (
+	"testing"
+	"time"
+)
+
+// This is expected to fail: see known/README.md.
+
+func TestKnownDataOfALostBirthWithOtherAliasesIsKept(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.node("NBIRTH", 0, appendMetric(nil, "wind speed", 1, nowMillis(), 1))
+		b.reconnect()
+		b.node("NDATA", 1, appendMetric(nil, "", 1, nowMillis(), 2))
+		time.Sleep(time.Second)
+		b.node("NBIRTH", 0, appendMetric(nil, "power", 1, nowMillis(), 3))
+		if n := len(b.farm.Points(1, power, 0)); n != 2 {
+			t.Errorf("%d of 2 acknowledged samples are kept", n)
+		}
+	})
+}
