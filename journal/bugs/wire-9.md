@@ -6,8 +6,8 @@
 
 **Cause.** The doubt was dated by the arrival.
 
-**Fix.** A death counts from its own time. A will counts from the node's last message, or 90 s before it came.
+**Fix.** A death counts from its own time. A will has none, so values are unsure from the node's last message, or 90 s before it came. They were first made unknown there, which gave [plug-2](plug-2.md).
 
 **Test.** `TestADeathThatComesLateCountsFromBeforeItsArrival`.
 
-**Cost.** Up to 90 s before a will are unknown though the node may have lived. The edge can't see a node's keep-alive, and one of over a minute still leaves some dead time known.
+**Cost.** The edge can't see a node's keep-alive, and one of over a minute still leaves some dead time known.

@@ -8,9 +8,10 @@ import (
 
 // Sensor holds the notices about one sensor. Its changes are the caller's. The zero Sensor has none.
 type Sensor struct {
-	notices notices
-	affirms instants
-	reports []Notice // By arrival, one for each entry.
+	notices  notices
+	affirms  instants
+	suspects notices
+	reports  []Notice // By arrival, one for each entry.
 }
 
 // Add takes a notice of a kind up to Report, in any order and any number of times.
@@ -19,13 +20,17 @@ func (s *Sensor) Add(n Notice) {
 		s.addReport(n)
 		return
 	}
+	if n.Kind == Suspect {
+		s.suspects.add(n)
+		return
+	}
 	s.notices.add(n)
 	if n.Kind == Affirm {
 		s.affirms.add(n.Time)
 	}
 }
 
-// Notices returns all but the reports, by time. The caller must not change them.
+// Notices returns all but the reports and Suspects, by time. The caller must not change them.
 func (s *Sensor) Notices() []Notice { return s.notices }
 
 // AffirmedAt returns the time of the last Affirm up to a time, or zero.
@@ -51,7 +56,8 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 			inForce.add(n)
 		}
 	}
-	return append(inForce, s.reportsInForce(t)...)
+	suspects := s.suspects.through(t)
+	return slices.Concat(inForce, suspects[max(0, len(suspects)-1):], s.reportsInForce(t))
 }
 
 // Forget drops the others.
@@ -59,7 +65,7 @@ func (s *Sensor) Forget(t sample.Time, wills []Change, lives *Lives) {
 	if len(s.notices)+len(s.reports) < 2 {
 		return
 	}
-	kept := append(s.InForce(t, wills, lives), s.notices.after(t)...)
+	kept := slices.Concat(s.InForce(t, wills, lives), s.notices.after(t), s.suspects.after(t))
 	*s = Sensor{reports: slices.DeleteFunc(s.reports, func(r Notice) bool { return r.Time <= t })}
 	for _, n := range kept {
 		s.Add(n)

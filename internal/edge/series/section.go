@@ -93,6 +93,8 @@ const (
 	// HungUp and Unread are for the whole kind. Package lastvalue explains them.
 	HungUp
 	Unread
+	// Suspect is for one sensor, and is explained there too.
+	Suspect
 )
 
 // Stalled is a notice for the whole kind. See StallOf.

@@ -28,7 +28,7 @@ var unsureWords = map[Reason]string{
 	WillDisputed:   "It is the will of one connection, and the gateway may have gone on with another.",
 	FarmRestarted:  "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
 	EdgeCrashed:    "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
-	ConnectionLost: "The gateway's connection has ended with no goodbye, and it has not reported the value since.",
+	ConnectionLost: "The gateway's connection ended with no goodbye, and nothing shows that the value held after its last message.",
 	MessageUnread:  "A message of the gateway was cut short or could not be read, and may have had a change.",
 	NoSignOfLife:   "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }

@@ -33,6 +33,7 @@ func (b *broker) open(ctx context.Context, addr string) (isNew bool, err error) 
 		return false, err
 	}
 	b.addr = addr
+	b.stays.begin(addr)
 	hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, KeepAlive: 60, ClientID: b.gateway.addr, Properties: &packets.Properties{}}
 	answer, err := b.ask(ctx, hello)
 	if err != nil {
@@ -75,6 +76,7 @@ func (b *broker) close() {
 	if b.conn != nil {
 		b.conn.Close()
 		b.conn = nil
+		b.stays.end()
 	}
 }
 

@@ -39,7 +39,6 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 		return nil, err
 	}
 	if isNew {
-		w.stays.begin(addr)
 		commands := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: w.topic("NCMD")}}, Properties: &packets.Properties{}}
 		if _, err := w.ask(ctx, commands); err != nil {
 			return nil, err
@@ -149,7 +148,6 @@ func (w *sparkplugWire) publish(typ string, readings []*reading) *packets.Publis
 
 func (w *sparkplugWire) hangUp() (again []*reading) {
 	w.close()
-	w.stays.end()
 	for _, a := range w.arrived {
 		again = append(again, a.readings...)
 	}

@@ -37,3 +37,10 @@ func (s *stays) at(t sample.Time) string {
 	}
 	return ""
 }
+
+// endedIn reports whether the gateway has given up a connection in a span.
+func (s *stays) endedIn(span sample.Span) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.moves, func(m move) bool { return m.to == "" && span.Has(m.at) })
+}

@@ -44,6 +44,8 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	switch records.Reason(u.Reason) {
 	case records.GatewayPaused:
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
+	case records.ConnectionLost: // A gateway finds that its edge has hung up only when it next sends.
+		return g.stays.endedIn(sample.Span{From: since - clockTolerance, To: a.horizon})
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 )
 
@@ -19,23 +18,6 @@ var (
 	errNotKept = errors.New("the samples did not reach two disks in time: send them again, to any edge machine")
 	errHungUp  = errors.New("the connection ended before the samples were on two disks, so they were not acknowledged")
 )
-
-// InTurn starts a write once its connection has had the turn that it owes for a backlog, if any. That lasts until Start.
-func InTurn(ctx context.Context, place *ingest.Place, begin func() (*Write, error)) (*Write, error) {
-	if err := place.Enter(ctx); err != nil {
-		return nil, err
-	}
-	w, err := begin()
-	if err == nil && w.in.Outdated != nil && w.in.Outdated() {
-		err = ingest.ErrNotReady
-	}
-	if err != nil {
-		place.Leave()
-		return nil, err
-	}
-	w.place = place
-	return w, nil
-}
 
 // Commit returns when two disks have every sample that was not refused. It gives
 // the refusals by rising place, and their number. After an error, send it all again.

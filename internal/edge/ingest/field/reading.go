@@ -63,6 +63,8 @@ const (
 	Lost
 	// LostAfter is Lost, where Time is by the source's clock.
 	LostAfter
+	// Suspect says that the source, which has died, may have done so as early as Time, by the edges' clocks.
+	Suspect
 )
 
 // Reasons for a refusal, as the counters name them.

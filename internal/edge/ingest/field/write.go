@@ -205,7 +205,7 @@ func (w *Write) Knows(p *Part, name []byte) bool {
 	return ok
 }
 
-var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost}
+var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost, Suspect: series.Suspect}
 
 // addAny is Add for a reading that need not be plain.
 func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
@@ -223,11 +223,15 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		}
 	}
 	switch {
-	case r.Mode == Doubt || r.Mode == Lost:
+	case r.Mode == Doubt || r.Mode == Lost || r.Mode == Suspect:
 		since := min(r.Time, w.Arrived)
+		from := cmp.Or(r.Born, since)
+		if r.Mode == Suspect {
+			from = w.Arrived - sample.Millisecond // A birth may have come with the death.
+		}
 		for _, s := range sensors {
 			if w.index.cat.Kinds[s.Kind].OnChange {
-				p.addNotice(s, notices[r.Mode], since, since-cmp.Or(r.Born, since))
+				p.addNotice(s, notices[r.Mode], since, since-from)
 			}
 		}
 	case r.Mode == LostAfter:

@@ -74,8 +74,8 @@ func (n *edgeNode) backdateDeath(w *field.Write, place int, stamp sample.Time) {
 	for _, d := range n.devices {
 		if stamp > n.heard {
 			d.diedAt(w, place, stamp)
-		} else {
-			d.doubt(w, place, field.Doubt, max(n.heard, w.Arrived-willTakes))
+		} else if n.heard < w.Arrived-records.OnTime {
+			d.doubt(w, place, field.Suspect, max(n.heard, w.Arrived-willTakes))
 		}
 	}
 }

@@ -42,7 +42,7 @@ func TestADeviceThatWasBornBeforeAnImportFindsItsTurbine(t *testing.T) {
 }
 
 func TestADeathThatComesLateCountsFromBeforeItsArrival(t *testing.T) {
-	for _, death := range []string{"DDEATH/T1/door", "NDEATH/T1"} {
+	for death, want := range map[string]string{"DDEATH/T1/door": "?", "NDEATH/T1": "0 connection_lost"} {
 		onBench(t, func(b *bench) {
 			defer b.inputs.Stalls.Watch(b.Context())()
 			b.node("NBIRTH", 0)
@@ -54,9 +54,13 @@ func TestADeathThatComesLateCountsFromBeforeItsArrival(t *testing.T) {
 			}
 			time.Sleep(30 * time.Second)
 			b.deliver(packet{topic: "spBv1.0/farm/" + death, payload: payload})
-			if b.knownAt(died+5*sample.Second) || !b.knownAt(died-2*sample.Minute) {
-				t.Errorf("%s: it reads %+v", death, b.farm.Read(1, stopCommand, sample.Span{From: died - 3*sample.Minute, To: sample.Now()}).Holes)
+			for at, want := range map[sample.Time]string{-2 * sample.Minute: "0", 5 * sample.Second: want, sample.Minute: "?"} {
+				if got, isHeard := b.farm.Value(stopCommand, died+at), b.farm.IsHeard(stopCommand, died+at); got != want || isHeard != (want != "?") {
+					t.Errorf("%s: %v s from the death, the value is %q, and heard: %t", death, at.Seconds(), got, isHeard)
+				}
 			}
+			b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis()-330_000, 0))
+			b.expectValue("0")
 		})
 	}
 }

@@ -79,8 +79,8 @@ func (s *session) admit() packet {
 	if err := s.identify(); err != nil {
 		return packet{typ: v5.CONNACK, code: badCredentials, reason: err.Error()}
 	}
-	if s.inputs.Sink.Catalog() == nil {
-		return packet{typ: v5.CONNACK, code: serverUnavailable, reason: "this edge machine has no catalogue yet"}
+	if s.inputs.Sink.Catalog() == nil || s.inputs.IsOutdated() {
+		return packet{typ: v5.CONNACK, code: serverUnavailable, reason: "this edge machine lacks its farm's catalogue"}
 	}
 	if s.hello.clientID == "" {
 		s.hello.clientID = rand.Text()

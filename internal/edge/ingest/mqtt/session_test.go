@@ -2,14 +2,18 @@ package mqtt
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest"
@@ -290,5 +294,20 @@ func TestMosquittosBridge(t *testing.T) {
 		if counts := port.Counters.Read(); len(counts) > 0 {
 			t.Errorf("refused: %v", counts)
 		}
+	})
+}
+
+func TestAnEdgeThatHasMissedAnImportTakesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(begins))
+		var isOutdated atomic.Bool
+		port := newFarm(t).ServeField(func(ctx context.Context, l net.Listener, config *tls.Config, in *field.Inputs) {
+			in.Outdated = isOutdated.Load
+			Serve(ctx, l, config, in)
+		})
+		c := dial(t, port, hello{version: 4, id: "a"})
+		isOutdated.Store(true)
+		c.publish(1, "\x00\x01", "windsnap/1/power", "1")
+		c.expectEnd("")
 	})
 }
