@@ -39,7 +39,7 @@ func playReading(t *testing.T, seed uint64) {
 		defer finish()
 		r := &readRun{run: run, controllers: controllers{origin: run.origin}}
 		r.draw()
-		run.protocols = r.controllers.protocols
+		run.protocols = r.protocols
 		r.build()
 		r.commission()
 		r.perform()
