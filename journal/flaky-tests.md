@@ -51,3 +51,8 @@ The checker had no room for trends, which cross once in ten minutes (84 kB here)
 | A `silent for 4s` alert before the story is invented | The rule was in force before the generators started, and two took 4.6 s to get their first batch through. The alert was right | The exam puts its tests of silence in force once data flows, as the scenarios do |
 | `edges_away`, with no scripted fault | The leader was starved out of office, and a dead turbine's gap was read around the election. An edge with no leader says that of every open gap. The next revision took it back, 15 s after the election | Left. The reason is true, and the checker knows only scripted faults |
 | The silence after a reboot is 100 ms late, so one is invented and one missed | Its `silent_since` was 32 ms after the stop, on a farm about 0.5 s behind. A sample that comes 250 ms late is heard at its arrival, and the oracle knows only its time | A silence that a stop began may count from the `silent_since` that it states, to the tick, if that is before the gateway logged its last answer. That is wider than before: it trusts `silent_since` within the second between a gateway's lines. The audit bounds it by each acknowledgement |
+
+## Two more, found by CI under load
+
+- `TestACheckedLogDoesNotVouchForDamageThatNobodyHadRead` failed 257 of 500 runs, for the cause in [bare-read](bugs/bare-read.md). The middle of its file was at times a frame's head, which the index also has, so nothing was lost. It now damages the last frame's data, and passed 500 of 500.
+- `TestAFarmThatIsCutOffTellsItsOwnReceiver` gave up its ports for `windsnap up` to take, and once found them taken. It now keeps them, and starts the cluster itself.

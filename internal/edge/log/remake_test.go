@@ -21,7 +21,7 @@ func TestACheckedLogDoesNotVouchForDamageThatNobodyHadRead(t *testing.T) {
 	inBubble(t, 0, unlimited, func(r *rig) {
 		entries := r.stream(28)
 		r.stop()
-		if err := r.disk.Flip(r.files(".tail")[0], 0.5); err != nil {
+		if err := r.disk.Flip(r.files(".tail")[0], 0.999); err != nil { // In the last entry's data. The index has the heads too.
 			t.Fatal(err)
 		}
 		r.start(r.disk)

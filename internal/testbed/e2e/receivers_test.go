@@ -40,14 +40,17 @@ func TestAFarmThatIsCutOffTellsItsOwnReceiver(t *testing.T) {
 		file := layout.Path(edge, "settings.toml")
 		must.Do(os.WriteFile(file, fmt.Appendf(must.Get(os.ReadFile(file)), "\n[[receivers]]\nurl = %q\n", siren.URL), 0o600))
 	}
-	layout.Release()
-	s := start(t, "up", "--dir", layout.Dir, "--console")
-	s.await("Ready.", 1)
+	cluster := must.Get(launch.Start(t.Context(), layout, program, ""))
+	t.Cleanup(cluster.Stop)
+	must.Do(cluster.LoadCatalog(t.Context()))
+	must.Do(cluster.AwaitConfig(t.Context()))
+	must.Do(cluster.StartGenerators())
+	must.Do(cluster.AwaitData(t.Context()))
 	must.Get(must.Get(layout.API(layout.Find(launch.HQ, 0)...)).AddRule(t.Context(), api.RuleRequest{Text: story.GearboxRule, Confirm: true}))
 	must.Do(layout.AwaitConfig(t.Context()))
 	for i, fault := range []string{"link-down 1", "kill f1-edge-1"} {
-		s.command(fault)
-		s.command(fmt.Sprint("overheat 1 ", i+1))
+		must.Do(cluster.Do(fault))
+		must.Do(cluster.Do(fmt.Sprint("overheat 1 ", i+1)))
 		eventually(t, "a message after "+fault, func() bool {
 			mu.Lock()
 			defer mu.Unlock()
