@@ -154,8 +154,8 @@ func (r *run) episode(key plan.Key) stage.Episode {
 	f := r.last(key)
 	e := stage.Episode{Key: key, Severity: f.Severity, Unchecked: f.Unchecked, Time: f.Time, Value: f.Value, Missing: stage.Members(f.Missing)}
 	for _, alert := range r.open[key] {
-		if r.testsCodes() && !r.isCleared(alert) && !slices.Contains(e.Codes, alert.Value) {
-			e.Codes = append(e.Codes, alert.Value)
+		if r.testsCodes() && !r.isCleared(alert) {
+			e.AddCode(stage.Code{Value: alert.Value, Givers: alert.Givers})
 		}
 	}
 	return e
@@ -305,7 +305,7 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	}
 	f := &finding{id: r.idOf(e.Key, e.Severity, e.Time), origin: raisedHere, restless: e.Restless, Finding: state.Finding{
 		Slot: r.slot, Key: e.Key, Severity: e.Severity, Time: e.Time, Value: e.Value, Missing: []byte(e.Missing),
-		Heard: e.Heard, SilentSince: e.Since,
+		Heard: e.Heard, SilentSince: e.Since, Givers: e.Givers,
 		// Finer times would be a third of a storm's bytes on the link.
 		Found: sample.Now() / sample.Millisecond * sample.Millisecond,
 	}}

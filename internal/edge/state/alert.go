@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -19,6 +20,7 @@ type Alert struct {
 	Slot    Slot
 	Trial   bool         `cbor:",omitempty"` // It is only counted, and shown to nobody.
 	Missing []byte       `cbor:",omitempty"` // As in its Finding.
+	Givers  []plan.Key   `cbor:",omitempty"` // The same.
 	Waited  sample.Spans `cbor:",omitempty"` // The same.
 	Losses  []Loss       `cbor:",omitempty"` // The same.
 	Heard   sample.Time  `cbor:",omitempty"` // The same.
@@ -48,7 +50,7 @@ func (a *Alert) Finding() Finding {
 	return Finding{
 		Slot: a.Slot, Key: a.Key, Severity: a.Severity, Time: a.Time, Found: a.Raised, Value: a.Value, Missing: a.Missing,
 		Ended: a.Ended, Unchecked: a.Unchecked, Standing: a.Standing, Without: a.Without, Unproven: a.Unproven, Waited: a.Waited,
-		Losses: a.Losses, Heard: a.Heard, SilentSince: a.SilentSince, EndUnsure: a.EndUnsure, Timing: a.Timing,
+		Givers: a.Givers, Losses: a.Losses, Heard: a.Heard, SilentSince: a.SilentSince, EndUnsure: a.EndUnsure, Timing: a.Timing,
 	}
 }
 
@@ -89,7 +91,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		return
 	}
 	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
-	a.Timing = f.Timing
+	a.Timing, a.Givers = f.Timing, f.Givers
 	a.Heard = max(a.Heard, f.Heard)
 	a.Ended, a.EndUnsure, a.Unchecked, a.Waited = f.Ended, f.EndUnsure, f.Unchecked, f.Waited
 	a.showEnd()

@@ -82,6 +82,8 @@ type Finding struct {
 	Waited sample.Spans `cbor:"14,keyasint,omitempty"`
 	// Losses is what the farm had lost of its look-back, hole by hole. Without may name several as one.
 	Losses []Loss `cbor:"15,keyasint,omitempty"`
+	// Givers is the members of its group that gave the code for which it rang.
+	Givers []plan.Key `cbor:"30,keyasint,omitempty"`
 	// These are the record's.
 	SilentSince sample.Time `cbor:"17,keyasint,omitempty"`
 	EndUnsure   bool        `cbor:"18,keyasint,omitempty"`

@@ -17,7 +17,7 @@ func (c *Condition) needsHolding(cat *catalog.Catalog, samplers []*catalog.Turbi
 	step := &c.Steps[0]
 	return slices.ContainsFunc(c.Read, func(s Sensors) bool {
 		return slices.ContainsFunc(samplers, func(t *catalog.Turbine) bool {
-			return cat.Has(t, s.Kind) && (cat.Kinds[s.Kind].OnChange || step.Group != "" && 2*Interval(cat, t, s.Kind) > step.Window)
+			return cat.Has(t, s.Kind) && (cat.Kinds[s.Kind].OnChange || step.Group != "" && max(Stale, 2*Interval(cat, t, s.Kind)) > step.Window)
 		})
 	})
 }

@@ -27,6 +27,7 @@ func (t *Task) addShadows(i int) {
 		if turns = newTurnover(t, i, c); turns != nil {
 			s.calculator = turns
 		}
+		s.handover = newHandover(t, i, turns)
 	}
 	for side, outward := range [...]float64{-1, 1} {
 		sh, own := shadow{out: t.newOutput(i)}, s.calculator
@@ -37,6 +38,9 @@ func (t *Task) addShadows(i int) {
 			}
 			sh.calculator = t.newCalculator(i, t.steps[i-1].shadows[side].out, out)
 			own = sh.calculator
+		}
+		if s.handover != nil {
+			s.handover.sides = append(s.handover.sides, own.(*change))
 		}
 		if turns != nil {
 			sh.calculator = &turnoverShadow{own.(*change), turns, outward}
@@ -49,6 +53,7 @@ func (t *Task) addShadows(i int) {
 }
 
 func (s *step) calculateShadows(t sample.Time) {
+	s.handover.cross(t)
 	for _, sh := range s.shadows {
 		if sh.calculator != nil {
 			sh.calculate(t)

@@ -85,7 +85,7 @@ func (d *detector) newCode(key int, t sample.Time, i int) (code float64, ok bool
 		return 0, false
 	}
 	for _, column := range d.members[key] {
-		if c := &d.codes[column]; c.latest.at == t && (c.fresh&(1<<i) != 0 || c.unseen&(1<<i) != 0 && d.rangForAnother(key, i, c.latest.value)) {
+		if c := &d.codes[column]; c.latest.at == t && (c.fresh&(1<<i) != 0 || c.unseen&(1<<i) != 0 && d.rangForAnother(key, column, i)) {
 			return c.latest.value, true
 		}
 	}
@@ -105,12 +105,45 @@ func (d *detector) changedMember(key int, t sample.Time, i int) *instance {
 	return nil
 }
 
-// rangForAnother reports whether a key has an open episode, whose last alert was for another code.
-// In a group any of its alerts may have been this member's last, so all must be for others.
-func (d *detector) rangForAnother(key, i int, code float64) bool {
+// Code is what an alert rang for. In a group, one with no Givers may have been any member's.
+type Code struct {
+	Value  float64
+	Givers []plan.Key
+}
+
+// AddCode notes the code of one more alert.
+func (e *Episode) AddCode(code Code) {
+	if !slices.ContainsFunc(e.Codes, func(c Code) bool { return c.Value == code.Value && slices.Equal(c.Givers, code.Givers) }) {
+		e.Codes = append(slices.Clip(e.Codes), code)
+	}
+}
+
+// givers lists the members of a group that meet an "is" with a code at t, or just those that have begun to.
+func (d *detector) givers(key int, t sample.Time, i int, code float64, begun bool) (keys []plan.Key) {
+	test, bit := &d.cond.Tests[i], verdict(1)<<i
+	if test.Check != plan.Is || len(d.members[key]) == 1 {
+		return nil
+	}
+	for _, column := range d.members[key] {
+		c := &d.codes[column]
+		if d.current(column, t)&bit != 0 && test.Match.Masked(c.latest.value) == test.Match.Masked(code) && (!begun || (c.fresh|c.unseen)&bit != 0) {
+			keys = append(keys, d.in.keys[column])
+		}
+	}
+	return keys
+}
+
+// rangForAnother reports whether a key has an open episode, whose last alert was for another code than a member's latest.
+// In a group any of its alerts may have been that member's last, so each must be for another code or for other members.
+func (d *detector) rangForAnother(key, column, i int) bool {
 	e, match := &d.episodes[key], d.cond.Tests[i].Match
 	isItsTest := func(test plan.Test) bool { return test.Severity == e.Severity && test.Check == plan.Is }
-	isSame := func(rang float64) bool { return match.Masked(rang) == match.Masked(code) }
-	hasRung := isSame(e.Value) || len(d.members[key]) > 1 && slices.ContainsFunc(e.Codes, isSame)
+	rang := e.Codes
+	if len(d.members[key]) == 1 || len(rang) == 0 {
+		rang = []Code{{Value: e.Value}}
+	}
+	hasRung := slices.ContainsFunc(rang, func(c Code) bool {
+		return match.Masked(c.Value) == match.Masked(d.codes[column].latest.value) && (len(c.Givers) == 0 || slices.Contains(c.Givers, d.in.keys[column]))
+	})
 	return !hasRung && slices.ContainsFunc(d.cond.Tests, isItsTest)
 }

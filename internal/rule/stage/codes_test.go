@@ -104,3 +104,17 @@ func TestAChangeRingsOnlyAtItsOwnTime(t *testing.T) {
 		wantEvents(t, cleared(start([]float64{0, 0, 7, 7}, is, changes)), "2.05 raised critical", "2.6 raised warn")
 	})
 }
+
+// Both members show code 4. The second's begins during a long gap, and lasts across another.
+func TestTheSameCodeOfAnotherMemberRingsAfterALongGap(t *testing.T) {
+	test := plan.Test{Severity: plan.Warn, Check: plan.Is, Match: &plan.Gate{In: []float64{3, 4}}, Group: plan.Turbine}
+	cond := &plan.Condition{Read: []plan.Sensors{{Kind: setpoint}}, Tests: []plan.Test{test}, Clear: plan.Clear{Manual: true}}
+	for first, want := range map[float64][]string{0: {"1 raised warn", "180 raised warn"}, 4: {"1 raised warn"}} {
+		task := stage.New(cond, smallFleet(), 1, stage.Partition{Turbine: 1}, epoch)
+		for member, v := range []float64{4, first} {
+			points := []sample.Point{{Time: epoch + second, Value: v}, {Time: epoch + 180*second, Value: 4}, {Time: epoch + 360*second, Value: 4}}
+			task.Feed(1, new(makeRun(setpoint, member, [][]sample.Point{points}, 0, len(points))))
+		}
+		wantEvents(t, task.Advance(epoch+362*second, nil), want...)
+	}
+}

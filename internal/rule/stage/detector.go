@@ -31,9 +31,10 @@ type Event struct {
 	Type     EventType
 	Severity plan.Severity // Of the episode; for Cleared, the one that it had.
 	Time     sample.Time
-	Value    float64 // The tested value or, for "silent", the test's seconds. Zero if there is none.
-	Missing  Members // Those that a merge lacked when the episode was last raised.
-	Again    bool    // With Raised: a new fault in an open episode. It is a new code, or a test met anew while a missing member keeps the episode open.
+	Value    float64    // The tested value or, for "silent", the test's seconds. Zero if there is none.
+	Missing  Members    // Those that a merge lacked when the episode was last raised.
+	Givers   []plan.Key // With Raised for a code in a group: the members that gave it.
+	Again    bool       // With Raised: a new fault in an open episode. It is a new code, or a test met anew while a missing member keeps the episode open.
 	// Restless, with Raised, is since when an earlier episode could not have ended. It is before the task's start if that is unknown.
 	Restless sample.Time
 	// Sampled, with Raised, is the time of the sample or output that gave Value. It is zero for a silence.
@@ -53,8 +54,8 @@ type Episode struct {
 	Time    sample.Time
 	Missing Members // As in its last event. The episode may end without these.
 	Value   float64 // Of its last alert.
-	// Codes has the value of each of its active alerts, if the rule tests codes.
-	Codes []float64
+	// Codes has one for each of its active alerts, if the rule tests codes.
+	Codes []Code
 	// Ends, if not zero, is when a person cleared it. It is over after that, with no event.
 	Ends sample.Time
 	// lasts is the time before which it can't end by itself.
@@ -276,13 +277,16 @@ func (d *detector) raise(key int, t sample.Time, i int, again bool) {
 	if e.Severity == 0 {
 		e.Codes = nil
 	}
-	if d.codes != nil && !slices.Contains(e.Codes, value) {
-		e.Codes = append(slices.Clip(e.Codes), value)
+	code := Code{Value: value}
+	if d.codes != nil {
+		code.Givers = d.givers(key, t, i, value, isNew && e.Severity != 0)
+		e.AddCode(code)
 	}
 	e.Severity, e.Missing, e.Value = test.Severity, d.missing(key, t), value
 	d.emit(e, Raised, t, value)
 	raised := &d.events[len(d.events)-1]
 	raised.Again, raised.Restless, raised.Sampled = again, min(d.restless[key], t), sampled
+	raised.Givers = code.Givers
 	if test.Check == plan.Silent {
 		d.silence.describe(key, raised)
 	}

@@ -3,6 +3,7 @@ package stage_test
 import (
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -58,7 +59,7 @@ func TestFramesGiveTheSameEventsAndBitsAsRuns(t *testing.T) {
 				got = task.Advance(oneOf(rng, span.To, span.From+span.Len()/3), got)
 			}
 		})
-		if got = task.Advance(w.span.To, got); !slices.Equal(got, want) {
+		if got = task.Advance(w.span.To, got); !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d:\n got %+v\nwant %+v", seed, got, want)
 		}
 		sameBits := func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }

@@ -108,7 +108,7 @@ func (n *napper) step(span sample.Span, isCalm, isEven bool) {
 		got, n.fed = n.advance(n.task, span), span.To
 	}
 	n.now = span.To
-	if want := n.advance(n.twin, span); !slices.Equal(got, want) {
+	if want := n.advance(n.twin, span); !reflect.DeepEqual(got, want) {
 		n.Fatalf("in %v:\n got %+v\nwant %+v", span, got, want)
 	}
 	_, blind := n.task.Coverage()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -121,7 +122,7 @@ func sameEvents(t *testing.T, what string, got, want []stage.Event) {
 // sameEvent passes over Restless, which is a bound that depends on where a task started, and what the reference lacks.
 func sameEvent(a, b stage.Event) bool {
 	a.Restless, a.Sampled, a.Since, a.Heard = b.Restless, b.Sampled, b.Since, b.Heard
-	return a == b
+	return reflect.DeepEqual(a, b)
 }
 
 // checkSteps holds each step to the reference, given the step before, and returns the last one's outputs.
@@ -210,7 +211,7 @@ func checkRestart(t *testing.T, rng *rand.Rand, live *farmRun, keys []plan.Key) 
 					episode.Severity, episode.Codes = 0, nil
 				}
 				if e.Type == stage.Raised {
-					episode.Value, episode.Codes = e.Value, append(episode.Codes, e.Value)
+					episode.Value, episode.Codes = e.Value, append(episode.Codes, stage.Code{Value: e.Value, Givers: e.Givers})
 				}
 				want[key] = want[key][1:]
 			}

@@ -12,7 +12,8 @@ import (
 // shade works a step out twice more, with what totals and counts lack filled in low and high.
 func (r *reference) shade(step int, in, out map[plan.Key][]sample.Point) {
 	s, came := &r.c.Steps[step], r.came(step, out)
-	for side, from := range r.shadows {
+	earlier, crosses := r.shadows, r.crosses(step)
+	for side, from := range earlier {
 		if from == nil && !s.Adds() {
 			return
 		} else if from == nil {
@@ -29,10 +30,61 @@ func (r *reference) shade(step int, in, out map[plan.Key][]sample.Point) {
 					} else if came != nil {
 						p.Value += float64(2*side-1) * came[key][i]
 					}
+					if then := p.Time - s.Window; crosses(key, p.Time) {
+						p.Value += perWindow(*s, latest(from[key], plan.Stale, then)-latest(earlier[1-side][key], plan.Stale, then))
+					}
 				}
 			}
 			r.shadows[side][key] = points
 		}
+	}
+}
+
+// crosses tells at which outputs of a change one member of a distant total has left, and another has come.
+func (r *reference) crosses(step int) func(plan.Key, sample.Time) bool {
+	type member struct {
+		total int
+		lag   sample.Time
+		turns []sample.Time // It came and left by turns.
+	}
+	members, lag, distant := map[plan.Key][]member{}, sample.Time(0), false
+	for at := step - 1; at >= 0 && changes(r.c.Steps[step]); at-- {
+		s := &r.c.Steps[at]
+		for key, totals := range r.inputs[at+1] {
+			if !distant || !s.Adds() {
+				break
+			}
+			o, turns := r.operands(at, key, r.inputs[at], totals[1].Time-totals[0].Time), map[plan.Key][]sample.Time{}
+			for _, p := range totals {
+				absent := r.absent(s, o, p.Time)
+				for _, k := range o.members {
+					if slices.Contains(absent, k) != (len(turns[k])%2 == 0) {
+						turns[k] = append(turns[k], p.Time)
+					}
+				}
+			}
+			for _, k := range o.members {
+				members[r.after(k, step)] = append(members[r.after(k, step)], member{at, lag, turns[k]})
+			}
+		}
+		lag, distant = lag+s.Window, distant || s.Op != plan.Rolling || s.Group != ""
+	}
+	return func(key plan.Key, t sample.Time) bool {
+		turned := func(m member, parity int, after sample.Time) bool {
+			n, _ := slices.BinarySearch(m.turns, t+1)
+			last := n - 1 - (n+1+parity)%2
+			return last >= 0 && m.turns[last] > after-m.lag
+		}
+		start := t - r.c.Steps[step].Window
+		for i, leaver := range members[key] {
+			n, _ := slices.BinarySearch(leaver.turns, t+1)
+			for j, comer := range members[key] {
+				if i != j && leaver.total == comer.total && turned(leaver, 1, start) && (n%2 == 0 || turned(leaver, 0, t)) && turned(comer, 0, start) {
+					return true
+				}
+			}
+		}
+		return false
 	}
 }
 

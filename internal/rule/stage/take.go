@@ -24,6 +24,8 @@ type take struct {
 	// By member, and nil unless a turnover follows.
 	shares []float64 // What it adds. Unknown if it lacks data.
 	room   *stream   // How much more it adds to the high total than to the low. Unknown if they are.
+
+	attendance []attendance // By member, and nil unless a handover follows.
 }
 
 func newTake(t *Task, step int, in, out *stream) *take {
@@ -51,6 +53,9 @@ func (s *take) calculate(t sample.Time) {
 			}
 			if s.shares != nil {
 				s.shares[i] = v
+			}
+			if s.attendance != nil {
+				s.attendance[i].note(t, known(v))
 			}
 		}
 		s.out.value[key] = s.merge(s.values)

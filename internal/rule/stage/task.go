@@ -54,9 +54,10 @@ type windowed interface{ idle(sample.Span) }
 
 type step struct {
 	calculator
-	out     *stream
-	kept    kept
-	shadows []shadow
+	out      *stream
+	kept     kept
+	shadows  []shadow
+	handover *handover // Nil unless it is a change that has shadows.
 }
 
 // New returns a task that reads its input after from.
@@ -100,7 +101,7 @@ func newIdleTask(l *layout, from sample.Time) *Task {
 func (t *Task) addSteps() {
 	for i := len(t.steps); i < len(t.levels); i++ {
 		level, out := t.levels[i], t.newOutput(i)
-		t.steps = append(t.steps, step{t.newCalculator(i, t.input(i), out), out, kept{period: level.period, width: len(level.keys)}, nil})
+		t.steps = append(t.steps, step{calculator: t.newCalculator(i, t.input(i), out), out: out, kept: kept{period: level.period, width: len(level.keys)}})
 		t.addShadows(i)
 		t.pace = min(t.pace, level.period)
 	}

@@ -33,7 +33,7 @@ type Clear struct {
 func (r *Run) Alerts(within api.Key) (alerts []Alert) {
 	seen, sides := map[api.Key]bool{}, []*Run{}
 	if slices.ContainsFunc(r.Steps, adds) {
-		sides = []*Run{r.filledIn(0), r.filledIn(1)}
+		sides = r.filledIn()
 	}
 	for _, key := range r.Keys(len(r.Steps), within) {
 		if key = r.merged(key, r.Tests[0].Group); !seen[key] {
@@ -59,6 +59,7 @@ type member struct {
 	key       api.Key
 	history   []Point // Its known samples so far, if a test is of codes.
 	codes     []Point // Those that met an "is".
+	rang      []Point // Its value at each alert of its group.
 	newCodes  []sample.Time
 	sides     []*stream // The same, with missing members filled in.
 	last      Point
@@ -336,6 +337,9 @@ func (r *Run) episodes(key api.Key, sides []*Run) (alerts []Alert) {
 		if (met > episode && isDue || met > 0 && waits || r.hasNewCode(members, met, t, alerts[first:])) && t > r.Since {
 			roll = callRoll(members, t)
 			merged.raise(t)
+			for _, m := range roll.owed {
+				m.rang = append(m.rang, Point{t, m.last.Value})
+			}
 			episode, alerts = met, append(alerts, Alert{key, met, t, unknown, sample.Forever})
 			if len(members) == 1 && members[0].last.Time == t {
 				alerts[len(alerts)-1].Value = members[0].last.Value

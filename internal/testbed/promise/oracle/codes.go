@@ -67,11 +67,11 @@ func (r *Run) hasNewCode(members []*member, severity plan.Severity, t sample.Tim
 	return i >= 0 && slices.ContainsFunc(members, func(m *member) bool {
 		isNew := m.tests[i].newCode
 		if m.tests[i].firstCode && len(open) > 0 {
-			last, match, rang := open[len(open)-1], r.Tests[i].Match, open
+			last, match, rang := open[len(open)-1], r.Tests[i].Match, m.rang
 			if len(members) == 1 {
-				rang = open[len(open)-1:]
+				rang = []Point{{last.Time, last.Value}}
 			}
-			isSame := func(a Alert) bool { return bits(match, a.Value) == bits(match, m.last.Value) }
+			isSame := func(p Point) bool { return p.Time >= open[0].Time && bits(match, p.Value) == bits(match, m.last.Value) }
 			isNew = r.Tests[testOf(last.Severity)].Check == plan.Is && !slices.ContainsFunc(rang, isSame)
 		}
 		return m.last.Time == t && known(m.last.Value) && isNew

@@ -140,28 +140,74 @@ func (r *Run) came(step int, key api.Key) func(sample.Time) float64 {
 	}
 }
 
-// filledIn returns the run with the members that a total or a count lacks as low as they
-// could be (side 0), or as high (side 1).
-func (r *Run) filledIn(side int) *Run {
-	first, outputs := slices.IndexFunc(r.Steps, adds)+1, map[api.Stream][]Point{}
-	f := &Run{Rule: r.Rule, Span: r.Span, filled: true}
-	f.Read = func(step int, key api.Key) []Point {
-		if step < first {
-			return r.Read(step, key)
+// changedHands tells when, within the reach of a change, one member has left a total that is not just rolling steps away, and another has come.
+func (r *Run) changedHands(step int, key api.Key) (spans sample.Spans) {
+	keys, lag, isNear := []api.Key{key}, sample.Time(0), true
+	for at := step - 1; at > 0 && changes(r.Steps[step-1]); at-- {
+		s := r.Steps[at-1]
+		var members []api.Key
+		var came, left sample.Spans
+		for _, k := range keys {
+			if members = append(members, r.Members(at-1, k)...); isNear || !adds(s) {
+				continue
+			}
+			for _, absences := range r.total(at, k).absences() {
+				var comes, leaves sample.Spans
+				reach := lag + r.Steps[step-1].Window
+				for _, away := range absences {
+					comes = comes.Add(sample.Span{From: away.To, To: away.To + reach})
+					if away.From > r.Span.From {
+						leaves = leaves.Add(sample.Span{From: away.From, To: min(away.From+reach, away.To+lag)})
+					}
+				}
+				for _, pair := range [][2]sample.Spans{{comes, left}, {leaves, came}} {
+					spans = spans.Union(pair[0].Minus(pair[0].Minus(pair[1])))
+				}
+				came, left = came.Union(comes), left.Union(leaves)
+			}
 		}
-		id := api.Stream{Step: step, Key: key}
-		if outputs[id] == nil {
-			outputs[id] = f.Outputs(step, key, r.Span)
-			f.fill(r, id, side, outputs[id])
-		}
-		return outputs[id]
+		keys, lag, isNear = members, lag+s.Window, isNear && s.Op == plan.Rolling && s.Group == ""
 	}
-	return f
+	return spans
+}
+
+// absences returns, for each member, the times from each output that lacks it until the next that has it.
+func (a *total) absences() []sample.Spans {
+	all, since := make([]sample.Spans, len(a.members)), a.Span.From
+	for _, t := range Multiples(a.spacing, a.Span) {
+		for i, share := range a.shares(t) {
+			if !known(share) {
+				all[i] = all[i].Add(sample.Span{From: since, To: t + a.spacing - 1})
+			}
+		}
+		since = t + a.spacing - 1
+	}
+	return all
+}
+
+// filledIn returns the run twice: with the members that a total or a count lacks as low as they could be, and as high.
+func (r *Run) filledIn() []*Run {
+	sides := []*Run{{Rule: r.Rule, Span: r.Span, filled: true}, {Rule: r.Rule, Span: r.Span, filled: true}}
+	for side, f := range sides {
+		first, outputs := slices.IndexFunc(r.Steps, adds)+1, map[api.Stream][]Point{}
+		f.Read = func(step int, key api.Key) []Point {
+			if step < first {
+				return r.Read(step, key)
+			}
+			id := api.Stream{Step: step, Key: key}
+			if outputs[id] == nil {
+				outputs[id] = f.Outputs(step, key, r.Span)
+				f.fill(r, sides[1-side], id, side, outputs[id])
+			}
+			return outputs[id]
+		}
+	}
+	return sides
 }
 
 // fill moves a step's outputs to one side, by what missing members could add. They are
 // unknown where those of the plain run are.
-func (r *Run) fill(plain *Run, id api.Stream, side int, outputs []Point) {
+func (r *Run) fill(plain, other *Run, id api.Stream, side int, outputs []Point) {
 	var move func(sample.Time) float64
 	if adds(r.Steps[id.Step-1]) {
 		a := r.total(id.Step, id.Key)
@@ -171,8 +217,14 @@ func (r *Run) fill(plain *Run, id api.Stream, side int, outputs []Point) {
 			return each * float64(len(slices.DeleteFunc(shares, known)))
 		}
 	} else {
-		came := plain.came(id.Step, id.Key)
-		move = func(t sample.Time) float64 { return float64(2*side-1) * came(t) }
+		s, came, crossed := &r.Steps[id.Step-1], plain.came(id.Step, id.Key), plain.changedHands(id.Step, id.Key)
+		move = func(t sample.Time) float64 {
+			by := float64(2*side-1) * came(t)
+			if then := t - s.Window; crossed.Meets(sample.Span{From: t - 1, To: t}) {
+				by += perWindow(s, r.stream(id.Step-1, id.Key).latest(then)-other.stream(id.Step-1, id.Key).latest(then))
+			}
+			return by
+		}
 	}
 	for i, p := range plain.Read(id.Step, id.Key) {
 		if outputs[i].Value += move(p.Time); !known(p.Value) {

@@ -3,6 +3,7 @@ package oracle_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -42,9 +43,10 @@ func TestTurbinesThatComeAndGo(t *testing.T) {
 			[]stretch{{1, 3, 0, 21, 2000}, {1, 3, 21, 40, 0}, {4, 7, 0, 40, 2000}, {8, 8, 0, 17, 1000}},
 			[]string{"25 s: -1200"},
 		},
-		"a swap":                {"change over 5s | alert if outside -1 to 1 MW", swap, nil},
-		"a swap through a mean": {"rolling mean 2s | change over 5s | alert if outside -1 to 1 MW", swap, nil},
-		"a swap through a max":  {"rolling max 8s | change over 2s | alert if outside -1 to 1 MW", swap, nil},
+		"a swap":                      {"change over 5s | alert if outside -1 to 1 MW", swap, nil},
+		"a swap through a mean":       {"rolling mean 2s | change over 5s | alert if outside -1 to 1 MW", swap, nil},
+		"a swap through a max":        {"rolling max 8s | change over 2s | alert if outside -1 to 1 MW", swap, nil},
+		"a swap in a total of totals": {"group by farm | take total | change over 5s | alert if outside -1 to 1 MW", swap, nil},
 		"a total that lacks one": {
 			"alert if below 13 MW",
 			[]stretch{{1, 7, 0, 30, 1800}, {1, 7, 30, 40, 1000}, {8, 8, 0, 5, 2000}},
@@ -52,7 +54,11 @@ func TestTurbinesThatComeAndGo(t *testing.T) {
 		},
 	} {
 		cat := catalog.Reference(1, 8)
-		rule := lang.Check("read power | group by farm | take total | "+c.rest, cat, nil)
+		level := "farm"
+		if strings.HasPrefix(c.rest, "group by") {
+			level = "feeder"
+		}
+		rule := lang.Check("read power | group by "+level+" | take total | "+c.rest, cat, nil)
 		if rule.Outcome == lang.Stop {
 			t.Fatal(rule.Message)
 		}
