@@ -39,9 +39,11 @@ func rulesTry() *cobra.Command {
 
 // verdictOf gives a count only of what could be judged.
 func verdictOf(tried *api.Tried) string {
-	alerts, untested := 0, 0
+	alerts, untested, possible, share := 0, 0, 0, 0.0
 	for _, place := range tried.Places {
-		if alerts += place.Alerts; !place.Tested {
+		if alerts, possible = alerts+place.Alerts, possible+place.Possible; place.Tested {
+			share += place.InputShare
+		} else {
 			untested++
 		}
 	}
@@ -56,7 +58,13 @@ func verdictOf(tried *api.Tried) string {
 	case untested == len(tried.Places):
 		return fmt.Sprintf("It could not be tried on %s: there was too little to judge.", past)
 	case untested > 0:
-		return fmt.Sprintf("%s It could not be tried on %d of %s.", raised, untested, api.Count(len(tried.Places), "turbine"))
+		raised += fmt.Sprintf(" It could not be tried on %d of %s.", untested, api.Count(len(tried.Places), "turbine"))
+	}
+	if share /= float64(len(tried.Places) - untested); tried.Trends && share < 0.99 {
+		raised += fmt.Sprintf(" It had a result for only %d%% of that time.", int(100*share))
+	}
+	if possible > 0 {
+		raised += fmt.Sprintf(" On samples, one was possible in %s.", api.Count(possible, "ten-minute period"))
 	}
 	return raised
 }

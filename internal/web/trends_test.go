@@ -115,3 +115,33 @@ func TestTryingOnTrendsSaysWhatTheyHide(t *testing.T) {
 		}
 	}
 }
+
+// In two hours, turbine 1's bearings all peak once, and dip once. Its power has means alone.
+func TestTryingOnTrendsCountsOnlyWhatTheyShow(t *testing.T) {
+	c, start := newContractor(t), api.At(time.Now().Add(-48*time.Hour).Truncate(24*time.Hour))
+	var rows []api.TrendRow
+	for i := range 12 {
+		r := api.TrendRow{Time: start + api.Time(i)*600e9, Farm: 1, Turbine: 1, Sensor: "power", Mean: new(float32(60))}
+		rows = append(rows, r)
+		r.Min, r.Max = new(60-map[int]float32{7: 55}[i]), new(60+map[int]float32{3: 39}[i])
+		for _, r.Sensor = range []string{"gearbox bearing temp 1", "gearbox bearing temp 2"} {
+			rows = append(rows, r)
+		}
+	}
+	must.Get(c.ImportTrends(t.Context(), rows))
+	try := func(text string, hours float64) string {
+		p := must.Get(c.TryRule(t.Context(), api.TryRequest{Text: "read " + text, Farm: 1, Trends: true, Seconds: 3600 * hours, Through: start + 7200e9})).Places[0]
+		return fmt.Sprint(p.Alerts, p.Tested)
+	}
+	for text, want := range map[string]string{
+		"gearbox bearing temp 1 | alert if outside 10 to 95":               "2 true",
+		"gearbox bearing temp 1 | warn if below 10 | critical if above 95": "2 true",
+		"gearbox bearing temps | group by turbine | alert if above 95":     "1 true",
+		"power | alert if above 95":                                        "0 true",
+		"power | rolling max 10s | alert if above 95":                      "0 false",
+		"power | alert if above 50 for 3 hours":                            "0 false",
+	} {
+		equal(t, text, try(text, 2), want)
+	}
+	equal(t, "a month with two hours of values", try("power | alert if above 95", 720), "0 false")
+}

@@ -1,15 +1,12 @@
-# judge-10: An alert on trends is confirmed, with no word of it, while some of its input is missing
+# judge-10: an alert on trends doesn't name the input that it lacked
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends. A gateway was away for three of a window's seven periods. The alert was confirmed with no `without`, and the backlog then withdrew it.
 
-**Steps** (`trend_alert_confirmed_on_missing_input.py`). A gateway has been away for three of a window's seven periods. The rule alerts on the other four. Then the backlog comes.
+**Cause.** The calculation didn't report which rows it lacked.
 
-**Expected:** `provisional`, or a `without`.
+**Fix.** It notes each period with no row, or with too few samples, and an alert names those that bear on it. It isn't provisional: a live alert waits 60 s for a hole, and one on trends is judged later than that anyway.
+Too few is under 98% of the declared rate, or of the most that the sensor has sent if that is less. By the declared rate alone, a sensor that is always slow would mark every alert.
 
-**Got:** `confirmed` with no `without`, and then `withdrawn`. Only the fixed sentence that every alert on trends has in `standing_reason` warns of it.
+**Test.** `TestAnAlertNamesTheRowsThatItLacked`.
 
-**Repeated:** 2 of 2. In the control the backlog comes first.
-
-**Cause.** `ruleCase.find` (internal/edge/trending/findings.go) always sets `records.Confirmed`, and `ontrends` doesn't report which periods it lacked.
-
-**Open.** No fix has been tried.
+**Cost.** A hole under 12 s in a period is not named.

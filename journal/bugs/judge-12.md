@@ -1,13 +1,11 @@
-# judge-12: A change, difference or spread on trends can alert when it is only at its limit
+# judge-12: a value on trends alerts when it is only at its limit
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends. A change from 62.3 to 64.3 was `above 2`, with the value 2.0000038.
 
-**Steps** (`trend_rule_at_its_limit.py`). The oil goes from 62.3 to 64.3. Three rules test its change, a difference and a spread for `above 2`.
+**Cause.** Trends had their own comparison, which allowed only for the limit's rounding.
 
-**Expected:** no alert. **Got:** three, with the value 2.0000038.
+**Fix.** They carry each value's size through the steps, and use the live steps' functions for that and for the comparison. Counts do too.
 
-**Repeated:** 2 of 2. The control has 62.5 and 64.5.
+**Test.** `TestAValueAtItsLimitRaisesNoAlert`.
 
-**Cause.** `isBeyond` (internal/rule/ontrends/detect.go) allows only for the limit's own rounding. It has nothing like `Task.snap`. Nor has the count in `Job.take`.
-
-**Open.** No fix has been tried.
+**Cost.** Up to half as much memory again, from a rule's first subtraction on.

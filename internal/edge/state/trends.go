@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -15,17 +16,27 @@ type TrendFindings struct {
 	Findings    []Finding
 	// Under has, by finding, the watch that was in force at its time. Without it, that is Watch.
 	Under []int `cbor:",omitempty"`
+	// Unjudged is a time whose rows have changed too late to be judged again.
+	Unjudged *sample.Span `cbor:",omitempty"`
 }
 
-var trendReasons = map[records.Standing]string{
-	records.Confirmed: "It goes by ten-minute trends. For a day, late samples or an import that change those can change it too.",
-	records.Withdrawn: "Judged again on the trends that the farm now has, the rule raises no alert at this time.",
+func (a *applier) reasonOnTrends(f *Finding) string {
+	switch {
+	case f.Standing == records.Withdrawn:
+		return "Judged again on the trends that the farm now has, the rule raises no alert at this time."
+	case a.logic < Logic5:
+		return "It goes by ten-minute trends. For a day, late samples or an import that change those can change it too."
+	}
+	return strings.TrimSpace(f.standingReason() + " It goes by ten-minute trends. Late samples or an import that change those can change it too.")
 }
 
 func (a *applier) findOnTrends(found *TrendFindings) {
 	line := a.Lines[found.Line]
 	if line == nil || line.Span.To != sample.Forever || line.Latest() != found.Watch {
 		return
+	}
+	if found.Unjudged != nil {
+		line.declareUnjudged(*found.Unjudged)
 	}
 	for i := range found.Findings {
 		f, watch := &found.Findings[i], found.Watch
@@ -37,12 +48,12 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 		switch id := raised.ID(); {
 		case a.Alerts[id] == nil && f.Standing != records.Withdrawn && f.Time > a.ForgotThrough:
 			a.raise(raised, f)
-			raised.StandingReason = trendReasons[f.Standing]
+			raised.StandingReason = a.reasonOnTrends(f)
 		case a.Alerts[id] != nil && a.Alerts[id].Differs(f):
 			a.count(line, a.Alerts[id], -1)
 			a.revise(id, func(alert *Alert) {
 				alert.take(f, a.now)
-				alert.StandingReason = trendReasons[f.Standing]
+				alert.StandingReason = a.reasonOnTrends(f)
 			})
 			a.count(line, a.Alerts[id], +1)
 		}

@@ -19,6 +19,7 @@ type ruleCase struct {
 	line, watch int
 	// forgotten is the end of the last alert that the ledger has dropped.
 	forgotten sample.Time
+	inForce   sample.Span
 	watches   []state.Watch
 	terms     []term
 	alerts    []*state.Alert
@@ -52,6 +53,7 @@ func (c *ruleCase) recall(farm *state.State) {
 		return
 	}
 	c.alerts, c.forgotten, c.watches = farm.TrendAlerts(c.line), farm.ForgotThrough, slices.Clone(line.Watches)
+	c.inForce = line.Span
 	for i, w := range c.watches {
 		if i == 0 || !farm.FindTheSame(c.watches[i-1].ID, w.ID) {
 			c.terms = append(c.terms, term{since: w.From})
@@ -70,24 +72,42 @@ func (c *ruleCase) watchesOf(findings []state.Finding) (watches []int) {
 	return watches
 }
 
-// hearing is one pass through a rule's last day.
+// hearing is one pass through a rule's past.
 type hearing struct {
 	known  map[alertName]*state.Alert
-	raised []*state.Alert   // Those of that day that stand.
+	raised []*state.Alert   // Those of that time that stand.
 	active []ontrends.Alert // As the next term begins.
 	found  []state.Finding
 	places map[alertName]int // In found.
 }
 
-// find judges the last day, each part by the version that was in force, and returns where that differs from the ledger.
-func (c *ruleCase) find(last trend.Period) (findings []state.Finding, lines []ontrends.Line, err error) {
-	if len(c.terms) == 0 {
-		return nil, nil, errors.New("it has just been changed")
+// earliest returns the first period that can still be judged: the farm has its version of the rule, its alerts and all its rows.
+func (c *ruleCase) earliest(last trend.Period) trend.Period {
+	first := ontrends.JudgedAt(c.terms[0].since)
+	for _, t := range c.terms {
+		first = max(first, last+1-trend.FarmKeeps+ontrends.LookBack(t.Condition)+ontrends.Hold(t.Condition))
 	}
-	first := max(ontrends.JudgedAt(c.terms[0].since), last+1-ontrends.Rejudged)
 	if c.terms[0].timeOf(first) <= c.forgotten {
 		first = ontrends.JudgedAt(c.forgotten) + 1
 	}
+	return first
+}
+
+// unjudged returns the rule's time that depends on some changed rows, and can no longer be judged.
+func (c *ruleCase) unjudged(changed sample.Span, last trend.Period) sample.Span {
+	if changed.Empty() {
+		return sample.Span{}
+	}
+	changed.To = min(changed.To+(ontrends.LookBack(c.Condition)+ontrends.Hold(c.Condition)).Start(), c.earliest(last).Start())
+	return changed.Clip(c.inForce)
+}
+
+// find judges some periods, each by the version that was in force, and returns where that differs from the ledger.
+func (c *ruleCase) find(first, last trend.Period) (findings []state.Finding, lines []ontrends.Line, err error) {
+	if len(c.terms) == 0 {
+		return nil, nil, errors.New("it has just been changed")
+	}
+	first = max(first, c.earliest(last))
 	h := c.open(c.terms[0].timeOf(first))
 	for i, t := range c.terms {
 		until := sample.Forever
@@ -97,7 +117,7 @@ func (c *ruleCase) find(last trend.Period) (findings []state.Finding, lines []on
 			t.To = min(t.To, ontrends.JudgedAt(until)+1)
 		}
 		if t.From < t.To {
-			lines, err = h.judge(&t, until)
+			lines, err = h.judgeInParts(t, until)
 		} else if until == sample.Forever { // Its coverage needs the latest values.
 			t.From = last
 			lines, err = t.Calculate()
@@ -143,17 +163,26 @@ func (c *ruleCase) open(from sample.Time) *hearing {
 	return h
 }
 
-// judge goes through a term, which lasts until some time.
+// judgeInParts goes through a term, which lasts until some time, in parts that fit in memory.
+func (h *hearing) judgeInParts(t term, until sample.Time) (lines []ontrends.Line, err error) {
+	for end := t.To; t.From < end && err == nil; t.From = t.To {
+		t.To = min(end, t.From+ontrends.MostJudged(t.Condition, t.Catalog, t.Farm))
+		lines, err = h.judge(&t, until)
+	}
+	return lines, err
+}
+
 func (h *hearing) judge(t *term, until sample.Time) ([]ontrends.Line, error) {
 	past := ontrends.Past{Active: h.active, IsCleared: func(a *ontrends.Alert, p trend.Period) bool {
 		have := h.known[nameOf(a)]
 		return have != nil && have.Stopped != 0 && have.Stopped < t.timeOf(p) && p > a.Period
 	}}
 	for _, a := range h.raised {
-		if judged := asJudged(a); t.since <= a.Time && a.Time < until && judged.Period < t.To {
+		if judged := asJudged(a); t.since <= a.Time && a.Time < until && t.From <= judged.Period && judged.Period < t.To {
 			past.Raised = append(past.Raised, judged)
 		}
 	}
+	t.Holes = ontrends.Holes{}
 	alerts, lines, err := t.Judge(past)
 	for _, a := range h.active { // The ledger stopped those that it had when their keys went.
 		place, isFound := h.places[nameOf(&a)]
@@ -178,8 +207,13 @@ func (h *hearing) findingOf(t *term, a *ontrends.Alert) *state.Finding {
 	name := nameOf(a)
 	if _, isFound := h.places[name]; !isFound {
 		f := state.Finding{Key: a.Key, Severity: a.Severity, Time: t.timeOf(a.Period), Value: a.Value, Standing: records.Confirmed}
-		if have := h.known[name]; have != nil {
-			f.Time = have.Time
+		have := h.known[name]
+		if have != nil {
+			f.Time, f.Without = have.Time, have.Without
+		}
+		// At its start, a job doesn't know how many samples are usual, and may see holes that are none.
+		if without := t.Without(a); have == nil || have.Value != a.Value || without == nil || a.Period > t.From+trend.Hour {
+			f.Without = without
 		}
 		h.places[name], h.found = len(h.found), append(h.found, f)
 	}

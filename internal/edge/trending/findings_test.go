@@ -1,12 +1,16 @@
 package trending
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -52,7 +56,7 @@ func (j *judged) want(last trend.Period, want string) {
 		c := m.cases()[0]
 		c.Source = j.rows
 		c.recall(j.farm)
-		findings, _, err := c.find(firstJudged + last)
+		findings, _, err := c.find(firstJudged+last+1-trend.Day, firstJudged+last)
 		if err != nil || again > 0 && findings != nil {
 			j.Fatal(findings, err)
 		}
@@ -133,6 +137,58 @@ func TestOnlyAbsentRowsLeaveAnAlertStandingWithNoValue(t *testing.T) {
 			j.want(0, "T1 v1 confirmed -1-")
 			early["power"], early["wind speed"] = c.power, c.wind
 			j.want(5, c.want)
+		})
+	}
+}
+
+// The gateway is away from late in period -4 on.
+func TestAnAlertNamesTheRowsThatItLacked(t *testing.T) {
+	isAway := true
+	j := &judged{T: t, text: "read power | rolling mean 70 min | warn if above 80", stat: func(_ string, _ int, p trend.Period) *trend.Stat {
+		switch {
+		case isAway && p > -4:
+			return nil
+		case isAway && p == -4:
+			return &trend.Stat{Mean: 85, Count: 500}
+		}
+		return flat(85)
+	}}
+	j.importLayout(0, "1,1")
+	j.want(-1, "T1 v1 confirmed -1-")
+	hole := sample.Span{From: (firstJudged - 4).Start() - 1, To: firstJudged.Start() - 1}
+	if a := j.farm.TrendAlerts(0)[0]; len(a.Without) != 1 || a.Without[0].Span != hole || !strings.Contains(a.StandingReason, "without") {
+		t.Errorf("it is without %v: %s", a.Without, a.StandingReason)
+	}
+	isAway = false
+	j.want(0, "T1 v1 confirmed -1-")
+	if a := j.farm.TrendAlerts(0)[0]; a.Without != nil || strings.Contains(a.StandingReason, "without") {
+		t.Errorf("after the backlog it is without %v: %s", a.Without, a.StandingReason)
+	}
+}
+
+func TestRowsThatComeDaysLateAreJudgedOrDeclared(t *testing.T) {
+	const late, last = 20 * trend.Day, 25 * trend.Day
+	for window, want := range map[string]string{"70 min": "1 alerts, unjudged: false", "29 days": "0 alerts, unjudged: true"} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until((firstJudged + last).End().UTC()))
+			j := &judged{T: t, text: "read power | change over " + window + " | warn if above 20"}
+			j.importLayout(0, "1,1")
+			m, past := makerWith(t, 1), history{}
+			m.Farm, m.Read = 1, func(read func(*state.State)) { read(j.farm) }
+			m.Table = func() *route.Table { return &route.Table{} }
+			m.Commit = func(_ context.Context, c state.Command) error { j.apply(last+1, c); return nil }
+			for _, p := range []trend.Period{late - 7, late} {
+				row := trend.Row{Group: sample.Group{Turbine: 1}, Period: firstJudged + p, Version: 1, Stats: []trend.Stat{*flat(10 * float32(p))}}
+				must.Do(m.Store.Put(t.Context(), 1, trend.Chunks([]trend.Row{row})))
+				for range 2 {
+					past.update(t.Context(), m.Store, 1)
+					m.verdicts.byWatch = m.judgeDue(t.Context(), past, firstJudged+last)
+				}
+			}
+			unjudged := j.farm.Lines[m.cases()[0].line].Unjudged
+			if got := fmt.Sprintf("%d alerts, unjudged: %v", len(j.farm.TrendAlerts(0)), unjudged.Meets((firstJudged + late).Span())); got != want {
+				t.Errorf("over %s: %s, want %s", window, got, want)
+			}
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package trending
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -31,10 +32,10 @@ const (
 // verdict is what the leader last found of one version of a rule.
 type verdict struct {
 	period trend.Period
-	// history is the store's digests of the days before that period's, which an import changes.
-	history uint64
-	status  records.RuleStatus
-	values  []records.Probe
+	// judged is what the store had of the rule's input when each day was last judged.
+	judged daySums
+	status records.RuleStatus
+	values []records.Probe
 }
 
 // verdicts has them by watch.
@@ -45,19 +46,13 @@ type verdicts struct {
 
 // runRules judges the rules on trends, for as long as this edge leads. It keeps nothing that a successor needs.
 func (m *Maker) runRules(ctx context.Context) {
+	past := history{}
 	for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
-		next := map[int]*verdict{}
 		// Rows that this edge has yet to copy would pass for missing ones.
+		var next map[int]*verdict
 		if pulled := sample.Time(m.pulledAt.Load()); m.Leads() && pulled != 0 {
-			last := ontrends.JudgedAt(pulled - judgedAfter)
-			for _, c := range m.cases() {
-				v := m.verdicts.byWatch[c.watch]
-				if history := m.historyOf(last); v == nil || v.period != last || v.history != history {
-					v = m.judge(ctx, c, last)
-					v.history = history
-				}
-				next[c.watch] = v
-			}
+			past.update(ctx, m.Store, m.Farm)
+			next = m.judgeDue(ctx, past, ontrends.JudgedAt(pulled-judgedAfter))
 		}
 		m.verdicts.Lock()
 		m.verdicts.byWatch = next
@@ -65,13 +60,33 @@ func (m *Maker) runRules(ctx context.Context) {
 	}
 }
 
-func (m *Maker) historyOf(last trend.Period) (sum uint64) {
-	for _, day := range m.Store.Days(m.Farm, 0) {
-		if day.Period+trend.Day <= last {
-			sum += day.Sum
+// judgeDue judges the last day of each rule that has a new period. If none has, one rule
+// goes back to the first earlier day that has changed. A new leader takes all days for changed.
+func (m *Maker) judgeDue(ctx context.Context, past history, last trend.Period) map[int]*verdict {
+	cases, next := m.cases(), map[int]*verdict{}
+	hasTime := !slices.ContainsFunc(cases, func(c *ruleCase) bool {
+		v := m.verdicts.byWatch[c.watch]
+		return v == nil || v.period != last && v.period != 0
+	})
+	for _, c := range cases {
+		was, sums := cmp.Or(m.verdicts.byWatch[c.watch], &verdict{}), past.of(c.Condition, c.Catalog)
+		v, changed := was, sums.changedSince(was.judged, last.Floor(trend.Day))
+		isWhole := changed.Empty()
+		if was.period != last {
+			v = m.judge(ctx, c, last+1-ontrends.Rejudged, last, sample.Span{})
+		} else if first := trend.PeriodOf(changed.From); !isWhole && hasTime {
+			if was.judged == nil {
+				changed = sample.Span{} // Nothing shows that any has.
+			}
+			v, isWhole, hasTime = m.judge(ctx, c, first, last, changed), true, false
+		}
+		if next[c.watch] = v; v != was {
+			if v.judged = was.judged; isWhole && v.period != 0 {
+				v.judged = sums
+			}
 		}
 	}
-	return sum
+	return next
 }
 
 // cases lists the rules on trends that are in force.
@@ -88,12 +103,12 @@ func (m *Maker) cases() (all []*ruleCase) {
 	return all
 }
 
-// judge brings the ledger up to date with a rule, through some period. If that fails, the verdict has no period.
-func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verdict {
+// judge brings the ledger up to date with a rule, in some periods, given the rows that are known to have changed. If that fails, the verdict has no period.
+func (m *Maker) judge(ctx context.Context, c *ruleCase, first, last trend.Period, changed sample.Span) *verdict {
 	v, began := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}, time.Now()
 	c.Source = store.Source(ctx, m.Store.Read, m.Farm)
 	m.Read(c.recall)
-	findings, lines, err := c.find(last)
+	findings, lines, err := c.find(first, last)
 	_ = store.Rest(ctx, began) // If ctx has ended, so does the commit.
 	if len(findings) > 0 {
 		m.awaitSecondCopy(ctx)
@@ -105,6 +120,9 @@ func (m *Maker) judge(ctx context.Context, c *ruleCase, last trend.Period) *verd
 		if err == nil {
 			err = m.Commit(ctx, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Findings: some, Under: c.watchesOf(some)}})
 		}
+	}
+	if err == nil && !c.unjudged(changed, last).Empty() {
+		err = m.Commit(ctx, state.Command{Trends: &state.TrendFindings{Line: c.line, Watch: c.watch, Unjudged: new(c.unjudged(changed, last))}})
 	}
 	if err != nil {
 		v.status.Blind["the rule could not be judged: "+err.Error()] = c.Watched(c.Catalog, m.Farm)

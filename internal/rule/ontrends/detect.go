@@ -1,6 +1,7 @@
 package ontrends
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -37,11 +38,11 @@ func Hold(c *plan.Condition) trend.Period {
 	return max(0, Periods(longest)-1)
 }
 
-// Judge returns the past's active alerts and then the job's, key by key, and the tested values.
+// Judge returns the past's active alerts and then the job's, key by key, and each key's tested values.
 func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 	held, hold := j, Hold(j.Condition)
 	held.From -= hold
-	if lines, err = held.Calculate(); err != nil {
+	if lines, err = held.tested(); err != nil {
 		return nil, nil, err
 	}
 	given, err := held.unproven(past.Raised, lines)
@@ -49,22 +50,43 @@ func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 	for _, a := range past.Active {
 		active[a.Key] = append(active[a.Key], a)
 	}
-	for i, l := range lines {
-		d := detector{Job: &j, past: &past, alerts: active[l.Key], beyond: make([]trend.Period, len(j.Tests))}
-		for at, v := range l.Values {
-			if met := d.count(v); at >= int(hold) {
-				period := held.From + trend.Period(at)
-				d.decide(Alert{Key: l.Key, Severity: met, Period: period, Value: v})
-				for _, a := range given[l.Key] {
-					if a.Unchecked = true; a.Period == period {
-						d.alerts = append(d.alerts, a)
-					}
+	lines = j.merge(lines, j.Tests[0].Group, func(members []Line) Line {
+		key := j.widen(members[0].Key, j.Tests[0].Group)
+		d, values := detector{Job: &j, past: &past, alerts: active[key]}, unknowns(int(j.To-j.From))
+		for _, l := range members {
+			d.members = append(d.members, member{Line: l, beyond: make([]trend.Period, len(j.Tests))})
+		}
+		for period := held.From; period < j.To; period++ {
+			met, v, isBack := d.count(int(period - held.From))
+			if period < j.From {
+				continue
+			}
+			values[period-j.From] = v
+			d.decide(Alert{Key: key, Severity: met, Period: period, Value: v}, isBack && met == 0)
+			for _, a := range given[key] {
+				if a.Unchecked = true; a.Period == period {
+					d.alerts = append(d.alerts, a)
 				}
 			}
 		}
-		alerts, lines[i].Values = append(alerts, d.alerts...), l.Values[hold:]
-	}
+		alerts = append(alerts, d.alerts...)
+		return Line{Values: values}
+	})
 	return alerts, lines, err
+}
+
+// tested returns all that the tests see. With two Extremes, each key has two lines.
+func (j Job) tested() (all []Line, err error) {
+	if j.Extremes == nil {
+		return j.Calculate()
+	}
+	for _, j.extreme = range j.Extremes {
+		lines, err := j.Calculate()
+		if all = append(all, lines...); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
 }
 
 // detector follows one key.
@@ -73,46 +95,66 @@ type detector struct {
 	past    *Past
 	alerts  []Alert
 	episode int // Where those of the open one begin.
+	members []member
+}
+
+// member is one of a key's lines. Any one can meet a test.
+type member struct {
+	Line
 	// These count the periods in a row that have been beyond each test's limit, and back to normal.
 	beyond []trend.Period
 	back   trend.Period
+	isAway bool // Its last value was not back.
 }
 
-func isBeyond(v float64, check plan.Check, low, high float64) bool {
-	lowest, _ := plan.Readings(low)
-	_, highest := plan.Readings(high)
+func (l *Line) isBeyond(at int, check plan.Check, low, high float64) bool {
 	switch check {
 	case plan.Above:
-		return v > highest
+		return l.snap(at, high) > high
 	case plan.Below:
-		return v < lowest
+		return l.snap(at, low) < low
 	case plan.Between:
-		return v >= lowest && v <= highest
+		return l.snap(at, low) >= low && l.snap(at, high) <= high
 	}
-	return v < lowest || v > highest
+	return l.snap(at, low) < low || l.snap(at, high) > high
 }
 
-// count takes the next value, and returns the highest severity that is met.
-func (d *detector) count(v float64) (met plan.Severity) {
-	isBack := isKnown(v)
-	for i, t := range d.Tests {
-		if d.beyond[i]++; !isBeyond(v, t.Check, t.Low, t.High) {
-			d.beyond[i] = 0
-		} else if isBack = false; d.beyond[i] >= Periods(t.For) {
+// count takes the next period, and returns the highest severity that is met and the value that meets it, or else any.
+// To go missing is not to recover.
+func (d *detector) count(at int) (met plan.Severity, v float64, isBack bool) {
+	v, isBack = math.NaN(), true
+	for i := range d.members {
+		m := &d.members[i]
+		if own := m.count(d.Condition, at); own > met || !isKnown(v) {
+			met, v = own, m.Values[at]
+		}
+		isBack = isBack && (m.back >= max(1, Periods(d.Clear.For)) || !isKnown(m.Values[at]) && !m.isAway)
+	}
+	return met, v, isBack && isKnown(v)
+}
+
+func (m *member) count(c *plan.Condition, at int) (met plan.Severity) {
+	isBack := isKnown(m.Values[at])
+	for i, t := range c.Tests {
+		if m.beyond[i]++; !m.isBeyond(at, t.Check, t.Low, t.High) {
+			m.beyond[i] = 0
+		} else if isBack = false; m.beyond[i] >= Periods(t.For) {
 			met = t.Severity
 		}
 	}
-	if c := &d.Clear; c.Check != "" {
-		isBack = isBeyond(v, c.Check, c.Limit, c.Limit)
+	if c.Clear.Check != "" {
+		isBack = m.isBeyond(at, c.Clear.Check, c.Clear.Limit, c.Clear.Limit)
 	}
-	if d.back++; !isBack || d.Clear.Manual {
-		d.back = 0
+	if m.back++; !isBack || c.Clear.Manual {
+		m.back = 0
+	}
+	if isKnown(m.Values[at]) {
+		m.isAway = !isBack
 	}
 	return met
 }
 
-func (d *detector) decide(next Alert) {
-	ends := next.Severity == 0 && d.back >= max(1, Periods(d.Clear.For))
+func (d *detector) decide(next Alert, ends bool) {
 	var highest plan.Severity
 	for i := d.episode; i < len(d.alerts); i++ {
 		a := &d.alerts[i]
@@ -129,17 +171,16 @@ func (d *detector) decide(next Alert) {
 	}
 }
 
-// Possible counts, by turbine, the periods in which an extreme of the samples takes some key beyond a limit.
-func (j Job) Possible(extreme plan.Func) (map[int]int, error) {
-	j.Extreme = extreme
-	lines, err := j.Calculate()
-	counts := map[int]int{}
-	for _, own := range groups(lines, func(k plan.Key) int { return k.Turbine }) {
+// Possible counts, by turbine, the periods in which one of the job's Extremes takes some key beyond a limit.
+func (j Job) Possible() (map[int]int, error) {
+	lines, err := j.tested()
+	counts, placeOf := map[int]int{}, func(k plan.Key) int { return j.widen(k, j.Tests[0].Group).Turbine }
+	for _, own := range groups(lines, placeOf) {
 		for at := range own[0].Values {
 			if slices.ContainsFunc(own, func(l Line) bool {
-				return slices.ContainsFunc(j.Tests, func(t plan.Test) bool { return isBeyond(l.Values[at], t.Check, t.Low, t.High) })
+				return slices.ContainsFunc(j.Tests, func(t plan.Test) bool { return l.isBeyond(at, t.Check, t.Low, t.High) })
 			}) {
-				counts[own[0].Key.Turbine]++
+				counts[placeOf(own[0].Key)]++
 			}
 		}
 	}

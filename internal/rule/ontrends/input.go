@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
@@ -69,13 +70,14 @@ func holderOf(cat *catalog.Catalog, farm, turbine int, s plan.Sensors) *catalog.
 // read returns a line for each of some sensors that each watched turbine has or goes by, in which take has set the open periods that have rows.
 func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.Stat)) (lines []Line, err error) {
 	for _, sensors := range list {
-		byHolder, hasRow := map[int][]Line{}, map[int][]bool{}
+		byHolder, hasRow, whole := map[int][]Line{}, map[int][]bool{}, map[int][]wholeness{}
 		for _, id := range in.watched {
 			holder := holderOf(in.Catalog, in.Farm, id, sensors)
 			for i := range in.Catalog.Kinds[sensors.Kind].Count {
 				if holder != nil && (sensors.Only == nil || slices.Contains(sensors.Only, i)) {
 					l := Line{Key: plan.Key{Turbine: id, Kind: sensors.Kind, Sensor: i + 1}, Values: unknowns(int(in.To - in.From))}
 					byHolder[holder.ID] = append(byHolder[holder.ID], l)
+					whole[holder.ID] = append(whole[holder.ID], in.newWholeness(holder.ID, sensors.Kind))
 				}
 			}
 		}
@@ -84,9 +86,11 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 		}
 		if err := in.Source.Following(in.Catalog, in.Farm, 1)(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
 			own, at := byHolder[r.Group.Turbine], int(r.Period-in.From)
+			wholes := whole[r.Group.Turbine]
 			for i := range own {
 				hasRow[r.Group.Turbine][at] = true
-				if s := r.Stat(own[i].Key.Sensor - 1); s.Count > 0 && !in.closed[own[i].Key.Turbine][at] {
+				s := r.Stat(own[i].Key.Sensor - 1)
+				if wholes[i].note(at, s); s.Count > 0 && !in.closed[own[i].Key.Turbine][at] {
 					take(&own[i], at, s)
 				}
 			}
@@ -95,6 +99,9 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 			return nil, err
 		}
 		for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
+			for i, l := range byHolder[holder] {
+				in.Holes.add(sample.Group{Turbine: holder, Kind: sensors.Kind}, in.From, whole[holder][i].isWhole, in.closed[l.Key.Turbine])
+			}
 			if lines = append(lines, byHolder[holder]...); in.standsIn {
 				in.standIn(byHolder[holder], hasRow[holder])
 			}
@@ -121,7 +128,7 @@ func (in *input) load(list []plan.Sensors, fn plan.Func) ([]Line, error) {
 				l.Values[at] = math.NaN()
 			}
 		}
-		if in.Extreme != "" && !isKnown(l.Values[at]) {
+		if in.extreme != "" && !isKnown(l.Values[at]) {
 			l.Values[at] = float64(s.Mean)
 		}
 	})

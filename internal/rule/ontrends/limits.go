@@ -33,6 +33,12 @@ func Values(c *plan.Condition, cat *catalog.Catalog, farm int, judged trend.Peri
 	return values * int(LookBack(c)+Hold(c)+judged)
 }
 
+// MostJudged returns how many periods one job may judge.
+func MostJudged(c *plan.Condition, cat *catalog.Catalog, farm int) trend.Period {
+	before := Values(c, cat, farm, 0)
+	return max(Rejudged, trend.Period((MostValues-before)/max(1, Values(c, cat, farm, 1)-before)))
+}
+
 // NeedsSamples returns the words of a part of a rule of which ten-minute values show nothing, or "".
 func NeedsSamples(c *plan.Condition) string {
 	for _, g := range c.While {
@@ -56,18 +62,38 @@ func NeedsSamples(c *plan.Condition) string {
 	return ""
 }
 
-// Bound returns the extreme of each period that bounds what a rule's tests can have seen in it, or "" if neither does.
-// exact says that they have seen just that.
-func Bound(c *plan.Condition) (extreme plan.Func, exact bool) {
-	keepsOrder := !slices.ContainsFunc(c.Steps, func(s plan.Step) bool {
-		return s.Wraps || !slices.Contains([]plan.Func{plan.Mean, plan.Max, plan.Min, plan.Total}, s.Func)
+// CouldAlert reports whether a line has values for long enough to meet one of a rule's tests.
+func CouldAlert(c *plan.Condition, l Line) bool {
+	var run trend.Period
+	return slices.ContainsFunc(l.Values, func(v float64) bool {
+		if run++; !isKnown(v) {
+			run = 0
+		}
+		return slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return run >= max(1, Periods(t.For)) })
 	})
-	oneSided := !slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.Check != c.Tests[0].Check })
-	if c.OnTrends || !keepsOrder || !oneSided {
-		return "", false
+}
+
+// Bound returns the extremes of each period that bound what a rule's tests can have seen in it, or nil if they don't.
+// exact says that they have seen just those.
+func Bound(c *plan.Condition, cat *catalog.Catalog) (extremes []plan.Func, exact bool) {
+	losesOrder := slices.ContainsFunc(c.Steps, func(s plan.Step) bool {
+		return !slices.Contains([]plan.Func{plan.Mean, plan.Max, plan.Min, plan.Total}, s.Func)
+	})
+	// A direction's extremes may lie across north.
+	isRound := slices.ContainsFunc(c.Read, func(s plan.Sensors) bool { return cat.Kinds[s.Kind].Class == catalog.Direction })
+	tests := func(checks ...plan.Check) bool {
+		return slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return slices.Contains(checks, t.Check) })
 	}
-	extreme = map[plan.Check]plan.Func{plan.Above: plan.Max, plan.Below: plan.Min}[c.Tests[0].Check]
-	return extreme, extreme != "" && len(c.Steps) == 0 && !slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For > 0 })
+	if c.OnTrends || losesOrder || isRound || tests(plan.Between) {
+		return nil, false
+	}
+	if tests(plan.Above, plan.Outside) {
+		extremes = append(extremes, plan.Max)
+	}
+	if tests(plan.Below, plan.Outside) {
+		extremes = append(extremes, plan.Min)
+	}
+	return extremes, len(c.Steps) == 0 && !slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For > 0 })
 }
 
 // Caveats says in plain words how a rule on samples differs when it is judged by their means or, if exact, by the extremes of its Bound.
@@ -77,14 +103,13 @@ func Caveats(c *plan.Condition, exact bool) (sentences []string) {
 			sentences = append(sentences, fmt.Sprintf(format, args...))
 		}
 	}
-	say(exact, "This goes by the extremes of each ten minutes. They show whether a limit was passed, but not how often, so alerts that were close together count as one.")
+	say(exact, "This goes by the extremes of each ten minutes. They show whether a limit was passed, but not how often, so alerts that were close together count as one. Imported values with no extremes go by their means, which hide anything brief.")
 	say(!exact, "This goes by ten-minute values, which hide what is over sooner. On samples, the rule may raise more alerts, or others.")
 	for _, s := range c.Steps {
 		say(s.Window%trend.Step != 0, "'%s' is taken over %d min.", s.Text, Periods(s.Window).Start()/sample.Minute)
 	}
 	say(slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For > 0 }), "'for' counts whole ten minutes, and can't see a break within them.")
 	say(len(c.While) > 0, "Ten minutes count only if 'only while' held all through them, so starts and stops are left out.")
-	say(c.Tests[0].Group != "", "Each member of a group has its own alerts.")
 	return sentences
 }
 

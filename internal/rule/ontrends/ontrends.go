@@ -15,7 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
-// Rejudged is how far back a farm judges again, in case late samples have changed its trends.
+// Rejudged is how far back a farm always judges again, in case late samples have changed its trends.
 const Rejudged = trend.Day
 
 // Line is one key's value in each period, or NaN.
@@ -24,6 +24,8 @@ type Line struct {
 	Values []float64
 	// deviations is set while a first step needs those too.
 	deviations []float64
+	// sizes is nil until a step could make a value much smaller than the numbers behind it.
+	sizes []float32
 }
 
 // Job is one rule on one farm, from one period up to but not including another.
@@ -33,8 +35,12 @@ type Job struct {
 	Farm     int
 	From, To trend.Period
 	Source   trend.Source
-	// Extreme, if it is plan.Max or plan.Min, takes that of each period in place of its mean, unless an import lacks it.
-	Extreme plan.Func
+	// Extremes has plan.Max, plan.Min or both, if tests are to see those of each period in place of its mean, unless an import lacks them.
+	Extremes []plan.Func
+	// Holes, if it is not nil, is told of those in the rows that are read.
+	Holes Holes
+	// extreme is the one that is being calculated.
+	extreme plan.Func
 	// standsIn puts made-up values in place of absent rows.
 	standsIn bool
 }
@@ -78,32 +84,42 @@ func (j Job) Calculate() ([]Line, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := j.Extreme
+	first := j.extreme
 	if len(j.Steps) > 0 && j.Steps[0].Op == plan.Rolling && first == "" {
 		first = j.Steps[0].Func
 	}
 	lines, err := in.load(j.Read, first)
 	for i := 0; i < len(j.Steps) && err == nil; i++ {
-		switch s := &j.Steps[i]; {
-		case s.Op == plan.Rolling:
-			lines = j.merge(lines, s.Group, func(members []Line) []float64 { return j.rolling(i, members, Periods(s.Window)) })
-		case s.Op == plan.Take:
-			lines = j.merge(lines, s.Group, func(members []Line) []float64 { return j.take(i, members) })
-		case s.Op == plan.Change || s.Op == plan.Rate:
-			change(s, lines)
-		case s.Peers != "":
-			j.compare(s, lines)
-		default:
-			lines, err = in.pair(s, lines)
-		}
+		lines, err = in.step(i, lines)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for i := range lines {
-		lines[i] = Line{Key: lines[i].Key, Values: slices.Clone(lines[i].Values[back:])}
+	for i, l := range lines {
+		if lines[i] = (Line{Key: l.Key, Values: slices.Clone(l.Values[back:])}); l.sizes != nil {
+			lines[i].sizes = slices.Clone(l.sizes[back:])
+		}
 	}
 	return lines, nil
+}
+
+func (in *input) step(i int, lines []Line) (_ []Line, err error) {
+	s := &in.Steps[i]
+	if s.Op == plan.Rolling || s.Op == plan.Take {
+		return in.merge(lines, s.Group, func(members []Line) Line {
+			return merged(s, members, func() []float64 { return in.take(i, members) })
+		}), nil
+	}
+	switch keepSizes(lines); {
+	case s.Op == plan.Change || s.Op == plan.Rate:
+		change(s, lines)
+	case s.Peers != "":
+		in.compare(s, lines)
+	default:
+		lines, err = in.pair(s, lines)
+	}
+	growSizes(s, lines)
+	return lines, err
 }
 
 func unknowns(periods int) []float64 { return slices.Repeat([]float64{math.NaN()}, periods) }

@@ -24,23 +24,29 @@ func groups[Name comparable](lines []Line, nameOf func(plan.Key) Name) (all [][]
 	return all
 }
 
-// merge makes one line of each group at a level. With no level, each line is a group.
-func (j *Job) merge(lines []Line, level plan.Level, combine func([]Line) []float64) (merged []Line) {
-	keyOf := func(k plan.Key) plan.Key {
-		switch level {
-		case plan.Turbine:
-			return plan.Key{Turbine: k.Turbine}
-		case plan.Feeder:
+// widen returns the key of the group to which one belongs at a level. With no level, each is a group.
+func (j *Job) widen(k plan.Key, level plan.Level) plan.Key {
+	switch level {
+	case plan.Turbine:
+		return plan.Key{Turbine: k.Turbine}
+	case plan.Feeder:
+		if k.Turbine != 0 {
 			return plan.Key{Feeder: j.Catalog.Farm(j.Farm).Turbine(k.Turbine).Feeder}
-		case plan.Farm:
-			return plan.Key{}
 		}
-		return k
+	case plan.Farm:
+		return plan.Key{}
 	}
-	for _, members := range groups(lines, keyOf) {
-		merged = append(merged, Line{Key: keyOf(members[0].Key), Values: combine(members)})
+	return k
+}
+
+// merge makes one line of each group at a level.
+func (j *Job) merge(lines []Line, level plan.Level, combine func([]Line) Line) (all []Line) {
+	for _, members := range groups(lines, func(k plan.Key) plan.Key { return j.widen(k, level) }) {
+		l := combine(members)
+		l.Key = j.widen(members[0].Key, level)
+		all = append(all, l)
 	}
-	return merged
+	return all
 }
 
 // knownAt appends the values that some lines have in a period, but for one turbine's.
@@ -53,11 +59,11 @@ func knownAt(values []float64, lines []Line, at, but int) []float64 {
 	return values
 }
 
-// take has no total or count while a member has no value, since that would look like a fall.
+// take is a rolling step too. It has no total or count while a member has no value, since that would look like a fall.
 func (j *Job) take(step int, members []Line) []float64 {
 	s := &j.Steps[step]
 	if !s.Adds() && s.Func != plan.Spread {
-		return j.rolling(step, members, 1)
+		return j.rolling(step, members, max(1, Periods(s.Window)))
 	}
 	out := unknowns(len(members[0].Values))
 	var values []float64
@@ -68,7 +74,10 @@ func (j *Job) take(step int, members []Line) []float64 {
 			out[at] = values[len(values)-1] - values[0]
 		case s.Adds() && len(values) == len(members):
 			out[at] = 0
-			for _, v := range values {
+			for i, v := range values {
+				if s.Rounds {
+					v = members[i].snap(at, s.Limit)
+				}
 				if s.Func == plan.Total {
 					out[at] += v
 				} else if s.Func == plan.CountAbove && v > s.Limit || s.Func == plan.CountBelow && v < s.Limit {
@@ -171,7 +180,7 @@ func (in *input) references(s *plan.Step) (map[int][]Line, error) {
 	loaded, err := in.load(s.Other, "")
 	if s.Curves != nil {
 		mean := window{fn: plan.Mean, length: int(max(1, Periods(s.OtherWindow))), share: LeastShare(in.Condition)}
-		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) []float64 { return mean.over(winds, in.From) })
+		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) Line { return Line{Values: mean.over(winds, in.From)} })
 	}
 	others := map[int][]Line{}
 	for _, l := range loaded {

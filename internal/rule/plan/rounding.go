@@ -46,7 +46,10 @@ func (s *Step) Counts() bool { return s.Func == CountAbove || s.Func == CountBel
 
 // Cancels reports whether the value after so many steps can be far smaller than the samples behind it.
 func (c *Condition) Cancels(steps int) bool {
-	return slices.ContainsFunc(c.Steps[:steps], func(s Step) bool {
-		return s.Func == "" || s.Func == Total || s.Func == Spread || s.Func == StdDev || s.Wraps
-	})
+	return slices.ContainsFunc(c.Steps[:steps], func(s Step) bool { return s.Cancels() })
+}
+
+// Cancels is the same for one step.
+func (s *Step) Cancels() bool {
+	return s.Func == "" || s.Func == Total || s.Func == Spread || s.Func == StdDev || s.Wraps
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -96,7 +95,7 @@ func (t *trends) judge(sum *Summary) (events []Event, err error) {
 		}
 		sum.Untested[rule] = "there are too few ten-minute values for its windows, or too few turbines for a comparison"
 		for _, l := range lines {
-			if slices.ContainsFunc(l.Values, func(v float64) bool { return !math.IsNaN(v) }) {
+			if ontrends.CouldAlert(job.Condition, l) {
 				delete(sum.Untested, rule)
 			}
 		}

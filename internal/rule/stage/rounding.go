@@ -16,10 +16,15 @@ const (
 // nearness is how close to a limit a value must be for its rounding to be worth working out.
 func nearness(limit float64) float64 { return float64((math.Abs(limit) + 1) * widestShare) }
 
+// IsAt reports whether a step's output of some size is within its inputs' rounding of a limit.
+func IsAt(v, limit, size float64) bool {
+	apart := math.Abs(v - limit)
+	return apart <= nearness(limit) && (apart <= size*sumError || apart <= math.Abs(limit)*widestShare && !(apart > size*narrowError))
+}
+
 // snap returns the limit if a column's present value after so many steps is at it, and else the value.
 func (t *Task) snap(steps, column int, v, limit float64) float64 {
-	apart := math.Abs(v - limit)
-	if !(apart <= nearness(limit)) {
+	if !(math.Abs(v-limit) <= nearness(limit)) {
 		return v
 	}
 	var isAt bool
@@ -27,8 +32,7 @@ func (t *Task) snap(steps, column int, v, limit float64) float64 {
 		low, high := plan.Readings(limit)
 		isAt = low <= v && v <= high
 	} else {
-		size := t.size(steps, column)
-		isAt = apart <= size*sumError || apart <= math.Abs(limit)*widestShare && !(apart > size*narrowError)
+		isAt = IsAt(v, limit, t.size(steps, column))
 	}
 	if isAt {
 		return limit
@@ -49,8 +53,34 @@ func (t *Task) size(steps, column int) float64 {
 	if steps == t.received {
 		return t.relay.size(column, t.now)
 	}
-	s := &t.cond.Steps[steps-1]
+	s, inputs := &t.cond.Steps[steps-1], unknown
+	if s.Func == "" {
+		return SizeAfter(s, own, t.size(steps-1, column))
+	}
+	for _, member := range t.levels[steps-1].inputs[column] {
+		if !s.Counts() && known(t.input(steps-1).latest(member, t.now)) {
+			inputs = AddSize(s, inputs, t.size(steps-1, member))
+		}
+	}
+	return SizeAfter(s, own, inputs)
+}
+
+// AddSize adds a member's size to that of a step's other inputs, which is unknown if there are none. One that can't be told is infinite.
+func AddSize(s *plan.Step, others, member float64) float64 {
 	switch {
+	case !known(member):
+		return math.Inf(1)
+	case !known(others):
+		return member
+	case s.Func == plan.Total:
+		return others + member
+	}
+	return max(others, member)
+}
+
+// SizeAfter returns the size of a step's output, given its own and that of its inputs.
+func SizeAfter(s *plan.Step, own, inputs float64) float64 {
+	switch inputs = finite(inputs); {
 	case s.Counts():
 		return own
 	case s.Percent:
@@ -58,26 +88,11 @@ func (t *Task) size(steps, column int) float64 {
 	case s.Wraps:
 		return inUnit(s, 2*360)
 	case s.Func == "": // What is subtracted is no larger than the input and the result together.
-		return inUnit(s, 2*(t.size(steps-1, column)+math.Abs(s.Shift))) + own
-	}
-	size, some := 0.0, false
-	for _, member := range t.levels[steps-1].inputs[column] {
-		if !known(t.input(steps-1).latest(member, t.now)) {
-			continue
-		}
-		if some = true; s.Func == plan.Total {
-			size += t.size(steps-1, member)
-		} else {
-			size = max(size, t.size(steps-1, member))
-		}
-	}
-	switch {
-	case !some:
-		return unknown
+		return inUnit(s, 2*(inputs+math.Abs(s.Shift))) + own
 	case s.Func == plan.Spread:
-		return 2 * size
+		return 2 * inputs
 	}
-	return max(size, own)
+	return max(inputs, own)
 }
 
 // limitsOf lists all that a rule's tests and its clearing compare the tested value with.

@@ -3,13 +3,11 @@ package rules
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -62,24 +60,16 @@ func (s *Server) farmsToTry(config *records.Config, req *api.TryRequest, p *plan
 	return farms, err
 }
 
-// boundOf is ontrends.Bound, but for directions, whose extremes may lie across north.
-func boundOf(job *ontrends.Job) (extreme plan.Func, exact bool) {
-	if slices.ContainsFunc(job.Read, func(s plan.Sensors) bool { return job.Catalog.Kinds[s.Kind].Class == catalog.Direction }) {
-		return "", false
-	}
-	return ontrends.Bound(job.Condition)
-}
-
 func tryFarm(job ontrends.Job, p *plan.Plan) (places []api.TriedPlace, caveats []string, err error) {
-	extreme, exact := boundOf(&job)
+	var exact bool
 	var possible map[int]int
-	if caveats = ontrends.Caveats(job.Condition, exact); exact {
-		job.Extreme = extreme
-	} else if extreme != "" {
-		caveats = append(caveats, fmt.Sprintf("'Possible' counts the ten-minute periods whose %s samples could have raised one.", map[plan.Func]string{plan.Max: "highest", plan.Min: "lowest"}[extreme]))
-		if possible, err = job.Possible(extreme); err != nil {
+	job.Extremes, exact = ontrends.Bound(job.Condition, job.Catalog)
+	if caveats = ontrends.Caveats(job.Condition, exact); !exact && job.Extremes != nil {
+		caveats = append(caveats, "'Possible' counts the ten-minute periods whose most extreme samples could have raised one.")
+		if possible, err = job.Possible(); err != nil {
 			return nil, nil, err
 		}
+		job.Extremes = nil
 	}
 	found, err := rehearseOnTrends(job)
 	for _, turbine := range slices.Sorted(maps.Keys(found)) {
@@ -100,10 +90,8 @@ func rehearseOnTrends(job ontrends.Job) (map[int]*records.RehearsedPlace, error)
 	for _, l := range lines {
 		place := cmp.Or(found[l.Key.Turbine], &records.RehearsedPlace{Turbine: l.Key.Turbine, Span: span})
 		found[l.Key.Turbine], values[l.Key.Turbine] = place, values[l.Key.Turbine]+len(l.Values)-1
+		place.Tested = place.Tested || ontrends.CouldAlert(job.Condition, l)
 		place.Input += float64(len(slices.DeleteFunc(l.Values[1:], math.IsNaN)))
-	}
-	for turbine, place := range found {
-		place.Input, place.Tested = place.Input/float64(values[turbine]), place.Input > 0
 	}
 	slices.SortStableFunc(alerts, func(a, b ontrends.Alert) int { return int(a.Period - b.Period) })
 	for _, a := range alerts {
@@ -112,6 +100,10 @@ func rehearseOnTrends(job ontrends.Job) (map[int]*records.RehearsedPlace, error)
 		} else if place.Alerts++; len(place.First) < mostListed {
 			place.First = append(place.First, records.WouldRaise{Key: a.Key, Severity: a.Severity, Time: a.Period.End(), Value: a.Value})
 		}
+	}
+	for turbine, place := range found {
+		place.Input /= float64(values[turbine])
+		place.Tested = place.Alerts > 0 || place.Tested && place.Input >= ontrends.LeastShare(job.Condition)
 	}
 	return found, err
 }

@@ -35,10 +35,17 @@ function firstOf(place: TriedPlace): string {
 }
 
 /** Gives a count only of what could be judged. */
-function verdictOf(places: TriedPlace[], past: string, alerts: string): string {
+function verdictOf(places: TriedPlace[], past: string, alerts: string, trends?: boolean): string {
   const untested = places.filter((place) => !place.tested).length;
   if (untested === places.length) return `It could not be tried on ${past}${untested ? ": there was too little to judge" : ""}.`;
-  return `On ${past} it would have raised ${alerts}.${untested ? ` It could not be tried on ${untested} of ${count(places.length, "turbine")}.` : ""}`;
+  const share = places.reduce((sum, place) => sum + (place.tested ? place.input_share : 0), 0) / (places.length - untested);
+  const possible = places.reduce((sum, place) => sum + (place.possible ?? 0), 0);
+  return [
+    `On ${past} it would have raised ${alerts}.`,
+    untested > 0 && `It could not be tried on ${untested} of ${count(places.length, "turbine")}.`,
+    trends && share < 0.99 && `It had a result for only ${Math.floor(100 * share)}% of that time.`,
+    possible > 0 && `On samples, one was possible in ${count(possible, "ten-minute period")}.`,
+  ].filter(Boolean).join(" ");
 }
 
 function Result({ text, farm }: { text: string; farm: number }): VNode {
@@ -51,7 +58,7 @@ function Result({ text, farm }: { text: string; farm: number }): VNode {
   const stopped = places.length ? `Stopped before the end: ${sofar}.` : `It could not be tried on ${past}.`;
   return (
     <div class="stack">
-      <p role="status"><b>{done ? verdictOf(places, past, alerts) : error ? stopped : `Trying: ${sofar}.`}</b></p>
+      <p role="status"><b>{done ? verdictOf(places, past, alerts, trends) : error ? stopped : `Trying: ${sofar}.`}</b></p>
       {active > 0 && <p><b>Besides, {count(active, "alert")} would have been active already when the span began.</b></p>}
       {caveats && <p class="quiet">{caveats.join(" ")}</p>}
       <Problem error={error} />
