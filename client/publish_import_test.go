@@ -106,3 +106,14 @@ func TestAnIncarnationOfTheFarmsIsRefused(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestAChangeOfUnitIsToldAfterARenameToo(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.replaceOil(func(k *catalog.Kind) { k.Name, k.Unit = "sump temp", "°F" })
+		p.send(2 * tenth)
+		time.Sleep(tenth)
+		if err := p.Add(p.oil, time.Now(), 60); !errors.Is(err, ErrUnitChanged) {
+			p.Errorf("in the old unit: %v", err)
+		}
+	})
+}

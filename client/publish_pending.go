@@ -98,14 +98,19 @@ func (p *pendingSamples) follow(known *knownSensors, flushed, offset sample.Time
 	}
 	p.catalogue = known.version
 	for _, k := range p.kinds {
-		k.hasOtherUnit = !known.has(k.id) && slices.ContainsFunc(known.kinds, func(now catalog.Kind) bool { return now.Name == k.was.Name && now.Unit != k.was.Unit })
-		i := slices.IndexFunc(known.kinds, func(now catalog.Kind) bool {
-			return now.Name == k.was.Name && now.Unit == k.was.Unit && now.Count >= k.was.Count && slices.Equal(now.Tags, k.was.Tags)
-		})
-		if i < 0 || known.kinds[i].OnChange == k.onChange {
+		if k.hasOtherUnit = false; known.has(k.id) {
+			k.was = known.kinds[k.id] // Its unit is the same, and its names may not be.
 			continue
 		}
-		k.id, k.onChange = known.kinds[i].ID, known.kinds[i].OnChange
+		heirs := known.heirs(&k.was)
+		k.hasOtherUnit = slices.ContainsFunc(heirs, func(now catalog.Kind) bool { return now.Unit != k.was.Unit })
+		i := slices.IndexFunc(heirs, func(now catalog.Kind) bool {
+			return now.Unit == k.was.Unit && now.Count >= k.was.Count && slices.Equal(now.Tags, k.was.Tags)
+		})
+		if i < 0 || heirs[i].OnChange == k.onChange {
+			continue
+		}
+		k.id, k.onChange = heirs[i].ID, heirs[i].OnChange
 		for i := range k.sensors {
 			s := &k.sensors[i]
 			s.held = sample.Point{}
@@ -115,6 +120,21 @@ func (p *pendingSamples) follow(known *knownSensors, flushed, offset sample.Time
 			}
 		}
 	}
+}
+
+// heirs returns the kinds that are now found by a name or tag that found one before.
+func (known *knownSensors) heirs(was *catalog.Kind) (heirs []catalog.Kind) {
+	names := func(k *catalog.Kind) []string { return slices.Concat([]string{k.Name}, k.Former, k.Aliases, k.Tags) }
+	wasCalled := map[string]bool{}
+	for _, name := range names(was) {
+		wasCalled[name] = name != ""
+	}
+	for i := range known.kinds {
+		if now := &known.kinds[i]; now.Count > 0 && slices.ContainsFunc(names(now), func(name string) bool { return wasCalled[name] }) {
+			heirs = append(heirs, *now)
+		}
+	}
+	return heirs
 }
 
 func (known *knownSensors) has(id sample.KindID) bool {
