@@ -72,6 +72,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	cat := j.Picture.Catalog
 	if !j.Full {
 		m.Manifest, cat = withoutNotes(j.Status), ownFarms(cat, j.Picture.Parts)
+		m.contents().Kinds = ownKinds(m.contents().Kinds, cat.Models)
 	}
 	if m.State = m.state(); j.Picture.Rule != nil {
 		rule := j.Picture.Rule

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -39,7 +40,7 @@ func dropNotes(a *api.Alert) {
 	}
 }
 
-// ownFarms returns a catalogue with only the farms of some parts and their models, and not where their turbines listen.
+// ownFarms returns a catalogue with only the farms of some parts, their models and their sensors, and not where their turbines listen.
 func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
 	cat := *fleet
 	cat.Farms = slices.DeleteFunc(slices.Clone(cat.Farms), func(farm catalog.Farm) bool {
@@ -59,7 +60,19 @@ func ownFarms(fleet *catalog.Catalog, parts []plan.Part) *catalog.Catalog {
 		}
 		cat.Farms[i].Turbines = turbines
 	}
+	cat.Kinds = ownKinds(cat.Kinds, cat.Models)
 	return &cat
+}
+
+// ownKinds leaves only the place of each kind that none of some models has.
+func ownKinds(all []catalog.Kind, models []catalog.Model) []catalog.Kind {
+	kinds := slices.Clone(all)
+	for i, k := range kinds {
+		if !slices.ContainsFunc(models, func(m catalog.Model) bool { return slices.Contains(m.Kinds, k.ID) }) {
+			kinds[i] = catalog.Kind{ID: k.ID, Name: fmt.Sprintf("id %d, which is left out", k.ID), Component: "elsewhere", Count: k.Count, Hz: k.Hz, OnChange: k.OnChange}
+		}
+	}
+	return kinds
 }
 
 // ownPlan returns a plan that lists no turbines but those of a catalogue's farms.

@@ -1,12 +1,14 @@
 package export
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
@@ -15,7 +17,9 @@ func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
 	j := scene(t)
 	cat, p := j.Picture.Catalog, j.Status.Picture
 	cat.Farms = append(cat.Farms, catalog.Farm{ID: 2, Name: "secret farm", Turbines: cat.Farms[0].Turbines})
-	cat.Models = append(cat.Models, catalog.Model{Name: "secret model", Kinds: cat.Models[0].Kinds})
+	rival := catalog.Kind{ID: sample.KindID(len(cat.Kinds)), Name: "secret sensor", Component: "gearbox", Count: 1, Hz: 1, Tags: []string{"secret tag"}}
+	cat.Kinds, p.Kinds = append(cat.Kinds, rival), append(p.Kinds, rival)
+	cat.Models = append(cat.Models, catalog.Model{Name: "secret model", Kinds: append(slices.Clone(cat.Models[0].Kinds), rival.ID)})
 	ack := api.Ack{Note: "secret note"}
 	p.Review = &api.Review{Note: "secret review"}
 	p.Alert.Review, p.Alert.Ack, p.Alert.Notes = p.Review, &ack, []api.Note{{Ack: ack}}
@@ -30,7 +34,7 @@ func TestOnlyAFullExportHasNotesAndOtherFarms(t *testing.T) {
 			for _, file := range unpack(t, j, Options{Format: Parquet}) {
 				all.Write(file.Data)
 			}
-			for _, secret := range []string{"secret farm", "secret model", "secret note", "secret review"} {
+			for _, secret := range []string{"secret farm", "secret model", "secret sensor", "secret tag", "secret note", "secret review"} {
 				if has := strings.Contains(all.String(), secret); has != j.Full {
 					t.Errorf("full %v: has %q: %v", j.Full, secret, has)
 				}
