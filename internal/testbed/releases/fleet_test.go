@@ -28,12 +28,12 @@ import (
 
 // commits has each earlier release's. Programs are named by their releases, and lie in programs.
 var (
-	commits  = map[string]string{refused: "ce343fc", previous: "20b30393"}
+	commits  = map[string]string{refused: "ce343fc", previous: "20b30393", latest: "0e656414"}
 	programs string
 )
 
-// Today's program works beside the previous release, and not beside the one before.
-const refused, previous, today = "0.2.0", "0.3.0", "today"
+// Today's program works beside the latest release and the previous one, and not beside the one before.
+const refused, previous, latest, today = "0.2.0", "0.3.0", "0.4.0", "today"
 
 func TestMain(m *testing.M) {
 	programs = must.Get(os.MkdirTemp("", "releases-"))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -200,4 +201,23 @@ func TestAnEarlierReleaseIsRefusedWithNothingLost(t *testing.T) {
 		m.run(today)
 	}
 	f.alerts(f.hq[0], 1, complete)
+}
+
+// The alert is active throughout, and its window has the restarts.
+func TestAFleetOfTheLatestReleaseIsUpgradedInTheMiddleOfAnAlert(t *testing.T) {
+	f := newFleet(t, latest, 3)
+	f.overheatAfter(40 * time.Second)
+	before := f.alerts(f.hq[0], 1, func(a api.Alert) bool { return a.Snapshot != "" })[0]
+	for _, m := range f.hq {
+		m.run(today)
+		f.ready(f.hq...)
+	}
+	for _, m := range f.edges {
+		m.run(today)
+	}
+	f.ready(f.edges...)
+	for _, m := range slices.Concat(f.hq, f.edges) {
+		f.alerts(m, 1, func(a api.Alert) bool { return complete(a) && a.ID == before.ID && a.Snapshot == before.Snapshot })
+	}
+	f.refusesToGoBack(f.edges[0], latest)
 }
