@@ -29,6 +29,7 @@ type Clock struct {
 	epoch     sample.Time
 	order     string
 	zone      *time.Location // Of dates that name none. Nil if nothing says.
+	seasonal  *time.Location // An offset that the file names, which may be only one season's.
 	vagueZone string         // What the heading calls it, if that doesn't settle it.
 	doubt     string         // Why the times can't be read, if the heading or the first rows leave that open.
 

@@ -20,6 +20,9 @@ var (
 	zoneInTitle    = regexp.MustCompile(`(?i)^[# ]*time[ _]?zone[ :=]+(.*\S)`)
 	// Beside other words, as in "CET (UTC+01:00)" or "(UTC) Dublin", an offset may be only that of winter.
 	onlyOffset = regexp.MustCompile(`(?i)^(utc|gmt|[-+−\d:() ])+$`)
+	allYear    = regexp.MustCompile(`(?i)universal|fixed|(no|without) (daylight|dst|summer)`)
+	// A heading always has other words, so there it takes a zone's short name, or a place's after the offset.
+	offsetAndPlace = regexp.MustCompile(`\((UTC|GMT)[-+\d:]*\) ([A-Z][a-z]+)`)
 )
 
 // titleZone returns what a line above the header, such as "# Time zone: UTC", says.
@@ -49,6 +52,13 @@ func zoneIn(text string) *time.Location {
 	return time.FixedZone("", seconds)
 }
 
+// namesRegion reports whether a heading has a region beside its offset.
+func namesRegion(heading string) bool {
+	m := offsetAndPlace.FindStringSubmatch(heading)
+	isPlace := m != nil && !strings.HasPrefix(m[2], "Time") && !strings.HasPrefix(m[2], "Date")
+	return isPlace || vagueInHeading.MatchString(offsetInHeading.ReplaceAllString(heading, " "))
+}
+
 // findZone takes the zone of dates that name none from their heading, or else from a line above it, or else from the options.
 func (c *Clock) findZone() {
 	var heading string
@@ -56,15 +66,27 @@ func (c *Clock) findZone() {
 		heading += c.r.Columns[i].Heading + " " + c.r.Columns[i].Unit + " "
 	}
 	title := c.r.layout.titleZone()
-	if zone := zoneIn(heading); zone != nil {
-		c.zone = zone
-	} else if zone := zoneIn(title); zone != nil && (zone.String() != "" || onlyOffset.MatchString(title)) {
+	text, isSeasonal := heading, namesRegion(heading)
+	if zoneIn(heading) == nil {
+		text, isSeasonal = title, !onlyOffset.MatchString(title)
+	}
+	if zone := zoneIn(text); zone != nil && (zone.String() != "" || !isSeasonal || allYear.MatchString(text)) {
 		c.zone = zone
 	} else if c.r.options.Zone != "" {
-		c.zone = c.r.zone
+		c.zone, c.seasonal = c.r.zone, zone
 	} else if m := vagueInHeading.FindStringSubmatch(heading + title); m != nil {
 		c.vagueZone = m[1]
 	}
+}
+
+// checkSeason refuses a zone from the options that has the file's offset in neither half of a year.
+func (c *Clock) checkSeason(year int) error {
+	for _, month := range [...]time.Month{time.January, time.July} {
+		if c.seasonal == nil || time.Date(year, month, 1, 0, 0, 0, 0, c.zone).Equal(time.Date(year, month, 1, 0, 0, 0, 0, c.seasonal)) {
+			return nil
+		}
+	}
+	return c.r.Errorf(c.Columns[0], "the file's heading or title names UTC%s, which is never the time in %s: leave out --zone, or correct the file", time.Time{}.In(c.seasonal).Format("-07:00"), c.zone)
 }
 
 // place turns what a wall clock showed into an instant. In the hour that comes twice in
@@ -80,6 +102,9 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 		}
 		c.last = wall
 		return wall, nil
+	}
+	if err := c.checkSeason(wall.UTC().Year()); err != nil {
+		return 0, err
 	}
 	offsetAt := func(t sample.Time) sample.Time {
 		_, seconds := t.UTC().In(c.zone).Zone()

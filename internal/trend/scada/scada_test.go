@@ -97,10 +97,21 @@ func TestNoValueIsChangedOrDroppedSilently(t *testing.T) {
 			"1 Jun 00:00 T1 power 5 NaN NaN NaN; 1 Jun 00:00 T1 wind speed 6 NaN NaN NaN"},
 		"a zone above the headings": {"# Time zone: Europe/Stockholm\n#\n# time,turbine,power\n2024-03-01 01:10,1,5", Options{}, power},
 		"a zone's winter offset":    {"# Time zone: CET (UTC+01:00)\n# time,turbine,power\n2024-07-01 02:00,1,5", berlin, "1 Jul 00:00 T1 power 5 NaN NaN NaN"},
+		"that in the heading":       {"time CET (UTC+01:00),turbine,power\n2024-07-01 02:00,1,5", berlin, "1 Jul 00:00 T1 power 5 NaN NaN NaN"},
+		"UTC by its long name":      {"# Time zone: (UTC) Coordinated Universal Time\n# time,turbine,power" + at + "1,5", berlin, power},
+		"UTC all year":              {"# Time zone: UTC (no daylight saving)\n# time,turbine,power" + at + "1,5", berlin, power},
 		"that and another zone":     {"# Time zone: UTC\n# time,turbine,power" + at + "1,5", berlin, power},
 	} {
 		if got := read(c.text+"\n", c.options); got != c.want {
 			t.Errorf("%s:\ngot  %s\nwant %s", name, got, c.want)
 		}
+	}
+}
+
+func TestAZoneThatNeverHasTheFilesOffsetIsRefused(t *testing.T) {
+	var berlin Options
+	berlin.Zone = "Europe/Berlin"
+	if got := read("# Time zone: (UTC) Dublin\n# time,turbine,power\n2024-07-01 02:00,1,5\n", berlin); !strings.Contains(got, "UTC+00:00, which is never the time in Europe/Berlin") {
+		t.Error(got)
 	}
 }
