@@ -123,7 +123,35 @@ func (s *step) rawLimit(v *value) limit {
 		s.stop(t.span, noFix, "I don't know the unit '%s'. %s", s.typed(t.span), v.measuredIn()+".")
 	}
 	l.at = s.since(from)
+	s.refuseUnknownRate(l, v)
+	s.questionPrefix(l, v)
 	return l
+}
+
+// refuseUnknownRate stops at a rate whose unit goes on beyond what could be read of it.
+func (s *step) refuseUnknownRate(l limit, v *value) {
+	next := s.look(0)
+	isUnit := next.kind == word && !l.hasUnit && (strings.Contains(next.text+s.look(1).text, "/") || s.look(1).text == "per" || v.symbol != "" && strings.HasSuffix(next.text, foldUnit(v.symbol)))
+	if v.per == 0 || l.per != 0 || !isUnit && next.text != "/" && next.text != "per" {
+		return
+	}
+	first, last := s.at, s.at
+	for s.tokens[first-1].span != l.digits {
+		first--
+	}
+	for last+1 < len(s.tokens) && (s.tokens[last+1].start == s.tokens[last].end || s.tokens[last].text == "per" || s.tokens[last].kind == number) {
+		last++
+	}
+	at := s.tokens[first].to(s.tokens[last].span)
+	s.stop(at, noFix, "I don't know the unit '%s'. Work the limit out in %s/s, %[2]s/min or %[2]s/h.", s.typed(at), v.symbol)
+}
+
+// questionPrefix asks about milli for mega, or the reverse, in a unit that only the catalogue knows.
+func (s *step) questionPrefix(l limit, v *value) {
+	typed := strings.TrimSpace(strings.TrimPrefix(s.typed(l.at), s.typed(l.digits)))
+	if l.hasUnit && l.unit.quantity == "in "+v.symbol && len(v.symbol) > 1 && slices.Contains([]string{"mM", "Mm"}, typed[:1]+v.symbol[:1]) {
+		s.ask(l.at, noFix, "I read '%s' as %s, since I can't convert this unit. If you meant another, work the limit out in %s.", s.typed(l.at), v.write(l.x), v.measure)
+	}
 }
 
 // refuseMisspeltUnit stops at a word that is nearly the full name of one of a value's units.
