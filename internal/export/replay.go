@@ -24,12 +24,13 @@ type source struct {
 	groups map[sample.Group]sample.Span
 	wanted []sample.Group
 	done   bool
+	notes  io.Writer
 }
 
 // Source returns the export for replay, given its Catalog, and tells notes what a
-// rule will not see. Its catalogue has only the turbines and kinds that were exported.
+// rule will not see. Its catalogue has the whole farm, so that sensors which were not exported count as missing.
 func (e *Export) Source(fleet *catalog.Catalog, notes io.Writer) (replay.Source, error) {
-	s := &source{Export: e, farm: e.alert().Farm, groups: map[sample.Group]sample.Span{}}
+	s := &source{Export: e, farm: e.alert().Farm, notes: notes, groups: map[sample.Group]sample.Span{}}
 	lacking, others := 0, false
 	for _, table := range e.Tables {
 		for _, stream := range table.Streams {
@@ -52,7 +53,7 @@ func (e *Export) Source(fleet *catalog.Catalog, notes io.Writer) (replay.Source,
 	if lacking > 0 {
 		fmt.Fprintln(notes, "Some kinds have only some of their sensors here. The others count as silent.")
 	}
-	s.cat = s.trim(fleet)
+	s.cat = &catalog.Catalog{Version: fleet.Version, Kinds: fleet.Kinds, Models: fleet.Models, Farms: []catalog.Farm{*fleet.Farm(s.farm)}}
 	return s, nil
 }
 
@@ -60,31 +61,28 @@ func (s *source) group(stream *Stream) (sample.Group, bool) {
 	return idOf(stream.ID).Place().Group, stream.ID.Step == 0 && stream.ID.Farm == s.farm
 }
 
-func (s *source) trim(fleet *catalog.Catalog) *catalog.Catalog {
-	kinds := map[int][]sample.KindID{}
-	for g := range s.groups {
-		kinds[g.Turbine] = append(kinds[g.Turbine], g.Kind)
-	}
-	cat, farm := &catalog.Catalog{Version: fleet.Version, Kinds: fleet.Kinds}, catalog.Farm{ID: s.farm, Name: fleet.Farm(s.farm).Name}
-	for _, id := range slices.Sorted(maps.Keys(kinds)) {
-		t := *fleet.Farm(s.farm).Turbine(id)
-		slices.Sort(kinds[id])
-		model := catalog.Model{Name: fleet.Models[t.Model].Name, Kinds: kinds[id]}
-		if t.Model = slices.IndexFunc(cat.Models, func(m catalog.Model) bool { return m.Name == model.Name && slices.Equal(m.Kinds, model.Kinds) }); t.Model < 0 {
-			t.Model, cat.Models = len(cat.Models), append(cat.Models, model)
-		}
-		t.Neighbours = slices.DeleteFunc(slices.Clone(t.Neighbours), func(n int) bool { return kinds[n] == nil })
-		farm.Turbines = append(farm.Turbines, t)
-	}
-	cat.Farms = []catalog.Farm{farm}
-	return cat
-}
-
 func (s *source) Describe() replay.Description {
 	return replay.Description{Catalog: s.cat, Farm: s.farm, Start: s.span.From + 1, Absolute: true, OfFleet: true}
 }
 
-func (s *source) Select(groups []sample.Group) { s.wanted = groups }
+// Select says which of the groups were not exported.
+func (s *source) Select(groups []sample.Group) {
+	s.wanted = groups
+	kinds, turbines := map[string]bool{}, map[int]bool{}
+	for _, g := range groups {
+		if _, isHere := s.groups[g]; !isHere {
+			kinds[s.cat.Kinds[g.Kind].Name], turbines[g.Turbine] = true, true
+		}
+	}
+	var labels []string
+	for _, id := range slices.Sorted(maps.Keys(turbines)) {
+		labels = append(labels, s.cat.TurbineLabel(s.farm, id))
+	}
+	if labels != nil {
+		fmt.Fprintf(s.notes, "The export lacks some of the rules' input (%s) on %s (%s). It counts as unknown, so the farm's own alerts could differ.\n",
+			catalog.SomeOf(slices.Sorted(maps.Keys(kinds))), api.Count(len(labels), "turbine"), catalog.SomeOf(labels))
+	}
+}
 
 func (s *source) Locate(sample.Time) (row, line int) { return 0, 0 }
 

@@ -64,4 +64,14 @@ func TestARuleMeansInAnExportWhatItDoesOnTheFarm(t *testing.T) {
 			t.Errorf("%q alerts on turbines %q, want %q", rule, got, want)
 		}
 	}
+
+	for _, rule := range []string{"group by farm | count above -1000 | alert if below 5", "alert if silent for 5s"} {
+		var out, notes strings.Builder
+		job := replay.Job{Rules: replay.File{Reader: strings.NewReader("read oil temp | " + rule)}, Fleet: must.Get(e.Catalog()), Out: &out, Notes: &notes}
+		job.Source = must.Get(e.Source(job.Fleet, &notes))
+		must.Do(job.Run(t.Context()))
+		if all := notes.String() + out.String(); !strings.Contains(all, "0 alerts") || !strings.Contains(all, "(oil temp) on 1 turbine (5)") {
+			t.Errorf("with turbine 5 not exported, %q gives: %s", rule, all)
+		}
+	}
 }

@@ -1,12 +1,11 @@
-# pilot-10: Replay takes an export's turbines for the whole farm
+# pilot-10: replay takes an export's turbines for the whole farm
 
-**Found by** an independent test of the product as a site would first use it.
+**Found by** an independent pilot. The farm's total, over one turbine's export, raised a critical alert that the farm never had.
 
-- **Steps:** Six turbines give 2,000 kW each. Export one turbine's alert. Replay `read power | group by farm | take total | critical if below 7000`.
-- **Expected:** No alert, or a word of the absent turbines. **Got:** "The snapshot is complete", and a critical alert: the farm is 2000 kW.
-- **Also:** A turbine whose gate's sensor was not exported is passed over unsaid. A real trip in the export gave "0 alerts".
-- **Control:** The export has the whole farm's power.
-- **Cause:** `trim` in internal/export/replay.go takes absent turbines and kinds out of the catalogue, so they are no missing members. `Source` has no note for them.
-- **Elsewhere:** Counts, feeders, and `compare with farm` over a few neighbours.
+**Cause.** What was not exported was taken out of the catalogue, so nothing was missing.
 
-**Open.** No fix has been tried.
+**Fix.** The catalogue keeps the whole farm, and absent streams are lost input, as they would be live. A note names them.
+
+**Test.** `TestARuleMeansInAnExportWhatItDoesOnTheFarm`.
+
+**Cost.** A rule on a sensor that the export lacks is no longer refused. It is reported as never tested.
