@@ -99,7 +99,9 @@ func TestAnEditIsTriedOnVerdicts(t *testing.T) {
 		read + "alert if above 100":                                 "It keeps 0 of 2 real faults, and drops 2 of 2 false alarms.",
 		read + "alert if above 95 | except farm 1 turbine 2":        "It keeps 1 of 2 real faults, and drops 1 of 2 false alarms.",
 		read + "rolling mean 1 day | alert if above 95":             "can't tell for 2 real faults and 2 false alarms",
-		read + "alert if above 95 for 5 min":                        "can't tell for 2 real faults and 2 false alarms",
+		read + "alert if above 95 for 5 min":                        "drops 1 of 2 false alarms. The snapshots can't tell for 2 real faults and 1 false alarm.",
+		read + "alert if above 95 for 40s":                          "drops 1 of 2 false alarms. The snapshots can't tell for 2 real faults and 1 false alarm.",
+		read + "rolling mean 40s | alert if above 95":               "can't tell for 2 real faults and 2 false alarms",
 		read + "alert if above 95 | only while bolt load 1 above 5": "can't tell for 2 real faults and 2 false alarms",
 	} {
 		if got := must.Get(site.TryOnVerdicts(t.Context(), rule.ID, text)); !strings.Contains(got.Summary, want) {

@@ -1,12 +1,11 @@
-# office-11: Rules apply and the API start a rule that would alert everywhere at once, with no question
+# office-11: a file or a program starts a rule that alerts everywhere, with no question
 
-**Found by** an independent test of the API, access and webhooks.
+**Found by** an independent test of the API, and one of the pages (screen-8). `rules add` asked about `above 9.5` on oil at 60 °C, and `rules apply` started it.
 
-- **Steps:** All oil is at 60 °C. A file has `alert if above 9.5`. `rules add FILE` asks, since it would alert on every turbine now, and starts nothing. Then `rules apply FILE`.
-- **Expected:** The same question.
-- **Got:** Status 0, the rule in force, and an alert on every turbine.
-- **Repeats:** 2 of 2. Control: a limit beyond the sensor's range is refused.
-- **Cause:** `compile` in internal/web/rules/rules.go checks with no live values. Only `CheckRule` fetches those, and neither `rulesApply` nor `ApplyRules` uses it.
-- **Elsewhere:** `apply --dry-run`, and `POST` or `PATCH /rules` from a program.
+**Cause.** Only the editor's check fetched current values. Saving checked without them, so the question depended on the client.
 
-**Open.** No fix has been tried.
+**Fix.** The server fetches them for every new text that is not confirmed, before it takes the lock for edits.
+
+**Test.** `TestEveryWayToSaveARuleAsksIfItWouldAlertEverywhere`.
+
+**Cost.** Such a save waits for the farms' values, as a check does. A program that means such a rule must send `confirm`.

@@ -1,11 +1,11 @@
-# pilot-6: Trying a text on verdicts calls a fault dropped when its snapshot is too short to show the hold
+# pilot-6: a try on verdicts drops a fault whose snapshot can't show the hold
 
-**Found by** an independent test of the product as a site would first use it.
+**Found by** an independent pilot, and a test of the pages (screen-12). `above 95 for 40s` was said to drop the very fault that it had raised.
 
-- **Steps:** `above 95 for 40s` fires on a fault of 45 s. Review it as a real fault. Try the same text, and `above 90 for 40s`.
-- **Expected:** `kept`, or `not known`. **Got:** `dropped`, for both. So a false alarm would seem cured by an edit that cures nothing.
-- **Control:** `for 20s`.
-- **Cause:** `savedSpan` in internal/web/rules/verdicts.go judges any text that is warm by 15 s after the alert. That takes in holds of 30 to 42 s, which the snapshot can't show.
-- **Elsewhere:** An edit that lengthens a window into that range, and `times in`.
+**Cause.** Any text that was warm by 15 s after the alert was judged, and no alert meant dropped.
 
-**Open.** No fix has been tried.
+**Fix.** Dropped needs evidence: the windows are full by the alert's time, and each time beyond the limit begins and ends inside the snapshot. Only to move the 15 s would have left a longer hold dropping a fault that outlasts the snapshot.
+
+**Test.** `TestAnEditIsTriedOnVerdicts`.
+
+**Cost.** One more pass over the snapshot for each test with a `for`.

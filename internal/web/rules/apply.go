@@ -24,10 +24,18 @@ func (s *Server) ApplyRules(c *serve.Call) (any, error) {
 	if len(req.Rules) == 0 || len(req.Rules) > maxRules {
 		return nil, serve.BadRequest("give 1 to %d rules, not %d", maxRules, len(req.Rules))
 	}
+	var texts []string
+	for _, rule := range req.Rules {
+		texts = append(texts, rule.Text)
+	}
+	live, err := s.readingsToSave(c, req.Confirm, texts...)
+	if err != nil {
+		return nil, err
+	}
 	var out api.Applied
 	var changes []model.RuleChange
-	err := s.Edit(c, func(config *records.Config, e *model.Edit) (err error) {
-		if out, err = s.planChanges(c, &req, config, e); err != nil {
+	err = s.Edit(c, func(config *records.Config, e *model.Edit) (err error) {
+		if out, err = s.planChanges(c, &req, live, config, e); err != nil {
 			return err
 		}
 		if changes = e.Rules; changes == nil {
@@ -51,7 +59,7 @@ func (s *Server) ApplyRules(c *serve.Call) (any, error) {
 }
 
 // planChanges fills an edit, and counts the rules that it leaves alone.
-func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, config *records.Config, e *model.Edit) (api.Applied, error) {
+func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, live lang.Live, config *records.Config, e *model.Edit) (api.Applied, error) {
 	out := api.Applied{Changes: []api.RuleChange{}}
 	inForce := map[string]*records.Rule{}
 	for i := range config.Rules {
@@ -64,7 +72,7 @@ func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, config *recor
 			return out, serve.BadRequest("%s: %s already has that name", source, first)
 		}
 		sources[name] = source
-		rule, err := s.nextVersion(config, inForce[name], want, req.Confirm)
+		rule, err := s.nextVersion(config, inForce[name], want, live, req.Confirm)
 		if refusal, ok := errors.AsType[*api.Error](err); ok {
 			refusal.Message = source + ": " + refusal.Message
 		}
@@ -103,7 +111,7 @@ func (s *Server) planChanges(c *serve.Call, req *api.ApplyRequest, config *recor
 }
 
 // nextVersion returns the rule as it is wanted, or nil if it is so already. old may be nil.
-func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api.NamedRule, confirmed bool) (*records.Rule, error) {
+func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api.NamedRule, live lang.Live, confirmed bool) (*records.Rule, error) {
 	if old == nil && want.Version != 0 {
 		return nil, serve.Conflict("no rule of that name is in force any more")
 	}
@@ -116,7 +124,7 @@ func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api
 	if !isSameText {
 		rule.Text, rule.Test = want.Text, false
 	}
-	check, err := compile(&rule, s.Names.Of(config.Catalog), confirmed || isSameText)
+	check, err := compile(&rule, s.Names.Of(config.Catalog), live, confirmed || isSameText)
 	if err := cmp.Or(err, checkName(&records.Config{}, &rule)); err != nil {
 		return nil, err
 	}

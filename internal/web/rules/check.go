@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 	"unicode/utf16"
 
@@ -25,7 +26,7 @@ func (s *Server) CheckRule(c *serve.Call) (any, error) {
 	// Someone who is typing waits for no farm.
 	var live lang.Live
 	if req.Cursor == nil {
-		if live, err = s.readingsFor(c, req.Text, config.Catalog); err != nil {
+		if live, err = s.readingsFor(c, config.Catalog, req.Text); err != nil {
 			return nil, err
 		}
 	}
@@ -47,7 +48,7 @@ func (s *Server) CheckRule(c *serve.Call) (any, error) {
 	})(c)
 }
 
-// maxLiveSensors bounds, for each turbine, the values that a check brings over the links.
+// maxLiveSensors bounds, for each turbine, the values that a check brings over the links at one time.
 const maxLiveSensors = 256
 
 // readings is a lang.Live that notes which kinds it was asked for.
@@ -63,35 +64,77 @@ func (r *readings) Latest(farm int, g sample.Group) []float64 {
 	return r.values[assemble.Place{Farm: farm, Group: g}]
 }
 
-// readingsFor checks a rule to learn which current values a check could use, and fetches those.
+// readingsFor checks some texts to learn which current values a check could use, and fetches those.
 // It returns nil if it asks no farm.
-func (s *Server) readingsFor(c *serve.Call, text string, cat *catalog.Catalog) (lang.Live, error) {
+func (s *Server) readingsFor(c *serve.Call, cat *catalog.Catalog, texts ...string) (lang.Live, error) {
 	gauges, ok := s.Backend.(model.Gauges)
 	if !ok {
 		return nil, nil
 	}
-	var live readings
-	var result lang.Result
-	err := s.Compute(c, func() error {
-		result = s.Names.Of(cat).Check(text, &live)
-		return nil
-	})
-	if err != nil || result.Plan == nil || live.asked == nil {
+	var kinds []sample.KindID
+	for _, text := range texts {
+		if err := s.Compute(c, func() error {
+			kinds = append(kinds, kindsToCheck(s.Names.Of(cat), text)...)
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if kinds == nil {
+		return nil, nil
+	}
+	slices.Sort(kinds)
+	live := &readings{values: map[assemble.Place][]float64{}}
+	for kinds = slices.Compact(kinds); len(kinds) > 0; {
+		n := len(kinds)
+		for sensorsOf(cat, kinds[:n]) > maxLiveSensors {
+			n--
+		}
+		maps.Copy(live.values, gauges.Readings(c.Context(), kinds[:n]))
+		kinds = kinds[n:]
+	}
+	return live, nil
+}
+
+// readingsToSave is readingsFor those of some texts that nobody has confirmed, and that are not in force already.
+func (s *Server) readingsToSave(c *serve.Call, confirmed bool, texts ...string) (lang.Live, error) {
+	if confirmed {
+		return nil, nil
+	}
+	config, err := s.Config()
+	if err != nil {
 		return nil, err
+	}
+	inForce := map[string]bool{}
+	for i := range config.Rules {
+		inForce[config.Rules[i].Text] = true
+	}
+	return s.readingsFor(c, config.Catalog, slices.DeleteFunc(texts, func(text string) bool { return inForce[text] })...)
+}
+
+// kindsToCheck returns those whose current values a text's check could use, unless they are too many.
+func kindsToCheck(names *lang.Vocabulary, text string) []sample.KindID {
+	var live readings
+	result := names.Check(text, &live)
+	if result.Plan == nil || live.asked == nil {
+		return nil
 	}
 	for _, gate := range result.Plan.While {
 		for _, read := range gate.Sensors {
 			live.Latest(0, sample.Group{Kind: read.Kind})
 		}
 	}
-	sensors := 0
-	for _, kind := range live.asked {
+	if sensorsOf(names.Catalog(), live.asked) > maxLiveSensors {
+		return nil
+	}
+	return live.asked
+}
+
+func sensorsOf(cat *catalog.Catalog, kinds []sample.KindID) (sensors int) {
+	for _, kind := range kinds {
 		sensors += cat.Kinds[kind].Count
 	}
-	if sensors > maxLiveSensors {
-		return nil, nil
-	}
-	return &readings{values: gauges.Readings(c.Context(), live.asked)}, nil
+	return sensors
 }
 
 func checkOf(text string, r lang.Result) *api.Check {

@@ -28,7 +28,7 @@ func (s *Server) TryRule(c *serve.Call) (any, error) {
 	}
 	rule := records.Rule{Text: req.Text}
 	if err := s.Compute(c, func() error {
-		_, err := compile(&rule, s.Names.Of(config.Catalog), true)
+		_, err := compile(&rule, s.Names.Of(config.Catalog), nil, true)
 		return err
 	}); err != nil {
 		return nil, err

@@ -60,8 +60,8 @@ func (s *Server) findRule(c *serve.Call, config *records.Config) (*records.Rule,
 }
 
 // compile gives a rule its plan. A rule that is only doubtful passes if confirmed.
-func compile(rule *records.Rule, names *lang.Vocabulary, confirmed bool) (*api.Check, error) {
-	result := names.Check(rule.Text, nil)
+func compile(rule *records.Rule, names *lang.Vocabulary, live lang.Live, confirmed bool) (*api.Check, error) {
+	result := names.Check(rule.Text, live)
 	check := checkOf(rule.Text, result)
 	if result.Outcome == lang.Stop || result.Outcome == lang.Ask && !confirmed {
 		err := serve.Refusal(http.StatusUnprocessableEntity, api.CodeRuleRefused, "%s", check.Message)
@@ -136,10 +136,14 @@ func (s *Server) AddRule(c *serve.Call) (any, error) {
 	if err := c.Read(&req); err != nil {
 		return nil, err
 	}
+	live, err := s.readingsToSave(c, req.Confirm, req.Text)
+	if err != nil {
+		return nil, err
+	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *records.Config, e *model.Edit) error {
+	err = s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		rule := records.Rule{ID: s.HQ.LastRuleID() + 1, Version: 1, Name: strings.TrimSpace(req.Name), Text: req.Text, Trial: req.Trial != nil && *req.Trial}
-		check, err := compile(&rule, s.Names.Of(config.Catalog), req.Confirm)
+		check, err := compile(&rule, s.Names.Of(config.Catalog), live, req.Confirm)
 		if err != nil {
 			return err
 		}
@@ -166,8 +170,12 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 	if err := c.Read(&req); err != nil {
 		return nil, err
 	}
+	live, err := s.readingsToSave(c, req.Confirm, req.Text)
+	if err != nil {
+		return nil, err
+	}
 	var out api.Rule
-	err := s.saveRule(c, func(config *records.Config, e *model.Edit) error {
+	err = s.saveRule(c, func(config *records.Config, e *model.Edit) error {
 		old, err := s.findRule(c, config)
 		if err != nil {
 			return err
@@ -175,7 +183,7 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 		rule := *old
 		rule.Name, rule.Text = cmp.Or(strings.TrimSpace(req.Name), old.Name), cmp.Or(req.Text, old.Text)
 		rule.Trial, rule.Test = *cmp.Or(req.Trial, &old.Trial), old.Test && rule.Text == old.Text
-		check, err := compile(&rule, s.Names.Of(config.Catalog), req.Confirm || rule.Text == old.Text)
+		check, err := compile(&rule, s.Names.Of(config.Catalog), live, req.Confirm || rule.Text == old.Text)
 		if err != nil {
 			return err
 		}
@@ -279,7 +287,7 @@ func (s *Server) UndoRule(c *serve.Call) (any, error) {
 		if earlier != nil {
 			rule, what = *earlier, model.RuleRestored
 			rule.Name = cmp.Or(name, rule.Name)
-			if _, err := compile(&rule, s.Names.Of(config.Catalog), true); err != nil {
+			if _, err := compile(&rule, s.Names.Of(config.Catalog), nil, true); err != nil {
 				return fmt.Errorf("%w: the earlier text no longer fits the catalogue: %s", model.ErrRefused, err.Error())
 			}
 			if err := s.keepsMeaning(earlier, config.Catalog); err != nil {

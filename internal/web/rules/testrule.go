@@ -53,7 +53,7 @@ func (s *Server) StartTest(c *serve.Call, id trust.Identity) (any, error) {
 			return serve.Conflict("turbine %d has no ordinary sensor that reports all the time", turbine.ID)
 		}
 		rule := records.Rule{ID: test.Rule, Version: 1, Name: testRuleName(req.Farm), Test: true, Text: fmt.Sprintf(testRuleText, test.Sensor, req.Farm, turbine.ID)}
-		_, err := compile(&rule, s.Names.Of(cat), true)
+		_, err := compile(&rule, s.Names.Of(cat), nil, true)
 		addChange(e, c, model.RuleAdded, rule)
 		return err
 	})

@@ -37,7 +37,7 @@ func (s *Server) TryOnVerdicts(c *serve.Call) (any, error) {
 		if err != nil {
 			return err
 		}
-		if _, err := compile(&records.Rule{Text: req.Text}, s.Names.Of(config.Catalog), true); err != nil {
+		if _, err := compile(&records.Rule{Text: req.Text}, s.Names.Of(config.Catalog), nil, true); err != nil {
 			return err
 		}
 		alerts, err = s.Backend.Alerts(c.Context(), model.Query{Rule: rule.ID, Limit: mostSearched})
@@ -91,29 +91,79 @@ func tryOnPicture(out *api.VerdictTried, rule lang.Result, pic *assemble.Picture
 	if span, out.Why = savedSpan(c, pic, groups); out.Why != "" {
 		return nil
 	}
-	out.Outcome = api.Dropped
-	for _, p := range stage.Partitions(c, pic.Catalog, alert.Farm) {
-		if key.Turbine != 0 && p.Turbine != 0 && p.Turbine != key.Turbine {
+	saved := savedInput{pic, key, groups, span}
+	events, err := saved.run(c)
+	if err != nil || len(events) > 0 {
+		out.Outcome = api.Kept
+		return err
+	}
+	if out.Why, err = saved.doubt(c); out.Why == "" {
+		out.Outcome = api.Dropped
+	}
+	return err
+}
+
+// savedInput is what a picture has for a rule's alerts on one turbine or, with the zero key, anywhere.
+type savedInput struct {
+	pic    *assemble.Picture
+	key    plan.Key
+	groups []sample.Group
+	span   sample.Span
+}
+
+func (in *savedInput) run(c *plan.Condition) (events []stage.Event, err error) {
+	farm := in.pic.Alert.Farm
+	for _, p := range stage.Partitions(c, in.pic.Catalog, farm) {
+		if in.key.Turbine != 0 && p.Turbine != 0 && p.Turbine != in.key.Turbine {
 			continue
 		}
-		task := stage.New(c, pic.Catalog, alert.Farm, p, span.From)
+		task := stage.New(c, in.pic.Catalog, farm, p, in.span.From)
 		task.KeepNothing()
-		for _, g := range slices.DeleteFunc(task.Inputs(), func(g sample.Group) bool { return !slices.Contains(groups, g) }) {
-			runs, err := pic.Runs(assemble.Place{Farm: alert.Farm, Group: g})
+		for _, g := range slices.DeleteFunc(task.Inputs(), func(g sample.Group) bool { return !slices.Contains(in.groups, g) }) {
+			runs, err := in.pic.Runs(assemble.Place{Farm: farm, Group: g})
 			if err != nil {
-				return err
+				return nil, err
 			}
 			for run := range sample.Runs(runs) {
 				task.Feed(g.Turbine, run)
 			}
 		}
-		for _, e := range task.Advance(span.To, nil) {
-			if e.Type == stage.Raised && (key.Turbine == 0 || e.Key.Turbine == key.Turbine) {
-				out.Outcome = api.Kept
+		events = task.Advance(in.span.To, events)
+	}
+	return slices.DeleteFunc(events, func(e stage.Event) bool { return in.key.Turbine != 0 && e.Key.Turbine != in.key.Turbine }), nil
+}
+
+// doubt says why a rule that raises nothing in the saved time might yet have rung for the same fault, or nothing.
+func (in *savedInput) doubt(c *plan.Condition) (string, error) {
+	const looksBack = "the text looks back further than its snapshot goes"
+	warm := in.span.From + c.LookBack() + plan.StaleAfter(c.Read)
+	for _, test := range c.Tests {
+		needs := test.Within
+		if test.Check == plan.Stuck {
+			needs += test.For
+		}
+		if warm+needs > in.pic.Alert.Time {
+			return looksBack, nil
+		}
+		if test.For == 0 || test.Check == plan.Stuck {
+			continue
+		}
+		// With no hold, its episodes are the times beyond the limit. One that either end cuts off may have lasted for any time.
+		bare := *c
+		test.For, test.Times, test.Within = 0, 0, 0
+		bare.Tests, bare.Clear = []plan.Test{test}, plan.Clear{}
+		events, err := in.run(&bare)
+		isOpen := map[plan.Key]bool{}
+		for _, e := range events {
+			if isOpen[e.Key] = true; e.Type != stage.Raised && e.Type != stage.Checked {
+				delete(isOpen, e.Key)
 			}
 		}
+		if err != nil || len(isOpen) > 0 || slices.ContainsFunc(events, func(e stage.Event) bool { return e.Time <= warm }) {
+			return "the value is beyond the limit at an end of its snapshot, which is too short to show the text's 'for'", err
+		}
 	}
-	return nil
+	return "", nil
 }
 
 // isMerged reports whether a rule's alerts are about a feeder or a farm.
@@ -143,9 +193,6 @@ func savedSpan(c *plan.Condition, pic *assemble.Picture, groups []sample.Group) 
 	for _, test := range c.Tests {
 		if test.Check == plan.Silent {
 			return span, "a snapshot doesn't say when its samples arrived, which is what silent tests"
-		}
-		if span.From+c.Leeway(test.Severity) > pic.Alert.Time+plan.After/2 {
-			return span, "the edit looks back further than its snapshot goes"
 		}
 	}
 	return span, ""
