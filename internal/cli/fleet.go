@@ -83,7 +83,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 			problems = append(problems, fmt.Sprintf("farm %d: %s", f.ID, problem))
 		}
 		if f.LastContact == 0 && len(f.Edges) == 0 {
-			return []any{name, f.Alerting, "never heard from", "", "", "", "", ""}
+			return []any{name, alertingOf(f), "never heard from", "", "", "", "", ""}
 		}
 		var live int
 		var lag float64
@@ -124,7 +124,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if f.SilentTurbines != nil {
 			sensors += ", " + api.Numbered("turbine", f.SilentTurbines) + " silent"
 		}
-		return []any{name, f.Alerting, link, rules, outOf(live, len(f.Edges)), sensors, upload, fmt.Sprintf("%.1f s", lag)}
+		return []any{name, alertingOf(f), link, rules, outOf(live, len(f.Edges)), sensors, upload, fmt.Sprintf("%.1f s", lag)}
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
@@ -182,4 +182,11 @@ func openCommand() *cobra.Command {
 		link, err := s.SignInLink(s.Ctx, cmp.Or(strings.Join(s.Args, ""), "/"))
 		return s.show(map[string]string{"url": link}, err, func() { s.say("%s", link) })
 	})
+}
+
+func alertingOf(f *api.Farm) string {
+	if f.NoRule && f.Alerting == api.AlertingYes {
+		return "NO RULE covers it"
+	}
+	return f.Alerting
 }

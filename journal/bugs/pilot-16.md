@@ -1,9 +1,11 @@
-# pilot-16: A group's alert can name sensors that its turbine or station lacks
+# pilot-16: a group's alert names sensors that its place lacks
 
-**Found by** an independent test of the product as a site would first use it.
+**Found by** an independent pilot. A silent met mast with 8 sensors read "gearbox oil temp and 168 more".
 
-- **Steps:** `read all sensors | group by turbine | alert if silent for 10s`, which `doctor` recommends. The met mast stops.
-- **Got:** "met mast: gearbox oil temp and 168 more, silent for 10 s". The mast has 8 sensors.
-- **Cause:** `subjectOf` in internal/web/alerts/wording.go lists the rule's kinds on all models.
+**Cause.** `subjectOf` listed the rule's kinds on all models.
 
-**Open.** No fix has been tried.
+**Fix.** It lists those of the alert's own turbine, feeder or farm.
+
+**Test.** `TestAGroupsAlertNamesOnlyItsOwnSensors`.
+
+**Cost.** None.

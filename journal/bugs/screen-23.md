@@ -4,8 +4,8 @@ An independent test of the pages in a browser found it. With only a rule of farm
 
 **Cause.** Watching went by machines and sensors alone.
 
-**Fix.** The fleet's answer has `no_rule`, and the pages say so.
+**Fix.** The fleet's answer has `no_rule`, and the pages and `windsnap fleet` say so.
 
-**Test.** `TestTheFleetSaysWhichFarmsNoRuleCovers`.
+**Test.** `TestTheFleetSaysWhichFarmsNoRuleCovers` and `TestAFarmThatNoRuleCoversIsNotShownAsAlerting`.
 
 Setting `alerting` to "no" was rejected: every new site would have a red bar, and programs that wait for "yes" before they add rules would never go on.

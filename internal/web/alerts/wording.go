@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,14 +12,18 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
-// subjectOf names an alert's sensor or, if its rule merges several, their kinds.
+// subjectOf names an alert's sensor or, if its rule merges several, the kinds that its place has.
 func subjectOf(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 	if a.SensorName != "" {
 		return a.SensorName
 	}
 	var names []string
 	for _, read := range p.Read {
-		names = append(names, cat.Kinds[read.Kind].Name)
+		if farm := cat.Farm(a.Farm); farm != nil && slices.ContainsFunc(farm.Turbines, func(t catalog.Turbine) bool {
+			return cmp.Or(a.Turbine, t.ID) == t.ID && cmp.Or(a.Feeder, t.Feeder) == t.Feeder && cat.Has(&t, read.Kind)
+		}) {
+			names = append(names, cat.Kinds[read.Kind].Name)
+		}
 	}
 	names = slices.Compact(names)
 	if len(names) > 2 {

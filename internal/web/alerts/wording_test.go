@@ -1,0 +1,23 @@
+package alerts
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+)
+
+func TestAGroupsAlertNamesOnlyItsOwnSensors(t *testing.T) {
+	cat := must.Get(catalog.Import(nil, strings.NewReader("name,unit,hz,station\npower,kW,1,\nmast wind,m/s,1,met mast"), strings.NewReader("farm,turbine,station\n1,1,\n1,,met mast")))
+	p := lang.Check("read all sensors | group by turbine | alert if silent for 10s", cat, nil).Plan
+	for i, want := range []string{"power", "mast wind"} {
+		a := api.Alert{Farm: 1}
+		a.Turbine = cat.Farms[0].Turbines[i].ID
+		if got := subjectOf(&a, p, cat); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
