@@ -9,4 +9,7 @@
 **Fix** (`flow/ending.go`). What other edges have heard can only end a silence sooner, so a rule of silence alone doesn't wait. With a trial of just that, 30 of 30 orders passed, where 2 of 10 had failed.
 Any other end waits only while the hole is within the rule's look-back, and not once a later episode of its key is active or confirmed.
 
-**Tests.** The seed, `TestAnEndDoesNotWaitForEverForAnEdgeThatIsAway` and `TestAnAlertIsNotActiveBesideTheNextEpisodes`.
+**A second cause** showed in 1 order of 35. An edge that was then lost for good had seen the first silence end, and its notice of the second was taken as given. The run could not see that end, so both were active in one episode.
+An alert that is taken as given now ends the one before it, with `end_unsure` (`endBefore` in `flow/given.go`).
+
+**Tests.** The seed, `TestAnAlertEndsBeforeTheNextThatIsTakenAsGiven`, `TestAnEndDoesNotWaitForEverForAnEdgeThatIsAway` and `TestAnAlertIsNotActiveBesideTheNextEpisodes`.

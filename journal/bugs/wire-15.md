@@ -7,4 +7,6 @@
 - **How often:** 2 of 2.
 - **Cause:** `export/private.go: ownFarms` trims `Farms`, and not `Models`.
 
-**Open.** No fix has been tried.
+**Fix.** The catalogue of an export has only the models of its own farms' turbines.
+
+**Test.** `TestOnlyAFullExportHasNotesAndOtherFarms`. The script that first showed it passes.

@@ -8,4 +8,6 @@
 - **How often:** 2 of 2.
 - **Cause:** `export/lists.go: headline` ignores one alert's standing.
 
-**Open.** No fix has been tried.
+**Fix.** The headline in README.txt, which `verify` also prints, gives any standing but `confirmed`, with its reason.
+
+**Test.** `TestAWithdrawnAlertsExportSaysSo`. The script that first showed it passes.

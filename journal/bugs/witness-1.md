@@ -9,4 +9,6 @@
 - **Cause.** The edge that is dropped from the view still hears the leader, so `presence.Usable` gives nil, and it routes by the view. It offers each entry to a primary that it can't reach (`keep/ticket.go`, `receiver`), and has it only in that ticket. After `commitPatience`, 8 s (`ingest/field/commit.go`, `Start`), `giveUp` in `keep/resend.go` deletes the ticket, also for an `Unawaited` entry that nobody will send again. The MQTT server never asks `Healthy()`, so it goes on reading meanwhile.
 - **Elsewhere** (read, not run). Sparkplug data, which is QoS 0, and wills. A gateway that comes back to the same edge loses everything for as long as the path is broken. Any other state in which a taker has no primary in reach for 8 s.
 
-**Open.** No fix has been tried.
+**Fix.** An entry that no gateway will resend no longer waits for a primary that is out of reach. Its taker logs it, copies it to any live edge in reach, and the audit lists it as a stray (`standIn` in `keep/ticket.go`).
+
+**Test.** `TestWhatNoGatewayWillResendIsKeptThoughItsPrimaryIsOutOfReach`. The script that first showed it passes.

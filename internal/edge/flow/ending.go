@@ -42,7 +42,7 @@ func (t *task) awaitsEdges(f *finding) bool {
 // hasSuccessor reports whether a later episode of an alert's key is confirmed, or shows in its place that the fault is there.
 func (t *task) hasSuccessor(farm *state.State, f *finding) bool {
 	for _, dated := range slices.Backward(farm.Tasks[t.slot].Alerts) {
-		if dated.Time <= f.Ended {
+		if dated.Time < f.Ended || dated.Time <= f.Time {
 			break
 		}
 		if next := farm.Alerts[dated.ID]; next.Key == f.Key && (next.Standing == records.Confirmed || next.Cleared == 0) {

@@ -120,3 +120,22 @@ func TestPartOfAnEpisodesInputRaisesNoSecondAlert(t *testing.T) {
 		f.want(life{confirmed})
 	})
 }
+
+// An edge that is now away had seen the first fault pass, and raised the second.
+func TestAnAlertEndsBeforeTheNextThatIsTakenAsGiven(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.heatUp(1, 10, 1000)
+		f.lack(1, series.Hole{Span: f.span(15, 60), Reason: records.EdgesAway, Open: true})
+		f.runUntil(70)
+		next := f.alerts()[0].Finding()
+		next.Time = f.at(55)
+		f.Apply(state.Command{Notices: []state.Notice{{Finding: next, Alert: next.Alert(1, &records.Rule{ID: 1}, 0)}}})
+		for _, until := range []sample.Time{80, 300} {
+			f.runUntil(until)
+			if got := f.alerts(); len(got) != 2 || got[0].Cleared == 0 || got[0].Cleared > next.Time || !got[0].EndUnsure || got[1].Cleared != 0 {
+				t.Fatalf("at %d s, the first has cleared at %d, and the next at %d", until, got[0].Cleared, got[1].Cleared)
+			}
+			f.restart()
+		}
+	})
+}

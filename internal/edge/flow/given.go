@@ -133,6 +133,7 @@ func (r *run) passStart(believed *finding) {
 		return
 	}
 	r.dropForerunners(believed)
+	r.endBefore(believed)
 	f := &finding{Finding: believed.Finding, id: believed.id, restless: believed.Time, belief: believed.belief, isApart: believed.isApart}
 	f.Ended, f.EndUnsure, f.Unchecked, f.Waited, f.Unproven = 0, false, false, nil, true
 	r.raise(f)
@@ -157,12 +158,30 @@ func (r *run) dropForerunners(believed *finding) {
 // repeats reports whether a provisional alert can only be of an episode that is open, as when edges
 // that were cut off from each other have each raised their own.
 func (r *run) repeats(f, last *finding) bool {
-	if last == nil || f.belief >= asConfirmed || f.Severity > last.Severity || r.testsCodes() {
-		return false
+	return f.belief < asConfirmed && r.needsOwnEpisode(f, last) && !r.mayHaveEnded(last, f.Time)
+}
+
+// needsOwnEpisode reports whether an alert can't be raised while an earlier one of its key is active.
+func (r *run) needsOwnEpisode(f, last *finding) bool {
+	return last != nil && f.Severity <= last.Severity && !r.testsCodes()
+}
+
+// mayHaveEnded reports whether an alert's fault could have passed by some time, in input that the run lacks.
+func (r *run) mayHaveEnded(f *finding, by sample.Time) bool {
+	between := sample.Span{From: f.Time, To: by}
+	return !r.condition().Clear.Manual && between.Len() > r.condition().Clear.For && r.holes.lostIn(between)
+}
+
+// endBefore ends the episode that is open as another is taken as given. The run that raised that one had seen it end.
+func (r *run) endBefore(next *finding) {
+	last := r.last(next.Key)
+	if !r.needsOwnEpisode(next, last) || len(next.Missing)+len(last.Missing) > 0 || !r.mayHaveEnded(last, next.Time) {
+		return
 	}
-	between := sample.Span{From: last.Time, To: f.Time}
-	mayHaveEnded := !r.condition().Clear.Manual && between.Len() > r.condition().Clear.For && r.holes.lostIn(between)
-	return !mayHaveEnded
+	for _, f := range r.open[next.Key] {
+		f.EndUnsure = true
+	}
+	r.end(next.Key)
 }
 
 // passHearing keeps a confirmed silence at its time, even if the last sample before it is now out of reach.
