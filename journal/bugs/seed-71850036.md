@@ -9,7 +9,8 @@
 - `Wait.Ahead` ends at the last arrival in a doubt, even if that message's stamps did not go back. Here it ended 8 ms after the newest sample.
 - `excuseUndated` in `edge/source` renames the whole of a silence that meets that span.
 
-**Fix, not made.** Let only samples that went back move the end of `Ahead`, and rename only the part of a silence that lies in it.
-The second half alone was tried. It left 8 to 16 ms as `not_dated`, so the seed still failed.
+**Fix.** Samples that come on time no longer move the end of that span. One function now gives a piece's reasons from ranked causes, and splits a silence where a cause ends (`edge/source/reasons.go`).
 
-**Test.** The seed is an expected failure.
+**What failed.** Splitting alone left 8 to 16 ms as `not_dated`.
+
+**Tests.** The seed, in `once_failed.txt`, and `TestEachPartOfASilenceGetsTheFirstReasonThatIsTrueOfIt`.

@@ -1,5 +1,9 @@
-# seed-93000311: A gap has a false reason or span, in that seed's story of faults
+# seed-93000311: a dead gateway's silence was listed as `not_dated`
 
 **Found by** an independent test of the engine and its checks.
 
-**Open.** No fix has been tried.
+**It showed** for a gateway with a right clock, which sent each flush newest first and died one message into a flush. All 48 s after that were `not_dated`.
+
+**Cause and fix.** Those of [seed-71850036](seed-71850036.md).
+
+**Test.** The seed, in `once_failed.txt`.

@@ -13,22 +13,25 @@ import (
 // unsynced is how long before a power cut a sample may have been taken, and not have reached a disk.
 const unsynced = sample.Second
 
-// annotate adds to a piece what the ledger knows of its time: the declared rates, and why the farm could take no samples.
-func (s *Stages) annotate(piece *records.Piece) {
+// annotate adds to a piece what the ledger knows of its time: the declared rates, and why the farm could take no samples, besides some causes.
+func (s *Stages) annotate(piece *records.Piece, causes []cause) {
 	table := s.table.Load()
 	if int(piece.Group.Kind) >= len(table.Catalog.Kinds) {
 		return
 	}
 	shape, rates := table.Shape(piece.Group), table.Rates(piece.Group)
 	unlisted := widened(table.Unlisted(piece.Group), shape)
-	excuse(piece, unlisted, records.NotInCatalogue)
 	var unrecorded sample.Spans // Releases before 0.3.0 kept no imports, nor that a ledger was begun again.
 	s.Ledger.Read(func(farm *state.State) { unrecorded = unrecorded.Add(sample.Span{To: farm.LevelledAt}) })
-	excuse(piece, widened(blackouts(table.Deaf), shape).Minus(unlisted), records.FarmDown)
-	excuse(piece, unrecorded, records.ReasonUnknown)
+	causes = append(causes,
+		cause{Spans: unlisted, Reason: records.NotInCatalogue, OfSensors: true},
+		cause{Spans: widened(blackouts(table.Deaf), shape).Minus(unlisted), Reason: records.FarmDown, OfSensors: true},
+		cause{Spans: unrecorded, Reason: records.ReasonUnknown, OfSensors: true},
+	)
 	if s.Gaps != nil {
-		nameGaps(piece, s.Gaps(piece.Group), shape.Period)
+		causes = append(causes, ofConnections(s.Gaps(piece.Group), shape.Period)...)
 	}
+	giveReasons(piece, causes, sample.Now())
 	if shape.OnChange || len(piece.Data) == 0 {
 		return
 	}
@@ -42,14 +45,25 @@ func (s *Stages) annotate(piece *records.Piece) {
 	}
 }
 
-// excuseApart puts a piece's silences down to edges that may have taken samples out of reach, unless their gateway has said that it sent none.
-func (c *channel) excuseApart(ctx context.Context, piece *records.Piece) {
+// takenApart returns when edges that are out of reach may have taken a piece's samples, unless their gateway has said that it sent none.
+func (c *channel) takenApart(ctx context.Context, piece *records.Piece) cause {
 	var apart sample.Spans
 	c.Ledger.Read(func(farm *state.State) { apart = farm.TakenApart() })
 	apart = apart.Clip(piece.Span).Clip(sample.Span{From: sample.Now() - awayLimit, To: sample.Forever})
-	if slices.ContainsFunc(piece.Gaps, func(g records.Gap) bool { return g.Reason == records.SourceSilent && apart.Meets(g.Span) }) {
-		excuseGaps(piece, apart.Minus(unsentIn(c.entries(ctx, piece.Span, false).Entries, c.group.Kind)), records.EdgesAway)
+	if !slices.ContainsFunc(piece.Gaps, func(g records.Gap) bool { return g.Reason == records.SourceSilent && apart.Meets(g.Span) }) {
+		return cause{}
 	}
+	return cause{Spans: apart.Minus(unsentIn(c.entries(ctx, piece.Span, false).Entries, c.group.Kind)), Reason: records.EdgesAway}
+}
+
+// ofConnections takes the gaps that the edges' own connections to a turbine have had.
+// Those go by when messages came, so each counts for a little more than its span.
+func ofConnections(gaps []records.Gap, period sample.Time) (causes []cause) {
+	for _, own := range gaps {
+		span := sample.Span{From: own.Span.From - period - sample.Second, To: own.Span.To + period}
+		causes = append(causes, cause{Spans: sample.Spans{span}, Reason: records.SourceSilent, Detail: own.Detail, IsRough: true, OfSensors: true})
+	}
+	return causes
 }
 
 // blackouts returns the times in which the farm was deaf, each with the moment before.
@@ -69,39 +83,4 @@ func widened(spans sample.Spans, shape series.Shape) (wider sample.Spans) {
 		wider = wider.Add(sample.Span{From: max(span.From, shape.Period-sample.Forever) - shape.Period, To: min(span.To, sample.Forever-shape.Period) + shape.Period})
 	}
 	return wider
-}
-
-// excuse is excuseGaps, for the silences of single sensors too.
-func excuse(piece *records.Piece, spans sample.Spans, reason records.Reason) {
-	excuseGaps(piece, spans, reason)
-	for _, span := range spans.Clip(piece.Span) {
-		if piece.Filled().Meets(span) { // Only headquarters finds the silences of single sensors.
-			piece.Gaps = append(piece.Gaps, records.Note(span, reason))
-		}
-	}
-}
-
-// excuseGaps gives another reason to a piece's silences in some spans, but for those that the source has itself declared.
-// A doubt has a known cause, and keeps that unless the farm was down.
-func excuseGaps(piece *records.Piece, spans sample.Spans, reason records.Reason) {
-	if spans = spans.Clip(piece.Span); len(spans) == 0 {
-		return
-	}
-	var gaps []records.Gap
-	for _, gap := range piece.Gaps {
-		isDeclared := !gap.Open && sample.Now()-gap.Span.To < silentLimit
-		if gap.Reason != records.SourceSilent || gap.Doubted && reason != records.FarmDown || isDeclared {
-			gaps = append(gaps, gap)
-			continue
-		}
-		whole := gap.Span
-		for _, gap.Span = range spans.Holes(whole) {
-			gaps = append(gaps, gap)
-		}
-		gap.Reason, gap.Open = reason, gap.Open || reason == records.EdgesAway
-		for _, gap.Span = range spans.Clip(whole) {
-			gaps = append(gaps, gap)
-		}
-	}
-	piece.Gaps = gaps
 }

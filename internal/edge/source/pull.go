@@ -46,6 +46,8 @@ type pullReply struct {
 	_     struct{} `cbor:",toarray"`
 	Piece records.Piece
 	Mark  records.Mark
+	// Causes is what only the primary knows of the piece's gaps.
+	Causes []cause
 }
 
 // Pull takes a span from the recorder of a group, in at least some edition, and has that edge compress it.
@@ -68,8 +70,7 @@ func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edi
 		return reply.Piece, reply.Mark, nil
 	}
 	if err == nil {
-		blameFarm(&reply.Piece, min(unreadBefore, s.Backlogs.Unread().From(g)))
-		s.annotate(&reply.Piece)
+		s.annotate(&reply.Piece, append(reply.Causes, unreadAfter(min(unreadBefore, s.Backlogs.Unread().From(g)))))
 		s.noteCounts(&reply.Piece)
 	}
 	return reply.Piece, reply.Mark, err
@@ -111,9 +112,10 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	}
 	piece := records.Piece{Group: request.Group, Span: request.Span, Gaps: taken.Gaps}
 	c.dropPlainSilences(&piece)
-	c.excuseUndated(ctx, &piece)
-	c.excuseApart(ctx, &piece)
-	c.ownUpToBreak(&piece)
+	var causes []cause
+	if piece.HasGaps() {
+		causes = []cause{c.undatedIn(ctx, &piece), c.takenApart(ctx, &piece), c.brokenOff()}
+	}
 	piece.Gaps = append(piece.Gaps, c.neighbourNotes(ctx, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
@@ -122,7 +124,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	case len(taken.Runs) > 0:
 		encode()
 	}
-	return pullReply{Piece: piece, Mark: taken.Mark}, nil
+	return pullReply{Piece: piece, Mark: taken.Mark, Causes: causes}, nil
 }
 
 // recordStart records spans until it has enough for one piece. It returns how far it came, or end if it did them all.

@@ -44,7 +44,7 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 		}
 		replies, _ := s.standIn.Call(ctx, holder, request) // The primary is being asked too.
 		for _, reply := range replies {
-			s.annotate(&reply.Piece)
+			s.annotate(&reply.Piece, nil)
 			s.noteCounts(&reply.Piece)
 			pieces, marks = append(pieces, reply.Piece), append(marks, reply.Mark)
 		}

@@ -74,21 +74,18 @@ func (c *channel) readThrough(unread mesh.Unread) sample.Time {
 
 const brokenOffWords = "The farm was behind with this gateway when its connection broke. The gateway may have stopped, or may still have the samples."
 
-// ownUpToBreak gives those words to a piece's silences in a backlog whose connection has broken.
-// They are not notSent, since its gateway may have died, and all that the farm has must go now.
-func (c *channel) ownUpToBreak(piece *records.Piece) {
+// brokenOff gives those words to the backlogs whose connections have broken.
+// They are not notSent, since their gateway may have died, and all that the farm has must go now.
+func (c *channel) brokenOff() cause {
 	c.lock()
 	defer c.unlock()
+	owed := cause{Reason: records.SourceSilent, Detail: brokenOffWords, IsRough: true}
 	for _, broken := range c.Backlogs.BrokenOff(c.group.Turbine) {
-		if !broken.Kinds.Has(c.group.Kind) || !c.isStillOwed(c.group, broken) {
-			continue
-		}
-		for i := range piece.Gaps {
-			if gap := &piece.Gaps[i]; gap.Reason == records.SourceSilent && !gap.Doubted && !gap.Span.Clip(broken.Span).Empty() {
-				gap.Detail = brokenOffWords
-			}
+		if broken.Kinds.Has(c.group.Kind) && c.isStillOwed(c.group, broken) {
+			owed.Spans = owed.Spans.Add(broken.Span)
 		}
 	}
+	return owed
 }
 
 // isStillOwed goes by the periodic kinds of a group's lane. It needs the lane's lock.
@@ -108,13 +105,8 @@ func (s *Stages) notYetSent(g sample.Group, span sample.Span, edition uint64) pu
 	return pullReply{Piece: records.Piece{Group: g, Span: span, Gaps: []records.Gap{gap}}, Mark: records.Mark{By: s.Self, Edition: edition}}
 }
 
-// blameFarm takes back a piece's open silences after a time from which the farm had yet to read its gateway, at some moment of the pull.
+// unreadAfter is for a time from which the farm had yet to read a gateway, at some moment of a pull.
 // An open gap is pulled again and again, so it is a silence once more if the farm catches up and it is still there.
-func blameFarm(piece *records.Piece, unreadFrom sample.Time) {
-	for i := range piece.Gaps {
-		gap := &piece.Gaps[i]
-		if gap.Open && gap.Reason == records.SourceSilent && gap.Span.To > unreadFrom {
-			gap.Reason = notSent
-		}
-	}
+func unreadAfter(from sample.Time) cause {
+	return cause{Spans: sample.Spans{}.Add(sample.Span{From: from, To: sample.Forever}), Reason: notSent, IsRough: true}
 }

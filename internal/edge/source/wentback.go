@@ -43,22 +43,32 @@ func (c *channel) hasOutlived(u *state.Undated) bool {
 	return c.reached > u.Until || isOnTime && c.reached > waitOf(u).Ahead().To+dating.Tolerance
 }
 
-// isFalseAlarm reports whether the logs explain why times seemed to go back. A watch keeps too little to know a resend.
+// aheadOf returns the times to which a wait's samples may move, as the logs show it. A watch keeps too little to know a resend.
 // A steady value passes for one, so it asks all the lane's kinds. It asks the channel's own first, which costs less.
-func (c *channel) isFalseAlarm(ctx context.Context, w series.Wait) bool {
-	if _, anyNew := c.oldSamples(ctx, w, sample.KindsOf(c.group.Kind)); anyNew {
-		return false
+func (c *channel) aheadOf(ctx context.Context, w series.Wait) sample.Span {
+	old := c.oldSamples(ctx, w, sample.KindsOf(c.group.Kind))
+	if !old.anyNew {
+		c.lock()
+		kinds := c.table.LaneOf(c.group).Kinds
+		c.unlock()
+		old = c.oldSamples(ctx, w, kinds)
 	}
-	c.lock()
-	kinds := c.table.LaneOf(c.group).Kinds
-	c.unlock()
-	some, anyNew := c.oldSamples(ctx, w, kinds)
-	return some && !anyNew
+	if old.some && !old.anyNew {
+		return sample.Span{}
+	}
+	return w.Ahead().Clip(sample.Span{From: old.liveThrough, To: sample.Forever})
 }
 
-// oldSamples reports whether samples have come during a wait that lie well behind what had been reached,
-// and whether any of those had not reached the farm before.
-func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Kinds) (some, anyNew bool) {
+// oldSamples describes those that have come during a wait, and lie well behind what had been reached.
+type oldSamples struct {
+	some bool
+	// anyNew says that some had not reached the farm by the time that the newest did.
+	anyNew bool
+	// liveThrough is how far their source was on time before any of them came.
+	liveThrough sample.Time
+}
+
+func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Kinds) oldSamples {
 	const longestResend = sample.Minute // It bounds the read.
 	read := func(span sample.Span, arrived bool) []log.Entry {
 		query := log.Query{Turbine: c.turbine, Kinds: kinds, Span: span, Arrived: arrived}
@@ -72,39 +82,42 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	}
 	came := slices.DeleteFunc(read(sample.Span{From: w.Settled, To: w.Arrived}, true), func(e log.Entry) bool { return e.Arrived <= w.Settled })
 	old := series.FirstArrivals(came, kinds, sample.Span{From: w.Hole.From, To: w.Reached - dating.Tolerance})
-	var hull sample.Span
-	for s := range old {
-		hull = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm})
+	if len(old) == 0 {
+		return oldSamples{}
 	}
-	if hull.Empty() || hull.Len() > longestResend {
-		return len(old) > 0, len(old) > 0
+	hull, firstCame := sample.Span{}, sample.Forever
+	for s, arrived := range old {
+		hull, firstCame = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm}), min(firstCame, arrived)
+	}
+	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, liveThrough: onTimeThrough(came, firstCame-dating.Tolerance)}
+	if found.anyNew {
+		return found
 	}
 	first := series.FirstArrivals(append(read(hull, false), came...), kinds, hull)
 	for s := range old {
-		if first[s] > max(w.Settled, w.Reached) {
-			return true, true
-		}
+		found.anyNew = found.anyNew || first[s] > max(w.Settled, w.Reached+series.Timely)
 	}
-	return true, false
+	return found
 }
 
-// excuseUndated takes back a piece's silences in the times to which samples may yet move.
-func (c *channel) excuseUndated(ctx context.Context, piece *records.Piece) {
-	if !piece.HasGaps() {
-		return
+// onTimeThrough returns the start of the last entry that was wholly on time, of those that had arrived by some moment.
+func onTimeThrough(entries []log.Entry, by sample.Time) (through sample.Time) {
+	for i := range entries {
+		if e := &entries[i]; e.Flags&log.Carry == 0 && e.Arrived <= by && dating.OnTime(e.Arrived-e.Span.From, 0) {
+			through = max(through, e.Span.From)
+		}
 	}
+	return through
+}
+
+// undatedIn returns the times of a piece to which samples may yet move.
+func (c *channel) undatedIn(ctx context.Context, piece *records.Piece) cause {
 	var awaited sample.Spans
 	for _, w := range c.openWaits(piece.Span) {
-		if !c.isFalseAlarm(ctx, w) {
-			awaited = awaited.Add(w.Ahead())
-		}
+		awaited = awaited.Add(c.aheadOf(ctx, w))
 	}
 	if len(awaited) == 0 || c.isUnsent(ctx) {
-		return
+		return cause{}
 	}
-	for i := range piece.Gaps {
-		if gap := &piece.Gaps[i]; gap.Reason == records.SourceSilent && !gap.Doubted && awaited.Meets(gap.Span) {
-			gap.Reason = records.NotDated
-		}
-	}
+	return cause{Spans: awaited, Reason: records.NotDated}
 }

@@ -162,3 +162,20 @@ func TestAResendLeavesASilenceAsItIs(t *testing.T) {
 		})
 	}
 }
+
+// A gateway reboots, is on time for a few seconds, and then steps back.
+func TestSamplesThatGoBackDoNotBelongBeforeWhatCameOnTime(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 40, 0)
+		f.raise()
+		f.runUntil(46)
+		f.streamField(46, 53, 0)
+		f.streamField(53, 56, -40)
+		f.runUntil(200)
+		for span, want := range map[sample.Span]records.Reason{f.span(42, 44): records.SourceSilent, f.span(54, 55): records.NotDated} {
+			if gap := f.gapIn(span); gap.Reason != want {
+				t.Errorf("it says %+v, want %s", gap, want)
+			}
+		}
+	})
+}
