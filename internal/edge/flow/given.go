@@ -173,9 +173,10 @@ func (r *run) mayHaveEnded(f *finding, by sample.Time) bool {
 }
 
 // endBefore ends the episode that is open as another is taken as given. The run that raised that one had seen it end.
+// A graver alert stays, since nothing would show its fault any more.
 func (r *run) endBefore(next *finding) {
 	last := r.last(next.Key)
-	if !r.needsOwnEpisode(next, last) || len(next.Missing)+len(last.Missing) > 0 || !r.mayHaveEnded(last, next.Time) {
+	if !r.needsOwnEpisode(next, last) || next.Severity < last.Severity || len(next.Missing)+len(last.Missing) > 0 || !r.mayHaveEnded(last, next.Time) {
 		return
 	}
 	for _, f := range r.open[next.Key] {
