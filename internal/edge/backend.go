@@ -150,6 +150,9 @@ func (b backend) Alerts(ctx context.Context, q model.Query) ([]model.Alert, erro
 	}), nil
 }
 
+// surveyBytes bounds the encoded samples that one survey holds on to.
+const surveyBytes = 8 << 20
+
 // Survey shows a snapshot from the farm's own machines.
 func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.Picture, error) {
 	if scope.Alert != nil {
@@ -185,7 +188,7 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 		}
 		return recorded, err
 	})
-	return assemble.Assemble(scope, pieces, func(farmID int) (records.Reason, string) {
+	return assemble.Assemble(scope, assemble.Steady(pieces, surveyBytes), func(farmID int) (records.Reason, string) {
 		if farmID != own {
 			return assemble.NotArrived, fmt.Sprintf("farm %d sends its streams only to headquarters", farmID)
 		}
