@@ -13,6 +13,8 @@ type Provider struct {
 	Redirect string `json:"redirect,omitempty"`
 	// Version stands for all but the secret. A change that sends it back is refused if somebody else has changed that meanwhile.
 	Version string `json:"version,omitempty"`
+	// Unconfirmed says that a restore brought these grants back, and nobody can sign in by them yet. It is only given.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // Grant gives the members of a group a role, perhaps for some farms only.

@@ -360,6 +360,11 @@ func (a *API) RemoveUser(ctx context.Context, name string) error {
 	return a.removeAtHQ(ctx, "/users/", name)
 }
 
+// Provider returns the settings of company sign-in, without its secret.
+func (a *API) Provider(ctx context.Context) (api.Provider, error) {
+	return apiGet[api.Provider](ctx, a, "/provider", nil)
+}
+
 // ConfirmAccounts makes the people and tokens that a restore has brought back work again.
 func (a *API) ConfirmAccounts(ctx context.Context) (api.Done, error) {
 	return apiSet[api.Done](ctx, a, http.MethodPost, "/accounts/confirm", nil)

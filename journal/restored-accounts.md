@@ -29,3 +29,8 @@ An image looks like a restart, so only a farm can show that changes were lost.
 | **Seal each change's time with a key in the archive, and keep a row for it** | Chosen |
 
 A true seal with no row proves a lost change. HQ acts only on one that is later than its last doubt, so a second farm with the same list locks nobody out again.
+
+## What farms give back
+
+A farm that could only take away cut off its own gateways, and HQ's own settings went back unseen. A farm's word now counts for what opens only that farm ([chore-1](bugs/chore-1.md), [chore-7](bugs/chore-7.md)).
+Anything wider comes back only as HQ had sealed it ([chore-4](bugs/chore-4.md), [caveat-15](bugs/caveat-15.md)).

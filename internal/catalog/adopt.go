@@ -11,8 +11,8 @@ import (
 // Adopt returns the kinds that a catalogue needs so that none of a farm's ids gets a second meaning.
 // The farm may have had versions that headquarters has lost. Those that only the farm has are appended,
 // as dropped ones. An id that has had two meanings is put out of use for good or, while a model
-// has it, is listed as a clash.
-func (c *Catalog) Adopt(farms []Kind) (kinds []Kind, clashes []sample.KindID, err error) {
+// has it, is listed as a clash. shared is the kinds that both had before they parted, if those are known.
+func (c *Catalog) Adopt(farms, shared []Kind) (kinds []Kind, clashes []sample.KindID, err error) {
 	if len(farms) > MaxKinds {
 		return nil, nil, fmt.Errorf("a catalogue has %d kinds of sensor at most", MaxKinds)
 	}
@@ -21,10 +21,11 @@ func (c *Catalog) Adopt(farms []Kind) (kinds []Kind, clashes []sample.KindID, er
 		if faults := theirs.faults(); int(theirs.ID) != i || i >= len(kinds) && len(faults) > 0 {
 			return nil, nil, fmt.Errorf("kind %d is not valid: %s", i, strings.Join(faults, "; "))
 		}
+		grewApart := i < min(len(kinds), len(shared)) && kinds[i].differsBeyond(&theirs, shared[i].Count)
 		switch {
 		case i >= len(kinds):
 			kinds = append(kinds, theirs)
-		case kinds[i].continues(&theirs) || theirs.continues(&kinds[i]):
+		case !grewApart && (kinds[i].continues(&theirs) || theirs.continues(&kinds[i])):
 		case slices.Contains(inUse, theirs.ID):
 			clashes = append(clashes, theirs.ID)
 		default:
@@ -32,6 +33,12 @@ func (c *Catalog) Adopt(farms []Kind) (kinds []Kind, clashes []sample.KindID, er
 		}
 	}
 	return kinds, clashes, nil
+}
+
+// differsBeyond reports whether two sets have different tags in a place after their first few.
+func (k *Kind) differsBeyond(other *Kind, first int) bool {
+	both := min(len(k.Tags), len(other.Tags))
+	return first < both && !slices.EqualFunc(k.Tags[first:both], other.Tags[first:both], strings.EqualFold)
 }
 
 // spoilt returns a kind that no row of a sheet continues. It has room for the samples of both meanings.

@@ -23,6 +23,7 @@ func usersConfirm() *cobra.Command {
 		if err != nil || names == nil {
 			return s.show(api.Done{}, err, func() { s.say("No person or token waits for that.") })
 		}
+		s.noteUnlinked(0, "The revocations that only it knows of take effect when it connects")
 		list := strings.Join(names, ", ")
 		if !yes && !s.confirm(fmt.Sprintf("These may have been revoked, or given new passwords, since the backup: %s. Make them all work again?", list)) {
 			return fmt.Errorf("nothing has changed: of %s, remove those that were revoked since the backup, and then add --yes", list)
@@ -42,6 +43,15 @@ func (s *Session) unconfirmed() (names []string, err error) {
 	for _, user := range users {
 		if user.Unconfirmed {
 			names = append(names, user.Name)
+		}
+	}
+	provider, err := s.Provider(s.Ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, grant := range provider.Grants {
+		if provider.Unconfirmed {
+			names = append(names, fmt.Sprintf("the company's group %q as %s", grant.Group, grant.Role.Of(grant.Farms)))
 		}
 	}
 	tokens, err := s.Tokens(s.Ctx)

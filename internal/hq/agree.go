@@ -3,13 +3,16 @@ package hq
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // A farm keeps its own copy of each version of a rule and of the catalogue, and gateways
@@ -55,14 +58,14 @@ func (s *session) compare(before index.Farm) error {
 		if config := s.hq.Config(); config == nil || config.Version == compared || isRecent(mended) {
 			continue
 		}
-		clash, err := s.narrowAccess(said)
+		clash, err := s.mendAccess(said)
 		if err != nil {
 			return err
 		}
 		var m restore.Mending
 		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
-			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, before.Config)
+			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, &before)
 			return err
 		}); err != nil {
 			return err
@@ -70,20 +73,55 @@ func (s *session) compare(before index.Farm) error {
 		if m.Clash = cmp.Or(m.Clash, clash); m.Changed {
 			mended = sample.Now()
 		}
-		if err := s.tell(func() error { return s.noteMending(m, mended, said.Config.Version) }); err != nil || m.Clash == "" {
+		var isLost bool
+		if err := s.tell(func() error {
+			err := s.noteMending(m, mended, said.Config.Version)
+			isLost = s.steward.record.Lost == said.Config.Version
 			return err
+		}); err != nil {
+			return err
+		}
+		if m.Clash == "" && isLost {
+			return s.regainRules(said)
+		} else if m.Clash == "" {
+			return nil
 		}
 	}
 	return context.Cause(s.ctx)
 }
 
-// narrowAccess keeps the next configuration from reviving an account that the farm knows to have ended.
-func (s *session) narrowAccess(said *records.Recital) (clash string, err error) {
+// mendAccess keeps the next configuration from reviving an account that the farm knows to have ended, or cutting off its gateways.
+func (s *session) mendAccess(said *records.Recital) (clash string, err error) {
+	var regained hook.Audience
 	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
-		clash, err = restore.NarrowAccess(s.hq.archive, b, life, config, s.farm, s.hello.Release, said)
-		return err
+		return s.hq.changePolicy(b, func(policy *model.Policy) error {
+			had := slices.Clone(policy.Webhooks)
+			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, s.hello.Release, said)
+			regained = slices.DeleteFunc(slices.Clone(policy.Webhooks), func(w model.Webhook) bool {
+				return slices.ContainsFunc(had, func(old model.Webhook) bool { return old.ID == w.ID })
+			})
+			return err
+		})
 	})
+	if err == nil && len(regained) > 0 {
+		err = s.hq.tellMissed(regained, sample.Span{From: s.opened - sample.Minute, To: sample.Now()}) // Other farms connect at about the same time.
+	}
 	return clash, err
+}
+
+// regainRules keeps the next configuration from stopping rules that only the farm still has.
+func (s *session) regainRules(said *records.Recital) error {
+	var idle []int
+	if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
+		idle, err = restore.RegainRules(s.hq.archive, b, config, s.farm, said)
+		return err
+	}); err != nil || idle == nil {
+		return err
+	}
+	return s.tell(func() error {
+		s.steward.record.IdleRules = idle
+		return s.record(s.ctx, &archive.Batch{})
+	})
 }
 
 func isRecent(mended sample.Time) bool {

@@ -173,24 +173,25 @@ func TestATestRuleThatNobodyEndsIsRemoved(t *testing.T) {
 
 func TestARestoreGivesNoSensorALostPlaceInASet(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
-		importing := func(tags ...string) error {
-			config := r.any().Config()
-			sheet := "name,component,unit,hz,tags\ndoor,tower,mm,1," + strings.Join(tags, ";")
-			next := must.Get(catalog.Import(config.Catalog, strings.NewReader(sheet), nil))
-			return r.any().Edit(r.Context(), model.Edit{Base: config.Version, Catalog: next})
-		}
-		r.check(importing("A", "B"))
+		r.check(r.importingDoors("A", "B"))
 		f := r.farm(1)
 		f.running(copyOf(r.any().Config()))
 		backup := r.backup()
-		r.check(importing("A", "B", "C"))
+		r.check(r.importingDoors("A", "B", "C"))
 		ran := copyOf(r.any().Config())
 		time.Sleep(time.Minute)
 		r.restore(backup)
 
-		r.refused(importing("A", "B", "D"), "has not heard which sensors farm 1 had")
+		r.refused(r.importingDoors("A", "B", "D"), "has not heard which sensors farm 1 had")
 		f.running(ran)
-		r.refused(importing("A", "B", "D"), `"D" would take on the past of "C"`)
-		r.check(importing("A", "B", "C", "D"))
+		r.refused(r.importingDoors("A", "B", "D"), `"D" would take on the past of "C"`)
+		r.check(r.importingDoors("A", "B", "C", "D"))
 	})
+}
+
+func (r *rig) importingDoors(tags ...string) error {
+	config := r.any().Config()
+	sheet := "name,component,unit,hz,tags\ndoor,tower,mm,1," + strings.Join(tags, ";")
+	next := must.Get(catalog.Import(config.Catalog, strings.NewReader(sheet), nil))
+	return r.any().Edit(r.Context(), model.Edit{Base: config.Version, Catalog: next})
 }

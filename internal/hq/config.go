@@ -10,7 +10,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
-	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -249,36 +248,4 @@ func (h *HQ) RuleHistory(_ context.Context, id int) ([]model.RuleChange, error) 
 		slices.SortStableFunc(out, func(a, b model.RuleChange) int { return int(a.At - b.At) })
 	}
 	return out, err
-}
-
-// Policy returns headquarters' own settings.
-func (h *HQ) Policy() model.Policy {
-	if v := h.view(); v != nil {
-		return v.policy
-	}
-	return model.Policy{}
-}
-
-// SetPolicy replaces the policy that has the version before p's.
-func (h *HQ) SetPolicy(ctx context.Context, p model.Policy) error {
-	if err := h.needUpgrade(ctx, "parts of a webhook, or the holds that retention must respect"); err != nil {
-		return err
-	}
-	return h.update(ctx, func(b *archive.Batch) error {
-		old, err := index.Get[model.Policy](h.archive, index.Policy.Key())
-		if err != nil {
-			return err
-		}
-		var have model.Policy
-		if old.Value != nil {
-			have = *old.Value
-		}
-		if p.Version != have.Version+1 {
-			return model.ErrConflict
-		}
-		b.If, b.Vital = append(b.If, old.Unchanged()), true // Retention is how people make room.
-		index.Set(b, old.Key, p)
-		hook.Forget(b, have, p)
-		return nil
-	})
 }

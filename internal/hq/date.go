@@ -24,7 +24,9 @@ func (h *HQ) witnessedNow() sample.Time {
 	var latest sample.Time
 	if v := h.view(); v != nil {
 		for _, farm := range v.farms {
-			latest = max(latest, farm.CaughtUp)
+			if farm.Lost == 0 || farm.Config != farm.Lost { // Else it may be about to show that this retention is a disk image's.
+				latest = max(latest, farm.CaughtUp)
+			}
 		}
 	}
 	return min(sample.Now(), latest)

@@ -90,7 +90,7 @@ func (h *HQ) Fleet(context.Context) (model.Fleet, error) {
 		}
 		switch r := record.Value; {
 		case member.Name == h.opts.Settings.Name:
-			machine.State, machine.Problems = "live", slices.Concat(h.problems(), restore.Losses(v.config, v.farms, now), deliveryProblems(undelivered, now))
+			machine.State, machine.Problems = "live", slices.Concat(h.problems(), restore.Losses(v.config, &v.policy, v.lineage, v.farms, now), deliveryProblems(undelivered, now))
 			if r != nil {
 				machine.Since = r.Started
 			}

@@ -4,21 +4,24 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // issue is one version of the configuration as farms get it. Each part is worked out once for them all.
 type issue struct {
 	config  *records.Config
+	key     string        // Of the archive's seals.
 	message func() []byte // A packed records.Down.
 	digest  func() uint64 // As in a records.Hello.
 	rules   func() map[int]*records.Rule
 }
 
-func newIssue(config *records.Config) *issue {
+func newIssue(config *records.Config, key string) *issue {
 	return &issue{
 		config:  config,
-		message: sync.OnceValue(func() []byte { return records.Pack(&records.Down{Config: config}) }),
+		key:     key,
+		message: sync.OnceValue(func() []byte { return records.Pack(&records.Down{Config: restore.SealRules(key, config)}) }),
 		digest:  sync.OnceValue(func() uint64 { return config.Recite().Config.Digest }),
 		rules: sync.OnceValue(func() map[int]*records.Rule {
 			byID := make(map[int]*records.Rule, len(config.Rules))
@@ -33,7 +36,7 @@ func newIssue(config *records.Config) *issue {
 // to returns one farm's, which is another only while some rule has stand-ins, or needs a later release.
 func (i *issue) to(farm, release int) *issue {
 	if slices.ContainsFunc(i.config.Rules, func(r records.Rule) bool { return r.StandIns != nil || !r.RunsOn(release) }) {
-		return newIssue(i.config.At(farm, release))
+		return newIssue(i.config.At(farm, release), i.key)
 	}
 	return i
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // noticeRestore renumbers if the archive has been restored since a machine last looked.
@@ -24,7 +25,7 @@ func (h *HQ) noticeRestore() error {
 		if _, err := restore.SealKey(h.archive, b); err != nil { // Any disk image then has it.
 			return err
 		}
-		return restore.Notice(b, old, h.lifeNow(), config, self)
+		return h.changePolicy(b, func(policy *model.Policy) error { return restore.Notice(b, old, h.lifeNow(), config, policy, self) })
 	})
 }
 

@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"sync"
@@ -50,15 +51,21 @@ func (h *HQ) readView() (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &view{config: config, issue: newIssue(config), farms: map[int]*index.Farm{}}
+	v := &view{config: config, farms: map[int]*index.Farm{}}
 	farms, err := index.All[index.Farm](h.archive, index.Farms.Range())
 	for _, farm := range farms {
 		v.farms[int(index.Number(farm.Key))] = farm.Value
 	}
-	if err := errors.Join(err, h.readLineage(v), h.readPolicy(v), h.readShelves(v), h.readSnapshotReviews(v)); err != nil {
+	if err := errors.Join(err, h.makeIssue(v), h.readLineage(v), h.readPolicy(v), h.readShelves(v), h.readSnapshotReviews(v)); err != nil {
 		return nil, err
 	}
 	return v, nil
+}
+
+func (h *HQ) makeIssue(v *view) error {
+	key, err := index.Get[string](h.archive, index.Seals.Key())
+	v.issue = newIssue(v.config, *cmp.Or(key.Value, new("")))
+	return err
 }
 
 func (h *HQ) readLineage(v *view) error {
@@ -150,11 +157,11 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 	if err == nil && touched[index.Reviews] {
 		err = h.readSnapshotReviews(&v)
 	}
+	if err == nil && v.issue.config != v.config {
+		err = h.makeIssue(&v)
+	}
 	if err != nil {
 		return err
-	}
-	if v.issue.config != v.config {
-		v.issue = newIssue(v.config)
 	}
 	for _, pair := range b.Set {
 		if index.Table(pair.Key[0]) == index.Farms {

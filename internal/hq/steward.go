@@ -275,6 +275,9 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Compared != v.lineage.Floor {
 		t.record.Compared, t.storedAt = v.lineage.Floor, 0
 	}
+	if t.record.Catalog != v.config.Catalog.Version {
+		t.record.Catalog, t.storedAt = v.config.Catalog.Version, 0
+	}
 	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
@@ -283,7 +286,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 		if issue := v.issue.to(s.farm, t.record.Release); t.record.Refounded && t.record.Config == 0 {
 			first := *issue.config
 			first.Refounded = true
-			s.sendPacked(newIssue(&first).message(), satlink.Tail)
+			s.sendPacked(newIssue(&first, issue.key).message(), satlink.Tail)
 		} else {
 			s.sendPacked(issue.message(), satlink.Tail)
 		}

@@ -29,6 +29,12 @@ func (s *Server) setRetention(c *serve.Call) (any, error) {
 	before := s.HQ.Policy()
 	if err := s.EditPolicy(c, func(p *model.Policy) error {
 		p.RetentionDays, p.TrendsKept = req.Days, cmp.Or(req.TrendDays, p.TrendsKept)
+		if req.TrendDays != nil {
+			p.Stopped.Trends = 0
+		}
+		if req.TrendDays == nil || req.Days != 0 { // A request for trends has to repeat the snapshots' days.
+			p.Stopped.Snapshots = 0
+		}
 		return nil
 	}); err != nil {
 		return nil, err

@@ -8,4 +8,9 @@
 - **Cause:** `Narrow` removes only accounts that are still `Unconfirmed`, and `ConfirmAccounts` (internal/web/signin/accounts.go) doesn't ask whether farms were compared.
 - **Note:** docs/access.md does say "Let the farms connect first". The runbook and `init`'s own output don't.
 
-**Open.** No fix has been tried.
+**Fix.** A confirmed account stays marked as `Restored`, and a farm's later list still ends it. So that no farm can lock people out for ever after, each has that say once for each restore, and only with the seal of a lost change. `users confirm` names the farms that have no link.
+To refuse the confirmation until every farm had connected was rejected: one farm with a dead link would keep everybody out.
+
+**Test.** `TestAFarmThatConnectsAfterTheConfirmationStillEndsARevokedToken` in `internal/hq`.
+
+**Limit.** Between the admin's confirmation and the farm's connection the token works at HQ, which can't know better.

@@ -7,4 +7,6 @@
 - **Got:** The old session is an admin's again, as is a new sign-in, which made a new admin's token. The real admin's token gets 401 meanwhile. Neither `fleet` nor `users list` mentions the grants.
 - **Cause:** `doubtAccess` (internal/hq/restore/accounts.go) marks only `State.Accounts`. An account from `Provider.Account` is never `Unconfirmed`, and no farm knows the grants.
 
-**Open.** No fix has been tried.
+**Fix.** A restore marks the provider `Unconfirmed`, which refuses its sessions and sign-ins. `fleet` names it, and `users confirm` lists each group and confirms them. A later version also comes back from a farm ([chore-4](chore-4.md)), and waits for a confirmation too.
+
+**Tests.** `TestGoingBackRevivesNoGrantOfCompanySignIn` in `internal/hq`, and `TestGrantsFromABackupWorkOnlyOnceTheyAreConfirmed` in `internal/web/signin`.

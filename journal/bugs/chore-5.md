@@ -7,4 +7,9 @@
 - **Got:** 404, while accounts are still unconfirmed. `fleet` says nothing of it. The manual says that holds are lost, but not that retention goes back.
 - **Cause:** `tidy` (internal/hq/retention.go) sweeps a minute after a start, whatever `restoredLately` says.
 
-**Open.** No fix has been tried.
+**Fix.** A restore, or the proof of a disk image, turns retention off, and a `trends keep` that had been set. Health says so until an admin sets each again.
+To wait only for `users confirm` was rejected: that is run at once, so that people can sign in, and lost holds take longer to put back.
+
+**Test.** `TestGoingBackDeletesNothingByAnOldRetention` in `internal/hq`.
+
+**Cost.** One more command after a restore. A disk image after which only holds had changed still looks like a restart.

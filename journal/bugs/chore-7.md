@@ -7,4 +7,6 @@
 - **Got:** edge2 is refused, and edge1 is replaced. While edge1 worked, `certificates list` had it as `revoked`. The script shows the skipped guard, and not a lost sample.
 - **Cause:** The register gets the farm's revocation of the old holder, but not the new holder. `mayReplaceEdge` (internal/hq/replace.go) passes any revoked one.
 
-**Open.** No fix has been tried.
+**Fix.** `State.Regain` takes the later holders of a farm's certificates from that farm. It takes no new host name on a farm's word, since `certificates browser` vouches for those.
+
+**Test.** `TestAnEdgeThatWasReplacedSinceTheBackupIsStillGuarded` in `internal/hq`.

@@ -126,6 +126,17 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 	queue(b, to, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
 }
 
+// QueueMissed adds to a batch the raising of alerts that came while headquarters had lost some webhooks, unless somebody has seen them.
+func QueueMissed(b *archive.Batch, to Audience, rows []*index.Row) {
+	var missed []subject
+	for _, row := range rows {
+		if a := row.View(); row.Announced() && a.Standing != records.Withdrawn && a.Ack == nil {
+			missed = append(missed, subject{Row: row, repeat: true})
+		}
+	}
+	queue(b, to, event{Type: api.HookAlertRaised, At: sample.Now(), Repeat: true}, missed)
+}
+
 func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 	for _, hook := range to {
 		if !slices.Contains(hook.Hears(), e.Type) {

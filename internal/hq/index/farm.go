@@ -29,6 +29,10 @@ type Farm struct {
 	// Lost is a version that the farm ran and headquarters lacks, and LostAt when it last said so.
 	Lost   int         `cbor:",omitempty"`
 	LostAt sample.Time `cbor:",omitempty"`
+	// IdleRules are those that it ran then, and that the catalogue here can't run.
+	IdleRules []int `cbor:",omitempty"`
+	// Catalog is headquarters' version of that when the two last agreed. Any that headquarters has lost since descends from it.
+	Catalog int `cbor:",omitempty"`
 	// HealthAt is when Health came, and Release is that of the farm's last hello.
 	HealthAt sample.Time `cbor:",omitempty"`
 	Release  int         `cbor:",omitempty"`

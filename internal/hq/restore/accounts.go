@@ -3,7 +3,6 @@ package restore
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -16,7 +15,7 @@ import (
 )
 
 // A backup lacks the revocations that came after it. So headquarters refuses its accounts until
-// an admin has confirmed them. A farm's later list only takes away, since it may not be the last.
+// an admin has confirmed them. A farm's later list may not be the last, so it confirms nothing.
 
 // recitesAccess is the first release whose farms say whom they let in.
 const recitesAccess = 4
@@ -45,9 +44,9 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 	return nil
 }
 
-// NarrowAccess adds to a batch the removal of what a farm knows to have been revoked in changes that headquarters has lost.
+// MendAccess adds to a batch what a farm knows of the changes of access that headquarters has lost, and makes those of the policy.
 // If the farm's release can't tell, it says in plain words why the farm must keep its own.
-func NarrowAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, farm, release int, said *records.Recital) (clash string, err error) {
+func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, policy *model.Policy, farm, release int, said *records.Recital) (clash string, err error) {
 	ours, err := access.Decode(config.Access)
 	if err != nil {
 		return "", err
@@ -68,24 +67,36 @@ func NarrowAccess(from index.Reader, b *archive.Batch, life *Lineage, config *re
 		return "", err
 	}
 	before := ours.Encode()
-	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image, with the set-up token's file of its time.
+	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image.
 		ours.Doubt(theirs.Seal.At)
-		ours.RevokedSetup = append(ours.RevokedSetup, theirs.RevokedSetup...)
-		slices.SortFunc(ours.RevokedSetup, bytes.Compare)
-		ours.RevokedSetup = slices.CompactFunc(ours.RevokedSetup, bytes.Equal)
+		doubtPolicy(policy, theirs.Seal.At)
 	}
-	if ours.Narrow(farm, theirs); !bytes.Equal(before, ours.Encode()) {
+	if ours.Narrow(farm, theirs, isProven); ours.Doubted != 0 {
+		ours.Regain(farm, theirs)
+	}
+	if isLost, err := regainPolicy(from, policy, theirs.Deposit); err != nil {
+		return "", err
+	} else if isLost && ours.Deposit.At < theirs.Deposit.At { // The same backup may be restored again.
+		ours.Deposit = theirs.Deposit
+	}
+	if !bytes.Equal(before, ours.Encode()) {
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
 	return "", nil
 }
 
-// unconfirmed tells, in plain words, of the accounts that wait.
-func unconfirmed(config *records.Config) []string {
-	state, err := access.Decode(config.Access)
-	if err != nil || state.Unconfirmed() == nil { // Every request reports an unreadable state.
+// unconfirmed tells, in plain words, of the accounts and grants that wait.
+func unconfirmed(config *records.Config, provider *access.Provider) []string {
+	var names []string
+	if provider != nil && provider.Unconfirmed {
+		names = []string{"company sign-in"}
+	}
+	if state, err := access.Decode(config.Access); err == nil { // Every request reports an unreadable state.
+		names = append(names, state.Unconfirmed()...)
+	}
+	if names == nil {
 		return nil
 	}
 	return []string{fmt.Sprintf(`headquarters was restored, and refuses the backup's people and tokens (%s): remove any that were revoked since, and run "windsnap users confirm"`,
-		catalog.SomeOf(state.Unconfirmed()))}
+		catalog.SomeOf(names))}
 }

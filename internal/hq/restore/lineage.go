@@ -43,12 +43,13 @@ func (l Lineage) Lost(config *records.Config, version int) bool {
 }
 
 // Notice renumbers if the archive's life is not the one that it has on record.
-func Notice(b *archive.Batch, old *Lineage, life Lineage, config *records.Config, self Machine) error {
+func Notice(b *archive.Batch, old *Lineage, life Lineage, config *records.Config, policy *model.Policy, self Machine) error {
 	switch {
 	case old == nil:
 		index.Set(b, index.Lineage.Key(), life)
 	case old.Incarnation != life.Incarnation:
 		renumber(b, life, config)
+		doubtPolicy(policy, sample.Forever)
 		return doubtAccess(b, config, self, old.Authority != "" && old.Authority != life.Authority)
 	case old.Authority == "" && life.Authority != "":
 		old.Authority = life.Authority

@@ -22,13 +22,17 @@ type Mending struct {
 }
 
 // Mend adds to a batch the versions that will replace all that the farm has wrong.
-// confirmed is the version that headquarters had seen the farm reach.
-func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, confirmed int) (Mending, error) {
+// known is the farm's record from before this connection.
+func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, known *index.Farm) (Mending, error) {
 	lost, err := lostKinds(from, said)
 	if err != nil {
 		return Mending{}, err
 	}
-	kinds, clashes, err := config.Catalog.Adopt(lost)
+	shared, err := index.Get[catalog.Catalog](from, index.Catalogs.Key(uint64(cmp.Or(known.Catalog, said.Catalog.Version-1))))
+	if err != nil {
+		return Mending{}, err
+	}
+	kinds, clashes, err := config.Catalog.Adopt(lost, cmp.Or(shared.Value, &catalog.Catalog{}).Kinds)
 	if err != nil {
 		return Mending{}, fmt.Errorf("the farm's catalogue: %w", err)
 	}
@@ -43,7 +47,7 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	// Below the floor, all has been renumbered already. A version that is ahead of the clock can't be overtaken.
 	sinceFloor := config.Floor <= said.Config.Version && said.Config.Version <= max(config.Version, floorAt(sample.Now())-1)
 	m := Mending{Clash: clashText(farm, clashes, config.Catalog, said.Kinds)}
-	m.Lost = sinceFloor && (ahead || (differs || adopts || len(clashes) > 0) && confirmed < said.Config.Version)
+	m.Lost = sinceFloor && (ahead || (differs || adopts || len(clashes) > 0) && known.Config < said.Config.Version)
 	m.Changed = m.Lost || adopts || sinceFloor && differs
 
 	next := *config
@@ -87,7 +91,11 @@ func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs 
 	}
 	var pairs []string
 	for _, id := range clashes[:min(len(clashes), 20)] {
-		pairs = append(pairs, fmt.Sprintf("%q has the id of its %.80q", ours.Kinds[id].Name, theirs[id].Name))
+		pair := fmt.Sprintf("%q has the id of its %.80q", ours.Kinds[id].Name, theirs[id].Name)
+		if ours.Kinds[id].Name == theirs[id].Name && len(theirs[id].Tags) > 0 {
+			pair += fmt.Sprintf(", whose last tag is %.80q", theirs[id].Tags[len(theirs[id].Tags)-1])
+		}
+		pairs = append(pairs, pair)
 	}
 	return fmt.Sprintf("farm %d gets no change of rules, catalogue or users, since it has sensors that headquarters has lost: %s. "+
 		"Import the sensor sheet without the first of each pair, wait until this message has gone, and import it whole again", farm, strings.Join(pairs, ", and "))

@@ -29,9 +29,10 @@ func SealKey(from index.Reader, b *archive.Batch) (string, error) {
 	return key, nil
 }
 
-func proof(key string, at sample.Time) []byte {
+func proof(key string, at sample.Time, content []byte) []byte {
 	mac := hmac.New(sha256.New, []byte(key))
 	mac.Write(index.Seals.Key(uint64(at)))
+	mac.Write(content)
 	return mac.Sum(nil)
 }
 
@@ -41,22 +42,35 @@ func Seal(from index.Reader, b *archive.Batch, encoded []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := SealKey(from, b)
-	if err != nil {
-		return nil, err
+	_, err = seal(from, b, state)
+	return state.Encode(), err
+}
+
+func seal(from index.Reader, b *archive.Batch, state *access.State) (key string, err error) {
+	if key, err = SealKey(from, b); err != nil {
+		return "", err
 	}
 	at := max(sample.Now(), state.Seal.At+1, state.Doubted+1)
-	state.Seal = access.Seal{At: at, Proof: proof(key, at)}
+	state.Seal = access.Seal{At: at, Proof: proof(key, at, nil)}
 	index.Set(b, index.Seals.Key(uint64(at)), true)
-	return state.Encode(), nil
+	return key, nil
+}
+
+// isOwn reports whether headquarters has made a seal, for some content.
+func isOwn(from index.Reader, seal access.Seal, content []byte) (bool, error) {
+	key, err := index.Get[string](from, index.Seals.Key())
+	return key.Value != nil && hmac.Equal(seal.Proof, proof(*key.Value, seal.At, content)), err
 }
 
 // isLostChange reports whether a seal is headquarters' own, and of a change that it no longer has.
 func isLostChange(from index.Reader, seal access.Seal) (bool, error) {
-	key, err := index.Get[string](from, index.Seals.Key())
-	if key.Value == nil || !hmac.Equal(seal.Proof, proof(*key.Value, seal.At)) {
+	if ok, err := isOwn(from, seal, nil); !ok {
 		return false, err
 	}
-	known, err := index.Get[bool](from, index.Seals.Key(uint64(seal.At)))
+	return lacksChange(from, seal.At)
+}
+
+func lacksChange(from index.Reader, at sample.Time) (bool, error) {
+	known, err := index.Get[bool](from, index.Seals.Key(uint64(at)))
 	return known.Value == nil && err == nil, err
 }

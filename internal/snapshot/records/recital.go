@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Recital says what a farm runs, by content. Equal versions don't prove that: an earlier release
@@ -15,6 +16,32 @@ type Recital struct {
 	Rules           []Print
 	Kinds           []catalog.Kind
 	Access          []byte `cbor:",omitempty"` // From release 0.4.0 on.
+	// Wordings and their Seal are from release 0.5.0 on.
+	Wordings []Wording `cbor:",omitempty"`
+	Seal     Signed    `cbor:",omitzero"`
+}
+
+// Signed proves to headquarters that it gave something out at some time.
+type Signed struct {
+	At    sample.Time
+	Proof []byte
+}
+
+// Wording is what people have made of a rule. Origin is the version that last changed its condition.
+type Wording struct {
+	ID, Origin int
+	Name, Text string
+	Trial      bool `cbor:",omitempty"`
+}
+
+// Wordings returns those of every rule but tests.
+func (c *Config) Wordings() (all []Wording) {
+	for i := range c.Rules {
+		if r := &c.Rules[i]; !r.Test {
+			all = append(all, Wording{r.ID, r.origin(), r.Name, r.Text, r.Trial})
+		}
+	}
+	return all
 }
 
 // Print is a version of something, and a digest of it. Only a rule has an ID.
@@ -48,7 +75,7 @@ func PrintOf(cat *catalog.Catalog) Print {
 
 // Recite describes a configuration.
 func (c *Config) Recite() *Recital {
-	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds, Access: c.Access}
+	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds, Access: c.Access, Wordings: c.Wordings(), Seal: c.Seal}
 	for i := range c.Rules {
 		r.Rules = append(r.Rules, c.Rules[i].Print())
 	}

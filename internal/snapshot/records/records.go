@@ -24,6 +24,8 @@ type Config struct {
 	Floor int `cbor:",omitempty"`
 	// Refounded is as in Relay, and is set in the first one that a new ledger gets. That must know it before it judges or cuts anything.
 	Refounded bool `cbor:",omitempty"`
+	// Seal is for its Wordings, and is set on the link.
+	Seal Signed `cbor:",omitzero"`
 }
 
 // Rule is one version of a rule. A new catalogue makes a new version of every rule.

@@ -10,6 +10,8 @@ import (
 type Provider struct {
 	Issuer, ClientID, ClientSecret, GroupsClaim string
 	Grants                                      []Grant
+	// Unconfirmed is as in an Account, for everybody whom it signs in.
+	Unconfirmed bool `cbor:",omitempty"`
 }
 
 // Grant is as api.Grant.
@@ -28,7 +30,7 @@ func (p *Provider) Account(name string, groups []string) (a *Account) {
 		switch {
 		case !slices.Contains(groups, g.Group):
 		case a == nil || !Allows(a.Role, g.Role) || a.Role == g.Role && len(g.Farms) == 0:
-			a = &Account{Name: name, Role: g.Role, Farms: g.Farms}
+			a = &Account{Name: name, Role: g.Role, Farms: g.Farms, Unconfirmed: p.Unconfirmed}
 		case a.Role == g.Role && len(a.Farms) > 0:
 			a.Farms = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Farms, g.Farms))))
 		}

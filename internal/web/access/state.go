@@ -34,13 +34,21 @@ type State struct {
 	Seal Seal `cbor:",omitzero"`
 	// Doubted is when headquarters last found that it may have lost changes.
 	Doubted sample.Time `cbor:",omitempty"`
+	// Witnesses are the farms that have shown a lost change since then.
+	Witnesses []int `cbor:",omitempty"`
+	// EndedGateways has the hashes of the gateways' tokens that were last revoked, so that no farm brings one back.
+	EndedGateways [][]byte `cbor:",omitempty"`
+	Deposit       Deposit  `cbor:",omitzero"`
+}
+
+// Deposit is headquarters' own settings, encrypted, and the time of their Seal. Farms only keep it, and give it back after a restore.
+type Deposit struct {
+	At     sample.Time
+	Locked []byte
 }
 
 // Seal proves to headquarters that it changed the state at some time.
-type Seal struct {
-	At    sample.Time
-	Proof []byte
-}
+type Seal = records.Signed
 
 // Account is a person or a token. They share one set of names, so that a name in
 // the audit log means one thing.
@@ -60,6 +68,8 @@ type Account struct {
 	Turbines []int `cbor:",omitempty"`
 	// Unconfirmed says that it is from a backup, and may have been revoked since. Headquarters then refuses it.
 	Unconfirmed bool `cbor:",omitempty"`
+	// Restored says the same of one that an admin has confirmed. A farm that connects later can still show that it has ended.
+	Restored bool `cbor:",omitempty"`
 }
 
 // limitedPrefix is before the stored role of an account with Farms. A release that knows no such limit then allows it nothing.
@@ -152,6 +162,9 @@ func (a *Account) checkRole() error {
 
 // Remove removes the account of that name.
 func (s *State) Remove(name string) {
+	if a := s.Find(name); a != nil && a.Role == api.Gateway {
+		s.endGateway(a.Token)
+	}
 	s.Accounts = slices.DeleteFunc(s.Accounts, func(a Account) bool { return a.Name == name })
 }
 

@@ -126,7 +126,7 @@ type Headquarters interface {
 	// ImportTrends stores values, and counts those that it has left out since they were measured.
 	ImportTrends(ctx context.Context, farm int, values []trend.Value) (measured int, err error)
 	Policy() Policy
-	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one.
+	// SetPolicy fails with ErrConflict unless p.Version is one more than the current one. It takes the next version of the configuration too.
 	SetPolicy(ctx context.Context, p Policy) error
 	// TestWebhook sends a test message, and returns why it was not accepted.
 	TestWebhook(ctx context.Context, w Webhook) error

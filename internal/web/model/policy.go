@@ -16,6 +16,10 @@ type Policy struct {
 	Provider      *access.Provider `cbor:",omitempty"`
 	RetentionDays int              // Zero keeps snapshots for ever.
 	TrendsKept    *int             `cbor:",omitempty"`
+	// Stopped has the days for which snapshots and trends were kept until a restore. Each is zero once an admin has set it again.
+	Stopped struct{ Snapshots, Trends int } `cbor:",omitzero"`
+	// Changed says when each part was last set or removed. Headquarters fills it in.
+	Changed map[string]sample.Time `cbor:",omitempty"`
 }
 
 // TrendDays says for how long trends are kept. Zero is for ever.

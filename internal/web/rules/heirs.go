@@ -28,6 +28,7 @@ func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.
 	if !isChanged {
 		return nil
 	}
+	e.Base++
 	return s.HQ.SetPolicy(c.Context(), policy)
 }
 

@@ -173,7 +173,10 @@ func (s *Server) updateUser(c *serve.Call, name string, req api.User) (user api.
 			return err
 		}
 		account.Role, account.Password = cmp.Or(req.Role, account.Role), cmp.Or(password, account.Password)
-		if account.Unconfirmed = account.Unconfirmed && password == nil; req.Farms != nil {
+		if password != nil {
+			account.Unconfirmed, account.Restored = false, false
+		}
+		if req.Farms != nil {
 			account.Farms = farms
 		}
 		if err := access.CheckGrant(account.Role, account.Farms); err != nil {
@@ -291,8 +294,9 @@ func (s *Server) ConfirmAccounts(c *serve.Call) (any, error) {
 		state.Confirm()
 		return nil
 	})
-	if err == nil {
-		s.Audit(c, "confirmed %s from a backup", api.Count(len(names), "account"))
+	if err != nil {
+		return nil, err
 	}
-	return api.Done{Count: len(names)}, err
+	s.Audit(c, "confirmed %s from a backup", api.Count(len(names), "account"))
+	return api.Done{Count: len(names)}, s.confirmProvider(c)
 }

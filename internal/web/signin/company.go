@@ -110,6 +110,9 @@ func (s *Server) FromProvider(c *serve.Call) (string, error) {
 	if account == nil {
 		return "", fmt.Errorf("the provider's claim %q puts you in no group that has a role in windsnap", provider.GroupsClaim)
 	}
+	if _, err := s.ifValidHere(account); err != nil {
+		return "", err
+	}
 	c.Who = api.Caller{Name: name, Role: account.Role}
 	fresh := session{Name: name, Stamp: provider.Stamp(), Expires: sample.Now() + sessionLife, OfCompany: true}
 	secret, err := s.keep(ctx, sessionKey, fresh, s.AuditRecords(c, "signed in as "+account.Role.Of(account.Farms))...)

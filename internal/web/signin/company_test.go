@@ -99,6 +99,7 @@ type office struct {
 	*testing.T
 	*provider
 	machines []http.Handler
+	backend  *webtest.Backend
 	cookies  map[string]string
 }
 
@@ -113,6 +114,7 @@ func inOffice(t *testing.T, p *provider, test func(*office)) {
 	defer func() { http.DefaultClient.Transport = nil }()
 	synctest.Test(t, func(t *testing.T) {
 		o, backend, data := &office{T: t, provider: p, cookies: map[string]string{}}, webtest.NewBackend(catalog.Reference(1, 1)), t.TempDir()
+		o.backend = backend
 		must.Do(access.WriteSetup(data, webtest.Token))
 		for i := range 3 {
 			server := must.Get(web.Start(web.Options{Backend: backend, Node: settings.Node{Name: fmt.Sprint("hq", i), Data: data}}))
@@ -256,5 +258,20 @@ func TestAStaleSaveOfTheProviderIsRefused(t *testing.T) {
 		if why := o.signIn(); !strings.Contains(why, "no group") {
 			o.Errorf("a member of the removed group is told %q", why)
 		}
+	})
+}
+
+func TestGrantsFromABackupWorkOnlyOnceTheyAreConfirmed(t *testing.T) {
+	inOffice(t, &provider{}, func(o *office) {
+		o.signIn()
+		o.backend.With(func(s *webtest.State) { s.Policy.Provider.Unconfirmed = true })
+		o.answers(0, http.StatusUnauthorized)
+		if why := o.signIn(); !strings.Contains(why, "users confirm") {
+			o.Errorf("a new sign-in gets %q", why)
+		}
+		r := httptest.NewRequestWithContext(o.Context(), http.MethodPost, "/api/v1/accounts/confirm", nil)
+		r.Header.Set("Authorization", "Bearer "+webtest.Token)
+		o.machines[0].ServeHTTP(httptest.NewRecorder(), r)
+		o.answers(0, http.StatusOK)
 	})
 }

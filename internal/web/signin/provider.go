@@ -36,7 +36,7 @@ func versionOf(p *access.Provider) string {
 
 func (s *Server) ShowProvider(c *serve.Call) (any, error) {
 	p := cmp.Or(s.provider(), &access.Provider{})
-	out := api.Provider{Issuer: p.Issuer, ClientID: p.ClientID, GroupsClaim: p.GroupsClaim, Redirect: s.redirect(c), Version: versionOf(p)}
+	out := api.Provider{Issuer: p.Issuer, ClientID: p.ClientID, GroupsClaim: p.GroupsClaim, Redirect: s.redirect(c), Version: versionOf(p), Unconfirmed: p.Unconfirmed}
 	for _, grant := range p.Grants {
 		out.Grants = append(out.Grants, api.Grant(grant))
 	}
@@ -109,4 +109,23 @@ func (s *Server) RemoveProvider(c *serve.Call) (any, error) {
 		s.Audit(c, "turned company sign-in off")
 	}
 	return nil, err
+}
+
+func (s *Server) confirmProvider(c *serve.Call) error {
+	seen := s.provider()
+	if seen == nil || !seen.Unconfirmed {
+		return nil
+	}
+	err := s.EditPolicy(c, func(policy *model.Policy) error {
+		if versionOf(policy.Provider) != versionOf(seen) {
+			return serve.Conflict("company sign-in has changed meanwhile: confirm it again")
+		}
+		policy.Provider = new(*policy.Provider)
+		policy.Provider.Unconfirmed = false
+		return nil
+	})
+	if err == nil {
+		s.Audit(c, "confirmed company sign-in from a backup, for %s", api.Count(len(seen.Grants), "group"))
+	}
+	return err
 }

@@ -74,7 +74,7 @@ func (s *Server) companyAccount(secret string, one session) (*access.Account, er
 		return nil, err
 	}
 	if account := provider.Account(one.Name, w.Groups); account != nil && sample.Now()-w.At < wordLife {
-		return account, nil
+		return s.ifValidHere(account)
 	}
 	return nil, errEnded()
 }

@@ -272,7 +272,7 @@ func (b *Backend) SetPolicy(_ context.Context, p model.Policy) error {
 		if p.Version != s.Policy.Version+1 {
 			return model.ErrConflict
 		}
-		s.Policy = p
+		s.Policy, s.Config = p, new(model.Edit).Apply(s.Config)
 		return nil
 	})
 }
