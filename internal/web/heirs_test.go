@@ -27,3 +27,21 @@ func TestAWebhookFollowsARuleThatIsRenamedOrPutBack(t *testing.T) {
 		t.Errorf("it has the rules %v", got)
 	}
 }
+
+func TestAWebhookFollowsARuleWhoseHeirWasAddedFirst(t *testing.T) {
+	backend := webtest.NewBackend(catalog.Reference(1, 1))
+	site := webtest.Serve(t, backend, web.Options{})
+	must.Get(site.AddRule(t.Context(), api.RuleRequest{Name: "hot", Text: "read nacelle temp | alert if above 70", Confirm: true}))
+	must.Get(site.AddWebhook(t.Context(), api.Webhook{URL: "https://example.invalid/", HookFilter: api.HookFilter{Rules: []int{1}}}))
+	rules := []api.NamedRule{
+		{Name: "hotter", Text: "read nacelle temp | alert if above 71"},
+		{Name: "warm", Text: "read nacelle temp | warn if above 50"},
+		{Name: "gale", Text: "read wind speed | alert if above 30"},
+	}
+	for _, prune := range []bool{false, true} {
+		must.Get(site.ApplyRules(t.Context(), api.ApplyRequest{Rules: rules, Prune: prune, Confirm: true}))
+	}
+	if got := backend.Policy().Webhooks[0].Rules; !slices.Equal(got, []int{1, 2}) {
+		t.Errorf("it has the rules %v", got)
+	}
+}

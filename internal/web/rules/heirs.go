@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
@@ -33,7 +34,11 @@ func (s *Server) passOnWebhooks(c *serve.Call, config *records.Config, e *model.
 }
 
 // heirsOf returns the added rules with a removed one's name or text. If the same edit removes it, those that read the same sensors count too.
+// If it adds none of those, it returns such rules in force that are newer, and as severe.
 func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model.Edit) (heirs []int, _ error) {
+	isRemoved := func(id int) bool {
+		return slices.ContainsFunc(e.Rules, func(change model.RuleChange) bool { return change.Rule.ID == id && change.What == model.RuleRemoved })
+	}
 	old := serve.RuleIn(config, id)
 	isInForce := old != nil
 	if !isInForce {
@@ -42,15 +47,31 @@ func (s *Server) heirsOf(c *serve.Call, id int, config *records.Config, e *model
 			return nil, err
 		}
 		old = &history[len(history)-1].Rule
-	} else if !slices.ContainsFunc(e.Rules, func(change model.RuleChange) bool { return change.Rule.ID == id && change.What == model.RuleRemoved }) {
+	} else if !isRemoved(id) {
 		return nil, nil
 	}
+	isAlike := func(rule *records.Rule) bool {
+		return catalog.Fold(rule.Name) == catalog.Fold(old.Name) || rule.Text == old.Text || isInForce && reflect.DeepEqual(rule.Plan.Read, old.Plan.Read)
+	}
 	for _, change := range e.Rules {
-		rule := &change.Rule
-		isAlike := catalog.Fold(rule.Name) == catalog.Fold(old.Name) || rule.Text == old.Text || isInForce && reflect.DeepEqual(rule.Plan.Read, old.Plan.Read)
-		if change.What == model.RuleAdded && isAlike {
+		if change.What == model.RuleAdded && isAlike(&change.Rule) {
+			heirs = append(heirs, change.Rule.ID)
+		}
+	}
+	if heirs != nil || !isInForce {
+		return heirs, nil
+	}
+	for _, rule := range config.Rules { // Its heir may have been added first.
+		if rule.ID > id && !isRemoved(rule.ID) && !rule.Test && isAlike(&rule) && highestSeverity(&rule) >= highestSeverity(old) {
 			heirs = append(heirs, rule.ID)
 		}
 	}
 	return heirs, nil
+}
+
+func highestSeverity(rule *records.Rule) (highest plan.Severity) {
+	for _, test := range rule.Plan.Tests {
+		highest = max(highest, test.Severity)
+	}
+	return highest
 }
