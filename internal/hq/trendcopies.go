@@ -29,6 +29,8 @@ type trendCopies struct {
 	Incarnation uint64
 	Imports     uint64   // Counts them, since each may leave a machine out.
 	Whole       []uint64 // By ledger.Member.ID.
+	// None says that a machine which had all the trends had none, and that none has had any since.
+	None bool `cbor:",omitempty"`
 }
 
 func (c *trendCopies) has(machine uint64) bool { return slices.Contains(c.Whole, machine) }
@@ -38,7 +40,7 @@ func (h *HQ) trendCopies() (trendCopies, archive.Condition, error) {
 	record, err := index.Get[trendCopies](h.archive, index.Trends.Key())
 	c := trendCopies{Incarnation: h.archive.Incarnation()}
 	if stored := record.Value; stored != nil && stored.Incarnation == c.Incarnation {
-		c.Imports = stored.Imports
+		c.Imports, c.None = stored.Imports, stored.None
 		for _, m := range h.archive.Members() {
 			if stored.has(m.ID) {
 				c.Whole = append(c.Whole, m.ID)
@@ -55,8 +57,8 @@ func (h *HQ) changeTrendCopies(ctx context.Context, edit func(*trendCopies) erro
 		if err != nil {
 			return err
 		}
-		imports, whole := c.Imports, len(c.Whole)
-		if err = edit(&c); c.Imports != imports || len(c.Whole) != whole {
+		imports, whole, none := c.Imports, len(c.Whole), c.None
+		if err = edit(&c); c.Imports != imports || len(c.Whole) != whole || c.None != none {
 			b.If, b.Vital = append(b.If, unchanged), true
 			index.Set(b, unchanged.Key, c)
 		}
@@ -69,7 +71,7 @@ func (h *HQ) noteImport(ctx context.Context, given []uint64) error {
 	self, _ := h.member(h.opts.Settings.Name)
 	return h.changeTrendCopies(ctx, func(c *trendCopies) error {
 		had := len(c.Whole)
-		c.Imports++
+		c.Imports, c.None = c.Imports+1, false
 		if c.Whole = slices.DeleteFunc(c.Whole, func(id uint64) bool { return id != self.ID && !slices.Contains(given, id) }); had > 0 && len(c.Whole) == 0 {
 			return serve.Unavailable("no headquarters machine that has all the trends could store these")
 		}
@@ -89,7 +91,7 @@ func (h *HQ) lackingTrends(ctx context.Context, machines []ledger.Member) (names
 	for began := time.Now(); ; names = nil {
 		c, _, _ := h.trendCopies() // As above.
 		for _, m := range machines {
-			if !c.has(m.ID) {
+			if !c.has(m.ID) && !c.None {
 				names = append(names, m.Name)
 			}
 		}
@@ -140,10 +142,11 @@ func (h *HQ) pullTrends() {
 			hasAll := slices.ContainsFunc(gave, before.has) || len(before.Whole) == 0 && isInTouch && !isCutShort
 			switch self, _ := h.member(h.opts.Settings.Name); {
 			case !c.has(self.ID) && hasAll && c.Imports == before.Imports:
-				c.Whole = append(c.Whole, self.ID)
+				c.Whole, c.None = append(c.Whole, self.ID), c.None || len(c.Whole) == 0
 			case !hasAll && isCutShort && h.trends.Problems() != nil && len(c.Whole) > 1:
 				c.Whole = slices.DeleteFunc(c.Whole, func(id uint64) bool { return id == self.ID })
 			}
+			c.None = c.None && len(h.trends.Farms()) == 0
 			return nil
 		})
 		if pause = trendsEvery; !h.hasTrends() {

@@ -50,7 +50,13 @@ func TestOnlyTheLastRestoreCounts(t *testing.T) {
 	s.hq, all[0] = all[1], s.machine("hq1", 0)
 	s.eventually("the first machine is replaced", func() bool {
 		code, err := s.hq.api.AddJoinCode(t.Context(), api.JoinCode{HQ: true})
-		return err == nil && s.join(all[0], must.Get(enrol.ParseCode(code.Code)), true) == nil
+		if err == nil {
+			err = s.join(all[0], must.Get(enrol.ParseCode(code.Code)), true)
+		}
+		if err != nil {
+			t.Log(err)
+		}
+		return err == nil
 	})
 	s.start(all[0])
 	for _, m := range all[1:] {
