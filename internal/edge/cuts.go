@@ -2,6 +2,8 @@ package edge
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -10,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const (
@@ -23,6 +26,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 	ctx = turns.Patiently(ctx)
 	pins := chans.Every(ctx, pinEvery)
 	var wanting state.Wanting
+	var noticed noticePins
 	for {
 		select {
 		case <-ctx.Done():
@@ -43,9 +47,9 @@ func (e *Edge) runCuts(ctx context.Context) {
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+turns.RestAfter(began))
 		case <-pins:
-			e.pin(ctx)
+			e.pin(ctx, &noticed)
 		case done := <-e.pinAsked:
-			e.pin(ctx)
+			e.pin(ctx, &noticed)
 			close(done)
 		}
 	}
@@ -68,18 +72,39 @@ func (e *Edge) pinNow(ctx context.Context) error {
 	}
 }
 
-func (e *Edge) pin(ctx context.Context) {
+// noticePins is what the pending alerts will ask for, under one configuration.
+type noticePins struct {
+	pins   state.Pins
+	config *records.Config
+	cursor state.NewsCursor
+}
+
+// pinNotices adds those that are new, a few at a time, since the ledger waits meanwhile.
+func (e *Edge) pinNotices(to *noticePins) {
+	const atOnce = 200
+	if config := e.replica.config.Load(); config != to.config {
+		*to = noticePins{config: config}
+	}
+	notices, isAll := e.replica.noticesSince(&to.cursor)
+	if isAll {
+		to.pins = state.Pins{}
+	}
+	for some := range slices.Chunk(notices, atOnce) {
+		e.Read(func(s *state.State) { s.PinNotices(to.pins, some) })
+	}
+}
+
+func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 	table := e.table.Load()
 	if !e.ledger.Ready() || table == nil {
 		return // Until the ledger has caught up, it may lack the cuts for what is on disk.
 	}
-	notices := e.replica.pendingNotices() // Taken first: one that is committed meanwhile then has its cut.
+	e.pinNotices(noticed) // This comes first: one that is committed meanwhile then has its cut.
 	var cuts *state.State
-	others := state.Pins{}
+	others := maps.Clone(noticed.pins)
 	e.Read(func(s *state.State) {
 		cuts = s.OnlyCuts()
 		s.PinInputs(others)
-		s.PinNotices(others, notices)
 	})
 	var ranks []map[sample.Group]sample.Spans
 	e.background.Do(ctx, func() {

@@ -95,12 +95,24 @@ func (f uplinkFarm) LongUnled() bool { return f.verdict().Lead == presence.LongU
 
 func (f uplinkFarm) SetUnrouted(unrouted bool) { f.mesh.SetUnrouted(unrouted) }
 
-func (f uplinkFarm) Pending(visit func(records.AlertID, *records.Alert)) {
+func (f uplinkFarm) Pending(cursor *state.NewsCursor) (alerts map[records.AlertID]*records.Alert, isAll bool) {
 	f.replica.mu.RLock()
 	defer f.replica.mu.RUnlock()
-	for id, p := range f.replica.pending {
-		visit(id, new(shown(f.replica.State.Alerts[id], p).Alert))
+	ids, isAll := f.replica.pendingSince(cursor)
+	alerts = make(map[records.AlertID]*records.Alert, len(ids))
+	for _, id := range ids {
+		alerts[id] = nil
+		if p := f.replica.pending[id]; p != nil {
+			alerts[id] = new(shown(f.replica.State.Alerts[id], p).Alert)
+		}
 	}
+	return alerts, isAll
+}
+
+func (f uplinkFarm) HasPending() bool {
+	f.replica.mu.RLock()
+	defer f.replica.mu.RUnlock()
+	return len(f.replica.pending) > 0
 }
 
 func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {

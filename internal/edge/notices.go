@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 const (
@@ -29,12 +27,6 @@ const (
 	stormAbove      = 100
 	backlogPatience = 10 * time.Second
 )
-
-// pending is an alert, or the end of one, that is shown here and that the ledger has not committed.
-type pending struct {
-	notice state.Notice
-	since  time.Time
-}
 
 // notices looks after the alerts and ends that are shown before the ledger has them, as when the farm has no quorum.
 // Such an alert must never vanish, so every edge in reach keeps it on disk, and any of them commits it.
@@ -132,6 +124,8 @@ func (n *notices) run(ctx context.Context) {
 
 // runSaves keeps the notices on disk. A write that fails is tried until it works.
 func (n *notices) runSaves(ctx context.Context) {
+	file := noticeFile{disk: n.opts.FS, path: n.path()}
+	defer file.close()
 	for failing := false; ; {
 		select {
 		case <-ctx.Done():
@@ -142,10 +136,7 @@ func (n *notices) runSaves(ctx context.Context) {
 		list, saved := slices.Clone(n.unsaved), n.saved
 		n.saved = make(chan struct{})
 		n.mu.Unlock()
-		file, err := durable.Replace(n.opts.FS, n.path(), encodeNotices(append(list, n.replica.pendingNotices()...)))
-		if err == nil {
-			err = file.Close()
-		}
+		err := file.save(n.replica, list)
 		close(saved)
 		if err != nil && !failing {
 			n.opts.Log.Error("pending alerts could not be written to disk", "error", err)
@@ -183,113 +174,9 @@ func (n *notices) tellNewcomers(told map[string]listener) map[string]listener {
 		if _, inReach := statuses[name]; !inReach || told[name] == listeners[name] { // One that returns is another listener.
 			continue
 		}
-		if list := n.replica.pendingNotices(); len(list) > 0 {
+		if list, _ := n.replica.noticesSince(new(state.NewsCursor)); len(list) > 0 {
 			n.mesh.SendRecord(name, mesh.Notices, list)
 		}
 	}
 	return listeners
-}
-
-// shown returns an alert as people see it. Either the ledger's record or the notice may be nil.
-func shown(committed *state.Alert, p *pending) (alert model.Alert) {
-	if committed != nil {
-		alert = model.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
-	} else {
-		alert.Alert = *cmp.Or(p.notice.Committed, &p.notice.Alert)
-	}
-	if p != nil && p.notice.Finding.Ended != 0 && alert.Cleared == 0 {
-		alert.Cleared, alert.Unchecked = p.notice.Finding.Ended, false
-	}
-	return alert
-}
-
-// afterBacklog returns those of a storm's notices that the ledger lacks once it has applied what is committed.
-// If it is only busy with that storm, notices would have every edge save and show each alert twice, and be later still.
-func (r *replica) afterBacklog(list []state.Notice, applying func() bool) []state.Notice {
-	if len(list) <= stormAbove {
-		return list
-	}
-	for began := time.Now(); applying() && time.Since(began) < backlogPatience; {
-		time.Sleep(5 * time.Millisecond)
-	}
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return slices.DeleteFunc(list, func(notice state.Notice) bool { return r.State.Has(&notice) })
-}
-
-// showPending announces the alerts and ends that are new here.
-func (r *replica) showPending(list []state.Notice) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, notice := range list {
-		id := notice.Alert.ID()
-		committed, old := r.State.Alerts[id], r.pending[id]
-		addsNothing := old != nil && (old.notice.Finding.Ended != 0 || notice.Finding.Ended == 0)
-		if addsNothing || r.State.Has(&notice) {
-			continue
-		}
-		var before *model.Alert
-		if committed != nil || old != nil {
-			before = new(shown(committed, old))
-		}
-		next := &pending{notice: notice, since: time.Now()}
-		if old != nil {
-			next = new(*old)
-			next.notice.Finding.Ended = notice.Finding.Ended
-		}
-		r.pending[id] = next
-		r.feed.Publish(before, shown(committed, next))
-		chans.Signal(r.pendingChanged)
-	}
-}
-
-func (r *replica) hasNoticeOlderThan(age time.Duration) bool {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for _, p := range r.pending {
-		if time.Since(p.since) >= age {
-			return true
-		}
-	}
-	return false
-}
-
-// pendingNotices returns all that is shown here and not committed.
-func (r *replica) pendingNotices() (list []state.Notice) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for _, p := range r.pending {
-		list = append(list, p.notice)
-	}
-	return list
-}
-
-// noticesOf returns the notices that some actions are for.
-func (r *replica) noticesOf(actions []records.Action) (list []state.Notice) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	for _, action := range actions {
-		if p := r.pending[action.Alert]; p != nil {
-			list = append(list, p.notice)
-		}
-	}
-	return list
-}
-
-// orphans returns, by time, the notices that no task has committed. It drops those that the ledger had, and has forgotten.
-func (r *replica) orphans() (list []state.Notice) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for id, p := range r.pending {
-		switch {
-		case r.State.Has(&p.notice):
-			delete(r.pending, id)
-			chans.Signal(r.pendingChanged)
-		case r.State.Started == 0 || r.State.Predates(&p.notice.Alert): // Headquarters hands it back.
-		case time.Since(p.since) >= adoptAfter:
-			list = append(list, p.notice)
-		}
-	}
-	slices.SortFunc(list, func(a, b state.Notice) int { return cmp.Compare(a.Alert.Time, b.Alert.Time) })
-	return list
 }

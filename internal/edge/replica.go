@@ -68,7 +68,8 @@ type replica struct {
 
 	mu sync.RWMutex
 	stored
-	pending map[records.AlertID]*pending
+	pending     map[records.AlertID]*pending
+	pendingNews state.News
 	// old is set while the ledger has had only entries of earlier releases. stored then just shows it.
 	old *upgrade.Ledger
 }
@@ -143,7 +144,9 @@ func (r *replica) announce(change state.AlertChange) {
 	}
 	if p != nil && change.After.Has(&p.notice) {
 		delete(r.pending, change.After.ID())
-		chans.Signal(r.pendingChanged)
+	}
+	if p != nil {
+		r.notePending(change.After.ID())
 	}
 	if r.current.Load() || p != nil { // Its notice has been published, and must not be the last word.
 		r.feed.Publish(before, shown(change.After, p))

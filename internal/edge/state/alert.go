@@ -160,7 +160,7 @@ func (a *applier) sent(s Sent) {
 	}
 	if before.Rev == s.Rev {
 		delete(a.Unsent, s.Alert)
-		a.addNews(s.Alert)
+		a.news.Add(s.Alert)
 	}
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{Before: before, After: after, Unseen: true})
 }

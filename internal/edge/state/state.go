@@ -120,7 +120,7 @@ type State struct {
 	RelayAt sample.Time
 
 	duties func() map[Share]*Duty
-	news   *news
+	news   News // Of Unsent.
 }
 
 // New returns the state of a farm to which nothing has happened.

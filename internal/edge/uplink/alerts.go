@@ -25,29 +25,17 @@ const (
 
 // sendAlerts sends each alert as soon as the farm shows it, and again when it changes.
 func (s *session) sendAlerts(ctx context.Context) error {
-	var told map[records.AlertID]sample.Time // The pending ones that have been sent, with their ends.
+	var pending pendingTold
 	var cursor state.NewsCursor
 	for hasStarted := false; ; {
 		if !hasStarted {
 			if s.Farm.Read(func(farm *state.State) { hasStarted = farm.Started != 0 }); hasStarted {
-				told = nil // Those from before the ledger must go again, as such.
+				pending = pendingTold{} // Those from before the ledger must go again, as such.
 			}
 		}
-		var fresh, revised []*records.Alert
 		var shelves []records.Shelf
 		// The pending ones come first, so that an end which is committed meanwhile is in one or the other.
-		pending := map[records.AlertID]sample.Time{}
-		s.Farm.Pending(func(id records.AlertID, alert *records.Alert) {
-			pending[id] = alert.Cleared
-			end, sent := told[id]
-			switch {
-			case !sent && alert.Snapshot == "":
-				fresh = append(fresh, new(*alert))
-			case end != alert.Cleared, !sent:
-				revised = append(revised, new(*alert))
-			}
-		})
-		told = pending
+		fresh, revised := pending.takeNews(s.Farm)
 		s.Farm.Read(func(state *state.State) {
 			ids, isKnown := state.UnsentSince(&cursor)
 			if !isKnown {
@@ -64,9 +52,9 @@ func (s *session) sendAlerts(ctx context.Context) error {
 					continue
 				}
 				shown := &alert.Alert
-				if shown.Cleared == 0 && pending[id] != 0 { // Otherwise headquarters would show it as active again.
+				if shown.Cleared == 0 && pending.ends[id] != 0 { // Otherwise headquarters would show it as active again.
 					shown = new(*shown)
-					shown.Cleared, shown.Unchecked = pending[id], false
+					shown.Cleared, shown.Unchecked = pending.ends[id], false
 				}
 				switch {
 				case !onItsWay && !alert.AtHQ:
@@ -97,6 +85,35 @@ func (s *session) sendAlerts(ctx context.Context) error {
 		case <-s.changed:
 		}
 	}
+}
+
+// pendingTold is the pending alerts that a session has sent.
+type pendingTold struct {
+	ends   map[records.AlertID]sample.Time
+	cursor state.NewsCursor
+}
+
+// takeNews returns those that are to be sent: for the first time, and again.
+func (p *pendingTold) takeNews(farm Farm) (fresh, revised []*records.Alert) {
+	alerts, isAll := farm.Pending(&p.cursor)
+	told := p.ends
+	if isAll {
+		p.ends = make(map[records.AlertID]sample.Time, len(alerts))
+	}
+	for id, alert := range alerts {
+		end, sent := told[id]
+		switch {
+		case alert == nil:
+			delete(p.ends, id)
+			continue
+		case !sent && alert.Snapshot == "":
+			fresh = append(fresh, alert)
+		case end != alert.Cleared, !sent:
+			revised = append(revised, alert)
+		}
+		p.ends[id] = alert.Cleared
+	}
+	return fresh, revised
 }
 
 // sendList sends alerts at once, but for the noted ones.

@@ -24,8 +24,7 @@ var errLed = errors.New("the farm has a leader again")
 // Headquarters counts an alert's five minutes from the connection's start, so the connection must not wait for that.
 func (u *Uplink) hasNews() (news bool) {
 	u.Farm.Read(func(farm *state.State) { news = len(farm.Unsent) > 0 || testsSilence(farm) })
-	u.Farm.Pending(func(records.AlertID, *records.Alert) { news = true })
-	return news
+	return news || u.Farm.HasPending()
 }
 
 func testsSilence(farm *state.State) bool {

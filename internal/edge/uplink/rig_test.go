@@ -212,12 +212,20 @@ func (r *rig) Read(f func(*state.State)) {
 	f(r.state)
 }
 
-func (r *rig) Pending(f func(records.AlertID, *records.Alert)) {
+func (r *rig) Pending(*state.NewsCursor) (map[records.AlertID]*records.Alert, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	alerts := map[records.AlertID]*records.Alert{}
 	for id, a := range r.pending {
-		f(id, a)
+		alerts[id] = new(*a)
 	}
+	return alerts, true
+}
+
+func (r *rig) HasPending() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.pending) > 0
 }
 
 func (r *rig) Commit(_ context.Context, c state.Command) error {

@@ -44,8 +44,10 @@ type Farm interface {
 	HandOver(fellow string)
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*state.State))
-	// Pending calls f with each alert that the farm shows, and of which the ledger has not committed the start or the end.
-	Pending(f func(records.AlertID, *records.Alert))
+	// HasPending reports whether the farm shows an alert of which the ledger has not committed the start or the end.
+	HasPending() bool
+	// Pending returns all of those, or those that have changed since a cursor. One that is pending no longer is nil.
+	Pending(cursor *state.NewsCursor) (alerts map[records.AlertID]*records.Alert, isAll bool)
 	Commit(ctx context.Context, c state.Command) error
 	// Pull takes a span from its recorder, in at least some edition. The piece may be of only the start of a long span.
 	Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error)
