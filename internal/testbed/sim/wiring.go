@@ -17,6 +17,8 @@ const (
 	OneGateway Wiring = ""
 	// Split has three gateways on the batch protocol.
 	Split Wiring = "split"
+	// Staggered is Split, and each sensor has its own times.
+	Staggered Wiring = "staggered"
 	// Site is as real farms are. It has a gateway on each of three protocols, each sensor
 	// has its own times, and switches report on change.
 	Site Wiring = "site"
@@ -43,9 +45,12 @@ type wire struct {
 	components []string // A turbine's last gateway has all that the others don't.
 }
 
+var threeOnBatch = []wire{{Batch, []string{"vibration"}}, {Batch, []string{"converter", "grid"}}, {Batch, nil}}
+
 var wirings = map[Wiring][]wire{
 	OneGateway: {{Batch, nil}},
-	Split:      {{Batch, []string{"vibration"}}, {Batch, []string{"converter", "grid"}}, {Batch, nil}},
+	Split:      threeOnBatch,
+	Staggered:  threeOnBatch,
 	Site:       {{Batch, []string{"vibration"}}, {Sparkplug, []string{"converter"}}, {Line, nil}},
 	OPCUA:      {{Served, nil}},
 	Modbus:     {{Served, nil}},
@@ -54,7 +59,7 @@ var wirings = map[Wiring][]wire{
 // Check refuses a wiring that does not exist.
 func (w Wiring) Check() error {
 	if wirings[w] == nil {
-		return fmt.Errorf("there is no wiring called %q: choose %s, %s, %s or %s, or leave it out for one gateway a turbine", w, Split, Site, OPCUA, Modbus)
+		return fmt.Errorf("there is no wiring called %q: choose %s, %s, %s, %s or %s, or leave it out for one gateway a turbine", w, Split, Staggered, Site, OPCUA, Modbus)
 	}
 	return nil
 }
@@ -63,7 +68,7 @@ func (w Wiring) Check() error {
 func (w Wiring) IsRead() bool { return w == OPCUA || w == Modbus }
 
 // OwnTimes reports whether each sensor has its own times.
-func (w Wiring) OwnTimes() bool { return w == Site }
+func (w Wiring) OwnTimes() bool { return w == Site || w == Staggered }
 
 // Gateway returns which of a turbine's gateways, counted from 0, sends a component.
 func (w Wiring) Gateway(component string) int {

@@ -36,6 +36,7 @@ var stories = map[string]func(*teller){
 	"dips":                confined(onCores(dips)),
 	"three-edges":         confined(onCores(threeEdges)),
 	"dense":               confined(onCores(dense)),
+	"last-two":            confined(onCores(lastTwo)),
 	"low-orbit":           confined(onCores(lowOrbit)),
 	"two-links":           confined(onCores(twoLinks)),
 	"many-farms":          onCores(manyFarms),

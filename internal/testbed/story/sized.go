@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/link"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -60,12 +61,27 @@ func threeEdges(t *teller) {
 
 // dense is threeEdges with twice the turbines, fast vibration and larger edges. More alerts would not fit the link.
 func dense(t *teller) {
+	t.denseFarm()
+	t.loseOneOfThree()
+}
+
+// lastTwo is dense's farm on the batch protocol alone. The leader dies for good as a storm's windows end, when the edges are busiest.
+// With fewer turbines, the edges have fewer cores.
+func lastTwo(t *teller) {
+	t.denseFarm()
+	t.Wiring, t.Edges = sim.Staggered, 3
+	t.EdgeCores = max(2, t.EdgeCores*t.Turbines/180)
+	at := size(t, 20*second, 0) + t.onset()
+	t.storm(Storm, 1, at)
+	t.Faults = []Fault{{Type: Kill, Farm: 1, Machine: Leader, At: at + plan.After + between(t.dice(drawFaults), 0, 300*milli)}}
+}
+
+func (t *teller) denseFarm() {
 	t.Sensors, t.Turbines = sim.Dense, cmp.Or(t.options.Turbines, size(t, 180, 6))
 	if !t.Small {
 		t.EdgeCores, t.EdgeMB = 8, 16<<10
 	}
 	t.singles(size(t, 40, 4), size(t, 240*second, 15*second))
-	t.loseOneOfThree()
 }
 
 // loseOneOfThree puts site's farm on three edges. One dies for good, and the two others then meet a grid fault.

@@ -221,7 +221,7 @@ func New(name string, o Options) (*Story, error) {
 	if err := t.readBy(o.Read); err != nil {
 		return nil, err
 	}
-	if t.Wiring == sim.Site {
+	if t.Wiring.OwnTimes() {
 		for i := range t.Alerts {
 			t.Alerts[i].Within += 2 * sim.Jitter
 		}
