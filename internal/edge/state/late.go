@@ -99,6 +99,7 @@ func (a *applier) noteLost(late Late) {
 }
 
 func (a *applier) list(late Late) {
+	a.unfoldForLate(&late)
 	late.Index = a.Index
 	a.Late = append(a.Late, late)
 	a.LateAt = a.Index

@@ -126,6 +126,7 @@ func (a *applier) configure(c *records.Config) {
 	if a.Config != nil && c.Version <= a.Config.Version || c.Catalog == nil {
 		return
 	}
+	a.fold(1)
 	a.takeCatalog(c)
 	running := map[int]int{} // Lines, by rule.
 	for id, line := range a.Lines {

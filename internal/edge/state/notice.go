@@ -50,6 +50,7 @@ func (a *applier) notice(n *Notice) {
 		a.doubt(a.slotAt(have, f.Ended), f.Ended)
 		return
 	}
+	a.unfoldForAlert(&n.Alert)
 	if slot, ok := a.slotOf(&n.Alert); ok {
 		f.Slot, f.Standing = slot, records.Provisional
 		a.find(a.Tasks[slot], &f)

@@ -36,6 +36,7 @@ func (a *applier) prune() {
 		maps.DeleteFunc(a.Forgotten, func(_ records.AlertID, index uint64) bool { return index < oldestKept })
 	}
 	a.prunePast()
+	a.fold(worthFolding)
 	if whole {
 		a.pruneTasks()
 	}
@@ -133,10 +134,18 @@ func (a *applier) pruneTasks() {
 			used[slot.Line] = true
 			continue
 		}
-		delete(a.Tasks, slot)
-		delete(a.Waivers, slot)
-		a.regroup()
-		a.Changes.Routing = true
+		a.dropTask(slot)
+	}
+	a.Folds = slices.DeleteFunc(a.Folds, func(f *Fold) bool { return f.Span.To <= a.now-LateLimit })
+	for _, f := range a.Folds {
+		used[f.Line] = true
 	}
 	maps.DeleteFunc(a.Lines, func(id int, line *Line) bool { return !used[id] && line.Span.To != sample.Forever })
+}
+
+func (a *applier) dropTask(slot Slot) {
+	delete(a.Tasks, slot)
+	delete(a.Waivers, slot)
+	a.regroup()
+	a.Changes.Routing = true
 }

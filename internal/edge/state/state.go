@@ -67,6 +67,7 @@ type State struct {
 	Rules     map[int]*records.Rule    // By watch: those that Lines or Alerts refer to.
 	Lines     map[int]*Line
 	Tasks     map[Slot]*Task
+	Folds     []*Fold `cbor:",omitempty"`
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Births    Births                  `cbor:",omitempty"`
@@ -196,8 +197,8 @@ type applier struct {
 	Changes Changes
 	now     sample.Time
 	logic   Logic
-	// regrouped says that it may have given any share new tasks.
-	regrouped bool
+	// regrouped says that it may have given any share new tasks, and unfolded that some have no owner yet.
+	regrouped, unfolded bool
 	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
 	lastPicture picture
 	owedLate    []plan.Part
@@ -257,6 +258,9 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	a.outdateUnfinished()
 	a.hearFromHQ(c)
+	if a.unfolded {
+		a.placeTasks()
+	}
 	a.prune()
 	if a.Changes.Routing {
 		s.RoutingAt = index

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -30,9 +29,10 @@ func (a *applier) missesSomeRule(late *Late, judged sample.Spans) (misses bool) 
 	if late.Span.From >= max(a.now-LateLimit, a.ForgotThrough) {
 		return false
 	}
+	a.unfoldForLate(late)
 	unjudged := map[int]sample.Spans{}
 	for slot, t := range a.Tasks {
-		if !a.reads(slot, late) {
+		if !a.reads(t.Watch, slot.Turbine, late) {
 			continue
 		}
 		forgotten := sample.Span{From: t.Began, To: t.Span.From}
@@ -55,12 +55,12 @@ func (a *applier) missesSomeRule(late *Late, judged sample.Spans) (misses bool) 
 }
 
 // reads reports whether a task reads any of a late span's groups.
-func (s *State) reads(slot Slot, late *Late) bool {
-	rule, cat := s.RuleOf(s.Tasks[slot].Watch)
-	if slot.Turbine != 0 && !slices.Contains(rule.Plan.WithStations(cat, s.Farm, []int{slot.Turbine}), late.Turbine) {
+func (s *State) reads(watch, turbine int, late *Late) bool {
+	rule, cat := s.RuleOf(watch)
+	if turbine != 0 && !slices.Contains(rule.Plan.WithStations(cat, s.Farm, []int{turbine}), late.Turbine) {
 		return false
 	}
-	return late.Kinds.Meets(sample.KindsOf(rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps))...))
+	return late.Kinds.Meets(inputKinds(rule))
 }
 
 // lacksForerunner reports whether a task is the heir of one that has been dropped.

@@ -29,6 +29,7 @@ func (a *applier) turnBack() {
 
 // turnBackRules brings forward, to now, each start, change and end of a rule that lies in the future.
 func (a *applier) turnBackRules() {
+	a.unfold(func(f *Fold) bool { return f.Span.To > a.now }, everyTurbine)
 	loose := a.loosenFutureAlerts()
 	for _, line := range a.Lines {
 		if line.Span.From > a.now {

@@ -81,9 +81,7 @@ func (s *session) take(down *records.Down) {
 			s.scheduler.saved(meaning.piece, meaning.edition)
 		}
 	}
-	if down.Config != nil && (learnt.Config == nil || down.Config.Version > learnt.Config.Version) {
-		learnt.Config = down.Config
-	}
+	s.learnConfig(down.Config)
 	if down.Relay != nil && down.Relay.At > s.relayAt {
 		learnt.Relay, s.relayAt = down.Relay, down.Relay.At
 		s.asked = unanswered(down.Relay.Cuts)
@@ -118,6 +116,11 @@ func (s *session) tellLedger(ctx context.Context) error {
 			s.learnt.Actions = nil
 		}
 		s.mu.Unlock()
+		if s.putsOff(command.Config) {
+			if command.Config = nil; reflect.ValueOf(command).IsZero() {
+				continue
+			}
+		}
 		if relay := command.Relay; relay != nil {
 			// Its time orders it only within its connection: an earlier one's clock may have been ahead.
 			s.Farm.Read(func(farm *state.State) {
