@@ -115,3 +115,13 @@ func TestSmallFarmRestarts(t *testing.T) {
 		})
 	}
 }
+
+// Edges 1 and 2 have the turbine's samples.
+func TestAnEdgeFreezesJustAfterAnotherIsRetired(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.edges, s.rules = 4, []rule{longMean}
+	s.trip(longMean, 1, 1, 27*second)
+	s.add(fault{kind: retire, at: 67 * second, farm: 1, machine: 2},
+		fault{kind: pause, at: 67*second + 200*milli, length: 40 * second, farm: 1, machine: 1})
+	play(t, s, nil, nil)
+}
