@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -142,15 +143,35 @@ func (s *session) sendList(alerts []*records.Alert, class satlink.Class) error {
 			lone = append(lone, a)
 		}
 	}
-	return errors.Join(s.sendTogether(lone, class), s.sendTogether(storm, class))
+	return errors.Join(s.sendByUrgency(lone, class), s.sendByUrgency(storm, class))
 }
 
-// sendTogether gives some alerts one rank, which is their number. So a lone one overtakes a storm's, or a backlog's.
-func (s *session) sendTogether(alerts []*records.Alert, class satlink.Class) error {
+// sendByUrgency ranks some alerts by their number, so a lone one overtakes a storm's, or a backlog's.
+// Of many, those that are active go first, by falling severity, and count none that follow them.
+func (s *session) sendByUrgency(alerts []*records.Alert, class satlink.Class) error {
+	var tiers [plan.Critical + 1][]*records.Alert
+	for _, a := range alerts {
+		tier := min(a.Severity, plan.Critical)
+		if a.Cleared != 0 || len(alerts) <= records.StormAbove {
+			tier = 0
+		}
+		tiers[tier] = append(tiers[tier], a)
+	}
+	rank := 0
+	for _, tier := range slices.Backward(tiers[:]) {
+		rank += len(tier)
+		if err := s.sendTogether(tier, class, int64(rank)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) sendTogether(alerts []*records.Alert, class satlink.Class, rank int64) error {
 	slices.SortFunc(alerts, records.CompareAlerts)
 	for rest := alerts; len(rest) > 0; {
 		batch := firstMessage(rest)
-		if err := s.sendBatch(batch, class, int64(len(alerts)), nil); err != nil {
+		if err := s.sendBatch(batch, class, rank, nil); err != nil {
 			return err
 		}
 		rest = rest[len(batch):]

@@ -3,14 +3,17 @@ package uplink
 import (
 	"flag"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
 
 // These tests run in virtual time, so the machine's speed plays no part.
@@ -126,4 +129,35 @@ func TestHeadquartersIsToldAtOnceAndSoonAgainWhenTheFarmHearsLess(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestAnActiveAlertOvertakesABacklogOfItsOwnRule(t *testing.T) {
+	for name, lessen := range map[string]func(*records.Alert){
+		"that has cleared": func(a *records.Alert) { a.Cleared = a.Time + 1 },
+		"of warnings":      func(a *records.Alert) { a.Severity = plan.Warn },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRigOver(t, 1, 1, memnet.Conditions{Delay: oneWay, Bits: 20e3, Queue: 2 * time.Second}, 20e3)
+				var last records.AlertID
+				r.Read(func(farm *state.State) {
+					for ago := 3200; ago >= 0; ago-- {
+						a := records.Alert{Farm: 1, Rule: 1, Severity: plan.Critical, Snapshot: "s1", Time: sample.Now() - sample.Time(ago)*sample.Second, Value: math.Sqrt(float64(ago))}
+						if ago > 0 {
+							lessen(&a)
+						}
+						last, farm.Alerts[a.ID()] = a.ID(), &state.Alert{Alert: a}
+						farm.MarkUnsent(last)
+					}
+				})
+				r.uplink.Changed()
+				time.Sleep(oneWay + time.Second)
+				r.Read(func(*state.State) {
+					if r.arrived[last] == 0 {
+						t.Error("it has not arrived")
+					}
+				})
+			})
+		})
+	}
 }
