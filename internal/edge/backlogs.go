@@ -14,7 +14,9 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.TellBrokenOff(e.gate.TakeBrokenOff())
 		e.backlogs.Tell(e.gate.Behind())
-		isBehind := len(e.backlogs.Unread()) > 0
+		unread := e.backlogs.Unread()
+		e.runner.SetUnread(unread)
+		isBehind := len(unread) > 0
 		e.background.Ration(isBehind)
 		e.dating.Ration(isBehind)
 	}

@@ -3,12 +3,10 @@ package flow
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -170,7 +168,7 @@ func (t *task) openAlerts() [][]*finding {
 func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 	step := strideOf(t.rate)
 	spans := make([]sample.Span, len(t.inputs))
-	turn := reviewTurn{of: r.reviews}
+	turn := reviewTurn{of: r}
 	defer turn.leave()
 	for reached := false; ; {
 		t.mu.Lock()
@@ -207,38 +205,10 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 	}
 }
 
-// reviewTurn is a review's place among those few that may work at once, which leaves a core for live alerts.
-// It lasts for several steps, since nothing that a review finds is told until it has finished.
-type reviewTurn struct {
-	of    *turns.Ranked
-	began sample.Time // Zero while it has none.
-}
-
-// take reports false if ctx ends first.
-func (turn *reviewTurn) take(ctx context.Context, rank int64) bool {
-	const length = 250 * sample.Millisecond
-	if sample.Now()-turn.began < length {
-		return true
-	}
-	turn.leave()
-	if !turn.of.Take(ctx, rank) {
-		return false
-	}
-	turn.began = sample.Now()
-	return true
-}
-
-func (turn *reviewTurn) leave() {
-	if turn.began != 0 {
-		turn.of.Leave()
-		turn.began = 0
-	}
-}
-
 // reviewStep works through some spans.
 func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
 	began, before := sample.Now(), v.done
-	if !turn.take(t.ctx, rank) {
+	if !turn.take(t, rank) {
 		return
 	}
 	fetched := r.fetch(t.ctx, r.reviewFetcher(v.run), r.fetches, rank, spans)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -71,7 +72,8 @@ type Runner struct {
 	roster               roster
 	asleep               atomic.Pointer[sleepers]
 	// Each of these bounds some work that is under way.
-	fetches, sealFetches, reviews, largeSteps *turns.Ranked
+	fetches, sealFetches, reviews, rationedReviews, largeSteps *turns.Ranked
+	unread                                                     atomic.Pointer[mesh.Unread]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -97,7 +99,7 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(), roused: newAgenda(),
 		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
-		stirred: newTaskSet(), unsecured: newTaskSet(),
+		rationedReviews: turns.NewRanked(1), stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)

@@ -22,7 +22,9 @@ const (
 	// entryCost is counted for each entry besides its bytes, so that whatever is bounded in bytes is bounded in entries too.
 	entryCost = 512
 	// helpingCost is how much of all backlogs is let in at once, for each processor.
+	// A farm that has lately worked off more than that in helpingTime is given as much.
 	helpingCost = 128 << 10
+	helpingTime = 250 * time.Millisecond
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
 	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
@@ -37,12 +39,14 @@ const (
 //
 // It is safe for concurrent use. A nil Gate lets everything in.
 type Gate struct {
-	helping   int
+	least     int
 	workedOff func(context.Context)
 	wake      chan struct{}
 
 	mu   sync.Mutex
 	line line
+	// brought is what backlogs have cost since the helping was sized.
+	helping, brought int
 	// served is how much each connection that has always waited has been let bring.
 	served    int
 	asked     int
@@ -54,12 +58,18 @@ type Gate struct {
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
 // been sent by this one, or its context ends.
 func NewGate(processors int, workedOff func(context.Context)) *Gate {
-	return &Gate{helping: max(processors, 2) * helpingCost, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{}}
+	least := max(processors, 2) * helpingCost
+	return &Gate{least: least, helping: least, workedOff: workedOff, wake: make(chan struct{}, 1), waited: map[*Place]bool{}, brokenOff: mesh.Unread{}}
 }
 
 // Run lets in helpings until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
-	for g.await(ctx, g.letIn) {
+	for sized := time.Now(); g.await(ctx, func() bool { return len(g.line) > 0 }); {
+		if took := time.Since(sized); took >= 2*helpingTime {
+			g.sizeHelping(took)
+			sized = time.Now()
+		}
+		g.await(ctx, g.letIn)
 		reading, cancel := context.WithTimeout(ctx, readPatience)
 		g.await(reading, func() bool { return g.inside == 0 })
 		cancel()
@@ -67,6 +77,14 @@ func (g *Gate) Run(ctx context.Context) {
 		g.workedOff(working)
 		cancel()
 	}
+}
+
+// sizeHelping goes by what backlogs have brought in the time since the last call. Busy edges are slow to answer however
+// little they were given, and one fixed helping for each answer can be less than the gateways make meanwhile.
+func (g *Gate) sizeHelping(took time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*helpingTime.Seconds()/took.Seconds()))), 0
 }
 
 // await calls try under the lock until it succeeds. It reports false if ctx ends first.
@@ -218,7 +236,7 @@ func (p *Place) Leave(entries ...log.Entry) {
 			continue
 		}
 		cost := len(e.Data) + entryCost
-		p.owed, p.rank = p.owed+cost, max(p.rank, g.served)+cost
+		p.owed, p.rank, g.brought = p.owed+cost, max(p.rank, g.served)+cost, g.brought+cost
 		p.unread[e.Turbine] = mesh.Backlog{Kinds: p.unread[e.Turbine].Kinds.Or(e.Kinds), From: e.Span.To}
 	}
 	if p.isInside {

@@ -179,3 +179,18 @@ func TestBeyondItsCapacityAnEdgeWorksOnAtThatAndSaysSo(t *testing.T) {
 		})
 	}
 }
+
+// The gateways make more than the least helping in each round trip.
+func TestAFarmThatIsSlowToAnswerStillCatchesUp(t *testing.T) {
+	underLoad(t, 40, func(t *testing.T, l *loaded) {
+		l.RoundTrip.Store(int64(3 * tenth / 2))
+		time.Sleep(time.Second)
+		l.cutOff.Store(gateways)
+		time.Sleep(5 * time.Second)
+		l.cutOff.Store(0)
+		time.Sleep(15 * time.Second)
+		if behind, tally := lag(l.publishers), l.Tally(); behind > time.Second || tally.LiveWait > 5*tenth {
+			t.Errorf("a gateway is %v behind, and a live batch waited %v", behind, tally.LiveWait)
+		}
+	})
+}

@@ -54,7 +54,7 @@ type readReply struct {
 
 // Local reads this edge's log alone.
 func (k *Keeper) Local(q log.Query) *Gathered {
-	found := k.log.Read(q)
+	found := k.readLog(q)
 	return &Gathered{Found: found, logs: []oneLog{{found, k.log.Born()}}, local: len(found.Entries)}
 }
 
@@ -113,7 +113,7 @@ func (g *Gathered) Vouch() {
 }
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
-	found := k.log.Read(q)
+	found := k.readLog(q)
 	reply := readReply{Disk: k.disk(), Lost: found.Lost}
 	size := 0
 	for i := range found.Entries {

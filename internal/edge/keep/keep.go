@@ -40,6 +40,8 @@ type Options struct {
 	Self string
 	Boot uint64
 	Mesh *mesh.Mesh
+	// Cores is how many processors the edge has.
+	Cores int
 	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
 	// One turbine's come in turn, and several turbines' at once.
 	Arrived func(e *log.Entry)
@@ -62,6 +64,8 @@ type Keeper struct {
 	number atomic.Uint64 // Of the last entry that it made.
 	moved  chan struct{}
 	placed chan struct{} // Closed once it has a table.
+	// reading has a place for each read that may have its turn.
+	reading chan struct{}
 	// leaving wakes the handover.
 	leaving chan struct{}
 	// openedAt is the log's last stamp from before this process.
@@ -109,7 +113,7 @@ func New(opts Options, l *log.Log) *Keeper {
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
-	k.openedAt = l.Last()
+	k.openedAt, k.reading = l.Last(), make(chan struct{}, max(1, opts.Cores/2))
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)
 	k.Mesh.Handle(mesh.KeepCopy, k.receiveCopy)
 	k.Mesh.Handle(mesh.KeepAck, k.receiveAck)

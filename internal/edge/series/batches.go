@@ -50,6 +50,21 @@ func batchOf(e *log.Entry, kind sample.KindID) batch {
 // SpeaksFrom returns the time after which a Batch entry has all of a kind's samples.
 func SpeaksFrom(e *log.Entry, kind sample.KindID) sample.Time { return batchOf(e, kind).span.From }
 
+// AreWholeBatches reports whether some entries are all batches, and leave no hole in a span. No others then bear on a periodic kind there.
+func AreWholeBatches(entries []log.Entry, kind sample.KindID, span sample.Span) bool {
+	var covered sample.Spans
+	for i := range entries {
+		e := &entries[i]
+		if e.Form != log.Batch || e.Flags&log.Void != 0 || e.Before != "" {
+			return false
+		}
+		if e.Kinds.Has(kind) {
+			covered.Put(e.Span)
+		}
+	}
+	return covered.Covers(span)
+}
+
 // firstTime returns that of its first sample, or else its end.
 func (b *batch) firstTime() sample.Time {
 	first := b.span.To

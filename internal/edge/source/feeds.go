@@ -129,7 +129,7 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 		c.startFeed(ctx, had, began, noted)
 		return
 	}
-	query := log.Query{Turbine: channels[0].group.Turbine, Arrived: true}
+	query := log.Query{Turbine: channels[0].group.Turbine, Arrived: true, InTurn: !turns.IsPatient(ctx)}
 	for _, c := range channels {
 		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
 	}

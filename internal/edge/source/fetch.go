@@ -82,7 +82,12 @@ func (c *channel) around(span sample.Span) sample.Span {
 
 // entries returns those from which a span of a channel is read. It asks other edges only if they may have some.
 func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *found {
-	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: c.around(span), Arrived: arrived}
+	return c.entriesIn(ctx, c.around(span), span, arrived)
+}
+
+// entriesIn is entries, from those that meet a wider span.
+func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrived bool) *found {
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived, InTurn: !turns.IsPatient(ctx)}
 	c.lock()
 	elsewhere := c.elsewhere.Meets(query.Span)
 	c.unlock()
@@ -112,6 +117,12 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 
 // read returns a span of a channel, with the true reason for each hole.
 func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series.Stretch {
+	if !heard && !c.shape.OnChange && c.isBatched() {
+		near := sample.Span{From: span.From - series.NudgeRoom, To: span.To}
+		if had := c.entriesIn(ctx, near, span, false); series.AreWholeBatches(had.Entries, c.group.Kind, near) {
+			return c.readFrom(ctx, had, span, false)
+		}
+	}
 	return c.readFrom(ctx, c.entries(ctx, span, heard), span, heard)
 }
 

@@ -1,0 +1,33 @@
+package flow
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		const fetchTime, length = 900 * time.Millisecond, 90
+		f.cutOff(1, 5, 100)
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		kinds := sample.KindsOf(edgetest.NacelleTemp)
+		f.runner.SetUnread(mesh.Unread{1: {Kinds: kinds, From: f.at(5)}, 2: {Kinds: kinds, From: f.at(5)}})
+		f.inject(faults{lag: fetchTime})
+		f.fetches.Store(0)
+		f.replay(1, 5, 20)
+		for s := range sample.Time(length) {
+			f.list(1, 5+s, 6+s)
+			f.list(2, 5+s, 6+s)
+			f.runUntil(101 + s)
+		}
+		if worked := time.Duration(f.fetches.Load()) * fetchTime; worked > length*time.Second/4 {
+			f.t.Errorf("reviews worked for %v of %d s", worked, length)
+		}
+		f.want(life{provisional, confirmed})
+	})
+}
