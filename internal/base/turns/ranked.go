@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 )
 
 // Ranked is turns that go to the lowest rank first, and among equals in the order of asking.
@@ -38,6 +39,19 @@ func (r *Ranked) Take(ctx context.Context, rank int64) bool {
 		}
 		return false
 	}
+}
+
+// TakeFor is Take for a turn that ends when its function is called, or else after some time. Work that is waiting then holds up no other.
+func (r *Ranked) TakeFor(ctx context.Context, rank int64, longest time.Duration) (leave func(), ok bool) {
+	if !r.Take(ctx, rank) {
+		return nil, false
+	}
+	leaveOnce := sync.OnceFunc(r.Leave)
+	timer := time.AfterFunc(longest, leaveOnce)
+	return func() {
+		timer.Stop()
+		leaveOnce()
+	}, true
 }
 
 func (r *Ranked) ask(rank int64) *waiter {

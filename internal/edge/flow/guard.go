@@ -55,14 +55,19 @@ func (g *guard) note(next spanRange, keep sample.Time) {
 	g.ranges = append(g.ranges, next)
 }
 
-// take has a reader rest on the guard, if it is calm on some values, and on all of the guard's since some time.
-func (g *guard) take(r *reader, calm *stage.Calm, seen stage.Range, since sample.Time) bool {
+func (g *guard) valuesSince(since sample.Time) stage.Range {
+	values := stage.NoValues()
 	for _, past := range g.ranges {
 		if past.To > since {
-			seen = seen.Hull(past.Range)
+			values = values.Hull(past.Range)
 		}
 	}
-	if !r.tests {
+	return values
+}
+
+// take has a reader rest on the guard, if it is calm on some values, and on all of the guard's since some time.
+func (g *guard) take(r *reader, calm *stage.Calm, seen stage.Range, since sample.Time) bool {
+	if seen = seen.Hull(g.valuesSince(since)); !r.tests {
 		seen = stage.AllValues()
 	} else if !calm.Holds(seen) {
 		return false

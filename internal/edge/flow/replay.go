@@ -19,6 +19,9 @@ const (
 	// A step of more samples than largeStep takes a turn. Otherwise all of a failed edge's tasks would
 	// read and work through theirs at once, and live samples would wait for a processor behind them all.
 	largeStep = stepSamples / 5
+	// Work waits for patience times as long as the span that it has to read. With less, long
+	// reviews that have waited a while hold up a gateway's backlog of two minutes.
+	patience = 4
 )
 
 // stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
@@ -45,8 +48,7 @@ func (s *stride) after(fetched []*series.Stretch) {
 func (r *run) rank(target sample.Time) int64 {
 	// A rule across turbines has many inputs, and stands for as many tasks.
 	const mostInputs = 4
-	// With less, long ones that have waited a while hold up a gateway's backlog of two minutes.
-	const patience, longest = 4, 30 * sample.Minute
+	const longest = 30 * sample.Minute
 	left := max(0, target-r.done) * sample.Time(min(len(r.inputs), mostInputs))
 	return int64(sample.Now() + patience*min(left, longest/patience))
 }
@@ -81,11 +83,16 @@ func (r *Runner) catchUp(t *task) {
 		return
 	}
 	t.fetching = true
-	r.work.Go(func() {
+	work := func() {
 		step := strideOf(t.rate)
 		for r.catchUpOnce(t, &step) {
 		}
-	})
+	}
+	if r.putsOffCatchUp(t) {
+		r.goOnThePast(func() { r.catchUpAtLeisure(t, work) })
+	} else {
+		r.goOnThePast(work)
+	}
 }
 
 func (t *task) behind() bool {
@@ -110,7 +117,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	for i := range spans {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
-	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))
+	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))-t.headStart()
 	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
 	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
 	if step.isFirst = false; isShared {

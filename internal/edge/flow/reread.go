@@ -34,8 +34,11 @@ type reread struct {
 }
 
 // reviewFetcher is fetcherOf for a run that can take less than it asks for.
-func (r *Runner) reviewFetcher(of *run) fetcher {
-	get, shared, channels := r.fetcherOf(of), &r.placed.Load().rereads, *r.channels.Load()
+func (r *Runner) reviewFetcher(of *run) fetcher { return r.sharing(of.spec, r.fetcherOf(of)) }
+
+// sharing returns a fetcher that takes what others have lately fetched, where it can.
+func (r *Runner) sharing(of *spec, get fetcher) fetcher {
+	shared, channels := &r.placed.Load().rereads, *r.channels.Load()
 	return func(ctx context.Context, input int, span sample.Span, seen uint64) (series.Stretch, error) {
 		g := of.inputs[input]
 		isLarge := state.Rate(of.catalog, of.farm, g)*rereadStep.Seconds() > stepSamples

@@ -141,6 +141,7 @@ func (r *Runner) tend(t *task) {
 		t.rouse()
 		r.takeAllEarly(t, deaf)
 	}
+	t.nudge()
 	r.catchUp(t)
 }
 

@@ -102,9 +102,24 @@ func (t *task) judgedThrough() sample.Time {
 func (r *Runner) startReview(t *task, farm *state.State) {
 	span := farm.Tasks[t.slot].Span
 	t.dirty = t.dirty.Clip(sample.Span{From: span.From - t.warmUp, To: span.To})
-	if len(t.dirty) == 0 || !t.reviewing.Empty() || sample.Now() < t.reviewAt {
+	if len(t.dirty) == 0 || !t.reviewing.Empty() {
 		return
 	}
+	t.noteAlerts(farm)
+	if t.nudge(); t.toReview != nil || sample.Now() < t.reviewAt || r.putsOffReview(t) {
+		return
+	}
+	if review := r.beginReview(t, farm); review != nil {
+		r.goOnThePast(review)
+	}
+}
+
+// beginReview returns the work of one, or nil if it is too soon for that. The caller holds t.mu.
+func (r *Runner) beginReview(t *task, farm *state.State) func() {
+	if len(t.dirty) == 0 {
+		return nil
+	}
+	span := farm.Tasks[t.slot].Span
 	r.tend(t)
 	late := t.dirty[0]
 	for _, next := range t.dirty[1:] {
@@ -114,8 +129,9 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	}
 	since := max(late.From, span.From)
 	if since >= t.judgedThrough() && t.front != nil {
-		return
+		return nil
 	}
+	t.peeked = nil
 	t.dirty, t.reviewing = t.dirty.Minus(sample.Spans{late}), late
 	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough(), givenThrough: t.judgedThrough()}
 	if t.front == nil {
@@ -132,7 +148,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 		}
 	}
 	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
-	r.work.Go(func() {
+	return func() {
 		v.run = newRun(&t.spec, since, v.believed, clears)
 		v.recall(known)
 		if !r.runReview(t, v, max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))) {
@@ -142,7 +158,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 		t.reviewed = v
 		t.mu.Unlock()
 		r.stirred.add(t)
-	})
+	}
 }
 
 // lastWithout returns the time of the last alert that was judged without some of a span, or zero.
@@ -172,7 +188,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 	defer turn.leave()
 	for reached := false; ; {
 		t.mu.Lock()
-		target, stopped := t.judgedThrough(), t.stopped
+		target, stopped, headStart := t.judgedThrough(), t.stopped, t.headStart()
 		t.mu.Unlock()
 		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear() && !v.awaitsRepeat()
 		switch {
@@ -190,7 +206,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(t, v, spans, v.rank(goal), &step, &turn)
+		r.reviewStep(t, v, spans, v.rank(goal)-headStart, &step, &turn)
 		if v.guard.Failure != nil {
 			t.mu.Lock()
 			t.failure = v.guard.Failure

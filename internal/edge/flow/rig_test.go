@@ -69,9 +69,9 @@ type betrayal struct {
 
 type faults struct {
 	noPushes, noFetches, oneDisk, noQuorum bool
-	// lag is how long each call to the farm takes.
-	lag         time.Duration
-	cutOffUntil sample.Time
+	// lag is how long each call to the farm takes. A fetch takes perSecond more for each second of its span.
+	lag, perSecond time.Duration
+	cutOffUntil    sample.Time
 }
 
 // story runs a rule on a farm of one edge, under a clock of its own.
@@ -216,6 +216,7 @@ func (f *farm) Steady() sample.Time { return f.t0 }
 func (f *farm) CutOffUntil() sample.Time { return min(f.current().cutOffUntil, sample.Now()) }
 
 func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+	time.Sleep(f.current().perSecond * time.Duration(span.Len()/second))
 	f.dawdle(ctx)
 	defer f.dawdle(ctx)
 	f.mu.Lock()

@@ -72,8 +72,10 @@ type Runner struct {
 	roster               roster
 	asleep               atomic.Pointer[sleepers]
 	// Each of these bounds some work that is under way.
-	fetches, sealFetches, reviews, rationedReviews, largeSteps *turns.Ranked
-	unread                                                     atomic.Pointer[mesh.Unread]
+	fetches, sealFetches, reviews, rationedReviews, largeSteps, leisurely *turns.Ranked
+	// onThePast counts the catch-ups and reviews, with those that wait.
+	onThePast atomic.Int64
+	unread    atomic.Pointer[mesh.Unread]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -99,11 +101,12 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(), roused: newAgenda(),
 		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
-		rationedReviews: turns.NewRanked(1), stirred: newTaskSet(), unsecured: newTaskSet(),
+		rationedReviews: turns.NewRanked(1), leisurely: turns.NewRanked(max(1, farm.Cores()/2)), stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
 	r.sealer = newSealer(r)
 	r.placed.Store(&placement{})
+	r.SetUnread(nil)
 	r.channels.Store(&map[channelID]*channel{})
 	return r
 }

@@ -16,7 +16,7 @@ func TestATapeStaysWithinWhatAdmissionAllowsFor(t *testing.T) {
 	cat, g := catalog.Reference(1, 1), sample.Group{Turbine: 1}
 	sensors, rate := cat.Kinds[g.Kind].Count, state.Rate(cat, 1, g)
 	for _, rows := range []int{1, 10} {
-		c := &channel{runner: NewRunner(t.Context(), "a", nil)}
+		c := &channel{runner: NewRunner(t.Context(), "a", new(farm))}
 		for range 50 {
 			c.add(&task{spec: spec{catalog: cat, farm: 1, inputs: []sample.Group{g}, uses: make([]use, 1), calm: new(stage.Calm), settling: second, reach: 100 * second}}, 0)
 		}

@@ -114,6 +114,7 @@ type task struct {
 	shown map[records.AlertID]bool
 
 	securing
+	leisure
 }
 
 // input is what a task knows of one channel.
@@ -152,6 +153,7 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
 	}
 	t.secured = since
+	t.noteAlerts(farm)
 	if since < t.until {
 		t.front = newRun(&t.spec, since, t.believed(farm), t.clears(farm))
 		t.front.recall(waiver.Holes)
@@ -256,6 +258,7 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		}
 		t.mu.Lock()
 		t.dirty = t.dirty.Add(late.Span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
+		t.peeked = t.peeked.Minus(sample.Spans{}.Add(late.Span))
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()
 		some = true

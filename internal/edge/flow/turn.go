@@ -16,7 +16,7 @@ func (r *Runner) SetUnread(unread mesh.Unread) { r.unread.Store(&unread) }
 // isStillComing reports whether the farm is behind with some of a task's input.
 func (r *Runner) isStillComing(t *task) bool {
 	unread := r.unread.Load()
-	return unread != nil && slices.ContainsFunc(t.raw, func(g sample.Group) bool { return unread.From(g) != sample.Forever })
+	return slices.ContainsFunc(t.raw, func(g sample.Group) bool { return unread.From(g) != sample.Forever })
 }
 
 // reviewTurn is a review's place among those few that may work at once, which leaves a core for live alerts.

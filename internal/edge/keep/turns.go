@@ -1,7 +1,7 @@
 package keep
 
 import (
-	"sync"
+	"context"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -14,10 +14,8 @@ const longestTurn = 100 * time.Millisecond
 // If all did at once, live samples would wait for a processor behind them, come late, and have to be read again too.
 func (k *Keeper) readLog(q log.Query) log.Found {
 	if q.InTurn {
-		k.reading <- struct{}{}
-		leave := sync.OnceFunc(func() { <-k.reading })
+		leave, _ := k.reading.TakeFor(context.Background(), 0, longestTurn)
 		defer leave()
-		defer time.AfterFunc(longestTurn, leave).Stop()
 	}
 	return k.log.Read(q)
 }

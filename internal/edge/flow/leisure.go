@@ -1,0 +1,251 @@
+package flow
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// After a failover or a backlog, hundreds of tasks must read their past, and nearly all will find nothing. So each first
+// peeks at the samples that it has not judged, which costs far less than filling its windows. If they lie inside its limits,
+// its work is done at leisure, a few tasks at a time, unless something comes that doesn't. This changes only the order of work.
+
+const (
+	// crowd is how many catch-ups and reviews go on before any more peek first.
+	crowd = 16
+	// longestLeisure ends the turn of work that is long, or is waiting for a source stage.
+	longestLeisure = time.Second
+	// longestPeek bounds the span of one.
+	longestPeek = 10 * sample.Minute
+	suspectFor  = 30 * sample.Second
+	// A review at leisure waits while the farm is behind any gateway, for up to backlogPatience.
+	backlogPatience = sample.Minute
+)
+
+// leisure is what says whether a task's work on the past can wait. Its task's mutex guards it.
+type leisure struct {
+	// alertedAt is when its last alert began or ended. Until suspectUntil, it counts as having samples that may raise one.
+	alertedAt, suspectUntil sample.Time
+	// peeked is the late spans whose samples lie inside its limits.
+	peeked              sample.Spans
+	toCatchUp, toReview *chore // Nil unless it is put off.
+}
+
+// chore is a catch-up or a review that is put off.
+type chore struct {
+	// unseen returns what it must peek at now, and isDue whether it is worth a turn. They need the task's mutex.
+	unseen func() sample.Span
+	isDue  func() bool
+	wake   context.CancelFunc
+	wasDue bool
+}
+
+func (t *task) noteAlerts(farm *state.State) {
+	if alerts := farm.Tasks[t.slot].Alerts; len(alerts) > 0 {
+		last := farm.Alerts[alerts[len(alerts)-1].ID]
+		t.alertedAt = max(last.Time+plan.After, last.Cleared)
+	}
+}
+
+// seemsQuiet reports whether a task has no alert to see to, and no sign of one. The caller holds t.mu.
+func (t *task) seemsQuiet() bool {
+	front := t.front
+	if t.calm == nil || front == nil || !t.isReading || len(front.open)+len(front.changed) > 0 || sample.Now() < t.suspectUntil {
+		return false
+	}
+	from := max(front.since, front.done)
+	for i := range t.channels {
+		if t.uses[i].tests && !t.calm.Holds(t.channels[i].pushedValues(from)) {
+			t.suspectUntil = sample.Now() + suspectFor
+			return false
+		}
+	}
+	if len(t.dirty) > 0 {
+		from = min(from, t.dirty[0].From)
+	}
+	return t.alertedAt < from
+}
+
+// pushedValues returns the range of what the channel has brought since some time.
+func (r *reader) pushedValues(since sample.Time) stage.Range {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	return r.channel.whole.valuesSince(since)
+}
+
+// tapedFrom returns the start of the channel's unbroken pushes, or sample.Forever.
+func (r *reader) tapedFrom() sample.Time {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	if r.channel.tape == nil {
+		return sample.Forever
+	}
+	return r.channel.tape.span.From
+}
+
+// nudge wakes those of a task's chores that have something to do. The caller holds t.mu.
+func (t *task) nudge() {
+	for _, c := range [...]*chore{t.toCatchUp, t.toReview} {
+		if c != nil && c.wake != nil && (!t.seemsQuiet() || !c.unseen().Empty() || c.isDue() != c.wasDue) {
+			c.wake()
+		}
+	}
+}
+
+// putsOffCatchUp is for the start of one. If it reports true, call catchUpAtLeisure. The caller holds t.mu.
+func (r *Runner) putsOffCatchUp(t *task) bool {
+	if r.onThePast.Load() < crowd || !t.seemsQuiet() {
+		return false
+	}
+	from := max(t.front.since, t.front.done)
+	t.toCatchUp = &chore{isDue: func() bool { return true }, unseen: func() sample.Span {
+		unpushed := sample.Span{From: from}
+		for i := range t.channels {
+			if t.uses[i].tests {
+				unpushed.To = max(unpushed.To, t.channels[i].tapedFrom())
+			}
+		}
+		if unpushed.To == sample.Forever { // Its source stage is not ready.
+			return sample.Span{}
+		}
+		return unpushed
+	}}
+	return true
+}
+
+func (r *Runner) catchUpAtLeisure(t *task, catchUp func()) {
+	t.mu.Lock()
+	c := t.toCatchUp
+	t.mu.Unlock()
+	defer r.awaitLeisure(t, c, int64(t.warmUp), func(sample.Span) { c.unseen = func() sample.Span { return sample.Span{} } })()
+	t.mu.Lock()
+	t.toCatchUp = nil
+	t.mu.Unlock()
+	catchUp()
+}
+
+// putsOffReview has a task's next review made at leisure, if it can be, and reports whether it has. The caller holds t.mu.
+func (r *Runner) putsOffReview(t *task) bool {
+	if r.onThePast.Load() < crowd || !t.seemsQuiet() {
+		return false
+	}
+	began := sample.Now()
+	t.toReview = &chore{
+		isDue: func() bool { return sample.Now() > began+backlogPatience || len(*r.unread.Load()) == 0 },
+		unseen: func() sample.Span {
+			if left := t.dirty.Minus(t.peeked); len(left) > 0 && sample.Now() >= t.reviewAt {
+				return left[0].Hull(left[len(left)-1])
+			}
+			return sample.Span{}
+		},
+	}
+	c := t.toReview
+	r.goOnThePast(func() {
+		defer r.awaitLeisure(t, c, int64(began+t.warmUp), func(span sample.Span) {
+			t.peeked, t.reviewAt = t.peeked.Add(span), sample.Now()+longestRest/2
+		})()
+		var review func()
+		r.withTask(t, func(farm *state.State, _ *state.Task) { review = r.beginReview(t, farm) })
+		t.mu.Lock()
+		t.toReview = nil
+		t.mu.Unlock()
+		if review != nil {
+			review()
+		}
+	})
+	return true
+}
+
+// awaitLeisure returns when a chore has its turn, or can wait no longer. Call the result when it is done.
+// peeking is given each span that it is about to peek at, under the task's mutex.
+func (r *Runner) awaitLeisure(t *task, c *chore, rank int64, peeking func(sample.Span)) (leave func()) {
+	for t.ctx.Err() == nil {
+		t.mu.Lock()
+		if !t.seemsQuiet() {
+			t.mu.Unlock()
+			break
+		}
+		if span := c.unseen(); !span.Empty() {
+			peeking(span)
+			isLate := c == t.toReview
+			t.mu.Unlock()
+			r.peek(t, span, isLate)
+			continue
+		}
+		ctx, wake := context.WithCancel(t.ctx)
+		isDue := c.isDue()
+		c.wake, c.wasDue = wake, isDue
+		t.mu.Unlock()
+		if !isDue {
+			<-ctx.Done()
+		}
+		leave, hasTurn := r.leisurely.TakeFor(ctx, rank, longestLeisure)
+		if wake(); hasTurn {
+			return leave
+		}
+	}
+	return func() {}
+}
+
+// peek makes a task suspect unless it finds all the samples of a span inside its limits.
+func (r *Runner) peek(t *task, span sample.Span, isLate bool) {
+	span.To = min(span.To, sample.Now())
+	turn, rank := reviewTurn{of: r}, int64(sample.Now()+patience*(span.Len()+t.warmUp))
+	defer turn.leave()
+	isCalm := span.Len() <= longestPeek
+	for i := 0; isCalm && i < len(t.inputs); i++ {
+		for rest := span; isCalm && t.uses[i].tests && !rest.Empty(); {
+			if isLate && !turn.take(t, rank) {
+				return
+			}
+			rest.From, isCalm = r.peekAtStart(t, i, rest, rank)
+		}
+	}
+	if !isCalm {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.suspectUntil, t.peeked, t.reviewAt = sample.Now()+suspectFor, nil, 0
+		t.nudge()
+	}
+}
+
+// peekAtStart returns how much of a span of one input is dealt with, and whether the task is calm on that.
+func (r *Runner) peekAtStart(t *task, input int, span sample.Span, rank int64) (through sample.Time, isCalm bool) {
+	g, part := t.inputs[input], sample.Span{From: span.From, To: min(span.To, span.From+strideOf(t.rate).usual)}
+	get := func(ctx context.Context, _ int, span sample.Span, seen uint64) (series.Stretch, error) {
+		return r.farm.Fetch(ctx, g, span, false, seen)
+	}
+	spans := make([]sample.Span, len(t.inputs))
+	spans[input] = part
+	stretch := r.fetch(t.ctx, r.sharing(&t.spec, get), r.fetches, rank, spans)[input]
+	switch {
+	case stretch == nil:
+		return span.To, false
+	case stretch.Span.Empty():
+		return span.To, true // The rest will be pushed.
+	}
+	survey := stage.NewSurvey(t.catalog.Kinds[g.Kind].Count, part.From)
+	return stretch.Span.To, t.calm.Holds(survey.Take(stretch.Runs, stretch.Span.To))
+}
+
+// goOnThePast starts a catch-up or a review.
+func (r *Runner) goOnThePast(work func()) {
+	r.onThePast.Add(1)
+	r.work.Go(func() {
+		defer r.onThePast.Add(-1)
+		work()
+	})
+}
+
+// headStart puts a task whose samples are known to be suspect ahead of those that have yet to peek, or can't. The caller holds t.mu.
+func (t *task) headStart() int64 {
+	if sample.Now() < t.suspectUntil {
+		return int64(patience * 2 * farBehind)
+	}
+	return 0
+}
