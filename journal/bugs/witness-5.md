@@ -8,4 +8,6 @@
 - **How often.** 2 of 2, and the control passed 1 of 1. With both back it is complete in 7 s. With the third simply dead (`dead`), it takes 64 s.
 - **Cause.** `HurrySync` (`edge/keep/secure.go`) blocks every pull of a span that has an abandoned entry until a census, though the resent copy is on two disks. `awaitsReturn` (`keep/census.go`) puts the census off for a minute from the edge's last going, so each crash starts that again.
 
-**Open.** No fix has been tried.
+**Fix.** While the census waits for an edge to return, the entries that never had a second disk are copied at once (`copyAbandoned` in `keep/lone.go`). That edge can't have them.
+
+**Test.** `TestAPieceDoesNotWaitForAnEdgeThatNeverHadItsEntries`.

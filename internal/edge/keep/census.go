@@ -47,9 +47,9 @@ type pass struct {
 	basis   basis
 	through log.Stamp
 	before  log.Stamp // What is left. Zero at the end.
-	// A handover needs no look at the entries up to after.
-	isHandover bool
-	after      log.Stamp
+	// A handover needs no look at the entries up to after. Nor does a pass that is only for the abandoned ones.
+	isHandover, isOfAbandoned bool
+	after                     log.Stamp
 	// short is the edges that have refused entries. stuck says that all the others did.
 	short   []string
 	stuck   bool
@@ -70,6 +70,7 @@ func (k *Keeper) runCensus(ctx context.Context) {
 		_ = k.record(ctx, p) // The next poll tries again.
 		switch {
 		case awaitsReturn(p.table):
+			k.copyAbandoned(ctx, p.table)
 		case k.needsPass(current, p.basis):
 			current = k.beginPass(p.basis)
 		case current.before != 0 && k.walk(ctx, p.table, current) == nil:
@@ -130,7 +131,7 @@ func (k *Keeper) walk(ctx context.Context, table *route.Table, p *pass) error {
 		if p.before = next; next <= p.after {
 			p.before = 0
 		}
-		if !p.isHandover {
+		if !p.isHandover && !p.isOfAbandoned {
 			k.noteProgress(p)
 		}
 	}

@@ -261,3 +261,27 @@ func TestAnUnacknowledgedEntryIsCopiedAndThenListedAgain(t *testing.T) {
 		})
 	}
 }
+
+// Edge a has been alone. Then b is back for good, and c has only just gone down again.
+func TestAPieceDoesNotWaitForAnEdgeThatNeverHadItsEntries(t *testing.T) {
+	story(t, func(f *farm) {
+		f.world.Partition([]string{"a"}, []string{"b", "c"})
+		gateway, reboot := context.WithCancel(f.t.Context())
+		s := &sent{Entry: edgetest.Batch(1, sample.Span{From: sample.Now() - edgetest.Period, To: sample.Now()})}
+		if err := f.machines["a"].Keeper.Keep(gateway, s.Entry, func() {}); err != nil {
+			t.Fatal(err)
+		}
+		reboot()
+		time.Sleep(time.Minute)
+		f.Evict("c")
+		f.route("a", "b")
+		f.world.Partition([]string{"a", "b"}, []string{"c"})
+		f.world.Mend("a", "b")
+		f.world.Mend("b", "a")
+		f.run(20)
+		f.want(s, 0, "a", "b")
+		if f.machines["a"].Keeper.HurrySync(sample.Group{Turbine: 1, Kind: edgetest.NacelleTemp}, s.Span) != nil {
+			t.Error("it still waits")
+		}
+	})
+}

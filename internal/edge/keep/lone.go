@@ -1,9 +1,11 @@
 package keep
 
 import (
+	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -75,4 +77,25 @@ func (l *loneStrays) listAgain(strays []state.Late, self state.Member) []state.L
 		strays = AddLate(strays, stray)
 	}
 	return strays
+}
+
+// copyAbandoned gives a second disk to the entries that found none. Snapshots wait for that, and an edge that is down can't have them.
+func (k *Keeper) copyAbandoned(ctx context.Context, table *route.Table) {
+	k.mu.Lock()
+	lone, count := k.audit.lone, k.count
+	k.mu.Unlock()
+	if len(lone.abandoned) == 0 || count.stuck || len(k.others(table, route.Lane{})) == 0 {
+		return
+	}
+	p := &pass{isOfAbandoned: true, before: lone.through + 1, after: lone.from - 1}
+	for p.before != 0 {
+		if k.walk(ctx, table, p) != nil {
+			return // The next poll tries again.
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.count.copying, k.count.stuck = count.copying, p.stuck; !p.stuck {
+		k.audit.lone.counted(lone.from, lone.through)
+	}
 }
