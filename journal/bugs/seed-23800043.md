@@ -9,6 +9,9 @@ A record listed 50 s as one span of "fewer samples than its declared rate gives"
 
 **Fix.** Rows that are slower than that keep their own times, so each loss is listed by itself, as it is with even steps. Headquarters decodes such a piece twice.
 
-**Left.** Where a kind's sensors don't share their times, the record still has one span, with those words. One line for each sample of each sensor could be millions, for a farm with wrong rates in its catalogue. That is an estimate, and was not measured.
+The same holds where a kind's sensors don't share their times, up to 100 rows a second for the kind.
 
-**Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`. `TestKnownTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples` is an expected failure, since promise 4 says "exactly".
+**Left.** Beyond that the record still has one span for each piece, with those words. One line for each sample of each sensor could be millions, for a farm with wrong rates in its catalogue. That is an estimate, and was not measured.
+
+**Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples`, `TestTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`.
+`TestKnownTricklesOfManyRowsAreListedOnlyBetweenSamples` is an expected failure, since promise 4 says "exactly".

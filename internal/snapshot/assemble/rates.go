@@ -93,21 +93,22 @@ func (s *Summary) HasUnnumbered() bool {
 
 // HidesTrickle reports whether a piece's summary would keep more of its rows' times, if the piece noted a declared period.
 func (s *Summary) HidesTrickle(period sample.Time) bool {
-	return len(s.Lanes) == 1 && slices.ContainsFunc(s.Lanes[0].Stretches, func(s stretch) bool {
-		return unnumbered(s.Incarnation) && !s.regular() && s.meanSpacing() > period*3/2
-	})
+	isTrickle := func(s stretch) bool { return unnumbered(s.Incarnation) && !s.regular() && s.meanSpacing() > period*3/2 }
+	return slices.ContainsFunc(s.Lanes, func(l lane) bool { return slices.ContainsFunc(l.Stretches, isTrickle) })
 }
 
+// closestTrickles is the least mean spacing of a group's rows at which sensors that don't share their times keep them. Each takes a line of every record.
+const closestTrickles = 10 * sample.Millisecond
+
 // trickleLimit returns the usual spacing beyond which a piece's rows keep their own times, so that the losses between them can be listed.
-// Sensors that don't share their times have none, since each of their samples would take a line of every record.
-func trickleLimit(piece *records.Piece, lanes int) sample.Time {
+func trickleLimit(piece *records.Piece, lanes, rows int) sample.Time {
 	var slowest sample.Time
 	for _, note := range piece.Gaps {
 		if period, ok := note.Period(); ok {
 			slowest = max(slowest, period)
 		}
 	}
-	if slowest == 0 || lanes > 1 {
+	if slowest == 0 || lanes > 1 && sample.Time(rows)*closestTrickles > piece.Span.Len() {
 		return sample.Forever
 	}
 	return slowest * 3 / 2

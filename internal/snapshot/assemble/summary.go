@@ -175,11 +175,13 @@ func rises(r *sample.Run) bool {
 // only where all of a sensor's rows are in sight: in one lane, and within one span.
 func summarize(piece *records.Piece, runs []byte, within sample.Spans) *Summary {
 	var lanes lanes
+	var rows int
 	for r := range sample.Runs(runs) {
+		rows += r.Count
 		lanes.split(r.First)
 		lanes.split(r.First + r.Sensors)
 	}
-	trickle := trickleLimit(piece, len(lanes))
+	trickle := trickleLimit(piece, len(lanes), rows)
 	for _, span := range within {
 		lists := make([][]stretch, len(lanes))
 		for r := range sample.Runs(runs) {

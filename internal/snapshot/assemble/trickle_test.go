@@ -1,6 +1,7 @@
 package assemble_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -58,6 +59,31 @@ func TestAnUnevenTrickleIsListedOnlyBetweenItsSamples(t *testing.T) {
 	for _, r := range rows[:len(rows)-1] {
 		if isListed(r.time) || !isListed(r.time+100*ms) {
 			t.Fatalf("around the sample at %v, it lists %v", r.time, listed)
+		}
+	}
+}
+
+func TestTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples(t *testing.T) {
+	ownTimesTrickle(t, 100*ms)
+}
+
+// Each sensor has its own irregular times, and sends every third sample.
+func ownTimesTrickle(t *testing.T, period sample.Time) {
+	l, rng := newLone(t, false), rand.New(rand.NewPCG(1, 2))
+	sensors := make([][]sample.Point, 6)
+	for i := range sensors {
+		for at := l.Window.From - second + sample.Time(rng.Int64N(int64(period))); at < l.Window.To+second; at += 3 * period {
+			sensors[i] = append(sensors[i], sample.Point{Time: at + sample.Time(rng.Int64N(int64(period/10))), Incarnation: sample.Unnumbered})
+		}
+	}
+	stored := packed(rng, l.place, l.Window, sensors)
+	for i := range stored[l.place] {
+		piece := &stored[l.place][i]
+		piece.Gaps = append(piece.Gaps, records.RateNote(piece.Span, period))
+	}
+	for _, m := range assembled(t, l.Scope, stored).Missing {
+		if m.Reason == records.SourceSilent && slices.ContainsFunc(sensors[m.Key.Sensor-1], func(p sample.Point) bool { return m.Span.Has(p.Time) }) {
+			t.Fatalf("it lists %.1f s as missing, and has samples of that time: %s", m.Span.Len().Seconds(), m.Detail)
 		}
 	}
 }
