@@ -25,3 +25,6 @@ A snapshot that waited first told headquarters nothing, so a revision went on bl
 The watch is now `series/watch.go` ([dating](../dating.md)).
 
 **Tests.** `TestBacklogStallsForMinutesAfterAJump` plays both. Also `redating_test.go` in the simulation, and `series/watch_test.go`.
+
+**Left, with no fix possible.** In the fast clock's world that record is complete, and lacks the samples of its true window's end, which the gateway still has.
+To list them as missing would be false in the other world, where promise 4 wants a complete record. `TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow` is an expected failure.

@@ -40,3 +40,24 @@ func TestKnownAnAlertOutlastsMostDisks(t *testing.T) {
 	s.add(away(linkDown, 0, 20_000, 52_000), away(wipe, 1, 50_000, 52_000), away(wipe, 2, 50_000, 52_000), away(wipe, 3, 50_000, 52_000))
 	play(t, s, nil, nil)
 }
+
+func TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow(t *testing.T) {
+	play(t, stalledBacklog(2*minute), nil, func(r *run) {
+		for _, a := range r.listed {
+			for revision := 1; revision < a.Revision; revision++ {
+				earlier, err := r.groups[0].api.Picture(r.ctx, a.ID, revision)
+				if r.check(err); earlier.Alert.State == "complete" {
+					r.Errorf("revision %d was complete before its samples were moved", revision)
+				}
+			}
+		}
+	})
+}
+
+// An edge is parted from the others just before the gateways stop, so it alone has heard their last samples.
+func TestKnownASilenceKeepsItsIdWhenAnEdgeReturns(t *testing.T) {
+	s := small(silent)
+	s.add(away(isolate, 2, 10_000, 45_000))
+	s.events = []sim.Event{{Type: sim.Death, Farm: 1, At: 10_450 * milli}}
+	play(t, s, nil, standingAlone(3))
+}
