@@ -68,7 +68,7 @@ func (s *session) answerInquiry(spans sample.Spans) error {
 	}
 	have, err := s.have(spans)
 	if err == nil {
-		s.send(&records.Down{Holdings: &records.Holdings{Of: spans, Have: have}})
+		s.send(&records.Down{Holdings: have})
 	}
 	return err
 }

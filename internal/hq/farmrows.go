@@ -12,10 +12,10 @@ import (
 const rowsPerTurn = 128
 
 // fleetLists are those of which every session wants its own farm's part.
-type fleetLists struct{ active, open, pending *index.SharedList }
+type fleetLists struct{ active, open, pending, endPending *index.SharedList }
 
 func newFleetLists() fleetLists {
-	return fleetLists{index.Share(index.Active), index.Share(index.Open), index.Share(index.Pending)}
+	return fleetLists{index.Share(index.Active), index.Share(index.Open), index.Share(index.Pending), index.Share(index.EndPending)}
 }
 
 // eachRow visits the farm's rows in a list, oldest first. It takes turns, since a crowd of farms may be returning.

@@ -204,11 +204,12 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition
-	if !complete || sealedAgain && len(a.Seals[len(a.Seals)-1].Unmarked) == 0 {
+	if !complete || sealedAgain && len(a.Seals[len(a.Seals)-1].Unmarked) == 0 && !records.AnyOpen(a.Seals) {
 		have.Seals = a.Seals
 	}
 	row := *old
 	row.SetAlert(have)
+	row.EndPending = old.Committed() && a.Rev == old.Alert.Rev && old.Alert.Cleared == 0
 	row.Actions = undone(row.Actions, a)
 	if row.Open || !row.Committed() || index.SameVerdict(&old.Alert, &have) {
 		return &row, nil

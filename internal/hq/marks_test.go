@@ -543,3 +543,87 @@ func TestAFarmWithNoQuorumGetsARecordByTheDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestAStepThatTheFarmWillSealAgainIsNeitherWrongNorChecked(t *testing.T) {
+	for want, seal := range map[string]records.Seal{"marker_not_arrived": {Outdated: true}, "edges_away": {Rebuilt: true, Open: true}} {
+		t.Run(want, func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				f := r.marking(1)
+				scope := f.judged(r.rule(meanRule), sample.Minute)
+				right := scope.Alert.Seals
+				seal.Through, scope.Alert.Rev = right[0].Through, scope.Alert.Rev+1
+				scope.Alert.Seals = []records.Seal{seal}
+				f.raise(scope)
+				f.ship(1, r.pieces(scope, 1, always)...)
+				f.awaitVerdict(scope, records.Partial, 1, time.Minute)
+				if p := r.picture(r.any(), scope, 1); reasons(p) != want || !p.Missing[0].Open {
+					r.Errorf("the record lacks %+v, want %s", p.Missing, want)
+				}
+				scope.Alert.Seals, scope.Alert.Rev = right, scope.Alert.Rev+1
+				f.raise(scope)
+				f.awaitVerdict(scope, records.Complete, 2, promptly)
+			})
+		})
+	}
+}
+
+func TestAValueWhoseInputIsOnlyOutOfReachMayYetAgree(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f := r.marking(1)
+		scope := f.judged(r.rule(meanRule), sample.Minute)
+		scope.Alert.Value, scope.Alert.Seals[0].Rebuilt, scope.Alert.Seals[0].Open = 99, true, true
+		scope.Alert.Rev++
+		f.raise(scope)
+		f.ship(1, r.pieces(scope, 1, always)...)
+		f.awaitVerdict(scope, records.Partial, 1, time.Minute)
+		for _, m := range r.picture(r.any(), scope, 1).Missing {
+			if !m.Open {
+				r.Errorf("the record lacks %+v for good", m)
+			}
+		}
+	})
+}
+
+func TestAFarmThatConnectsIsToldOfTheSeamsBesideItsGaps(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		f, now := r.connected(1), sample.Now()
+		span, gap := sample.Span{From: now - 9*sample.Second, To: now}, sample.Span{From: now - sample.Second, To: now}
+		piece := records.Piece{Group: sample.Group{Turbine: 1}, Span: span, Gaps: []records.Gap{
+			{Span: gap, Reason: records.SourceSilent, Open: true},
+			records.NoteOn(1, 1, sample.Span{From: gap.From - sample.Millisecond, To: gap.From}, records.Silent),
+		}}
+		for _, step := range []struct {
+			piece records.Piece
+			seams int
+		}{{piece, 1}, {records.Piece{Group: piece.Group, Span: gap}, 0}} {
+			f.send(records.Up{Pieces: []records.Piece{step.piece}})
+			f.wait(time.Second)
+			if welcome := f.connect(r.any(), records.Hello{Wanted: sample.Spans{span}}); len(welcome.Seams) != step.seams {
+				r.Errorf("it is told of %+v, want %d", welcome.Seams, step.seams)
+			}
+		}
+	})
+}
+
+func TestAnEndThatOnlyAPartedEdgeHasToldIsHandedBack(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		f.raise(scope)
+		ended := *scope.Alert
+		ended.Cleared = ended.Time + sample.Second
+		f.send(records.Up{Alerts: []records.Alert{ended}})
+		handsBack := func(d *records.Down) bool { return len(d.Pending) == 1 && d.Pending[0].Cleared == ended.Cleared }
+		f.wait(20 * time.Second)
+		f.awaitDown("the end", handsBack)
+
+		scope.Alert.Rev += 2 // The ledger has taken the end, and its task has taken that back.
+		f.raise(scope)
+		f.wait(time.Second)
+		f.forget()
+		f.wait(time.Minute)
+		isPending := slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Pending != nil })
+		if got, err := r.any().Alert(r.Context(), ended.ID()); err != nil || got.Cleared != 0 || isPending {
+			r.Errorf("it is %+v (%v), and still handed back: %v", got, err, isPending)
+		}
+	})
+}

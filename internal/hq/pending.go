@@ -21,18 +21,18 @@ const (
 	handBackMost  = 2000
 )
 
-// handBackPending reminds the farm of its alerts that stay pending here. No edge that still runs may know of them.
+// handBackPending reminds the farm of its alerts, and their ends, that stay pending here. No edge that still runs may know of them.
 func (s *session) handBackPending() error {
 	for chans.Sleep(s.ctx, handBackEvery) {
 		s.tendLostRules()
 		var alerts []records.Alert
 		due := sample.Now() - sample.Time(handBackEvery)
-		err := s.eachRow(s.hq.lists.pending, func(row *index.Row) {
+		add := func(row *index.Row) {
 			if row.Received < due && len(alerts) < handBackMost {
 				alerts = append(alerts, row.Alert)
 			}
-		})
-		if err != nil {
+		}
+		if err := errors.Join(s.eachRow(s.hq.lists.pending, add), s.eachRow(s.hq.lists.endPending, add)); err != nil {
 			return err
 		}
 		if len(alerts) > 0 {

@@ -336,12 +336,12 @@ func (s *session) sendPacked(message []byte, class satlink.Class) {
 }
 
 // have returns what is stored of some spans, which a farm may have given in any order.
-func (s *session) have(spans sample.Spans) ([]records.Have, error) {
+func (s *session) have(spans sample.Spans) (*records.Holdings, error) {
 	var wanted sample.Spans
 	for _, span := range spans {
 		wanted = wanted.Add(span)
 	}
-	return s.hq.archive.Have(s.farm, wanted)
+	return s.hq.archive.Holdings(s.farm, wanted)
 }
 
 func (s *session) welcome(hello *records.Hello) error {
@@ -374,10 +374,10 @@ func (s *session) welcome(hello *records.Hello) error {
 		return err
 	}
 	// The farm ends a cut as soon as it hears that all of it is here.
-	if err := s.reopenWanted(have); err != nil {
+	if err := s.reopenWanted(have.Have); err != nil {
 		return err
 	}
-	s.send(&records.Down{Welcome: &records.Welcome{Have: have, Release: records.Release}})
+	s.send(&records.Down{Welcome: &records.Welcome{Have: have.Have, Seams: have.Seams, Release: records.Release}})
 	if err := s.recount(); err != nil {
 		return err
 	}

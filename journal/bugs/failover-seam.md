@@ -21,7 +21,15 @@ The uplink could have pulled the seam again by itself. But no cut may want that 
 **Left.** On a busy computer, those three runs' slowest lone records took 24, 39 and 21 s. The 39 s one ended just after a failover, and was complete at its first revision.
 In two starved runs, pulls waited for dates, in a doubt that reached back an hour, as one does when a new primary's first message is late.
 
-A new connection to headquarters knows of no earlier seam, since a hello has only the spans that are saved. So after a change of leader or a break of the link, a gap is filled first.
-`TestKnownANewConnectionFillsAGapOnlyAfterItsSeam` shows that order, as an expected failure. It doesn't play headquarters, which keeps such a silence open only while the gap beside it is.
-Seed 68000267 shows it from end to end, in 6 of 7 orders. The lead moves at 91 s, a gap is filled at 118.5 s, and its seam a second later. Revision 1 blames a sensor for one sample, and revision 2 is complete 0.1 s after it.
-The fix would be at headquarters: keep such a silence open until a later edition covers it, which needs no memory at the farm.
+**Two more causes.** Seed 68000267 showed it from end to end, in 6 of 7 orders.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A new connection knew of no earlier seam | Headquarters lists them with what it holds | `TestAFarmThatConnectsIsToldOfTheSeamsBesideItsGaps`, `TestANewConnectionFillsAGapOnlyAfterItsSeam` |
+| A seam and its gap came in different pieces, so neither showed it | A gap of field samples is filled only after an outdated span next to it, or after 30 s | The seed, in `once_failed.txt` |
+
+The first was a wrong guess at the seed's cause: with it alone, 4 of 4 orders failed. With both, 6 of 6 passed.
+
+**Not chosen.** Keeping such a silence open at headquarters until a later edition covers it. A sample that its sensor really lost gets no later edition, so its record would never close.
+
+**Cost.** Such a gap is filled one or two round trips later.

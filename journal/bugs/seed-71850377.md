@@ -6,8 +6,8 @@
 The third had it at neither time, and listed the right one as `not_arrived`. The fourth had it, 20 s later.
 
 **Cause**, as far as the revisions show. The farm moved those samples once the backlog came. The edition that took them from the old span reached headquarters before the one that put them in the new.
-Only a record that was complete, or awaits nothing, waits for the end of its farm's check (`awaitLateSamples` in `hq/judge/checking.go`). Why the second edition came later was not traced.
+Only a record that was complete, or awaits nothing, waited for the end of its farm's check (`awaitLateSamples` in `hq/judge/checking.go`). Why the second edition came later was not traced.
 
-**The fix to make.** Hold both spans of a move at the farm until both can go. This was not tried.
+**Fix.** Every later revision waits for that check. One that has waited goes on waiting while some span has not arrived, for 3 minutes in all.
 
-**Test.** `go run ./internal/testbed/seeds 71850377`.
+**Test.** The seed, in `once_failed.txt`.

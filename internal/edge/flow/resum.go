@@ -81,7 +81,7 @@ func (s *sealer) runResums() {
 func (s *sealer) resum(shared []resum) {
 	var keys []plan.Key
 	var windows, causes sample.Span
-	read := &causesRead{wanted: map[sample.Group]sample.Time{}, got: map[sample.Group]sample.Time{}, lost: map[sample.Group]sample.Spans{}}
+	read := &causesRead{wanted: map[sample.Group]sample.Time{}, got: map[sample.Group]sample.Time{}, lost: map[sample.Group]sample.Spans{}, away: map[sample.Group]sample.Spans{}}
 	for _, a := range shared {
 		keys, windows = append(keys, a.Key), windows.Hull(plan.Window(a.Time))
 		causes = causes.Hull(sample.Span{From: a.causes.Span.From, To: a.due[0].Through})
@@ -95,7 +95,7 @@ func (s *sealer) resum(shared []resum) {
 	rerun := stage.NewRerun(&first.rule.Plan.Condition, first.catalog, first.causes.Farm, keys, windows, first.DataFrom)
 	s.runner.feedRerun(rerun, first.sealing, causes, read)
 	for _, a := range shared {
-		had, lost := read.has(a)
+		had, lost, away := read.has(a)
 		if !had {
 			s.finish(a.sealing, nil) // The next marker tries again.
 			continue
@@ -104,28 +104,31 @@ func (s *sealer) resum(shared []resum) {
 			seal := &a.due[step]
 			seal.Sum = stage.Sum(rerun.Outputs(a.Key, step, sample.Span{From: plan.Window(a.Time).From, To: seal.Through}))
 			seal.Rebuilt = lost // Headquarters may have samples that the farm has since lost, and would then get another sum.
+			seal.Open = away
 		}
 		s.complete(a.sealing, a.due)
 	}
 }
 
 // causesRead has, by channel, how far its markers have come, how far it has been read, and what the farm no longer has of that.
+// away is the part of that which is only out of reach.
 type causesRead struct {
 	wanted, got map[sample.Group]sample.Time
-	lost        map[sample.Group]sample.Spans
+	lost, away  map[sample.Group]sample.Spans
 }
 
-// has reports whether all of an alert's causes were read, and whether the farm has lost some.
-func (c *causesRead) has(a resum) (had, lost bool) {
+// has reports whether all of an alert's causes were read, and whether the farm has lost some, or can't reach them.
+func (c *causesRead) has(a resum) (had, lost, away bool) {
 	for step, seal := range a.due {
 		for _, g := range a.raw[step] {
 			if c.got[g] < seal.Through {
-				return false, false
+				return false, false, false
 			}
-			lost = lost || c.lost[g].Meets(sample.Span{From: a.causes.Span.From, To: seal.Through})
+			causes := sample.Span{From: a.causes.Span.From, To: seal.Through}
+			lost, away = lost || c.lost[g].Meets(causes), away || c.away[g].Meets(causes)
 		}
 	}
-	return true, lost
+	return true, lost, away
 }
 
 // feedRerun works through a span of the wanted channels. One that can't be had is left out from there on.
@@ -161,6 +164,9 @@ func (c *causesRead) note(g sample.Group, stretch *series.Stretch) {
 	for _, hole := range stretch.Holes {
 		if series.LostByFarm(hole.Reason) {
 			c.lost[g] = c.lost[g].Add(hole.Span)
+		}
+		if hole.Reason == records.EdgesAway {
+			c.away[g] = c.away[g].Add(hole.Span)
 		}
 	}
 }

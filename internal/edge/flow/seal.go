@@ -310,21 +310,30 @@ func (s *sealer) claim(a *sealing) []records.Seal {
 	closed, waited := a.closedSteps(seals), a.firstClosed != 0 && now-a.firstClosed > partWait
 	alike := len(seals) == len(a.inputs) && (closed == 0 || closed == len(seals)) && unmarked(seals) == 0
 	further := len(seals) > len(a.seals) || closed > a.closedSteps(a.seals) || unmarked(seals) < unmarked(a.seals)
-	if (alike || waited) && further {
+	isOpen := records.AnyOpen(a.seals)
+	if (alike || waited) && (further || isOpen && now-a.sealedAt > reopenPause(now-a.firstClosed)) {
 		a.busy = true
 		return seals
 	}
 	delete(s.stirred, a.Alert)
-	if a.closedSteps(a.seals) > 0 && now-a.sealedAt > repeatAfter {
+	if a.closedSteps(a.seals) > 0 && !isOpen && now-a.sealedAt > repeatAfter {
 		s.send(a)
 	}
 	return nil
+}
+
+// reopenPause is the time between two tries at a seal whose input has been out of reach for some time.
+func reopenPause(waited sample.Time) sample.Time {
+	return min(max(waited/8, partWait), forgetAfter/2)
 }
 
 func (s *sealer) finish(a *sealing, seals []records.Seal) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a.busy = false
+	for i := range seals { // The ledger soon stops asking.
+		seals[i].Open = seals[i].Open && sample.Now()-a.Time < state.LateLimit-sample.Hour
+	}
 	if seals != nil {
 		a.seals = seals
 		s.send(a)

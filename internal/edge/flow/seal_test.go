@@ -128,3 +128,19 @@ func TestLateSamplesAreSealedByNewMarkers(t *testing.T) {
 		}
 	})
 }
+
+func TestASealWithoutInputThatWasOutOfReachIsMadeAgain(t *testing.T) {
+	story(t, average, func(f *farm) {
+		f.heatFarm()
+		f.lack(2, series.Hole{Span: f.span(60, 65), Reason: records.EdgesAway, Open: true})
+		f.runUntil(81)
+		for at, isOpen := range []bool{true, false} {
+			f.mark(true, 1, 2)
+			f.runUntil(90 + sample.Time(at))
+			if seal := f.wantSealed(); seal.Rebuilt != isOpen || seal.Open != isOpen {
+				f.t.Errorf("its seal is %+v", seal)
+			}
+			f.lack(2)
+		}
+	})
+}

@@ -220,7 +220,7 @@ func (r *Runner) collect(a *sealing, seals []records.Seal) error {
 		}
 		for step, own := range added {
 			seal := &seals[step]
-			seal.Sum, seal.Rebuilt = own.Sum, seal.Rebuilt || own.Rebuilt
+			seal.Sum, seal.Rebuilt, seal.Open = own.Sum, seal.Rebuilt || own.Rebuilt, seal.Open || own.Open
 			seal.Opened, seal.Closed = max(seal.Opened, own.Opened), max(seal.Closed, own.Closed)
 			edges = append(edges, own.By)
 		}

@@ -212,7 +212,7 @@ func (s *Stages) answerSeal(ctx context.Context, request sealRequest) ([]records
 			return nil, in.guard.Failure
 		}
 		// Headquarters may have samples that the farm has since lost, and would then get another sum.
-		seals[step].Rebuilt = p.lost.Meets(causes)
+		seals[step].Rebuilt, seals[step].Open = p.lost.Meets(causes), p.away.Meets(causes)
 	}
 	return seals, nil
 }
@@ -256,7 +256,8 @@ func (s *Stages) passWith(ctx context.Context, in *instance, w *window, causes s
 func (s *Stages) passForSeals(in *instance, w *window, causes sample.Span) *pass {
 	for _, p := range in.passes {
 		isCurrent := max(p.seen, in.seen) >= w.Edition && !p.outdated.Meets(causes)
-		if p.forSeals && isCurrent && p.readsAs(w, causes) && causes.From-p.start <= 2*plan.After {
+		mayBeBack := p.away.Meets(causes) && sample.Now()-p.began > sample.Second
+		if p.forSeals && isCurrent && !mayBeBack && p.readsAs(w, causes) && causes.From-p.start <= 2*plan.After {
 			return p
 		}
 	}
@@ -267,7 +268,7 @@ func (s *Stages) passForSeals(in *instance, w *window, causes sample.Span) *pass
 		}
 	}
 	p := s.newPass(in, start, w.Edition)
-	p.forSeals, p.wanted = true, start
+	p.forSeals, p.wanted, p.began = true, start, sample.Now()
 	in.passes = append(in.passes, p)
 	return p
 }

@@ -31,13 +31,14 @@ type pass struct {
 	holes          []series.KindHole
 	timings        records.Caveats
 	// seen is the ledger index whose late samples it has read. outdated is where others have come since,
-	// and lost where the farm could not give it what it once had.
-	seen           uint64
-	outdated, lost sample.Spans
+	// and lost where the farm could not give it what it once had. away is the part of that which is only out of reach.
+	seen                 uint64
+	outdated, lost, away sample.Spans
 
 	live bool
 	// forSeals says that it only works out windows again, and that no task reads it.
 	forSeals bool
+	began    sample.Time
 	busy     bool // Somebody is fetching its input.
 	// wanted is from when a fetch needs its outputs, and wantedAt when that last asked.
 	wanted, wantedAt sample.Time
@@ -78,6 +79,9 @@ func (p *pass) feed(input int, kind sample.KindID, stretch *series.Stretch) {
 func (p *pass) noteHole(hole series.KindHole) {
 	if series.LostByFarm(hole.Reason) {
 		p.lost = p.lost.Add(hole.Span)
+	}
+	if hole.Reason == records.EdgesAway && p.forSeals {
+		p.away = p.away.Add(hole.Span)
 	}
 	for i := len(p.holes) - 1; i >= max(0, len(p.holes)-len(p.cursors)); i-- {
 		continued := hole

@@ -127,8 +127,21 @@ func (a *applier) unseal(ids []records.AlertID, late *Late) {
 		if _, meets := late.share(cut.Want{Part: a.CausesOf(alert)}); meets {
 			a.Unsealed[id] = a.Index
 			a.Changes.Sealing = true
+			a.outdateSeals(alert)
 		}
 	}
+}
+
+// outdateSeals tells headquarters that others will follow. Late samples may get there first.
+func (a *applier) outdateSeals(alert *Alert) {
+	if a.logic < Logic5 || alert.State == records.Complete || len(alert.Seals) == 0 || alert.Seals[0].Outdated {
+		return
+	}
+	seals := slices.Clone(alert.Seals)
+	for i := range seals {
+		seals[i].Outdated = true
+	}
+	a.revise(alert.ID(), func(alert *Alert) { alert.Seals = seals })
 }
 
 // CausesOf returns the raw data from which an alert's steps are calculated.

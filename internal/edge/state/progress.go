@@ -287,14 +287,14 @@ func (a *applier) seal(s Seals) {
 	}
 	alert := a.Alerts[s.Alert]
 	same := slices.EqualFunc(alert.Seals, s.Seals, func(x, y records.Seal) bool {
-		return x.Through == y.Through && x.Sum == y.Sum && x.Rebuilt == y.Rebuilt
+		return x.Through == y.Through && x.Sum == y.Sum && x.Rebuilt == y.Rebuilt && x.Open == y.Open && !x.Outdated
 	})
 	whole := sealsAll(s.Seals, alert, len(a.Rules[alert.Watch].Plan.Steps))
 	// A stage that has moved starts again at the opening marker, and that must not undo a closing one.
 	if !same && (whole || reach(s.Seals) >= reach(alert.Seals)) {
 		a.revise(s.Alert, func(alert *Alert) { alert.Seals = s.Seals })
 	}
-	if whole {
+	if whole && !records.AnyOpen(s.Seals) {
 		delete(a.Unsealed, s.Alert)
 		a.Changes.Sealing = true
 	}

@@ -155,3 +155,22 @@ func TestSealsCountOnlyInTheEditionThatIsDue(t *testing.T) {
 		t.Errorf("its seals are %+v", l.alert(f).Seals)
 	}
 }
+
+func TestSealsAreMarkedFromLateInputUntilTheNextHaveCome(t *testing.T) {
+	l, f := newLedger(t, smoothed, "a"), found(1, 10*second)
+	seal := func(isOpen bool) {
+		seals := state.Seals{Alert: idOf(f), Seals: []records.Seal{{Through: t0 + 40*second, Edition: l.Index, Rebuilt: isOpen, Open: isOpen}}}
+		l.apply(50*second, state.Command{Progress: &state.Progress{Edge: "a", As: edgetest.Live("a"), Seals: []state.Seals{seals}}})
+	}
+	l.tell(11*second, f)
+	if seal(true); len(l.Unsealed) == 0 {
+		t.Error("an open seal is the last")
+	}
+	seal(false)
+	if l.late(50*second, 1, between(20*second, 25*second)); !l.alert(f).Seals[0].Outdated {
+		t.Error("a seal without the late input is not marked")
+	}
+	if seal(false); l.alert(f).Seals[0].Outdated || len(l.Unsealed) > 0 {
+		t.Errorf("its seals are %+v", l.alert(f).Seals)
+	}
+}

@@ -61,6 +61,7 @@ func (s *session) take(down *records.Down) {
 	}
 	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
 		s.welcome(down.Welcome.Have)
+		s.scheduler.noteSeams(down.Welcome.Seams, 0)
 		chans.Signal(s.pump)
 	}
 	if down.Holdings != nil && s.scheduler != nil {

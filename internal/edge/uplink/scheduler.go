@@ -110,8 +110,11 @@ type shipped struct {
 	// endedThrough is the last end of a window that has been watched for lateness.
 	endedThrough sample.Time
 
-	seams   []seam
-	retries []retry // Parts of taken that will be asked for again.
+	seams []seam
+	// replacing is what was doubted, and is on its way again. A gap has waited for such a span since waitedSince.
+	replacing   sample.Spans
+	waitedSince sample.Time
+	retries     []retry // Parts of taken that will be asked for again.
 	// doubtedThrough is the end of what has left doubted to be checked. Headquarters may have it, though it is not in saved.
 	doubtedThrough sample.Time
 }
@@ -344,11 +347,15 @@ func (s *scheduler) failed(p *pull, now sample.Time) {
 // pulled notes a piece, and reports whether it says anything that has not been sent.
 func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sample.Time) bool {
 	delete(s.pulls, p)
-	if s.putOffForSeam(p, piece, now) {
+	if sh := s.group(p.group); sh.awaitsSeam(piece, now) || !p.doubted && sh.awaitsNeighbour(piece, now) {
+		s.retry(p, sample.Spans{p.span}, now+sample.Second)
 		return false
 	}
 	sh, settled := s.group(p.group), piece.Settled()
 	sh.doubtedThrough = max(sh.doubtedThrough, endOf(sh.doubted))
+	if p.doubted {
+		sh.replacing = sh.replacing.Union(piece.Filled())
+	}
 	sh.filled, sh.doubted = sh.filled.Union(piece.Filled()), sh.doubted.Minus(piece.Filled().Minus(p.reclaimed))
 	outdated := s.outdated(piece, edition)
 	if len(outdated) > 0 {
@@ -369,7 +376,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	}
 	if news {
 		sh.unanswered = append(sh.unanswered, sentPiece{piece.Span, edition})
-		sh.noteSeams(piece, edition)
+		s.noteSeams(piece.Seams(), edition)
 	}
 	return news
 }
@@ -403,6 +410,7 @@ func (s *scheduler) saved(piece *records.Piece, edition uint64) {
 	outdated := s.outdated(piece, edition)
 	sh.forgetByHand(sample.Spans{piece.Span})
 	sh.closeSeams(piece.Filled(), edition)
+	sh.replacing = sh.replacing.Minus(sample.Spans{piece.Span})
 	settled := piece.Settled().Minus(outdated)
 	sh.taken, sh.saved = sh.taken.Union(settled), sh.saved.Union(settled) // An alert may have reclaimed it, and not yet pulled it.
 	if current := piece.Filled().Minus(outdated); len(sh.doubted) > 0 {

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
@@ -135,5 +136,15 @@ func TestAGapWaitsForNoEditionThatLeavesItsSeamAsItIs(t *testing.T) {
 	d.reopenAs(c)
 	if sent := d.fillFor(40, lateEdition); len(sent) != 1 || sent[0].Span != gap {
 		t.Errorf("it sends %v, want %v", sent, gap)
+	}
+}
+
+func TestANewConnectionFillsAGapOnlyAfterItsSeam(t *testing.T) {
+	old, gap := seamed()
+	group := sample.Group{Turbine: 1}
+	d := drive(sample.Minute, []records.Have{{Group: group, Spans: old.group(group).saved}}, cutOf("a", 1, 0, 1))
+	d.noteSeams([]records.Seam{old.group(group).seams[0].Seam}, 0)
+	if slices.ContainsFunc(d.fillFor(5, 0), func(p records.Piece) bool { return p.Span == gap }) {
+		t.Error("it fills the gap before its seam")
 	}
 }

@@ -75,11 +75,11 @@ func TestPiecesBySpan(t *testing.T) {
 		if err != nil || heads[0].Bytes != len(got[0].Data) || string(heads[1].Summary) != "s" {
 			c.Errorf("heads %+v, %v", heads, err)
 		}
-		have, err := n.Have(1, sample.Spans{seconds(5, 7), seconds(7990, 8010)})
+		have, err := n.Holdings(1, sample.Spans{seconds(5, 7), seconds(7990, 8010)})
 		if want := []records.Have{
 			{Group: g, Spans: sample.Spans{seconds(5, 7), seconds(8000, 8010)}},
 			{Group: sample.Group{Turbine: 200}, Spans: sample.Spans{seconds(5, 6)}},
-		}; err != nil || !reflect.DeepEqual(have, want) {
+		}; err != nil || !reflect.DeepEqual(have.Have, want) {
 			c.Errorf("have %+v, %v", have, err)
 		}
 	})

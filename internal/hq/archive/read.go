@@ -83,29 +83,34 @@ func (a *Archive) Heads(farm int, g sample.Group, span sample.Span) (heads []Hea
 	return heads, err
 }
 
-// Have lists, for each group, what is filled within the wanted spans.
-func (a *Archive) Have(farm int, wanted sample.Spans) ([]records.Have, error) {
+// Holdings lists, for each group, what is filled within the wanted spans.
+func (a *Archive) Holdings(farm int, wanted sample.Spans) (*records.Holdings, error) {
+	all := &records.Holdings{Of: wanted}
 	if len(wanted) == 0 {
-		return nil, nil
+		return all, nil
 	}
 	groups, err := a.Groups(farm)
 	if err != nil {
 		return nil, err
 	}
-	var all []records.Have
 	for _, g := range groups {
 		heads, err := a.Heads(farm, g, wanted[0].Hull(wanted[len(wanted)-1]))
 		if err != nil {
 			return nil, err
 		}
 		have := records.Have{Group: g}
+		var seams []records.Seam
 		for _, h := range heads {
-			for _, s := range h.Filled() {
+			filled := h.Filled()
+			for _, s := range filled {
 				have.Spans = have.Spans.Union(wanted.Clip(s))
 			}
+			seams = slices.DeleteFunc(seams, func(s records.Seam) bool { return filled.Meets(s.Span) })
+			seams = append(seams, h.Seams()...)
 		}
 		if len(have.Spans) > 0 {
-			all = append(all, have)
+			all.Have = append(all.Have, have)
+			all.Seams = append(all.Seams, slices.DeleteFunc(seams, func(s records.Seam) bool { return have.Spans.Meets(s.Border) })...)
 		}
 	}
 	return all, nil

@@ -28,6 +28,8 @@ var (
 	ByHand = Term{kind: 'm'}
 	// Ruleless lists the rows that get no record until their farms have been asked for their rules.
 	Ruleless = Term{kind: 'l'}
+	// EndPending lists the rows that are that.
+	EndPending = Term{kind: 'n'}
 	// Pending lists the alerts that have no snapshot id.
 	Pending     = ofSnapshot("")
 	partial     = Term{kind: 'p'}
@@ -88,6 +90,7 @@ func appendTerms(out []Term, r *Row) []Term {
 		}
 	}
 	add(r.Open, Open)
+	add(r.EndPending, EndPending)
 	add(r.Recovered && !r.Open && len(r.Revisions) == 0, Ruleless)
 	add(a.State == records.Partial, partial)
 	add(a.Cleared == 0, Active)

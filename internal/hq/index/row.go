@@ -38,6 +38,8 @@ type Row struct {
 	Early bool `cbor:"30,keyasint,omitempty"`
 	// Undelivered says that it is a snapshot by hand that was asked for here, and that the farm has not confirmed.
 	Undelivered bool `cbor:"40,keyasint,omitempty"`
+	// EndPending says that an edge with no quorum has told of its end, and that the farm's ledger has not yet.
+	EndPending bool `cbor:"55,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.

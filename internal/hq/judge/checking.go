@@ -15,16 +15,17 @@ const heldFor = records.LongestHold + sample.Minute
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }
 
 // awaitLateSamples keeps a record from being final while a farm has late samples to send, or has yet to say.
-// One that is complete already waits too, since a revision with only some of them could lack samples that are being moved.
+// So does any later revision, since one with only some of them could lack samples that are being moved.
 // Meanwhile its seals may be over samples that don't belong there, so a mismatch says nothing until the check has ended.
 func (job *job) awaitLateSamples(now sample.Time) {
 	row := job.row.Value
-	wasComplete := row.Latest().State == records.Complete
-	if (wasComplete || job.standing <= lost) && (row.Alert.Checking || row.Undelivered || job.awaitsAnswer()) {
+	isFinal := row.Latest().State == records.Complete || job.standing <= lost
+	isChecking := row.Alert.Checking && (isFinal || row.Recorded()) || isFinal && (row.Undelivered || job.awaitsAnswer())
+	if isChecking || row.Recorded() && job.heldSince != 0 && job.standing == unheard {
 		job.standing, job.heldSince = unheard, cmp.Or(job.heldSince, now)
 		return
 	}
-	if wasComplete && job.heldSince != 0 {
+	if row.Recorded() && job.heldSince != 0 {
 		job.newsSince = now // The last seals may come after the last pieces.
 	}
 	job.heldSince = 0

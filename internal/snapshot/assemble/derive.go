@@ -100,7 +100,7 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 	sealed := sample.Span{From: span.From, To: min(span.To, max(span.From, seal.Through))}
 
 	consumed, lacks := make([][]stage.Input, len(streams)), make([][]Missing, len(streams))
-	checkable := !sealed.Empty() && !seal.Rebuilt
+	checkable := !sealed.Empty() && (!seal.Rebuilt || seal.Open)
 	var sum uint64
 	for i := range streams {
 		consumed[i] = stage.Consumed(d.cond, d.Catalog, d.Alert.Farm, step, streams[i].Key)
@@ -112,13 +112,13 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 		lacks[i] = d.lacking(step, consumed[i], sealed)
 		checkable = checkable && len(lacks[i]) == 0
 	}
-	mismatch := checkable && sum != seal.Sum
+	mismatch := checkable && (sum != seal.Sum || seal.Open)
 
 	for i, s := range streams {
 		id := StreamID{d.Alert.Farm, step + 1, s.Key}
 		missing := lacks[i]
 		if mismatch {
-			missing = d.differing(sealed)
+			missing = d.differing(seal, sealed)
 		}
 		if rest := (sample.Span{From: sealed.To, To: span.To}); !rest.Empty() {
 			missing = append(missing, d.unsealed(seal, consumed[i], rest))
@@ -137,13 +137,21 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 }
 
 const (
-	causeWords   = "Samples that this step is calculated from are missing. "
-	awaitedWords = " The farm may have samples that are listed as missing here, or may have lost some that are here."
+	causeWords    = "Samples that this step is calculated from are missing. "
+	openSealWords = "This step can't be checked yet. Edge machines that have some of its input were out of reach when the farm sealed it."
+	resealWords   = "Input has come late, and the farm has not yet sealed this step again."
+	awaitedWords  = " The farm may have samples that are listed as missing here, or may have lost some that are here."
 )
 
 // differing lists a step that doesn't match its seal. A checksum can't show which side lacks samples, or where.
 // A farm that judges late input seals again, and sends that input, in either order.
-func (d *deriver) differing(sealed sample.Span) []Missing {
+func (d *deriver) differing(seal records.Seal, sealed sample.Span) []Missing {
+	switch {
+	case seal.Open:
+		return []Missing{{Span: sealed, Reason: records.EdgesAway, Detail: openSealWords, Open: true}}
+	case seal.Outdated:
+		return []Missing{{Span: sealed, Reason: MarkerMissing, Detail: resealWords, Open: true}}
+	}
 	missing := Missing{Span: sealed, Reason: SealMismatch, Detail: Words(SealMismatch), Open: checksValue(d.Alert)}
 	for _, holes := range d.holes {
 		if slices.ContainsFunc(holes, func(h *Hole) bool { return h.Open && h.Reason.IsSilence() && h.Span.From < sealed.To }) {

@@ -65,7 +65,7 @@ func (d *deriver) checkValue(tested []stage.Reading, causes *Sheet) {
 		given = "give no value"
 	}
 	// A farm that has lost some of the input can't judge the alert again, although that input may be here.
-	isFinal := slices.ContainsFunc(a.Seals, func(seal records.Seal) bool { return seal.Rebuilt })
+	isFinal := slices.ContainsFunc(a.Seals, func(seal records.Seal) bool { return seal.Rebuilt && !seal.Open && !seal.Outdated })
 	why := "The farm may be judging late samples, or still sending them."
 	if isFinal {
 		why = "The farm no longer had all of the rule's input when it judged the alert."

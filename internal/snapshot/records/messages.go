@@ -220,14 +220,17 @@ type Down struct {
 // Welcome answers Hello.
 type Welcome struct {
 	Have []Have // What is durable and has no gap, within Hello.Wanted.
+	// Seams are those beside which a gap is still to be filled.
+	Seams []Seam `cbor:",omitempty"`
 	// Release is missing from a machine before 0.3.0, which would drop parts of a piece.
 	Release int `cbor:",omitempty"`
 }
 
 // Holdings is a Welcome for other times.
 type Holdings struct {
-	Of   sample.Spans
-	Have []Have
+	Of    sample.Spans
+	Have  []Have
+	Seams []Seam `cbor:",omitempty"`
 }
 
 // Have is the part of a group that headquarters holds.

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -145,6 +146,10 @@ type Seal struct {
 	// Rebuilt says that the task that sealed it had other input than the one that raised the
 	// alert, or no longer had the outputs. Sum then stands for nothing in the snapshot.
 	Rebuilt bool `cbor:",omitempty"`
+	// Open, with Rebuilt, says that the input was only out of reach. The farm seals again once it has that, or knows it to be lost.
+	Open bool `cbor:",omitempty"`
+	// Outdated says that input has come late since, and that the farm is sealing again.
+	Outdated bool `cbor:",omitempty"`
 	// Skips is the input that the task went on without. The last seal's list covers all stages.
 	Skips []Skip `cbor:",omitempty"`
 	// Unmarked lists the turbines whose own stages have not had their markers, if the step runs on each
@@ -155,6 +160,11 @@ type Seal struct {
 	Edition        uint64      `cbor:",omitempty"`
 	By             string      `cbor:",omitempty"`
 	Opened, Closed sample.Time `cbor:",omitempty"`
+}
+
+// AnyOpen reports whether some seals were made without input that was out of reach.
+func AnyOpen(seals []Seal) bool {
+	return slices.ContainsFunc(seals, func(s Seal) bool { return s.Open })
 }
 
 // Skip is a span of one input that a task did not read.

@@ -52,7 +52,7 @@ func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) str
 	case "marker_not_arrived":
 		return unless(had(suppressMarkers) || stream.Step > 0 && len(faults) > 0, "nothing had held up a marker")
 	case "seal_mismatch":
-		return unless(m.Open && (len(faults) > 0 || a.hadLateInput(p)), "the rule had all its input on time")
+		return unless(m.Open && lacksCause(p, m, true) && (len(faults) > 0 || a.hadLateInput(p)), "no samples that it lists could have been on their way")
 	case "value_mismatch":
 		return unless(showsAnotherValue(p) && (len(faults) > 0 || a.hadLateInput(p)), "it shows no other value that late input could give")
 	}

@@ -26,6 +26,7 @@ func (a *audit) checkReasons(rec *record) {
 			}
 		}
 	}
+	a.checkSeals(rec)
 	for _, earlier := range rec.before {
 		a.checkEarlierReasons(rec, earlier)
 		if earlier.Alert.State == api.Complete {
