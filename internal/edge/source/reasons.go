@@ -78,6 +78,6 @@ func (c *cause) explains(gap *records.Gap, now sample.Time) bool {
 		return c.OfSensors || !gap.Doubted
 	}
 	// A doubt has a known cause, and keeps that unless the farm was down.
-	isDeclared := !gap.Open && now-gap.Span.To < silentLimit
+	isDeclared := !gap.Open && now-gap.Span.To < records.SilentLimit
 	return !isDeclared && (!gap.Doubted || c.Reason == records.FarmDown)
 }

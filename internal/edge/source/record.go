@@ -24,9 +24,8 @@ const (
 	stormPause   = 2 * time.Second
 	// historySamples bounds one read of a window's past.
 	historySamples = 500_000
-	// A gap stays open for silentLimit if its source may yet send it, and for awayLimit if an edge may return with it.
-	silentLimit = 15 * sample.Minute
-	awayLimit   = 24 * sample.Hour
+	// A gap stays open for awayLimit if an edge may return with it.
+	awayLimit = 24 * sample.Hour
 )
 
 // recording is a channel's dealings with the recorder.
@@ -214,7 +213,7 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 			gaps = append(gaps, records.Note(gap.Span, hole.Reason))
 			continue
 		}
-		limit := silentLimit
+		limit := records.SilentLimit
 		if away {
 			limit = awayLimit
 		}

@@ -37,6 +37,8 @@ const (
 var (
 	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond, 0}
 	bunchStops = []sample.Time{plan.After, 8 * sample.Second, bunchNear, sample.Second, 0}
+	// On a slow link, the piece before the last must have crossed by the window's end.
+	slowStops  = []sample.Time{plan.After, 8 * sample.Second, 2500 * sample.Millisecond, 0}
 	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 700 * sample.Millisecond, 0}
 )
 
@@ -67,6 +69,9 @@ type scheduler struct {
 	// sparesLone says that heavy causes have been hurried, but not past lone pictures that are on time.
 	sparesLone bool
 	hurryAt    sample.Time // When to decide that again.
+	// Missed readings have had their turns up to missesUntil. The last that had none are closed closingAfter their limit.
+	missesUntil, closingAfter sample.Time
+	isLinkSlow                bool
 }
 
 // shipment is one revision of a cut.
@@ -227,12 +232,15 @@ func (j *job) plainRank() int64 { return int64(j.Span.To) + j.Weight*rankPerSamp
 func (j *job) isOnTime(now sample.Time) bool { return now-j.Span.To <= 2*near }
 
 // stops returns how far the job can ship at now, and when it can next ship further.
-func (j *job) stops(now sample.Time) (stop, next sample.Time) {
+func (j *job) stops(now sample.Time, isLinkSlow bool) (stop, next sample.Time) {
 	stops := lightStops
-	if j.Weight >= cut.Heavy {
+	switch {
+	case j.Weight >= cut.Heavy:
 		stops = heavyStops
-	} else if j.isBunched {
+	case j.isBunched:
 		stops = bunchStops
+	case isLinkSlow:
+		stops = slowStops
 	}
 	for _, before := range stops {
 		at := j.Span.To - before
@@ -269,7 +277,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 		}
 		if now >= j.wakeAt {
 			var next sample.Time
-			j.stop, next = j.stops(now)
+			j.stop, next = j.stops(now, s.isLinkSlow)
 			class := j.class(now, heldUp && !s.goesFirst(j))
 			if !full || class == satlink.Tail {
 				free := room - queued(class, j.rank)
@@ -364,26 +372,28 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 	}
 	news := len(settled) > 0
 	sh.forgetTold(settled)
+	var told sample.Spans
 	for _, gap := range piece.Gaps {
-		if gap.Open && !sh.hasTold(gap) {
+		switch {
+		case !gap.Open:
+		case !sh.hasTold(gap):
 			sh.tell(gap)
+			told.Put(gap.Span)
 			news = true
+		case !sh.isOnItsWay(gap.Span): // Headquarters may have it from a piece that was outdated.
+			told.Put(gap.Span)
+			sh.open = sh.open.Union(outdated.Holes(gap.Span))
 		}
 	}
 	// A span gets one retry. A second would send again what the first had filled.
 	if open := settled.Holes(piece.Span).Minus(outdated); len(open) > 0 {
-		s.retry(p, open, askAgainAt(piece.Span, now))
+		s.retryGaps(p, piece, open, told, now)
 	}
 	if news {
 		sh.unanswered = append(sh.unanswered, sentPiece{piece.Span, edition})
 		s.noteSeams(piece.Seams(), edition)
 	}
 	return news
-}
-
-// askAgainAt is when to pull a span that is still missing. The longer it has been, the less often.
-func askAgainAt(span sample.Span, now sample.Time) sample.Time {
-	return now + min(max((now-span.To)/20, sample.Second), 30*sample.Second)
 }
 
 // refused notes that a piece did not match its digest, so that headquarters has stored its samples as an open gap.

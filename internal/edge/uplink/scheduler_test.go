@@ -25,8 +25,9 @@ func cutOf(id string, turbine int, at sample.Time, weight int64) *cut.Cut {
 // driver plays the holders and headquarters for a scheduler.
 type driver struct {
 	*scheduler
-	now  sample.Time
-	sent []records.Piece
+	pullCount int
+	now       sample.Time
+	sent      []records.Piece
 }
 
 func drive(now sample.Time, have []records.Have, cuts ...*cut.Cut) *driver {
@@ -39,6 +40,7 @@ func drive(now sample.Time, have []records.Have, cuts ...*cut.Cut) *driver {
 func (d *driver) run(length sample.Time, gaps ...records.Gap) {
 	for end := d.now + length; d.now < end; {
 		pulls, wakeAt := d.next(d.now, 1<<20, func(satlink.Class, int64) int { return 0 })
+		d.pullCount += len(pulls)
 		if d.now += sample.Millisecond; len(pulls) == 0 {
 			d.now = max(d.now, min(wakeAt, end))
 		}

@@ -22,11 +22,14 @@ const (
 	pieceOverhead = 40
 	// A piece of under tellingBytes may be mostly its tables' headings, so it doesn't show that samples are dear.
 	tellingBytes = 2 << 10
+	// A link of under slowBits a second is slow.
+	slowBits = 64e3
 )
 
 // setLink takes in the link's speed.
 func (s *scheduler) setLink(now sample.Time, bitsPerSecond float64) {
 	s.pieceLimit = min(max(int(pieceSeconds*bitsPerSecond/8), leastPieceLimit), largestPiece)
+	s.isLinkSlow = bitsPerSecond < slowBits
 	s.hurryCauses(now, bitsPerSecond)
 }
 

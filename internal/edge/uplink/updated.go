@@ -137,8 +137,7 @@ func (s *scheduler) hasAnswered(late owedSpan) bool {
 	isUnread := func(gap records.Gap) bool {
 		return !gap.Doubted && !gap.Reason.IsSilence() && len(sh.doubted.Clip(gap.Span.Clip(late.span))) > 0
 	}
-	isOnItsWay := func(sent sentPiece) bool { return !sent.span.Clip(late.span).Empty() }
-	return len(sh.saved.Holes(late.span).Minus(sh.open)) == 0 && !slices.ContainsFunc(sh.told, isUnread) && !slices.ContainsFunc(sh.unanswered, isOnItsWay)
+	return len(sh.saved.Holes(late.span).Minus(sh.open)) == 0 && !slices.ContainsFunc(sh.told, isUnread) && !sh.isOnItsWay(late.span)
 }
 
 // tellUpdated needs s.mu held.

@@ -215,6 +215,9 @@ const (
 	HistoryExpired Reason = "history_expired"  // From release 0.1.0 only: it was asked for after the farm had stopped keeping it.
 )
 
+// SilentLimit is how long a gap stays open if its source may yet send it.
+const SilentLimit = 15 * sample.Minute
+
 // Gap is a span for which a piece has no samples, and why.
 type Gap struct {
 	Span   sample.Span
