@@ -149,7 +149,7 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() {
 	}
 	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
 	return func() {
-		v.run = newRun(&t.spec, since, v.believed, clears)
+		v.run = newRun(&t.spec, since, t.warmUp, v.believed, clears)
 		v.recall(known)
 		if !r.runReview(t, v, max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))) {
 			return

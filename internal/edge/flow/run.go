@@ -99,7 +99,7 @@ const (
 )
 
 // newRun starts a run from the alerts that are believed to stand, by rising time, and those that people have cleared.
-func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
+func newRun(s *spec, since, warmUp sample.Time, believed, clears []*finding) *run {
 	r := &run{spec: s, since: since, pin: sample.Forever, open: map[plan.Key][]*finding{}, changed: map[records.AlertID]*finding{}}
 	for _, f := range believed {
 		if f.activeAt(since) {
@@ -108,7 +108,7 @@ func newRun(s *spec, since sample.Time, believed, clears []*finding) *run {
 	}
 	r.recovered = map[plan.Key]sample.Time{}
 	r.noteForgotten(believed)
-	r.start = max(s.dataFrom, since-s.warmUp)
+	r.start = max(s.dataFrom, since-warmUp)
 	r.done, r.kept = r.start, -sample.Forever
 	r.give(believed, clears)
 

@@ -155,7 +155,12 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	t.secured = since
 	t.noteAlerts(farm)
 	if since < t.until {
-		t.front = newRun(&t.spec, since, t.believed(farm), t.clears(farm))
+		believed := t.believed(farm)
+		warmUp := t.firstWarmUp(since, believed)
+		if warmUp < t.warmUp {
+			t.dirty = t.dirty.Add(sample.Span{From: since, To: since + 1})
+		}
+		t.front = newRun(&t.spec, since, warmUp, believed, t.clears(farm))
 		t.front.recall(waiver.Holes)
 		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
 		t.lookAhead()
