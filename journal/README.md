@@ -114,6 +114,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [release-0.4.0](release-0.4.0.md) | And that one? |
 | [mixed-releases](mixed-releases.md), [upgrading-a-fleet](upgrading-a-fleet.md) | How do two releases work side by side, and does a fleet upgrade under load with no loss? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |
+| [reading-the-past](reading-the-past.md) | In what order does a farm do the work that a failover or a backlog leaves? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
 | [standby](standby.md) | How does a window end before its failed edge is dropped? |
