@@ -137,13 +137,13 @@ type FarmCoverage struct {
 	LostDisks []Span `json:"lost_disks,omitempty"`
 	// Predated is set if samples came after the rule's condition began that are dated before it, and so were not judged.
 	Predated *Predated `json:"predated,omitempty"`
-	// Ambiguous lists samples that fit both sides of a clock's step. The rule may lack alerts that depend on them.
+	// Ambiguous lists samples that fit both sides of a clock's step, or that a slow clock may have put out of step with the rule's other inputs. The rule may lack alerts that depend on them.
 	Ambiguous []Ambiguous `json:"ambiguous,omitempty"`
 	// Stale says that the link is down, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`
 }
 
-// Ambiguous gives the times at which a rule has judged samples that may have been taken a clock's step earlier or later, and their turbines.
+// Ambiguous gives the times at which a rule has judged samples that may have been taken earlier or later than they are dated, and their turbines.
 type Ambiguous struct {
 	Span
 	Turbines []int `json:"turbines"`

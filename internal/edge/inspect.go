@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/enrol"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -181,6 +182,19 @@ func bestLink(answers map[string]inspection) uplink.Link {
 	return *cmp.Or(best.Link, &uplink.Link{})
 }
 
+// blameLag mends a task's reason for being blind, if the samples that it misses come steadily late. Only its reviews get those.
+func blameLag(s *state.State, rule *records.Rule, turbine int, reason string) string {
+	if reason != stage.NoData {
+		return reason
+	}
+	for _, sensors := range rule.Plan.Read {
+		if lag := s.LagOf(turbine, sample.KindsOf(sensors.Kind)); lag > 0 {
+			return fmt.Sprintf("its samples come %.0f s after their times, and are judged then: its clock may be slow", lag.Seconds())
+		}
+	}
+	return reason
+}
+
 // ruleStatuses adds up the edges' coverage. A turbine that none of them accounts for is blind.
 func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.Spans) []records.RuleStatus {
 	shares, plain := map[[2]int][]records.RuleStatus{}, map[int][]flow.Watching{}
@@ -238,6 +252,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 				status.Watched++
 				continue
 			}
+			reason = blameLag(s, rule, turbine, reason)
 			if status.Blind == nil {
 				status.Blind = map[string][]int{}
 			}

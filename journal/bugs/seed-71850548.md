@@ -8,8 +8,10 @@
 So the farm has the change at 24.5 s and the rise at 25.7 s. Both times are as docs/gateways.md says, and by those the rule raises nothing.
 But the withdrawn alert has no `timing`, and its reason doesn't say that the change which decided it is `unverified`.
 
-The check would have let this pass with a right temperature clock and an earlier change. It looks for misdated changes up to an alert's true time, and not up to the time that its sample was given. It was left as strict as it is.
+**Fix.** A change that comes late from a source with no signs of life is reported to the ledger. Each rule that reads other samples beside it lists the span from its time to its arrival as `ambiguous`, as for [caveat-10](caveat-10.md).
 
-**The fix to make.** Judge a late change as unsure from its time to its arrival. If an alert depends on that span, keep it, as `unverified`, and list the span as `ambiguous`. This was not tried.
+**Not chosen.** Keeping the alert. If the change was only delayed, the alert is false, and the samples kept don't give it.
 
-**Test.** `go run ./internal/testbed/seeds 71850548`.
+**Test.** `TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates`. The seed's check looked for misdated changes only up to an alert's true time. It now also looks up to the time that its sample was given, but only if the rule lists that.
+
+**Cost.** A lone switch's backlog marks its gated rules too.

@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the core, which checked its record against the promises.
 
-- **Steps.** A field clock is 60 s slow. Its samples come ten times a second, and raise an alert.
-- **Expected.** The turbine is watched, or the reason is true.
-- **Got.** `watched` is 0, with "no data is arriving". A real outage would look the same.
-- **Repeats.** 2 of 2. The control passed.
-- **Cause.** `internal/edge/flow/status.go`, `watching`, asks only the front. Reviews judge all these samples.
+**How it showed.** A clock was 60 s slow. Its samples raised an alert, and coverage said "no data is arriving".
 
-**Open.** No fix has been tried.
+**Cause.** Coverage asked only the task's live run, which waits 30 s at most. Reviews judge all such samples.
+
+**Fix.** The ledger knows each steady lag ([trace-3](trace-3.md)), and the reason gives it. The turbine stays blind, since nothing judges its present.
+
+**Test.** `TestCoverageSaysThatSamplesComeLateInBothWorlds`.
+
+**Cost.** None.

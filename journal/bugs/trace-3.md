@@ -6,8 +6,10 @@
 
 **Cause.** The clear is dated by the farm's clock. The fault's samples were dated before it, and joined the cleared episode.
 
-**Fix.** A delay of 60 s gives the same input, and there the fault does precede the clear. So the rule's coverage lists those samples as `predated`, as it does at a rule's start.
+**Fix.** Source stages report each steady lag to the ledger (`series/delay.go`, `state/delays.go`), and a clear is dated that much earlier. A delay gives the same input as a slow clock, but there too the person can't have seen what had yet to arrive.
 
-**Test.** `TestARuleSaysThatASlowClocksSamplesPredateAClearByHand`.
+**Test.** `TestASlowClocksFaultJustAfterAClearByHandRings`.
 
-**Cost.** The alert is still not raised, unless the fault lasts or an admin has set the offset. A rule has one such span, which grows to hold each clear.
+**Cost.** Such an alert's `cleared` is on its samples' clock, as its `time` is. New fields in reports and in the ledger.
+
+**A wrong guess.** The first fix only listed the span as `predated`, on the view that the two worlds need different answers. That mark remains for a lag that is not steady, and for a switch with no signs of life.

@@ -45,6 +45,7 @@ type Feed struct {
 	confined       sample.Span
 	firstVoided    int // How many entries had been voided when it began.
 	lagging        lagging
+	lateChanges    sample.Span
 	waiting
 }
 
@@ -120,6 +121,7 @@ func (f *Feed) addUnsteady(e *log.Entry, carriesOn, sign bool) (behind bool) {
 	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))
 	closesGap := f.settle(e)
 	f.lagging.noteChanges(e, g.sensors)
+	f.noteLateChanges(e)
 	forgotten := sign && g.sensors != nil && e.Span.From < f.through-g.shape.reach()
 	mayBelie := e.Flags&log.Changes != 0 && min(earliest, e.Arrived) <= f.holed+1+column.RestateEvery
 	return e.Flags&log.Carry == 0 && (earliest <= f.through || revives || closesGap || forgotten || mayBelie || g.hasRivalsBehind(earliest, f.through))

@@ -37,11 +37,13 @@ func (h *habit) note(arrived, oldest sample.Time) {
 type clock struct {
 	newest sample.Time // The entry's end.
 	ahead  sample.Time
+	delay  delay
 }
 
 func (c *clock) note(e *log.Entry) {
 	if e.Span.To > c.newest {
 		c.newest, c.ahead = e.Span.To, aheadBy(e.Span.To, e.Arrived)
+		c.delay.note(e)
 	}
 }
 

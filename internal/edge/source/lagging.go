@@ -7,45 +7,76 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// untoldLagging is the samples that a slow clock may have hidden from a new rule, until the ledger knows of them.
+// untoldLagging is the samples that a slow clock may have hidden from a rule, until the ledger knows of them.
 type untoldLagging struct {
-	list   []state.Lagging
-	report int64 // The last that had them.
+	list    []state.Lagging
+	changes []state.Ambiguous
+	report  int64 // The last that had them.
 }
 
-// forReport returns what a report is to say.
-func (u *untoldLagging) forReport(s *Stages, number int64) []state.Lagging {
+// addTo fills in what a report is to say of late sources.
+func (u *untoldLagging) addTo(report *state.Report, s *Stages, number int64) {
 	s.mu.Lock()
 	if s.lastReported >= u.report {
-		u.list = nil
+		u.list, u.changes = nil, nil
 	}
 	s.mu.Unlock()
-	u.list, u.report = s.appendLagging(u.list), number
+	now := sample.Now()
+	for lane := range s.each {
+		for _, c := range lane.fed {
+			u.takeLagging(c, now)
+			u.takeChanges(c)
+			report.Delays = appendDelay(report.Delays, c, now)
+		}
+	}
+	u.report = number
 	s.Ledger.Read(func(farm *state.State) {
 		for i := range u.list {
 			u.list[i].Cleared = farm.ClearsIn(&u.list[i])
 		}
 		u.list = slices.DeleteFunc(u.list, func(l state.Lagging) bool { return l.Cleared == nil && !farm.SomeLineBeganIn(l.Span) })
 	})
-	return slices.Clone(u.list)
+	report.Lagging, report.LateChanges = slices.Clone(u.list), slices.Clone(u.changes)
 }
 
-// appendLagging adds what the feeds have found. A turbine's spans that meet become one, so that the list stays short without a quorum.
-func (s *Stages) appendLagging(list []state.Lagging) []state.Lagging {
-	now := sample.Now()
-	for lane := range s.each {
-		id := lane.turbine
-		for _, c := range lane.fed {
-			spans, onset := c.feed.TakeLagging(now)
-			for _, span := range spans {
-				i := slices.IndexFunc(list, func(l state.Lagging) bool { return l.Turbine == id && !l.Span.Clip(span).Empty() })
-				if i < 0 {
-					i, list = len(list), append(list, state.Lagging{Turbine: id, Onset: onset})
-				}
-				list[i].Onset = min(list[i].Onset, onset)
-				list[i].Kinds, list[i].Span = list[i].Kinds.Or(sample.KindsOf(c.group.Kind)), list[i].Span.Hull(span)
-			}
+// takeLagging adds what a feed has found. A turbine's spans that meet become one, so that the list stays short without a quorum.
+func (u *untoldLagging) takeLagging(c *channel, now sample.Time) {
+	spans, onset := c.feed.TakeLagging(now)
+	for _, span := range spans {
+		i := slices.IndexFunc(u.list, func(l state.Lagging) bool { return l.Turbine == c.group.Turbine && !l.Span.Clip(span).Empty() })
+		if i < 0 {
+			i, u.list = len(u.list), append(u.list, state.Lagging{Turbine: c.group.Turbine, Onset: onset})
+		}
+		l := &u.list[i]
+		l.Onset, l.Kinds, l.Span = min(l.Onset, onset), l.Kinds.Or(sample.KindsOf(c.group.Kind)), l.Span.Hull(span)
+	}
+}
+
+func (u *untoldLagging) takeChanges(c *channel) {
+	span := c.feed.TakeLateChanges()
+	if span.Empty() {
+		return
+	}
+	kinds := sample.KindsOf(c.group.Kind)
+	if i := slices.IndexFunc(u.changes, func(a state.Ambiguous) bool { return a.Turbine == c.group.Turbine && a.Kinds == kinds }); i >= 0 {
+		u.changes[i].Span = u.changes[i].Span.Hull(span)
+	} else {
+		u.changes = append(u.changes, state.Ambiguous{Turbine: c.group.Turbine, Kinds: kinds, Span: span})
+	}
+}
+
+// appendDelay takes a lane's channels in a row. Those with one lag share a delay.
+func appendDelay(list []state.Delay, c *channel, now sample.Time) []state.Delay {
+	lag, dated := c.feed.Delay(now)
+	if lag == 0 {
+		return list
+	}
+	kinds := sample.KindsOf(c.group.Kind)
+	for i := len(list) - 1; i >= 0 && list[i].Turbine == c.group.Turbine; i-- {
+		if d := &list[i]; max(d.Lag-lag, lag-d.Lag) <= sample.Second {
+			d.Kinds, d.Lag, d.Dated = d.Kinds.Or(kinds), min(d.Lag, lag), d.Dated.Hull(dated)
+			return list
 		}
 	}
-	return list
+	return append(list, state.Delay{Turbine: c.group.Turbine, Kinds: kinds, Lag: lag, Dated: dated})
 }

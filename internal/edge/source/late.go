@@ -74,7 +74,8 @@ func (s *Stages) runReports(ctx context.Context) {
 		}
 		late = s.sift(ctx, late)
 		report := &state.Report{Born: s.Keeper.Born(), Edge: s.Self, As: table.Member, Late: late, Through: through, Audited: audited, PlacedAt: table.PlacedAt}
-		report.Undated, report.Lagging = s.undated(), lagging.forReport(s, number)
+		report.Undated = s.undated()
+		lagging.addTo(report, s, number)
 		now := time.Now()
 		diary := s.Presence.Diary(now)
 		s.Ledger.Read(func(farm *state.State) { _, report.Heard = farm.Listening(diary, sample.At(now)) })

@@ -31,6 +31,8 @@ type Alert struct {
 	Ended     sample.Time `cbor:",omitempty"`
 	Stopped   sample.Time `cbor:",omitempty"`
 	StoppedBy string      `cbor:",omitempty"`
+	// StoppedLag is how much later than Stopped the person acted, if its samples came steadily late.
+	StoppedLag sample.Time `cbor:",omitempty"`
 
 	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
 	State    records.State `cbor:",omitempty"`

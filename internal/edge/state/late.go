@@ -37,6 +37,9 @@ type Report struct {
 	// Undated is what has changed of that since its last report.
 	Undated []Undated `cbor:",omitempty"`
 	Lagging []Lagging `cbor:",omitempty"`
+	// Delays is all that its lanes have now. LateChanges is from the times to the arrivals of changes whose clocks nothing shows.
+	Delays      []Delay     `cbor:",omitempty"`
+	LateChanges []Ambiguous `cbor:",omitempty"`
 	// Heard is when its diary shows that the farm listened, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
 	// Born is when its log was begun.
@@ -73,6 +76,7 @@ func (a *applier) report(r *Report) {
 		return
 	}
 	a.noteLagging(r.Lagging)
+	a.noteDelays(r)
 	for _, late := range r.Late {
 		judged := a.judgedOf(late.Span)
 		if a.missesSomeRule(&late, judged) {

@@ -32,12 +32,17 @@ func (a *applier) wasSeenActive(alert *Alert, action records.Action) bool {
 
 // clearByHand clears an alert, with those before it in its episode that are no graver.
 // Any other stays, and so does the episode: the person may never have seen that.
+// Nor have they seen what had yet to arrive, so a late source's clear is dated as its newest samples are.
 func (a *applier) clearByHand(named *Alert, action records.Action) {
-	at := max(named.Time, min(action.At, a.now), a.now-backdateLimit)
+	lag := a.lagBehind(named)
+	at := max(named.Time, min(action.At, a.now)-lag, a.now-backdateLimit)
 	for _, alert := range a.episodeOf(named) {
 		isGraver := alert.Severity > named.Severity
 		if alert.Key == named.Key && alert.Time <= named.Time && (alert.Cleared == 0 || alert == named) && !isGraver {
-			a.revise(alert.ID(), func(alert *Alert) { alert.stop(at, action.By) })
+			a.revise(alert.ID(), func(alert *Alert) {
+				alert.stop(at, action.By)
+				alert.StoppedLag = lag
+			})
 			a.noteClear(a.Alerts[alert.ID()])
 		}
 	}

@@ -34,7 +34,7 @@ func (s *State) SomeLineBeganIn(span sample.Span) bool {
 // ClearsIn returns what Cleared is to be.
 func (s *State) ClearsIn(l *Lagging) (cleared map[int]sample.Time) {
 	for _, alert := range s.Alerts {
-		if !l.Span.Has(alert.Stopped) || alert.StoppedBy == RuleGone || alert.ClearedBy != alert.StoppedBy || alert.Slot.Turbine != 0 && alert.Slot.Turbine != l.Turbine {
+		if !l.Span.Has(alert.Stopped) || alert.StoppedLag != 0 || alert.StoppedBy == RuleGone || alert.ClearedBy != alert.StoppedBy || alert.Slot.Turbine != 0 && alert.Slot.Turbine != l.Turbine {
 			continue
 		}
 		if cleared == nil {

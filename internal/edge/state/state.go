@@ -70,6 +70,7 @@ type State struct {
 	Folds     []*Fold `cbor:",omitempty"`
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
+	Delays    map[string]Delays       `cbor:",omitempty"` // By edge.
 	Births    Births                  `cbor:",omitempty"`
 	Notes     Notes                   `cbor:",omitempty"`
 	Outages   Outages                 `cbor:",omitempty"`

@@ -142,10 +142,13 @@ func (c *term) whyFalse(t sample.Time) string {
 	return ""
 }
 
+// NoData is why a sensor with no recent sample has no value.
+const NoData = "no data is arriving"
+
 func (r *reader) whyUnknown(column int, t sample.Time) string {
 	switch {
 	case t-r.at[column] >= r.stale[column]:
-		return "no data is arriving"
+		return NoData
 	case !known(r.value[column]):
 		return "the data is marked bad or is not a number"
 	}
@@ -156,7 +159,7 @@ func (r *reader) whyUnknown(column int, t sample.Time) string {
 func (t *Task) whyUnknown(step, column int) string {
 	if t.relay != nil && step == t.received {
 		key := t.input(step).keys[column]
-		return cmp.Or(t.relay.whyUnknown[key.Turbine], t.whyClosed(key), "no data is arriving")
+		return cmp.Or(t.relay.whyUnknown[key.Turbine], t.whyClosed(key), NoData)
 	}
 	if step == 0 {
 		if why := t.source.whyUnknown(column, t.now); why != "" && (t.detector == nil || t.detector.judging) {

@@ -77,7 +77,7 @@ func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	}
 	a.ambiguous[key] = farm.Ambiguous
 	for _, listed := range farm.Ambiguous {
-		a.checkAmbiguous(farm.Farm, listed)
+		a.checkAmbiguous(farm.Farm, rule, listed)
 	}
 	if a.predated[key] = farm.Predated; farm.Predated != nil {
 		a.checkPredated(farm.Farm, a.began[key], farm.Predated)

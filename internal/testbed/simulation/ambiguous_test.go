@@ -11,12 +11,12 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// checkAmbiguous wants a span that a rule lists for that to begin and end at samples whose times may have been a choice, and each of its turbines to have some.
-func (a *audit) checkAmbiguous(farm int, listed api.Ambiguous) {
+// checkAmbiguous wants a span that a rule lists for that to begin and end at samples whose times may have been a choice or out of step, and each of its turbines to have some.
+func (a *audit) checkAmbiguous(farm, rule int, listed api.Ambiguous) {
 	span := spanOf(listed.Span)
 	var all sample.Spans
 	for _, turbine := range listed.Turbines {
-		var own sample.Spans
+		own := a.outOfStep(farm, rule, turbine)
 		for _, g := range a.sent.gateways {
 			if g.farm == farm && g.turbine == turbine && g.isDatedByFarm() {
 				for _, s := range slices.Concat(g.kinds...) {

@@ -109,21 +109,3 @@ func TestAPredatedValueThatStillHoldsAlertsAsItsRuleBegins(t *testing.T) {
 		}
 	})
 }
-
-// A fault just after the clear would be dated before it.
-func TestARuleSaysThatASlowClocksSamplesPredateAClearByHand(t *testing.T) {
-	manual := rule{"manual", "read nacelle temp | critical if above 70 | clear manually | snapshot only power",
-		sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 70, For: 3 * second}}
-	s := small(manual)
-	s.turbines, s.gateways = 1, loneTurbine(line, oldestFirst).gateways
-	s.befall(0, sim.Clock, -10*minute, 0, -20)
-	s.trip(manual, 1, 1, 40*second)
-	s.add(fault{kind: clearByHand, at: 55 * second, farm: 1})
-	play(t, s, nil, func(r *run) {
-		rule, err := r.groups[0].api.Rule(r.ctx, 1)
-		r.check(err)
-		if got := rule.Coverage.Farms[0].Predated; got == nil || !spanOf(got.Span).Has(r.origin+54*second) {
-			r.Errorf("the coverage has %+v", got)
-		}
-	})
-}

@@ -64,7 +64,7 @@ func TestChecksAllowADoubtOnlyNearAStepBack(t *testing.T) {
 			if a.unlessWentBack(right, span, sample.Forever) == "" || a.unlessWentBack(stepped, span, r.origin+59*second) == "" {
 				r.Errorf("with %+v, the checks pass not_dated for another gateway, or before the step", c)
 			}
-			a.checkAmbiguous(1, api.Ambiguous{Span: api.Span{After: api.Time(span.From), Through: api.Time(span.To)}, Turbines: []int{1}})
+			a.checkAmbiguous(1, 1, api.Ambiguous{Span: api.Span{After: api.Time(span.From), Through: api.Time(span.To)}, Turbines: []int{1}})
 			if c.ambiguous != (len(a.violations) == 0) {
 				r.Errorf("with %+v, the checks find %q", c, a.violations)
 			}
