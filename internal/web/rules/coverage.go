@@ -137,7 +137,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; late samples dated before it began, or before a clear by hand, were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
 	}
 	if ambiguous != nil {
-		out.Summary += "; in the last day, a wrong clock may have hidden alerts on " + api.Numbered("farm", ambiguous)
+		out.Summary += "; it may lack alerts because of a wrong clock in the last day on " + api.Numbered("farm", ambiguous)
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
