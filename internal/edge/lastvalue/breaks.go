@@ -7,12 +7,14 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// A break is a HungUp, an Unread or a Suspect. From its Time on, it is about each of its values that has not been reported since its From.
+// A break is a HungUp or an Unread. From its Time on, it is about each of its gateway's values that has not been reported since its From.
 
 // judgeBreaks finds where a value has not been reported since one. Signs of life, and a connection that vouches, tell more than a HungUp does.
 func (s *Sensor) judgeBreaks(v *Verdict, c *Change, held sample.Span, lives *Lives) {
 	gateway := lives.gatewayOf(c)
-	s.judgeSince(v, c, held, s.suspects, records.ConnectionLost)
+	for _, n := range s.suspects.after(c.Dated - records.OnTime) {
+		v.addUnsure(held.Clip(sample.Span{From: n.Time, To: n.From}), records.ConnectionLost, n.Time)
+	}
 	s.judgeSince(v, c, held, gateway.unread, records.MessageUnread)
 	if len(gateway.hangUps) == 0 || c.isWill() {
 		return

@@ -26,7 +26,7 @@ const (
 	Unbind
 	// Lost says that a change was lost or refused. It is about the value in force at its time, whenever that arrived.
 	Lost
-	// Suspect says that the source may have been dead since its Time, though the farm heard of that only at From.
+	// Suspect says that the source may have been dead from its Time until From, when the farm heard of that.
 	Suspect
 	// Report is the newest sample that a message had of the sensor.
 	Report

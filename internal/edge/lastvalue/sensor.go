@@ -56,8 +56,8 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 			inForce.add(n)
 		}
 	}
-	suspects := s.suspects.through(t)
-	return slices.Concat(inForce, suspects[max(0, len(suspects)-1):], s.reportsInForce(t))
+	suspects := slices.DeleteFunc(slices.Clone(s.suspects.through(t)), func(n Notice) bool { return n.From <= t })
+	return slices.Concat(inForce, suspects, s.reportsInForce(t))
 }
 
 // Forget drops the others.

@@ -13,27 +13,32 @@ import (
 // Carry returns a section for a Carry entry: the field readings that are in force at a time.
 // It is nil if there are none.
 func Carry(had []log.Entry, shape Shape, at sample.Time) (section []byte) {
-	g := gather(had, shape)
 	var body []byte
-	var notices []lastvalue.Notice
-	for i := range g.sensors {
-		s := &g.sensors[i]
-		wills := s.dropOldWills(at)
-		for _, n := range s.value.InForce(at, wills, &g.origins) {
-			body, notices = appendCarried(body, loggedOf(&n, i)), append(notices, n)
-		}
-		for _, l := range s.lastSaid(at) {
-			body = appendCarried(body, l)
-		}
-	}
-	g.origins.DropSources(at, g.hasValueOf)
-	for _, n := range g.origins.InForce(at, notices) {
-		body = appendCarried(body, loggedOf(&n, 0))
+	for _, l := range slices.Concat(gather(had, shape).inForce(at)) {
+		body = appendCarried(body, l)
 	}
 	if body == nil {
 		return nil
 	}
 	return log.AppendSection(nil, shape.Kind, body)
+}
+
+// inForce returns those readings: the sensors' own, and those for the whole kind.
+func (g *group) inForce(at sample.Time) (own, shared []logged) {
+	var notices []lastvalue.Notice
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		wills := s.dropOldWills(at)
+		for _, n := range s.value.InForce(at, wills, &g.origins) {
+			own, notices = append(own, loggedOf(&n, i)), append(notices, n)
+		}
+		own = append(own, s.lastSaid(at)...)
+	}
+	g.origins.DropSources(at, g.hasValueOf)
+	for _, n := range g.origins.InForce(at, notices) {
+		shared = append(shared, loggedOf(&n, 0))
+	}
+	return own, shared
 }
 
 // lastSaid returns all samples of the last time up to at, so that a resend of them is still known for one.

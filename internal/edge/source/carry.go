@@ -32,6 +32,8 @@ type carries struct {
 	carriedUnder  setting
 	// lapsesLogged has the times of the lapses that the log is known to have. Only a carry uses it.
 	lapsesLogged []sample.Time
+	// inheritedUnder is the last catalogue whose bequests it has taken. Only a carry uses it.
+	inheritedUnder int
 }
 
 // setting is what a carry goes by, of which a change calls for another.
@@ -115,6 +117,7 @@ func (c *channel) carry(ctx context.Context) {
 	c.carryFrom, c.lateSigns, c.summing = sample.Forever, sample.Span{}, c.lateSigns
 	c.unlock()
 
+	c.inherit(ctx)
 	c.logLapses(ctx)
 	through, logged := c.logCarry(ctx, sample.Span{From: min(since, at) - 1, To: at}, now)
 	c.lock()

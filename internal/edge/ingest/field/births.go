@@ -3,6 +3,7 @@ package field
 import (
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // deviceKey names one of the gateway's devices on every edge.
@@ -21,3 +22,26 @@ func (w *Write) DeclaredDigest(device string) uint64 { return w.in.Sink.Declared
 
 // Version is that of the catalogue by which the write reads names.
 func (w *Write) Version() int { return w.index.cat.Version }
+
+// SensorOf returns the sensor that a name or tag stands for, or nil. The part may be nil.
+func (w *Write) SensorOf(p *Part, name []byte) *records.SensorID {
+	if p == nil {
+		return nil
+	}
+	if s, ok := p.index.find(p, name); ok {
+		return new(idOf(s))
+	}
+	return nil
+}
+
+// NameOf is the reverse of SensorOf.
+func (w *Write) NameOf(id *records.SensorID) []byte {
+	if id == nil {
+		return nil
+	}
+	kind, index := id.Split()
+	if int(kind) >= len(w.index.cat.Kinds) {
+		return nil
+	}
+	return []byte(w.index.cat.Kinds[kind].SensorName(index))
+}

@@ -120,8 +120,8 @@ func (w *Write) parkedEntries() (entries []log.Entry) {
 }
 
 // Unpark calls add with each of a device's parked samples, in order of arrival, and a write that has room for it.
-// They stay parked until all those writes are on two disks.
-func (w *Write) Unpark(device string, add func(*Write, Parked)) {
+// They stay parked until each is done, and all those writes are on two disks.
+func (w *Write) Unpark(device string, add func(*Write, Parked) (isDone bool)) {
 	key, at := w.whereParked(device)
 	if len(at.Arrived) == 0 {
 		return
@@ -142,7 +142,7 @@ func (w *Write) Unpark(device string, add func(*Write, Parked)) {
 					commit()
 					into = must.Get(w.in.NewWrite(w.protocol, w.who)) // A farm never loses its catalogue.
 				}
-				add(into, s)
+				isWhole = add(into, s) && isWhole
 			}
 		}
 	}

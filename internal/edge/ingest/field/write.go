@@ -227,7 +227,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		since := min(r.Time, w.Arrived)
 		from := cmp.Or(r.Born, since)
 		if r.Mode == Suspect {
-			from = w.Arrived - sample.Millisecond // A birth may have come with the death.
+			from = w.Arrived + sample.Millisecond // The log keeps it no finer.
 		}
 		for _, s := range sensors {
 			if w.index.cat.Kinds[s.Kind].OnChange {

@@ -2,18 +2,19 @@ package mqtt
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"hash/fnv"
 	"maps"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A bridge that moves to another edge brings data whose birth went to the last one, and a gap in the numbers may hide one. Such data is parked in the logs until the
@@ -33,9 +34,9 @@ var errOtherAliases = errors.New("data that came before its birth was dropped, s
 
 // held is a device whose data waits for its birth.
 type held struct {
-	meanings map[uint64]uint32 // By alias, in its last birth.
-	digest   uint64            // Of that birth, if release 0.4.0 took it.
-	unbroken bool              // No message is missing since its last.
+	aliases  map[uint64]alias // Of its last birth.
+	digest   uint64           // Of that birth, if release 0.4.0 took it.
+	unbroken bool             // No message is missing since its last.
 }
 
 func (t topic) source() string { return t.group + "/" + t.node + "/" + t.device }
@@ -44,21 +45,35 @@ func (m *declared) describe() []byte {
 	return fmt.Appendf(nil, "%d %d %s", m.alias, m.datatype, m.name)
 }
 
-// meanings returns what the farm keeps of a birth: each alias, and a hash of what it stands for.
-func (d *device) meanings() (birth []byte) {
-	for _, alias := range slices.Sorted(maps.Keys(d.byAlias)) {
-		birth = binary.LittleEndian.AppendUint32(binary.AppendUvarint(birth, alias), crc32.ChecksumIEEE(d.byAlias[alias].describe()))
-	}
-	return birth
+// birth is what the farm keeps of a device's last.
+type birth struct {
+	_       struct{} `cbor:",toarray"`
+	BdSeq   uint64
+	Aliases map[uint64]alias
 }
 
-func parseMeanings(birth []byte) map[uint64]uint32 {
-	meanings := map[uint64]uint32{}
-	for len(birth) > 0 {
-		alias, n := binary.Uvarint(birth)
-		meanings[alias], birth = binary.LittleEndian.Uint32(birth[n:]), birth[n+4:]
+type alias struct {
+	_        struct{} `cbor:",toarray"`
+	Meaning  uint32   // A hash of its number, type and name.
+	Datatype uint64
+	Sensor   *records.SensorID // Nil if it is none.
+}
+
+// summary returns its birth, encoded. The part is its turbine's, or nil.
+func (d *device) summary(w *field.Write, part *field.Part, bdSeq uint64) []byte {
+	if len(d.byAlias) == 0 {
+		return nil
 	}
-	return meanings
+	kept := birth{BdSeq: bdSeq, Aliases: map[uint64]alias{}}
+	for number, m := range d.byAlias {
+		kept.Aliases[number] = alias{Meaning: crc32.ChecksumIEEE(m.describe()), Datatype: m.datatype, Sensor: w.SensorOf(part, m.name)}
+	}
+	return records.Marshal(kept)
+}
+
+func lastBirth(w *field.Write, t topic) (last birth) {
+	_ = records.Unmarshal(w.Declared(t.source()), &last) // With none, it has no aliases.
+	return last
 }
 
 // digest is all that release 0.4.0 kept of a birth. It doesn't depend on the order of the metrics, and is never zero.
@@ -81,11 +96,11 @@ func (h *held) meaningOf(m *metric) (meaning uint32, isKnown bool) {
 	if len(m.name) > 0 {
 		return crc32.ChecksumIEEE(m.name), true
 	}
-	if len(h.meanings) == 0 {
+	if len(h.aliases) == 0 {
 		return meaningUnder(h.digest, m.alias), m.hasAlias && h.digest != 0
 	}
-	meaning, isKnown = h.meanings[m.alias]
-	return meaning, isKnown && m.hasAlias
+	last, isKnown := h.aliases[m.alias]
+	return last.Meaning, isKnown && m.hasAlias
 }
 
 // byMeaning is the reverse of meaningOf.
@@ -106,7 +121,7 @@ func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*m
 	return func(m *metric) bool {
 		h := n.held[t.device]
 		if h == nil {
-			h = &held{meanings: parseMeanings(w.Declared(t.source())), digest: w.DeclaredDigest(t.source())}
+			h = &held{aliases: lastBirth(w, t).Aliases, digest: w.DeclaredDigest(t.source())}
 			n.held[t.device] = h
 		}
 		meaning, isKnown := h.meaningOf(m)
@@ -135,28 +150,59 @@ func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*m
 
 // release adds what any connection has parked for a device that has just been born.
 func (n *edgeNode) release(w *field.Write, t topic, d *device) {
-	var byMeaning map[uint32]*declared
-	var newest sample.Time
-	w.Unpark(t.source(), func(w *field.Write, s field.Parked) {
-		if byMeaning == nil {
-			byMeaning = d.byMeaning()
+	h := n.held[t.device]
+	d.unpark(w, t, sync.OnceValue(d.byMeaning), h != nil && h.unbroken)
+	delete(n.held, t.device)
+}
+
+// releaseDead is releaseUnborn for each of a node's devices that has died with data parked.
+func (n *edgeNode) releaseDead(w *field.Write, t topic, bdSeq uint64) {
+	for _, t.device = range slices.Sorted(maps.Keys(n.held)) {
+		if n.devices[t.device] == nil {
+			releaseUnborn(w, t, bdSeq)
+			delete(n.held, t.device)
 		}
+	}
+}
+
+// releaseUnborn reads a dead device's parked data by its last birth, if a bdSeq that came later shows that its node had not restarted since.
+func releaseUnborn(w *field.Write, t topic, bdSeq uint64) {
+	last := lastBirth(w, t)
+	if bdSeq == noBdSeq || bdSeq != last.BdSeq {
+		return
+	}
+	d, byMeaning := &device{turbine: turbineOf(w, t.device, t.node), byName: map[string]*declared{}}, map[uint32]*declared{}
+	for _, a := range last.Aliases {
+		m := &declared{name: w.NameOf(a.Sensor), datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
+		d.byName[string(m.name)], byMeaning[a.Meaning] = m, m
+	}
+	d.unpark(w, t, func() map[uint32]*declared { return byMeaning }, false)
+}
+
+// unpark is told whether no message is missing since the last that was parked. What only a birth could name waits for one.
+func (d *device) unpark(w *field.Write, t topic, byMeaning func() map[uint32]*declared, isUnbroken bool) {
+	var newest sample.Time
+	w.Unpark(t.source(), func(w *field.Write, s field.Parked) (isDone bool) {
 		if s.Form&followsGap != 0 && newest != 0 && newest < s.Time {
 			d.doubt(w, noPacket, field.LostAfter, newest)
 		}
 		newest = max(newest, s.Time)
-		of := byMeaning[s.Sensor]
+		of := byMeaning()[s.Sensor]
 		if of == nil {
-			w.Malformed(noPacket, errOtherAliases)
-		} else if part := w.Turbine(noPacket, d.turbine); part != nil && !of.isHousekeeping {
+			if d.born {
+				w.Malformed(noPacket, errOtherAliases)
+			}
+			return d.born
+		}
+		if part := w.Turbine(noPacket, d.turbine); part != nil && !of.isHousekeeping {
 			d.add(w, noPacket, part, &metric{
 				name: of.name, datatype: of.datatype, declared: of, millis: uint64(s.Time / sample.Millisecond),
 				bits: s.Bits, valueField: protowire.Number(uint8(s.Form)), null: s.Form&isNull != 0, quality: s.Quality,
 			}, field.Live)
 		}
+		return true
 	})
-	if h := n.held[t.device]; newest != 0 && (h == nil || !h.unbroken) {
+	if newest != 0 && !isUnbroken {
 		d.doubt(w, noPacket, field.LostAfter, newest)
 	}
-	delete(n.held, t.device)
 }

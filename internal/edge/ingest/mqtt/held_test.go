@@ -119,3 +119,32 @@ func TestDataAfterAGapWaitsForTheNextBirth(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastDataOfADeadDeviceIsReadByItsSessionsBirth(t *testing.T) {
+	for name, c := range map[string]struct {
+		then  []string
+		bdSeq int64
+		want  []float64
+	}{
+		"its node dies":          {[]string{"NDEATH/T1"}, 4, []float64{1, 2}},
+		"its node is born again": {[]string{"DDEATH/T1/meter", "NBIRTH/T1"}, 4, []float64{1, 2}},
+		"another session ends":   {[]string{"NDEATH/T1"}, 5, []float64{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				send := func(topic string, seq int64, metric []byte) {
+					time.Sleep(time.Second)
+					b.deliver(packet{topic: "spBv1.0/farm/" + topic, payload: append(appendNumber(nil, payloadSeq, seq), metric...)})
+				}
+				send("NBIRTH/T1", 0, wholeMetric("bdSeq", nowMillis(), 4))
+				send("DBIRTH/T1/meter", 1, appendMetric(nil, "power", 1, nowMillis(), 1))
+				b.reconnect()
+				send("DDATA/T1/meter", 2, appendMetric(nil, "", 1, nowMillis(), 2))
+				for _, topic := range c.then {
+					send(topic, 3, wholeMetric("bdSeq", nowMillis(), c.bdSeq))
+				}
+				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
+			})
+		})
+	}
+}

@@ -6,14 +6,9 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// A node behind a broker sees nothing of what happens at the farm, and the farm hears of its death only later.
-
-// willTakes is how long after a death a broker sends the will, with the usual keep-alive of a minute.
-const willTakes = 90 * sample.Second
+// A node behind a broker sees nothing of what happens at the farm.
 
 // noteCatalogue reads the devices' names again after an import, and wants the births that may mean more under it.
 func (sp *sparkplug) noteCatalogue(w *field.Write) {
@@ -60,22 +55,4 @@ func (s *session) recallNodes(w *field.Write) {
 	slices.Sort(names)
 	w.Declare(list, []byte(strings.Join(names, "/")))
 	sp.recalled, sp.listed = true, len(sp.nodes)
-}
-
-// diedAt takes the source time of a death, or field.NoTime. One that is on time counts from its arrival.
-func (d *device) diedAt(w *field.Write, place int, stamp sample.Time) {
-	if stamp != field.NoTime && stamp < w.Arrived-records.OnTime {
-		d.doubt(w, place, field.LostAfter, stamp)
-	}
-}
-
-// backdateDeath takes an NDEATH's time. A will has none, or one from before the node was last heard.
-func (n *edgeNode) backdateDeath(w *field.Write, place int, stamp sample.Time) {
-	for _, d := range n.devices {
-		if stamp > n.heard {
-			d.diedAt(w, place, stamp)
-		} else if n.heard < w.Arrived-records.OnTime {
-			d.doubt(w, place, field.Suspect, max(n.heard, w.Arrived-willTakes))
-		}
-	}
 }

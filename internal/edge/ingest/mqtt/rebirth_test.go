@@ -64,3 +64,39 @@ func TestADeathThatComesLateCountsFromBeforeItsArrival(t *testing.T) {
 		})
 	}
 }
+
+// stamped sends a message of the node whose timestamp is some milliseconds from now, with the switch unless it is a death.
+func (b *bench) stamped(typ string, seq, ahead int64) {
+	fields := appendNumber(nil, payloadTimestamp, nowMillis()+ahead)
+	if typ != "NDEATH" {
+		fields = append(fields, wholeMetric("stop command", nowMillis()+ahead, seq)...)
+	}
+	b.node(typ, seq, fields)
+}
+
+func TestAWillThatIsHeldUpBehindDataCountsFromThatsTime(t *testing.T) {
+	onBench(t, func(b *bench) {
+		defer b.inputs.Stalls.Watch(b.Context())()
+		b.stamped("NBIRTH", 0, 0)
+		time.Sleep(time.Minute)
+		b.stamped("NDATA", 1, -30_000)
+		b.node("NDEATH", 0)
+		if got := b.farm.Value(stopCommand, sample.Now()-20*sample.Second); got != "1 connection_lost" {
+			t.Errorf("the value is %q", got)
+		}
+	})
+}
+
+func TestAWrongClockBackdatesNoDeath(t *testing.T) {
+	for name, ahead := range map[string][2]int64{"a fast one's will": {300, 300 - 140_000}, "a slow one's last word": {-120_000, -120_000}} {
+		onBench(t, func(b *bench) {
+			defer b.inputs.Stalls.Watch(b.Context())()
+			b.stamped("NBIRTH", 0, ahead[0])
+			time.Sleep(140 * time.Second)
+			b.stamped("NDEATH", 0, ahead[1])
+			if got := b.farm.Value(stopCommand, sample.Now()-100*sample.Second); got != "0" {
+				t.Errorf("100 s before %s, the value is %q", name, got)
+			}
+		})
+	}
+}

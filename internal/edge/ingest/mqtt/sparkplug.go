@@ -55,6 +55,7 @@ type edgeNode struct {
 	heard, sent, history sample.Time
 	// skipped says that a message has been lost since its birth, so that its history is not whole.
 	skipped bool
+	stamps  stamps
 }
 
 type device struct {
@@ -130,16 +131,18 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.came = min(sp.came+birthsApart, w.Arrived)
 	}
 	if t.typ == "NBIRTH" {
+		node.releaseDead(w, t, m.bdSeq())
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped = true, false, false
 		node.bdSeq, node.seq = m.bdSeq(), uint8(m.seq)
 	} else {
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
 	}
-	node.heard, node.sent, node.history = w.Arrived, 0, 0
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
-		d.diedAt(w, place, timeOf(m.millis))
+		node.backdate(w, place, d, timeOf(m.millis))
 	}
+	node.heard, node.sent, node.history = w.Arrived, 0, 0
+	node.stamps.note(timeOf(m.millis), w.Arrived)
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
@@ -179,21 +182,6 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 	}
 	sp.nodes[key] = &edgeNode{devices: map[string]*device{}, held: map[string]*held{}, bdSeq: noBdSeq}
 	return sp.nodes[key], nil
-}
-
-// bury ends a node, unless the death is an earlier session's, which a broker may notice after the next birth.
-func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64, stamp sample.Time) {
-	key := [2]string{t.group, t.node}
-	node := sp.nodes[key]
-	if node == nil {
-		return
-	}
-	stale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq
-	if !stale {
-		node.backdateDeath(w, place, stamp)
-		sp.forgetAll(w, place, node)
-		delete(sp.nodes, key)
-	}
 }
 
 // follow checks a message's number. What is lost may have been a birth, so aliases then wait for the next.
@@ -314,7 +302,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 	if birth {
 		_, d.refused = w.ProblemAt(place)
 		node.release(w, t, d)
-		w.Declare(t.source(), d.meanings())
+		w.Declare(t.source(), d.summary(w, part, node.bdSeq))
 	}
 	return nil
 }

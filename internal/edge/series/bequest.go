@@ -1,0 +1,95 @@
+package series
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A field gateway sees nothing of an import, and doesn't report a steady value again. So that goes to the sensor's new id, with all that is known of it.
+
+// Bequest is what one report-on-change kind left to another at an import.
+type Bequest struct {
+	From Shape
+	At   sample.Time
+	// heirs has each sensor's new index, by its old one.
+	heirs map[uint16]uint16
+}
+
+// Bequests returns those to a group, oldest first. It takes the former catalogues in that order, and the current one.
+func Bequests(formers []catalog.Former, cat *catalog.Catalog, farm int, g sample.Group) (list []Bequest) {
+	for _, before := range slices.Backward(formers) {
+		was, is := before.Farm(farm).Turbine(g.Turbine), cat.Farm(farm).Turbine(g.Turbine)
+		if was != nil && is != nil && cat.Has(is, g.Kind) && !before.Has(was, g.Kind) {
+			for _, id := range before.Models[was.Model].Kinds {
+				if heirs := heirsIn(cat, is, id, g.Kind); len(heirs) > 0 {
+					list = append(list, Bequest{Shape{Kind: id, Sensors: before.Kinds[id].Count, OnChange: true}, before.Through, heirs})
+				}
+			}
+		}
+		cat = before.Catalog
+	}
+	slices.Reverse(list)
+	return list
+}
+
+// heirsIn returns none unless the values of a kind that is gone mean the same in the other.
+func heirsIn(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindID) map[uint16]uint16 {
+	if was := &cat.Kinds[gone]; !was.OnChange || was.Unit != cat.Kinds[kind].Unit || cat.Has(t, gone) {
+		return nil
+	}
+	heirs := map[uint16]uint16{}
+	for i, heir := range Heirs(cat, t, gone) {
+		if heir.Kind == kind {
+			heirs[uint16(i)] = uint16(heir.Index)
+		}
+	}
+	return heirs
+}
+
+// Entries takes both kinds' entries around the import. It returns those that give a value to each heir that had none by then, with that value's arrival.
+// Log the notices first, since a value shows that its bequest is done.
+func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notices, values []log.Entry) {
+	heirs := gather(had, shape)
+	own, shared := gather(old, b.From).inForce(b.At + mostAhead)
+	var samples []logged
+	for _, l := range own {
+		heir, ok := b.heirs[l.Sensor]
+		// Only its own taker can tell when a connection that vouches for a value ends.
+		if l.Sensor = heir; !ok || l.Mode == Affirm || l.Mode == Unbind || countThrough(heirs.sensor(heir).kept, b.At+mostAhead) > 0 {
+			continue
+		}
+		if l.IsSample() {
+			samples = append(samples, l)
+		} else {
+			shared = append(shared, l)
+		}
+	}
+	if len(samples) == 0 {
+		return nil, nil
+	}
+	return b.byArrival(shared, turbine, shape.Kind), b.byArrival(samples, turbine, shape.Kind)
+}
+
+// byArrival makes an entry for each arrival and second, since one is read for all of its span.
+func (b *Bequest) byArrival(list []logged, turbine int, kind sample.KindID) (entries []log.Entry) {
+	groups := map[[2]sample.Time][]Reading{}
+	for _, l := range list {
+		key := [2]sample.Time{cmp.Or(l.arrived, b.At), l.Farm() / sample.Second}
+		groups[key] = append(groups[key], l.Reading)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(groups), func(a, b [2]sample.Time) int { return slices.Compare(a[:], b[:]) }) {
+		e, readings := log.Entry{Turbine: turbine, Form: log.Field, Flags: log.Changes, Arrived: key[0], Kinds: sample.KindsOf(kind)}, groups[key]
+		for _, r := range readings {
+			e.Span = e.Span.Hull(sample.Span{From: r.Farm() - 1, To: r.Farm()})
+		}
+		SortBySensor(readings)
+		e.Data = log.AppendSection(nil, kind, AppendReadings(nil, readings))
+		entries = append(entries, e)
+	}
+	return entries
+}

@@ -1,0 +1,39 @@
+package source
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// inherit logs the last values of the sensors whose place a channel's have taken. What it can't be sure of, the next carry tries again.
+// It is called with c.carrying held.
+func (c *channel) inherit(ctx context.Context) {
+	c.lock()
+	table := c.table
+	c.unlock()
+	if c.inheritedUnder == table.Catalog.Version {
+		return
+	}
+	for _, b := range series.Bequests(table.Former, table.Catalog, table.Farm, c.group) {
+		if !c.takeBequest(ctx, &b) {
+			return
+		}
+	}
+	c.inheritedUnder = table.Catalog.Version
+}
+
+func (c *channel) takeBequest(ctx context.Context, b *series.Bequest) (isDone bool) {
+	span := sample.Span{From: b.At - 2*carryEvery, To: b.At + series.AliveGap}
+	old := &found{Gathered: c.Keeper.Gather(ctx, log.Query{Turbine: c.turbine, Kinds: sample.KindsOf(b.From.Kind), Span: span})}
+	old.doubt(b.From, span)
+	had := c.entries(ctx, span, false)
+	if old.unsure || had.unsure {
+		return false
+	}
+	var notices, values []log.Entry
+	c.Background.Do(ctx, func() { notices, values = b.Entries(old.Entries, had.Entries, c.turbine, c.shape) })
+	return ctx.Err() == nil && c.keepAll(ctx, notices) && c.keepAll(ctx, values)
+}
