@@ -13,3 +13,5 @@
 **Cost.** A few entries for each such sensor. After a change of unit the value stays unknown, since nothing says which unit it was in.
 
 **Not chosen.** Logging them as a carry. That would hide the changes that had come under the new id meanwhile.
+
+**What failed.** Finding the import among the former catalogues. The ledger keeps those only for rules that have run under them.

@@ -20,27 +20,14 @@ type Bequest struct {
 	heirs map[uint16]uint16
 }
 
-// Bequests returns those to a group, oldest first. It takes the former catalogues in that order, and the current one.
-func Bequests(formers []catalog.Former, cat *catalog.Catalog, farm int, g sample.Group) (list []Bequest) {
-	for _, before := range slices.Backward(formers) {
-		was, is := before.Farm(farm).Turbine(g.Turbine), cat.Farm(farm).Turbine(g.Turbine)
-		if was != nil && is != nil && cat.Has(is, g.Kind) && !before.Has(was, g.Kind) {
-			for _, id := range before.Models[was.Model].Kinds {
-				if heirs := heirsIn(cat, is, id, g.Kind); len(heirs) > 0 {
-					list = append(list, Bequest{Shape{Kind: id, Sensors: before.Kinds[id].Count, OnChange: true}, before.Through, heirs})
-				}
-			}
-		}
-		cat = before.Catalog
+// BequestOf returns what a kind that a turbine lost at some time left to another. There is none unless their values mean the same.
+func BequestOf(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindID, at sample.Time) (_ Bequest, found bool) {
+	if int(gone) >= len(cat.Kinds) { // Headquarters has gone back to an earlier catalogue.
+		return Bequest{}, false
 	}
-	slices.Reverse(list)
-	return list
-}
-
-// heirsIn returns none unless the values of a kind that is gone mean the same in the other.
-func heirsIn(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindID) map[uint16]uint16 {
-	if was := &cat.Kinds[gone]; !was.OnChange || was.Unit != cat.Kinds[kind].Unit || cat.Has(t, gone) {
-		return nil
+	was := &cat.Kinds[gone]
+	if !was.OnChange || was.Unit != cat.Kinds[kind].Unit {
+		return Bequest{}, false
 	}
 	heirs := map[uint16]uint16{}
 	for i, heir := range Heirs(cat, t, gone) {
@@ -48,7 +35,7 @@ func heirsIn(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindID)
 			heirs[uint16(i)] = uint16(heir.Index)
 		}
 	}
-	return heirs
+	return Bequest{Shape{Kind: gone, Sensors: was.Count, OnChange: true}, at, heirs}, len(heirs) > 0
 }
 
 // Entries takes both kinds' entries around the import. It returns those that give a value to each heir that had none by then, with that value's arrival.
