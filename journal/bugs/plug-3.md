@@ -15,3 +15,4 @@
 **Not chosen.** Logging them as a carry. That would hide the changes that had come under the new id meanwhile.
 
 **What failed.** Finding the import among the former catalogues. The ledger keeps those only for rules that have run under them.
+And the import's own doubt of the old id was at first handed on too, if it had been logged by then.

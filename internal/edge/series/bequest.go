@@ -42,7 +42,10 @@ func BequestOf(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindI
 // Log the notices first, since a value shows that its bequest is done.
 func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notices, values []log.Entry) {
 	heirs := gather(had, shape)
-	own, shared := gather(old, b.From).inForce(b.At + mostAhead)
+	isItsLapse := func(e log.Entry) bool {
+		return e.Flags == log.Changes && e.Span == sample.Span{From: b.At - 1, To: b.At}
+	}
+	own, shared := gather(slices.DeleteFunc(old, isItsLapse), b.From).inForce(b.At + mostAhead)
 	var samples []logged
 	for _, l := range own {
 		heir, ok := b.heirs[l.Sensor]
@@ -52,7 +55,7 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 		}
 		if l.IsSample() {
 			samples = append(samples, l)
-		} else {
+		} else if l.Mode != Doubt || l.Time != b.At { // A carry may repeat the lapse.
 			shared = append(shared, l)
 		}
 	}
