@@ -80,7 +80,7 @@ func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 		a.checkAmbiguous(farm.Farm, rule, listed)
 	}
 	if a.predated[key] = farm.Predated; farm.Predated != nil {
-		a.checkPredated(farm.Farm, a.began[key], farm.Predated)
+		a.checkPredated(farm.Farm, rule, a.began[key], farm.Predated)
 	}
 }
 

@@ -20,6 +20,7 @@ type broker struct {
 	conn net.Conn
 	// commanded says that the edge has published something.
 	commanded bool
+	asked     sample.Time // When it last sent.
 }
 
 // open connects, unless it is connected to that edge.
@@ -48,6 +49,7 @@ func (b *broker) open(ctx context.Context, addr string) (isNew bool, err error) 
 // ask sends packets, and returns the first that the edge sends in answer.
 func (b *broker) ask(ctx context.Context, requests ...io.WriterTo) (packets.Packet, error) {
 	conn := b.conn
+	b.asked = sample.Now()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(sample.Now().UTC()) })()
 	var out bytes.Buffer
 	for _, p := range requests {
@@ -83,9 +85,17 @@ func (b *broker) close() {
 // jsonWire sends JSON records at QoS 1.
 type jsonWire struct{ broker }
 
+// keepAlive sends a ping, if its keep-alive time calls for one.
+func (b *broker) keepAlive(ctx context.Context) (err error) {
+	if b.conn != nil && sample.Now()-b.asked >= minute {
+		_, err = b.ask(ctx, &packets.Pingreq{})
+	}
+	return err
+}
+
 func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([]*reading, error) {
 	if len(message) == 0 {
-		return nil, nil
+		return nil, w.keepAlive(ctx)
 	}
 	type record struct {
 		Time    int64              `json:"time,omitempty"`

@@ -121,7 +121,7 @@ func (a *audit) isPredated(farm, rule int, key api.Key, span sample.Span) bool {
 
 // checkPredated wants each turbine that a rule lists for that to have had a field sample of that time come late.
 // The span must begin with such a sample, and end by the time that the rule began, or at a clear by hand.
-func (a *audit) checkPredated(farm int, began sample.Time, p *api.Predated) {
+func (a *audit) checkPredated(farm, rule int, began sample.Time, p *api.Predated) {
 	span, late, beginsWithOne := spanOf(p.Span), map[int]bool{}, false
 	for _, g := range a.sent.gateways {
 		if g.farm != farm || g.protocol == batch || !slices.Contains(p.Turbines, g.turbine) {
@@ -137,7 +137,7 @@ func (a *audit) checkPredated(farm int, began sample.Time, p *api.Predated) {
 		}
 	}
 	endsIt := func(x api.Alert) bool {
-		return x.ClearedBy == operator && distance(sample.Time(x.Cleared), span.To) <= milli
+		return x.Farm == farm && x.Rule == rule && x.ClearedBy == operator && distance(sample.Time(x.Cleared), span.To) <= milli
 	}
 	if i := slices.IndexFunc(p.Turbines, func(turbine int) bool { return !late[turbine] }); i >= 0 {
 		a.fail("promise 8, unjudged: farm %d lists turbine %d as predated from %s, and its samples came in time", farm, p.Turbines[i], a.relative(span))

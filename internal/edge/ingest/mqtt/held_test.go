@@ -34,8 +34,8 @@ func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
 				time.Sleep(c.after)
 				refused += b.node("NBIRTH", 0, metric("wind speed", c.windIs, 0), metric("power", c.powerIs, 4))
 				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
-				if refused != c.refused {
-					b.Errorf("%d refused", refused)
+				if parked := b.node("NBIRTH", 0); refused != c.refused || parked != 0 {
+					b.Errorf("%d refused, and %d still parked", refused, parked)
 				}
 			})
 		})
