@@ -1,16 +1,11 @@
-# judge-11: A new rule that falls asleep can be shown as watching nothing
+# judge-11: a new rule that falls asleep is shown as watching nothing
 
-**Found by** an independent test of rules and trends.
+**Found by** an independent test of rules and trends. A `rolling mean 1 min`, added beside an older rule on a steady sensor, waited "for a full window" for good. Its alerts were right.
 
-**Steps** (`new_rule_sleeps_as_not_watching.py`). A plain limit has read a steady sensor for two minutes. Add `read oil temp | rolling mean 1 min | alert if above 80`.
+**Cause.** A task slept once its channel had been even for long enough, though it had not itself read that much. Its coverage then stood still.
 
-**Expected:** "watching 3 of 3" after 25 s.
+**Fix.** It must also have run for its own settling time.
 
-**Got:** "watching 0 of 3 ... waiting for a full window" after 90 s. In a longer run, one such rule still showed that after six minutes, and another went from 3 back to 0. Alerts were right, since waking refills the windows.
+**Test.** `TestANewRuleFillsItsWindowBeforeItSleeps`.
 
-**Repeated:** 4 of 4, once the earlier rule was two minutes old. The control has no earlier rule.
-
-**Cause.** `reader.maySleep` (internal/edge/flow/sleep.go) asks whether the channel has been even for the settling time, and not whether this task has run that long.
-`task.watching` (status.go) then keeps its answer, and `rolling.leap` (internal/rule/stage/hollow.go) doesn't fill `live`.
-
-**Open.** No fix has been tried.
+**Cost.** A new rule stays in the lighter rest until its windows are full.

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -83,6 +84,17 @@ func TestCoverageFollowsASensorThatStopsWhileItsTaskIsAsleep(t *testing.T) {
 		wantReason(`"rolling mean 20s" is waiting for a full window`)
 		f.runUntil(252)
 		wantReason("")
+	})
+}
+
+func TestANewRuleFillsItsWindowBeforeItSleeps(t *testing.T) {
+	story(t, meanOf20s, func(f *farm) {
+		f.runUntil(200)
+		f.setRules(meanOf20s, strings.Replace(meanOf20s, "20s", "1 min", 1))
+		f.runUntil(400)
+		if statuses, _ := f.runner.Coverage(false); len(statuses) != 2 || len(statuses[0].Blind[""]) != 2 || len(statuses[1].Blind[""]) != 2 {
+			t.Errorf("the coverage is %+v", statuses)
+		}
 	})
 }
 

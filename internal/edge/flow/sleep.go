@@ -55,6 +55,10 @@ func (t *task) tryToSleep(now sample.Time) {
 			return
 		}
 	}
+	isSettled := true
+	if front.guard.Do(func() { isSettled = front.stages.IsSettled() }); !isSettled {
+		return
+	}
 	t.isStirred.Store(false)
 	t.rest.asleepAt = front.done
 	front.guard.Do(func() { front.stages.Leap(front.done) }) // That frees its queues.

@@ -21,6 +21,9 @@ func Settling(c *plan.Condition) sample.Time {
 	return plain.WarmUp()
 }
 
+// IsSettled reports whether the task has itself run for its Settling, so that even input has filled its windows.
+func (t *Task) IsSettled() bool { return t.now-t.from >= Settling(t.cond) }
+
 // IsIdle reports whether no key has an episode, or is muted.
 func (t *Task) IsIdle() bool {
 	return !slices.ContainsFunc(t.detector.episodes, func(e Episode) bool { return e.Severity != 0 || e.Time > t.now })
