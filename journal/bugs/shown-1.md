@@ -1,11 +1,11 @@
-# shown-1: `except turbine 3 farm 1` leaves out all of farm 1
+# shown-1: a switch counts as changing for up to a second
 
-**Found by** an independent trial of the pages and clients.
+**Found by** a property test that holds rules on a report-on-change value to the same signal sampled at 1 kHz. 84 of 1,500 draws differed, nearly all with `changes`.
 
-**It showed** as a rule that started with no question, and missed every alert of that farm. The advice in another question led to the same mistake.
+**Cause.** The test stayed met until the value's next restatement, so the clear time began up to a second late. Once a sensor chatters, only a new episode rings, so alerts were missed or moved.
 
-**Cause.** A farm binds to the turbines before it only after a word such as "of". With none, it was a second place, and places add up.
+**Fix.** The value is restated to the tests 1 ms after each change.
 
-**Fix.** A farm that follows turbines which have none of their own is questioned, as is a whole farm after some of its turbines. Binding it silently would have changed what existing rules mean.
+**Test.** `TestAValueThatReportsOnChangeAlertsAsIfItWereSampledFast`. It also showed that the first fix of [left-206](left-206.md) could credit a code to a member that hadn't rung for it.
 
-**Test.** `TestCases`, under "A farm after some turbines".
+**Cost.** Such alerts end up to a second earlier.

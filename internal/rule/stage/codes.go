@@ -126,7 +126,7 @@ func (d *detector) givers(key int, t sample.Time, i int, code float64, begun boo
 	}
 	for _, column := range d.members[key] {
 		c := &d.codes[column]
-		if d.current(column, t)&bit != 0 && test.Match.Masked(c.latest.value) == test.Match.Masked(code) && (!begun || (c.fresh|c.unseen)&bit != 0) {
+		if d.current(column, t)&bit != 0 && test.Match.Masked(c.latest.value) == test.Match.Masked(code) && (!begun || c.latest.at == t && (c.fresh|c.unseen)&bit != 0) {
 			keys = append(keys, d.in.keys[column])
 		}
 	}

@@ -11,6 +11,9 @@ import (
 // By then its source's restatement is overdue.
 const standsFor = plan.Stale / 2
 
+// changeLasts is how long such a value counts as changing: one sample at 1 kHz.
+const changeLasts = sample.Millisecond
+
 // expiries restates a report-on-change value to the tests at each instant when its gate opens or one of its timers runs out.
 // So they find what they would if it were sampled without a pause.
 type expiries struct {
@@ -109,6 +112,7 @@ func (d *detector) await(column int) {
 		for i := range d.cond.Tests {
 			test, timer := &d.cond.Tests[i], column*len(d.cond.Tests)+i
 			due(d.holds[timer].on, d.holds[timer].since+test.For, e.after)
+			due(test.Check == plan.Changes, m.changed+changeLasts, e.allAfter)
 			if test.Times > 0 && len(d.tallies[timer].starts) == test.Times {
 				due(true, d.tallies[timer].starts[0]+test.Within+1, e.allAfter)
 			}

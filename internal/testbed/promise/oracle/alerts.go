@@ -140,6 +140,9 @@ func (m *member) step(r *Rule) {
 		timers = append(timers, back, back+r.Clear.For)
 	}
 	for i, test := range r.Tests {
+		if test.Check == plan.Changes {
+			timers = append(timers, m.equal+sample.Millisecond)
+		}
 		switch e := &m.tests[i]; {
 		case test.Times > 0 && len(e.began) >= test.Times:
 			timers = append(timers, e.began[len(e.began)-test.Times]+test.Within+1)
