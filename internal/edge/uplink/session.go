@@ -137,11 +137,12 @@ func (s *session) hello() error {
 	return s.conn.Send(records.Pack(records.Up{Hello: &hello}), satlink.Tail, 0)
 }
 
+// saved returns where headquarters has a group's samples, or knows that the farm lacks them.
 func (s *session) saved(g sample.Group) sample.Spans {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.scheduler == nil || s.scheduler.groups[g] == nil {
 		return nil
 	}
-	return s.scheduler.groups[g].saved
+	return s.scheduler.groups[g].saved.Union(s.scheduler.groups[g].open)
 }
