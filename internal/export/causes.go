@@ -82,6 +82,11 @@ func (c *causeCheck) check(r *Report) (err error) {
 	if c == nil {
 		return nil
 	}
+	if c.Rule.Plan.OnTrends {
+		if err := c.checkTrends(r); err != nil {
+			return err
+		}
+	}
 	if c.lacking > 0 {
 		if len(c.derived) > 0 {
 			r.note("The derived samples were NOT recomputed: %s that the rule reads could not be had from this export.", api.Count(c.lacking, "stream"))

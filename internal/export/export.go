@@ -88,6 +88,9 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	if len(m.contents().Missing) > 0 {
 		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
 	}
+	if j.Picture.Trends() != nil {
+		front.text(trendsFile, func(w io.Writer) { writeTrendCauses(w, j.Picture) })
+	}
 	if err := front.json(catalogFile, cat); err != nil {
 		return err
 	}

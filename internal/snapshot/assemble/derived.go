@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -15,6 +16,8 @@ type Derived struct {
 	Missing []Missing
 	// Value is what the samples give at the alert's time, if that is not the alert's value.
 	Value *float64 `cbor:",omitempty"`
+	// Trends has the causes of an alert on those, if they give its value.
+	Trends []ontrends.Column `cbor:",omitempty"`
 }
 
 // DerivedStream is one key's outputs at one step, with what each was calculated from.
