@@ -1,5 +1,17 @@
-# screen-28: Small faults in the pages: a withdrawn alert's headline keeps its value, and the list of earlier alerts doesn't mark it; "Use this" mends only the first Fahrenheit limit; a lone edge's banner contradicts itself; with over 20 people a new one is behind "Show more"; Sensors' "Show now" clears the filter, and a stopped sensor loses its last value after 70 s; on a phone some of Admin and Sensors is out of view; the grid report's Lowest is the lowest share of a phase's level, not the lowest sample
+# screen-28: small faults in the pages
 
-**Found by** an independent test of the pages in a browser.
+**Found by** an independent test of the pages in a browser. Each had its own small cause.
 
-**Open.** Mended: raw reason codes, Trends' times and capitals, a slow save closing the next dialog, tokens' rows and secret (no test of the codes, dialog or tokens), vowel signs in names; no time for the rest.
+| Fault | Fix | Test |
+|---|---|---|
+| A withdrawn alert's headline kept its value, and the earlier alerts didn't mark it | Both say that it was withdrawn | `TestAWithdrawnAlertsHeadlineHasNoValue`, `diagnosis.test.js` |
+| "Use this" mended one of three limits in Fahrenheit | One offer has them all | `TestOneFixMendsEveryLimitInFahrenheit` |
+| A lone edge couldn't tell whether the link was up, yet gave a last contact | It gives none | `truth.test.js` |
+| A new person was behind "Show more" | What is new comes first | `admin.test.js` |
+| "Show now" cleared the filter | The page keeps it | `truth.test.js` |
+| On a phone, Admin's buttons and Sensors' problems were out of view | Their rows wrap | `admin.test.js` |
+| The grid report's "Lowest" was not the lowest sample | It is headed "Its deepest phase". Phases can have different levels, so the figure was the right one | None |
+| Raw reason codes, a slow save that closed the next dialog, tokens' rows and secret | Each was mended | None |
+| Trends' times and capitals, and vowel signs in names | Each was mended | With those pages' tests |
+
+One is left as it is: a sensor that has stopped shows "not heard", with no last value. That is true, and is what the manual says. To find an older value would take a search of the whole log.

@@ -18,13 +18,13 @@ function machineTroubles(machines: Machine[]): string[] {
 }
 
 /** What is wrong with a farm as a whole. */
-function ownTroubles(farm: Farm): string[] {
-  const lastHeard = !farm.link_up && farm.last_contact ? [`The last contact was at ${when(farm.last_contact)} UTC.`] : [];
+function ownTroubles(farm: Farm, atHQ: boolean): string[] {
+  const lastHeard = !farm.link_up && farm.last_contact && (atHQ || isLed(farm)) ? [`The last contact was at ${when(farm.last_contact)} UTC.`] : [];
   return [...(farm.problems ?? []), ...lastHeard];
 }
 
 function farmTroubles(farm: Farm, atHQ: boolean): string[] {
-  const own = ownTroubles(farm);
+  const own = ownTroubles(farm, atHQ);
   const whole = own.length ? [`${atHQ ? `Farm ${farm.id}: ` : ""}${own.join(" ")}`] : [];
   // What a farm last said of its machines is no news.
   if (atHQ && !farm.link_up) return whole;

@@ -19,24 +19,25 @@ function SensorRow({ sensor: s }: { sensor: SensorState }): VNode {
     <tr>
       <td>{s.name} <span class="quiet">{s.tag}</span></td>
       <td class="num">{s.value === undefined ? "–" : `${number(s.value)} ${s.unit ?? ""}`}</td>
-      <td class="num">{s.time ? when(s.time) : "–"}</td>
-      <td class="num">{s.hz ? hertz(s.hz) : "–"}</td>
-      <td class="num">{s.on_change ? "on change" : hertz(s.declared_hz)}</td>
-      <td class="num">{s.delay_s === undefined ? "–" : duration(s.delay_s)}</td>
+      <td class="num" data-label="at">{s.time ? when(s.time) : "–"}</td>
+      <td class="num" data-label="rate">{s.hz ? hertz(s.hz) : "–"}</td>
+      <td class="num" data-label="declared">{s.on_change ? "on change" : hertz(s.declared_hz)}</td>
+      <td class="num" data-label="delay">{s.delay_s === undefined ? "–" : duration(s.delay_s)}</td>
       <td>{s.problems?.map((problem) => <Tag key={problem} tone="warn">{capital(problem)}</Tag>)}</td>
     </tr>
   );
 }
 
-function Sensors({ sensors, at }: { sensors: SensorState[]; at: Time }): VNode {
-  const [words, setWords] = useState("");
+type Filter = [words: string, set: (words: string) => void];
+
+function Sensors({ sensors, at, filter: [words, setWords] }: { sensors: SensorState[]; at: Time; filter: Filter }): VNode {
   const troubled = sensors.filter((s) => s.problems);
   const matches = (s: SensorState): boolean => `${s.name} ${s.tag ?? ""}`.toLowerCase().includes(words.trim().toLowerCase());
   const [shown, more] = useMore([...troubled, ...sensors.filter((s) => !s.problems)].filter(matches), 100);
-  const find = <input type="search" aria-label="Find a sensor" placeholder="Find a name or tag" onInput={(e) => setWords(e.currentTarget.value)} />;
+  const find = <input type="search" aria-label="Find a sensor" placeholder="Find a name or tag" value={words} onInput={(e) => setWords(e.currentTarget.value)} />;
   return (
     <Card title={`${count(troubled.length)} of ${count(sensors.length, "sensor")} had a problem at ${when(at)} UTC`} aside={find}>
-      <table>
+      <table class="sensors">
         <thead>
           <tr><th>Sensor</th><th class="num">Last value</th><th class="num">At</th><th class="num">Rate</th><th class="num">Declared</th><th class="num">Delay</th><th>Problems</th></tr>
         </thead>
@@ -85,7 +86,7 @@ function Connections({ connections }: { connections: Connection[] }): VNode {
 }
 
 /** Asks once, since each answer crosses the farm's link. */
-function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
+function Turbine({ farm, turbine, filter }: { farm: string; turbine: string; filter: Filter }): VNode {
   const { data, error } = useLoad<Reception>(`/turbines/${encodeURIComponent(turbine)}/sensors${query({ farm })}`);
   const { fleet } = useSite();
   if (!data) return error ? <Problem error={error} /> : <p class="quiet">Asking the farm…</p>;
@@ -96,7 +97,7 @@ function Turbine({ farm, turbine }: { farm: string; turbine: string }): VNode {
       {data.problem && <p class="problem">{data.problem}.</p>}
       {data.connections && <Connections connections={data.connections} />}
       {data.refusals.length > 0 && <Refusals refusals={data.refusals} />}
-      <Sensors sensors={data.sensors} at={data.now} />
+      <Sensors sensors={data.sensors} at={data.now} filter={filter} />
     </>
   );
 }
@@ -117,6 +118,7 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
   const farm = search.get("farm") ?? "";
   const turbine = search.get("turbine") ?? "";
   const [asked, setAsked] = useState(0);
+  const filter = useState("");
   const turbines = useSite().farms.filter((f) => !farm || f.id === Number(farm)).flatMap((f) => f.turbines);
   const troubled = useSite().fleet?.farms.filter((f) => f.silent_turbines && (!farm || f.id === Number(farm)));
   useTitle("Sensors");
@@ -133,7 +135,7 @@ export function SensorsPage({ search }: { search: URLSearchParams }): VNode {
         <button class="primary">Show now</button>
         {troubled?.map((f) => <SilentTurbines key={f.id} farm={f} />)}
       </form>
-      {turbine && <Turbine key={`${farm} ${turbine} ${asked}`} farm={farm} turbine={turbine} />}
+      {turbine && <Turbine key={`${farm} ${turbine} ${asked}`} farm={farm} turbine={turbine} filter={filter} />}
     </>
   );
 }

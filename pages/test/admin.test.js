@@ -5,7 +5,7 @@ import { createServer } from "node:http";
 import { after, before } from "node:test";
 import Provider from "oidc-provider";
 import { SMTPServer } from "smtp-server";
-import { newPage, otherOrigins, page, password, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { amend, newPage, otherOrigins, page, password, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
 
 const groups = { ida: ["it", "canteen"], max: ["maker"], eve: ["canteen"] };
 const mails = [];
@@ -163,4 +163,22 @@ test("somebody who is removed at the provider is signed out, and the others stay
   await max.getByRole("button", { name: "Sign in" }).waitFor({ timeout: 150_000 });
   await see("This page is for admins", ida);
   assert.match(await ida.evaluate(async () => (await fetch("/api/v1/users")).text()), /needs the role admin/);
+});
+
+test("on a phone, a new person among many and a sensor's problems are in view", async () => {
+  const phone = await newPage(), name = "z".repeat(40);
+  await site.api("POST", "/users", { name: "root", role: "admin", password });
+  await amend(/api\/v1\/users$/, (users) => users.unshift?.(...Array.from({ length: 20 }, (_, i) => ({ name: `a${i}`, role: "viewer" }))), phone);
+  await phone.setViewportSize({ width: 360, height: 800 });
+  const fits = async (card) => assert.ok(await card.evaluate((e) => e.scrollWidth <= e.clientWidth), "it scrolls sideways");
+  await signIn(phone, `${site.hq}/admin`, "root");
+  await see("a19", phone);
+  await press("Add a person…", phone);
+  await fill(phone, { Name: name, Password: password });
+  await press("Save", dialog(phone));
+  await see(name, phone.locator("#users"));
+  await fits(phone.locator("#users"));
+  await phone.unrouteAll({ behavior: "ignoreErrors" });
+  await phone.goto(`${site.hq}/sensors?farm=1&turbine=1`);
+  await fits(phone.locator(".card:has(.sensors)"));
 });

@@ -1,6 +1,6 @@
 // An engineer compares an event with its peers and with an earlier one, and reads a spectrum.
 import assert from "node:assert/strict";
-import { alerts, drawn, fullHistory, page, press, rows, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { alerts, amend, drawn, fullHistory, page, press, rows, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
 import { until } from "./site.js";
 
 const plot = (title) => page.locator(".plot", { has: page.getByRole("img", { name: `Plot of ${title}`, exact: true }) });
@@ -58,8 +58,11 @@ test("an earlier alert is laid over a later one, and stays in its address", asyn
   await page.getByLabel("Lay over").selectOption(first.id);
   await shows(plot("Rotor speed"), /Dashed: the earlier alert/);
   await page.waitForURL(/over=/);
+  await amend(/\/alerts\?rule=/, (found) => found.alerts.forEach((a) => (a.standing = "withdrawn")));
   await page.reload();
   await shows(plot("Rotor speed"), /Dashed: the earlier alert/);
+  await shows(page.getByLabel("Lay over"), /· withdrawn/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("the alerts with no verdict are listed, and opened in turn", async () => {

@@ -298,6 +298,9 @@ test("Sensors says when its count is of, and when that is long ago", async () =>
   await page.goto(`${site.hq}/sensors?farm=1&turbine=1`);
   await see(/sensors had a problem at [\d:]+ UTC/);
   await see("old: press Show now");
+  await page.getByLabel("Find a sensor").fill("gearbox oil temp");
+  await Promise.all([page.waitForResponse(/turbines\/1\/sensors/), press("Show now")]);
+  await shows(page.locator(".sensors tbody"), /^gearbox oil temp[^\n]*(\n[A-Z][^\n]*)*\s*$/);
 });
 
 test("Fleet shows no empty backlog, and no broken link, that it can't know", async () => {
@@ -307,14 +310,18 @@ test("Fleet shows no empty backlog, and no broken link, that it can't know", asy
   await site.command("restart f1-edge-1");
   await until("the edge to answer", () => apiOf(site.farm, site.token)("GET", "/fleet").then((fleet) => fleet.farms[0]?.edges.length, () => false));
   const farm = await newPage();
+  await amend(/api\/v1\/fleet$/, (fleet) => fleet.farms?.forEach((f) => (f.last_contact = fleet.now)), farm);
   await signIn(farm, `${site.farm}/fleet`, "vic");
   const rowOfFarm = (on) => on.locator("tr", { hasText: "Farm 1" }).first();
   await shows(rowOfFarm(page), /No contact/);
   await shows(rowOfFarm(farm), /Not known with no leader/);
+  await see("or tell whether that is up", farm);
+  assert.equal(await farm.getByText("The last contact was").count(), 0);
   for (const on of [page, farm]) {
     await shows(on.locator(".figures"), /Waiting to be sent\s+(Not known|At least [1-9])/);
     assert.doesNotMatch(await rowOfFarm(on).innerText(), /none|Down|never heard/);
   }
+  await farm.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(`${site.hq}/sensors?farm=1&turbine=1`);
   await see("either its link is down, or half or more of its edge machines are");
 });

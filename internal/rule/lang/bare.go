@@ -3,6 +3,7 @@ package lang
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 )
@@ -83,6 +84,17 @@ func (s *step) mayBeFahrenheit(t plan.Test, at span) bool {
 	scale, shift := v.conversion(unitOf("°F"))
 	meant := t.High*scale + shift
 	return scale < 1 && shift < 0 && t.High > v.usual.high && meant >= v.usual.high-v.usual.width()/4 && meant < v.reach.high
+}
+
+// questionFahrenheit asks once, with a fix for all such limits.
+func (s *step) questionFahrenheit(x float64, at span) {
+	v, other := &s.value, measure{unit: unitOf("°F")}.write(x)
+	if first := s.fahrenheit; first != nil && strings.HasSuffix(first.Fix, s.text[at.start:]) {
+		first.Fix = strings.TrimSuffix(first.Fix, s.text[at.start:]) + other + s.text[at.end:]
+		return
+	}
+	s.ask(at, other, "With no unit, this is %s, and the usual range of %s is %s. Did you mean %s?", v.write(x), v.subject, v.writeRange(v.usual.low, "to", v.usual.high), other)
+	s.fahrenheit = s.doubts[len(s.doubts)-1]
 }
 
 // refuseBareClearLevel stops at a clearing level with no unit, if it would be right in the unit of its test's limit.

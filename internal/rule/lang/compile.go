@@ -25,16 +25,17 @@ type checker struct {
 	saves   []save
 	watched places
 
-	readAt    span
-	whileAt   span
-	everyFarm *step       // Names turbines on several farms, and no farm.
-	namesFarm []*step     // The "only" steps that name a farm.
-	longest   sample.Time // The longest time in the rule, and where it stands.
-	longestAt span
-	times     []typedTime
-	notes     []string
-	doubts    []*Problem
-	shortened []string // Each converted limit that is too long to read, and then its short form.
+	readAt     span
+	whileAt    span
+	everyFarm  *step       // Names turbines on several farms, and no farm.
+	namesFarm  []*step     // The "only" steps that name a farm.
+	longest    sample.Time // The longest time in the rule, and where it stands.
+	longestAt  span
+	times      []typedTime
+	notes      []string
+	doubts     []*Problem
+	fahrenheit *Problem // That of the doubts which offers limits in Fahrenheit.
+	shortened  []string // Each converted limit that is too long to read, and then its short form.
 	// bare has the limits with no unit that are not yet questioned, and converted those in another unit than their sensor's.
 	bare, converted []typedLimit
 	alertLimits     []limit

@@ -50,8 +50,7 @@ func (s *step) questionLimit(t plan.Test, checkAt, limitAt span) {
 		}
 	case s.questionReach(t, limitAt):
 	case s.mayBeFahrenheit(t, limitAt):
-		other := measure{unit: unitOf("°F")}.write(x)
-		s.ask(limitAt, other, "With no unit, this is %s, and the usual range of %s is %s. Did you mean %s?", v.write(x), v.subject, v.writeRange(v.usual.low, "to", v.usual.high), other)
+		s.questionFahrenheit(x, limitAt)
 	case v.quantity == percentage && v.usual == interval{} && t.Check == plan.Below && x >= 50 && x < 100:
 		share := v.write(rounded(x-100, exactDigits))
 		s.ask(limitAt, share, "A comparison is 0%% when the two are equal, so this would alert nearly all the time. For less than %s of the other, write 'below %s'. Did you mean that?", v.write(x), share)

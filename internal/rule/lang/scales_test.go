@@ -16,3 +16,12 @@ func TestMilliIsNotSilentlyMega(t *testing.T) {
 		}
 	}
 }
+
+func TestOneFixMendsEveryLimitInFahrenheit(t *testing.T) {
+	const text = "read gearbox oil temp | warn if above 175 | alert if above 185\n| critical if above 195"
+	p := Check(text, catalog.Reference(1, 1), nil).Problem
+	mended := p.Fix
+	if r := Check(mended, catalog.Reference(1, 1), nil); r.Outcome != OK || strings.Count(mended, "°F") != 3 {
+		t.Errorf("%s\ngives %q: %s", p.Mark(text), mended, r.Message)
+	}
+}

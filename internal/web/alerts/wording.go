@@ -95,5 +95,8 @@ func Headline(a *api.Alert, scope *assemble.Scope) string {
 		}
 		break
 	}
+	if a.Standing == api.Withdrawn {
+		event = "raised an alert that was withdrawn"
+	}
 	return fmt.Sprintf("F%s: %s %s", a.Place()[1:], subject, event)
 }

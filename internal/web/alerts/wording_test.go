@@ -8,6 +8,8 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func TestAGroupsAlertNamesOnlyItsOwnSensors(t *testing.T) {
@@ -19,5 +21,13 @@ func TestAGroupsAlertNamesOnlyItsOwnSensors(t *testing.T) {
 		if got := subjectOf(&a, p, cat); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
+	}
+}
+
+func TestAWithdrawnAlertsHeadlineHasNoValue(t *testing.T) {
+	cat := catalog.Reference(1, 1)
+	scope := &assemble.Scope{Catalog: cat, Alert: &records.Alert{}, Rule: &records.Rule{Plan: *lang.Check("read power | alert if above 95", cat, nil).Plan}}
+	if got := Headline(&api.Alert{Farm: 1, Value: 99, Standing: api.Withdrawn}, scope); got != "Farm 1: power raised an alert that was withdrawn" {
+		t.Error(got)
 	}
 }

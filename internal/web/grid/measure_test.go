@@ -3,6 +3,8 @@ package grid
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -100,6 +102,43 @@ func TestATripTakesTenKnownSecondsAtTheEvent(t *testing.T) {
 			if findTrip(&r, c.power.signal(onChange), plan.Window(event)); r.Outcome != c.want {
 				t.Errorf("%s, on change %v: got %s, want %s", name, onChange, r.Outcome, c.want)
 			}
+		}
+	}
+}
+
+// Each draw has up to three dips, gaps and runs of bad samples. Times are whole tenths, less a little, so that each edge is at a sample.
+func TestRandomDipsAndGapsGiveNoUntrueFigure(t *testing.T) {
+	for seed := range uint64(500) {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		part := func(from, within, longest int, v float64) [3]float64 {
+			start := from + rng.IntN(within)
+			return [3]float64{float64(start)/10 - 1e-6, float64(start+1+rng.IntN(longest))/10 - 1e-6, v}
+		}
+		var dips, holes shape
+		for i, from := range []int{-280, -30, 150} {
+			if rng.IntN(2) == 0 {
+				dips = append(dips, part(from, 60, 40, float64(100+3*rng.IntN(170)+i)))
+			}
+			if rng.IntN(2) == 0 {
+				holes = append(holes, part(from, 80, 40, float64(absent-rng.IntN(2))))
+			}
+		}
+		r := row{event: event}
+		findDips(&r, []signal{shape{}.signal(false), slices.Concat(dips, holes).signal(seed%2 == 0)}, plan.Window(event))
+		isRight := r.Dips == len(dips) && r.HasVoltage && !r.AtLeast
+		if holes != nil {
+			isRight = r.Dips <= len(dips) && (r.AtLeast || !r.HasVoltage)
+		}
+		if d := r.Deepest; d != nil {
+			const slack = 1e-3
+			began := (sample.Time(d.From) - event).Seconds()
+			isRight = isRight && slices.ContainsFunc(dips, func(truth [3]float64) bool {
+				late, short := began-truth[0], truth[1]-truth[0]-d.Seconds
+				return d.Lowest == truth[2] && math.Abs(d.Percent-truth[2]/7) < slack && late > -slack && short > -slack && (late < slack || d.BeganUnseen) && (short < slack || d.Unfinished)
+			})
+		}
+		if !isRight {
+			t.Errorf("dips %v with holes %v give %+v and %+v", dips, holes, r, r.Deepest)
 		}
 	}
 }

@@ -44,7 +44,7 @@ export function useOverlays({ alert, window }: Picture, atHQ: boolean): Overlays
       {before.length > 0 && (
         <select aria-label="Lay over" value={chosen} onInput={(e) => choose(e.currentTarget.value)}>
           <option value="">{chosen ? "No earlier alert" : "Lay an earlier alert over these…"}</option>
-          {before.map((a) => <option key={a.id} value={a.id}>{[`${when(a.time)} UTC`, place(a), a.review?.verdict].filter(Boolean).join(" · ")}</option>)}
+          {before.map((a) => <option key={a.id} value={a.id}>{[`${when(a.time)} UTC`, place(a), a.standing === "withdrawn" && a.standing, a.review?.verdict].filter(Boolean).join(" · ")}</option>)}
         </select>
       )}
       <Problem error={earlier.error ?? during.error} />
