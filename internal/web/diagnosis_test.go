@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -25,8 +26,12 @@ func shaped(t *testing.T, signal func(turbine int, name string, sensor int, at f
 	cat := catalog.Reference(2, 5)
 	cat.Farms[0].Name = "<b>Towie"
 	backend := webtest.NewBackend(cat)
+	var made sync.Map
 	backend.With(func(s *webtest.State) {
 		s.Pieces = func(place assemble.Place, span sample.Span) ([]records.Piece, error) {
+			if piece, ok := made.Load(place); ok {
+				return []records.Piece{piece.(records.Piece)}, nil
+			}
 			if span = (sample.Span{From: webtest.Epoch - sample.Minute, To: webtest.Epoch + sample.Minute}); place.Turbine == 5 {
 				span.To = webtest.Epoch
 			}
@@ -35,7 +40,9 @@ func shaped(t *testing.T, signal func(turbine int, name string, sensor int, at f
 				v := signal(place.Turbine, cat.Kinds[place.Kind].Name, cell%run.Sensors, (run.Time(cell/run.Sensors) - webtest.Epoch).Seconds())
 				binary.LittleEndian.PutUint32(run.Values[4*cell:], math.Float32bits(float32(v)))
 			}
-			return []records.Piece{snapshottest.Piece(place.Group, span, run)}, nil
+			piece := snapshottest.Piece(place.Group, span, run)
+			made.Store(place, piece)
+			return []records.Piece{piece}, nil
 		}
 	})
 	return backend, webtest.Serve(t, backend, web.Options{})
