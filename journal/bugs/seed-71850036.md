@@ -9,8 +9,8 @@
 - `Wait.Ahead` ends at the last arrival in a doubt, even if that message's stamps did not go back. Here it ended 8 ms after the newest sample.
 - `excuseUndated` in `edge/source` renames the whole of a silence that meets that span.
 
-**Fix.** Samples that come on time no longer move the end of that span. One function now gives a piece's reasons from ranked causes, and splits a silence where a cause ends (`edge/source/reasons.go`).
+**Fix.** That span now ends with the last entry that came late, as the logs show. One function now gives a piece's reasons from ranked causes, and splits a silence where a cause ends (`edge/source/reasons.go`).
 
-**What failed.** Splitting alone left 8 to 16 ms as `not_dated`.
+**What failed.** Splitting alone left 8 to 16 ms as `not_dated`. Ending the span in the watch broke [seed-71940005](seed-71940005.md), since silences go by the same field.
 
 **Tests.** The seed, in `once_failed.txt`, and `TestEachPartOfASilenceGetsTheFirstReasonThatIsTrueOfIt`.

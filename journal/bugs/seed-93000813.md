@@ -6,9 +6,9 @@
 
 **Cause.** The reboot began a doubt, and the step joined it. Samples that had gone back were then thought to belong anywhere from the doubt's start.
 
-**Fix.** They can only belong after what their source had sent on time before them, which the logs show (`liveThrough` in `edge/source/wentback.go`).
+**Fix.** They can only belong after what their source had sent on time before them, which the logs show (`roomAmong` in `edge/source/wentback.go`).
 
 **Another of the kind.** In seed 946000034 a message of 5 s was resent to a new primary. Its first arrival, 1 ms after its own last stamp, counted as later than that stamp, so it passed for a step back. The comparison now allows for a timely delivery.
 
 **Tests.** `TestSamplesThatGoBackDoNotBelongBeforeWhatCameOnTime`, and seed 946000034 in `once_failed.txt`.
-Seed 93000813 has true reasons now. It still shows an alert late, as it did before, which is [clock-11](clock-11.md)'s kind.
+Seed 93000813 has true reasons now. It still shows an alert 71 s late, 19 s after that step, as it did before. That is not diagnosed, and the seed stays an expected failure for it.

@@ -260,9 +260,8 @@ func (w *Watch) Reached() sample.Time { return w.doubt.before.Last + w.doubt.bef
 
 // MovesUpTo returns the latest time to which some samples that are in doubt may belong. That is their arrival, unless they came
 // to the farm before the newest that is settled. Then only the farm has changed their order, and their stamps have not gone back.
-// Nor do samples that have come on time move forward.
 func (w *Watch) MovesUpTo(s *Sent) sample.Time {
-	if s.Arrived < w.doubt.flushed || OnTime(s.lag(), s.Offset) {
+	if s.Arrived < w.doubt.flushed {
 		return min(s.Arrived, s.Last+s.Offset)
 	}
 	return s.Arrived

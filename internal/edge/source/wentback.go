@@ -53,10 +53,13 @@ func (c *channel) aheadOf(ctx context.Context, w series.Wait) sample.Span {
 		c.unlock()
 		old = c.oldSamples(ctx, w, kinds)
 	}
-	if old.some && !old.anyNew {
+	switch {
+	case !old.some:
+		return w.Ahead()
+	case !old.anyNew:
 		return sample.Span{}
 	}
-	return w.Ahead().Clip(sample.Span{From: old.liveThrough, To: sample.Forever})
+	return w.Ahead().Clip(old.room)
 }
 
 // oldSamples describes those that have come during a wait, and lie well behind what had been reached.
@@ -64,8 +67,8 @@ type oldSamples struct {
 	some bool
 	// anyNew says that some had not reached the farm by the time that the newest did.
 	anyNew bool
-	// liveThrough is how far their source was on time before any of them came.
-	liveThrough sample.Time
+	// room is the times at which they can have been taken.
+	room sample.Span
 }
 
 func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Kinds) oldSamples {
@@ -89,7 +92,7 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	for s, arrived := range old {
 		hull, firstCame = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm}), min(firstCame, arrived)
 	}
-	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, liveThrough: onTimeThrough(came, firstCame-dating.Tolerance)}
+	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, room: roomAmong(came, firstCame)}
 	if found.anyNew {
 		return found
 	}
@@ -100,14 +103,19 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	return found
 }
 
-// onTimeThrough returns the start of the last entry that was wholly on time, of those that had arrived by some moment.
-func onTimeThrough(entries []log.Entry, by sample.Time) (through sample.Time) {
+// roomAmong is for old samples that began to come at some time. They follow what was on time well before that,
+// and precede the arrival of the last entry that was not on time.
+func roomAmong(entries []log.Entry, firstCame sample.Time) (room sample.Span) {
 	for i := range entries {
-		if e := &entries[i]; e.Flags&log.Carry == 0 && e.Arrived <= by && dating.OnTime(e.Arrived-e.Span.From, 0) {
-			through = max(through, e.Span.From)
+		switch e := &entries[i]; {
+		case e.Flags&log.Carry != 0:
+		case !dating.OnTime(e.Arrived-e.Span.From, 0):
+			room.To = max(room.To, e.Arrived)
+		case e.Arrived <= firstCame-dating.Tolerance:
+			room.From = max(room.From, e.Span.From)
 		}
 	}
-	return through
+	return room
 }
 
 // undatedIn returns the times of a piece to which samples may yet move.
