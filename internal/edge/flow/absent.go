@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -36,4 +37,13 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 		}
 	}
 	return without, now < left+giveUpAfter
+}
+
+// isBeyondJudging reports whether an alert is a silence that is over, and that no run has found because a budget has dropped its input.
+// Whoever raised it may have been the only one to hear nothing.
+func (t *task) isBeyondJudging(f *finding) bool {
+	isDropped := func(hole series.Hole) bool {
+		return hole.Reason == records.HoldFull || hole.Reason == records.OutboxFull
+	}
+	return f.Unproven && f.Ended != 0 && t.isSilence(f) && f.hasHole(t.bearsOn(f.Time, f.Time), isDropped)
 }

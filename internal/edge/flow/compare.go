@@ -101,6 +101,8 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, c caveat
 		want.Standing = records.Withdrawn
 	case f.origin == absent:
 		want, final = have.Finding(), false
+	case sure && t.isBeyondJudging(f):
+		want.Standing = records.Unjudged
 	case sure:
 		want.Standing = records.Confirmed
 	default:

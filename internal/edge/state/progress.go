@@ -122,6 +122,8 @@ func (f *Finding) standingReason() string {
 	switch {
 	case f.Standing == records.Withdrawn:
 		return "Judged again on all the samples that the farm now has, the rule raises no alert at this time."
+	case f.Standing == records.Unjudged:
+		return "The farm had dropped the rule's input at a disk budget, before it could make sure that no machine had heard the source."
 	case f.Standing == records.Provisional && lacks:
 		return "Some of the rule's input was missing, and may yet come."
 	case f.Standing == records.Provisional:

@@ -107,10 +107,10 @@ func (s *silences) checkEachIsTrue() {
 		if severityOf(x) != s.Severity {
 			continue
 		}
-		if !possible.Meets(instant(at)) {
+		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
+		if !possible.Meets(instant(at)) && (x.Standing != api.Unjudged || !unjudged) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
 		}
-		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
 		if last != nil && last.ClearedBy == "" && !unjudged {
 			between := sample.Span{From: sample.Time(last.Time), To: at}
 			if last.Active && !last.Unchecked || last.Cleared > x.Time || certain.Covers(between) {
