@@ -10,6 +10,6 @@ What it held back came late, and was reviewed again and again. Those reviews, an
 **Fix.** The helping follows what the farm works off. Reviews of input that is still coming get a fifth of a processor, reads of the past take turns, and a fetch of whole batches reads none around them.
 The same seed then fell 2.9 s behind at worst. [reading-the-past](../reading-the-past.md) has the options, the figures and the wrong guesses.
 
-**Cost.** A live sample can find about 250 ms of backlog in front of it.
+**Cost.** A live sample can find about 0.2 to 0.4 s of backlog in front of it.
 
 **Tests.** `TestAFarmThatIsSlowToAnswerStillCatchesUp`, `TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt`, `TestAFetchOfWholeBatchesReadsNoneAroundIt`, and the scenario. That has not been run at full size.

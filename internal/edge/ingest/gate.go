@@ -24,7 +24,7 @@ const (
 	// helpingCost is how much of all backlogs is let in at once, for each processor.
 	// A farm that has lately worked off more than that in helpingTime is given as much.
 	helpingCost = 128 << 10
-	helpingTime = 250 * time.Millisecond
+	helpingTime = 200 * time.Millisecond
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
 	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.

@@ -189,7 +189,8 @@ func TestAFarmThatIsSlowToAnswerStillCatchesUp(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		l.cutOff.Store(0)
 		time.Sleep(15 * time.Second)
-		if behind, tally := lag(l.publishers), l.Tally(); behind > time.Second || tally.LiveWait > 5*tenth {
+		behind, tally := lag(l.publishers), l.Tally()
+		if t.Logf("%+v", tally); behind > time.Second || tally.LiveWait > 5*tenth {
 			t.Errorf("a gateway is %v behind, and a live batch waited %v", behind, tally.LiveWait)
 		}
 	})
