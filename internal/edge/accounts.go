@@ -21,16 +21,25 @@ import (
 type accountsSum struct {
 	Ledger, Index uint64
 	Sum           [sha256.Size]byte
+	// Heard is given if it is later than the version that the caller has named.
+	Heard *heardAccounts
 }
 
 type accounts struct {
-	sums *mesh.Method[struct{}, accountsSum]
+	sums *mesh.Method[int, accountsSum]
 	// needed is how far the ledger must get before the edge may answer.
 	needed atomic.Uint64
+	early  earlyAccounts
 }
 
 func (e *Edge) serveAccounts() {
-	e.accounts.sums = mesh.NewMethod(e.mesh, mesh.Accounts, func(context.Context, struct{}) (accountsSum, error) { return e.sumAccounts(), nil })
+	e.accounts.sums = mesh.NewMethod(e.mesh, mesh.Accounts, func(_ context.Context, version int) (accountsSum, error) {
+		sum := e.sumAccounts()
+		if heard := e.accounts.early.latest(); heard.Version > version {
+			sum.Heard = &heard
+		}
+		return sum, nil
+	})
 }
 
 func (e *Edge) sumAccounts() accountsSum {
@@ -45,7 +54,7 @@ func (e *Edge) sumAccounts() accountsSum {
 	for _, session := range sessions {
 		sum.Write([]byte(session.Key))
 	}
-	return accountsSum{ledger, index, [sha256.Size]byte(sum.Sum(nil))}
+	return accountsSum{Ledger: ledger, Index: index, Sum: [sha256.Size]byte(sum.Sum(nil))}
 }
 
 // runAccounts compares with the other edges, for as long as the ledger can't show that this one has every change.
@@ -59,8 +68,10 @@ func (e *Edge) runAccounts(ctx context.Context) {
 				continue
 			}
 			call, cancel := context.WithTimeout(ctx, presence.CurrentFor)
-			theirs, err := e.accounts.sums.Call(call, name, struct{}{})
-			cancel()
+			theirs, err := e.accounts.sums.Call(call, name, e.accounts.early.latest().Version)
+			if cancel(); err == nil && theirs.Heard != nil {
+				e.accounts.early.hear(*theirs.Heard)
+			}
 			if own := e.sumAccounts(); err == nil && theirs.Ledger == own.Ledger && theirs.Index > own.Index && theirs.Sum != own.Sum {
 				e.accounts.needed.Store(max(theirs.Index, e.accounts.needed.Load()))
 			}

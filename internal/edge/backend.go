@@ -50,7 +50,7 @@ func (b backend) votes() bool {
 	return slices.ContainsFunc(b.ledger.Members(), func(m ledger.Member) bool { return m.Name == b.name && m.Voter })
 }
 
-func (b backend) Config() *records.Config { return b.replica.config.Load() }
+func (b backend) Config() *records.Config { return b.configInForce() }
 
 func (b backend) Feed() *model.Feed { return b.replica.feed }
 

@@ -58,7 +58,7 @@ func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {
 	}
 	var latest atomic.Pointer[decoded]
 	return func(token string) (trust.Identity, bool) {
-		config, d := e.replica.config.Load(), latest.Load()
+		config, d := e.configInForce(), latest.Load()
 		if config == nil {
 			return trust.Identity{}, false
 		}

@@ -122,7 +122,7 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 // answersOfOldFarm stands in for a farm of release 0.3.0, which gives none.
 func (s *session) answersOfOldFarm(rows []index.Record[records.Cut]) (answers []records.CutAnswer) {
 	for _, row := range rows {
-		if s.hello.Release < records.Release && len(row.Value.Unanswered) > 0 {
+		if s.hello.Release < records.Release4 && len(row.Value.Unanswered) > 0 {
 			answers = append(answers, records.CutAnswer{ID: row.Value.ID, Rev: row.Value.Rev})
 		}
 	}

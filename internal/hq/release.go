@@ -17,7 +17,7 @@ import (
 )
 
 // A release drops the fields that it doesn't know from every record that it rewrites. So
-// until all machines have said that they run this one, what people would take for kept is refused.
+// until all machines have said that they run 0.4.0 or later, what people would take for kept is refused.
 
 // othersReleases returns what each other machine has last said that it runs. One that has said nothing counts as the oldest that may work.
 func (h *HQ) othersReleases() (map[string]int, error) {
@@ -73,7 +73,7 @@ func (h *HQ) finishUpgrade(ctx context.Context) (waitingFor []string, err error)
 	if err := h.archive.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if waitingFor, err = h.machinesBefore(records.Release); err != nil || len(waitingFor) > 0 {
+	if waitingFor, err = h.machinesBefore(records.Release4); err != nil || len(waitingFor) > 0 {
 		return waitingFor, err
 	}
 	return nil, h.archive.Upgrade(ctx)
@@ -109,7 +109,7 @@ func (h *HQ) mayLimitAccounts(ctx context.Context, before, after []byte) error {
 
 // awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.
 func (s *session) awaitUpgrade() error {
-	for s.hello.Release >= records.Release && !s.hq.archive.Upgraded() {
+	for s.hello.Release >= records.Release4 && !s.hq.archive.Upgraded() {
 		if !chans.Sleep(s.ctx, stewardEvery) {
 			return context.Cause(s.ctx)
 		}

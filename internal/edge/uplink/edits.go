@@ -39,6 +39,9 @@ func (s *session) learnConfig(config *records.Config) {
 	if config != nil && (s.learnt.Config == nil || config.Version > s.learnt.Config.Version) {
 		s.learnt.Config = config
 	}
+	if config != nil && s.Heard != nil {
+		s.Heard(config)
+	}
 }
 
 func isTakingUpEdit(farm *state.State) bool {

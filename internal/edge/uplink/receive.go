@@ -57,7 +57,7 @@ func (s *session) take(down *records.Down) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if down.Welcome != nil {
-		s.outdated.Store(down.Welcome.Release < records.Release)
+		s.outdated.Store(down.Welcome.Release < records.Release4)
 	}
 	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
 		s.welcome(down.Welcome.Have)
@@ -138,11 +138,11 @@ func (s *session) tellLedger(ctx context.Context) error {
 	}
 }
 
-// commit tries again for as long as this edge leads, since a busy one can seem unled for a moment. What it learns is safe to repeat.
+// commit tries again until another edge leads, since the link is of use without a quorum too. What it learns is safe to repeat.
 func (s *session) commit(ctx context.Context, command state.Command) error {
 	for {
 		err := s.Farm.Commit(ctx, command)
-		if !errors.Is(err, context.Canceled) || !s.leads() || !chans.Sleep(ctx, leaderEvery) {
+		if !errors.Is(err, context.Canceled) || s.isDeposed() || !chans.Sleep(ctx, leaderEvery) {
 			return err
 		}
 	}

@@ -32,7 +32,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
 	began, toldBehind := sample.Now(), false
 	for count := 0; ; count++ {
-		if leader := s.Farm.Leader(); leader != "" && leader != s.Self {
+		if s.isDeposed() {
 			return errDeposed
 		}
 		var status records.Status
@@ -79,6 +79,11 @@ func (s *session) sendStatus(ctx context.Context) error {
 		case <-ticker.C:
 		}
 	}
+}
+
+func (s *session) isDeposed() bool {
+	leader := s.Farm.Leader()
+	return leader != "" && leader != s.Self
 }
 
 // owes reports whether headquarters has yet to acknowledge an alert that was raised before some time.

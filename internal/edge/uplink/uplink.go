@@ -86,6 +86,8 @@ type Options struct {
 	// MaxBits is satlink.Options.MaxBits.
 	MaxBits float64
 	Copies  Copies
+	// Heard, if set, is given each configuration before the ledger has it. One for a farm with no leader has only the accounts.
+	Heard func(*records.Config)
 	// Trends, if set, trades trends over a connection until ctx ends. It is given headquarters' messages.
 	Trends func(ctx context.Context, conn satlink.Conn, received <-chan []byte)
 }

@@ -212,6 +212,10 @@ func TestAFleetOfTheLatestReleaseIsUpgradedInTheMiddleOfAnAlert(t *testing.T) {
 		m.run(today)
 		f.ready(f.hq...)
 	}
+	for _, release := range []string{latest, today} { // Headquarters can go back.
+		f.hq[0].run(release)
+		f.ready(f.hq...)
+	}
 	for _, m := range f.edges {
 		m.run(today)
 	}

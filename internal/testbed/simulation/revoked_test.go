@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
 )
 
 // outrun makes more entries than a leader sends to an edge that acknowledges none.
@@ -82,4 +84,45 @@ func (r *run) thirdEdgeAs(token string) *client.API {
 	edge, err := client.NewAPI(client.APIOptions{Token: token, Transport: r.webTransport(), Addresses: []string{r.groups[1].machines[2].addr()}})
 	r.check(err)
 	return edge
+}
+
+func TestAFarmWithNoQuorumKeepsItsLinkAndFollowsRevocations(t *testing.T) {
+	for _, dead := range [][]int{{1, 4, 5}, {2, 4, 5}} { // With the edge that has the link, and without.
+		t.Run(fmt.Sprint(dead), func(t *testing.T) { revokeWithNoQuorum(t, dead) })
+	}
+}
+
+func revokeWithNoQuorum(t *testing.T, dead []int) {
+	s := everyRule(60 * second)
+	s.edges = 5
+	for _, machine := range dead {
+		s.add(fault{kind: kill, at: second, length: 59 * second, farm: 1, machine: machine})
+	}
+	play(t, s, func(r *run) {
+		hq, ctx := r.groups[0].api, r.Context()
+		var token api.Token
+		r.at(-2*second, func() { token = r.addContractor() })
+		r.at(20*second, func() {
+			_, err := hq.AddToken(ctx, api.Token{Name: "another"})
+			r.check(err)
+		})
+		r.at(30*second, func() { r.check(hq.RevokeToken(ctx, token.Name)) })
+		r.at(40*second, func() {
+			if _, err := r.thirdEdgeAs(token.Secret).Shelves(ctx); err == nil {
+				r.Error("the revoked token works")
+			}
+			_, err := r.thirdEdgeAs(r.token).Shelves(ctx)
+			r.check(err)
+		})
+		wasUp := false
+		for at := 19 * second; at < 58*second; at += 2 * second {
+			r.at(at, func() {
+				isUp := must.Get(hq.Fleet(ctx)).Farms[0].LinkUp
+				if wasUp && !isUp {
+					r.Errorf("at %.0f s, the link is shown as down", at.Seconds())
+				}
+				wasUp = isUp
+			})
+		}
+	}, nil)
 }
