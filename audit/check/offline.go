@@ -165,6 +165,9 @@ func rollingMean(members [][]point, t, window record.Time) point {
 // windowMean is the mean of the window's good samples or, with none, of the members' latest values.
 func windowMean(members [][]point, t, window record.Time) (float64, bool) {
 	values := goodValues(members, t-window, t)
+	if len(members) > 1 && window < stale {
+		values = append(values, valuesInForce(members, t-window, t)...)
+	}
 	if len(values) == 0 {
 		values = latestValues(members, t)
 	}
@@ -173,6 +176,18 @@ func windowMean(members [][]point, t, window record.Time) (float64, bool) {
 		sum += v
 	}
 	return sum / float64(len(values)), len(values) > 0
+}
+
+// valuesInForce has, for each tick, the latest value of each member that has no good sample in it.
+func valuesInForce(members [][]point, after, through record.Time) (values []float64) {
+	for t := after + record.Tick; t <= through; t += record.Tick {
+		for member := range slices.Chunk(members, 1) {
+			if len(goodValues(member, t-record.Tick, t)) == 0 {
+				values = append(values, latestValues(member, t)...)
+			}
+		}
+	}
+	return values
 }
 
 func goodValues(members [][]point, after, through record.Time) []float64 {
