@@ -14,3 +14,6 @@
 
 **That was not all.** The false alerts still came. A new primary's first carries are dated 2 s back, before the ledger's start, and two carries passed for proof that their log had been at work between them.
 So the old value counted as known for 60 ms. A carry that is made after a loss shows no work from before it (`TestCarriesThatAreMadeAfterALossVouchForNoTimeBeforeIt` in `internal/edge/keep`).
+
+**Nor was that.** One run in twelve still failed. Its logs showed a rule that began 140 ms before the ledger's start, since the configuration had come before the first view.
+A channel's feed begins about 2 s in the past, and it knew only that values were unknown *from* the loss. So it pushed the old value for the time before that, which a read would have left out. A feed now begins no earlier than the end of a loss (`TestAFeedBringsNoOldValueFromBeforeALoss` in `internal/edge/source`).

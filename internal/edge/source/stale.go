@@ -84,6 +84,16 @@ func (f *found) staleThrough() (through sample.Time) {
 	return through
 }
 
+// lostThrough is staleThrough, but for changes whose copies are all on edges that are away.
+func (f *found) lostThrough() (through sample.Time) {
+	for _, stale := range f.stale {
+		if stale.Reason != records.EdgesAway || !f.Blind() {
+			through = max(through, stale.Span.To)
+		}
+	}
+	return through
+}
+
 // mistrust leaves a stretch its values, so that alerting goes on, and has all that comes of them count as provisional.
 func mistrust(stretch *series.Stretch, within sample.Span, like series.Hole) {
 	like.Reason, like.Open, like.Some = records.EdgesAway, true, true
