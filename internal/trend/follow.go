@@ -9,8 +9,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Following returns a Source that also gives what each sensor has had under its earlier ids. step is the length of the rows.
-func (source Source) Following(cat *catalog.Catalog, farm int, step Period) Source {
+// Following returns a Source that also gives what each sensor has had under its earlier ids.
+func (source Source) Following(cat *catalog.Catalog, farm int) Source {
 	return func(kind sample.KindID, from, to Period, visit func(*Row) error) error {
 		earlier := cat.Forerunners(kind)
 		if earlier == nil {
@@ -18,7 +18,7 @@ func (source Source) Following(cat *catalog.Catalog, farm int, step Period) Sour
 		}
 		for ; from < to; from = from.Floor(Day) + Day {
 			next := min(to, from.Floor(Day)+Day)
-			day := joining{kind: &cat.Kinds[kind], step: step, rows: map[rowPlace]*Row{}}
+			day := joining{kind: &cat.Kinds[kind], rows: map[rowPlace]*Row{}}
 			err := source(kind, from, next, func(r *Row) error { day.add(r, nil); return nil })
 			for _, old := range earlier {
 				err = cmp.Or(err, source(old.Kind, from, next, func(r *Row) error {
@@ -47,7 +47,6 @@ type rowPlace struct {
 // joining makes one kind's rows out of those of several ids, which come with the latest first.
 type joining struct {
 	kind *catalog.Kind
-	step Period
 	rows map[rowPlace]*Row
 }
 
@@ -73,9 +72,9 @@ func (j *joining) join(later, earlier Stat) Stat {
 	switch {
 	case later.Count == 0:
 		return earlier
-	case earlier.Count == 0, later == earlier, j.step == 1 && earlier.Imported:
+	case earlier.Count == 0, later == earlier, earlier.Imported:
 		return later
-	case j.step == 1 && later.Imported:
+	case later.Imported:
 		return earlier
 	}
 	var sum Sum

@@ -43,7 +43,7 @@ func TestTrendsFollowASensorThroughAChangeOfItsID(t *testing.T) {
 			Models: []catalog.Model{{Kinds: []sample.KindID{1}}}, Farms: []catalog.Farm{{ID: 1, Turbines: []catalog.Turbine{{ID: 1}}}},
 		}
 		var got []float32
-		err := source.Following(cat, 1, 1)(1, 0, 2*Day, func(r *Row) error { got = append(got, r.Stat(0).Mean, r.Stat(1).Mean); return nil })
+		err := source.Following(cat, 1)(1, 0, 2*Day, func(r *Row) error { got = append(got, r.Stat(0).Mean, r.Stat(1).Mean); return nil })
 		if err != nil || !slices.Equal(got, c.want) {
 			t.Errorf("%s, the means are %v: %v", name, got, err)
 		}

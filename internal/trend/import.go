@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -17,14 +18,23 @@ type Value struct {
 	Period Period
 	Scale  Scale
 	Stat
+	// Former is the sensor's earlier ids. What has been imported under those is replaced too.
+	Former []catalog.Sensor
+}
+
+// Sensors lists the sensor's earlier ids, and then its own.
+func (v *Value) Sensors() []catalog.Sensor {
+	return append(slices.Clip(v.Former), catalog.Sensor{Kind: v.Group.Kind, Index: v.Sensor})
 }
 
 // CellsOf lists those of some values.
 func CellsOf(values []Value) (cells []Cell) {
 	listed := map[Cell]bool{}
 	for _, v := range values {
-		if cell := (Cell{Period: v.Period, Kind: v.Group.Kind}); !listed[cell] {
-			cells, listed[cell] = append(cells, cell), true
+		for _, sensor := range v.Sensors() {
+			if cell := (Cell{Period: v.Period, Kind: sensor.Kind}); !listed[cell] {
+				cells, listed[cell] = append(cells, cell), true
+			}
 		}
 	}
 	return cells
@@ -46,9 +56,10 @@ func (s Stat) Show(r *api.TrendRow) {
 
 // Importer checks rows from outside against a catalogue.
 type Importer struct {
-	cat   *catalog.Catalog
-	names *catalog.Names
-	found map[modelsName]catalog.Sensor
+	cat    *catalog.Catalog
+	names  *catalog.Names
+	found  map[modelsName]catalog.Sensor
+	former map[catalog.Sensor][]catalog.Sensor
 }
 
 type modelsName struct {
@@ -58,7 +69,20 @@ type modelsName struct {
 
 // NewImporter returns one that belongs to one goroutine.
 func NewImporter(cat *catalog.Catalog) *Importer {
-	return &Importer{cat, cat.Names(), map[modelsName]catalog.Sensor{}}
+	return &Importer{cat, cat.Names(), map[modelsName]catalog.Sensor{}, map[catalog.Sensor][]catalog.Sensor{}}
+}
+
+func (im *Importer) formerOf(sensor catalog.Sensor) []catalog.Sensor {
+	former, found := im.former[sensor]
+	if !found {
+		for _, old := range im.cat.Forerunners(sensor.Kind) {
+			if place := old.Places[sensor.Index]; place >= 0 {
+				former = append(former, catalog.Sensor{Kind: old.Kind, Index: place})
+			}
+		}
+		im.former[sensor] = former
+	}
+	return former
 }
 
 // Value returns what a row says, or why it can't be right. It leaves the unit to the caller. The value weighs as much as a period that lacks no sample.
@@ -75,7 +99,7 @@ func (im *Importer) Value(r *api.TrendRow) (Value, error) {
 		}
 		im.found[name] = sensor
 	}
-	v := Value{Group: sample.Group{Turbine: r.Turbine, Kind: sensor.Kind}, Sensor: sensor.Index, Period: PeriodOf(sample.Time(r.Time))}
+	v := Value{Group: sample.Group{Turbine: r.Turbine, Kind: sensor.Kind}, Sensor: sensor.Index, Period: PeriodOf(sample.Time(r.Time)), Former: im.formerOf(sensor)}
 	if v.Period == 0 || v.Period.Start() != sample.Time(r.Time) {
 		return v, errors.New("its time is not a multiple of ten minutes")
 	}

@@ -9,4 +9,8 @@
 - **How often:** 2 of 2.
 - **Cause:** trend/follow.go `join` prefers one row only if `step == 1`, and adds them otherwise. Imports and removals touch only the present id.
 
-**Open.** No time; caused by the fix of judge-2.
+**Fix.** On a day with rows under several ids, `store.Follow` joins ten-minute rows and only then sums them into steps. An import or a removal also replaces what was imported under the sensor's earlier ids, and leaves out what was measured under one.
+
+**Test.** `TestAnImportIsCorrectedAndRemovedAfterItsSensorHasMoved` in `internal/trend/store`.
+
+**Cost.** Such a day is read without its summary.

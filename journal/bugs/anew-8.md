@@ -9,4 +9,7 @@
 - **How often:** 2 of 2.
 - **Cause:** ingest/heirs.go keeps the runs under both ids. trend/follow.go `join` adds the two rows unless they are exactly equal. By reading, a longer step counts twice all the rest of that hour or day.
 
-**Open.** No time; caused by the fix of judge-2.
+**Fix.** An entry that has samples under both ids counts only under the earlier, so the two rows share nothing. Readers of the new id get both, and a rule's earlier version still gets its own.
+Giving rows a first and last time was rejected on paper: it can't split two rows that overlap in part, which is the usual case.
+
+**Test.** `TestSamplesThatAreKeptUnderTwoIDsCountUnderOne` in `internal/edge/trending`.

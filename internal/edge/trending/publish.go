@@ -63,7 +63,10 @@ func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]proof,
 // revise returns the row that a tally gives, and the version of the stored one. That is the same unless their values differ.
 func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uint64, err error) {
 	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
-	row = t.row()
+	row, made := t.row(), sample.Now()
+	if !t.mayShrink && t.rest.complete(&row, &old) {
+		made = t.rest.came.To
+	}
 	for sensor, stat := range row.Stats {
 		if was := old.Stat(sensor); was.Imported && stat.Count == 0 || !was.Imported && was.Count > stat.Count && !t.mayShrink {
 			row.Stats[sensor] = was
@@ -72,6 +75,6 @@ func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uin
 	if row.SaysTheSame(&old) {
 		return old, old.Version, err
 	}
-	row.Version, row.Base = max(uint64(sample.Now()/sample.Millisecond), old.Version+1), old.Version
+	row.Version, row.Base = max(uint64(made/sample.Millisecond), old.Version+1), old.Version
 	return row, old.Version, err
 }

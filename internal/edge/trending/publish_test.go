@@ -2,12 +2,12 @@ package trending
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -46,5 +46,45 @@ func TestACopiedEntryIsAnsweredForUntilItHasARow(t *testing.T) {
 	m.enterNew(t.Context(), &route.Table{Catalog: catalog.Reference(1, 1)})
 	if open := m.pageIDs(); !slices.Equal(open, []pageID{{1, testPeriod + 1}}) {
 		t.Errorf("it has accounts for %v", open)
+	}
+}
+
+func TestLateSamplesAreAddedToARowWhoseOwnTheLogHasDropped(t *testing.T) {
+	made, rng := testPeriod.End(), rand.New(rand.NewPCG(1, 1))
+	m, again, late := makerWith(t, uint64(made/sample.Millisecond), trend.Stat{Mean: 500, Min: 500, Max: 500, Count: 30}), testTally(1, 1), testTally(1, 1)
+	again.rest = &rest{tally: testTally(1, 1), came: sample.Span{From: made, To: made + 2*sample.Hour}}
+	span := spanOf(testPeriod, 0)
+	// The row has 20 samples that are dropped, and 10 that are not. Most come again, with 10 more.
+	found := log.Found{Lost: []log.Loss{{Kinds: sample.KindsOf(1), Span: sample.Span{From: span.From, To: span.From + 20*beat}}}}
+	for i := sample.Time(1); i <= 40; i++ {
+		e := entryAt(rng, []*tally{again}, log.Batch, span.From+i*beat, 0)
+		if 20 < i && i <= 30 {
+			found.Entries = append(found.Entries, e)
+		}
+		if e.ID.Taker, e.Arrived = 2, made+sample.Hour; i > 15 {
+			found.Entries = append(found.Entries, e)
+		}
+	}
+	advance([]*tally{late}, span.To, slices.Clone(found.Entries[len(found.Entries)-10:]))
+	again.rest.take(span, &found)
+	advance([]*tally{again}, span.To, found.Entries)
+	row, _, err := m.revise(t.Context(), again)
+	got, part := row.Stat(0), late.row().Stats[0]
+	if err != nil || got.Count != 40 || got.Max != 500 || got.Min != part.Min || math.Abs(float64(got.Mean-375-part.Mean/4)) > 1e-3 {
+		t.Errorf("with %+v, the row has %+v: %v", part, got, err)
+	}
+}
+
+func TestSamplesThatAreKeptUnderTwoIDsCountUnderOne(t *testing.T) {
+	old, heir, rng := testTally(1, 1), testTally(4, 1), rand.New(rand.NewPCG(1, 1))
+	heir.former = sample.KindsOf(1)
+	var entries []log.Entry
+	for i, under := range [][]*tally{{old}, {old, heir}, {old, heir}, {heir}} {
+		e := entryAt(rng, under, log.Batch, testPeriod.Start()+sample.Time(i+1)*beat, 0)
+		entries = append(entries, e.Only(query([]*tally{heir}, 0).Kinds), e.Only(sample.KindsOf(4)))
+	}
+	advance([]*tally{old, heir}, spanOf(testPeriod, 0).To, entries)
+	if a, b := old.row().Stats[0].Count, heir.row().Stats[0].Count; a != 3 || b != 1 {
+		t.Errorf("4 samples count as %d and %d", a, b)
 	}
 }

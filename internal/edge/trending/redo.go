@@ -75,6 +75,7 @@ func (m *Maker) resume(ctx context.Context, table *route.Table, id rowID, asked 
 	m.mu.Lock()
 	p, t := m.made[id], newTally(table, id)
 	m.mu.Unlock()
+	t.rest = restOf(table, id, &stored, sample.Now())
 	if err != nil || p.tally == nil || p.stored != stored.Version || p.tally.shape != t.shape || t.shape.OnChange {
 		t.spoilt = allMinutes
 		return proof{}, t
@@ -116,7 +117,7 @@ func (m *Maker) sumAgain(ctx context.Context, table *route.Table, id pageID, ask
 	defer m.mu.Unlock()
 	for row, p := range proofs {
 		// If no row could be made, that is tried again when this has been forgotten.
-		if p.digests, p.saw = covered[row.kind].digests, covered[row.kind].saw; p.tally.mayLack {
+		if p.digests, p.saw = covered[row.kind].digests, covered[row.kind].saw; p.tally.mayLack || p.tally.rest != nil && p.tally.rest.isDropped {
 			p.tally = nil
 		}
 		m.made[row] = p
@@ -140,6 +141,9 @@ func (m *Maker) gather(ctx context.Context, table *route.Table, tallies []*tally
 		}
 		for _, t := range tallies {
 			t.mayLack = t.mayLack || found.Blind() && found.MayLackChangesThrough() > t.through
+			if t.rest != nil {
+				t.rest.take(sample.Span{From: t.through, To: span.From}, &found.Found)
+			}
 		}
 		advance(tallies, span.From, found.Entries)
 		if err := store.Rest(ctx, began); err != nil {

@@ -29,13 +29,21 @@ type tally struct {
 	mayShrink bool
 	// mayLack says that it has not read all the logs that may have some of its samples. It can give a first row, and replace none.
 	mayLack bool
+	// former is the kind's earlier ids. An entry that has its samples under one of those too counts only there.
+	former sample.Kinds
+	// rest is set while a stored row is being summed again.
+	rest *rest
 }
 
 func newTally(table *route.Table, id rowID) *tally {
 	shape := table.Shape(id.group(id.kind))
+	var former []sample.KindID
+	for _, old := range table.Catalog.Forerunners(id.kind) {
+		former = append(former, old.Kind)
+	}
 	return &tally{
 		rowID: id, shape: shape, scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]),
-		through: id.period.Span().From,
+		through: id.period.Span().From, former: sample.KindsOf(former...),
 	}
 }
 
@@ -143,6 +151,7 @@ func query(tallies []*tally, through sample.Time) log.Query {
 	kinds := make([]sample.KindID, len(tallies))
 	for i, t := range tallies {
 		kinds[i] = t.kind
+		kinds = slices.AppendSeq(kinds, t.former.All())
 	}
 	return log.Query{Turbine: tallies[0].turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: tallies[0].through - series.NudgeRoom, To: through}}
 }
@@ -157,6 +166,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		t.turnToMinute()
 		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
+		passes[t.kind].tangled = t.former != "" && slices.ContainsFunc(entries, t.isInherited)
 	}
 	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
 	for i := range entries {
@@ -175,13 +185,31 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		if p := &passes[t.kind]; p.tangled {
 			copy(t.sums, p.before)
-			for r := range sample.Runs(series.Read(entries, t.shape, p.span, false).Runs) {
+			for r := range sample.Runs(series.Read(t.ownOf(entries), t.shape, p.span, false).Runs) {
 				t.addRun(r)
 			}
 			t.mayShrink = t.mayShrink || len(series.Emptied(entries, t.kind)) > 0
 		}
 		t.through = through
 	}
+}
+
+func (t *tally) isInherited(e log.Entry) bool {
+	return e.Form == log.Batch && e.Kinds.Has(t.kind) && e.Kinds.Meets(t.former)
+}
+
+// ownOf leaves out every copy of the entries that count under an earlier id.
+func (t *tally) ownOf(entries []log.Entry) []log.Entry {
+	inherited := map[log.ID]bool{}
+	for i := range entries {
+		if t.isInherited(entries[i]) {
+			inherited[entries[i].ID] = true
+		}
+	}
+	if len(inherited) == 0 {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return inherited[e.ID] })
 }
 
 func (p *pass) take(e *log.Entry, section []byte) {

@@ -36,7 +36,7 @@ func (j Job) Columns(key plan.Key, t sample.Time) (all []Column, err error) {
 		}
 	}
 	for _, kind := range part.Kinds {
-		if err := j.Source.Following(j.Catalog, j.Farm, 1)(kind, from, to, func(r *trend.Row) error {
+		if err := j.Source.Following(j.Catalog, j.Farm)(kind, from, to, func(r *trend.Row) error {
 			for _, place := range places[r.Group] {
 				all[place].set(r.Period, r.Stat(all[place].Key.Sensor-1))
 			}

@@ -84,7 +84,7 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 		for holder := range byHolder {
 			hasRow[holder] = make([]bool, in.To-in.From)
 		}
-		if err := in.Source.Following(in.Catalog, in.Farm, 1)(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
+		if err := in.Source.Following(in.Catalog, in.Farm)(sensors.Kind, in.From, in.To, func(r *trend.Row) error {
 			own, at := byHolder[r.Group.Turbine], int(r.Period-in.From)
 			wholes := whole[r.Group.Turbine]
 			for i := range own {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -10,33 +11,55 @@ import (
 // WithImported returns the rows that have some imported values in place of earlier ones, and counts those that it has left
 // out since they were measured. A first row's version is in seconds, so any that a farm makes counts in its place.
 func (s *Store) WithImported(ctx context.Context, farm int, values []trend.Value) (rows []trend.Row, measured int, err error) {
-	type place struct {
-		cell    trend.Cell
-		turbine int
+	im := importing{stored: map[trend.Cell][]trend.Encoded{}, places: map[rowPlace]int{}}
+	for _, cell := range trend.CellsOf(values) {
+		if im.stored[cell], err = s.Rows(ctx, farm, cell); err != nil {
+			return nil, 0, err
+		}
 	}
-	stored, places := map[trend.Cell][]trend.Encoded{}, map[place]int{}
-	for _, v := range values {
-		at := place{trend.Cell{Period: v.Period, Kind: v.Group.Kind}, v.Group.Turbine}
-		if _, isRead := stored[at.cell]; !isRead {
-			if stored[at.cell], err = s.Rows(ctx, farm, at.cell); err != nil {
-				return nil, 0, err
-			}
-		}
-		if _, isBegun := places[at]; !isBegun {
-			row := trend.Row{Group: v.Group, Period: v.Period, Scale: v.Scale}
-			if i, found := find(stored[at.cell], at.turbine); found {
-				stored[at.cell][i].Decode(at.cell, &row)
-			}
-			row.Version, row.Base = max(row.Version+1, uint64(sample.Now()/sample.Second)), row.Version
-			places[at], rows = len(rows), append(rows, row)
-		}
-		row := &rows[places[at]]
-		if had := row.Stat(v.Sensor); had.Count > 0 && !had.Imported {
+	for i := range values {
+		if im.put(&values[i]) {
 			measured++
-			continue
 		}
-		row.Stats = append(row.Stats, make([]trend.Stat, max(0, v.Sensor+1-len(row.Stats)))...)
-		row.Stats[v.Sensor] = v.Stat
 	}
-	return rows, measured, nil
+	return slices.DeleteFunc(im.rows, func(r trend.Row) bool { return r.Version == r.Base }), measured, nil
+}
+
+type rowPlace struct {
+	cell    trend.Cell
+	turbine int
+}
+
+// importing has the rows that an import has looked at. Those that it has changed have a new version.
+type importing struct {
+	stored map[trend.Cell][]trend.Encoded
+	places map[rowPlace]int
+	rows   []trend.Row
+}
+
+// put reports whether the value has been measured, under any of its sensor's ids.
+func (im *importing) put(v *trend.Value) (isMeasured bool) {
+	for _, sensor := range v.Sensors() {
+		row := im.row(rowPlace{trend.Cell{Period: v.Period, Kind: sensor.Kind}, v.Group.Turbine}, v.Scale)
+		switch had := row.Stat(sensor.Index); {
+		case had.Count > 0 && !had.Imported:
+			isMeasured = true
+		case had.Count > 0 || sensor.Kind == v.Group.Kind && !isMeasured:
+			row.Stats = append(row.Stats, make([]trend.Stat, max(0, sensor.Index+1-len(row.Stats)))...)
+			row.Stats[sensor.Index], row.Version = v.Stat, max(row.Base+1, uint64(sample.Now()/sample.Second))
+		}
+	}
+	return isMeasured
+}
+
+func (im *importing) row(at rowPlace, scale trend.Scale) *trend.Row {
+	if _, isBegun := im.places[at]; !isBegun {
+		row := trend.Row{Group: sample.Group{Turbine: at.turbine, Kind: at.cell.Kind}, Period: at.cell.Period, Scale: scale}
+		if i, found := find(im.stored[at.cell], at.turbine); found {
+			im.stored[at.cell][i].Decode(at.cell, &row)
+		}
+		row.Base = row.Version
+		im.places[at], im.rows = len(im.rows), append(im.rows, row)
+	}
+	return &im.rows[im.places[at]]
 }

@@ -137,7 +137,7 @@ func (q *Query) give(totals map[int]*total, step trend.Period, row *trend.Row, v
 }
 
 // Source holds a Read to one farm's ten-minute rows.
-func Source(ctx context.Context, read func(context.Context, Query, func(*trend.Row) error) error, farm int) trend.Source {
+func Source(ctx context.Context, read Reader, farm int) trend.Source {
 	return func(kind sample.KindID, from, to trend.Period, visit func(*trend.Row) error) error {
 		return read(ctx, Query{Farm: farm, Kind: kind, From: from, To: to, Step: 1}, visit)
 	}

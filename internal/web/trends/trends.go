@@ -179,14 +179,7 @@ func (s Server) read(c *serve.Call, cat *catalog.Catalog, q store.Query) (rows [
 	for i, sensor := range q.Sensors {
 		names[i] = kind.SensorName(sensor)
 	}
-	var stored trend.Source = func(id sample.KindID, from, to trend.Period, visit func(*trend.Row) error) error {
-		part := q
-		if part.Kind, part.From, part.To = id, from, to; id != q.Kind {
-			part.Sensors = nil
-		}
-		return s.Backend.ReadTrends(c.Context(), part, visit)
-	}
-	err = stored.Following(cat, q.Farm, q.Step)(q.Kind, q.From, q.To, func(r *trend.Row) error {
+	err = store.Follow(c.Context(), s.Backend.ReadTrends, cat, q, func(r *trend.Row) error {
 		for i, sensor := range q.Sensors {
 			if stat := r.Stat(sensor); stat.Count > 0 {
 				rows = append(rows, api.TrendRow{Time: api.Time(r.Period.Start()), Farm: q.Farm, Turbine: r.Group.Turbine, Sensor: names[i], Unit: kind.Unit})

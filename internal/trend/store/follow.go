@@ -1,0 +1,49 @@
+package store
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// Reader is as Store.Read.
+type Reader func(context.Context, Query, func(*trend.Row) error) error
+
+// Follow is a Read that also gives what each sensor has had under its earlier ids.
+func Follow(ctx context.Context, read Reader, cat *catalog.Catalog, q Query, visit func(*trend.Row) error) error {
+	if cat.Forerunners(q.Kind) == nil {
+		return read(ctx, q, visit)
+	}
+	for end := q.To; q.From < end; q.From = q.To {
+		q.To = min(end, q.From.Floor(trend.Day)+trend.Day)
+		rows, ids, err := q.joined(ctx, read, cat, q.Step)
+		if err == nil && ids > 1 && q.Step > 1 { // Which id's value counts is decided for each ten minutes.
+			rows, _, err = q.joined(ctx, read, cat, 1)
+		}
+		if err == nil {
+			err = q.sum(func(cell trend.Cell) ([]trend.Encoded, error) { return trend.Split(nil, rows[cell.Period]) }, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joined returns the encoded rows of all of a kind's ids at some step, and counts the ids that have any.
+func (q *Query) joined(ctx context.Context, read Reader, cat *catalog.Catalog, step trend.Period) (map[trend.Period][]byte, int, error) {
+	rows, ids := map[trend.Period][]byte{}, map[sample.KindID]bool{}
+	var stored trend.Source = func(id sample.KindID, from, to trend.Period, visit func(*trend.Row) error) error {
+		return read(ctx, Query{Farm: q.Farm, Kind: id, Turbines: q.Turbines, From: from, To: to, Step: step}, func(r *trend.Row) error {
+			ids[id] = true
+			return visit(r)
+		})
+	}
+	err := stored.Following(cat, q.Farm)(q.Kind, q.From, q.To, func(r *trend.Row) error {
+		rows[r.Period] = r.Append(rows[r.Period])
+		return nil
+	})
+	return rows, len(ids), err
+}
