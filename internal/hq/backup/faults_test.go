@@ -143,6 +143,8 @@ func TestTheBucketBelongsToTheSiteThatTheFarmsGoTo(t *testing.T) {
 		earlier []site
 		may     bool
 	}{
+		"an upgraded site":               {site{Incarnation: 1, hasBackedUp: true}, []site{{}}, true},
+		"an empty site, after 0.4.0":     {old, []site{{}}, false},
 		"a restored site":                {restored, []site{{}, old}, true},
 		"the old site":                   {heardAt(old, 11), []site{old, heardAt(restored, 20), old}, false},
 		"the old site, with no farms":    {old, []site{old, restored}, false},

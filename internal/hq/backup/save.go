@@ -89,7 +89,9 @@ func (u *upload) follow(ctx context.Context, earlier []label, next site) (err er
 		if err != nil && !errors.Is(err, errUnreadable) { // Prune tells of that.
 			return err
 		}
-		sites = append(sites, c.Site)
+		if err == nil {
+			sites = append(sites, c.Site)
+		}
 		for i, part := range c.names() {
 			if file := u.fileOf(part); c.Sizes != nil {
 				u.sound[file] = c.Sizes[i]

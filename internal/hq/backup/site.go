@@ -17,6 +17,7 @@ type site struct {
 	Heard       sample.Time // From any farm, for the last time.
 	Floor       int         // That of restore.Lineage, which each restore raises.
 	HasPast     bool
+	hasBackedUp bool
 }
 
 func siteOf(a *archive.Archive) (s site, err error) {
@@ -30,7 +31,9 @@ func siteOf(a *archive.Archive) (s site, err error) {
 	if lineage.Value != nil {
 		s.Floor = lineage.Value.Floor
 	}
-	return s, errors.Join(err, farmsErr, lineageErr)
+	last, lastErr := Last(a)
+	s.hasBackedUp = last != 0
+	return s, errors.Join(err, lastErr, farmsErr, lineageErr)
 }
 
 // mayFollow refuses to let a site's backup pass for newer than those in the bucket. That belongs to the site which the farms go to.
@@ -38,7 +41,8 @@ func (s site) mayFollow(earlier []site) error {
 	hasBeenHere := slices.ContainsFunc(earlier, func(other site) bool { return other.Incarnation == s.Incarnation })
 	for _, other := range earlier {
 		switch {
-		case other.Incarnation == 0 || other.Incarnation == s.Incarnation:
+		case other.Incarnation == s.Incarnation:
+		case other.Incarnation == 0 && s.hasBackedUp: // Release 0.4.0 named no site.
 		case !s.HasPast && !hasBeenHere, cmp.Or(cmp.Compare(other.Heard, s.Heard), cmp.Compare(other.Floor, s.Floor)) > 0:
 			return errors.New("it holds backups of another headquarters of this fleet, which this one does not go on from. If that has replaced this one, stop this one. Otherwise name another folder in url")
 		}
