@@ -2,4 +2,6 @@
 
 **Found by** an independent test of the manual's stated limits.
 
-**Open.** No fix has been tried.
+**Fix.** It warns of a lone HQ that has made no scheduled backup. That is no failure, since backups by hand leave no trace in the archive.
+
+**Test.** `TestALoneHeadquartersWithNoBackupIsAWarning` in `internal/cli/doctor`.

@@ -23,6 +23,10 @@ func (d *doctor) health() {
 	if len(d.fleet.HQ) == 2 {
 		d.found(Failure, "machines", "Join a third machine, or retire one.", "headquarters has two machines: it stops when either does, and a lost one takes a restore to replace")
 	}
+	if d.machine.Role == trust.HQ && len(d.fleet.HQ) == 1 && d.fleet.BackedUp == 0 {
+		d.found(Warning, "backup", `Set up scheduled backups as docs/storage.md says, join two more machines, or run "windsnap backup" often.`,
+			"headquarters is one machine and has made no scheduled backup, so one disk may have the only copy of every saved snapshot")
+	}
 	if d.machine.Role == trust.HQ && len(d.fleet.Farms) == 0 {
 		d.found(Warning, "catalogue", catalogueFix, "it has no farm yet")
 	}

@@ -1,10 +1,13 @@
 package doctor
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
 func TestAHeadquartersOfTwoFails(t *testing.T) {
@@ -24,6 +27,21 @@ func TestOneOfTwoLinksDownIsAWarning(t *testing.T) {
 		d := doctor{Options: Options{Report: func(f Finding) { warned = warned || f.Level == Warning }}}
 		if d.link(&api.Farm{LinkUp: true, Links: []api.FarmLink{{Name: "far", Up: true}, {Name: "near", Up: up}}}); warned == up {
 			t.Errorf("with the second link up: %v, it warns: %v", up, warned)
+		}
+	}
+}
+
+func TestALoneHeadquartersWithNoBackupIsAWarning(t *testing.T) {
+	for _, c := range []struct {
+		machines int
+		backedUp api.Time
+		warns    bool
+	}{{1, 0, true}, {1, 1, false}, {3, 0, false}} {
+		warned := false
+		d := doctor{Options: Options{Report: func(f Finding) { warned = warned || f.Level == Warning && strings.Contains(fmt.Sprint(f), "only copy") }}}
+		d.machine.Role, d.fleet = trust.HQ, &api.Fleet{HQ: slices.Repeat([]api.Machine{{State: "live"}}, c.machines), BackedUp: c.backedUp}
+		if d.health(); warned != c.warns {
+			t.Errorf("%+v: it warns: %v", c, warned)
 		}
 	}
 }
