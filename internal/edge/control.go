@@ -149,7 +149,7 @@ func (e *Edge) proposeView() bool {
 	if !e.presence.MayDrop(time.Now(), len(evicted), wasFading || e.mesh.Fading()) || next == nil {
 		return false
 	}
-	change := &state.ViewChange{Epoch: view.Epoch, Edges: next, Incarnation: newIncarnation()}
+	change := &state.ViewChange{Epoch: view.Epoch, Edges: next}
 	e.ledger.Propose(entryOf(state.Command{View: change, Woken: e.verdict().Woken}))
 	return true
 }

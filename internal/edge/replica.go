@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -41,7 +39,7 @@ func unmarshal(data []byte, record any) (bool, error) {
 type entry struct {
 	state.Command
 	Records []model.Record `cbor:",omitempty"`
-	// Incarnation replaces the random part of snapshot ids. Their count alone would repeat after a disk image is put back.
+	// Incarnation replaces the random part of snapshot ids. Only release 0.4.0 and earlier wrote it.
 	Incarnation string `cbor:",omitempty"`
 	// Storm stands for the findings of Progress, if those are many.
 	Storm *records.Storm[state.Finding] `cbor:",omitempty"`
@@ -226,14 +224,9 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
 	e.Now, e.Logic = sample.Now(), state.Logic5
-	if len(e.Notices) > 0 || e.Progress != nil && len(e.Progress.Findings) > 0 {
-		e.Incarnation = newIncarnation()
-	}
 	if e.Progress != nil && len(e.Progress.Findings) > records.StormAbove {
 		e.Storm, e.Progress = records.Gather(e.Progress.Findings), new(*e.Progress)
 		e.Progress.Findings = nil
 	}
 	return marshal(e)
 }
-
-func newIncarnation() string { return strings.ToLower(rand.Text()[:8]) }

@@ -5,4 +5,9 @@
 A farm's only edge is put back from an image. The Go client sends its last two minutes again, and the same alert id is raised again. The farm gives it a new snapshot id, and shows that as `complete`. HQ keeps the old id, and serves nothing under the new one. It happens whether or not the record had been saved.
 Cause: `applier.raise` (internal/edge/state/progress.go) makes a new id, and the farm never takes HQ's. Two of three edges put back may do the same.
 
-**Open.** No fix has been tried.
+**Fix.** A snapshot is named after its first alert, whose id follows from what fired and when. So an alert that is raised again opens a snapshot with the same id, also with the link down. Entries of 0.4.0 replay to their random ids.
+
+**Test.** `TestAnAlertThatIsRaisedAgainAfterADiskImageHasItsSnapshotID` in `internal/edge/state`.
+
+**Still open.** If the alert had joined another's snapshot, and the image has lost that one for good, it opens its own. The farm has the same input as if the other had never been, so only HQ could tell it, and promise 1 lets no id wait for the link.
+Ids by fixed spans of time were rejected on paper: they split a storm at each boundary, against promise 9.

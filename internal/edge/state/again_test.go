@@ -95,3 +95,14 @@ func TestANewLedgerKeepsTheIdAndStandingOfAnAlertWhoseEndItIsTold(t *testing.T) 
 		t.Errorf("it is %+v", got)
 	}
 }
+
+func TestAnAlertThatIsRaisedAgainAfterADiskImageHasItsSnapshotID(t *testing.T) {
+	lost, image := newLedger(t, hot, "a"), newLedger(t, hot, "a")
+	earlier, f := found(2, second), found(1, 50*second)
+	lost.tell(2*second, earlier)
+	lost.tell(51*second, f)
+	image.tell(90*second, f)
+	if got := image.alert(f).Snapshot; got != lost.alert(f).Snapshot || got == lost.alert(earlier).Snapshot {
+		t.Errorf("it had %s, and has %s", lost.alert(f).Snapshot, got)
+	}
+}

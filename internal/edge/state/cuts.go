@@ -1,7 +1,9 @@
 package state
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -190,4 +192,13 @@ func (a *applier) relay(r *records.Relay) {
 		relayed[c.ID] = c.Rev
 	}
 	a.Relayed, a.RelayAt = relayed, r.At
+}
+
+// newSnapshot names one after its first alert. So a farm that is put back from a disk image, and raises that again, gives the same id.
+func (a *applier) newSnapshot(first records.AlertID) string {
+	if a.LastSnapshot++; a.logic < Logic5 {
+		return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
+	}
+	const numbers = 1000 // It keeps the form of earlier ids.
+	return fmt.Sprintf("f%d-%s-%d", a.Farm, strconv.FormatUint(uint64(first/numbers), 36), uint64(first%numbers))
 }

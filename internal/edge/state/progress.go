@@ -257,10 +257,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	}
 
 	if alert.Snapshot == "" { // An earlier ledger may have given it one.
-		alert.Snapshot = a.Open.Join(a.now, f.Time, a.Cuts, func() string {
-			a.LastSnapshot++
-			return fmt.Sprintf("f%d-%s-%d", a.Farm, a.Incarnation, a.LastSnapshot)
-		})
+		alert.Snapshot = a.Open.Join(a.now, f.Time, a.Cuts, func() string { return a.newSnapshot(id) })
 	}
 	a.MarkUnsent(id)
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})

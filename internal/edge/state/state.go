@@ -29,7 +29,7 @@ import (
 // State is the whole of the ledger's state. records.Marshal encodes it.
 type State struct {
 	Farm int
-	// Incarnation is random, so that a farm that is set up anew repeats no snapshot id.
+	// Incarnation is the random part of the snapshot ids that releases before 0.5.0 gave.
 	Incarnation string
 	// Index is that of the last command, and Now the latest time that any command bore.
 	Index uint64
