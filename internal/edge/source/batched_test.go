@@ -1,18 +1,32 @@
 package source_test
 
 import (
+	"math"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/base/allocs"
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func TestAFetchOfWholeBatchesReadsNoneAroundIt(t *testing.T) {
-	story(t, func(f *farm) {
-		f.stream(0, 30)
-		f.wantSamples(f.fetch(f.span(10, 20)).Runs, f.span(10, 20))
-		short, long := allocs.Bytes(func() { f.fetch(f.span(15, 16)) }), allocs.Bytes(func() { f.fetch(f.span(5, 25)) })
-		if 3*short > long {
-			t.Errorf("one second takes %d bytes, and twenty take %d", short, long)
-		}
-	})
+	cost := func(batchesBefore sample.Time) uint64 {
+		least := uint64(math.MaxUint64)
+		story(t, func(f *farm) {
+			f.stream(0, 10)
+			f.runUntil(11)
+			for from, step := f.at(10), second/batchesBefore; from < f.at(11); from += step {
+				f.keep("c", edgetest.Batch(1, sample.Span{From: from, To: from + step}))
+			}
+			f.stream(11, 20)
+			f.wantSamples(f.fetch(f.span(15, 16)).Runs, f.span(15, 16))
+			for range 3 {
+				least = min(least, allocs.Bytes(func() { f.fetch(f.span(15, 16)) }))
+			}
+		})
+		return least
+	}
+	if few, many := cost(1), cost(500); many > 6*few { // The log still looks at each one's span.
+		t.Errorf("it takes %d bytes after one batch, and %d after 500", few, many)
+	}
 }

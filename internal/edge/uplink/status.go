@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -30,7 +31,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
-	began, toldBehind := sample.Now(), false
+	began, toldBehind, toldHealthAt := sample.Now(), false, 0
 	for count := 0; ; count++ {
 		if s.isDeposed() {
 			return errDeposed
@@ -38,6 +39,9 @@ func (s *session) sendStatus(ctx context.Context) error {
 		var status records.Status
 		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
 		hearing, isBehind := s.Farm.Hearing(), s.Farm.IsFarBehind()
+		if count == healthDue && count < toldHealthAt+healthEvery+healthAgain && s.endsOnASlowLink() {
+			healthDue++
+		}
 		if count == healthDue || status.Config != toldConfig || hearing != toldHearing || isBehind != toldBehind {
 			switch {
 			case hearing != toldHearing:
@@ -48,6 +52,7 @@ func (s *session) sendStatus(ctx context.Context) error {
 			inspectCtx, cancel := context.WithTimeout(ctx, statusEvery)
 			health, rules := s.Farm.Inspect(inspectCtx)
 			cancel()
+			toldHealthAt = count
 			status.Health, toldConfig, toldHearing, toldBehind = &health, status.Config, hearing, isBehind
 			for _, rule := range rules {
 				if !reflect.DeepEqual(told[rule.Rule], rule) {
@@ -84,6 +89,15 @@ func (s *session) sendStatus(ctx context.Context) error {
 func (s *session) isDeposed() bool {
 	leader := s.Farm.Leader()
 	return leader != "" && leader != s.Self
+}
+
+// endsOnASlowLink reports whether a window's last pieces would wait for the farm's health, which is as large as they are.
+func (s *session) endsOnASlowLink() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := sample.Now()
+	isEnding := func(j *job) bool { return !j.ByHand && now-near < j.Span.To && j.Span.To < now+sample.Second }
+	return s.scheduler != nil && s.scheduler.isLinkSlow && slices.ContainsFunc(s.scheduler.jobs, isEnding)
 }
 
 // owes reports whether headquarters has yet to acknowledge an alert that was raised before some time.
