@@ -178,11 +178,8 @@ func TestByHandSaysWhatTheLogHasDropped(t *testing.T) {
 	}, nil)
 }
 
-// The alert's record comes while the link is still faded. That it does within 2 s is TestKnownAPictureIsPromptOnAFadedLink.
-func TestByHandGivesWayToAlerts(t *testing.T) { byHandOnAFadedLink(t, 55*second) }
-
 // The link needs over a minute for what was asked for, which is older than the alert's window, and overlaps it.
-func byHandOnAFadedLink(t *testing.T, completeBy sample.Time) {
+func TestByHandGivesWayToAlerts(t *testing.T) {
 	s := small(rawLimit)
 	s.turbines, s.hz = 1, 100
 	s.trip(rawLimit, 1, 1, 20*second)
@@ -193,7 +190,7 @@ func byHandOnAFadedLink(t *testing.T, completeBy sample.Time) {
 				r.ask(1, api.SnapshotRequest{AgoSeconds: ago, Sensors: "everything", BeforeSeconds: new(5.0), AfterSeconds: new(5.0)})
 			}
 		})
-		r.at(completeBy, func() {
+		r.at(52*second, func() {
 			waiting := slices.ContainsFunc(r.byHand(6), func(a api.Alert) bool { return a.State == api.Collecting })
 			if alert := r.list(r.groups[0])[0]; alert.State != api.Complete || !waiting {
 				r.Errorf("the alert is %s, and snapshots by hand are waiting: %t", alert.State, waiting)

@@ -58,6 +58,3 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 		}
 	})
 }
-
-// About one run in 25 takes longer.
-func TestKnownAPictureIsPromptOnAFadedLink(t *testing.T) { byHandOnAFadedLink(t, 52*second) }
