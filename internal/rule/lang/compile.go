@@ -35,6 +35,7 @@ type checker struct {
 	notes      []string
 	doubts     []*Problem
 	fahrenheit *Problem // That of the doubts which offers limits in Fahrenheit.
+	offFeeders places   // The stations that a grouping by feeder leaves out.
 	shortened  []string // Each converted limit that is too long to read, and then its short form.
 	// bare has the limits with no unit that are not yet questioned, and converted those in another unit than their sensor's.
 	bare, converted []typedLimit

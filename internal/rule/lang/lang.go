@@ -135,6 +135,7 @@ func checkOnce(text string, names *index, live Live) (r Result) {
 	r = Result{Outcome: OK, Tidy: c.tidy(), Plan: &c.plan, Cost: c.cost()}
 	c.questionCost(r.Cost)
 	r.ReadBack, r.Notes = c.readBack(r.Cost), c.notes
+	c.unlistFeederless()
 	r.Message = strings.Join(append(r.Notes[:len(r.Notes):len(r.Notes)], r.ReadBack), " ")
 	if len(c.doubts) > 0 {
 		r.Outcome, r.Problem = Ask, c.doubts[0]

@@ -125,6 +125,11 @@ func (c *checker) feederless() places {
 
 // leaveOutFeederless is for "group by feeder".
 func (s *step) leaveOutFeederless() {
+	s.eachWatched(func(_ int, t *catalog.Turbine) {
+		if t.Station && t.Feeder != 0 {
+			s.note("The layout puts %s on feeder %d, so it counts as part of that.", t.Name, t.Feeder)
+		}
+	})
 	stations := s.feederless()
 	if len(stations) == 0 {
 		return
@@ -132,7 +137,20 @@ func (s *step) leaveOutFeederless() {
 	if s.watched = s.watched.filter(stations, false); len(s.watched) == 0 {
 		s.stop(s.span(), "group by farm", "These sensors are a station's, which the layout puts on no feeder. Write 'group by farm'.")
 	}
+	s.offFeeders = stations
 	s.note("A station that is on no feeder is left out.")
+}
+
+// unlistFeederless takes those stations off the plan's own list, which is all that a farm on release 0.4.0 goes by.
+// It comes last, since the rule's words don't name them.
+func (c *checker) unlistFeederless() {
+	if len(c.offFeeders) == 0 {
+		return
+	}
+	if c.plan.Turbines == nil {
+		c.plan.Turbines = c.everywhere()
+	}
+	c.plan.Turbines = places(c.plan.Turbines).filter(c.offFeeders, false)
 }
 
 // questionFeederless asks about a rule that watches only such stations, and saves from their feeder.

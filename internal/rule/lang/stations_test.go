@@ -55,5 +55,8 @@ func TestAStationIsOnlyOnTheFeederThatTheLayoutGivesIt(t *testing.T) {
 		if got := fmt.Sprint(r.Plan.Watched(cat, 1)); got != want {
 			t.Errorf("by %s it watches %s, want %s: %s", level, got, want, r.ReadBack)
 		}
+		if listed := fmt.Sprint(r.Plan.Turbines[1]); level == "feeder" && listed != want || strings.Contains(r.Tidy, "except") {
+			t.Errorf("the plan of %q lists %s for release 0.4.0, want %s", r.Tidy, listed, want)
+		}
 	}
 }
