@@ -98,6 +98,8 @@ func (c *causeCheck) checkTrends(r *Report) error {
 	value, err := job.ValueAt(c.Alert.Key, c.Alert.Time)
 	if value != float64(*recorded) {
 		r.problem("%s gives the alert the value %v, and its record says %v", trendsFile, value, float64(*recorded))
+	} else {
+		r.note("The alert's value was recomputed bit for bit from %s.", trendsFile)
 	}
 	return err
 }
