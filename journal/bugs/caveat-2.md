@@ -14,6 +14,5 @@ A 0 that came before the first 192 of its own write was still good. Each write's
 
 **Cost.** A new field in the ledger. See [anew-6](anew-6.md) too.
 
-**No fix is possible for what is left.** A new OPC Classic gateway whose probes have all failed sends just what a sound OPC UA gateway does. To read that as bad would blind every gateway of the second sort.
-Its first other number could have the earlier samples voided and logged again. That was not built: their alerts have rung by then, and the log doesn't say which good samples were written as 0.
-`TestKnownAnOPCClassicGatewaysVeryFirstZeroIsBad` is the expected failure.
+**Open.** Zeros that come in earlier writes than a gateway's first other number stay good. `TestKnownAnOPCClassicGatewaysVeryFirstZeroIsBad` is the expected failure.
+Until that number comes, the input is that of a sound OPC UA gateway. It could then have the earlier samples voided and logged again. That was not tried: the log would first have to say which good samples were written as 0, and by whom.

@@ -8,7 +8,7 @@
 
 **Fix.** Before its first carry, the new id's primary logs the old id's last values again, with their doubts and signs of life (`series/bequest.go`). They are late input, so the second in between is judged again.
 
-**Test.** `TestASteadyValueGoesToItsSensorsNewID`.
+**Test.** `TestASteadyValueGoesToItsSensorsNewIDAndBack`.
 
 **Cost.** A few entries for each such sensor. After a change of unit the value stays unknown, since nothing says which unit it was in.
 

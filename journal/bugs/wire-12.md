@@ -10,6 +10,6 @@
 
 **Test.** `TestDataAfterAGapWaitsForTheNextBirth`.
 
-**Cost.** After a gap, alerts wait for the rebirth.
+**Cost.** After a gap, alerts wait for the rebirth, for 5 s at most ([crack-1](crack-1.md)).
 
 **Not chosen.** Parking after every gap of a client that has no subscription to commands. One lost message would blind its turbine until the node restarts. Its data waits only if the gap takes in the number 0, which is an NBIRTH's.

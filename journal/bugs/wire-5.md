@@ -8,4 +8,6 @@
 - **How often:** 3 of 3.
 - **Cause:** `field.Inputs.NewWrite` goes by the edge's own catalogue, however far behind. The root is office-2's, but a fix for tokens alone would leave this.
 
-**Open.** No fix has been tried.
+**Fix.** Each beat has its edge's catalogue version. An edge that is not led, and hears of a newer one, takes no samples. [plug-1](plug-1.md) has the same for MQTT, and the test.
+
+**Cost.** Such an edge's gateways must move to another.

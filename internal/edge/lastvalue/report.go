@@ -140,3 +140,6 @@ func (s *Sensor) Unreported(c *Change, t sample.Time, held sample.Span) sample.S
 	}
 	return held
 }
+
+// IsReportedAfter reports whether any report of the sensor has arrived since a time.
+func (s *Sensor) IsReportedAfter(t sample.Time) bool { return s.arrivedBy(t) < len(s.reports) }

@@ -2,10 +2,11 @@ package series
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -38,46 +39,71 @@ func BequestOf(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindI
 	return Bequest{Shape{Kind: gone, Sensors: was.Count, OnChange: true}, at, heirs}, len(heirs) > 0
 }
 
-// Entries takes both kinds' entries around the import. It returns those that give a value to each heir that had none by then, with that value's arrival.
+// Entries takes both kinds' entries around the import. It returns those that give each heir its value, unless it has that.
 // Log the notices first, since a value shows that its bequest is done.
 func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notices, values []log.Entry) {
-	heirs := gather(had, shape)
 	isItsLapse := func(e log.Entry) bool {
 		return e.Flags == log.Changes && e.Span == sample.Span{From: b.At - 1, To: b.At}
 	}
-	own, shared := gather(slices.DeleteFunc(old, isItsLapse), b.From).inForce(b.At + mostAhead)
+	gone, heirs := gather(slices.DeleteFunc(old, isItsLapse), b.From), gather(had, shape)
+	own, shared := gone.inForce(b.At + mostAhead)
 	var samples []logged
 	for _, l := range own {
-		heir, ok := b.heirs[l.Sensor]
-		// Only its own taker can tell when a connection that vouches for a value ends.
-		if l.Sensor = heir; !ok || l.Mode == Affirm || l.Mode == Unbind || countThrough(heirs.sensor(heir).kept, b.At+mostAhead) > 0 {
+		index, ok := b.heirs[l.Sensor]
+		if !ok {
 			continue
 		}
-		if l.IsSample() {
+		was, heir := gone.sensor(l.Sensor), heirs.sensor(index)
+		switch l.Sensor = index; {
+		case countThrough(heir.kept, b.At+mostAhead) > 0 && l.IsSample():
+			// The id is back, and imports have cast doubt on it. A report ends that.
+			if !heir.value.IsReportedAfter(b.At) && was.isKnownAt(b.At-AliveGap, &gone.origins) {
+				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
+				samples = append(samples, l)
+			}
+		case l.IsSample():
 			samples = append(samples, l)
-		} else if l.Mode != Doubt || l.Time != b.At { // A carry may repeat the lapse.
+		case l.Mode != Doubt || l.Time != b.At: // A carry may repeat the lapse.
 			shared = append(shared, l)
 		}
 	}
 	if len(samples) == 0 {
 		return nil, nil
 	}
-	return b.byArrival(shared, turbine, shape.Kind), b.byArrival(samples, turbine, shape.Kind)
+	return b.byMessage(shared, turbine, shape.Kind), b.byMessage(samples, turbine, shape.Kind)
 }
 
-// byArrival makes an entry for each arrival and second, since one is read for all of its span.
-func (b *Bequest) byArrival(list []logged, turbine int, kind sample.KindID) (entries []log.Entry) {
-	groups := map[[2]sample.Time][]Reading{}
-	for _, l := range list {
-		key := [2]sample.Time{cmp.Or(l.arrived, b.At), l.Farm() / sample.Second}
-		groups[key] = append(groups[key], l.Reading)
+// isKnownAt reports whether its last value is beyond doubt at a time, or at its own if that is later.
+func (s *sensor) isKnownAt(t sample.Time, lives *lastvalue.Lives) bool {
+	last := len(s.kept) - 1
+	t = max(t, s.kept[last].at())
+	v := s.judge(last, sample.Span{From: t, To: t + 1}, lives)
+	return len(v.Unknown)+len(v.Unsure) == 0
+}
+
+// byMessage makes an entry for each arrival, taker and second, since one is read for all of its span.
+// Notices keep their taker, so that a connection's word ends with the process that has it.
+func (b *Bequest) byMessage(list []logged, turbine int, kind sample.KindID) (entries []log.Entry) {
+	type message struct {
+		arrived, second sample.Time
+		taker           uint64
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(groups), func(a, b [2]sample.Time) int { return slices.Compare(a[:], b[:]) }) {
-		e, readings := log.Entry{Turbine: turbine, Form: log.Field, Flags: log.Changes, Arrived: key[0], Kinds: sample.KindsOf(kind)}, groups[key]
+	var order []message
+	groups := map[message][]Reading{}
+	for _, l := range list {
+		m := message{cmp.Or(l.arrived, b.At), l.Farm() / sample.Second, l.entry.Taker}
+		if groups[m] = append(groups[m], l.Reading); len(groups[m]) == 1 {
+			order = append(order, m)
+		}
+	}
+	for _, m := range order {
+		e, readings := log.Entry{Turbine: turbine, Form: log.Field, Flags: log.Changes, Arrived: m.arrived, Kinds: sample.KindsOf(kind)}, groups[m]
 		for _, r := range readings {
 			e.Span = e.Span.Hull(sample.Span{From: r.Farm() - 1, To: r.Farm()})
 		}
-		SortBySensor(readings)
+		if SortBySensor(readings); !readings[0].IsSample() {
+			readings = slices.Insert(readings, 0, Reading{Time: e.Span.To, Value: math.Float64frombits(m.taker), Mode: takenBy})
+		}
 		e.Data = log.AppendSection(nil, kind, AppendReadings(nil, readings))
 		entries = append(entries, e)
 	}

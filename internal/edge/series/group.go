@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
@@ -165,7 +166,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 		g.addSign(e, &Reading{Mode: Alive})
 	}
 	g.noteTiming(e)
-	var place int32
+	place, id := int32(0), e.ID
 	for kind, section := range e.FieldSections {
 		if kind != g.shape.Kind {
 			continue
@@ -177,14 +178,17 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			continue
 		}
 		for r := range Readings(log.SectionBody(section)) {
-			if r.Mode == Named || r.Mode == Released {
+			switch r.Mode {
+			case Named, Released:
 				continue
-			}
-			if r.Mode == Alive {
+			case takenBy:
+				id.Taker = math.Float64bits(r.Value)
+				continue
+			case Alive:
 				g.addSign(e, &r)
 				continue
 			}
-			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: e.ID, place: place})
+			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: id, place: place})
 			place++
 			earliest = min(earliest, r.Farm())
 			if r.Mode == Replay {

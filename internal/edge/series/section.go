@@ -97,6 +97,9 @@ const (
 	Suspect
 )
 
+// takenBy says that the notices after it in its section were first logged by another process. The bits of its Value name that.
+const takenBy Mode = 65
+
 // Stalled is a notice for the whole kind. See StallOf.
 const Stalled Mode = 64
 

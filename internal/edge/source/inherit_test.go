@@ -8,33 +8,67 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-func TestASteadyValueGoesToItsSensorsNewID(t *testing.T) {
-	for unit, want := range map[string]int{"°C": 1, "°F": 0} {
+// importHeir imports a catalogue that has another id for the nacelle's switch, and in which that may be in use.
+func (f *farm) importHeir(unit string, isUsed bool) sample.KindID {
+	cat := catalog.Reference(1, 1)
+	cat.Kinds[nacelle.Kind].OnChange = true
+	heir := cat.Kinds[nacelle.Kind]
+	heir.ID, heir.Component, heir.Unit = sample.KindID(len(cat.Kinds)), "tower", unit
+	if cat.Kinds = append(cat.Kinds, heir); isUsed {
+		cat.Models[0].Kinds = append(slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return id == nacelle.Kind }), heir.ID)
+	}
+	f.Import(cat)
+	f.route(edges...)
+	return heir.ID
+}
+
+// wantOf checks the values that are restated of a kind in some second.
+func (f *farm) wantOf(kind sample.KindID, s sample.Time, want ...float64) {
+	f.t.Helper()
+	_, seen := f.late()
+	stretch, err := f.stages["a"].Fetch(f.t.Context(), sample.Group{Turbine: 1, Kind: kind}, f.span(s-1, s), false, seen)
+	var got []float64
+	for run := range sample.Runs(stretch.Runs) {
+		for _, p := range run.AppendPoints(nil, 0) {
+			got = append(got, p.Value)
+		}
+	}
+	if err != nil || !slices.Equal(got, want) {
+		f.t.Errorf("at %d s it reads %v, want %v: %v", s, got, want, err)
+	}
+}
+
+func TestASteadyValueGoesToItsSensorsNewIDAndBack(t *testing.T) {
+	for unit, want := range map[string][]float64{"°C": {7}, "°F": nil} {
 		story(t, func(f *farm) {
 			f.reportOnChange()
 			f.runUntil(5)
 			f.change(f.at(5), 7)
 			f.runUntil(100)
-			cat := catalog.Reference(1, 1)
-			cat.Kinds[nacelle.Kind].OnChange = true
-			heir := cat.Kinds[nacelle.Kind]
-			heir.ID, heir.Component, heir.Unit = sample.KindID(len(cat.Kinds)), "tower", unit
-			cat.Kinds = append(cat.Kinds, heir)
-			cat.Models[0].Kinds = append(slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return id == nacelle.Kind }), heir.ID)
-			f.Import(cat)
-			f.route(edges...)
+			heir := f.importHeir(unit, true)
 			f.runUntil(160)
-			for _, s := range []sample.Time{101, 150} {
-				_, seen := f.late()
-				stretch, err := f.stages["c"].Fetch(f.t.Context(), sample.Group{Turbine: 1, Kind: heir.ID}, f.span(s-1, s), false, seen)
-				var points []sample.Point
-				for run := range sample.Runs(stretch.Runs) {
-					points = run.AppendPoints(points, 0)
-				}
-				if err != nil || len(points) != want || want > 0 && points[0].Value != 7 {
-					f.t.Errorf("in %s, it reads %+v at %d s: %v", unit, points, s, err)
-				}
-			}
+			f.wantOf(heir, 101, want...)
+			f.wantOf(heir, 150, want...)
+			f.importHeir(unit, false)
+			f.runUntil(220)
+			f.wantOf(nacelle.Kind, 210, want...)
 		})
 	}
+}
+
+func TestAnInheritedValueEndsWithTheEdgeThatHasItsConnection(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.birth("c", 7)
+		f.runUntil(100)
+		heir := f.importHeir("°C", true)
+		f.runUntil(130)
+		f.machines["c"].Stop()
+		f.Evict("c")
+		f.route("a", "b")
+		f.runUntil(160)
+		f.wantOf(heir, 120, 7)
+		f.wantOf(heir, 140)
+	})
 }

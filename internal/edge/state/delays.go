@@ -118,11 +118,22 @@ func readWith(c *plan.Condition, turbine int, all []int) []int {
 	return []int{turbine}
 }
 
-// lagBehind returns how far the samples that an alert's rule has been given of its key are behind the farm's clock.
+// lagBehind returns how far all the samples that make an alert's value are behind the farm's clock.
 func (s *State) lagBehind(alert *Alert) sample.Time {
 	rule := s.Rules[alert.Watch]
 	if len(s.Delays) == 0 || rule == nil || alert.OnTrends || rule.Plan.SilentAt(alert.Severity) {
 		return 0
 	}
-	return s.LagOf(alert.Key.Turbine, sample.KindsOf(rule.Plan.InputKinds(alert.Key, len(rule.Plan.Steps))...))
+	ungated, cat := rule.Plan.Condition, s.Catalog()
+	ungated.While = nil
+	var lags []sample.Time
+	for _, kind := range ungated.InputKinds(alert.Key, len(ungated.Steps)) {
+		if cat.Has(cat.Farm(s.Farm).Turbine(alert.Key.Turbine), kind) {
+			lags = append(lags, s.LagOf(alert.Key.Turbine, sample.KindsOf(kind)))
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
 }

@@ -128,3 +128,14 @@ func TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowGateBackdatesNoClearByHand(t *testing.T) {
+	gated := rule{"gated", "read nacelle temp | only while power above -1000000 | critical if above 70 | clear manually | snapshot only power", manualLimit.anomaly}
+	gated.anomaly.For = 10 * second
+	s := small(gated)
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: components[:4]}, {protocol: line, components: components[4:], steady: true}}
+	s.befall(0, sim.Clock, -10*minute, 0, -15)
+	s.trip(gated, 1, 1, 30*second)
+	s.add(fault{kind: clearByHand, at: 50 * second, farm: 1})
+	play(t, s, nil, standing(1))
+}

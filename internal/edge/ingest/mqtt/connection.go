@@ -186,7 +186,7 @@ func (c *connection) takeOver() {
 
 func (c *connection) decodeGroups(ctx context.Context) error {
 	for {
-		g, ok := c.nextGroup()
+		g, ok := c.nextGroup(ctx)
 		if !ok {
 			return nil
 		}
@@ -201,7 +201,7 @@ func (c *connection) decodeGroups(ctx context.Context) error {
 }
 
 // nextGroup asks for the births that are needed while it waits: a node that reports only changes may send nothing for long.
-func (c *connection) nextGroup() (g group, ok bool) {
+func (c *connection) nextGroup(ctx context.Context) (g group, ok bool) {
 	for {
 		var quiet <-chan time.Time
 		if len(c.sparkplug.nodes) > 0 {
@@ -212,6 +212,14 @@ func (c *connection) nextGroup() (g group, ok bool) {
 		}
 		if requests := c.handleQuiet(); len(requests) > 0 {
 			c.tell(requests)
+		}
+		if !c.sparkplug.hasOverdue(sample.Now()) {
+			continue
+		}
+		if w, err := c.begin(); err == nil { // Otherwise the next packet ends the connection.
+			c.hear(w)
+			c.sparkplug.resumeAliases(w)
+			c.commits <- commit{wait: w.Start(ctx)}
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 )
 
 func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
@@ -147,4 +149,23 @@ func TestTheLastDataOfADeadDeviceIsReadByItsSessionsBirth(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast(t *testing.T) {
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connect5(t, port, errorsTopic)
+		send := func(typ, name string, seq int64) {
+			time.Sleep(100 * time.Millisecond)
+			c.send("spBv1.0/farm/"+typ+"/T1", appendMetric(appendNumber(nil, payloadSeq, seq), name, 1, nowMillis(), float32(seq)))
+		}
+		send("NBIRTH", "power", 50)
+		for _, seq := range []int64{52, 51, 1} {
+			send("NDATA", "", seq)
+		}
+		checkValues(t, port.Points(1, power, 0), 50, 52, 51)
+		time.Sleep(7 * time.Second)
+		checkValues(t, port.Points(1, power, 0), 50, 52, 51, 1)
+		send("NDATA", "", 2)
+		checkValues(t, port.Points(1, power, 0), 50, 52, 51, 1, 2)
+	})
 }

@@ -153,6 +153,7 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 		place++
 	}
 	s.sparkplug.noteRead(w)
+	s.sparkplug.resumeAliases(w)
 	s.recallNodes(w)
 	s.sparkplug.askForBirths(s, s.heard)
 	return packets[place:], err

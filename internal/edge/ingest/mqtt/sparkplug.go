@@ -55,7 +55,10 @@ type edgeNode struct {
 	heard, sent, history sample.Time
 	// skipped says that a message has been lost since its birth, so that its history is not whole.
 	skipped bool
-	stamps  stamps
+	// suspended is when its aliases last were, or zero. isDeaf says that no birth followed that.
+	suspended sample.Time
+	isDeaf    bool
+	stamps    stamps
 }
 
 type device struct {
@@ -133,7 +136,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	if t.typ == "NBIRTH" {
 		node.releaseDead(w, t, m.bdSeq())
 		sp.forgetAll(w, place, node)
-		node.born, node.needed, node.skipped = true, false, false
+		node.born, node.needed, node.skipped, node.isDeaf = true, false, false, false
 		node.bdSeq, node.seq = m.bdSeq(), uint8(m.seq)
 	} else {
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
@@ -184,30 +187,6 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 	return sp.nodes[key], nil
 }
 
-// follow checks a message's number. What is lost may have been a birth, so aliases then wait for the next.
-// A node that can't be asked for that might never send one. Its aliases wait only if the gap has the number of an NBIRTH.
-func (n *edgeNode) follow(w *field.Write, place int, seq uint8, canAsk func() bool) {
-	lost, skipsZero := seq != n.seq+1, seq != 0 && seq < n.seq
-	n.seq = seq
-	n.needed = n.needed || lost || !n.born
-	if lost {
-		n.lose(w, place)
-	}
-	if lost && (skipsZero || canAsk()) {
-		n.suspendAliases()
-	}
-}
-
-// suspendAliases also has the node asked sooner, since alerts wait for its answer.
-func (n *edgeNode) suspendAliases() {
-	for _, d := range n.devices {
-		if d.born && !d.isSuspended && len(d.byAlias) > 0 {
-			n.isUrgent = true
-		}
-		d.isSuspended = d.born
-	}
-}
-
 // lose notes that a message has been lost since the last. It may have held any change, live or else
 // the next of the node's history, and only a new birth says what holds now.
 func (n *edgeNode) lose(w *field.Write, place int) {
@@ -235,7 +214,7 @@ func (sp *sparkplug) lose(w *field.Write, place int, topicText string) {
 func (sp *sparkplug) loseOf(w *field.Write, place int, t topic) {
 	if node := sp.nodes[[2]string{t.group, t.node}]; node != nil {
 		if node.lose(w, place); strings.HasSuffix(t.typ, "BIRTH") {
-			node.suspendAliases()
+			node.suspendAliases(w.Arrived)
 		}
 	}
 }
