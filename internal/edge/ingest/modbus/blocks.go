@@ -28,7 +28,7 @@ type block struct {
 	// refusedSince is zero while it is answered. Its parts are read in its place meanwhile, so that a wrong register costs only its own sensor.
 	refusedSince sample.Time
 	parts        []*block
-	// isMute says that it got no answer at all. hasAnswered is of this connection.
+	// isMute says that asking for it may mean a long wait, for a refusal or for nothing. hasAnswered is of this connection and its prober.
 	isMute, hasAnswered bool
 }
 
@@ -67,6 +67,7 @@ func (b *block) join(next *block) bool {
 }
 
 // split gives a block its halves as parts, if it has over one sensor.
+// A mute one is split down to single sensors at once, since each halving would cost another wait.
 func (b *block) split(sensors []direct.Sensor) {
 	if len(b.sensors) == 1 || b.parts != nil {
 		return
@@ -76,11 +77,19 @@ func (b *block) split(sensors []direct.Sensor) {
 			single.isMute, b.parts = b.isMute, append(b.parts, single)
 		}
 	}
+	for _, part := range b.parts {
+		if part.isMute {
+			part.split(sensors)
+			part.isMute = part.parts == nil
+		}
+	}
 }
 
-// isWorthAsking is false while one of its parts is refused.
+// isWorthAsking is false while one of its parts is refused, or has yet to answer.
 func (b *block) isWorthAsking() bool {
-	return !slices.ContainsFunc(b.parts, func(part *block) bool { return part.refusedSince != 0 || !part.hasAnswered })
+	return !slices.ContainsFunc(b.parts, func(part *block) bool {
+		return part.refusedSince != 0 || part.parts == nil && !part.hasAnswered || !part.isWorthAsking()
+	})
 }
 
 // putOff takes a refusal. The block waits for as long as it has been refused, up to a limit, and for a second or its next slot at least.

@@ -25,11 +25,13 @@ import (
 
 const (
 	answerPatience = 3 * time.Second
+	// slowAnswer is what a device is allowed until it has shown its pace.
+	slowAnswer = 400 * sample.Millisecond
 	// Polls are delivered every shortestPace at most, and something is every longestPace at least.
 	shortestPace, longestPace = 50 * sample.Millisecond, 200 * sample.Millisecond
 	// longestIdle is how long a connection is left unused. Many devices hang up after a minute.
 	longestIdle = 10 * sample.Second
-	// A register that is refused is asked for again within askAgain. One that gets no answer, and a block whose parts are being read, are within tryAgain.
+	// A register that is refused is asked for again within askAgain. One that is mute, and a block whose parts are being read, are within tryAgain.
 	askAgain, tryAgain = sample.Second, 30 * sample.Second
 )
 
@@ -46,6 +48,11 @@ var (
 // isRefusal reports whether the connection can go on after an error. The library has only words for a maker's own exceptions.
 func isRefusal(err error) bool {
 	return slices.Contains(ofARegister, err) || slices.Contains(ofTheDevice, err) || strings.HasPrefix(err.Error(), "unknown exception code")
+}
+
+// isMute takes how a request ended, how long that took, and how long an answer does. A gateway refuses only once its own wait for a device is over.
+func isMute(err error, took, usual sample.Time) bool {
+	return errors.Is(err, modbus.ErrRequestTimedOut) || err != nil && isRefusal(err) && !slices.Contains(ofTheDevice, err) && took > longestPace+2*usual
 }
 
 // Client is all that is used of the library's, so nothing here can write to a turbine.
@@ -78,6 +85,9 @@ type poller struct {
 	asked   sample.Time // When the last request was sent.
 	message direct.Message
 	isNews  bool // Some sensor's refusal has changed.
+	// answeredIn is how long the last answer took. waits counts the requests that were mute.
+	answeredIn sample.Time
+	waits      int
 }
 
 // state is how one sensor's polls have gone.
@@ -95,8 +105,8 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 		return err
 	}
 	defer c.Close()
-	p := &poller{client: c, prober: prober{dial: dial, sensors: sensors}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
-	p.message.Span.From = sample.Now()
+	p := &poller{client: c, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
+	p.message.Span.From, p.answeredIn = sample.Now(), slowAnswer
 	for began := sample.Now(); ; {
 		if err := p.pollDue(ctx); errors.Is(err, io.EOF) {
 			return errors.New("the device hung up: it may allow fewer connections than two")
@@ -113,7 +123,7 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 			if p.prober.witness != nil || now-from > tryAgain {
 				return modbus.ErrRequestTimedOut
 			}
-			nextMute(p.blocks, sample.Forever).wake() // No other waits for it.
+			p.wakeOne()
 			next = now
 		} else if isDelivered {
 			p.deliver(end, min(longestPace+now-began, records.OnTime))
@@ -125,6 +135,14 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 			began = sample.Now()
 		}
 	}
+}
+
+// wakeOne is for when all blocks are mute, so that no other waits for it. Bad registers tend to be neighbours, so each try is far from the last ones.
+func (p *poller) wakeOne() {
+	mute := muteBlocks(p.blocks, sample.Forever)
+	mute = slices.DeleteFunc(mute, func(b *block) bool { return b.due > mute[0].due })
+	_, place := math.Modf(float64(p.waits) * math.Phi)
+	mute[int(place*float64(len(mute)))].wake()
 }
 
 // nextDue returns when the next poll is among those of up to some interval, or sample.Forever.
@@ -152,7 +170,7 @@ func (p *poller) deliver(end, pace sample.Time) {
 // pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
 	if p.prober.witness != nil {
-		p.prober.goOn(p.blocks)
+		p.prober.goOn(p.blocks, p.answeredIn)
 	}
 	hasSteppedBack := sample.Now() < p.asked
 	var interval, fasterDue sample.Time // Of the last request.
@@ -183,21 +201,27 @@ func (p *poller) pollDue(ctx context.Context) error {
 	return nil
 }
 
-// noteAnswer takes a block that has been read. Until one has, it may be the whole device that is mute.
+// noteAnswer takes a block that has been read. If it is the first, and several were mute, the whole device may have been.
 func (p *poller) noteAnswer(b *block) {
-	if p.prober.witness == nil {
+	if p.prober.witness == nil && p.waits > 1 {
+		for _, whole := range p.blocks {
+			if whole.isMute && !slices.Contains(whole.sensors, b.sensors[0]) {
+				whole.parts = nil
+			}
+		}
 		for other := range walk(p.blocks) {
 			if other.isMute {
 				other.wake()
 			}
 		}
 	}
-	p.prober.witness = b
+	p.prober.witness, p.answeredIn = b, sample.Now()-p.asked
 }
 
 func (p *poller) refuse(b *block, err error) {
 	isDevices := slices.Contains(ofTheDevice, err)
-	if b.isMute = errors.Is(err, modbus.ErrRequestTimedOut); b.isMute {
+	if b.isMute = isMute(err, sample.Now()-p.asked, p.answeredIn); b.isMute {
+		p.waits++
 		p.line.Interrupted(err)
 	}
 	if !isDevices {

@@ -1,66 +1,82 @@
 package modbus
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/simonvetter/modbus"
 
-	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// prober asks for mute blocks, one at a time, on a connection of its own. So no other register waits for their answers.
+// prober asks for mute blocks on a connection of its own. So no other register waits for their answers.
 type prober struct {
 	dial    func() (Client, error)
-	sensors []direct.Sensor
-	block   *block // The one being asked for, if any.
-	result  chan error
-	witness *block // The last that the poller has read, if any.
+	probes  chan probe // Of the round that is under way, if any. It is closed at that round's end.
+	witness *block     // The last that the poller has read, if any.
 }
 
-// goOn never waits.
-func (p *prober) goOn(blocks []*block) {
-	select {
-	case err := <-p.result:
-		// If the device takes no further connection, the poller has to try for itself.
-		if p.block.isMute = errors.Is(err, modbus.ErrRequestTimedOut); p.block.isMute {
-			p.block.putOff(sample.Now(), tryAgain)
-			p.block.split(p.sensors)
+// probe is what came of asking for a block. With neither an answer nor a wait, the poller has to try for itself.
+type probe struct {
+	block               *block
+	isMute, hasAnswered bool
+}
+
+// goOn takes how long an answer usually takes. It never waits.
+func (p *prober) goOn(blocks []*block, usual sample.Time) {
+	for p.probes != nil {
+		select {
+		case got, isOpen := <-p.probes:
+			switch b := got.block; {
+			case !isOpen:
+				p.probes = nil
+			case got.isMute:
+				b.putOff(sample.Now(), tryAgain)
+			default:
+				b.isMute, b.hasAnswered = false, got.hasAnswered
+			}
+		default:
+			return
 		}
-		p.block = nil
-	default:
 	}
-	if p.block != nil {
-		return
-	}
-	if p.block = nextMute(blocks, sample.Now()); p.block != nil {
-		b, witness, result := p.block, p.witness, make(chan error, 1)
-		p.result = result
-		go func() { result <- p.ask(b, witness) }()
+	if due := muteBlocks(blocks, sample.Now()); due != nil {
+		p.probes = make(chan probe, len(due))
+		go p.ask(due, p.witness, usual, p.probes)
 	}
 }
 
-// nextMute returns the one that has waited longest among those due by some time, or nil.
-func nextMute(blocks []*block, by sample.Time) (next *block) {
+// muteBlocks returns those that are due by some time. The ones that have waited longest come first.
+func muteBlocks(blocks []*block, by sample.Time) (mute []*block) {
 	for b := range walk(blocks) {
-		if b.isMute && b.isWorthAsking() && b.due <= by && (next == nil || b.due < next.due || b.due == next.due && b.length > next.length) {
-			next = b
+		if b.isMute && b.due <= by && b.isWorthAsking() {
+			mute = append(mute, b)
 		}
 	}
-	return next
+	slices.SortStableFunc(mute, func(a, b *block) int { return cmp.Compare(a.due, b.due) })
+	return mute
 }
 
 func (b *block) wake() { b.isMute, b.due = false, 0 }
 
-func (p *prober) ask(b, witness *block) error {
+// ask ends its round at the first block that is still mute, since the connection may hang on that.
+func (p *prober) ask(blocks []*block, witness *block, usual sample.Time, probes chan<- probe) {
+	defer close(probes)
 	c, err := p.dial()
-	if err != nil {
-		return err
+	isServed := err == nil
+	if isServed {
+		defer c.Close()
+		_, err = witness.read(c)
+		isServed = !errors.Is(err, modbus.ErrRequestTimedOut)
 	}
-	defer c.Close()
-	if _, err := witness.read(c); errors.Is(err, modbus.ErrRequestTimedOut) {
-		return errors.New("the device does not serve another connection")
+	for _, b := range blocks {
+		got := probe{block: b}
+		if asked := sample.Now(); isServed {
+			_, err = b.read(c)
+			got.isMute, got.hasAnswered = isMute(err, sample.Now()-asked, usual), err == nil
+		}
+		if probes <- got; got.isMute {
+			return
+		}
 	}
-	_, err = b.read(c)
-	return err
 }

@@ -21,6 +21,7 @@ type faulty struct {
 	Client
 	first, last uint16
 	refusal     error
+	refusesIn   time.Duration
 	isBroken    atomic.Bool
 	requests    atomic.Int32
 }
@@ -36,6 +37,7 @@ func (f *faulty) ReadRegisters(first, count uint16, _ modbus.RegType) ([]uint16,
 	if errors.Is(f.refusal, modbus.ErrRequestTimedOut) {
 		time.Sleep(answerPatience)
 	}
+	time.Sleep(f.refusesIn)
 	return nil, f.refusal
 }
 
@@ -152,4 +154,31 @@ func TestASilentDeviceIsReadAsSoonAsItAnswersThoughItServesNoOtherConnection(t *
 			}
 		})
 	})
+}
+
+func TestALongBlockIsReadAgainSoonAfterOneRegisterBeginsToKeepItWaiting(t *testing.T) {
+	for _, bad := range []uint16{0, 30, 59} {
+		for _, f := range []*faulty{{refusal: modbus.ErrRequestTimedOut}, {refusal: modbus.ErrGWTargetFailedToRespond, refusesIn: 2 * time.Second}} {
+			synctest.Test(t, func(t *testing.T) {
+				f.first, f.last = bad, bad
+				f.isBroken.Store(true)
+				line := f.connect(t, "temp,,1,,60,holding 0,int16")
+				f.watch(line, 7500*time.Millisecond, func(g *directtest.Got) {
+					sound := 0
+					for _, readings := range g.Readings {
+						sound += len(readings)
+					}
+					if sound != 590 || f.requests.Load() > 70 {
+						t.Errorf("%v at %d: %d of 590 samples, in %d requests, and %v", f.refusal, bad, sound, f.requests.Load(), g.Err)
+					}
+				})
+				f.isBroken.Store(false)
+				f.watch(line, 40*time.Second, func(g *directtest.Got) {
+					if len(g.Readings) != 60 || f.requests.Load() != 10 {
+						t.Errorf("after %v at %d: %d sensors, in %d requests", f.refusal, bad, len(g.Readings), f.requests.Load())
+					}
+				})
+			})
+		}
+	}
 }
