@@ -59,6 +59,8 @@ type Kind struct {
 	UsualMax float64 `json:"usual_max,omitempty"`
 	// OnChange sensors report only when their value changes.
 	OnChange bool `json:"on_change,omitempty"`
+	// MayBeSteady is for periodic nodes. Their server may send nothing while a value stays the same, so edges then ask for it.
+	MayBeSteady bool `json:"may_be_steady,omitempty"`
 	// Aliases are site tags for the whole kind; Tags, if set, has one for each sensor.
 	Aliases []string `json:"aliases,omitempty"`
 	Tags    []string `json:"tags,omitempty"`

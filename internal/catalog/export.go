@@ -33,10 +33,17 @@ func (c *Catalog) SensorSheet() []byte {
 		}
 		rows = append(rows, slices.Concat(
 			[]string{k.Name, k.Component, strconv.Itoa(k.Count), k.Unit, cell(k.Hz)}, rangeCells(k.Min, k.Max),
-			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), map[bool]string{true: "yes"}[k.OnChange]},
+			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), onChangeCell(k)},
 			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k), []string{station}))
 	}
 	return sheetOf(rows)
+}
+
+func onChangeCell(k *Kind) string {
+	if k.OnChange || len(k.Nodes) > 0 && !k.MayBeSteady {
+		return choiceCell(&k.OnChange)
+	}
+	return ""
 }
 
 // LayoutSheet writes the farms and turbines as the CSV that Import reads.

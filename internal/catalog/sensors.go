@@ -55,6 +55,7 @@ func (im *importer) readSensors(in io.Reader) {
 			k.Min, k.Max = s.writtenRange()
 		}
 		k.Class, k.Nodes = s.class(&k), s.nodes(k.Count)
+		k.MayBeSteady = len(k.Nodes) > 0 && s.text("on change") == ""
 		k.Registers, k.Coding = s.registers(k.Count)
 		if t := Fold(s.text("turbine")); t != "" && t != "all" {
 			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")

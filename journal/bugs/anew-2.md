@@ -1,12 +1,14 @@
-# anew-2: If an OPC UA server's answers to both edges stall for over 3 s and no sensor reports meanwhile, its values are unknown for that time, so a gated or `for` alert can be missed
+# anew-2: a stall of an OPC UA server's answers loses alerts
 
-**Found by** an independent test of the latest fixes.
+**Found by** an independent test of the latest fixes. It is a regression of [inlet-3](inlet-3.md)'s.
 
-- **0.4.0:** no. A regression of 70f4d819.
-- **Steps:** a server with only report-on-change nodes goes on sampling, while its answers are held for 6 s. Every change is queued and delivered. One turbine's oil is hot for 1 s in the stall (`only while pump`), and another's for 12 s around it (`for 10s`).
-- **Expected:** 5 alerts, as 0.4.0 gives.
-- **Got:** 3. Those two never come, not even as provisional. The other records list 6.5 s as `source_silent`.
-- **Cause:** opcua/pauses.go `lose` makes every value unknown between dated readings. That holds even for the pump at the instant at which the same server dated the oil's change. A doubt (keep the value, mark it unsure) would keep the alerts, and still mend inlet-3.
-- **How often:** 2 of 2. A stall of only one of the two sessions loses nothing.
+**It showed** when a server with only report-on-change nodes went on sampling, while its answers to both edges were held for 6 s. A gated alert and a `for` alert never came.
 
-**Open.** It is the cost of inlet-3 (rank 1), so that stays. Monitoring the server's CurrentTime would tell a stall from a hang; no time.
+**Cause.** Each pause of over 3 s made the values unknown. With no periodic sensor, a stall and a hang give the same input.
+
+**Fix.** Values are unknown only where a periodic sensor's gap shows the hang. Otherwise they hold, and are unsure for that time (`server_paused`), which is true in both worlds. They are simply known if another edge read that time.
+Monitoring the server's clock would tell the two apart. It was not built: it uses up an item, and not every server has it.
+
+**Cost.** The record of a hung server that has no periodic sensor is complete and unsure, where it was partial.
+
+**Test.** `TestAValueHoldsThroughAPauseThatMayBeAStallOrAHang` in `edge/ingest/opcua`, and `TestAValueHoldsThroughAPauseAndIsUnsureUnlessAnotherEdgeReadIt` in `edge/ingest/direct`.

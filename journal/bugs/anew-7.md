@@ -1,12 +1,14 @@
-# anew-7: A Modbus register that never answers delays its block's other registers by up to 24 s at each connection, and one that is refused only after seconds goes on costing polls
+# anew-7: a Modbus register that keeps requests waiting holds up its block
 
 **Found by** an independent test of the latest fixes.
 
-- **0.4.0:** not run; this is peers-1's kind. 5236c76d misses these variants.
-- **Steps:** 60 registers at 1 Hz. The last stops answering or (`slow`) gets exception 11 after 2 s, as from a serial gateway. Its neighbour goes hot then.
-- **Expected:** the alert within 10 s, and every poll from then on.
-- **Got:** mute: the alert after 24 s. `slow`: after 16 s, and only 26 of 40 polls in the next 20 s.
-- **Cause:** each halving costs a timeout. A slow refusal is asked for again within 1 s (`askAgain`), on the poller's own connection.
-- **How often:** 2 of 2.
+**It showed** with 60 registers at 1 Hz. When the last stopped answering, its neighbour's alert came after 24 s. When it was refused after 2 s, as by a serial gateway, the alert took 16 s, and a third of the later polls were lost.
 
-**Open.** No fix has been tried.
+**Cause.** Each halving of the block cost a wait. A slow refusal was asked for again each second, on the polling connection.
+
+**Fix.** A slow refusal counts as no answer. Such a block is split to single sensors at once, and the prober asks for them in one round, so there is one wait for each bad register. The largest parts that have answered are then polled.
+The alerts now take 8 and 6 s, and no later poll is lost. A shorter timeout while searching was not used: a slow device would then look mute.
+
+**Cost.** A register that was refused slowly may be read again up to 30 s after it has recovered, where it was 1 s.
+
+**Test.** `TestALongBlockIsReadAgainSoonAfterOneRegisterBeginsToKeepItWaiting` in `edge/ingest/modbus`.

@@ -1,7 +1,16 @@
-# caveat-25: With `on change` left empty for a node whose server sends only changes, a steady value misses its `for` alert and raises a false silence
+# caveat-25: with the sheet's default, a steady OPC UA value is silent
 
 **Found by** an independent test of the manual's stated limits.
 
-Only with a sheet written by hand: `catalog browse` drafts `on change`. The import does not refuse it.
+**It showed** with `on change` left empty for a node of node-opcua. Oil that stayed at 120 missed its `for` alert, and raised a silence.
 
-**Open.** No time. A default of `on change` would hide periodic sensors' true silences; reading a quiet node and dating it by ServerTimestamp is untried.
+**Cause.** The sensor is periodic, and most servers send nothing while a value stays the same.
+
+**Fix.** Such a node is read while it is quiet, at most once a second. If the server gives the same value, with a new server time, that is a sample.
+It is not read if the sheet says `no`, or if the server has sent one value twice, since its quiet is then a true silence. A catalogue that was stored earlier counts as saying `no`.
+Asking for any cached value failed: node-opcua then gives the old server time. A default of `on change` would give such sensors new ids at the next import, and refusing the empty cell would refuse sheets that work.
+
+**Cost.** A source that freezes, while its server goes on vouching for the value, gives the same input as a steady one. It is `stuck`, and no longer `silent`, unless the sheet says `no`.
+A steady sensor of over 1 Hz still has gaps in its snapshots.
+
+**Test.** `TestASteadyValueIsAskedForUnlessItsQuietIsASilence` in `edge/ingest/opcua`.

@@ -4,6 +4,17 @@
 
 **It showed** in 19 last revisions. Two seconds after four of five edges were cut off, two OPC UA turbines' switches are listed as not known, for 32 and 83 ms. Some edge had taken every notification of that time.
 
-**Cause.** Not diagnosed. [direct-3](direct-3.md) was the same at a plain handover.
+Of the simulation's 300 seeds from 925,010,000 on, about a quarter listed such a moment, nearly all on Modbus.
 
-**Test.** `go run ./audit -seed 9103 -fail-on needless-partial`. It depends on timing, and may not show on an idle computer.
+**Causes.**
+
+- A takeover wrote a loss unless another edge had read half a second past it, which was still in the future.
+- A connection that got a sensor back vouched for it, without saying that nothing was missed. When the edge that had read it until then died later, the farm doubted that one's last second.
+- An edge that had been frozen wrote its loss before it had heard from the others again.
+
+**Fix.** A loss is held only against its own message's time. Getting a sensor back is a takeover. A message in which a loss begins or ends waits up to 0.4 s for the other edges' word, or 2 s if the edge lost them when it lost the turbine.
+Detecting a frozen process by its timers failed: an edge that is cut off from both the turbine and the others needs the same.
+
+**Cost.** Those waits, for that turbine's messages.
+
+**Test.** Seeds 925010035, 925010007, 925010001 and 925010027 in `TestEdgesReadTurbinesThroughFaults`.

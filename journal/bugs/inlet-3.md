@@ -8,6 +8,6 @@
 
 **Fix.** A server counts as sampling only where it published or dated a reading. In any other pause of over 3 s, values are unknown unless another connection read that time. They are stated again once the server has had a step to report changes.
 Judging the first answer after a stall was too early: the backlog may follow it. Subscribing to the server's clock was not built, since it uses up an item and not every server has it.
-So a stall of the network to both edges also leaves values unknown, if no sensor reports in it.
+Where no periodic sensor tells a hang from a stall, values are unsure instead: [anew-2](anew-2.md).
 
 **Test.** `TestAValueIsUnknownWhileItsServerHangs` and `TestAServerThatSampledThroughAStallLosesNothing` in `edge/ingest/opcua`.

@@ -13,7 +13,11 @@ import (
 func (s *Sensor) judgeBreaks(v *Verdict, c *Change, held sample.Span, lives *Lives) {
 	gateway := lives.gatewayOf(c)
 	for _, n := range s.suspects.after(c.Dated - records.OnTime) {
-		v.addUnsure(held.Clip(sample.Span{From: n.Time, To: n.From}), records.ConnectionLost, n.Time)
+		why := records.ConnectionLost
+		if n.Traits&Subscribed != 0 {
+			why = records.ServerPaused
+		}
+		v.addUnsure(held.Clip(sample.Span{From: n.Time, To: n.From}), why, n.Time)
 	}
 	s.judgeSince(v, c, held, gateway.unread, records.MessageUnread)
 	if len(gateway.hangUps) == 0 || c.isWill() {

@@ -16,6 +16,7 @@
 //	They go on, and the pause stays unfilled     unsure, GatewayPaused  it is confirmed
 //	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
 //	With no such signs, a connection breaks      unsure, ConnectionLost it is repeated
+//	A server that an edge reads may have hung    unsure, ServerPaused   it samples again
 //	A message may have had any change            unsure, MessageUnread  it is repeated
 //	Stamps and arrivals disagree on the last     unsure, OrderUnknown   it is repeated
 //	All edges restart                            unsure, FarmRestarted  it is repeated, or headquarters vouches

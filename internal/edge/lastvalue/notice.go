@@ -27,6 +27,7 @@ const (
 	// Lost says that a change was lost or refused. It is about the value in force at its time, whenever that arrived.
 	Lost
 	// Suspect says that the source may have been dead from its Time until From, when the farm heard of that.
+	// With the trait Subscribed, it is a server that may have hung.
 	Suspect
 	// Report is the newest sample that a message had of the sensor.
 	Report

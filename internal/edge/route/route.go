@@ -235,7 +235,26 @@ func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Fa
 func (t *Table) Shape(g sample.Group) series.Shape {
 	kind := &t.Catalog.Kinds[g.Kind]
 	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange}
+	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange, Rewired: t.rewirings(g)}
+}
+
+func (t *Table) rewirings(g sample.Group) series.Rewirings {
+	var list []byte
+	for i := range slices.Backward(t.Imports) {
+		r, at := t.Imports[i].Rewired, t.Imports[i].At
+		switch {
+		case r == nil || r.Version > t.Catalog.Version:
+		case r.Turbines[g.Turbine].Has(g.Kind):
+			for sensor := range t.Catalog.Kinds[g.Kind].Count {
+				list = series.AppendRewiring(list, r.Version, sensor, at)
+			}
+		default:
+			for _, sensor := range r.Sensors[g.Kind] {
+				list = series.AppendRewiring(list, r.Version, sensor, at)
+			}
+		}
+	}
+	return series.Rewirings(list)
 }
 
 func periodOf(hz float64) sample.Time {

@@ -178,6 +178,9 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			continue
 		}
 		for r := range Readings(log.SectionBody(section)) {
+			if g.shape.Rewired.Outdate(&r) {
+				continue
+			}
 			switch r.Mode {
 			case Named, Released:
 				continue

@@ -21,6 +21,8 @@ type Reading struct {
 	Source uint32
 	// Status is a sample's OPC UA status code. Zero is plainly good, or none.
 	Status uint32
+	// Catalog is the version by which an edge read the turbine itself, or zero.
+	Catalog uint32
 	// Session tells apart the edges that read a turbine themselves, and ranks them. It is zero for a gateway's sample.
 	Session uint16
 	Sensor  uint16
@@ -110,7 +112,7 @@ const Stalled Mode = 64
 //	tagTime:    varint: how far the time is from its forecast
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
-// If the quality has the bit hasMore, the details go on: session uvarint, status uvarint.
+// If the quality has the bit hasMore, the details go on: session uvarint, status uvarint. The session has the catalogue in its bits from 16 on.
 // The gateway's number has the traits in its bits from 32 on, and the source from 40 on.
 //
 // The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
@@ -134,6 +136,8 @@ var (
 func (r *Reading) sender() uint64 {
 	return uint64(r.Gateway) | uint64(r.Traits)<<32 | uint64(r.Source)<<40
 }
+
+func (r *Reading) reader() uint64 { return uint64(r.Session) | uint64(r.Catalog)<<16 }
 
 // forecast guesses each time of a section from those before it.
 type forecast struct {
@@ -177,16 +181,16 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		tagAt := len(dst)
 		dst = append(dst, 0)
 		alike := r.Offset == last.Offset && r.sender() == last.sender() && r.Quality == last.Quality && r.Mode == last.Mode &&
-			r.Session == last.Session && r.Status == last.Status
+			r.reader() == last.reader() && r.Status == last.Status
 		if !alike || r.Sensor-last.Sensor > 1 {
 			tag = tagDetails
 			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
 			dst = binary.AppendVarint(dst, int64(r.Offset))
 			dst = binary.AppendUvarint(dst, r.sender())
 			dst = append(dst, byte(r.Quality), byte(r.Mode))
-			if r.Session != 0 || r.Status != 0 {
+			if r.reader() != 0 || r.Status != 0 {
 				dst[len(dst)-2] |= hasMore
-				dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(r.Session)), uint64(r.Status))
+				dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.reader()), uint64(r.Status))
 			}
 		} else if r.Sensor != last.Sensor {
 			tag = tagNextSensor
@@ -326,10 +330,11 @@ func (in *bodyReader) next() bool {
 		sender := in.uvarint()
 		in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
 		in.Quality = sample.Quality(in.byte())
-		in.Mode, in.Session, in.Status = Mode(in.byte()), 0, 0
+		in.Mode, in.Session, in.Catalog, in.Status = Mode(in.byte()), 0, 0, 0
 		if in.Quality&hasMore != 0 {
 			in.Quality &^= hasMore
-			in.Session, in.Status = uint16(in.uvarint()), uint32(in.uvarint())
+			reader := in.uvarint()
+			in.Session, in.Catalog, in.Status = uint16(reader), uint32(reader>>16), uint32(in.uvarint())
 		}
 	}
 	newSensor := !in.begun || in.Sensor != lastSensor

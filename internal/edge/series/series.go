@@ -20,6 +20,7 @@ type Shape struct {
 	Sensors  int
 	Period   sample.Time // Between a sensor's samples, at the turbine's declared rate.
 	OnChange bool
+	Rewired  Rewirings
 }
 
 // Stretch is all that the farm has of a group in a span.

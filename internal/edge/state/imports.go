@@ -17,7 +17,8 @@ type Import struct {
 	Rates    map[sample.KindID]float64 `cbor:",omitempty"`
 	Turbines map[int]Fitting           `cbor:",omitempty"`
 	// Counts has the earlier count of each kind that it gave more sensors.
-	Counts map[sample.KindID]int `cbor:",omitempty"`
+	Counts  map[sample.KindID]int `cbor:",omitempty"`
+	Rewired *Rewiring             `cbor:",omitempty"`
 }
 
 // Fitting is what a catalogue says of one turbine. It is zero if there is none.
@@ -58,7 +59,10 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 			}
 		}
 	}
-	if len(was.Rates)+len(was.Turbines)+len(was.Counts) > 0 {
+	if a.logic >= Logic5 {
+		was.Rewired = rewiringOf(old, next, a.Farm)
+	}
+	if len(was.Rates)+len(was.Turbines)+len(was.Counts) > 0 || was.Rewired != nil {
 		a.Imports = slices.Concat(a.Imports[max(0, len(a.Imports)-mostImports+1):], []Import{was})
 	}
 }

@@ -252,7 +252,7 @@ func (p *pass) takeRun(section []byte) {
 
 func (p *pass) takeReadings(body []byte) {
 	for r := range series.Readings(body) {
-		if !r.IsSample() || int(r.Sensor) >= len(p.sums) {
+		if !r.IsSample() || int(r.Sensor) >= len(p.sums) || p.shape.Rewired.Outdate(&r) {
 			continue
 		}
 		// Samples with no time of their own are resends if they share a source time, whatever their offsets.

@@ -17,6 +17,7 @@ const (
 	EdgeCrashed    Reason = "edge_crashed"
 	ConnectionLost Reason = "connection_lost"
 	MessageUnread  Reason = "message_unread"
+	ServerPaused   Reason = "server_paused"
 	// NoSignOfLife is only in the coverage of a rule that tests for silence.
 	NoSignOfLife Reason = "no_sign_of_life"
 )
@@ -30,6 +31,7 @@ var unsureWords = map[Reason]string{
 	EdgeCrashed:    "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
 	ConnectionLost: "The gateway's connection ended with no goodbye, and nothing shows that the value held after its last message.",
 	MessageUnread:  "A message of the gateway was cut short or could not be read, and may have had a change.",
+	ServerPaused:   "The OPC UA server sent nothing, and nothing shows whether it went on sampling.",
 	NoSignOfLife:   "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 

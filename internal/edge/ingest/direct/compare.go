@@ -82,7 +82,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 // withoutLosses leaves out those of a sensor's that another connection has made up for.
 func withoutLosses(own []Reading, messages []*held, v *rivals) (rest []Reading) {
 	for i, r := range own {
-		lost := sample.Span{From: r.Time, To: r.Time + outlivedBy}
+		lost := sample.Span{From: r.Time, To: r.Time + 1} // Any time after its message is for loseUnread.
 		if i+1 < len(own) && own[i+1].Time > r.Time {
 			lost.To = own[i+1].Time
 		}

@@ -48,6 +48,8 @@ type Message struct {
 	Confirms bool
 	// Lacks, unless empty, says why some of the span's readings are missing.
 	Lacks Cause
+	// Pauses has the times, by the readings' clock, in which the device may or may not have sampled. Lacks is then set.
+	Pauses []sample.Span
 	// Unread has the sensors that the connection was not reading at the span's end. One that reports on change has a reading when it is read again.
 	Unread Set
 }
@@ -88,6 +90,7 @@ type Sensor struct {
 	Index        int
 	Name         string
 	Node         string
+	MayBeSteady  bool
 	Register     catalog.Register
 	Coding       *catalog.Coding
 }
@@ -127,11 +130,12 @@ func deviceOf(table *route.Table, t *catalog.Turbine, protocol string) Device {
 	}
 	for _, id := range table.Catalog.Models[t.Model].Kinds {
 		kind, shape := &table.Catalog.Kinds[id], table.Shape(sample.Group{Turbine: t.ID, Kind: id})
+		shape.Rewired = "" // That is of the whole kind, and some of its sensors may be as they were.
 		for i := range kind.Count {
 			s := Sensor{Shape: shape, Index: i, Name: kind.SensorName(i)}
 			switch {
 			case protocol == catalog.OPCUA && len(kind.Nodes) > 0:
-				s.Node = kind.Node(t, i)
+				s.Node, s.MayBeSteady = kind.Node(t, i), kind.MayBeSteady && !kind.OnChange
 			case protocol == catalog.Modbus && len(kind.Registers) > 0:
 				s.Register, s.Coding = kind.Registers[i], kind.Coding
 			default:

@@ -60,6 +60,8 @@ type edge struct {
 	frozen, deaf, mute, seesPulse atomic.Bool
 	// The server holds back the messages of one that is starved, and sends them all with the next.
 	starved atomic.Bool
+	// seesPauses has it take that time for one in which the server may have hung.
+	seesPauses atomic.Bool
 	// seemsIdle gives the others an outdated status of it, from when it heard nothing.
 	seemsIdle atomic.Bool
 	// behind is how many messages a busy server has queued for it. Each gets its span only when it is sent.
@@ -178,6 +180,9 @@ func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 			m.Unread = SetOf(len(last), func(sensor int) bool { return e.limited.Load() && sensor != counter })
 			if e.missesPolls.Load() {
 				m.Lacks = PollMissed
+			}
+			if e.seesPauses.Load() && m.Span.Len() > series.AliveGap {
+				m.Lacks, m.Pauses = ServerPaused, []sample.Span{m.Span}
 			}
 			unread, m = new(m), Message{Span: sample.Span{From: now}}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,15 +17,44 @@ import (
 // The whole message waits, since its signs of life would let a record be complete without that loss.
 const lossPatience = 400 * sample.Millisecond
 
-// awaitRivals returns them once they have got as far as a message, if that has a loss.
-func (r *reader) awaitRivals(ctx context.Context, m *held, v rivals) rivals {
-	if m.Lacks == "" || !slices.ContainsFunc(m.Readings, func(reading Reading) bool { return reading.Lost }) {
+// returnPatience is the same for one that lost the others when it lost the turbine. It was away itself, and needs a moment to reach them again.
+const returnPatience = 2 * sample.Second
+
+// awaitRivals returns them. If a loss begins or ends in a message, it first waits to hear that they have got as far.
+func (r *reader) awaitRivals(ctx context.Context, m *held) rivals {
+	v := r.rivals(sample.Now())
+	if m.read-r.heard > sample.Second && r.heard != 0 {
+		r.away = sample.Span{From: r.heard, To: m.read}
+	}
+	hasLoss := m.Pauses != nil || m.Lacks != "" && slices.ContainsFunc(m.Readings, func(reading Reading) bool { return reading.Lost })
+	if !hasLoss && (m.Unread == r.unread || !r.hasChanges) {
 		return v
 	}
-	for v.areBefore(m.Span.To) && sample.Now()-m.at < lossPatience && chans.Sleep(ctx, lookEvery/6) {
+	mustWait := func(now sample.Time) bool {
+		return (v.isUnsure || v.areBefore(m.Span.To)) && now-m.read < lossPatience || v.lostTouch > r.away.From-sample.Second && now-r.away.To < returnPatience
+	}
+	for mustWait(sample.Now()) && chans.Sleep(ctx, lookEvery/6) {
 		v = r.rivals(sample.Now())
 	}
 	return v
+}
+
+// addPauses makes the values unsure in a message's pauses, unless another connection read them then.
+func (b *batch) addPauses(m *held) {
+	if m.Pauses == nil {
+		return
+	}
+	v := b.rivals(sample.Now())
+	for i := range b.Sensors {
+		s := &b.Sensors[i]
+		if !s.OnChange || v.haveRead(int32(i), m.Span) || !b.hasRoom() {
+			continue
+		}
+		for _, pause := range m.Pauses {
+			pause.To += s.Interval()
+			b.write.MayHaveHung(b.part, catalog.Sensor{Kind: s.Kind, Index: s.Index}, pause)
+		}
+	}
 }
 
 // elsewhere is what an edge knows of a sensor that its own connection does not read.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // missesOnce turns the message that has some time into a missed poll.
@@ -105,6 +106,32 @@ func TestAValueIsKnownOnlyWhileSomeConnectionReadsIt(t *testing.T) {
 			time.Sleep(20 * time.Second)
 			if got := f.Value(door, lost-sample.Second) + f.Value(door, lost+2*sample.Second) + f.Value(door, sample.Now()-sample.Second); got != "0?0" {
 				f.t.Errorf("with %s refused the door, it is %s", names[0], got)
+			}
+		})
+	}
+}
+
+func TestAValueHoldsThroughAPauseAndIsUnsureUnlessAnotherEdgeReadIt(t *testing.T) {
+	for _, names := range []string{"a", "ab"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFarm(t, false)
+			pause := sample.Span{From: sample.Now(), To: sample.Now() + 6*sample.Second}
+			for _, isStarved := range []bool{true, false} {
+				for _, name := range names {
+					f.edges[string(name)].seesPauses.Store(true)
+					f.edges[string(name)].starved.Store(isStarved)
+				}
+				time.Sleep(time.Duration(pause.Len()))
+			}
+			got := f.Read(1, door, sample.Span{From: pause.From - 2*sample.Second, To: pause.To + 2*sample.Second})
+			var unsure sample.Spans
+			for _, c := range got.Caveats {
+				if c.Unsure == records.ServerPaused {
+					unsure = unsure.Add(c.Span)
+				}
+			}
+			if len(got.Holes) > 0 || names == "a" && unsure != nil || names == "ab" && !unsure.Covers(pause) || unsure.Len() > pause.Len()+sample.Second {
+				t.Errorf("after a pause for %s, the door has the holes %+v and the caveats %+v", names, got.Holes, got.Caveats)
 			}
 		})
 	}

@@ -42,6 +42,7 @@ type reader struct {
 	heard    sample.Time // When the last message came.
 	ended    sample.Time // When the last connection to have ended was last heard.
 	liveFrom sample.Time // When messages last began to come, or went on after a pause.
+	away     sample.Span // The last time of over a second in which none was read.
 	wrote    sample.Time // When a write was last handed to the farm.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
 	// tookOver is the time of the last takeover's newest message. epoch is the farm's view then.
@@ -55,6 +56,8 @@ type reader struct {
 	// owed has the sensors whose last change it wrote while another edge may have been the writer. That one may never see them change back.
 	owed map[int32]bool
 
+	// version is that of the last catalogue to have its device as it is.
+	version atomic.Uint32
 	// retired is nil until an import has outdated it. relieved is when a later reader was first seen to write.
 	retired  atomic.Pointer[retirement]
 	relieved sample.Time
@@ -157,7 +160,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 		r.takeRetired(ctx, m, how)
 		return
 	}
-	v := r.rivals(sample.Now())
+	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
 	r.held, r.heard = append(r.held, m), m.at
@@ -179,7 +182,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.mu.Unlock()
 
 	if share != "" {
-		if v = r.awaitRivals(ctx, m, v); whole {
+		if whole {
 			r.writeNext(ctx, m, &v)
 		} else {
 			r.takeOver(ctx, &v)
@@ -193,7 +196,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 // mustVouch is for one that has a share. The values go by the connection that vouched last, and are in doubt from its end, so that must be this one.
 func (r *reader) mustVouch(m *held, v *rivals) bool {
 	// An edge that the farm has dropped may have vouched unheard.
-	isOutdone := r.writing && (v.vouched >= r.tookOver || v.lower.Writing) || v.unsettled >= r.tookOver || m.epoch != r.epoch
+	isOutdone := r.writing && (v.vouched >= r.tookOver || v.lower.Writing) || v.unsettled >= r.tookOver || m.epoch != r.epoch || m.regains
 	// Before this, a takeover could void no other connection's doubt.
 	ofAge := m.connected + series.AliveGap
 	return r.hasChanges && (isOutdone || r.tookOver <= ofAge && ofAge < m.at)

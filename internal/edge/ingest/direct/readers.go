@@ -71,14 +71,14 @@ func (all *Readers) Run(ctx context.Context) {
 		if cat == nil || table.Catalog.Version != cat.Version {
 			cat, devices = table.Catalog, Devices(table)
 			all.hasDevices.Store(len(devices) > 0)
-			all.dropOutdated(devices)
+			all.dropOutdated(devices, cat.Version)
 		}
 		if table.View.Edges[table.Self].Role != state.Down {
 			all.epoch.Store(table.View.Epoch)
 		}
 		for _, d := range devices {
 			if slices.Contains(d.placed(table), table.Self) {
-				all.start(ctx, d)
+				all.start(ctx, d, cat.Version)
 			}
 		}
 		if len(devices) > 0 {
@@ -90,7 +90,7 @@ func (all *Readers) Run(ctx context.Context) {
 }
 
 // dropOutdated retires the readers whose devices an import has changed.
-func (all *Readers) dropOutdated(devices []*Device) {
+func (all *Readers) dropOutdated(devices []*Device, version int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for id, r := range all.readers {
@@ -98,7 +98,9 @@ func (all *Readers) dropOutdated(devices []*Device) {
 		if i := slices.IndexFunc(devices, func(d *Device) bool { return d.ID == id }); i >= 0 {
 			next = devices[i]
 		}
-		if !reflect.DeepEqual(next, r.Device) {
+		if reflect.DeepEqual(next, r.Device) {
+			r.version.Store(uint32(version))
+		} else {
 			r.retire(next)
 			delete(all.readers, id)
 		}
@@ -106,13 +108,14 @@ func (all *Readers) dropOutdated(devices []*Device) {
 }
 
 // start does nothing if the device has a reader. That ends by itself once other edges have taken its place.
-func (all *Readers) start(ctx context.Context, d *Device) {
+func (all *Readers) start(ctx context.Context, d *Device, version int) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.readers[d.ID] != nil {
 		return
 	}
 	r := newReader(ctx, all, d)
+	r.version.Store(uint32(version))
 	all.readers[d.ID] = r
 	all.work.Go(func() { r.line.run(d, all.Protocols[d.Protocol]) })
 	all.work.Go(func() {

@@ -17,6 +17,8 @@ type rivals struct {
 	// isUnsure says that the owner or the standby has not answered lately. allSettled is of those two.
 	isUnsure, allSettled bool
 	isUnsureOfHigher     bool
+	// lostTouch is when the last of the edges that have not answered lately did answer, or zero.
+	lostTouch sample.Time
 	// fresh has the statuses that have come lately, from edges that have the same sensors in their catalogues.
 	fresh []Status
 	// hasStalled says that one of them has. vouched and unsettled are the latest of any.
@@ -35,6 +37,9 @@ func (r *reader) rivals(now sample.Time) rivals {
 	defer all.mu.Unlock()
 	for edge, p := range all.peers {
 		rank, s, isFresh := slices.Index(placed, edge), p.statuses[r.ID], now-p.asked <= freshFor
+		if !isFresh {
+			v.lostTouch = max(v.lostTouch, p.asked)
+		}
 		if edge == table.Self || rank < 0 && !isFresh {
 			continue
 		}

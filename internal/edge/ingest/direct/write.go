@@ -29,8 +29,9 @@ type batch struct {
 	part  *field.Part
 	waits []func() error
 	err   error
-	// session is that of its samples.
+	// session and catalog are those of its samples.
 	session uint16
+	catalog uint32
 	// opensView says that it is this edge's first takeover in the farm's view. After a restart of the farm, every value must be reported again.
 	opensView bool
 	// came, unless zero, is when this edge got the readings of its next write.
@@ -43,7 +44,7 @@ type batch struct {
 
 // newBatch takes the newest message that it will have.
 func (r *reader) newBatch(ctx context.Context, m *held) *batch {
-	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(m.epoch)}
+	b := &batch{reader: r, ctx: ctx, place: r.place, came: m.read, session: r.sessionIn(m.epoch), catalog: r.version.Load()}
 	b.checkClock(m)
 	return b
 }
@@ -75,7 +76,9 @@ func (b *batch) hasRoom() bool {
 		}
 		if b.write, b.err = field.InTurn(b.ctx, place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
 			b.write.HeldSince(cmp.Or(b.came, b.write.Arrived))
-			b.part = b.write.Turbine(0, nil)
+			if b.part = b.write.Turbine(0, nil); b.part != nil {
+				b.part.ReadBy(b.catalog)
+			}
 		}
 	}
 	return b.part != nil
@@ -124,6 +127,7 @@ func (b *batch) confirm(m *held) {
 	if b.hasChanges && m.Confirms && !isShown && b.hasRoom() {
 		b.write.Alive(b.part, m.Span, m.at)
 	}
+	b.addPauses(m)
 }
 
 // writeNext writes the share of a message that follows the last one written.

@@ -14,6 +14,9 @@ import (
 // HeldSince dates the write's arrival, before anything is added to it.
 func (w *Write) HeldSince(t sample.Time) { w.Arrived, w.Came, w.untimed = t, t, t }
 
+// ReadBy gives the version of the catalogue by which the part's sensors were read, before any is added to it.
+func (p *Part) ReadBy(version uint32) { p.catalog = version }
+
 // MeasureSlowClock takes how far a sensor's clock was behind this edge's at a source time. If its offset is short of that by over some error,
 // it proposes a new one, for the sensors and times that a function gives. An admin's offset stands.
 func (w *Write) MeasureSlowClock(p *Part, s records.SensorID, source, lag, byOver sample.Time, scope func() records.Clock) {
@@ -47,6 +50,14 @@ func (w *Write) Unbroken(p *Part, span sample.Span) {
 	if first < span.To {
 		p.replayed = append(p.replayed, first)
 	}
+}
+
+// MayHaveHung says that the source may not have sampled a report-on-change sensor in a span of its own times.
+func (w *Write) MayHaveHung(p *Part, s catalog.Sensor, span sample.Span) {
+	offset := offsetAt(w.in.turbine(p.entry.ID).currentClocks(), idOf(s), span.From)
+	n := lastvalue.Notice{Kind: lastvalue.Suspect, Traits: lastvalue.Subscribed, Time: span.From + offset + 1, From: span.To + offset}
+	n.Gateway = p.gateway
+	p.add(s, series.NoticeOf(n))
 }
 
 // Vouch is a Birth that reports no value: the connection vouches for the one that the sensor has.

@@ -32,6 +32,7 @@ type Part struct {
 	last       *spelling
 	misses     int // How many more names have not followed the last as before, than have.
 	gateway    uint32
+	catalog    uint32 // As a series.Reading has it.
 	sources    uint32 // Those of its samples, ORed.
 
 	readings [][]series.Reading // By kind, each sensor's in the order in which they were sent.
@@ -86,7 +87,7 @@ func (p *Part) addNotice(s catalog.Sensor, mode series.Mode, t, sinceBirth sampl
 }
 
 func (p *Part) add(s catalog.Sensor, r series.Reading) {
-	r.Sensor, p.sources = uint16(s.Index), p.sources|r.Source
+	r.Sensor, r.Catalog, p.sources = uint16(s.Index), p.catalog, p.sources|r.Source
 	p.readings[s.Kind] = append(p.readings[s.Kind], r)
 }
 

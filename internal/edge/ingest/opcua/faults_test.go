@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct/directtest"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // at returns a time after noon.
@@ -33,10 +34,13 @@ func good(value, seconds float64) *ua.DataValue {
 	return &ua.DataValue{Value: ua.MustVariant(value), SourceTimestamp: at(seconds)}
 }
 
-// checkTranscript gives a subscription some answers, from a server that can publish nothing again.
+// checkTranscript gives a subscription some answers, from a server that can publish nothing again. Its second item is periodic.
 func checkTranscript(t *testing.T, want string, answers ...*publishResponse) {
 	t.Helper()
 	sub, line := subscribed(10)
+	power := sub.items[0]
+	power.Sensor = &directtest.Device("name,unit,hz,node\npower,,1,i=2", "opc.tcp://plc", "").Sensors[0]
+	sub.items = append(sub.items, power)
 	sub.channel = scripted{answer: func(ua.Request) error { return ua.StatusBadMessageNotAvailable }}
 	for _, answer := range answers {
 		if err := sub.take(t.Context(), answer); err != nil {
@@ -50,11 +54,39 @@ func checkTranscript(t *testing.T, want string, answers ...*publishResponse) {
 }
 
 func TestAValueIsUnknownWhileItsServerHangs(t *testing.T) {
-	const paused = string(direct.ServerPaused)
-	first, quiet := notified(1, 0, good(0, -60)), notified(2, 1)
-	checkTranscript(t, "0 at -60, lost after 1, "+paused+"0 at -60, ", first, quiet, notified(2, 21), notified(2, 21.5), notified(2, 23))
-	checkTranscript(t, "0 at -60, lost after 1, "+paused+"1 at 21.25, ", first, quiet, notified(2, 21), notified(2, 21.5, good(1, 21.25)), notified(3, 23))
-	checkTranscript(t, "0 at -60, 1 at 2, lost after 2, 0 at 21, "+paused, first, quiet, notified(2, 21, good(1, 2), good(0, 21)), notified(3, 23))
+	const paused, before = string(direct.ServerPaused), "0 at -60, 7 at 0.5, 8 at 1, "
+	power := func(sequence uint32, seconds, value float64) *publishResponse {
+		answer := notified(sequence, seconds, good(value, seconds))
+		le.PutUint32(answer.Notification.Data[0].Body[4:], 2)
+		return answer
+	}
+	a, b, c := notified(1, 0, good(0, -60)), power(2, 0.5, 7), power(3, 1, 8)
+	checkTranscript(t, before+"lost after 1, "+paused+"0 at -60, ", a, b, c, notified(4, 21), notified(4, 21.5), notified(4, 23))
+	checkTranscript(t, before+"lost after 1, "+paused+"1 at 21.25, ", a, b, c, notified(4, 21), notified(4, 21.5, good(1, 21.25)), notified(5, 23))
+	checkTranscript(t, before+"1 at 2, lost after 2, 0 at 21, "+paused, a, b, c, notified(4, 21, good(1, 2), good(0, 21)), notified(5, 23))
+}
+
+// pauses notes those of a line's messages.
+type pauses struct {
+	direct.Line
+	list []sample.Span
+}
+
+func (p *pauses) Deliver(m direct.Message) {
+	p.list = append(p.list, m.Pauses...)
+	p.Line.Deliver(m)
+}
+
+func TestAValueHoldsThroughAPauseThatMayBeAStallOrAHang(t *testing.T) {
+	sub, line := subscribed(10)
+	got := &pauses{Line: line}
+	sub.line = got
+	for _, answer := range []*publishResponse{notified(1, 0, good(0, -60)), notified(2, 1), notified(2, 7, good(1, 6)), notified(3, 8)} {
+		must.Do(sub.take(t.Context(), answer))
+	}
+	if line.String() != "0 at -60, 1 at 6, "+string(direct.ServerPaused) || !slices.Equal(got.list, []sample.Span{{From: sample.At(at(1)), To: sample.At(at(6))}}) {
+		t.Errorf("got %s, and the pauses %v", line, got.list)
+	}
 }
 
 func TestAServerThatSampledThroughAStallLosesNothing(t *testing.T) {

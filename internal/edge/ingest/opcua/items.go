@@ -30,6 +30,10 @@ type item struct {
 	isUndated bool
 	// It has had no reading since it was refused, or since a pause of the server's.
 	wasRefused, isLost bool
+	// repeats says that the server has sent one value twice, so it is not quiet for being steady. hasOwnClock says that its times are not by the server's.
+	repeats, hasOwnClock bool
+	// asked is when it was last asked for because it was quiet, and steadyAt the time of the last sample that this gave.
+	asked, steadyAt sample.Time
 }
 
 func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }

@@ -12,9 +12,21 @@ import (
 // So it counts as having sampled only where it published, or dated a reading.
 
 // losePauses makes the report-on-change values unknown wherever a whole message shows no sampling.
+// Only a gap in periodic samples shows that. With none to go by, a stall looks the same as a hang, and the values hold but are unsure.
 func (sub *subscription) losePauses(m *direct.Message) {
-	if pauses := sub.pausesIn(m); pauses != nil {
+	pauses := sub.pausesIn(m)
+	if pauses == nil {
+		return
+	}
+	if m.Lacks == "" {
+		m.Lacks = direct.ServerPaused
+	}
+	if m.Span.From-sub.beat <= sub.longestPause() {
 		sub.lose(m, pauses)
+		return
+	}
+	for _, pause := range pauses {
+		m.Pauses = append(m.Pauses, sample.Span{From: pause.From - sub.sourceLag, To: pause.To - sub.sourceLag})
 	}
 }
 
@@ -65,10 +77,15 @@ func (sub *subscription) noteSampling(m *direct.Message, isWhole bool) {
 		return
 	}
 	var newest sample.Time
+	var hasBeat bool
 	for i := range m.Readings {
 		if r := &m.Readings[i]; !r.Initial {
 			newest = max(newest, r.Time)
+			hasBeat = hasBeat || !sub.items[r.Sensor].OnChange && sub.items[r.Sensor].step() <= sample.Second
 		}
+	}
+	if hasBeat {
+		sub.beat = m.Span.To
 	}
 	if sub.sampled = nil; newest != 0 && m.Span.Len() <= sub.longestPause() {
 		sub.sourceLag = m.Span.To - newest
@@ -123,9 +140,6 @@ func (sub *subscription) lose(m *direct.Message, pauses []sample.Span) {
 			loss := &readings[len(readings)-1]
 			loss.Time, it.isLost = max(loss.Time, it.last.Time), true
 		}
-	}
-	if m.Lacks == "" {
-		m.Lacks = direct.ServerPaused
 	}
 	m.Readings, sub.resumed, sub.isNews = readings, pauses[len(pauses)-1].To, true
 }

@@ -235,6 +235,8 @@ func isTooMuch(err error) bool {
 	return slices.Contains([]ua.StatusCode{ua.StatusBadTooManyOperations, ua.StatusBadRequestTooLarge, ua.StatusBadResponseTooLarge, ua.StatusBadEncodingLimitsExceeded}, code)
 }
 
+var errMiscounted = errors.New("the server gave the wrong number of answers")
+
 // inParts gets an answer for each of some things, in requests of a size that the server takes.
 func inParts[Thing, Answer any](things []Thing, request func([]Thing) ([]Answer, error)) (all []Answer, _ error) {
 	for size := perRequest; len(things) > 0; {
@@ -245,7 +247,7 @@ func inParts[Thing, Answer any](things []Thing, request func([]Thing) ([]Answer,
 		case err != nil:
 			return nil, err
 		case len(answers) != size:
-			return nil, fmt.Errorf("the server gave %d answers for %d nodes", len(answers), size)
+			return nil, fmt.Errorf("%w: %d for %d nodes", errMiscounted, len(answers), size)
 		default:
 			all, things = append(all, answers...), things[size:]
 		}

@@ -42,12 +42,15 @@ type subscription struct {
 	// refusedAt is when some nodes were last refused, or zero if none is.
 	refusedAt  time.Time
 	refusedFor time.Duration
+	// steadyAfter is when quiet nodes may next be asked for.
+	steadyAfter time.Time
 	// wasKeptAlive says that the last answer was a keep-alive with the number that is due, and that no other can have been lost since.
 	// countsKeepAlives says that the server uses up a number for each, against the standard.
 	wasKeptAlive, countsKeepAlives bool
 	// sampled has times since the last whole message at which the server was at work, by its clock. That is sourceLag ahead of the readings'.
 	sampled   []sample.Time
 	sourceLag sample.Time
+	beat      sample.Time // When a whole message last had a sample of a fast periodic sensor.
 	resumed   sample.Time // The end of the server's last pause, while any item is lost.
 }
 
@@ -97,7 +100,9 @@ func (sub *subscription) run(ctx context.Context) error {
 			} else if err != nil {
 				return err
 			} else {
-				heard, err = time.Now(), sub.askAgain(ctx)
+				if heard, err = time.Now(), sub.askAgain(ctx); err == nil {
+					err = sub.askForSteady(ctx)
+				}
 			}
 		}
 		for wait := 50 * time.Millisecond; err != nil; wait = min(2*wait, time.Second) {
@@ -244,6 +249,10 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 	}
 	if it.wasRefused || it.isLost {
 		sub.isNews, it.wasRefused, it.isLost = true, false, false
+	}
+	if it.MayBeSteady && !r.Initial {
+		it.repeats = it.repeats || r.Value == it.last.Value && r.Status == it.last.Status && !it.last.Initial && r.Time-it.last.Time <= 2*it.step()
+		it.hasOwnClock = r.Time < m.Span.From-it.step()-records.OnTime || r.Time > m.Span.To+records.OnTime
 	}
 	// An item's notifications come in order. A failure is dated when it is seen, and the value may then return with the time of its last change.
 	isOutOfOrder := it.OnChange && r.Time <= it.last.Time && (it.isUndated || r.Quality != it.last.Quality) && m.Span.To+records.OnTime >= it.last.Time
