@@ -16,6 +16,13 @@ import (
 // The million seeds from firstOfTurbines on have edges that read turbines themselves: by OPC UA if the seed is even, and else by Modbus.
 const firstOfTurbines = 925_000_000
 
+const (
+	nodeSheet     = "name,unit,hz,on change,node\nmeter,,10,,i=1\ndoor,,10,yes,i=2\nfan,,10,yes,i=3"
+	opcuaLayout   = "farm,turbine,address\n1,1,opc.tcp://one\n1,2,opc.tcp://two\n1,3,opc.tcp://three"
+	registerSheet = "name,unit,hz,on change,register,register type\nmeter,,10,,input 0,uint16\ndoor,,10,yes,input 1,uint16\nfan,,10,yes,input 2,uint16"
+	modbusLayout  = "farm,turbine,address\n1,1,modbus://one\n1,2,modbus://two\n1,3,modbus://three"
+)
+
 var controllerSensors = []string{"meter", "door", "fan"}
 
 // readRun is such a run. It has one fault at a time, so nothing may be missing but for when no edge could reach the turbines.
@@ -27,7 +34,8 @@ type readRun struct {
 }
 
 func TestEdgesReadTurbinesThroughFaults(t *testing.T) {
-	for seed := range uint64(4) {
+	// In the last four, the writer is refused the door, gets it again, or wakes from a short or a long pause.
+	for _, seed := range []uint64{0, 1, 2, 3, 10_035, 10_007, 10_001, 10_027} {
 		t.Run(fmt.Sprint(firstOfTurbines+seed), func(t *testing.T) { playReading(t, firstOfTurbines+seed) })
 	}
 }
@@ -43,11 +51,7 @@ func playReading(t *testing.T, seed uint64) {
 		r.build()
 		r.commission()
 		r.perform()
-		r.sleepUntil(r.end + minute)
-		r.checkAlerts()
-		for sensor := range controllerSensors {
-			r.checkRecord(sensor)
-		}
+		r.checkAll()
 		if !r.isRight() {
 			t.Logf("the controllers: %+v", r.controllers)
 		}
@@ -80,23 +84,37 @@ func (r *readRun) draw() {
 }
 
 func (r *readRun) commission() {
-	sensors := "name,unit,hz,on change,node\nmeter,,10,,i=1\ndoor,,10,yes,i=2\nfan,,10,yes,i=3"
-	layout := "farm,turbine,address\n1,1,opc.tcp://one\n1,2,opc.tcp://two\n1,3,opc.tcp://three"
 	if r.seed%2 == 1 {
-		sensors = "name,unit,hz,on change,register,register type\nmeter,,10,,input 0,uint16\ndoor,,10,yes,input 1,uint16\nfan,,10,yes,input 2,uint16"
-		layout = "farm,turbine,address\n1,1,modbus://one\n1,2,modbus://two\n1,3,modbus://three"
+		r.importSheets(registerSheet, modbusLayout)
+	} else {
+		r.importSheets(nodeSheet, opcuaLayout)
 	}
+	r.addRules()
+	r.sleepUntil(0)
+	r.begun = true
+}
+
+func (r *readRun) importSheets(sensors, layout string) {
 	hq := r.groups[0].api
 	r.check(hq.WaitReady(r.ctx))
 	_, err := hq.ImportCatalog(r.ctx, api.CatalogImport{Sensors: []byte(sensors), Layout: []byte(layout)})
 	r.check(err)
 	r.check(r.groups[1].api.WaitReady(r.ctx))
+}
+
+func (r *readRun) addRules() {
 	for _, text := range []string{"read door | alert if above 0.5", "read meter | alert if silent for 3s"} {
-		_, err := hq.AddRule(r.ctx, api.RuleRequest{Text: text, Confirm: true})
+		_, err := r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Text: text, Confirm: true})
 		r.check(err)
 	}
-	r.sleepUntil(0)
-	r.begun = true
+}
+
+func (r *readRun) checkAll() {
+	r.sleepUntil(r.end + minute)
+	r.checkAlerts()
+	for sensor := range controllerSensors {
+		r.checkRecord(sensor)
+	}
 }
 
 func (r *readRun) checkAlerts() {
