@@ -5,7 +5,7 @@
 **It shows** when an edge is parted from the others just before a gateway stops. The rest raise a provisional silence, counted from the last sample that they heard. The edge returns with a later one.
 The alert is then withdrawn, with its reason, and raised again that much later. The alert that stands is right, but people are told twice.
 
-**No fix is possible.** Until the edge returns, the others have the same input whether or not it heard more.
+**Open.** It can't be mended while ids stay as they are. Until the edge returns, the others have the same input whether or not it heard more.
 
 - To wait for it makes every silence late while an edge is down, against promise 7.
 - To keep the first time leaves an alert that an offline run would not give, against promise 8.
