@@ -88,11 +88,11 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	if len(old) == 0 {
 		return oldSamples{}
 	}
-	hull, firstCame := sample.Span{}, sample.Forever
+	var hull, arrivals sample.Span
 	for s, arrived := range old {
-		hull, firstCame = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm}), min(firstCame, arrived)
+		hull, arrivals = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm}), arrivals.Hull(sample.Span{From: arrived - 1, To: arrived})
 	}
-	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, room: roomAmong(came, firstCame)}
+	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, room: roomAmong(came, arrivals)}
 	if found.anyNew {
 		return found
 	}
@@ -103,15 +103,16 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	return found
 }
 
-// roomAmong is for old samples that began to come at some time. They follow what was on time well before that,
-// and precede the arrival of the last entry that was not on time.
-func roomAmong(entries []log.Entry, firstCame sample.Time) (room sample.Span) {
+// roomAmong is for old samples that arrived in some span. They follow what was on time well before that.
+// Their clock may have run on for as long as entries came with nothing on time.
+func roomAmong(entries []log.Entry, arrivals sample.Span) sample.Span {
+	room := sample.Span{To: arrivals.To}
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Flags&log.Carry != 0:
-		case !dating.OnTime(e.Arrived-e.Span.From, 0):
+		case !dating.OnTime(e.Arrived-e.Span.To, 0):
 			room.To = max(room.To, e.Arrived)
-		case e.Arrived <= firstCame-dating.Tolerance:
+		case dating.OnTime(e.Arrived-e.Span.From, 0) && e.Arrived <= arrivals.From-dating.Tolerance:
 			room.From = max(room.From, e.Span.From)
 		}
 	}
