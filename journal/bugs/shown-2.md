@@ -1,11 +1,11 @@
-# shown-2: `alerts watch` misses a withdrawal during its failover
+# shown-2: a snapshot shows as collecting while its farm has no quorum
 
-**Found by** an independent trial of the pages and clients.
+**Found by** a browser test that failed now and then.
 
-**It showed** when the machine that it watched froze, and a late change withdrew a cleared alert. The watch never said so.
+**Cause.** The status named a lost quorum only if the link was down too. A leader that is left alone can keep its link.
 
-**Cause.** After a failover, an alert was news only if one of its times was recent, or it had begun or ceased to be active. A withdrawal changes neither.
+**Fix.** With the link up, it counts the farm's live edges.
 
-**Fix.** The watch remembers the whole status that it last gave, and tells of any other.
+**Test.** "a leader that is left without its quorum is not taken for a broken link alone", which now plays both.
 
-**Test.** `TestWatchTellsOfAnyNewStatusAfterItsFailover`.
+**Cost.** None.

@@ -1,11 +1,11 @@
-# shown-3: a flood is led by a withdrawn alert
+# shown-3: a press is lost if its button moves
 
-**Found by** an independent trial of the pages and clients.
+**Found by** a browser test in which "Remove…" once opened no dialog.
 
-**It showed** in a flood's row, which took its first turbine, severity and value from withdrawn alerts. So did `alerts list`, an export's README and, by reading, webhooks.
+**Cause.** A read-back or a banner that comes between the press and the release moves the button away, and the browser then gives no click. That is inferred for the failed run, whose read-back was late, and the new test shows it at will.
 
-**Cause.** Each picked the first or gravest alert with no regard to standing.
+**Fix.** A button captures the pointer until that itself moves.
 
-**Fix.** Withdrawn alerts speak for a group only if all of it is withdrawn. An export still counts its seconds from the earliest alert, and says so.
+**Test.** "a press counts though its button moves meanwhile, and not if it is dragged away".
 
-**Test.** "a flood is not led by a withdrawn alert" in the browser, `TestAFloodIsNotLedByAWithdrawnAlert`, `TestAWithdrawnAlertIsNotASnapshotsFirst` and `TestAMessageIsNotLedByAWithdrawnAlert`.
+**Cost.** None.

@@ -9,6 +9,7 @@ import { FleetPage, troubles } from "./fleet";
 import { call, query, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
 import { Field, Problem, useAction } from "./lib/parts";
+import { holdPress } from "./lib/presses";
 import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
 import type { Catalog, CatalogFarm, Fleet, Node, SignInWays } from "./lib/types";
@@ -116,3 +117,4 @@ function App() {
 }
 
 render(<App />, document.getElementById("app")!);
+addEventListener("pointerdown", holdPress);

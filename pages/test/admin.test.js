@@ -165,6 +165,22 @@ test("somebody who is removed at the provider is signed out, and the others stay
   assert.match(await ida.evaluate(async () => (await fetch("/api/v1/users")).text()), /needs the role admin/);
 });
 
+test("a press counts though its button moves meanwhile, and not if it is dragged away", async () => {
+  const tab = await newPage(), button = tab.getByTitle("Change your password");
+  await site.api("POST", "/users", { name: "pat", role: "viewer", password });
+  await signIn(tab, `${site.hq}/rules`, "pat");
+  await button.hover();
+  await tab.mouse.down();
+  await tab.mouse.move(700, 500, { steps: 5 });
+  await tab.mouse.up();
+  await button.hover();
+  assert.equal(await dialog(tab).count(), 0);
+  await tab.mouse.down();
+  await tab.evaluate(() => (document.body.style.paddingTop = "200px"));
+  await tab.mouse.up();
+  await dialog(tab).waitFor();
+});
+
 test("on a phone, a new person among many and a sensor's problems are in view", async () => {
   const phone = await newPage(), name = "z".repeat(40);
   await site.api("POST", "/users", { name: "root", role: "admin", password });

@@ -1,6 +1,6 @@
 // Changing several rules at once, going back, and a leader that is left alone.
 import assert from "node:assert/strict";
-import { alerts, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { alerts, amend, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
 import { apiOf, until } from "./site.js";
 
 const dialog = () => page.getByRole("dialog");
@@ -92,4 +92,8 @@ test("a leader that is left without its quorum is not taken for a broken link al
   const alert = await until("its alert", async () => (await alerts("turbine=1"))[0]);
   await page.goto(`${site.hq}/alerts/${alert.id}`);
   await see(/Not saved yet: .*half (or more )?of the farm's edge machines/);
+  await amend(/api\/v1\/fleet$/, ({ farms: [farm] }) => Object.assign(farm, { link_up: true, edges: edges.map((edge) => ({ ...edge, state: edge.leader ? "live" : "down" })) }));
+  await page.reload();
+  await see("Not saved yet: that needs more than half of the farm's edge machines");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

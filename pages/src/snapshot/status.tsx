@@ -21,7 +21,8 @@ function inWords(p: Picture, { fleet, atHQ }: Site): [Tone, string, string] {
   }
   const farm = fleet?.farms.find((f) => f.id === a.farm);
   const sentByOneEdge = atHQ && !a.snapshot && !!a.received && a.received > (farm?.last_contact ?? "");
-  if (farm && !farm.link_up && sentByOneEdge) return ["warn", "Waiting for the farm's machines", "Not saved yet: that needs more than half of the farm's edge machines."];
+  const lacksQuorum = !a.snapshot && !!farm?.edges.length && 2 * farm.edges.filter((edge) => edge.state === "live").length <= farm.edges.length;
+  if (farm && (farm.link_up ? lacksQuorum : sentByOneEdge)) return ["warn", "Waiting for the farm's machines", "Not saved yet: that needs more than half of the farm's edge machines."];
   if (farm && !farm.link_up) {
     const since = farm.last_contact ? ` since ${when(farm.last_contact)} UTC` : "";
     return ["warn", "Waiting for the link", `Not saved yet: the link has been down${since}${atHQ ? ", or half or more of the farm's edge machines have." : ". This is the farm's own copy."}`];
