@@ -83,8 +83,10 @@ func (s *Stages) runRedating(ctx context.Context) {
 		case <-ticks:
 		}
 		var clocks map[int][]records.Clock
-		var undated []state.Undated
-		s.Ledger.Read(func(farm *state.State) { clocks, undated = maps.Clone(farm.Clocks), farm.Unproved(sample.Now()) })
+		var listed, undated []state.Undated
+		s.Ledger.Read(func(farm *state.State) {
+			clocks, listed, undated = maps.Clone(farm.Clocks), farm.Undated, farm.Unproved(sample.Now())
+		})
 		led := s.Ledger.Led()
 		s.mu.Lock()
 		table, now := s.table.Load(), sample.Now()
@@ -97,6 +99,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 			if l.checkWatches(now); !led {
 				continue
 			}
+			l.endLeftOver(listed, now)
 			if l.takeOverLooks(undated, table.PlacedAt != placedAt, now); l.dates.open != 0 && now >= l.dates.next {
 				due = append(due, l)
 			}

@@ -19,6 +19,8 @@ type waits struct {
 	unread series.Watch // For unreadKinds.
 	// unreported has what the ledger has yet to be told, and the number of the first report that can have it.
 	unreported map[records.Skip]unreportedWait
+	// lookedAt is the ledger's left-over waits for which a last look has been called.
+	lookedAt []records.Skip
 }
 
 type unreportedWait struct {
