@@ -56,3 +56,13 @@ The checker had no room for trends, which cross once in ten minutes (84 kB here)
 
 - `TestACheckedLogDoesNotVouchForDamageThatNobodyHadRead` failed 257 of 500 runs, for the cause in [bare-read](bugs/bare-read.md). The middle of its file was at times a frame's head, which the index also has, so nothing was lost. It now damages the last frame's data, and passed 500 of 500.
 - `TestAFarmThatIsCutOffTellsItsOwnReceiver` gave up its ports for `windsnap up` to take, and once found them taken. It now keeps them, and starts the cluster itself.
+
+## On a computer with several times more work than cores
+
+| Test | Cause | Now |
+|---|---|---|
+| `web`: `TestAnEditIsTriedOnVerdicts`, under `-race` | Its stand-in for headquarters encoded the samples within each request, which has 30 s. That was 80% of its time | They are made once, before the first request |
+| `opcua`: `TestTheSecureChannelAgainstNodeOPCUA` | The server has 10 s for an answer, and CI ran it among the steps that give way. A part that takes 1.4 s took 63 and 95 | CI runs the package with the other tests in real time |
+| `e2e`: small scenarios | Starvation is a fault that their checker is not told of, as above | Not mended |
+
+`TestAShortOutageKeepsTheConnection` passed 40 of 40 runs: its twelve seeds fix which packets are lost. On one seed of the first 300, at least, the farm moves to another machine.

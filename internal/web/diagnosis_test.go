@@ -54,6 +54,7 @@ func raise(t *testing.T, backend *webtest.Backend, site *webtest.Site, text stri
 	for i, a := range webtest.Storm(rule, "s1", len(verdicts)) {
 		a.Key, a.Review.Verdict = plan.Key{Turbine: i + 1}, verdicts[i]
 		backend.Put(a)
+		must.Get(backend.Picture(t.Context(), a.ID(), 0)) // Its samples are made now, and not in a request's limited time.
 	}
 	return rule
 }

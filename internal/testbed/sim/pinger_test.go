@@ -38,3 +38,16 @@ func TestOnlyAnAnsweredPingShowsThatAMessageIsTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayLeavesAFrozenEdgeLongBeforeItsKeepAliveEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway, edge := net.Pipe()
+		defer gateway.Close()
+		go func() { _, _ = io.Copy(io.Discard, edge) }()
+		p, froze := newPinger(), time.Now()
+		p.follow(sample.Now())
+		if err := p.Run(t.Context(), gateway, 30); err == nil || time.Since(froze) != 5*time.Second {
+			t.Errorf("after %v, it ends with %v", time.Since(froze), err)
+		}
+	})
+}
