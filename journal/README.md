@@ -102,6 +102,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [strict-checks](strict-checks.md), [audit](audit.md) | What did the checks excuse, and who checked them? |
 | [standing](standing.md) | Do the manual's waits and withdrawals keep the promises? |
 | [ci](ci.md) | Why did CI take 24 minutes? |
+| [changed-checks](changed-checks.md) | Is each changed test as strict as it was? |
 | [flaky-tests](flaky-tests.md) | Why did tests fail now and then? |
 | [measurements](measurements.md) | Which runs are behind the figures of 0.2.0 and 0.3.0, and which gave none? |
 | [baseline](baseline.md) | What are the figures compared with? |

@@ -35,6 +35,8 @@ func (a *audit) checkAlerts() {
 			a.fail("promise 8, provisional: %s is still provisional", a.describe(alert))
 		case !stands(alert) && alert.Active:
 			a.fail("promise 8, episode: %s is withdrawn, and still active", a.describe(alert))
+		case alert.Standing == api.Confirmed && (hasFixedOrder || a.isForged):
+			a.checkWithout(alert)
 		}
 	}
 	for farm := 1; farm <= a.farms; farm++ {

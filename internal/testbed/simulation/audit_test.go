@@ -22,6 +22,7 @@ type audit struct {
 	reachedBy  map[*sensor][]sample.Time
 	stamped    map[*sensor]map[sample.Time][]*reading
 	violations []string
+	isForged   bool                    // It is of a forgery, so every check runs.
 	faulted    map[[2]string]bool      // By alert and promise.
 	unjudged   map[[2]int]sample.Spans // By farm and rule.
 	predated   map[[2]int]*api.Predated
@@ -182,8 +183,8 @@ func (a *audit) checkFeeds() {
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
 		case h.revision > alert.Revision:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
-		case h.vouched && !stands(alert) && !a.alertWasSurprised(alert):
-			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input", a.describe(alert))
+		case !stands(alert) && !a.gotWhatItLacked(h) && !a.alertWasSurprised(alert):
+			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input that ever came, and without %v", a.describe(alert), h.confirmedWithout)
 		}
 	}
 }

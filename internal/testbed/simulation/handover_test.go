@@ -63,7 +63,7 @@ func TestPicturesGoOnWhenTheFarmsMachineAtHeadquartersFails(t *testing.T) {
 			hq := r.groups[0].machines
 			return hq[slices.IndexFunc(hq, func(m *machine) bool { return m.addr() == *r.groups[1].greeted.Load() })]
 		})
-	}, picturesWithin(1500*milli, 3*second))
+	}, picturesWithin(second, 3*second))
 }
 
 // deputy returns the edge that a farm's first leader briefs.

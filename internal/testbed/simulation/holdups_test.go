@@ -67,7 +67,7 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 	}
 	var changes sample.Spans
 	for _, f := range a.faults {
-		if !f.troubles(alert.Farm) {
+		if !f.troubles(alert.Farm) || a.stallsOthers(f, rule, alert) {
 			continue
 		}
 		lasts := a.spanOfFault(f)
@@ -94,6 +94,18 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 		spans = spans.Union(a.lasting(alert.Farm, ofOneEdge...)) // Each edge then knows alone what it heard.
 	}
 	return spans.Union(changes)
+}
+
+// stallsOthers reports whether a fault is the stall of another rule, or of channels that an alert doesn't read.
+func (a *audit) stallsOthers(f fault, rule *oracle.Rule, alert api.Alert) bool {
+	key := alert.Key
+	if rule.AcrossTurbines() {
+		key = api.Key{}
+	}
+	isStalled := func(s *sensor) bool {
+		return (f.turbine == 0 || f.turbine == s.Turbine) && (f.component == "" || f.component == s.kind.Component)
+	}
+	return f.kind == stallRule && f.rule != 0 && f.rule != alert.Rule || f.kind == stallChannels && !slices.ContainsFunc(a.inputs(rule, key), isStalled)
 }
 
 func (r *run) mayLackQuorum(farm int) sample.Spans {

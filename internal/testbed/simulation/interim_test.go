@@ -103,14 +103,16 @@ func (a *audit) wasNotTheSource(earlier *record, m api.Missing, stream api.Strea
 	return ""
 }
 
-// mayAwaitDates reports whether a stream's own field gateway had so lately had a mishap, or no edge to send to, that its times may still be unproved.
+// mayAwaitDates reports whether a stream's own field gateway had so lately had a mishap, or the backlog of a blackout, that its times may still be unproved.
 func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 	const longestWait = 2*minute + 10*second
 	from := r.sent.sensors[stream]
 	if from == nil || from.gateway.protocol == batch {
 		return false
 	}
-	if r.allAway(stream.Farm).Meets(sample.Span{From: at - longestWait, To: at}) {
+	const proving = 30 * second // A sensor is live for 15 s first, and word of that takes its time.
+	wasBacklog := func(x *reading) bool { return x.taken < at && x.acked > at-proving && !x.isPrompt() }
+	if r.allAway(stream.Farm).Meets(sample.Span{From: at - longestWait, To: at}) && slices.ContainsFunc(from.readings, wasBacklog) {
 		return true
 	}
 	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {

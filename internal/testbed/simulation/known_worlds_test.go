@@ -42,7 +42,7 @@ func TestKnownAnAlertOutlastsMostDisks(t *testing.T) {
 }
 
 func TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow(t *testing.T) {
-	play(t, stalledBacklog(2*minute), nil, func(r *run) {
+	play(t, stalledBacklog(2*minute), hidingAFastClock, func(r *run) {
 		for _, a := range r.listed {
 			for revision := 1; revision < a.Revision; revision++ {
 				earlier, err := r.groups[0].api.Picture(r.ctx, a.ID, revision)

@@ -54,7 +54,8 @@ type history struct {
 	revision                 int      // The highest that any machine has shown.
 	completeAt               api.Time // Its time when it was first shown complete.
 	partial                  bool
-	vouched                  bool // It was shown as confirmed, with no input that it was judged without.
+	vouched                  bool         // It was shown as confirmed, with no input that it was judged without.
+	confirmedWithout         [][]api.Skip // That input, for each time that it was shown as confirmed.
 }
 
 // feeds follows the live feed of every machine.
@@ -118,6 +119,9 @@ func (f *feeds) see(on *machine, a api.Alert) {
 		f.violations = append(f.violations, fmt.Sprintf("promise 1, id: alert %s was shown in snapshots %s and %s", a.ID, h.snapshot, a.Snapshot))
 	}
 	h.vouched = h.vouched || a.Standing == api.Confirmed && len(a.Without) == 0
+	if a.Standing == api.Confirmed {
+		h.confirmedWithout = append(h.confirmedWithout, a.Without)
+	}
 	h.revision = max(h.revision, a.Revision)
 	h.partial = h.partial || a.State == api.Partial
 	if a.State == api.Complete && h.completeAt == 0 {
@@ -211,7 +215,7 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 		c.unsaved[up.N] = append(c.unsaved[up.N], sent)
 		for _, saved := range c.saved[place{c.farm, p.Group}] {
 			// An old leader and a new one may both be connected for a moment.
-			known := isCopy && saved.at < sample.Now() || saved.at < c.began || saved.at > c.began+5*second && sample.Now()-saved.at > 5*second
+			known := isCopy && saved.at < sample.Now() || saved.at < c.began || sample.Now()-saved.at > 100*milli
 			for _, span := range withSamples(p) {
 				again := saved.spans.Clip(span)
 				if saved.content != sent.content {

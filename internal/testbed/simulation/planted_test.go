@@ -57,6 +57,10 @@ var forgeries = []struct {
 	{"an alert a tick late", "promise 8, invented", func(f *forgery) { f.alerts[1].Time += api.Time(100 * milli) }},
 	{"an alert twice", "promise 8, invented", func(f *forgery) { f.repeat(0, 0, "") }},
 	{"an alert's value", "promise 8, value", func(f *forgery) { f.alerts[1].Value += 0.001 }},
+	{"input said to be missing", "promise 8, without", func(f *forgery) {
+		at := f.alerts[1].Time
+		f.alerts[1].Without = []api.Skip{{Turbine: f.raw.Turbine, Kind: f.raw.Kind, Span: api.Span{After: at - api.Time(second), Through: at}}}
+	}},
 	{"an alert that never ends", "promise 8, episode", func(f *forgery) { f.alerts[0].Active = true }},
 	{"a silence unnoticed", "promise 8, missed", func(f *forgery) { f.alerts = f.alerts[:2] }},
 	{"a silence too short", "promise 8, invented", func(f *forgery) { f.alerts[2].Time -= api.Time(second) }},
@@ -114,6 +118,7 @@ func (r *run) auditForgery(genuine []api.Alert, forge func(*forgery)) []string {
 	r.sent.mu.Lock()
 	defer r.sent.mu.Unlock()
 	a := r.newAudit()
+	a.isForged = true
 	a.checkRecords([]*record{rec})
 	a.checkAlerts()
 	return a.violations

@@ -9,8 +9,9 @@ import (
 	"github.com/windsnap/windsnap/api"
 )
 
-// loseRoute keeps one edge from reaching headquarters, for good.
+// loseRoute keeps one edge from reaching headquarters, for good. No time is promised for alerts to get there.
 func (r *run) loseRoute(m *machine) {
+	r.lacksARoute = true
 	for _, from := range r.linkAddrs(m, 0) {
 		for _, h := range r.groups[0].machines {
 			r.cut(from, h.addr())

@@ -8,14 +8,18 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// Each message of the backlog waits for slow disks, and the step is not in the first.
 func TestAStepBackInASlowBacklogIsPutRight(t *testing.T) {
+	play(t, stepInASlowBacklog(), clockShownAt(99*second), oneAlertNear(50*second))
+}
+
+// stepInASlowBacklog has each message of a backlog wait for slow disks. The step is not in the first.
+func stepInASlowBacklog() *script {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].every, s.gateways[0].most, s.sync = second, 333, 200*time.Millisecond
 	s.befall(0, sim.Outage, 20*second, 70*second, 0)
 	s.befall(0, sim.Clock, 22*second, 0, -12)
 	s.trip(rawLimit, 1, 1, 50*second)
-	play(t, s, clockShownAt(99*second), oneAlertNear(50*second))
+	return s
 }
 
 func TestAStepBackIsPutRightIfEachFlushComesNewestFirst(t *testing.T) {
@@ -26,14 +30,18 @@ func TestAStepBackIsPutRightIfEachFlushComesNewestFirst(t *testing.T) {
 	play(t, s, nil, oneAlertNear(60*second))
 }
 
-// Its every message waits for the answer to the last, as a backlog's would.
 func TestASlowClockIsPutRightOnSlowDisks(t *testing.T) {
+	play(t, slowClockOnSlowDisks(), clockShownAt(12*second+90*second+10*second), oneAlertNear(50*second))
+}
+
+// slowClockOnSlowDisks has every message wait for the answer to the last, as a backlog's would.
+func slowClockOnSlowDisks() *script {
 	s := loneTurbine(sparkplug, oldestFirst)
 	s.gateways[0].every, s.sync = 500*milli, 400*time.Millisecond
 	s.befall(0, sim.Clock, 10*second, 0, -3600)
 	s.befall(0, sim.Reboot, 10*second, 2*second, 0)
 	s.trip(rawLimit, 1, 1, 50*second)
-	play(t, s, clockShownAt(12*second+90*second+10*second), oneAlertNear(50*second))
+	return s
 }
 
 // stepsBack has a gateway flush every 5 s. Its clock steps back at some time, and a fault follows before the flush at 55 s.

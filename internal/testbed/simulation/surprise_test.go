@@ -50,7 +50,7 @@ func (a *audit) checkWasSurprised(rec *record) {
 	for _, part := range rec.Raw {
 		span := spanOf(part.Span)
 		for _, s := range a.sensorsOf(part) {
-			if a.wasFoundFast(rec, s) {
+			if a.hidesAFastClock && a.wasFoundFast(rec, s) {
 				isSurprised = true
 				continue
 			}
@@ -75,6 +75,9 @@ func (s *sensor) steppedInto(span sample.Span, saved sample.Time) bool {
 		return span.Has(x.stamp) && x.at > span.To && x.acked > saved-wordTakes
 	})
 }
+
+// hidingAFastClock is for the story of the known issue K11 in both its worlds. A record may then be revised as wasFoundFast says.
+func hidingAFastClock(r *run) { r.hidesAFastClock = true }
 
 // wasFoundFast reports whether a revision has a sample that it calls unverified, and that has since moved
 // because its clock was fast. No sample may have shown that before the revision was saved.

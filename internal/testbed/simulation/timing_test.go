@@ -79,6 +79,9 @@ func (a *audit) checkTimes() {
 		if stands(alert) && !a.unjudged[[2]int{alert.Farm, alert.Rule}].Meets(instant(sample.Time(alert.Time))) {
 			a.checkShownInTime(alert, h)
 		}
+		if hasFixedOrder && !a.lacksARoute {
+			a.checkReachedInTime(alert, h)
+		}
 		from := a.connectedFrom(alert, h, faults)
 		if h.saved == 0 || h.saved > from+deadline {
 			a.fail("promise 3, late: %s was shown saved at %s, and its farm was connected from %s", a.describe(alert), a.when(h.saved), a.when(from))
@@ -148,6 +151,7 @@ func (a *audit) checkShownInTime(alert api.Alert, h *history) {
 		due += replay
 	}
 	met := a.troubles(alert.Farm, sample.Span{From: min(at, due) - second, To: due + second})
+	met = slices.DeleteFunc(met, func(f fault) bool { return a.stallsOthers(f, rule, alert) })
 	if len(met) > 0 {
 		due += second
 	}

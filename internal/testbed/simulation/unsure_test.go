@@ -45,7 +45,7 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	case records.GatewayPaused:
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.ConnectionLost: // A gateway finds that its edge has hung up only when it next sends.
-		return g.stays.endedIn(sample.Span{From: since - clockTolerance, To: a.horizon})
+		return g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:
@@ -57,6 +57,19 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return since <= span.From && a.mayHaveStopped(g.farm).Meets(instant(since))
 	}
 	return false
+}
+
+// nextSend returns when a gateway first sent what it read after some time. With nothing to send, it is now.
+func (g *gateway) nextSend(after sample.Time) sample.Time {
+	next := sample.Now()
+	for _, s := range slices.Concat(g.kinds...) {
+		for _, x := range s.readings {
+			if x.taken > after && x.sent != 0 {
+				next = min(next, x.sent)
+			}
+		}
+	}
+	return next
 }
 
 // fewestEdges returns how few a farm may have had at some time.

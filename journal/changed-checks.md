@@ -1,0 +1,57 @@
+# Is each changed test as strict as it was?
+
+A reader who wrote none of the changes went through every test, checker, oracle and file of test data that was changed or deleted after release 0.4.0 (0e656414).
+Most only gained cases, or followed a new signature. These are the rest. Unless a row gives a run, its verdict comes from reading.
+
+## Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| Expected failures in `direct`, `log`, `receivers`, `uplink` and the simulation | Deleted | Each is now an ordinary test |
+| `state`: `TestInputThatIsTooLateIsDeclared` | Deleted | As strict. Its two assertions are kept for 0.4.0's entries, and new entries must judge that input |
+| `state`'s rig | Applies today's logic | As strict for that. 0.4.0's logic now rests mostly on the replay of recorded ledgers |
+| `mqtt/held_test.go` | No longer asked that nothing is still held | **Looser. Put back** |
+| `mqtt/session_test.go` | Wants a bare end, for one with a code | As strict: there is still no acknowledgement |
+| `opcua`: an overflow, and a server that hangs | Have keep-alives, or a periodic item | Same expectations. A pause with neither is no longer a hole, and has a test of its own: see [anew-2](bugs/anew-2.md) |
+| `presence`: `election.txt` | Is told of the new view | As strict: it wants that view used at once |
+| `hq`: four tests of retention | A farm first tells the date | Same assertions. A new test wants nothing deleted without that |
+| `log`: `bare_test.go`, `remake_test.go` | Damage other places | As strict. The first has all its old places, and the second had missed its aim |
+| `stage`: the reference, `missing.txt`; `promise/oracle`; `audit/check/offline.go` | Follow changes to the language | Still exact. They changed along with the engine, so for these cases the scripts with stated times are the independent evidence |
+| `promise`: `exam.json.zst` | Recorded again | As strict. Today's tests were run on the old recording too, and passed |
+| `web`: `TestAnEditIsTriedOnVerdicts` | One "can't tell" is now "dropped" | Stricter |
+| `e2e/receivers_test.go` | Starts its cluster itself | Same faults and assertions |
+| Simulation: `connection_lost` | Passed if the gateway gave up a connection at any later time | **Looser. Now** within 15 s of its next message. It caught a stand-in gateway that never pinged |
+| Simulation: `checkPredated` | Passed at a clear by hand of any farm and rule | **Looser. Now** only its own |
+| Simulation: a false silence | Passes if the alert and the coverage both say `unjudged` | Looser, and as strict as promise 8. Another check wants that budget to have run out |
+| Simulation: `isListedOutOfStep` | A missed alert passes if its rule lists the span as `ambiguous` | **Looser, and stays.** It widens row 4 below |
+
+## "No fix is possible"
+
+| Bug | Verdict |
+|---|---|
+| [caveat-2](bugs/caveat-2.md) | **Does not hold.** Its test sends a 192 after the 0, so the input does tell, and the entry names a fix that was not built |
+| [caveat-4](bugs/caveat-4.md) | Holds. `bdSeq` doesn't help: it is one higher in both worlds |
+| [K11](bugs/K11.md) | Holds. Either answer breaks promise 4 in one world |
+| [left-204](bugs/left-204.md) | Holds for the first alert's time. That its id can't be kept follows from how ids are made, which is a choice |
+
+## Checks that were loose in 0.4.0
+
+| | What passed | Now |
+|---|---|---|
+| 1 | Any late alert in CI's scenarios | **Still so** on real processes, where a busy computer decides. Seeds now hold each alert to its time at headquarters too. The late alerts of `dips` are [frozen-taker](bugs/frozen-taker.md) |
+| 2 | Seven deleted expected failures | Back |
+| 3 | A false `without`, and any withdrawal after one | Seeds check both, which found [left-doubt](bugs/left-doubt.md). **Still so** in the scenarios' checker and the audit |
+| 4 | A missed alert, where field clocks are out of step | **Still so.** The alerts of the samples as dated are checked exactly, and only those by true times have this excuse |
+| 5 | The revision of a complete record, once a clock is found fast | Only in the two stories of [K11](bugs/K11.md), one of which is its expected failure |
+| 6, 8, 13 | The batch partition, `silence-twice` and `faded-link` | Mended, and strict again |
+| 7 | Three stories set their own time limits | Each is also played without that, as an expected failure of [clock-11](bugs/clock-11.md). They are late by 1, 4 and 59 s |
+| 9 | The revision of a complete record, for a step back into its window | See [seed-71650030](bugs/seed-71650030.md) |
+| 10 | Any alert, during any stall | Removed, which found [seed-1000002](bugs/seed-1000002.md). Seed 71990102 is also late by 2.5 s, after a fast clock is put right in a reboot, and was not traced |
+| 11 | `source_silent` for a switch in a clock's leap, and `not_dated` for a shuffled backlog | The first stays: a real pause gives the same input, and the record says that the clock may have stepped. The second **stays** where stamps have gone back |
+| 12 | `not_arrived` for 130 s after a blackout | Only until 30 s after that stream's backlog |
+| 14 | CI plays no `slow` case | **Still so** |
+| 15 | 1.5 s for pictures as headquarters' machine fails | 1 s again |
+| 16 | A resend within 5 s of its acknowledgement, or of a hello | Within 0.1 s of its acknowledgement |
+| 17 | Three allowances of the scenarios' checker | `unansweredFrom` and `countsFromArrival` go by what the gateway logged as acknowledged, which is all that is known from outside. `trendBytes` **stays** an upper bound, but the simulation checks promise 9 piece by piece |
+
+The checks of `without` and of the time to headquarters run only under the seeds command. In `go test` the order of goroutines is left to chance, so a rare failure there could not be played again.
