@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const quietRules = 100
@@ -20,9 +18,7 @@ func amongQuietRules(t *testing.T, before, play func(f *farm)) {
 		for i := range quietRules {
 			texts = append(texts, fmt.Sprint("read nacelle temp | alert if above ", 101+float64(i)/100))
 		}
-		var config *records.Config
-		f.Read(func(s *state.State) { config = edgetest.NextConfig(s, append(texts, hot+" | clear after 20s")...) })
-		f.Apply(state.Command{Config: config})
+		f.setRules(append(texts, hot+" | clear after 20s")...)
 		before(f)
 		f.runUntil(100)
 		f.inject(faults{lag: 100 * time.Millisecond})

@@ -10,6 +10,12 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
+const (
+	turnLength = 250 * time.Millisecond
+	// longestRation bounds a turn together with the rest after it. One that takes longer is probably waiting for another edge.
+	longestRation = 5 * turnLength
+)
+
 // SetUnread tells the runner where the farm is behind its gateways.
 func (r *Runner) SetUnread(unread mesh.Unread) { r.unread.Store(&unread) }
 
@@ -25,43 +31,41 @@ func (r *Runner) isStillComing(t *task) bool {
 // A review of input that is still coming will have to be made again, and the more often the slower that comes.
 // So all of those together get a fifth of a processor, and the rest goes to reading it.
 type reviewTurn struct {
-	of         *Runner
-	began      time.Time // Zero while it has none.
-	isRationed bool
+	of    *Runner
+	began time.Time // Zero while it has none.
+	// endRation is nil unless it is one of those.
+	endRation func()
 }
 
 // take reports false if the task stops first.
 func (turn *reviewTurn) take(t *task, rank int64) bool {
-	const length = 250 * time.Millisecond
-	if time.Since(turn.began) < length {
+	if time.Since(turn.began) < turnLength {
 		return true
 	}
 	turn.leave()
-	turn.isRationed = turn.of.takeRationed(t, rank)
-	if !turn.isRationed && !turn.of.reviews.Take(t.ctx, rank) {
+	turn.endRation = turn.of.takeRationed(t, rank)
+	if turn.endRation == nil && !turn.of.reviews.Take(t.ctx, rank) {
 		return false
 	}
 	turn.began = time.Now()
 	return true
 }
 
-// takeRationed waits for one of those turns, for as long as a task needs that.
-func (r *Runner) takeRationed(t *task, rank int64) bool {
-	for t.ctx.Err() == nil && r.isStillComing(t) {
+// takeRationed waits for one of those turns, for as long as a task needs that. It returns nil if it has none.
+func (r *Runner) takeRationed(t *task, rank int64) (end func()) {
+	for end == nil && t.ctx.Err() == nil && r.isStillComing(t) {
 		ctx, cancel := context.WithTimeout(t.ctx, time.Second/2)
-		taken := r.rationedReviews.Take(ctx, rank)
-		if cancel(); taken {
-			return true
-		}
+		end, _ = r.rationedReviews.TakeFor(ctx, rank, longestRation)
+		cancel()
 	}
-	return false
+	return end
 }
 
 func (turn *reviewTurn) leave() {
 	switch {
 	case turn.began.IsZero():
-	case turn.isRationed:
-		time.AfterFunc(turns.RestAfter(turn.began), turn.of.rationedReviews.Leave)
+	case turn.endRation != nil:
+		time.AfterFunc(turns.RestAfter(turn.began), turn.endRation)
 	default:
 		turn.of.reviews.Leave()
 	}

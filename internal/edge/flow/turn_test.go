@@ -1,33 +1,37 @@
 package flow
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
 	story(t, hot, func(f *farm) {
-		const fetchTime, length = 900 * time.Millisecond, 90
+		const fetchTime, length, rules = 240 * time.Millisecond, 90, 8
+		f.setRules(slices.Repeat([]string{hot}, rules)...)
 		f.cutOff(1, 5, 100)
 		f.heatUp(1, 10, 15)
 		f.runUntil(100)
-		kinds := sample.KindsOf(edgetest.NacelleTemp)
-		f.runner.SetUnread(mesh.Unread{1: {Kinds: kinds, From: f.at(5)}, 2: {Kinds: kinds, From: f.at(5)}})
+		f.runner.placed.Load().rereads.end() // As if each rule read other sensors.
+		f.runner.SetUnread(mesh.Unread{1: {Kinds: sample.KindsOf(edgetest.NacelleTemp), From: f.at(5)}})
 		f.inject(faults{lag: fetchTime})
 		f.fetches.Store(0)
 		f.replay(1, 5, 20)
 		for s := range sample.Time(length) {
 			f.list(1, 5+s, 6+s)
-			f.list(2, 5+s, 6+s)
 			f.runUntil(101 + s)
 		}
 		if worked := time.Duration(f.fetches.Load()) * fetchTime; worked > length*time.Second/4 {
 			f.t.Errorf("reviews worked for %v of %d s", worked, length)
 		}
-		f.want(life{provisional, confirmed})
+		if sure := slices.DeleteFunc(f.alerts(), func(a *state.Alert) bool { return a.Standing != confirmed }); len(sure) != rules {
+			f.t.Errorf("%d alerts are confirmed", len(sure))
+		}
 	})
 }
