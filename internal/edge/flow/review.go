@@ -236,7 +236,7 @@ func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, rank int64,
 	}
 	r.believeAfresh(t, v)
 	v.advance()
-	if v.done > before {
+	if v.done > before && r.farm.Steady() < began { // Otherwise it may only have waited for an edge that came or went.
 		v.took += sample.Now() - began
 	}
 }

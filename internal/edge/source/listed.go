@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -17,8 +18,8 @@ import (
 // repairsTogether bounds the channels that take in late spans at once. Most of that is waiting for other edges and disks.
 const repairsTogether = 16
 
-// longestRepairRest bounds the pause between two rounds of that.
-const longestRepairRest = 3 * time.Second
+// These bound the pause between two rounds of that: for each carry, since the round may only have waited for another edge, and in all.
+const longestCarryRest, longestRepairRest = 100 * time.Millisecond, 3 * time.Second
 
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
@@ -32,15 +33,20 @@ func (s *Stages) runListed(ctx context.Context) {
 		case <-s.listed:
 		}
 		began := time.Now()
-		s.takeListed(ctx)
+		chans.Drain(s.repairDue)
+		carries := s.takeListed(ctx)
 		// A carry reads from a late span up to the frontier, however short that span is. So while backlogs come, more of them share one.
 		if len(s.Backlogs.Unread()) > 0 {
-			chans.Sleep(ctx, min(3*time.Since(began), longestRepairRest))
+			select {
+			case <-ctx.Done():
+			case <-s.repairDue:
+			case <-time.After(min(3*time.Since(began), time.Duration(carries)*longestCarryRest, longestRepairRest)):
+			}
 		}
 	}
 }
 
-func (s *Stages) takeListed(ctx context.Context) {
+func (s *Stages) takeListed(ctx context.Context) (carries int) {
 	var listed []state.Late
 	var index uint64
 	seen := s.Seen()
@@ -48,6 +54,9 @@ func (s *Stages) takeListed(ctx context.Context) {
 	var work errgroup.Group
 	work.SetLimit(repairsTogether)
 	for _, r := range s.noteLate(listed) {
+		if r.shape.OnChange && r.needsCarry {
+			carries++
+		}
 		work.Go(func() error {
 			s.repair(ctx, r)
 			return nil
@@ -74,6 +83,7 @@ func (s *Stages) takeListed(ctx context.Context) {
 			c.wake()
 		}
 	}
+	return carries
 }
 
 // Seen returns the ledger index up to which this edge's source stages have taken in what is late.
@@ -99,6 +109,9 @@ func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 		if c.needsNoRepair(seen, index) {
 			return true
 		}
+		if !turns.IsPatient(ctx) && c.isWorthARound(index) {
+			chans.Signal(c.repairDue)
+		}
 		select {
 		case <-moved:
 		case <-time.After(time.Until(ends)):
@@ -107,6 +120,13 @@ func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 			return false
 		}
 	}
+}
+
+// isWorthARound reports whether a rule that waits for a channel's repair should end the rest between two rounds.
+// That rest is for switches whose own backlog is still coming.
+func (c *channel) isWorthARound(index uint64) (isListed bool) {
+	c.Ledger.Read(func(farm *state.State) { isListed = farm.LateAt >= index })
+	return isListed && (!c.shape.OnChange || c.Backlogs.Unread().From(c.group) == sample.Forever)
 }
 
 // needsNoRepair reports whether all that the ledger lists of a channel between two indexes is plain samples in this edge's own log.

@@ -78,9 +78,9 @@ type host struct {
 	reader   Reader
 	recorder *recorder.Recorder
 	// Each of these wakes the worker for something that a lane can't do at once.
-	feedsDue, pastDue, reportDue chan struct{}
-	reports                      atomic.Int64 // How many have begun.
-	takers                       takerWatch
+	feedsDue, pastDue, reportDue, repairDue chan struct{}
+	reports                                 atomic.Int64 // How many have begun.
+	takers                                  takerWatch
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
@@ -117,7 +117,7 @@ type Stages struct {
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
+		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), repairDue: signal()},
 		reported: make(chan struct{}), encoding: signal(), listed: signal(),
 		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
 	}
