@@ -6,7 +6,10 @@
 
 **Cause.** Both edges hung up at once.
 
-**Fix.** The writer's old connection goes on with the unchanged sensors until a new one writes. That takes a third session for a moment.
+**Fix.** The writer's old connection goes on with the unchanged sensors until a new one writes.
 At first both wrote under one session's number, and on a server that stamps each reading their overlap was listed as a clock's step.
 
-**Test.** `TestAnImportThatAddsASensorLeavesNoGapInTheOthers` in `edge/ingest/direct`.
+Gaps of 0.1 s stayed. A timer inside node-opcua showed that the server itself stands still for 30 to 60 ms at a time while sessions open and close, even with no security.
+So the new connection now takes over the old one's subscription, adds and deletes items, and passes the readings on to the old one while that lasts.
+
+**Test.** `TestNodeOPCUA/an_import_needs_no_new_session` in `edge/ingest/opcua`, and `TestAnImportThatAddsASensorLeavesNoGapInTheOthers` in `edge/ingest/direct`.

@@ -33,7 +33,7 @@ func (r *reader) retire(next *Device) {
 	if unchanged != "" {
 		r.retired.Store(&retirement{since: sample.Now(), unchanged: unchanged})
 	}
-	if unchanged == "" || !r.status().Writing {
+	if unchanged == "" || !r.status().Live { // Else the next connection may yet take its session over.
 		r.hangUp()
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 const shortestQueue, longestQueue = 10, 10_000
 
-// item is one sensor's monitored item. Its client handle is its place among the device's sensors, from 1.
+// item is one sensor's monitored item. Its client handle is its place among the device's sensors, from 1, after the subscription's former handles.
 type item struct {
 	*direct.Sensor
 	request *ua.MonitoredItemCreateRequest
@@ -62,10 +62,19 @@ func requestFor(s *direct.Sensor, node *ua.NodeID, handle int) *ua.MonitoredItem
 
 // monitor creates an item for each sensor. One that the server refuses costs only itself.
 func (sub *subscription) monitor(ctx context.Context, sensors []direct.Sensor) error {
-	sub.items = make([]item, len(sensors))
+	sub.items = itemsOf(sensors)
+	return sub.askForAll(ctx)
+}
+
+func itemsOf(sensors []direct.Sensor) []item {
+	items := make([]item, len(sensors))
 	for i := range sensors {
-		sub.items[i].Sensor, sub.items[i].granted.StatusCode = &sensors[i], ua.StatusBadNodeIDUnknown
+		items[i].Sensor, items[i].granted.StatusCode = &sensors[i], ua.StatusBadNodeIDUnknown
 	}
+	return items
+}
+
+func (sub *subscription) askForAll(ctx context.Context) error {
 	if err := sub.askForRefused(ctx); err != nil {
 		return err
 	}
@@ -98,7 +107,7 @@ func (sub *subscription) askForRefused(ctx context.Context) error {
 	for i := range sub.items {
 		if it := &sub.items[i]; it.isRefused() {
 			if node, err := sub.nodeID(it.Node); err == nil {
-				it.request, wanted = requestFor(it.Sensor, node, i+1), append(wanted, it)
+				it.request, wanted = requestFor(it.Sensor, node, len(sub.former)+i+1), append(wanted, it)
 			}
 		}
 	}

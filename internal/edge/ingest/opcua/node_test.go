@@ -119,6 +119,32 @@ func TestNodeOPCUA(t *testing.T) {
 		})
 	})
 
+	t.Run("an import needs no new session", func(t *testing.T) {
+		way := newBreaker(t, server.Host)
+		var lines []*directtest.Line
+		for _, sheet := range []string{
+			strings.Replace(sensors, "door,,1,yes,ns=2;s=Door\n", "", 1),
+			strings.Replace(sensors, "counter,", "sampled,,50,yes,ns=2;s=Sampled\ncounter,", 1),
+			sensors,
+		} {
+			lines = append(lines, directtest.Connect(t, client.Subscribe, directtest.Device(sheet, "opc.tcp://"+way.Addr().String(), server.Fingerprint)))
+			lines[len(lines)-1].Await("its values", func(g *directtest.Got) bool {
+				return len(g.Readings["counter"]) > 20 && g.Last("oil") == "61.5" && (len(lines) == 1 || g.Last("door") == "1")
+			})
+			way.Close()
+		}
+		var last float64
+		for i, line := range lines {
+			line.Look(func(g *directtest.Got) {
+				counts := g.Readings["counter"]
+				if i > 0 && counts[0].Value > last || counts[len(counts)-1].Value-counts[0].Value != float64(len(counts)-1) {
+					t.Errorf("after %v, connection %d has %v", last, i, counts)
+				}
+				last = counts[len(counts)-1].Value
+			})
+		}
+	})
+
 	t.Run("browsing drafts a sheet that can be imported", func(t *testing.T) {
 		sheet, leftOut := catalog.Draft(must.Get(client.Browse(t.Context(), device.Address, device.Certificates, "i=85")))
 		cat := must.Get(catalog.InRows(bytes.NewReader(sheet), 1, 1))

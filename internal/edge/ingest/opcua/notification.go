@@ -55,8 +55,8 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 		if len(rest) <= numberSize {
 			return errUnreadable
 		}
-		sensor := le.Uint32(rest) - 1
-		if sensor >= uint32(len(sub.items)) {
+		handle := le.Uint32(rest) - 1
+		if handle >= uint32(len(sub.former)+len(sub.items)) {
 			return errors.New("the server reports a node that it was not asked for")
 		}
 		size := v.readUsual(rest[numberSize:])
@@ -68,7 +68,13 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 			}
 			v = valueOf((*ua.DataValue)(&data), published)
 		}
-		sub.addValue(int32(sensor), &v)
+		sensor := int32(handle) - int32(len(sub.former))
+		if sensor < 0 {
+			sensor = sub.former[handle]
+		}
+		if sensor >= 0 {
+			sub.addValue(sensor, &v)
+		}
 		rest = rest[numberSize+size:]
 	}
 	return nil

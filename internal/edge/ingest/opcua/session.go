@@ -21,6 +21,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/uastatus"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
 )
 
@@ -41,7 +42,8 @@ type Client struct {
 	// Servers gives the host:port of each that the layout names. It is nil where a person names the server.
 	Servers func() []string
 
-	mu sync.Mutex
+	mu      sync.Mutex
+	tenures map[direct.ID]*tenure
 }
 
 // UntrustedError says that a server has shown a certificate that nobody has vouched for.
@@ -260,7 +262,7 @@ func ask[Answer any](ctx context.Context, s *session, request ua.Request) (*Answ
 	answer := new(Answer)
 	switch request.(type) {
 	case *ua.GetEndpointsRequest, *ua.CreateSessionRequest, *ua.ActivateSessionRequest, *ua.ReadRequest, *ua.BrowseRequest, *ua.BrowseNextRequest,
-		*ua.CreateSubscriptionRequest, *ua.CreateMonitoredItemsRequest, *ua.PublishRequest, *ua.RepublishRequest:
+		*ua.CreateSubscriptionRequest, *ua.CreateMonitoredItemsRequest, *ua.DeleteMonitoredItemsRequest, *ua.PublishRequest, *ua.RepublishRequest:
 	default:
 		return answer, fmt.Errorf("windsnap only reads, and sends no %T", request)
 	}

@@ -39,6 +39,10 @@ type subscription struct {
 	message        direct.Message
 	isNews         bool // The warnings may have changed, or which items are read.
 
+	// former has, for each handle that earlier connections had, its item's place or -1. asks is as in a tenure.
+	former []int32
+	asks   chan chan<- *subscription
+
 	// refusedAt is when some nodes were last refused, or zero if none is.
 	refusedAt  time.Time
 	refusedFor time.Duration
@@ -54,19 +58,38 @@ type subscription struct {
 	resumed   sample.Time // The end of the server's last pause, while any item is lost.
 }
 
+var errYielded = errors.New("the next connection has the subscription")
+
 // Subscribe is a direct.Protocol.
 func (c *Client) Subscribe(ctx context.Context, d *direct.Device, line direct.Line) error {
-	s, err := c.open(ctx, d.Address, d.Certificates)
-	if err != nil {
-		return err
+	own, before := c.hold(d)
+	defer close(own.ended)
+	err := c.subscribe(ctx, line, own, before)
+	if errors.Is(err, errYielded) {
+		return own.follow(ctx, line)
 	}
-	defer s.close(ctx)
-	if !s.started.IsZero() {
-		line.Started(sample.At(s.started))
+	return err
+}
+
+func (c *Client) subscribe(ctx context.Context, line direct.Line, own, before *tenure) (err error) {
+	d, sub := own.device, before.yield(ctx)
+	start := func() error { return sub.adopt(ctx, d.Sensors, line, before) }
+	if sub == nil {
+		sub, start = &subscription{line: line, next: 1, isNews: true}, func() error { return sub.begin(ctx, d.Sensors) }
+		if sub.session, err = c.open(ctx, d.Address, d.Certificates); err != nil {
+			return err
+		}
 	}
-	sub := &subscription{session: s, line: line, next: 1, isNews: true}
-	if err := sub.begin(ctx, d.Sensors); err != nil {
-		return s.user.explain(plain(err))
+	defer func() {
+		if !errors.Is(err, errYielded) {
+			sub.close(ctx)
+		}
+	}()
+	if sub.asks = own.asks; !sub.started.IsZero() {
+		line.Started(sample.At(sub.started))
+	}
+	if err := start(); err != nil {
+		return sub.user.explain(plain(err))
 	}
 	return plain(sub.run(ctx))
 }
@@ -99,6 +122,8 @@ func (sub *subscription) run(ctx context.Context) error {
 				err = broken.by // This answer is not acknowledged either, so both can still be had.
 			} else if err != nil {
 				return err
+			} else if sub.isYielded() {
+				return errYielded
 			} else {
 				if heard, err = time.Now(), sub.askAgain(ctx); err == nil {
 					err = sub.askForSteady(ctx)
