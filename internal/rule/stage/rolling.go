@@ -37,7 +37,7 @@ func newRolling(g aggregate, window sample.Time, inputs [][]int, in, out *stream
 	panes, keys := int(window/plan.Tick), len(out.keys)
 	r := &rolling{
 		aggregate: g, in: in, out: out, inputs: inputs, window: window, panes: panes,
-		merges: !slices.Equal(in.keys, out.keys),
+		merges: !slices.Equal(in.keys, out.keys) || slices.ContainsFunc(inputs, func(members []int) bool { return len(members) > 1 }),
 		pane:   make([]partial, len(in.keys)), good: filled(len(in.keys), never),
 		head: make([]partial, keys), live: make([]bool, panes*keys),
 	}
