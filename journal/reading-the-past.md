@@ -14,7 +14,7 @@ The same load took from 0.7 to 1.4 cores an edge, minutes apart.
 | 66 | A helping that follows the farm, rationed reviews, reads in turn, narrow fetches | 2.9 s | 9.5 s, the only late one |
 | 56 | And peeks | 1.5 s | 0.25 s |
 
-The four changes of the third row were not run apart. In virtual time, each but the reads' turns has a test that fails without it alone. The last two runs kept their data in memory.
+The four changes of the third row were not run apart. In virtual time, each but the reads' turns has a test that fails without it. The last two runs kept their data in memory.
 
 ## The gate
 

@@ -16,3 +16,5 @@ Sensors that all repeat just under 2.5 times a second (K44) are such an overload
 
 **On the link,** starved edges also send more [padding](../flaky-tests.md#padding-on-starved-machines). Each has its own budget, so a farm whose lead keeps moving could exceed the test bed's allowance of bytes.
 That has not been seen since there is a budget. Padding repeats no sample, which is what promise 9 forbids, so it has no expected failure.
+
+**One more loop that fed itself** is mended in [behind-1](behind-1.md). `storm` on three cores was not repeated.

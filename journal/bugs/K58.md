@@ -13,3 +13,5 @@ The audit also reports the one that waited for the whole outage under promise 12
 
 Two runs of seed 310 on release 0.4.0 had three overloaded cores. Such alerts were seen 26 and 34 s after the return.
 In the slower, records of a rule across turbines still listed a step as `marker_not_arrived`, open, when the audit ended 72 s after the return. That was not diagnosed, and the other run didn't have it.
+
+**Since tasks that may alert [read their past first](../reading-the-past.md),** seed 310 still had 11 late alerts on eight cores, 9 to 15 s after the return, and the one that waited for the whole outage. So the order of reviews is not the cause, or not the only one. Nine of them read a switch or a gate. Their carries were not profiled.

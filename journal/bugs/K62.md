@@ -29,3 +29,5 @@ With 20 turbines on three overloaded cores, the 20 s after the return took 43 CP
 Looks at field gateways' clocks took 4.5, starting feeds 2.0, and tasks' reads 2.0. Looks give way to the rest, but then take the other processor. Nothing was changed.
 
 On [separate 2-core machines](../fleet.md), field gateways that kept their samples through a cut of 20 s took 165 and 173 s to catch up. Alerts in that backlog waited for up to 132 s.
+
+**Since tasks that may alert [read their past first](../reading-the-past.md),** seed 7712 had no late alert, in one run on eight cores. The full-size scenario was not repeated.

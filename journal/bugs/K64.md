@@ -22,3 +22,5 @@ A longer wait before it goes live would only move the moment.
 With one lane a second and faster reads, alerts after nine edges returned reached HQ within 1.3 s in a full-size `peak-failure` (seed 51007), and within 0.81 s with 20 turbines. A lane still starts cold.
 
 On release 0.4.0, three runs on an idle computer had no late alert. Seed 9323, on a busy one, had none after a return, and one other that reached HQ 0.2 s late.
+
+**Since tasks that may alert [read their past first](../reading-the-past.md),** `peak-failure`, seed 9323, had no violation with 60 turbines on eight cores. A lane still starts cold, and a storm just after a return was not measured.

@@ -22,3 +22,5 @@ So it helps where an edge has a processor to spare, and may hurt where it has no
 **Test.** `TestNoWorkWaitsForPatientWork` in `internal/base/turns`.
 
 **Left.** The limit is still missed. Reviews go two at a time, those with least to read first, so a long backlog's wait behind hundreds of short ones. One other alert of that run came 3.5 s late, just after the gateway's return.
+
+**Since tasks that may alert [read their past first](../reading-the-past.md),** one run of seed 9321 was begun. The edges filled its eight cores, and it was stopped before its check.

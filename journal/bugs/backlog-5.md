@@ -31,3 +31,5 @@ A gateway that dies after that message gives the same input, and `not_arrived` w
 The squeezed run was not repeated.
 
 **Left.** The lateness, which [backlogs](../backlogs.md#what-is-left) has, and that 0.8% of the link. A new connection to headquarters knows of no earlier seam ([failover-seam](failover-seam.md)). And a gap waits only 30 s for the ledger to list its seam.
+
+**Since tasks that may alert [read their past first](../reading-the-past.md),** seed 8802 had 61 late alerts with 40 turbines on eight cores, and no other violation. That entry has the profile, and two kinds of needless work that are left in it.

@@ -41,8 +41,10 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 	if v.done >= t.skipped.To {
 		t.skipped = sample.Span{}
 	}
-	t.reviewAt = sample.Now() + min(max(restFactor*v.took, shortestRest), longestRest)
-	t.restUntil = sample.Now() + min(restFactor*v.took, longestSharedRest)
+	took := min(v.took, t.lastTook) // One alone may only have waited for a source stage.
+	t.lastTook = v.took
+	t.reviewAt = sample.Now() + min(max(restFactor*took, shortestRest), longestRest)
+	t.restUntil = sample.Now() + min(restFactor*took, longestSharedRest)
 	r.schedule(t)
 	r.unsecured.add(t)
 	r.news.add(t)
