@@ -18,3 +18,7 @@ Detecting a frozen process by its timers failed: an edge that is cut off from bo
 **Cost.** Those waits, for that turbine's messages.
 
 **Test.** Seeds 925010035, 925010007, 925010001 and 925010027 in `TestEdgesReadTurbinesThroughFaults`.
+
+**Open.** Seed 9103 did not show it in two later runs, but seed 9104 does in both of two. After each of two blackouts, the switches of an OPC UA turbine whose clock is 1.4 s slow are unknown for the first 0.7 and 1.3 s of its samples.
+By reading, a new connection vouches from its arrival, by the edge's clock, unless its samples are timely (`connection.Deliver`). Vouching by the server's clock was not tried: after a short break, that would come before the last connection's doubt, and void it.
+`go run ./audit -seed 9104 -fail-on needless-partial` shows it.
