@@ -20,6 +20,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | `promise`: `exam.json.zst` | Recorded again | As strict. Today's tests were run on the old recording too, and passed |
 | `web`: `TestAnEditIsTriedOnVerdicts` | One "can't tell" is now "dropped" | Stricter |
 | `e2e/receivers_test.go` | Starts its cluster itself | Same faults and assertions |
+| `flow/turn_test.go` | Has eight rules whose fetches take 240 ms, for one whose take 900 | The same limit. **Looser** in that it no longer wants the alerts provisional first, and rations no long fetch |
 | Simulation: `connection_lost` | Passed if the gateway gave up a connection at any later time | **Looser. Now** within 15 s of its next message. It caught a stand-in gateway that never pinged |
 | Simulation: `checkPredated` | Passed at a clear by hand of any farm and rule | **Looser. Now** only its own |
 | Simulation: a false silence | Passes if the alert and the coverage both say `unjudged` | Looser, and as strict as promise 8. Another check wants that budget to have run out |
@@ -29,10 +30,12 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 
 | Bug | Verdict |
 |---|---|
-| [caveat-2](bugs/caveat-2.md) | **Does not hold.** Its test sends a 192 after the 0, so the input does tell, and the entry names a fix that was not built |
+| [caveat-2](bugs/caveat-2.md) | **Does not hold.** Its test sends a 192 after the 0, so the input does tell, and the entry names a fix that was not built. It is now an open bug |
 | [caveat-4](bugs/caveat-4.md) | Holds. `bdSeq` doesn't help: it is one higher in both worlds |
 | [K11](bugs/K11.md) | Holds. Either answer breaks promise 4 in one world |
-| [left-204](bugs/left-204.md) | Holds for the first alert's time. That its id can't be kept follows from how ids are made, which is a choice |
+| [left-204](bugs/left-204.md) | Holds for the first alert's time. That its id can't be kept follows from how ids are made, which is a choice. It is now an open bug |
+| [K59](bugs/K59.md) | Holds. The farm never has the sample, unless it breaks promise 10 |
+| [wrench-2](bugs/wrench-2.md) | Holds. The two sites have stored the same catalogue |
 
 ## Checks that were loose in 0.4.0
 
@@ -45,7 +48,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | 5 | The revision of a complete record, once a clock is found fast | Only in the two stories of [K11](bugs/K11.md), one of which is its expected failure |
 | 6, 8, 13 | The batch partition, `silence-twice` and `faded-link` | Mended, and strict again |
 | 7 | Three stories set their own time limits | Each is also played without that, as an expected failure of [clock-11](bugs/clock-11.md). They are late by 1, 4 and 59 s |
-| 9 | The revision of a complete record, for a step back into its window | See [seed-71650030](bugs/seed-71650030.md) |
+| 9 | The revision of a complete record, for a step back into its window | **Still so**, while [seed-71650030](bugs/seed-71650030.md) is open. Without it, seeds 71500029 and 71800139 failed at both commits that were tried |
 | 10 | Any alert, during any stall | Removed, which found [seed-1000002](bugs/seed-1000002.md). Seed 71990102 is also late by 2.5 s, after a fast clock is put right in a reboot, and was not traced |
 | 11 | `source_silent` for a switch in a clock's leap, and `not_dated` for a shuffled backlog | The first stays: a real pause gives the same input, and the record says that the clock may have stepped. The second **stays** where stamps have gone back |
 | 12 | `not_arrived` for 130 s after a blackout | Only until 30 s after that stream's backlog |
@@ -55,3 +58,5 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | 17 | Three allowances of the scenarios' checker | `unansweredFrom` and `countsFromArrival` go by what the gateway logged as acknowledged, which is all that is known from outside. `trendBytes` **stays** an upper bound, but the simulation checks promise 9 piece by piece |
 
 The checks of `without` and of the time to headquarters run only under the seeds command. In `go test` the order of goroutines is left to chance, so a rare failure there could not be played again.
+
+The changes of this last table, and the argument of `frozen-taker`, have had no second reader.
