@@ -100,9 +100,10 @@ func (a *audit) isJudged(farm, rule int, at sample.Time) bool {
 
 // bestFit returns what is wrong with a rule's alerts, on the guess that suits them best.
 func (a *audit) bestFit(farm, rule int, got []api.Alert) []string {
-	best := guess{}
+	best, all := guess{}, guess{}
 	wrong := a.fit(farm, rule, got, best)
 	for _, doubt := range a.doubts(farm, rule) {
+		all[doubt.start] = sample.Forever
 		for _, cut := range doubt.cuts {
 			if len(wrong) == 0 {
 				return nil
@@ -113,6 +114,10 @@ func (a *audit) bestFit(farm, rule int, got []api.Alert) []string {
 				best, wrong = next, left
 			}
 		}
+	}
+	// The farm may have had all that was sent, though no one gateway's share of that fits any better.
+	if len(wrong) > 0 && len(all) > 1 && len(a.fit(farm, rule, got, all)) == 0 {
+		return nil
 	}
 	return wrong
 }
