@@ -13,8 +13,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [inlet-4](inlet-4.md) | After a step back of a source with only heartbeats, a switch keeps its old value, unmarked | Open |
 | [inlet-5](inlet-5.md) | A slow clock's heartbeats hide an outage | Open |
 | [trace-3](trace-3.md) | After a clear by hand, a slow clock hides the next fault, unmarked | Open |
-| [behind-1](behind-1.md) | When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late | Open |
-| [strain-3](strain-3.md) | after a dozen edits of its rules, a farm stops alerting | Open |
+| [behind-1](behind-1.md) | When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late | Mended |
+| [strain-3](strain-3.md) | after a dozen edits of its rules, a farm stops alerting | Mended |
 | [judge-5](judge-5.md) | A report-on-change value is not tested as its gate opens, so a short gate can miss an alert (also pilot-4) | Open |
 | [pilot-5](pilot-5.md) | A report-on-change fault that returns within a second after the clear time may not ring again | Open |
 | [judge-3](judge-3.md) | A rule on trends that goes by a station is accepted and never alerts | Open |
@@ -71,15 +71,15 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [caveat-25](caveat-25.md) | With `on change` left empty for a node whose server sends only changes, a steady value misses its `for` alert and raises a false silence | Open |
 | [caveat-24](caveat-24.md) | an import that adds a node loses a moment of the others | Open |
 | [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
-| [strain-7](strain-7.md) | with no quorum, each new alert copies all the pending ones | Open |
+| [strain-7](strain-7.md) | with no quorum, each new alert copies all the pending ones | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K65](K65.md) | a gateway's backlog is judged late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [K69](K69.md) | alerts are late under several faults at once | Open |
-| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Open |
+| [K69](K69.md) | alerts are late under several faults at once | Mended |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended |
 | [caveat-16](caveat-16.md) | An expired key that was replaced twice renews, and HQ takes it for the farm | Open |
 | [caveat-13](caveat-13.md) | A total of totals shows a false drop as one member leaves and another returns, and a clear under 3 s can end an alert whose probe fell silent | Open |
 | [left-206](left-206.md) | In a group, a second sensor's same alarm code doesn't ring after a gap of 80 s | Open |
@@ -120,9 +120,9 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [left-613](left-613.md) | A mail server that hangs holds a recipient's mail for 10 minutes, and 64 refused messages hold up a webhook's whole queue | Open |
-| [left-614](left-614.md) | After an outage on a slow link, an active critical alert waits behind thousands of older ones | Open |
-| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Open |
-| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | Open |
+| [left-614](left-614.md) | After an outage on a slow link, an active critical alert waits behind thousands of older ones | Mended |
+| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Mended |
+| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
 | [office-19](office-19.md) | An account that is limited to a farm during HQ's upgrade is spoilt | Open |
 | [office-17](office-17.md) | A one-farm account can't read its own turbines' clock offsets | Open |
 | [office-20](office-20.md) | Requests that come together pass the limit of 20 snapshots by hand | Open |

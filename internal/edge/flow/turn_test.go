@@ -7,7 +7,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -24,14 +23,13 @@ func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
 		f.fetches.Store(0)
 		f.replay(1, 5, 20)
 		for s := range sample.Time(length) {
-			f.list(1, 5+s, 6+s)
+			f.list(1, 5, 6)
 			f.runUntil(101 + s)
 		}
 		if worked := time.Duration(f.fetches.Load()) * fetchTime; worked > length*time.Second/4 {
 			f.t.Errorf("reviews worked for %v of %d s", worked, length)
 		}
-		if sure := slices.DeleteFunc(f.alerts(), func(a *state.Alert) bool { return a.Standing != confirmed }); len(sure) != rules {
-			f.t.Errorf("%d alerts are confirmed", len(sure))
-		}
+		f.runUntil(130 + length)
+		f.want(slices.Repeat([]life{{provisional, confirmed}}, rules)...)
 	})
 }
