@@ -32,3 +32,6 @@ In 1000366, 1005181, 1020104, 3009638, 3019699, 4012267 and 4014195 samples besi
 
 `TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset` shows it on a whole farm, as an expected failure. A clock goes from 5 s fast to 5 s slow, and one sensor pauses within that flush.
 Its last 3 s keep the old offset, so they lie 10 s early, as `unverified`. The gateway's other sensors are dated rightly, so the farm could have known.
+
+**An attempt.** A sensor's unverified samples were given the offset that the other sensors had at those stamps of the same message. That misdated 9 of the shuffled backlogs in `TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart`.
+With only witnesses that had come on time, those passed, but the story still failed: dating doubts those samples only after the pause, when their arrival is about to count as settled. It was undone.

@@ -6,8 +6,10 @@
 
 **Cause.** The old id came back with its old sample, so it inherited nothing. But both imports had made that sample unknown.
 
-**Fix.** If the value was known under the other id, it is logged as reported just after the import.
+**Fix.** If the value was known under the other id, it is logged as reported just after the import, with a notice that ends the imports' doubts.
 
 **Test.** `TestASteadyValueGoesToItsSensorsNewIDAndBack`.
 
-**Cost.** A value that had not changed meanwhile is unknown for 2 s, as after any such report. One that was unsure stays unknown.
+**Cost.** A value that was unsure stays unknown.
+
+**What failed.** The report alone. That counts only after 2 s, and the rule was then blind for 10 s more.

@@ -10,6 +10,10 @@ Only this edge's watches saw the step, and it could not report their waits. The 
 The samples were listed as late all the same, so the uplink pulled them at once: `AwaitsDates` found no wait.
 The pieces went out of order, and `steppedHoles` joins samples that are up to 1 s apart, which gave the span that was too long.
 
-**Fix, not made or tried.** When a field gateway's stray is listed as late, have the primary give it to its watches before a pull can take it.
+A story showed worse: with a longer cut, the step was never corrected, and an alert stood at a wrong time.
 
-**Test.** The seed is an expected failure.
+**Fix.** When strays are listed, the primary gives its watches those that came after all that they have had (`source/strays.go`). A pull also respects a wait that the ledger has yet to hear of.
+
+**Tests.** `TestAStepBackIsCorrectedWhileTwoEdgesAreCutApart`, and the seed.
+
+**Cost.** One more read of the other edges' logs for each such listing. The parted edge gets no new offset, so its alerts are first raised at the wrong time, and then moved.

@@ -9,7 +9,9 @@ In one seed, 24 s of them lay 12 s early. In the other, 22 s lay an hour early. 
 The backlog's first message is on time, and so counts as live. Both neighbours are then of the new clock, and the earliest time allowed is the step itself.
 No offset fits above that, so `place` falls back on the neighbours' own.
 
-**The fix to make.** If both neighbours are of one chain, whose stamps all follow the run's, take the last live piece before that chain as the earlier neighbour.
-In a trial, that ended the shift in both seeds, and the package's tests passed. Seed 71850954 then still failed, since its rules' coverage listed an hour as `predated`. That was not traced, and no sweep was run.
+**Fix.** If both neighbours are of one fast chain, whose stamps all follow the run's, the last live piece before that chain is the earlier neighbour.
+Seed 71850954 then listed an hour as `predated`. A copy had kinds on both sides of the step, and its whole span passed for late samples. Such an entry no longer counts.
 
-**Test.** `go run ./internal/testbed/seeds 71850479`.
+**Tests.** `TestABacklogThatComesNewestFirstFollowsNoLaterStep`, and both seeds.
+
+**Cost.** None.

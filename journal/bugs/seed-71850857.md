@@ -9,6 +9,8 @@ This one had last seen a sample at 5 s. The clock stepped back 12 s at 20 s, and
 The watch went on from its old sample, so it saw a pause and no step. It dated each message with no offset, found that the message had one, and prolonged its doubt. That had not ended when the story did, at 214 s.
 Snapshots of the turbine waited for the full two minutes of `LongestHold`. As read from the code, a new alert's record would have waited too, and the alert itself would not.
 
-**Fix, not made.** Have `newChannel` clear its kind's part of that watch. With this tried, the seed passed. It was run on no other seed.
+**Fix.** A new channel clears its kind's part of that watch.
 
-**Test.** The seed is an expected failure.
+**Test.** `TestAClockThatWasCorrectedElsewhereHoldsUpNoRecord`. The seed had moved off the bug.
+
+**Cost.** None.

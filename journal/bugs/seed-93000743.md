@@ -2,4 +2,6 @@
 
 **Found by** an independent test of the engine and its checks.
 
-**Open.** No fix has been tried.
+**How it shows.** A clock steps back 12 s in an outage, and the backlog comes in no order. Three partial first records have about a second of two runs of one sensor, and don't declare that.
+
+**Open.** The cause has not been traced. The attempt in [clock-drawn](clock-drawn.md) only moved the second.

@@ -63,6 +63,12 @@ func (l *lender) neighbours(r run) (before, after *piece) {
 	if i < len(l.live) {
 		after = l.live[i]
 	}
+	// A backlog's newest part may come first, and be live. Its older runs lie before all of that chain.
+	if before != nil && after != nil && before.chain == after.chain && before.chain.pieces[0].first > r[len(r)-1].last && before.offset < 0 {
+		for ; i > 0 && l.live[i-1].chain == after.chain; i-- {
+			before = l.live[max(0, i-2)]
+		}
+	}
 	return before, after
 }
 

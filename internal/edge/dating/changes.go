@@ -70,7 +70,7 @@ func (f *follower) own() sample.Time {
 
 func (f *follower) date(s *Sample) (offset sample.Time, unverified bool) {
 	switch own, beside := f.own(), f.beside(s); {
-	case beside == nil:
+	case beside == nil, s.outlasts(beside):
 	case !OnTime(s.lag(), own), beside.arrived == s.Arrived, agree(beside.offset, own):
 		return beside.offset, beside.unverified
 	case own == 0 && distance(beside.arrived, s.Arrived) <= sample.Second:
@@ -78,6 +78,12 @@ func (f *follower) date(s *Sample) (offset sample.Time, unverified bool) {
 	}
 	offset = f.alone(s)
 	return offset, offset == 0 && f.kinFoundFast(s)
+}
+
+// outlasts reports whether a change came at its own stamp, and after the last of a fast clock's piece's chain. That clock may have been put right.
+func (s *Sample) outlasts(p *piece) bool {
+	isLater := func(other *piece) bool { return other.arrived >= s.Arrived }
+	return p.offset < 0 && OnTime(s.lag(), 0) && s.Arrived-p.arrived > Tolerance && !slices.ContainsFunc(p.chain.pieces, isLater)
 }
 
 // kinFoundFast reports whether the clock of another of the gateway's switches has proved fast since the change before one.

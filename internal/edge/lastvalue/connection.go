@@ -49,7 +49,7 @@ func (s *Sensor) Connections(changes []Change) (open []Connection) {
 			doubts = append(doubts, n)
 		case n.Kind == Unbind:
 			freed = append(freed, n.Entry.Taker)
-		case n.Kind == Affirm || n.Kind == Resume:
+		case n.Kind == Affirm || n.Kind == Resume && n.Gateway != 0:
 			c := Connection{Taker: n.Entry.Taker, Replaced: replaced, affirm: n}
 			c.hear(changes)
 			if !c.weigh(doubts) && !slices.Contains(freed, c.Taker) && n.Time+1 < replaced {

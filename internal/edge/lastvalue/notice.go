@@ -17,7 +17,7 @@ const (
 	// Affirm says that a connection has reported the value, perhaps with its old time, and vouches for it from now on.
 	Affirm Kind = iota
 	// Resume is an Affirm with no report: its connection has outlasted its edge's absence.
-	// It ends only the Doubts about its gateway's connections.
+	// It ends only the Doubts about its gateway's connections. One with no gateway ends those of imports.
 	Resume
 	// Doubt says that the connection which began at From has ended. A value that arrived before it is no longer known.
 	// An Affirm since From voids it.

@@ -56,10 +56,10 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 		was, heir := gone.sensor(l.Sensor), heirs.sensor(index)
 		switch l.Sensor = index; {
 		case countThrough(heir.kept, b.At+mostAhead) > 0 && l.IsSample():
-			// The id is back, and imports have cast doubt on it. A report ends that.
+			// The id is back, and imports have cast doubt on it.
 			if !heir.value.IsReportedAfter(b.At) && was.isKnownAt(b.At-AliveGap, &gone.origins) {
 				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
-				samples = append(samples, l)
+				samples, shared = append(samples, l), append(shared, loggedOf(&lastvalue.Notice{Kind: lastvalue.Resume, Time: b.At + 1}, int(index)))
 			}
 		case l.IsSample():
 			samples = append(samples, l)

@@ -25,7 +25,7 @@ func (d *delay) note(e *log.Entry) {
 	switch lag := e.Arrived - e.Span.To; {
 	case e.Form != log.Field || e.Paced:
 		*d = delay{}
-	case max(lag-d.lag, d.lag-lag) <= steadyWithin && d.times > 0:
+	case max(lag-d.lag, d.lag-lag) <= steadyWithin && e.Arrived-d.met.To <= mostPatience+steadyWithin:
 		if e.Arrived >= d.met.To+sample.Second {
 			d.met.To = e.Arrived
 			d.times++

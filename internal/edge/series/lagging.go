@@ -34,7 +34,7 @@ func (l *lagging) note(e *log.Entry, shape Shape) {
 	switch {
 	case e.Flags&log.Void != 0:
 		l.spans = slices.DeleteFunc(l.spans, func(s sample.Span) bool { return s.From >= e.Span.From })
-	case e.Form != log.Field || e.Flags != 0 || lag > slowestKept:
+	case e.Form != log.Field || e.Flags != 0 || max(lag, e.Span.Len()) > slowestKept: // A copy can span a whole step.
 	case lag > records.OnTime:
 		if !shape.OnChange {
 			l.add(e.Span.From, e.Span, e.Arrived)

@@ -149,6 +149,13 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 	}
 }
 
+// Forget drops what AddUnread has seen of a kind, whose entries have since gone elsewhere.
+func (w *Watch) Forget(kind sample.KindID) {
+	if int(kind) < len(w.sensors) {
+		w.sensors[kind] = dating.Watch{}
+	}
+}
+
 // addSamples gives each of some sensors, from the first on, its samples of a section.
 func (w *Watch) addSamples(sensors []dating.Watch, section []byte, e *log.Entry, now sample.Time) {
 	const usualRoom = 1024

@@ -40,6 +40,7 @@ type channel struct {
 	// Until idleUntil, a beat has nothing to do for the feed.
 	idleUntil sample.Time
 	watch     *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
+	watched   sample.Time       // The last arrival that a watch has had.
 	early     series.EarlySpans // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
@@ -71,6 +72,7 @@ func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
 	c.changedThrough, c.eagerFrom = takeover, takeover
+	l.waits.unread.Forget(g.Kind)
 	if stood := l.standingBy; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since
 	}

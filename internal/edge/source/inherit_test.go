@@ -51,6 +51,7 @@ func TestASteadyValueGoesToItsSensorsNewIDAndBack(t *testing.T) {
 			f.wantOf(heir, 150, want...)
 			f.importHeir(unit, false)
 			f.runUntil(220)
+			f.wantOf(nacelle.Kind, 162, want...)
 			f.wantOf(nacelle.Kind, 210, want...)
 		})
 	}

@@ -51,6 +51,7 @@ func (s *Stages) takeListed(ctx context.Context) (carries int) {
 	var index uint64
 	seen := s.Seen()
 	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(seen)), farm.LateAt })
+	s.watchStrays(ctx, listed)
 	var work errgroup.Group
 	work.SetLimit(repairsTogether)
 	for _, r := range s.noteLate(listed) {

@@ -93,6 +93,9 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if err != nil {
 		return pullReply{}, err
 	}
+	if c.awaitsDates(request.Span) {
+		return pullReply{}, ErrNotYet
+	}
 	done, err := s.awaitTurn(ctx, request)
 	if err != nil {
 		return pullReply{}, err

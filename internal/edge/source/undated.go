@@ -71,6 +71,7 @@ func (l *lane) watchUnread(e *log.Entry, now sample.Time) {
 		if c == nil {
 			return series.Shape{}, false
 		}
+		c.watched = max(c.watched, e.Arrived)
 		return c.shape, len(c.readers) == 0
 	}
 	w := &l.waits.unread

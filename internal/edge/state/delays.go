@@ -53,7 +53,7 @@ func (a *applier) noteDelays(r *Report) {
 	if a.now-was.Compared >= compareEvery || len(r.Delays) < len(was.List) {
 		// Until a delay has lasted, other edges may have yet to report that their turbines share it.
 		isNew := func(d Delay) bool { return d.Dated.Len() < 2*compareEvery || d.Lag > slowestClock }
-		a.compareDelays(slices.DeleteFunc(slices.Clone(was.List), isNew), 4*compareEvery)
+		a.compareDelays(slices.DeleteFunc(slices.Clone(was.List), isNew), sample.Minute+compareEvery)
 		was.Compared = a.now
 	}
 	if delete(a.Delays, r.Edge); len(r.Delays) == 0 {

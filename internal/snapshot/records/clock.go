@@ -24,7 +24,7 @@ type Clock struct {
 	By      string      `cbor:",omitempty"` // The admin who set it.
 	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
 	Replaces *sample.Time `cbor:",omitempty"`
-	// Spares says that no clock which is in force is dropped for this one. Those of 0.4.0 and earlier lack it.
+	// Spares says that no clock which is in force is dropped for this one, and that it takes any earlier figure for its error. Those of 0.4.0 and earlier lack it.
 	Spares bool `cbor:",omitempty"`
 }
 
@@ -107,6 +107,10 @@ func AddClock(clocks []Clock, c Clock) []Clock {
 	}
 	if last := LastClock(clocks, c.Sensors[0], sample.Forever); last != nil && last.Agrees(c.Offset) { // It only reaches further back.
 		c.Offset = last.Offset
+	}
+	isOfItsError := func(other Clock) bool { return other.Agrees(c.Offset) && max(other.Offset, -other.Offset) >= OnTime }
+	if i := slices.IndexFunc(clocks, isOfItsError); i >= 0 && c.Spares {
+		c.Offset = clocks[i].Offset
 	}
 	// Sensors that share a clock may come in separate messages.
 	for i := len(clocks) - 1; i >= 0; i-- {

@@ -1,0 +1,41 @@
+package dating
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A gateway's periodic samples stop. It reboots, which puts its clock right, and reports a switch.
+func TestAChangeOnTimeDoesNotFollowAFastClockThatHasStopped(t *testing.T) {
+	guide := Periodic(story(always(5), always(0), sample.Span{})[:1000], period, nil, Terms{})
+	changes := []Sample{{Stamp: epoch + 55*second, Arrived: epoch + 50*second}, {Stamp: epoch + 101*second, Arrived: epoch + 101*second}}
+	if Changes(changes, []Course{guide}, nil, Terms{}); !OnTime(changes[1].Offset, 0) {
+		t.Errorf("it has the offset %v s", changes[1].Offset.Seconds())
+	}
+}
+
+// In an outage from 50 to 130 s, a sensor pauses, and its clock then steps forward.
+func TestABacklogThatComesNewestFirstFollowsNoLaterStep(t *testing.T) {
+	var before, backlog, after []Sample
+	for _, s := range story(after100(0, 12), always(0), sample.Span{From: 60 * second, To: 70 * second}) {
+		switch taken := sample.Time(s.Says); {
+		case taken <= 50*second:
+			before = append(before, s)
+		case taken <= 130*second:
+			backlog = append(backlog, s)
+		default:
+			after = append(after, s)
+		}
+	}
+	messages := slices.Collect(slices.Chunk(backlog, 100))
+	for i, message := range slices.Backward(messages) {
+		before = append(before, arriving(message, 130*second+sample.Time(len(messages)-i)*10*ms)...)
+	}
+	samples := slices.Concat(before, after)
+	Periodic(samples, period, nil, Terms{})
+	if i := slices.IndexFunc(samples, func(s Sample) bool { return !OnTime(s.farm()-epoch, sample.Time(s.Says)) }); i >= 0 {
+		t.Errorf("it has %+v", samples[i])
+	}
+}
