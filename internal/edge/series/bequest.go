@@ -59,7 +59,7 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 			// The id is back, and imports have cast doubt on it.
 			if !heir.value.IsReportedAfter(b.At) && was.isKnownAt(b.At-AliveGap, &gone.origins) {
 				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
-				samples, shared = append(samples, l), append(shared, loggedOf(&lastvalue.Notice{Kind: lastvalue.Resume, Time: b.At + 1}, int(index)))
+				samples, shared = append(samples, l), append(shared, b.resumes(heir, &l)...)
 			}
 		case l.IsSample():
 			samples = append(samples, l)
@@ -71,6 +71,21 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 		return nil, nil
 	}
 	return b.byMessage(shared, turbine, shape.Kind), b.byMessage(samples, turbine, shape.Kind)
+}
+
+// resumes ends the imports' doubts of a change. The new tasks look back, so that begins a while before.
+func (b *Bequest) resumes(heir *sensor, change *logged) (list []logged) {
+	from := max(change.Farm(), b.At-Outlasts)
+	times := []sample.Time{from, b.At}
+	for _, n := range heir.value.Notices() {
+		if n.Kind == lastvalue.Doubt && n.Gateway == 0 && from < n.Time && n.Time < b.At {
+			times = append(times, n.Time)
+		}
+	}
+	for _, t := range times {
+		list = append(list, loggedOf(&lastvalue.Notice{Kind: lastvalue.Resume, Time: t + 1}, int(change.Sensor)))
+	}
+	return list
 }
 
 // isKnownAt reports whether its last value is beyond doubt at a time, or at its own if that is later.

@@ -31,13 +31,14 @@ func TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset(t *testing.T) {
 	play(t, s, nil, nil)
 }
 
-// The new run's first stamps lie in the window, which ended 30 s before the step. This fails in about half of its runs.
-func TestKnownAStepBackRevisesNoEarlierRecord(t *testing.T) {
+// The new run's first stamps lie in the window, which ended 30 s before the step. An outage then keeps it from being dated.
+func TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].every = 5 * second
 	s.trip(rawLimit, 1, 1, 20*second)
 	s.befall(0, sim.Clock, 80*second, 0, -40)
-	play(t, s, func(r *run) { r.at(130*second, func() {}) }, func(r *run) {
+	s.befall(0, sim.Outage, 86*second, 70*second, 0)
+	play(t, s, func(r *run) { r.at(200*second, func() {}) }, func(r *run) {
 		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
 			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
 		}

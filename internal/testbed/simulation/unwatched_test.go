@@ -34,3 +34,16 @@ func TestAClockThatWasCorrectedElsewhereHoldsUpNoRecord(t *testing.T) {
 		})
 	}, oneAlertNear(100*second))
 }
+
+// The new run's first stamps lie in the window, which ended 30 s before the step.
+func TestAStepBackRevisesNoEarlierRecord(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].every = 5 * second
+	s.trip(rawLimit, 1, 1, 20*second)
+	s.befall(0, sim.Clock, 80*second, 0, -40)
+	play(t, s, func(r *run) { r.at(130*second, func() {}) }, func(r *run) {
+		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
+			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
+		}
+	})
+}
