@@ -13,3 +13,5 @@
 **Cost.** A value that was unsure stays unknown.
 
 **What failed.** The report alone. That counts only after 2 s, and the rule was then blind for 10 s more.
+
+**Open.** Rules now go on, and coverage shows no blind time. But a gated fault 10 s after the second import still raises nothing, and why has not been traced. `known/cases/wire/undone_import_forgets_switch.py` shows it.

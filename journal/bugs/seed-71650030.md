@@ -16,6 +16,6 @@ Holding the seals at the farm would have held those of first records too.
 
 **Its test.** `TestACompleteRecordIsNotRevisedForSealsOverSamplesInDoubt`.
 
-**Left.** If a right clock steps back into the window of a complete record, that can get a second revision, also complete. Its provenance has a later edition of the span in which the new run had first lain.
-The simulation finds nothing wrong with its samples, and excuses the revision (`steppedInto`). Without that excuse, 3 of 96 stories failed, all with flushes of 5 s and a step 30 s after the window.
-Why headquarters takes that edition for a change was not traced. `TestKnownAStepBackRevisesNoEarlierRecord` is an expected failure, which showed in 13 of 30 runs.
+**Left.** A complete record once got a second revision, also complete, if a right clock stepped back into its window. That story failed in 13 of 30 runs, and now passes 70 of 70, as `TestAStepBackRevisesNoEarlierRecord`. Which change ended it was not traced.
+But if an outage follows the step at once, the few samples of the new run are pulled before they can be dated. The record turns partial, and complete again when they move.
+The simulation excuses those revisions (`steppedInto`). `TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord` is the expected failure, and no fix for it has been tried.

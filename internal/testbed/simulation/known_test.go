@@ -31,20 +31,6 @@ func TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset(t *testing.T) {
 	play(t, s, nil, nil)
 }
 
-// The new run's first stamps lie in the window, which ended 30 s before the step. An outage then keeps it from being dated.
-func TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord(t *testing.T) {
-	s := loneTurbine(line, oldestFirst)
-	s.gateways[0].every = 5 * second
-	s.trip(rawLimit, 1, 1, 20*second)
-	s.befall(0, sim.Clock, 80*second, 0, -40)
-	s.befall(0, sim.Outage, 86*second, 70*second, 0)
-	play(t, s, func(r *run) { r.at(200*second, func() {}) }, func(r *run) {
-		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
-			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
-		}
-	})
-}
-
 func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)
 	s.gateways[0].most = 70 // One flush, so that a resend has nothing new.
@@ -56,6 +42,19 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 		oneAlertNear(30 * second)(r)
 		if wait := r.feeds.alerts[r.alerts[0].ID].atFarm - r.origin - 30*second; wait > 5*second {
 			r.Errorf("the alert was shown %.0f s after its sample", wait.Seconds())
+		}
+	})
+}
+
+// The new run's first stamps lie in the window, and an outage keeps them from being dated.
+func TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.trip(rawLimit, 1, 1, 20*second)
+	s.befall(0, sim.Clock, 80*second+300*milli, 0, -60)
+	s.befall(0, sim.Outage, 80*second+700*milli, 40*second, 0)
+	play(t, s, func(r *run) { r.at(160*second, func() {}) }, func(r *run) {
+		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
+			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
 		}
 	})
 }

@@ -81,3 +81,15 @@ func TestAMessageWhoseSensorsCannotBeMadeOutLeavesValuesUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEdgeThatWakesDoubtsNoValueThatWasReportedMeanwhile(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.deliver(change(nowMillis(), 1))
+		frozen := b.freeze()
+		b.deliver(change(nowMillis(), 2))
+		time.Sleep(time.Second)
+		b.send(frozen, packet{typ: v5.PINGREQ})
+		b.die(frozen)
+		b.expectValue("2")
+	})
+}

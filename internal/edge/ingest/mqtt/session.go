@@ -306,7 +306,7 @@ func (s *session) hangUp(ctx context.Context, cause error) (wait func() error) {
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		ended = s.came // The end was noticed late.
 	}
-	s.sender.End(w, s.heard, ended, s.saidGoodbye.Load())
+	s.sender.End(w, s.came, ended, s.saidGoodbye.Load())
 	if s.hasJSONWill() && !errors.Is(cause, errNotAuthorized) {
 		s.sender.EndWithWill(w, ended)
 		s.decode(w, 0, s.will)
