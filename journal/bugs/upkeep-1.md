@@ -17,3 +17,6 @@ So the old value counted as known for 60 ms. A carry that is made after a loss s
 
 **Nor was that.** One run in twelve still failed. Its logs showed a rule that began 140 ms before the ledger's start, since the configuration had come before the first view.
 A channel's feed begins about 2 s in the past, and it knew only that values were unknown *from* the loss. So it pushed the old value for the time before that, which a read would have left out. A feed now begins no earlier than the end of a loss (`TestAFeedBringsNoOldValueFromBeforeALoss` in `internal/edge/source`).
+
+**A fourth cause** then showed in 4 of 36 runs. The surviving edge had given a lane away, and its last carry from before that lay within 25 s of its first in the new ledger. The two passed for proof that it had had every change between.
+A pause in which the log has stopped now proves nothing (`TestTwoCarriesWithAStopBetweenThemVouchForNothing` in `internal/edge/keep`).

@@ -23,7 +23,8 @@ type Gathered struct {
 
 type oneLog struct {
 	log.Found
-	born sample.Time
+	born  sample.Time
+	stops sample.Spans
 }
 
 // OnlyElsewhere returns the entries that this edge's source stages were not given.
@@ -50,12 +51,18 @@ type readReply struct {
 	Entries []byte
 	Lost    []log.Loss
 	Disk    disk
+	Stops   sample.Spans `cbor:",omitempty"`
 }
 
 // Local reads this edge's log alone.
 func (k *Keeper) Local(q log.Query) *Gathered {
 	found := k.readLog(q)
-	return &Gathered{Found: found, logs: []oneLog{{found, k.log.Born()}}, local: len(found.Entries)}
+	return &Gathered{Found: found, logs: []oneLog{{found, k.log.Born(), k.stopsNear(q)}}, local: len(found.Entries)}
+}
+
+// stopsNear returns the log's stops that may lie between two carries that a query finds.
+func (k *Keeper) stopsNear(q log.Query) sample.Spans {
+	return k.log.Stops().Clip(sample.Span{From: max(q.Span.From, 0) - carryPause, To: q.Span.To})
 }
 
 // Gather reads the logs of all the edges in reach.
@@ -98,7 +105,7 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		}
 		first := len(g.Entries)
 		g.Entries = appendParsed(g.Entries, reply.Entries)
-		g.logs = append(g.logs, oneLog{log.Found{Entries: g.Entries[first:], Lost: reply.Lost}, reply.Disk.Born})
+		g.logs = append(g.logs, oneLog{log.Found{Entries: g.Entries[first:], Lost: reply.Lost}, reply.Disk.Born, reply.Stops})
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	g.doubt = doubtOf(table, disks)
@@ -114,7 +121,7 @@ func (g *Gathered) Vouch() {
 
 func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
 	found := k.readLog(q)
-	reply := readReply{Disk: k.disk(), Lost: found.Lost}
+	reply := readReply{Disk: k.disk(), Lost: found.Lost, Stops: k.stopsNear(q)}
 	size := 0
 	for i := range found.Entries {
 		found.Entries[i] = found.Entries[i].Only(q.Kinds)

@@ -138,15 +138,16 @@ func (l *oneLog) atWork(kind sample.KindID, lost sample.Time) (spans sample.Span
 			taken = append(taken, e.Span)
 		}
 	}
-	return spans.Union(bridged(carries, carryPause)).Union(bridged(taken, series.AliveGap))
+	return spans.Union(l.bridged(carries, carryPause)).Union(l.bridged(taken, series.AliveGap))
 }
 
 // bridged joins some spans with the pauses between them, where those are no longer than a limit.
-func bridged(parts []sample.Span, longest sample.Time) (spans sample.Spans) {
+// If the log has stopped in a pause, its lane may have been elsewhere for all of that.
+func (l *oneLog) bridged(parts []sample.Span, longest sample.Time) (spans sample.Spans) {
 	slices.SortFunc(parts, func(a, b sample.Span) int { return cmp.Compare(a.From, b.From) })
 	end := -sample.Forever
 	for _, part := range parts {
-		if end >= part.From-longest {
+		if end >= part.From-longest && !l.stops.Meets(sample.Span{From: end, To: part.From}) {
 			part.From = min(part.From, end)
 		}
 		spans, end = spans.Add(part), max(end, part.To)
