@@ -3,6 +3,7 @@ package hq
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -92,19 +93,17 @@ func (s *session) compare(before index.Farm) error {
 
 // mendAccess keeps the next configuration from reviving an account that the farm knows to have ended, or cutting off its gateways.
 func (s *session) mendAccess(said *records.Recital) (clash string, err error) {
-	var regained hook.Audience
+	var had, regained hook.Audience
 	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
 		return s.hq.changePolicy(b, func(policy *model.Policy) error {
-			had := slices.Clone(policy.Webhooks)
+			had = slices.Clone(policy.Webhooks)
 			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, s.hello.Release, said)
-			regained = slices.DeleteFunc(slices.Clone(policy.Webhooks), func(w model.Webhook) bool {
-				return slices.ContainsFunc(had, func(old model.Webhook) bool { return old.ID == w.ID })
-			})
+			regained = policy.Webhooks
 			return err
 		})
 	})
-	if err == nil && len(regained) > 0 {
-		err = s.hq.tellMissed(regained, sample.Span{From: s.opened - sample.Minute, To: sample.Now()}) // Other farms connect at about the same time.
+	if err == nil && !reflect.DeepEqual(had, regained) {
+		err = s.hq.tellMissed(had, regained, sample.Span{From: s.opened - sample.Minute, To: sample.Now()}) // Other farms connect at about the same time.
 	}
 	return clash, err
 }

@@ -67,7 +67,7 @@ func (h *HQ) changePolicy(b *archive.Batch, change func(*model.Policy) error) er
 }
 
 // tellMissed tells webhooks that a farm has given back of the active alerts, and of all that came in some span. Alerts don't wait for that comparison.
-func (h *HQ) tellMissed(to hook.Audience, came sample.Span) error {
+func (h *HQ) tellMissed(had, to hook.Audience, came sample.Span) error {
 	chans.Sleep(h.ctx, stewardEvery) // Batches that were made without those webhooks are stored meanwhile.
 	return h.update(h.ctx, func(b *archive.Batch) error {
 		if err := h.archive.Barrier(h.ctx); err != nil {
@@ -84,7 +84,7 @@ func (h *HQ) tellMissed(to hook.Audience, came sample.Span) error {
 				missed = append(missed, r)
 			}
 		}
-		hook.QueueMissed(b, to, missed)
+		hook.QueueMissed(b, had, to, missed)
 		return err
 	})
 }

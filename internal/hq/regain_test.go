@@ -266,21 +266,16 @@ func textsIn(config *records.Config) (texts []string) {
 func TestRulesComeBackFromAFarm(t *testing.T) {
 	const tighter, sway = "read power | warn if above 2000", "read mast sway | warn if above 5"
 	goingBack(t, func(r *rig, keep func() func()) {
-		save := func(id, version int, what, text string) {
-			rule := snapshottest.Rule(r, r.any().Config().Catalog, id, text)
-			rule.Version, rule.Name = version, fmt.Sprint("rule ", id)
-			r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: what, At: sample.Now()}}})
-		}
-		save(1, 1, model.RuleAdded, "read power | warn if above 3000")
-		save(2, 1, model.RuleAdded, stateRule)
+		r.save(1, 1, model.RuleAdded, "read power | warn if above 3000")
+		r.save(2, 1, model.RuleAdded, stateRule)
 		goBack := keep()
-		save(1, 2, model.RuleChanged, tighter)
-		save(3, 1, model.RuleAdded, oilRule)
+		r.save(1, 2, model.RuleChanged, tighter)
+		r.save(3, 1, model.RuleAdded, oilRule)
 		r.check(r.importing("mast sway"))
-		save(4, 1, model.RuleAdded, sway)
+		r.save(4, 1, model.RuleAdded, sway)
 		ran := r.gets(1, nil)
 		goBack()
-		save(2, r.any().Config().Rules[1].Version+1, model.RuleRemoved, stateRule)
+		r.save(2, r.any().Config().Rules[1].Version+1, model.RuleRemoved, stateRule)
 
 		forged := copyOf(ran)
 		forged.Rules[0].Text = "read power | warn if above 1"
@@ -321,4 +316,50 @@ func TestAPlaceInASetWithTwoMeaningsReachesNoFarm(t *testing.T) {
 			r.Error("the doors have their id again")
 		}
 	})
+}
+
+func TestAWebhookHearsOfWhatItsLostFilterWouldHaveLetThrough(t *testing.T) {
+	goingBack(t, func(r *rig, keep func() func()) {
+		first, second, desk := r.rule(oilRule), r.rule(stateRule), r.listen(api.HookAlertRaised)
+		r.editPolicy(func(p *model.Policy) { p.Webhooks[0].Rules = []int{first.ID} })
+		goBack := keep()
+		r.editPolicy(func(p *model.Policy) { p.Webhooks[0].Rules = []int{first.ID, second.ID} })
+		ran := r.gets(1, nil)
+		goBack()
+		f, heard, missed := r.farm(1), r.alert(first, 1, 1, sample.Now()), r.alert(second, 1, 1, sample.Now())
+		f.connect(r.any(), records.Hello{Release: records.Release, Config: ran.Version})
+		f.raise(heard, missed)
+		f.send(records.Up{Recital: ran.Recite()})
+		if f.wait(20 * time.Second); len(desk.about(heard)) != 1 || len(desk.about(missed)) != 1 {
+			r.Errorf("it heard %+v and %+v", desk.about(heard), desk.about(missed))
+		}
+	})
+}
+
+func TestAFarmThatMissedAnUndoBringsNoRuleBack(t *testing.T) {
+	for _, order := range [][]int{{1, 2}, {2, 1}} {
+		goingBack(t, func(r *rig, keep func() func()) {
+			r.save(1, 1, model.RuleAdded, oilRule)
+			goBack := keep()
+			r.save(1, 2, model.RuleChanged, gearboxRule)
+			r.save(2, 1, model.RuleAdded, stateRule)
+			ran := map[int]*records.Config{2: r.gets(2, nil)}
+			r.save(1, 3, model.RuleChanged, oilRule)
+			r.save(2, 2, model.RuleRemoved, stateRule)
+			ran[1] = r.gets(1, nil)
+			goBack()
+			for _, farm := range order {
+				r.gets(farm, ran[farm])
+			}
+			if got := textsIn(r.any().Config()); !slices.Equal(got, []string{"1 " + oilRule}) {
+				r.Errorf("after farms %v, the rules are %q", order, got)
+			}
+		})
+	}
+}
+
+func (r *rig) save(id, version int, what, text string) {
+	rule := snapshottest.Rule(r, r.any().Config().Catalog, id, text)
+	rule.Version, rule.Name = version, fmt.Sprint("rule ", id)
+	r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: what, At: sample.Now()}}})
 }

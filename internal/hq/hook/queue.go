@@ -126,15 +126,23 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 	queue(b, to, event{Type: api.HookSnapshotSaved, At: sample.Now()}, saved)
 }
 
-// QueueMissed adds to a batch the raising of alerts that came while headquarters had lost some webhooks, unless somebody has seen them.
-func QueueMissed(b *archive.Batch, to Audience, rows []*index.Row) {
-	var missed []subject
-	for _, row := range rows {
-		if a := row.View(); row.Announced() && a.Standing != records.Withdrawn && a.Ack == nil {
-			missed = append(missed, subject{Row: row, repeat: true})
+// QueueMissed adds to a batch the raising of alerts that webhooks missed while headquarters had lost their changes, unless somebody has seen those.
+func QueueMissed(b *archive.Batch, had, to Audience, rows []*index.Row) {
+	for _, hook := range to {
+		var missed []subject
+		for _, row := range rows {
+			a := row.View()
+			wasTold := slices.ContainsFunc(had, func(old model.Webhook) bool { return old.ID == hook.ID && wants(&old, &a.Alert) })
+			if !wasTold && row.Announced() && a.Standing != records.Withdrawn && a.Ack == nil {
+				missed = append(missed, subject{Row: row, repeat: true})
+			}
 		}
+		queue(b, Audience{hook}, event{Type: api.HookAlertRaised, At: sample.Now(), Repeat: true}, missed)
 	}
-	queue(b, to, event{Type: api.HookAlertRaised, At: sample.Now(), Repeat: true}, missed)
+}
+
+func wants(hook *model.Webhook, a *records.Alert) bool {
+	return a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity
 }
 
 func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
@@ -144,9 +152,8 @@ func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 		}
 		e.Alerts, e.Turns = nil, 0
 		for _, about := range subjects {
-			a := &about.Alert
-			if about.repeat == e.Repeat && a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity {
-				e.Alerts, e.Turns = append(e.Alerts, a.ID()), e.Turns+about.turns
+			if about.repeat == e.Repeat && wants(&hook, &about.Alert) {
+				e.Alerts, e.Turns = append(e.Alerts, about.Alert.ID()), e.Turns+about.turns
 			}
 		}
 		if len(e.Alerts) > 0 {

@@ -38,6 +38,7 @@ const (
 	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.
 	LostRules     Table = 'R' // id, version, farm: a records.Rule that a restore had lost, and a farm has given back.
 	LostCatalogs  Table = 'K' // version, farm: the catalog.Catalog of such rules.
+	Regained      Table = 'G' // The time of the latest list of rules that a farm has given back.
 	Lineage       Table = 'b' // Which life of the archive this is, and where numbering went on after a restore.
 	Policy        Table = 'p' // model.Policy.
 	Web           Table = 'w' // Package web's own key.

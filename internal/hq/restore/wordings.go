@@ -26,12 +26,19 @@ func SealRules(key string, config *records.Config) *records.Config {
 	return &sealed
 }
 
-// RegainRules adds to a batch the rules that a farm has in a later wording than headquarters. It removes none.
+// RegainRules adds to a batch the rules that a farm has in a later wording than headquarters. It removes only
+// those that an earlier list had brought back.
 // New ones that the catalogue can't run come back as removed ones, for their text, and it returns their ids.
 func RegainRules(from index.Reader, b *archive.Batch, config *records.Config, farm int, said *records.Recital) (idle []int, _ error) {
 	if ok, err := isOwn(from, said.Seal, records.Marshal(said.Wordings)); !ok {
 		return nil, err
 	}
+	latest, err := index.Get[sample.Time](from, index.Regained.Key())
+	if err != nil || latest.Value != nil && *latest.Value >= said.Seal.At {
+		return nil, err
+	}
+	b.If = append(b.If, latest.Unchanged())
+	index.Set(b, latest.Key, said.Seal.At)
 	pasts, err := pastsOfRules(from)
 	if err != nil {
 		return nil, err
@@ -42,14 +49,20 @@ func RegainRules(from index.Reader, b *archive.Batch, config *records.Config, fa
 			addedAgain[past.last.Rule.Text] = true
 		}
 	}
+	listed := map[int]bool{}
 	for _, w := range said.Wordings {
-		lastID = max(lastID, w.ID)
+		lastID, listed[w.ID] = max(lastID, w.ID), true
 	}
+	var e model.Edit
 	for _, rule := range config.Rules {
-		byName[catalog.Fold(rule.Name)] = rule.ID
+		if past := pasts[rule.ID]; !past.isOwn && !listed[rule.ID] && rule.ID < config.Floor {
+			rule.Version++
+			e.Rules = append(e.Rules, model.RuleChange{Rule: rule, What: model.RuleRemoved, By: fmt.Sprint("farm ", farm), At: said.Seal.At})
+		} else {
+			byName[catalog.Fold(rule.Name)] = rule.ID
+		}
 	}
 	words := sync.OnceValue(func() *lang.Vocabulary { return lang.NewVocabulary(config.Catalog) })
-	var e model.Edit
 	for _, w := range said.Wordings {
 		change := model.RuleChange{What: model.RuleRestored, By: fmt.Sprint("farm ", farm), At: said.Seal.At}
 		past := pasts[w.ID]
@@ -97,6 +110,7 @@ func withRules(config *records.Config, e model.Edit) *records.Config {
 type rulePast struct {
 	last          model.RuleChange
 	added, edited sample.Time
+	isOwn         bool // It has been added or changed here, and not only given back.
 }
 
 func pastsOfRules(from index.Reader) (map[int]rulePast, error) {
@@ -107,7 +121,7 @@ func pastsOfRules(from index.Reader) (map[int]rulePast, error) {
 		failed = records.Unmarshal(value, &change)
 		past := pasts[change.Rule.ID]
 		if past.last, past.added = change, cmp.Or(past.added, change.At); change.What != model.RuleRechecked {
-			past.edited = change.At
+			past.edited, past.isOwn = change.At, past.isOwn || change.What != model.RuleRestored
 		}
 		pasts[change.Rule.ID] = past
 		return failed == nil
