@@ -20,3 +20,7 @@ A channel's feed begins about 2 s in the past, and it knew only that values were
 
 **A fourth cause** then showed in 4 of 36 runs. The surviving edge had given a lane away, and its last carry from before that lay within 25 s of its first in the new ledger. The two passed for proof that it had had every change between.
 A pause in which the log has stopped now proves nothing (`TestTwoCarriesWithAStopBetweenThemVouchForNothing` in `internal/edge/keep`).
+
+**A fifth** was left in 2 of 60. Their first views had one edge as down. While two logs give no sure answer, a feed goes on by its last values, and it did so even across a loss that was final. It now does not.
+That is read from the runs' logs, and the second story of `TestAFeedBringsNoOldValueFromBeforeALoss` shows the fault. A build that delayed the first view did not bring it about in 8 runs.
+After that the case passed 90 runs of 90. Repeating the test also showed that a source stage could read just before its keeper had heard of the loss, so it now passes its own word on.

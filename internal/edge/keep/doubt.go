@@ -123,6 +123,12 @@ func retiredSince(table *route.Table) []sample.Time {
 // Blind reports whether every copy of an entry may be on edges that are away.
 func (d *doubt) Blind() bool { return d.away >= copies }
 
+// LostThrough returns the time up to which every copy of an entry may be gone, whichever edges return, or zero.
+func (d *doubt) LostThrough() sample.Time { return d.lostThrough }
+
+// NoteLost takes a census's LostThrough from a source stage, which is given its routing before the keeper is.
+func (d *doubt) NoteLost(through sample.Time) { d.lostThrough = max(d.lostThrough, through) }
+
 // MayHaveLostThrough returns the time up to which every copy of an entry may be away, or gone with its disk.
 func (d *doubt) MayHaveLostThrough() sample.Time {
 	if d.Blind() {

@@ -89,7 +89,7 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrived bool) *found {
 	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived, InTurn: !turns.IsPatient(ctx)}
 	c.lock()
-	elsewhere := c.elsewhere.Meets(query.Span)
+	elsewhere, lost := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough
 	c.unlock()
 	if !elsewhere {
 		if local := c.Keeper.Local(query); len(local.Lost) == 0 {
@@ -98,6 +98,7 @@ func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrive
 	}
 	gather := func() *found {
 		had := &found{Gathered: c.Keeper.Gather(ctx, query)}
+		had.NoteLost(lost)
 		if had.restsOn(c.shape, span) >= c.heldFrom {
 			had.Vouch()
 		}

@@ -45,7 +45,10 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 	carries, hasValues := carriesIn(f.Entries, shape.Kind)
 	since := sample.Span{From: f.restsOn(shape, span), To: sample.Forever}
 	f.unsure = f.MayLackChangesThrough() == sample.Forever
-	// While both copies are away, a feed goes on by the last values that it has, so that alerting does.
+	// While both copies are away, a feed goes on by the last values that it has, so that alerting does. Those from before a loss don't count.
+	if lost := f.LostThrough(); f.Blind() && hasValues && lost != 0 && (len(carries) == 0 || carries[len(carries)-1] < lost) {
+		f.addNotice(shape, keep.Missing{Span: sample.Span{To: lost}, Reason: records.CopiesLost})
+	}
 	hasValues = hasValues && (!f.Blind() || span.To != sample.Forever)
 	for _, d := range doubts {
 		d.Span = d.Span.Clip(since)
@@ -84,14 +87,12 @@ func (f *found) staleThrough() (through sample.Time) {
 	return through
 }
 
-// lostThrough is staleThrough, but for changes whose copies are all on edges that are away.
-func (f *found) lostThrough() (through sample.Time) {
-	for _, stale := range f.stale {
-		if stale.Reason != records.EdgesAway || !f.Blind() {
-			through = max(through, stale.Span.To)
-		}
+// lostThrough is staleThrough, but for changes whose copies may all be on edges that are away.
+func (f *found) lostThrough() sample.Time {
+	if f.Blind() {
+		return min(f.staleThrough(), f.LostThrough())
 	}
-	return through
+	return f.staleThrough()
 }
 
 // mistrust leaves a stretch its values, so that alerting goes on, and has all that comes of them count as provisional.
