@@ -14,4 +14,6 @@
 
 **What failed.** The report alone. That counts only after 2 s, and the rule was then blind for 10 s more.
 
-**Open.** Rules now go on, and coverage shows no blind time. But a gated fault 10 s after the second import still raises nothing, and why has not been traced. `known/cases/wire/undone_import_forgets_switch.py` shows it.
+**Open.** The switch now holds, and a fault 5 s after the second import rings. `known/cases/wire/undone_import_forgets_switch.py` still fails, for another reason.
+There an earlier alert is 2 s from clearing at that import. It ends only 10 s after the next fault, which so gets no alert of its own. A move to a third component does the same.
+Probably the new task begins the wait for clearing afresh. That has not been traced, or tried.
