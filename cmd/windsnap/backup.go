@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/cli"
@@ -91,7 +91,7 @@ func backUp(ctx context.Context, out io.Writer, s settings.HQ, folder string) er
 }
 
 func restore(ctx context.Context, out io.Writer, s settings.HQ, from string, before time.Time) error {
-	made, err := backup.Restore(ctx, durable.Private, from, before, filepath.Join(s.Data, "archive"))
+	made, err := backup.Restore(ctx, durable.Private, from, before, filepath.Join(s.Data, datadir.Archive))
 	if err != nil && !errors.Is(err, archive.ErrDamaged) {
 		return err
 	}

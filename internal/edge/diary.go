@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -21,7 +22,7 @@ const (
 	settledFor = sample.Minute
 )
 
-func (e *Edge) diaryPath() string { return e.opts.FS.PathJoin(e.opts.Settings.Data, "diary") }
+func (e *Edge) diaryPath() string { return e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Diary) }
 
 // loadDiary goes on without one that is damaged. The farm may then declare some time unjudged that it had listened in.
 func (e *Edge) loadDiary() (diary presence.Diary) {

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -22,7 +22,7 @@ import (
 // If it can't read them all, it goes on only with loseData.
 func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, err error) {
 	r, path := newReplica(farm, nil, func(state.Changes) {}), disk.PathJoin(data, noticesFile)
-	err = ledger.Drop(disk, disk.PathJoin(data, "ledger"), r, func(ledgerErr error) error {
+	err = ledger.Drop(disk, disk.PathJoin(data, datadir.Ledger), r, func(ledgerErr error) error {
 		pending, noticesErr := readNotices(disk, path)
 		if err := errors.Join(ledgerErr, noticesErr); err != nil && !loseData {
 			return fmt.Errorf("nothing was deleted, since this edge's unsent alerts can't be read (%w). --lose-data goes ahead", err)
@@ -48,7 +48,7 @@ func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, er
 }
 
 // shelvesFile has the shelves of a ledger that has been dropped, until the next one has them.
-const shelvesFile = "shelves"
+const shelvesFile = datadir.Shelves
 
 func keepShelves(disk vfs.FS, data string, shelves []records.Shelf) error {
 	if len(shelves) == 0 {

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/flow"
@@ -124,7 +124,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 	fs := e.opts.FS
 	logOptions := log.Options{
-		FS: fs, Dir: fs.PathJoin(set.Data, "log"), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
+		FS: fs, Dir: fs.PathJoin(set.Data, datadir.Log), Log: opts.Log, Synced: func(through log.Stamp) { e.keeper.Synced(through) },
 		Budget: budget(set.HoldMB, defaultHoldMB), Grows: set.HoldMB == nil, PinBudget: budget(set.OutboxMB, defaultOutboxMB),
 	}
 	if err := e.upgradeFiles(logOptions); err != nil {
@@ -145,7 +145,7 @@ func Start(opts Options) (*Edge, error) {
 
 	e.replica = newReplica(set.Farm, e.log, e.changed)
 	e.ledger, err = ledger.Open(ledger.Config{
-		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, "ledger"),
+		Name: e.name, Peers: set.Peers, Join: set.Join, Dir: fs.PathJoin(set.Data, datadir.Ledger),
 		FS: fs, Net: opts.Net, Machine: e.replica, Burst: 5 * time.Second, Log: opts.Log,
 	})
 	if err != nil {
@@ -163,7 +163,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.prefixes.Run)
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
-		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run,
+		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	noticesFile = "notices"
+	noticesFile = datadir.Notices
 	// diskPatience is how long a notice waits to be on this machine's disk before it is shown.
 	diskPatience = 250 * time.Millisecond
 	// adoptAfter is how long a task gets to commit its own alert, while the farm has a leader.

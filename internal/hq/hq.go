@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -119,7 +119,7 @@ func runOnce(ctx context.Context, s settings.HQ) error {
 	if id := creds.Identity(); id.Role != trust.HQ || id.Name != s.Name {
 		return fmt.Errorf("the credentials in %s are for %s, and not for headquarters machine %s", s.Data, id, s.Name)
 	}
-	if restored, err := archive.Restored(vfs.Default, filepath.Join(s.Data, "archive")); err != nil {
+	if restored, err := archive.Restored(vfs.Default, filepath.Join(s.Data, datadir.Archive)); err != nil {
 		return err
 	} else if restored {
 		enrol.BeginAgain(&s.Node, creds)
@@ -161,7 +161,7 @@ func Start(o Options) (*HQ, error) {
 	opened := make(chan struct{})
 	var err error
 	h.archive, err = archive.Open(archive.Config{
-		Name: node.Name, Peers: node.Peers, Join: node.Join, Dir: filepath.Join(node.Data, "archive"),
+		Name: node.Name, Peers: node.Peers, Join: node.Join, Dir: filepath.Join(node.Data, datadir.Archive),
 		FS: o.FS, Net: o.Net, Log: o.Log,
 		OnApply: func(a archive.Applied) { <-opened; h.applied(a) },
 	})

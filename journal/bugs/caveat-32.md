@@ -5,3 +5,4 @@
 All three alerts of that time were raised. This is over-caution, and `lost_disks` tells it from a budget's gap. Cause: `State.loseDisk` (internal/edge/state/lostdisks.go).
 
 **Open.** No fix has been tried.
+An edge that was cut off, and heard gateways of its own, looks the same to the others as a dead one. To narrow the span, the ledger would have to keep which turbines the others had heard in it.

@@ -21,9 +21,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -101,7 +101,7 @@ func (m *Machine) bind(offset int) string {
 
 // prepare finds all that could go wrong on this machine before a code is spent.
 func (m *Machine) prepare() error {
-	if err := checkNew(filepath.Join(m.Data, "archive")); err != nil {
+	if err := checkNew(filepath.Join(m.Data, datadir.Archive)); err != nil {
 		return err
 	}
 	return m.prepareForRestore()
@@ -136,7 +136,7 @@ func (m *Machine) prepareForRestore() (err error) {
 			return err
 		}
 	}
-	if err := checkNew(SettingsFile(m.Dir, trust.HQ), SettingsFile(m.Dir, trust.Edge), filepath.Join(m.Data, "ledger"), trust.NodeFile(m.Data)); err != nil {
+	if err := checkNew(SettingsFile(m.Dir, trust.HQ), SettingsFile(m.Dir, trust.Edge), filepath.Join(m.Data, datadir.Ledger), trust.NodeFile(m.Data)); err != nil {
 		return err
 	}
 	for offset := range enrol.ThirdOffset + 1 {

@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/cli/install"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -321,6 +321,10 @@ func TestWipingWarnsOfUnsentSnapshots(t *testing.T) {
 	wipe := must.Get(install.PlanWipe(edge.Dir, ""))
 	if !strings.Contains(wipe.Loss, "2.0 MB of samples") {
 		t.Errorf("the warning is %q", wipe.Loss)
+	}
+	must.Do(os.WriteFile(filepath.Join(edge.Data, datadir.HandedOver), nil, 0o600))
+	if loss := must.Get(install.PlanWipe(edge.Dir, "")).Loss; loss != "" {
+		t.Errorf("an edge that has handed over would lose: %s", loss)
 	}
 	// Another edge's alert, left behind, would be committed to whichever farm this one joins next.
 	if err := os.WriteFile(filepath.Join(edge.Data, "notices"), records.Marshal([]state.Notice{{}}), 0o600); err != nil {

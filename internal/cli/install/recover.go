@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -38,7 +39,7 @@ func Recover(ctx context.Context, m Machine, source Source) (Result, backup.Rest
 	if err != nil {
 		return Result{}, restored, err
 	}
-	dir := filepath.Join(m.Data, "archive")
+	dir := filepath.Join(m.Data, datadir.Archive)
 	if err := archive.UnfinishRestore(durable.Private, dir); err != nil { // The machine has no certificate, so that was cut short too.
 		return Result{}, restored, err
 	}
@@ -47,7 +48,7 @@ func Recover(ctx context.Context, m Machine, source Source) (Result, backup.Rest
 		return Result{}, restored, damage
 	}
 	if bucketFile != nil {
-		authority, m.backup = restored.Authority, filepath.Join(m.Data, "credentials", "backup.toml")
+		authority, m.backup = restored.Authority, filepath.Join(m.Data, datadir.Credentials, "backup.toml")
 		if err := osfile.Replace(m.backup, bucketFile, 0o600); err != nil {
 			return Result{}, restored, err
 		}

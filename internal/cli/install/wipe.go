@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -47,7 +48,7 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 	w := &Wipe{}
 	// Only windsnap's own names go, in case the folder is shared. The settings go last.
 	for _, entry := range entries {
-		if slices.Contains(dataNames, strings.TrimSuffix(entry.Name(), ".new")) {
+		if slices.Contains(datadir.All(), strings.TrimSuffix(entry.Name(), ".new")) {
 			w.paths = append(w.paths, filepath.Join(data, entry.Name()))
 		}
 	}
@@ -59,25 +60,23 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 	return w, err
 }
 
-var (
-	// alertFiles hold the alerts that the farm's ledger lacks. All but the first, and "samples", are of release 0.1.0.
-	alertFiles  = []string{"notices", "pending-alerts", "shown-alerts"}
-	dataNames   = append([]string{"credentials", "setup-token.hash", "ledger", "log", "samples", "archive", "trends", "diary", "shelves"}, alertFiles...)
-	sampleFiles = []string{"log/*.tail", "log/*.block", "samples/outbox-*"}
-)
+var sampleFiles = []string{datadir.Log + "/*.tail", datadir.Log + "/*.block", datadir.OldSamples + "/outbox-*"}
 
 func loss(data string) (string, error) {
 	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
 		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
 	}
-	if _, err := os.Stat(filepath.Join(data, "archive")); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(filepath.Join(data, datadir.Archive)); !errors.Is(err, fs.ErrNotExist) {
 		return "This machine holds a copy of every saved snapshot. If it is the last that does, they are gone for good.", err
 	}
-	for _, name := range alertFiles {
+	for _, name := range datadir.Alerts() {
 		var pending []any
 		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (records.Unmarshal(text, &pending) != nil || len(pending) > 0) {
 			return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
 		}
+	}
+	if _, err := os.Stat(filepath.Join(data, datadir.HandedOver)); !errors.Is(err, fs.ErrNotExist) {
+		return "", err
 	}
 	var size int64
 	for _, pattern := range sampleFiles {

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/upgrade/oldstate"
@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	pendingFile = "pending-alerts"
-	shownFile   = "shown-alerts"
+	pendingFile = datadir.OldPending
+	shownFile   = datadir.OldShown
 )
 
 // pending is an event of this edge that the ledger had not committed. It has an Alert if it rang.

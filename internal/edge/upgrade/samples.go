@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -29,7 +29,7 @@ const (
 	magic      = "windsnap segments 1\n"
 	headerSize = 36
 
-	samplesDir = "samples"
+	samplesDir = datadir.OldSamples
 	lossesFile = "losses"
 
 	// moveBytes is how much is copied before its old files are deleted, so the disk needs little more room.

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -23,7 +23,7 @@ type fellows struct {
 	Peers   map[string]string `json:"peers"`
 }
 
-func fellowsFile(data string) string { return filepath.Join(data, "credentials", "fellows.json") }
+func fellowsFile(data string) string { return filepath.Join(data, datadir.Credentials, "fellows.json") }
 
 func saveFellows(data string, peers map[string]string) error {
 	text, err := json.Marshal(fellows{1, peers})

@@ -8,18 +8,23 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 )
 
 // AuthorityFile returns where a data folder keeps the authority's certificate, as PEM.
-func AuthorityFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "ca.pem") }
+func AuthorityFile(dataDir string) string {
+	return filepath.Join(dataDir, datadir.Credentials, "ca.pem")
+}
 
 // NodeFile returns where a data folder keeps its machine's certificate and key, as PEM.
 // They share a file, so that a crash during renewal cannot part them.
-func NodeFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "node.pem") }
+func NodeFile(dataDir string) string { return filepath.Join(dataDir, datadir.Credentials, "node.pem") }
 
 // SignerFile returns where a headquarters machine keeps the authority's key.
-func SignerFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "signer.pem") }
+func SignerFile(dataDir string) string {
+	return filepath.Join(dataDir, datadir.Credentials, "signer.pem")
+}
 
 // Save writes the credentials into a data folder, for its owner's eyes only.
 func (c *Credentials) Save(dataDir string) error {

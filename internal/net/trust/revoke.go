@@ -8,6 +8,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+
+	"github.com/windsnap/windsnap/internal/base/datadir"
 )
 
 // Revocation ends every certificate of one name whose Serial is below a number, and so all
@@ -93,7 +95,9 @@ type revokedList struct {
 	Revoked []Revocation `json:"revoked"`
 }
 
-func revokedFile(dataDir string) string { return filepath.Join(dataDir, "credentials", "revoked.json") }
+func revokedFile(dataDir string) string {
+	return filepath.Join(dataDir, datadir.Credentials, "revoked.json")
+}
 
 // SaveRevocations keeps the revocations for Load, so that they hold from a machine's
 // first connection.

@@ -23,7 +23,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
@@ -35,7 +35,7 @@ const mostLoaded = 48
 var ErrFull = errors.New("the disk has too little room for trends")
 
 // DirIn returns where the trends are in a machine's data folder, or in a backup.
-func DirIn(folder string) string { return filepath.Join(folder, "trends") }
+func DirIn(folder string) string { return filepath.Join(folder, datadir.Trends) }
 
 // Options say where a store is.
 type Options struct {

@@ -13,8 +13,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 )
@@ -23,7 +23,7 @@ import (
 const SetupName = "setup"
 
 const (
-	setupFile   = "setup-token.hash"
+	setupFile   = datadir.SetupToken
 	setupFormat = "v1 sha256 "
 )
 

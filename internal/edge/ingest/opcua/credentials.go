@@ -23,7 +23,7 @@ import (
 
 	"github.com/gopcua/opcua/uapolicy"
 	"github.com/pelletier/go-toml/v2"
-
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 )
 
@@ -36,7 +36,7 @@ const (
 )
 
 // FolderIn returns the client's folder within an edge's data.
-func FolderIn(data string) string { return filepath.Join(data, "credentials", "opcua") }
+func FolderIn(data string) string { return filepath.Join(data, datadir.Credentials, "opcua") }
 
 // Identity is an OPC UA application's certificate, with its key.
 type Identity struct {

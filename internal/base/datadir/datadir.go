@@ -1,0 +1,30 @@
+// Package datadir lists what a machine keeps in its data folder. Whatever writes or deletes there takes its names from here.
+package datadir
+
+// The names. docs/storage.md has their formats.
+const (
+	Credentials = "credentials"
+	SetupToken  = "setup-token.hash"
+	Trends      = "trends"
+	Archive     = "archive"
+	Ledger      = "ledger"
+	Log         = "log"
+	Notices     = "notices"
+	Diary       = "diary"
+	Shelves     = "shelves" // Of a ledger that has been dropped, until the next one has them.
+	// HandedOver says that an edge was retired after the others had been given its samples.
+	HandedOver = "handed-over"
+
+	// These are of release 0.1.0.
+	OldSamples = "samples"
+	OldPending = "pending-alerts"
+	OldShown   = "shown-alerts"
+)
+
+// All lists every name.
+func All() []string {
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Diary, Shelves, HandedOver, OldSamples)
+}
+
+// Alerts lists the files with alerts that the farm's ledger lacks.
+func Alerts() []string { return []string{Notices, OldPending, OldShown} }
