@@ -6,153 +6,194 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [upkeep-1](upkeep-1.md) | a new ledger gave a wrong complete record, false alerts and false reasons | Open |
-| [inlet-1](inlet-1.md) | With a fast clock and over 64 switches, alerts are withdrawn and raised again for minutes | Open |
-| [inlet-6](inlet-6.md) | After a new token or a move to OPC UA, steady switches stay unknown | Open |
-| [judge-1](judge-1.md) | Over ten minutes after a clock steps back, a change is dated in the past | Open |
-| [inlet-4](inlet-4.md) | After a step back of a source with only heartbeats, a switch keeps its old value, unmarked | Open |
-| [inlet-5](inlet-5.md) | A slow clock's heartbeats hide an outage | Open |
-| [trace-3](trace-3.md) | After a clear by hand, a slow clock hides the next fault, unmarked | Open |
-| [behind-1](behind-1.md) | When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late | Mended |
-| [strain-3](strain-3.md) | after a dozen edits of its rules, a farm stops alerting | Mended |
-| [judge-5](judge-5.md) | A report-on-change value is not tested as its gate opens, so a short gate can miss an alert (also pilot-4) | Open |
-| [pilot-5](pilot-5.md) | A report-on-change fault that returns within a second after the clear time may not ring again | Open |
-| [judge-3](judge-3.md) | A rule on trends that goes by a station is accepted and never alerts | Open |
-| [judge-8](judge-8.md) | A power curve on trends never alerts on a turbine with two anemometers | Open |
-| [judge-4](judge-4.md) | After a rename or import, late samples from before it raise no alert on trends | Open |
-| [judge-7](judge-7.md) | A false alert on trends stays confirmed if a correction closes its gate or its import is removed | Open |
-| [judge-6](judge-6.md) | A station with no feeder counts as part of feeder 1, and hides that feeder's silence | Open |
-| [witness-1](witness-1.md) | One broken path between two edges loses QoS 0 samples, and their alerts, for good | Open |
-| [chore-1](chore-1.md) | A restore cuts off gateways whose tokens are newer than the backup | Open |
-| [chore-2](chore-2.md) | Confirming a backup's accounts before the farms connect revives a revoked token | Open |
-| [chore-3](chore-3.md) | After a restore, a company group has its old role again, with no confirmation | Open |
-| [chore-4](chore-4.md) | A restore takes webhooks back to the backup's, and nothing says so | Open |
-| [wire-2](wire-2.md) | The Go client squeezes 2 s of samples into an instant when it corrects a fast clock | Open |
-| [wire-3](wire-3.md) | After a bridge changes edge, a quiet Sparkplug node stays unknown | Open |
-| [wire-4](wire-4.md) | A Sparkplug device born before its import stays dropped, or feeds another turbine | Open |
-| [wire-5](wire-5.md) | An edge with a full disk acknowledges samples under an old catalogue, and they are never judged | Open |
-| [wire-9](wire-9.md) | A Sparkplug death that comes late leaves the dead time complete | Open |
-| [left-202](left-202.md) | If HQ is put back from a disk image, and a set of sensors grows before the farm connects, the new sensor gets a lost one's samples | Open |
-| [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | Open |
-| [caveat-15](caveat-15.md) | A restore stops the rules that were added after the backup, and their text is lost | Open |
-| [caveat-12](caveat-12.md) | If late samples come after the log has dropped the rest of their ten minutes, the trend has only the larger part | Open |
-| [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Open |
-| [early-final](early-final.md) | a mismatch is called final, and then judged again | Open |
-| [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Open |
-| [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Open |
-| [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Open |
-| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Open |
+| [crack-5](crack-5.md) | an import that is undone forgets a steady switch | Open |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Open |
-| [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Open |
-| [seed-93000311](seed-93000311.md) | A gap has a false reason or span, in that seed's story of faults | Open |
-| [seed-93000813](seed-93000813.md) | A gap has a false reason or span, in that seed's story of faults | Open |
-| [caveat-29](caveat-29.md) | After 21,000 alerts on a turbine, its earlier backlog raises none | Open |
-| [trace-8](trace-8.md) | `verify` failed an untouched export of a true alert | Open |
-| [office-14](office-14.md) | `verify` doubted an untouched export's rule, and the export listed other farms' turbines | Open |
-| [trace-11](trace-11.md) | a farm and headquarters disagreed for good on which alerts were shelved | Open |
-| [office-15](office-15.md) | the first acknowledgement was lost | Open |
-| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Open |
-| [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
-| [caveat-8](caveat-8.md) | A dead gateway with no heartbeat or will leaves its switches unmarked | Open |
-| [inlet-12](inlet-12.md) | After Resume, the Go client states an old value as sure | Open |
-| [left-305](left-305.md) | An unreadable MQTT message leaves an old value in a complete record | Open |
-| [inlet-10](inlet-10.md) | A will with a time rings at its connection's start | Open |
-| [caveat-10](caveat-10.md) | Two field clocks that differ can hide a gated alert, unmarked | Open |
-| [trace-10](trace-10.md) | Coverage says that no data arrives from a turbine with a slow clock | Open |
-| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Open |
-| [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Open |
+| [seed-93000813](seed-93000813.md) | a reboot's gap was listed as `not_dated` | Open |
 | [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Open |
-| [seed-71990043](seed-71990043.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
 | [seed-93000743](seed-93000743.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
-| [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Open |
-| [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Open |
 | [seed-71650030](seed-71650030.md) | a clock that was put right kept part of its offset for good | Open |
-| [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Open |
-| [caveat-25](caveat-25.md) | With `on change` left empty for a node whose server sends only changes, a steady value misses its `for` alert and raises a false silence | Open |
-| [caveat-24](caveat-24.md) | an import that adds a node loses a moment of the others | Open |
 | [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
-| [strain-7](strain-7.md) | with no quorum, each new alert copies all the pending ones | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K65](K65.md) | a gateway's backlog is judged late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [K69](K69.md) | alerts are late under several faults at once | Mended |
-| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended |
-| [caveat-16](caveat-16.md) | An expired key that was replaced twice renews, and HQ takes it for the farm | Open |
-| [caveat-13](caveat-13.md) | A total of totals shows a false drop as one member leaves and another returns, and a clear under 3 s can end an alert whose probe fell silent | Open |
-| [left-206](left-206.md) | In a group, a second sensor's same alarm code doesn't ring after a gap of 80 s | Open |
-| [pilot-6](pilot-6.md) | Trying a text on verdicts calls a fault dropped when its snapshot is too short to show the hold | Open |
-| [pilot-10](pilot-10.md) | Replay takes an export's turbines for the whole farm | Open |
-| [screen-10](screen-10.md) | Trying a rule on last month says 0 alerts where there is too little data to judge | Open |
-| [screen-11](screen-11.md) | Trying a rule on last month miscounts two-sided limits and groups | Open |
-| [office-11](office-11.md) | Rules apply and the API start a rule that would alert everywhere at once, with no question | Open |
-| [pilot-15](pilot-15.md) | For a rate in a unit that it doesn't know, the checker advises the same number in another unit | Open |
-| [screen-23](screen-23.md) | a farm that no rule covers shows as watched | Open |
-| [judge-10](judge-10.md) | An alert on trends is confirmed, with no word of it, while some of its input is missing | Open |
-| [judge-12](judge-12.md) | A change, difference or spread on trends can alert when it is only at its limit | Open |
-| [caveat-11](caveat-11.md) | A rule on trends doesn't judge input that comes over a day late, and doesn't say so | Open |
-| [caveat-27](caveat-27.md) | The rows that caused an alert on trends are in neither its snapshot nor its export | Open |
-| [anew-2](anew-2.md) | If an OPC UA server's answers to both edges stall for over 3 s and no sensor reports meanwhile, its values are unknown for that time, so a gated or `for` alert can be missed | Open |
-| [anew-3](anew-3.md) | After a sensor gets a new id, a corrected import of its trends is averaged with the wrong one in longer steps, and `--remove` brings the wrong one back | Open |
-| [anew-4](anew-4.md) | A title line with "UTC" in it silently overrides `--zone`, and trends are stored one or two hours off | Open |
-| [anew-6](anew-6.md) | Once a gateway name has sent an OPC Classic quality, its 0 is bad for good | Open |
-| [anew-7](anew-7.md) | A Modbus register that never answers delays its block's other registers by up to 24 s at each connection, and one that is refused only after seconds goes on costing polls | Open |
-| [witness-5](witness-5.md) | One edge that keeps failing holds back records whose samples are acknowledged | Open |
-| [chore-5](chore-5.md) | A restored HQ deletes snapshots by the backup's retention and holds, a minute after its start | Open |
-| [chore-6](chore-6.md) | A dead edge that was retired and revoked, and then boots, reads the turbines and can send false alerts to the farm's receivers | Open |
-| [chore-7](chore-7.md) | After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check | Open |
-| [chore-8](chore-8.md) | A rename by `rules apply --prune` leaves the rule's webhook quiet, and nothing says so | Open |
-| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Open |
-| [wire-13](wire-13.md) | An untimed QoS 2 change can be taken for a resend of an old one | Open |
-| [wire-14](wire-14.md) | Removing a component's last sensor stops a Go gateway's other components | Open |
-| [wire-15](wire-15.md) | An export for one maker has other farms' models and power curves | Open |
-| [wire-16](wire-16.md) | A withdrawn alert's export reads as a true alert | Open |
-| [wire-17](wire-17.md) | A farm's receiver is not tried each minute | Open |
-| [witness-2b](witness-2b.md) | If an edge that is parted from the others tells headquarters of an alert's end, and never returns, headquarters keeps that end even if the farm finds the alert still active | Open |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
+| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Open |
+| [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | Open |
 | [caveat-32](caveat-32.md) | Replacing a dead edge lists all its time away as unjudged, though the others judged it | Open |
-| [caveat-21](caveat-21.md) | `doctor` passes a lone HQ that has no backup | Open |
 | [caveat-33](caveat-33.md) | `wipe` needs `--lose-data` even after a clean retirement, so that flag guards nothing | Open |
 | [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
-| [caveat-28](caveat-28.md) | An untimed QoS 2 message counts twice if its first copy was on edges that were away | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
-| [left-613](left-613.md) | A mail server that hangs holds a recipient's mail for 10 minutes, and 64 refused messages hold up a webhook's whole queue | Open |
-| [left-614](left-614.md) | After an outage on a slow link, an active critical alert waits behind thousands of older ones | Mended |
-| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Mended |
-| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
-| [office-19](office-19.md) | An account that is limited to a farm during HQ's upgrade is spoilt | Open |
-| [office-17](office-17.md) | A one-farm account can't read its own turbines' clock offsets | Open |
-| [office-20](office-20.md) | Requests that come together pass the limit of 20 snapshots by hand | Open |
-| [judge-11](judge-11.md) | A new rule that falls asleep can be shown as watching nothing | Open |
-| [pilot-16](pilot-16.md) | A group's alert can name sensors that its turbine or station lacks | Open |
-| [screen-26](screen-26.md) | After a failing receiver is mended, its next alert can wait for the retry that was already due, even after a test was accepted | Open |
-| [screen-28](screen-28.md) | Small faults in the pages: a withdrawn alert's headline keeps its value, and the list of earlier alerts doesn't mark it; "Use this" mends only the first Fahrenheit limit; a lone edge's banner contradicts itself; with over 20 people a new one is behind "Show more"; Sensors' "Show now" clears the filter, and a stopped sensor loses its last value after 70 s; on a phone some of Admin and Sensors is out of view; the grid report's Lowest is the lowest share of a phase's level, not the lowest sample | Open |
-| [caveat-31](caveat-31.md) | Fleet's backlog counts samples that the farm doesn't have, so it can stay above zero for minutes on an idle link | Open |
-| [anew-8](anew-8.md) | Samples that are kept under both of a sensor's ids count twice in the trend of the import's ten minutes | Open |
-| [witness-7](witness-7.md) | Windsnap's own snapshots by hand use up people's 20 | Open |
-| [chore-9](chore-9.md) | `rules export` writes the rule of a running `doctor --test-alert` | Open |
-| [wire-18](wire-18.md) | `more_of` with a newer farm drops the connection | Open |
-| [wire-19](wire-19.md) | One start in 4,096 of the Go client has its times shown as not_recorded | Open |
+| [left-613](left-613.md) | refused or hung messages hold up a receiver's others | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
+| [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
+| [seed-1000002](seed-1000002.md) | a switch's backlog alerts late while an edge is away, just after another was retired | Open |
+| [seed-71850166](seed-71850166.md) | a switch is unsure though its gateway has only moved | Open |
+| [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | Open |
+| [crack-7](crack-7.md) | After a restore, a pager's incident that was opened since the backup is never resolved | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |
 | [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | No fix is possible |
 | [K22](K22.md) | a sample with no time counts twice when it is sent again | No fix is possible |
+| [caveat-4](caveat-4.md) | Sparkplug samples that come before a birth are acknowledged and lost | No fix is possible |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | No fix is possible |
+| [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
+| [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | No fix is possible |
+| [bare-read](bare-read.md) | a test of bare reads failed 9 of 100 runs | Mended |
+| [crack-1](crack-1.md) | one Sparkplug message out of order stops a node's alerting | Mended |
+| [crack-2](crack-2.md) | a switch that got a new id outlives its node and its edge | Mended |
+| [crack-3](crack-3.md) | a slow gate dates a clear by hand into a fault that has ended | Mended |
+| [crack-4](crack-4.md) | After a restore, a webhook whose rule had been renamed never heard of the alerts from HQ's outage | Mended |
+| [crack-6](crack-6.md) | After a restore, a farm that had been off line put an undone wording on the whole fleet | Mended |
+| [left-doubt](left-doubt.md) | an alert names input as missing for good, though all of it came | Mended |
+| [no-trends](no-trends.md) | a headquarters with no trends refused to replace its first machine, for their sake | Mended |
+| [office-16](office-16.md) | a one-farm account's grid report says that headquarters has no snapshot | Mended |
+| [plug-1](plug-1.md) | on MQTT, an edge with a full disk acknowledges samples under an old catalogue | Mended |
+| [plug-10](plug-10.md) | an export had the tags, registers and alarm texts of another farm's model | Mended |
+| [plug-11](plug-11.md) | a wrong clock's death turns complete records partial | Mended |
+| [plug-2](plug-2.md) | a quiet Sparkplug node's reconnection raises a confirmed false silence | Mended |
+| [plug-3](plug-3.md) | an import that gives a switch a new id forgets its value | Mended |
+| [plug-4](plug-4.md) | a Sparkplug node's last words are never judged if it dies before its rebirth | Mended |
+| [plug-5](plug-5.md) | a cut-off edge that reads by an outdated sheet overturns alerts | Mended |
+| [plug-6](plug-6.md) | a will that is held up behind data leaves the dead time complete | Mended |
+| [plug-7](plug-7.md) | the manual's bridge lost 13 s of Sparkplug samples when its edge froze | Mended |
+| [plug-8](plug-8.md) | after a rename, a change of unit gave the Go client no error | Mended |
+| [plug-9](plug-9.md) | a title that plainly says UTC loses to `--zone` | Mended |
+| [screen-13](screen-13.md) | the rules page claims a shelf or a trial for a farm that lacks it | Mended |
+| [screen-16](screen-16.md) | one row with no extremes hides a longer step's peak | Mended |
+| [screen-24](screen-24.md) | a one-farm account is told that there has been no backup | Mended |
+| [screen-27](screen-27.md) | two receivers on one host look alike | Mended |
+| [screen-9](screen-9.md) | a rule with no name keeps its old limit in its name | Mended |
+| [tally-1](tally-1.md) | a download at an edge ended as if whole, without samples that it did not list as missing | Mended |
+| [tally-2](tally-2.md) | after a blackout, snapshots by hand wait minutes for a record | Mended |
+| [tally-3](tally-3.md) | with a gateway that misses some readings, a storm keeps the farm busy for 15 minutes | Mended |
+| [unproven-silence](unproven-silence.md) | a false silence was confirmed once a budget had dropped its input | Mended |
+| [wire-6](wire-6.md) | a Go gateway's backlog is acknowledged and dropped after `on change` is edited | Mended |
+| [wrench-1](wrench-1.md) | a farm on 0.4.0 takes a station with no feeder for the whole farm | Mended |
+| [wrench-3](wrench-3.md) | a rename in two steps left the rule's webhook quiet | Mended |
+| [wrench-4](wrench-4.md) | a farm with a link and no quorum took a revoked token | Mended in part |
+| [wrench-5](wrench-5.md) | An HQ that was begun empty took over a bucket that had only 0.4.0's backups | Mended |
+| [wrench-6](wrench-6.md) | a change at headquarters had a farm with no quorum shown as cut off | Mended |
+| [upkeep-1](upkeep-1.md) | a new ledger gave a wrong complete record, false alerts and false reasons | Mended |
+| [inlet-1](inlet-1.md) | a fast clock and over 64 switches have a turbine's alerts withdrawn and raised again for minutes | Mended |
+| [inlet-6](inlet-6.md) | after a new token, or a move to reading directly, steady switches stay unknown | Mended |
+| [judge-1](judge-1.md) | after a clock's step back, a state's next change is put in the past | Mended |
+| [inlet-4](inlet-4.md) | after a clock steps back, a switch keeps its old value, with no mark | Mended |
+| [inlet-5](inlet-5.md) | a slow clock's heartbeats hide an outage, so the record is complete | Mended |
+| [trace-3](trace-3.md) | after a clear, a turbine with a slow clock raises nothing for its next fault | Mended |
+| [behind-1](behind-1.md) | When one of a very large farm's three edges dies, the other two can fall ever further behind, and alerts are minutes late | Mended |
+| [strain-3](strain-3.md) | after a dozen edits of its rules, a farm stops alerting | Mended |
+| [judge-5](judge-5.md) | a report-on-change value is not tested as its gate opens | Mended |
+| [pilot-5](pilot-5.md) | a switch's fault that comes back after the clear time doesn't ring | Mended |
+| [judge-3](judge-3.md) | a rule on trends that goes by a station never alerts | Mended |
+| [judge-8](judge-8.md) | a power curve on trends is blind with two anemometers | Mended |
+| [judge-4](judge-4.md) | a rename or import ends the judging of a trend rule's last day | Mended |
+| [judge-7](judge-7.md) | a false alert on trends stays confirmed | Mended |
+| [judge-6](judge-6.md) | a station counts as part of feeder 1, and hides its outage | Mended |
+| [witness-1](witness-1.md) | One broken path between two edges loses QoS 0 samples, and their alerts, for good | Mended |
+| [chore-1](chore-1.md) | A restore cuts off gateways whose tokens are newer than the backup | Mended |
+| [chore-2](chore-2.md) | Confirming a backup's accounts before the farms connect revives a revoked token | Mended |
+| [chore-3](chore-3.md) | After a restore, a company group has its old role again, with no confirmation | Mended |
+| [chore-4](chore-4.md) | A restore takes webhooks back to the backup's, and nothing says so | Mended |
+| [wire-2](wire-2.md) | the Go client squeezes 2 s of samples into nanoseconds | Mended |
+| [wire-3](wire-3.md) | after a bridge changes edge, a quiet Sparkplug node stays unknown | Mended |
+| [wire-4](wire-4.md) | a Sparkplug device that is born before an import stays dropped, or feeds another turbine | Mended |
+| [wire-5](wire-5.md) | An edge with a full disk acknowledges samples under an old catalogue, and they are never judged | Mended |
+| [wire-9](wire-9.md) | a Sparkplug death counts from its arrival, so a dead device's record is complete | Mended |
+| [left-202](left-202.md) | If HQ is put back from a disk image, and a set of sensors grows before the farm connects, the new sensor gets a lost one's samples | Mended |
+| [caveat-15](caveat-15.md) | A restore stops the rules that were added after the backup, and their text is lost | Mended |
+| [caveat-12](caveat-12.md) | If late samples come after the log has dropped the rest of their ten minutes, the trend has only the larger part | Mended |
+| [backlog-7](backlog-7.md) | while an overloaded farm catches up, a revision gives `seal_mismatch` | Mended |
+| [early-final](early-final.md) | a mismatch is called final, and then judged again | Mended |
+| [needless-rebuilt](needless-rebuilt.md) | a complete record's seal is `rebuilt`, though nothing was lost | Mended |
+| [seed-71850377](seed-71850377.md) | a revision has moved samples at neither of their times | Mended |
+| [slow-backlog](slow-backlog.md) | an alert says that an hour of its input did not come, though it all did | Mended |
+| [failover-seam](failover-seam.md) | after a failover, first revisions blame a sensor for one sample | Mended in part |
+| [seed-71850036](seed-71850036.md) | a gateway's outage is listed as `not_dated` | Mended |
+| [seed-93000311](seed-93000311.md) | a dead gateway's silence was listed as `not_dated` | Mended |
+| [caveat-29](caveat-29.md) | After 21,000 alerts on a turbine, its earlier backlog raises none | Mended |
+| [trace-8](trace-8.md) | `verify` failed an untouched export of a true alert | Mended |
+| [office-14](office-14.md) | `verify` doubted an untouched export's rule, and the export listed other farms' turbines | Mended |
+| [trace-11](trace-11.md) | a farm and headquarters disagreed for good on which alerts were shelved | Mended |
+| [office-15](office-15.md) | the first acknowledgement was lost | Mended |
+| [silence-twice](silence-twice.md) | a true silence is withdrawn, and raised again one tick later | Mended in part |
+| [caveat-8](caveat-8.md) | A dead gateway with no heartbeat or will leaves its switches unmarked | Mended |
+| [inlet-12](inlet-12.md) | after `Resume`, the Go client states a switch's old value as sure | Mended |
+| [left-305](left-305.md) | An unreadable MQTT message leaves an old value in a complete record | Mended |
+| [inlet-10](inlet-10.md) | a will with a time raises its alert at the connection's start, and none at the death | Mended |
+| [caveat-10](caveat-10.md) | Two field clocks that differ can hide a gated alert, unmarked | Mended |
+| [trace-10](trace-10.md) | Coverage says that no data arrives from a turbine with a slow clock | Mended |
+| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Mended |
+| [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Mended |
+| [seed-71990043](seed-71990043.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Mended |
+| [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Mended |
+| [seed-71850857](seed-71850857.md) | an edge that gets a turbine back doubts a clock that was corrected meanwhile | Mended |
+| [seed-71850813](seed-71850813.md) | live samples move by 10 ms when an edge joins | Mended |
+| [caveat-25](caveat-25.md) | with the sheet's default, a steady OPC UA value is silent | Mended |
+| [caveat-24](caveat-24.md) | an import that adds a node loses a moment of the others | Mended |
+| [strain-7](strain-7.md) | with no quorum, each new alert copies all the pending ones | Mended |
+| [K69](K69.md) | alerts are late under several faults at once | Mended |
+| [load-5](load-5.md) | a returning edge took eight times its memory, and its alerts were late | Mended |
+| [caveat-16](caveat-16.md) | an expired key that was replaced twice renewed | Mended |
+| [caveat-13](caveat-13.md) | a false drop in a total of totals, and a false clear in a short window | Mended |
+| [left-206](left-206.md) | in a group, a second sensor's same alarm code doesn't ring after a gap | Mended |
+| [pilot-6](pilot-6.md) | a try on verdicts drops a fault whose snapshot can't show the hold | Mended |
+| [pilot-10](pilot-10.md) | replay takes an export's turbines for the whole farm | Mended |
+| [screen-10](screen-10.md) | a try on last month says 0 alerts where there is too little to judge | Mended |
+| [screen-11](screen-11.md) | a try on last month miscounts two-sided limits and groups | Mended |
+| [office-11](office-11.md) | a file or a program starts a rule that alerts everywhere, with no question | Mended |
+| [pilot-15](pilot-15.md) | the checker advises a rate's number in another unit | Mended |
+| [screen-23](screen-23.md) | a farm that no rule covers shows as watched | Mended |
+| [judge-10](judge-10.md) | an alert on trends doesn't name the input that it lacked | Mended |
+| [judge-12](judge-12.md) | a value on trends alerts when it is only at its limit | Mended |
+| [caveat-11](caveat-11.md) | a rule on trends doesn't judge input that comes over a day late | Mended |
+| [caveat-27](caveat-27.md) | the causes of an alert on trends are in neither its snapshot nor its export | Mended |
+| [anew-2](anew-2.md) | a stall of an OPC UA server's answers loses alerts | Mended |
+| [anew-3](anew-3.md) | After a sensor gets a new id, a corrected import of its trends is averaged with the wrong one in longer steps, and `--remove` brings the wrong one back | Mended |
+| [anew-4](anew-4.md) | a title with UTC in it silently overrides `--zone` | Mended |
+| [anew-6](anew-6.md) | Once a gateway name has sent an OPC Classic quality, its 0 is bad for good | Mended |
+| [anew-7](anew-7.md) | a Modbus register that keeps requests waiting holds up its block | Mended |
+| [witness-5](witness-5.md) | One edge that keeps failing holds back records whose samples are acknowledged | Mended |
+| [chore-5](chore-5.md) | A restored HQ deletes snapshots by the backup's retention and holds, a minute after its start | Mended |
+| [chore-6](chore-6.md) | a dead edge that was retired and revoked sent false alerts when it booted | Mended in part |
+| [chore-7](chore-7.md) | After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check | Mended |
+| [chore-8](chore-8.md) | a rename by `rules apply --prune` left the rule's webhook quiet | Mended |
+| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Mended |
+| [wire-13](wire-13.md) | a new QoS 2 change is taken for a resend of an old one, and lost | Mended |
+| [wire-14](wire-14.md) | removing a component's last sensor stops a Go gateway's other components | Mended |
+| [wire-15](wire-15.md) | An export for one maker has other farms' models and power curves | Mended |
+| [wire-16](wire-16.md) | A withdrawn alert's export reads as a true alert | Mended |
+| [wire-17](wire-17.md) | a farm's receiver was not tried each minute | Mended |
+| [witness-2b](witness-2b.md) | If an edge that is parted from the others tells headquarters of an alert's end, and never returns, headquarters keeps that end even if the farm finds the alert still active | Mended |
+| [caveat-21](caveat-21.md) | `doctor` passes a lone HQ that has no backup | Mended |
+| [caveat-28](caveat-28.md) | An untimed QoS 2 message counts twice if its first copy was on edges that were away | Mended |
+| [left-614](left-614.md) | After an outage on a slow link, an active critical alert waits behind thousands of older ones | Mended |
+| [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Mended |
+| [office-19](office-19.md) | an account that was limited to a farm during headquarters' upgrade was spoilt | Mended |
+| [office-17](office-17.md) | a one-farm account could not read its own turbines' offsets | Mended |
+| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | Mended in part |
+| [judge-11](judge-11.md) | a new rule that falls asleep is shown as watching nothing | Mended |
+| [pilot-16](pilot-16.md) | a group's alert names sensors that its place lacks | Mended |
+| [screen-26](screen-26.md) | a mended receiver's next alert waited for the retry that was due | Mended |
+| [screen-28](screen-28.md) | small faults in the pages | Mended |
+| [caveat-31](caveat-31.md) | Fleet's backlog counts samples that the farm doesn't have | Mended |
+| [anew-8](anew-8.md) | Samples that are kept under both of a sensor's ids count twice in the trend of the import's ten minutes | Mended |
+| [witness-7](witness-7.md) | windsnap's own snapshots by hand used up people's 20 | Mended |
+| [chore-9](chore-9.md) | `rules export` wrote the rule of a running test alert | Mended |
+| [wire-18](wire-18.md) | `more_of` with a newer farm dropped the connection | Mended |
+| [wire-19](wire-19.md) | one start in 4,096 of the Go client takes an incarnation that is the farm's | Mended |
 | [anew-1](anew-1.md) | a Modbus device that was silent for 15 s is never read again | Mended |
 | [cause-1](cause-1.md) | a slow clock and one broken path gave a confirmed false silence | Mended |
 | [cause-2](cause-2.md) | a standby that doesn't answer delays a turbine's samples by 10 s | Mended |
 | [caveat-1](caveat-1.md) | input that was over 24 hours late was acknowledged, and never judged | Mended |
 | [caveat-14](caveat-14.md) | a day's outage of a receiver dropped the message of an active alert | Mended |
 | [caveat-17](caveat-17.md) | the turbines' password goes to any server that the layout names | Mended |
-| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Mended |
 | [caveat-23](caveat-23.md) | an OPC UA node that was refused once stays unread | Mended |
 | [caveat-3](caveat-3.md) | a record was complete without a sample that its gateway had declared lost | Mended |
-| [caveat-4](caveat-4.md) | Sparkplug samples that come before a birth are acknowledged and lost | Mended |
 | [caveat-5](caveat-5.md) | nobody was paged for a short fault after a restore | Mended |
 | [caveat-6](caveat-6.md) | a folder's profile took the user's token, or any file | Mended |
 | [caveat-9](caveat-9.md) | after an import, a batch gateway's sensor is acknowledged and dropped | Mended |
