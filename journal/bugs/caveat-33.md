@@ -6,4 +6,4 @@
 
 **Tests.** `TestOnlyAnEdgeThatHasHandedOverMayBeWipedFreely` in `internal/testbed/simulation`, and `TestWipingWarnsOfUnsentSnapshots` in `internal/cli/install`.
 
-**Still open at HQ.** A retired machine there can no longer read the archive, so it doesn't know whether it left with `--lose-data`.
+**Still open at HQ.** A retired machine there can no longer read the archive, so it doesn't know whether it left with `--lose-data`. `known/cases/caveat/retired_hq_needs_lose_data.py` shows it.

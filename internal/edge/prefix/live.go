@@ -115,7 +115,7 @@ func (s *Stages) catchUp(in *instance, p *pass) {
 		return
 	}
 	p.busy = true
-	s.work.Go(func() {
+	s.begin(func() {
 		for s.catchUpOnce(in, p) {
 		}
 	})

@@ -56,6 +56,8 @@ type Stages struct {
 	Options
 	ctx  context.Context
 	work sync.WaitGroup
+	// ending orders work that another edge's call begins before the wait for all work.
+	ending sync.RWMutex
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
 	seal  *mesh.Method[sealRequest, []records.Seal]
@@ -226,7 +228,7 @@ func (s *Stages) Marker(m source.Marker) {
 
 // Run works through what the channels bring, in their order, until the stages' context ends.
 func (s *Stages) Run() {
-	defer s.work.Wait()
+	defer s.awaitWork()
 	s.work.Go(s.runMarkers)
 	seconds := chans.Every(s.ctx, time.Second)
 	for {
@@ -248,6 +250,22 @@ func (s *Stages) Run() {
 			}
 		}
 	}
+}
+
+// begin starts some work, unless the stages' context has ended.
+func (s *Stages) begin(work func()) {
+	s.ending.RLock()
+	defer s.ending.RUnlock()
+	if s.ctx.Err() == nil {
+		s.work.Go(work)
+	}
+}
+
+// awaitWork is for after that end.
+func (s *Stages) awaitWork() {
+	s.ending.Lock()
+	s.ending.Unlock() //nolint:staticcheck,gocritic // It only waits for calls of begin that are under way.
+	s.work.Wait()
 }
 
 // Usage returns how many passes are live on this edge, and the bytes that they have pushed to other edges.
