@@ -33,6 +33,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71850166](seed-71850166.md) | a switch is unsure though its gateway has only moved | Open |
 | [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | Open |
 | [crack-7](crack-7.md) | After a restore, a pager's incident that was opened since the backup is never resolved | Open |
+| [seed-71400226](seed-71400226.md) | samples that are moved, and moved back, cross the link twice | Open |
+| [seed-71990102](seed-71990102.md) | alerts are seconds late in two stories with wrong clocks | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
@@ -43,6 +45,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | No fix is possible |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | No fix is possible |
+| [stop-panic](stop-panic.md) | an edge could panic as it stopped | Mended |
 | [bare-read](bare-read.md) | a test of bare reads failed 9 of 100 runs | Mended |
 | [crack-1](crack-1.md) | one Sparkplug message out of order stops a node's alerting | Mended |
 | [crack-2](crack-2.md) | a switch that got a new id outlives its node and its edge | Mended |
