@@ -1,0 +1,23 @@
+# What the fixes since 0.4.0 cost
+
+Release 0.4.0 (0e656414) and the mended code took turns, three runs each, on a 32-core AMD EPYC virtual machine that did nothing else. Each used its own bench, through [side-by-side/run](../experiments/side-by-side/run).
+`storm` ran at cca4f95d on 10 cores, with seeds 850101 to 850103. The others ran at b222b60a, with seeds 850201 to 850203, in the lanes `0-14:site/cost 15-24:peak-failure/times 25-31:single`. Later fixes are not measured.
+In 0.4.0's first run of those, the cores together waited 112 s for the host's. In every other run it was under 40 s.
+
+| Scenario | Figure | 0.4.0 | Mended |
+|---|---|---|---|
+| `single`, no violation | Time to picture, p99, s | 0.427, 0.442, 0.442 | 0.431, 0.442, 0.443 |
+| | Alert at the farm, p99, ms | 24, 28, 16 | 17, 35, 14 |
+| | Edges' cores | 1.30, 1.13, 1.14 | 1.17, 1.21, 1.17 |
+| | Adding the rules, s | 4.0, 3.9, 3.9 | 5.3, 5.9, 5.7 |
+| `storm`, no violation | Time to picture, max, s | 0.887, 0.917, 0.855 | 0.871, 0.900, 0.866 |
+| | Edges' cores | 1.58, 1.58, 1.44 | 1.46, 1.55, 1.46 |
+| `peak-failure`, unchecked | Lone pictures, p99, s | 1.07, 0.97, 1.07 | 1.01, 0.99, 1.08 |
+| | Lone pictures, max, s | 1.27, 1.37, 1.26 | 1.17, 1.68, 1.30 |
+| | Edges' cores | 4.06, 3.55, 3.37 | 3.62, 3.80, 3.31 |
+| `site`, unchecked | Edges' cores | 4.12, 3.56, 3.56 | 3.66, 3.90, 3.66 |
+| | Peak memory of an edge, MB | 751, 685, 720 | 711, 715, 707 |
+
+Only adding the rules in `single` is clearly slower. That was not traced. Each bug's file has the costs that these runs don't show.
+
+A first try stopped `single` and `site` after 250 s, before they had given any figure.
