@@ -25,7 +25,9 @@ func (h *HQ) noticeRestore() error {
 		if _, err := restore.SealKey(h.archive, b); err != nil { // Any disk image then has it.
 			return err
 		}
-		return h.changePolicy(b, func(policy *model.Policy) error { return restore.Notice(b, old, h.lifeNow(), config, policy, self) })
+		return h.changePolicy(b, func(policy *model.Policy) error {
+			return errors.Join(restore.Notice(b, old, h.lifeNow(), config, policy, self), h.closeUnwatchedLinks(b, policy.Webhooks))
+		})
 	})
 }
 
@@ -52,4 +54,12 @@ func (h *HQ) changeLineage(ctx context.Context, change func(*archive.Batch, *res
 func (h *HQ) restoredLately() bool {
 	v := h.view()
 	return v != nil && v.lineage.Lately(sample.Now())
+}
+
+// restoredAt is when headquarters last found that it had gone back in time, or zero.
+func (h *HQ) restoredAt() sample.Time {
+	if v := h.view(); v != nil {
+		return v.lineage.At
+	}
+	return 0
 }

@@ -65,6 +65,17 @@ func (h *HQ) endRemovedLinks(b *archive.Batch) error {
 	return err
 }
 
+// closeUnwatchedLinks is for a machine that starts. If the archive is from a backup or a disk image, a link may have been paged for since its last word of that.
+func (h *HQ) closeUnwatchedLinks(b *archive.Batch, to hook.Audience) error {
+	farms, err := index.All[index.Farm](h.archive, index.Farms.Range())
+	for _, farm := range farms {
+		if sample.Now()-farm.Value.LastContact > lostAfter {
+			hook.CloseLostLink(b, to, int(index.Number(farm.Key)))
+		}
+	}
+	return err
+}
+
 // hasFarm is false only for one that is known not to be in the layout.
 func (h *HQ) hasFarm(id int) bool {
 	config := h.Config()

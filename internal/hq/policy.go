@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -82,9 +83,14 @@ func (h *HQ) tellMissed(had, to hook.Audience, came sample.Span) error {
 			}
 			if r := row.Value; r != nil && r.Received <= came.To && (alerts[i].Cleared == 0 || came.Has(r.Received)) {
 				missed = append(missed, r)
+				hook.CloseLost(b, to, r, h.restoredAt())
 			}
 		}
 		hook.QueueMissed(b, had, to, missed)
-		return err
+		farms, farmsErr := index.All[index.Farm](h.archive, index.Farms.Range())
+		for _, farm := range farms {
+			hook.CloseLostLink(b, to, int(index.Number(farm.Key)))
+		}
+		return errors.Join(err, farmsErr)
 	})
 }

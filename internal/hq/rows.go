@@ -14,6 +14,7 @@ type rowWriter struct {
 	shelves   records.Shelves
 	to        hook.Audience
 	now       sample.Time
+	restored  sample.Time
 	news      hook.News
 	reshelves bool // Also the alerts that had cleared.
 }
@@ -23,7 +24,7 @@ func (h *HQ) audience() hook.Audience {
 }
 
 func (h *HQ) newRowWriter() *rowWriter {
-	return &rowWriter{shelves: h.Shelves(), to: h.audience(), now: sample.Now(), news: hook.News{}}
+	return &rowWriter{shelves: h.Shelves(), to: h.audience(), now: sample.Now(), restored: h.restoredAt(), news: hook.News{}}
 }
 
 // put stores after, which nobody else may have yet, in place of before.
@@ -36,6 +37,9 @@ func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after 
 	}
 	after.ShelvedLate = after.Alert.Shelved && old.Announced()
 	w.news.Note(old, after)
+	if old == nil || old.Alert.Cleared != after.Alert.Cleared || len(old.Actions) < len(after.Actions) {
+		hook.CloseLost(b, w.to, after, w.restored)
+	}
 	index.PutRow(b, before, after)
 }
 

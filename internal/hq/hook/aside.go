@@ -79,7 +79,7 @@ func (p *post) sharesSubject(other post) bool {
 	if json.Unmarshal(p.Body, &x) != nil || json.Unmarshal(other.Body, &y) != nil {
 		return true
 	}
-	return x.Incident.ID != "" && x.Incident == y.Incident || x.Farm != 0 && x.Farm == y.Farm || slices.ContainsFunc(x.Alerts, func(a api.Alert) bool {
+	return x.Incident.ID != "" && x.Incident.ID == y.Incident.ID || x.Farm != 0 && x.Farm == y.Farm || slices.ContainsFunc(x.Alerts, func(a api.Alert) bool {
 		return slices.ContainsFunc(y.Alerts, func(b api.Alert) bool { return a.ID == b.ID })
 	})
 }

@@ -32,6 +32,7 @@ type Config struct {
 	Policy   func() model.Policy
 	Describe func(*model.Alert) api.Alert
 	HasFarm  func(id int) bool
+	Restored func() sample.Time // When headquarters last was, or zero.
 	// Leads returns nil once it has shown that this machine still leads, and has every change.
 	Leads  func(context.Context) error
 	Site   string          // Where people reach the pages, with no final slash.
@@ -134,12 +135,13 @@ func (c *Config) advance(ctx context.Context, hook model.Webhook) (pause time.Du
 }
 
 // gather moves the waiting events of the oldest one's type into a message.
-// None overtakes an earlier event of one of its alerts, and each change of a link is a message of its own.
+// None overtakes an earlier event of its incident or of one of its alerts, and each change of a link is a message of its own.
 func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, done bool, err error) {
 	var first, last event
 	var ids []records.AlertID
 	var turns int
 	var failed error
+	var passedIncident bool
 	passed := map[records.AlertID]bool{}
 	err = c.Archive.Scan(archive.Prefix(eventsOf(hookID)), func(key, value []byte) bool {
 		var e event
@@ -150,12 +152,13 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 			first = e
 			b.If = append(b.If, archive.Condition{Key: slices.Clone(key), Value: slices.Clone(value)})
 		}
-		overtakes := slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
+		overtakes := passedIncident || slices.ContainsFunc(e.Alerts, func(id records.AlertID) bool { return passed[id] })
 		switch {
 		case e.Type == first.Type && e.Repeat == first.Repeat && e.IsReminder == first.IsReminder && e.Incident == first.Incident && !overtakes && (e.Farm == 0 || len(b.Delete) == 0):
 			last, ids, turns = e, append(ids, e.Alerts...), turns+e.Turns
 			b.Delete = append(b.Delete, slices.Clone(key))
 		default:
+			passedIncident = passedIncident || e.Incident.ID != "" && e.Incident.ID == first.Incident.ID
 			for _, id := range e.Alerts {
 				passed[id] = true
 			}

@@ -110,14 +110,23 @@ func (c *Config) isDown(link *incident) (bool, error) {
 	return since.Value != nil && *since.Value == link.Since, err
 }
 
-func (in *incident) open(b *archive.Batch, hook model.Webhook, now sample.Time) {
+func (c *Config) open(b *archive.Batch, hook model.Webhook, in *incident, now sample.Time) error {
+	news := in.Alerts
+	if staysOpen(hook) && news != nil {
+		if err := c.freeName(b, hook, in, now); err != nil {
+			return err
+		}
+	}
 	in.Opened, in.Told, in.Unheard = now, now, hook.IsPager()
-	in.ring(b, hook, in.Alerts)
+	in.ring(b, hook, news)
 	in.store(b, hook)
+	return nil
 }
 
+func (in *incident) key(hook model.Webhook) []byte { return append(incidentsOf(hook.ID), in.ID...) }
+
 func (in *incident) store(b *archive.Batch, hook model.Webhook) {
-	index.Set(b, append(incidentsOf(hook.ID), in.ID...), in)
+	index.Set(b, in.key(hook), in)
 }
 
 // ring tells that the incident needs somebody.
@@ -238,7 +247,7 @@ func (c *Config) tendAlerts(b *archive.Batch, hook model.Webhook, in *incident, 
 		return false, nil
 	}
 	if hook.IsPager() {
-		in.tell(b, hook, api.HookAlertCleared, in.Alerts[:1])
+		in.resolve(b, hook, now)
 		return true, nil
 	}
 	in.tell(b, hook, api.HookAlertWithdrawn, alerts.ids[withdrawn])

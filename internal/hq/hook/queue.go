@@ -41,7 +41,7 @@ type Audience []model.Webhook
 // store adds the event to a webhook's queues. The number tells it from others of the same moment.
 func (e event) store(b *archive.Batch, hook model.Webhook, number uint64) {
 	for _, lane := range lanesOf(hook) {
-		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type, uint64(e.At), number)...), e)
+		index.Set(b, append(eventsOf(lane.ID), index.HookEvents.Named(e.Type+e.Incident.ID, uint64(e.At), number)...), e)
 	}
 }
 
@@ -179,7 +179,7 @@ func Forget(b *archive.Batch, before, after model.Policy) {
 	kept := queuesOf(after.Webhooks...)
 	for _, hook := range queuesOf(before.Webhooks...) {
 		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
-			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)), archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)))
+			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)), archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)), archive.Prefix(lostOf(hook.ID)))
 			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), asideKey(hook.ID), failureKey(hook.ID))
 		}
 	}

@@ -3,7 +3,6 @@ package hook
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -42,7 +41,7 @@ func (c *Config) page(ctx context.Context) {
 			if !hook.Pages() {
 				continue
 			}
-			for _, step := range []func(*archive.Batch, model.Webhook) error{c.openIncidents, c.tendIncidents} {
+			for _, step := range []func(*archive.Batch, model.Webhook) error{c.openIncidents, c.tendIncidents, c.resolveLost} {
 				b := archive.Batch{Vital: true}
 				err := step(&b, hook)
 				if err == nil && len(b.If) > 0 {
@@ -93,11 +92,13 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 		if e.Farm == 0 {
 			continue
 		}
-		lost := incident{ID: fmt.Sprintf("link-%d-%d", e.Farm, int64(now)), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
-		if isDown, err := c.isDown(&lost); err != nil {
+		lost := incident{ID: incidentID(hook, linkSubject(e.Farm), now), Farm: e.Farm, Since: e.Since, Severity: plan.Alert}
+		isDown, err := c.isDown(&lost)
+		if isDown {
+			err = c.open(b, hook, &lost, now)
+		}
+		if err != nil {
 			return err
-		} else if isDown {
-			lost.open(b, hook, now)
 		}
 	}
 	var ringing, answered []*records.Alert
@@ -107,25 +108,30 @@ func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 			return err
 		}
 		alerts.putOffShelved(b, hook, now, wasPaged)
+		for _, row := range alerts.rows { // Their wait may be from a backup, and have ended once before.
+			CloseLost(b, Audience{hook}, row, c.Restored())
+		}
 		if ringing = append(ringing, alerts.that(unanswered, endedUnseen)...); wasPaged {
 			answered = alerts.that(acked, ended, withdrawn)
 		}
 	}
-	for _, in := range incidentsByFarm(ringing, now) {
+	for _, in := range incidentsByFarm(hook, ringing, now) {
 		in.Repeat = slices.ContainsFunc(in.Alerts, func(id records.AlertID) bool { return isRepeat[id] })
-		in.open(b, hook, now)
+		if err := c.open(b, hook, in, now); err != nil {
+			return err
+		}
 	}
-	for _, in := range incidentsByFarm(answered, now) { // tendIncidents tells what has become of them.
+	for _, in := range incidentsByFarm(hook, answered, now) { // tendIncidents tells what has become of them.
 		in.store(b, hook)
 	}
 	return nil
 }
 
-func incidentsByFarm(alerts []*records.Alert, now sample.Time) []*incident {
+func incidentsByFarm(hook model.Webhook, alerts []*records.Alert, now sample.Time) []*incident {
 	byFarm := map[int]*incident{}
 	for _, a := range alerts {
 		if byFarm[a.Farm] == nil {
-			byFarm[a.Farm] = &incident{ID: fmt.Sprintf("%s-%d", a.ID(), int64(now)), Farm: a.Farm}
+			byFarm[a.Farm] = &incident{ID: incidentID(hook, a.ID().String(), now), Farm: a.Farm}
 		}
 		in := byFarm[a.Farm]
 		in.Alerts, in.Severity = append(in.Alerts, a.ID()), max(in.Severity, a.Severity)

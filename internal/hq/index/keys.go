@@ -7,7 +7,9 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -55,6 +57,7 @@ const (
 	HookLinks     Table = 'i' // farm: when its link went down, while webhooks believe that it is.
 	HookWaits     Table = 'W' // webhook, time, alert id: an event that it is paged for at that time.
 	HookIncidents Table = 'I' // webhook, id: what it has been paged for.
+	HookLost      Table = 'L' // webhook, id: an incident that a restore may have lost, until it has been resolved.
 	HookPosts     Table = 'o' // webhook: the message being delivered. With "/aside", those that were refused.
 )
 
@@ -112,6 +115,15 @@ func Get[T any](from Reader, key []byte) (Record[T], error) {
 		return Record[T]{Key: key}, err
 	}
 	return Decode[T](key, raw)
+}
+
+// First reads the record with the lowest key in a range, if there is one.
+func First[T any](from Reader, r archive.Range) (first Record[T], failed error) {
+	err := from.Scan(r, func(key, raw []byte) bool {
+		first, failed = Decode[T](slices.Clone(key), slices.Clone(raw))
+		return false
+	})
+	return first, errors.Join(err, failed)
 }
 
 // All reads the records in a range, by rising key.
