@@ -29,3 +29,10 @@ func (h *HQ) DateAhead(id records.AlertID, by sample.Time) error {
 		return nil
 	})
 }
+
+// Store writes a record as another release would have.
+func (h *HQ) Store(key []byte, record any) error {
+	var b archive.Batch
+	index.Set(&b, key, record)
+	return h.write(h.ctx, &b)
+}

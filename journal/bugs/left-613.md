@@ -2,10 +2,13 @@
 
 **Found by** an independent test of what earlier fixes had left.
 
-**How it shows.** Once 64 messages are set aside, the next refused one holds up its whole queue. A mail server that hangs after a text holds that recipient's mail for 10 minutes.
+**How it showed.** Once 64 messages were set aside, the next refused one held up its whole queue. A mail server that hung after a text held that recipient's mail for 10 minutes.
 
-**Cause.** The messages that are set aside are one record, which needs a bound. A recipient's mail goes in order, and RFC 5321 gives a server 10 minutes for its verdict.
+**Cause.** The messages that were set aside were one record, which needs a bound. A recipient's mail went in order, and RFC 5321 gives a server 10 minutes for its verdict.
 
-**Open.** No fix has been tried. One record for each message would lift the bound, but a receiver that refuses everything would then get every message again each five minutes.
+**Fix.** Each has a record of its own, and is listed under its subjects, so a new message reads none of them. A round of tries ends at 64 refusals, and takes turns with new messages.
+An attempt that has no outcome in 15 s goes on in the background (`notify.Courier`), while its message is aside. To give it up and send it again, as is done for a greeting, would repeat every mail at a server that is only slow. A farm's own receivers had the same fault.
 
-**Test.** `TestKnownManyRefusedMessagesHoldUpNoOther` is expected to fail. The hung server has no test.
+**Tests.** `TestManyRefusedMessagesHoldUpNoOther` and `TestAHungMessageHoldsUpOnlyItsOwnAlerts` in `internal/hq`, and `TestAHungMessageHoldsBackNoOtherAndIsSentOnce` in `internal/edge/receivers`.
+
+**Cost.** A hung mail still delays the next by 15 s, and by 15 s more for each that hangs already, which bounds the connections. Release 0.4.0 doesn't read the new records.

@@ -35,7 +35,7 @@ func (t *Teller) Answer(receiver string) *Answer {
 }
 
 func (r *receiver) publish(sending bool) {
-	r.shown.Store(&Answer{Told: maps.Clone(r.heard), Failed: r.failed, Sending: sending})
+	r.shown.Store(&Answer{Told: maps.Clone(r.heard), Failed: r.failed, Sending: sending || len(r.courier.Unanswered()) > 0})
 }
 
 // givingWay is how long an edge has to step back, when two are about to send.

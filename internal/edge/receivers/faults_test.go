@@ -110,3 +110,30 @@ func TestAReceiverIsTriedEachMinuteWhateverItAsks(t *testing.T) {
 		s.hasGot(t, 2*patience+time.Minute, "1 alert_raised")
 	})
 }
+
+func TestAHungMessageHoldsBackNoOtherAndIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{edges: map[string]*Teller{}}
+		s.raise(plan.Warn)
+		ponders := path(func(r *http.Request) (*http.Response, error) { // As a mail server may.
+			var m api.Delivery
+			err := json.NewDecoder(r.Body).Decode(&m)
+			s.mu.Lock()
+			for _, a := range m.Alerts {
+				s.messages = append(s.messages, a.Severity)
+			}
+			if s.mu.Unlock(); m.Alerts[0].Severity == "warn" {
+				time.Sleep(3 * time.Minute)
+			}
+			return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+		})
+		s.startAs(t, "a", wordyEdge{edgeOf{s, "a"}}, ponders)
+		s.startAs(t, "b", wordyEdge{edgeOf{s, "b"}}, ponders)
+		s.hasGot(t, 3*patience+time.Millisecond, "warn")
+		s.mu.Lock()
+		s.raise(plan.Critical)
+		s.mu.Unlock()
+		s.hasGot(t, 5*patience, "warn", "critical")
+		s.hasGot(t, 5*time.Minute, "warn", "critical")
+	})
+}

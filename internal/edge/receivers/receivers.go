@@ -5,6 +5,7 @@
 package receivers
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -86,7 +87,7 @@ func (t *Teller) Serve(ctx context.Context, number int, hook model.Webhook) {
 		if !chans.Sleep(ctx, pause) {
 			return
 		}
-		if err, pause = r.look(ctx), min(2*pause, longestPause); err == nil || errors.Is(err, notify.ErrContent) {
+		if err, pause = r.look(ctx), min(2*pause, longestPause); !isFailure(err) {
 			pause = patience
 		} else if asked, ok := errors.AsType[notify.PauseError](err); ok {
 			pause = min(time.Until(asked.Until), longestPause)
@@ -100,10 +101,11 @@ type receiver struct {
 	hook  model.Webhook
 	shown atomic.Pointer[Answer]
 
-	heard  Told
-	seen   map[records.AlertID]bool // At the last look.
-	failed bool
-	aside  [][]records.AlertID // The alerts of messages that were refused for what they say, in the order of their next tries.
+	heard   Told
+	seen    map[records.AlertID]bool // At the last look.
+	failed  bool
+	courier notify.Courier[message]
+	aside   [][]records.AlertID // The alerts of messages that were refused for what they say, in the order of their next tries.
 }
 
 func isWithdrawn(a *model.Alert) bool { return a.Standing == records.Withdrawn }
@@ -119,6 +121,7 @@ func (r *receiver) isNews(heard Told, a *model.Alert) bool {
 type news map[records.AlertID]*model.Alert
 
 func (r *receiver) look(ctx context.Context) error {
+	late := r.collect()
 	alerts, seen, due := r.farm.Stranded(r.heard), map[records.AlertID]bool{}, news{}
 	for i := range alerts {
 		a := &alerts[i]
@@ -126,9 +129,18 @@ func (r *receiver) look(ctx context.Context) error {
 			due[a.ID()] = a
 		}
 	}
+	for _, sent := range r.courier.Unanswered() {
+		for _, id := range sent.alerts {
+			delete(due, id)
+		}
+	}
 	maps.DeleteFunc(r.heard, func(id records.AlertID, _ bool) bool { return !seen[id] })
 	r.seen = seen
 	defer r.publish(false)
 	r.confer(ctx, due)
-	return r.tellAll(ctx, due)
+	err := cmp.Or(r.tellAll(ctx, due), late)
+	if err == nil && len(r.courier.Unanswered()) > 0 {
+		return notify.ErrUnanswered
+	}
+	return err
 }

@@ -40,12 +40,10 @@ func (r *receiver) tellAll(ctx context.Context, due news) (refused error) {
 			}
 			tries++
 			err := r.tell(ctx, event, ids, due)
-			if r.failed = err != nil && !errors.Is(err, notify.ErrContent); r.failed {
+			if r.failed = isFailure(err); r.failed {
 				return err
 			}
-			if err != nil {
-				refused, r.aside = err, slices.AppendSeq(r.aside, slices.Chunk(ids, (len(ids)+1)/2))
-			}
+			refused = cmp.Or(err, refused)
 		}
 	}
 	return refused
@@ -62,11 +60,42 @@ func (r *receiver) tell(ctx context.Context, event string, ids []records.AlertID
 	m.Link = r.farm.Site() + "/alerts/" + m.Alerts[0].ID
 	m.Text = r.sender.AlertsText(&m) + " This comes from the farm itself, so headquarters may not know of it. " + m.Link
 	m.ID = digest(r.hook.ID, ids, string(must.Get(json.Marshal(m)))) // One id stands for one body, whichever edge sends it.
-	if err := r.sender.Send(ctx, r.hook, must.Get(json.Marshal(m))); err != nil {
-		return err
+	sent := message{ids, event == api.HookAlertWithdrawn}
+	err := r.courier.Send(ctx, sent, func(ctx context.Context) error { return r.sender.Send(ctx, r.hook, must.Get(json.Marshal(m))) })
+	r.note(sent, err)
+	return err
+}
+
+// message is what one tells.
+type message struct {
+	alerts       []records.AlertID
+	areWithdrawn bool
+}
+
+func (r *receiver) note(sent message, outcome error) {
+	if errors.Is(outcome, notify.ErrContent) {
+		r.aside = slices.AppendSeq(r.aside, slices.Chunk(sent.alerts, (len(sent.alerts)+1)/2))
 	}
-	for _, id := range ids {
-		r.heard[id] = isWithdrawn(due[id])
+	if outcome == nil {
+		for _, id := range sent.alerts {
+			r.heard[id] = sent.areWithdrawn
+		}
 	}
-	return nil
+}
+
+// collect notes the outcomes of the attempts that were left to go on, and returns the last.
+func (r *receiver) collect() (last error) {
+	for {
+		sent, found, outcome := r.courier.Collect()
+		if !found {
+			return last
+		}
+		r.note(sent, outcome)
+		last, r.failed = outcome, isFailure(outcome)
+	}
+}
+
+// isFailure reports whether an attempt's outcome says that the receiver is out of reach.
+func isFailure(err error) bool {
+	return err != nil && !errors.Is(err, notify.ErrContent) && !errors.Is(err, notify.ErrUnanswered)
 }

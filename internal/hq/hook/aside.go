@@ -2,130 +2,135 @@ package hook
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"slices"
-	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/web/model"
-	"github.com/windsnap/windsnap/internal/web/notify"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A receiver may refuse one message for what it says, and take all others. Such a message is set
-// aside and tried on its own, and so is each later one about the same alerts, which must not overtake it.
+// A receiver may refuse one message for what it says, or hang over it, and take all others. Such a message is set
+// aside, and so is each later one about the same subjects, which must not overtake it. This file stores them.
 
-// mostAside bounds a webhook's. Beyond it, the next one holds up the rest.
-const mostAside = 64
-
-var errBehind = errors.New("an earlier message about the same alerts was refused")
-
-func asideKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/aside") }
-
-func (c *Config) readAside(hookID string) (stored index.Record[[]post], posts []post, err error) {
-	if stored, err = index.Get[[]post](c.Archive, asideKey(hookID)); stored.Value != nil {
-		posts = *stored.Value
-	}
-	return stored, posts, err
+// place is a message's entry in a subject's list of those that are aside. Numbers begin at 1.
+type place struct {
+	Number uint64
+	At     sample.Time // The message's.
 }
 
-func putAside(b *archive.Batch, stored index.Record[[]post], posts []post) {
-	b.If = append(b.If, stored.Unchanged())
-	if len(posts) == 0 {
-		b.Delete = append(b.Delete, stored.Key)
-		return
-	}
-	index.Set(b, stored.Key, posts)
+// everything is a subject of each message.
+const everything = ""
+
+func asideOf(hookID string) []byte { return index.HookAside.Named(hookID + "/") }
+
+func listOf(hookID, subject string) []byte { return append(asideOf(hookID), "of/"+subject+"/"...) }
+
+func (p place) key(hookID, subject string) []byte {
+	return binary.BigEndian.AppendUint64(listOf(hookID, subject), p.Number)
 }
 
-// sendOrSetAside returns nil if the queue may go on once the batch is written.
-func (c *Config) sendOrSetAside(ctx context.Context, b *archive.Batch, hook model.Webhook, message *post) error {
-	stored, aside, err := c.readAside(hook.ID)
+func (p place) postKey(hookID string) []byte {
+	return binary.BigEndian.AppendUint64(append(asideOf(hookID), "post/"...), p.Number)
+}
+
+// subjects names the incident or the link that a message tells of, and the alerts that it lists.
+func (p *post) subjects() (all []string) {
+	var m api.Delivery
+	_ = json.Unmarshal(p.Body, &m) // To send it fails too, and says why.
+	if m.Incident.ID != "" {
+		all = append(all, incidentSubject(m.Incident.ID))
+	}
+	if m.Farm != 0 {
+		all = append(all, linkSubject(m.Farm))
+	}
+	for i := range m.Alerts {
+		all = append(all, m.Alerts[i].ID)
+	}
+	return all
+}
+
+func incidentSubject(id string) string { return "incident " + id }
+
+// nextAside returns a number that is after those of all the messages that are aside.
+func (c *Config) nextAside(hookID string) (uint64, error) {
+	var last uint64
+	err := c.Archive.ScanBack(archive.Prefix(listOf(hookID, everything)), func(key, _ []byte) bool {
+		last = binary.BigEndian.Uint64(key[len(key)-8:])
+		return false
+	})
+	return last + 1, err
+}
+
+func (p *post) setAside(b *archive.Batch, hookID string, number uint64) {
+	at := place{number, p.At}
+	b.If = append(b.If, archive.Condition{Key: at.postKey(hookID), Absent: true})
+	index.Set(b, at.postKey(hookID), p)
+	for _, subject := range append(p.subjects(), everything) {
+		index.Set(b, at.key(hookID, subject), at)
+	}
+}
+
+func (c *Config) removeAside(ctx context.Context, hookID string, at place, stored index.Record[post]) error {
+	b := archive.Batch{Vital: true, If: []archive.Condition{stored.Unchanged()}, Delete: [][]byte{stored.Key}}
+	for _, subject := range append(stored.Value.subjects(), everything) {
+		b.Delete = append(b.Delete, at.key(hookID, subject))
+	}
+	_, err := c.Archive.Write(ctx, &b)
+	return err
+}
+
+// isBehind reports whether a message about one of some subjects is aside, before a number.
+func (c *Config) isBehind(hookID string, number uint64, subjects ...string) (bool, error) {
+	for _, subject := range subjects {
+		first, err := index.First[place](c.Archive, archive.Prefix(listOf(hookID, subject)))
+		if err != nil || first.Value != nil && first.Value.Number < number {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// asideAfter returns the place of the next message, or nil.
+func (c *Config) asideAfter(hookID string, number uint64) (*place, error) {
+	later := archive.Prefix(listOf(hookID, everything))
+	later.From = place{Number: number + 1}.key(hookID, everything)
+	next, err := index.First[place](c.Archive, later)
+	return next.Value, err
+}
+
+// countAside also returns the time of the first.
+func (c *Config) countAside(hookID string) (n int, since sample.Time, err error) {
+	first, err := c.asideAfter(hookID, 0)
+	if first != nil {
+		since = first.At
+		err = c.Archive.Scan(archive.Prefix(listOf(hookID, everything)), func(_, _ []byte) bool { n++; return true })
+	}
+	old, oldErr := index.Get[[]post](c.Archive, oldAsideKey(hookID))
+	if old.Value != nil {
+		n, since = n+len(*old.Value), (*old.Value)[0].At
+	}
+	return n, since, errors.Join(err, oldErr)
+}
+
+// oldAsideKey is where releases up to 0.4.0 keep all of a queue's in one record.
+func oldAsideKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/aside") }
+
+func (c *Config) convertAside(ctx context.Context, hookID string) error {
+	old, err := index.Get[[]post](c.Archive, oldAsideKey(hookID))
+	if old.Value == nil {
+		return err
+	}
+	number, err := c.nextAside(hookID)
 	if err != nil {
 		return err
 	}
-	err = c.sendAfter(ctx, hook, aside, message)
-	if !staysAside(err) || len(aside) >= mostAside {
-		return err
+	b := archive.Batch{Vital: true, If: []archive.Condition{old.Unchanged()}, Delete: [][]byte{old.Key}}
+	for i, message := range *old.Value {
+		message.setAside(&b, hookID, number+uint64(i))
 	}
-	c.Log.Warn("set a webhook's message aside", "webhook", hook.ID, "message", message.ID, "error", err)
-	putAside(b, stored, append(aside, *message))
-	return nil
-}
-
-func staysAside(err error) bool {
-	return errors.Is(err, notify.ErrContent) || errors.Is(err, errBehind)
-}
-
-// sendAfter sends a message, unless it would overtake one of some that wait. Nil says that it is done with.
-func (c *Config) sendAfter(ctx context.Context, hook model.Webhook, waiting []post, message *post) error {
-	if isStale, err := c.isStale(message); err != nil {
-		return err
-	} else if isStale {
-		c.Log.Error("gave up a webhook's message after a day", "webhook", hook.ID, "message", message.ID)
-		return nil
-	}
-	if slices.ContainsFunc(waiting, message.sharesSubject) {
-		return errBehind
-	}
-	return c.attempt(ctx, hook, message)
-}
-
-// sharesSubject reports whether two messages tell of one link, or list one alert.
-func (p *post) sharesSubject(other post) bool {
-	var x, y api.Delivery
-	if json.Unmarshal(p.Body, &x) != nil || json.Unmarshal(other.Body, &y) != nil {
-		return true
-	}
-	return x.Incident.ID != "" && x.Incident.ID == y.Incident.ID || x.Farm != 0 && x.Farm == y.Farm || slices.ContainsFunc(x.Alerts, func(a api.Alert) bool {
-		return slices.ContainsFunc(y.Alerts, func(b api.Alert) bool { return a.ID == b.ID })
-	})
-}
-
-// asidePace says when a webhook's messages that are set aside have their next try.
-type asidePace struct {
-	due   time.Time
-	pause time.Duration
-}
-
-// tendAside tries those messages if that is due, and reports whether some may still wait.
-func (c *Config) tendAside(ctx context.Context, hook model.Webhook, pace *asidePace) (someWait bool) {
-	if time.Now().Before(pace.due) {
-		return true
-	}
-	left, err := c.retryAside(ctx, hook)
-	if left == 0 && err == nil {
-		*pace = asidePace{}
-		return false
-	}
-	pace.pause = min(max(2*pace.pause, notify.FirstRetry), notify.LastRetry)
-	pace.due = time.Now().Add(pace.pause)
-	if ctx.Err() == nil {
-		c.Log.Warn("some of a webhook's messages are still set aside", "webhook", hook.ID, "retry", pace.pause, "error", err)
-	}
-	return true
-}
-
-// retryAside tries each in its order, and returns how many it has had to leave.
-func (c *Config) retryAside(ctx context.Context, hook model.Webhook) (left int, err error) {
-	for {
-		stored, aside, err := c.readAside(hook.ID)
-		if err != nil || left >= len(aside) {
-			return left, err
-		}
-		if err = c.sendAfter(ctx, hook, aside[:left], &aside[left]); staysAside(err) {
-			left++
-			continue
-		}
-		if err != nil {
-			return left, err
-		}
-		b := archive.Batch{Vital: true}
-		putAside(&b, stored, slices.Delete(aside, left, left+1))
-		if _, err := c.Archive.Write(ctx, &b); err != nil {
-			return left, err
-		}
-	}
+	_, err = c.Archive.Write(ctx, &b)
+	return err
 }

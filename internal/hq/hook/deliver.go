@@ -86,16 +86,21 @@ func Deliver(ctx context.Context, c Config) {
 // drain returns once a webhook has nothing waiting, or has been removed.
 func (c *Config) drain(ctx context.Context, id string) {
 	retry := notify.FirstRetry
-	var pace asidePace
+	s := server{Config: c}
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	for {
 		hooks := queuesOf(c.Policy().Webhooks...)
 		i := slices.IndexFunc(hooks, func(w model.Webhook) bool { return w.ID == id })
 		if i < 0 {
 			return
 		}
-		pause, done, err := c.advance(ctx, hooks[i])
-		if c.tendAside(ctx, hooks[i], &pace) && done {
-			pause, done = time.Duration(quiet), false
+		s.hook = hooks[i]
+		pause, done, err := s.advance(ctx)
+		if next, someWait := s.tendAside(ctx); someWait && done {
+			pause, done = min(next, time.Duration(quiet)), false
+		} else if someWait {
+			pause = min(pause, next)
 		}
 		switch {
 		case done || ctx.Err() != nil:
@@ -114,23 +119,26 @@ func (c *Config) drain(ctx context.Context, id string) {
 }
 
 // advance posts the stored message, or else makes the next one.
-func (c *Config) advance(ctx context.Context, hook model.Webhook) (pause time.Duration, done bool, err error) {
-	stored, err := index.Get[post](c.Archive, index.HookPosts.Named(hook.ID))
+func (s *server) advance(ctx context.Context) (pause time.Duration, done bool, err error) {
+	if err := s.convertAside(ctx, s.hook.ID); err != nil {
+		return 0, false, err
+	}
+	stored, err := index.Get[post](s.Archive, index.HookPosts.Named(s.hook.ID))
 	if err != nil {
 		return 0, false, err
 	}
 	b := archive.Batch{If: []archive.Condition{stored.Unchanged()}}
 	if stored.Value == nil {
-		if pause, done, err = c.gather(&b, hook.ID); pause > 0 || done || err != nil {
+		if pause, done, err = s.gather(&b, s.hook.ID); pause > 0 || done || err != nil {
 			return pause, done, err
 		}
 	} else {
-		if err := c.sendOrSetAside(ctx, &b, hook, stored.Value); err != nil {
+		if err := s.sendOrSetAside(ctx, &b, stored.Value); err != nil {
 			return 0, false, err
 		}
 		b.Delete = append(b.Delete, stored.Key)
 	}
-	_, err = c.Archive.Write(ctx, &b)
+	_, err = s.Archive.Write(ctx, &b)
 	return 0, false, err
 }
 

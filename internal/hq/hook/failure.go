@@ -24,24 +24,30 @@ type failure struct {
 
 func failureKey(hookID string) []byte { return index.HookPosts.Named(hookID + "/failure") }
 
-// attempt sends a message, unless its receiver has asked for a pause, and stores how that went.
-func (c *Config) attempt(ctx context.Context, hook model.Webhook, message *post) error {
-	stored, err := index.Get[failure](c.Archive, failureKey(hook.ID))
+// mayAttempt refuses while the receiver has asked for a pause.
+func (c *Config) mayAttempt(ctx context.Context, hookID string) error {
+	stored, err := index.Get[failure](c.Archive, failureKey(hookID))
 	if err != nil {
 		return err
 	}
-	next := failure{Since: sample.Now()}
-	if last := stored.Value; last != nil {
-		if sample.Now() < last.NotBefore {
-			return notify.PauseError{Cause: errors.New("it has asked for a pause"), Until: last.NotBefore.UTC()}
-		}
-		next.Since = last.Since
+	if last := stored.Value; last != nil && sample.Now() < last.NotBefore {
+		return notify.PauseError{Cause: errors.New("it has asked for a pause"), Until: last.NotBefore.UTC()}
 	}
-	if err := c.Leads(ctx); err != nil { // A leader that wakes from a freeze has a message that is long done with.
-		return err
+	return c.Leads(ctx) // A leader that wakes from a freeze has a message that is long done with.
+}
+
+// noteOutcome stores how an attempt went, and returns its error.
+func (c *Config) noteOutcome(ctx context.Context, hookID string, began sample.Time, err error) error {
+	stored, readErr := index.Get[failure](c.Archive, failureKey(hookID))
+	if readErr != nil {
+		return readErr
+	}
+	next := failure{Since: began}
+	if stored.Value != nil {
+		next.Since = stored.Value.Since
 	}
 	b := archive.Batch{Vital: true}
-	switch err = c.Sender.Send(ctx, hook, message.Body); {
+	switch {
 	case err != nil && !errors.Is(err, notify.ErrContent):
 		next.Reason = fmt.Sprintf("%.300s", notify.ForAdmins(err))
 		if pause, ok := errors.AsType[notify.PauseError](err); ok {
@@ -86,15 +92,15 @@ func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Unde
 	for _, hook := range hooks {
 		for _, queue := range queuesOf(hook) {
 			stored, err := index.Get[failure](from, failureKey(queue.ID))
-			_, aside, asideErr := c.readAside(queue.ID)
+			aside, since, asideErr := c.countAside(queue.ID)
 			found := model.Undelivered{Webhook: hook.ID, To: queue.To}
 			switch {
 			case err != nil || asideErr != nil:
 				return nil, errors.Join(err, asideErr)
 			case stored.Value != nil:
 				found.Since, found.Reason = stored.Value.Since, stored.Value.Reason
-			case len(aside) > 0:
-				found.Since, found.Reason = aside[0].At, fmt.Sprintf("it refuses what a message says, which holds back %s", api.Count(len(aside), "message"))
+			case aside > 0:
+				found.Since, found.Reason = since, fmt.Sprintf("it refuses what a message says, or has yet to take one, which holds back %s", api.Count(aside, "message"))
 			default:
 				continue
 			}

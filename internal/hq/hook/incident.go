@@ -167,7 +167,7 @@ func (c *Config) tendIncidents(b *archive.Batch, hook model.Webhook) error {
 	}
 	var unheard map[string]bool
 	if slices.ContainsFunc(all, func(r index.Record[incident]) bool { return r.Value.Unheard }) {
-		if unheard, err = c.unheard(hook.ID); err != nil {
+		if unheard, err = c.unheard(hook.ID, all); err != nil {
 			return err
 		}
 	}

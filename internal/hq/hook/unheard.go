@@ -1,8 +1,10 @@
 package hook
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -15,37 +17,39 @@ import (
 
 // unheard returns the incidents of a pager that have a message waiting. It reads in the order in which
 // a message moves, so one that moves meanwhile is not missed.
-func (c *Config) unheard(hookID string) (map[string]bool, error) {
+func (c *Config) unheard(hookID string, incidents []index.Record[incident]) (map[string]bool, error) {
 	events, eventsErr := index.All[event](c.Archive, archive.Prefix(eventsOf(hookID)))
 	next, nextErr := index.Get[post](c.Archive, index.HookPosts.Named(hookID))
-	_, posts, err := c.readAside(hookID)
-	if err = errors.Join(eventsErr, nextErr, err); err != nil {
+	if err := errors.Join(eventsErr, nextErr); err != nil {
 		return nil, err
-	}
-	if next.Value != nil {
-		posts = append(posts, *next.Value)
 	}
 	ids := map[string]bool{}
 	for _, e := range events {
 		ids[e.Value.Incident.ID] = true
 	}
-	for _, p := range posts {
-		var m api.Delivery
-		if err := json.Unmarshal(p.Body, &m); err != nil {
+	posted := cmp.Or(next.Value, &post{}).subjects()
+	for _, in := range incidents {
+		id := in.Value.ID
+		isAside, err := c.isBehind(hookID, math.MaxUint64, incidentSubject(id))
+		if err != nil {
 			return nil, err
 		}
-		ids[m.Incident.ID] = true
+		ids[id] = ids[id] || isAside || slices.Contains(posted, incidentSubject(id))
 	}
 	return ids, nil
 }
 
 // isStale reports whether a message is a day old, and announces no alert that is active and unacknowledged.
-func (c *Config) isStale(message *post) (bool, error) {
+func (c *Config) isStale(hookID string, message *post) (bool, error) {
 	if sample.Now()-message.At <= giveUp {
 		return false, nil
 	}
 	alerts, err := c.sort(message.Raised)
-	return err == nil && alerts.ids[unanswered] == nil, err
+	if err != nil || alerts.ids[unanswered] != nil {
+		return false, err
+	}
+	c.Log.Error("gave up a webhook's message after a day", "webhook", hookID, "message", message.ID)
+	return true, nil
 }
 
 // raised returns the alerts that an event announces.

@@ -58,7 +58,8 @@ const (
 	HookWaits     Table = 'W' // webhook, time, alert id: an event that it is paged for at that time.
 	HookIncidents Table = 'I' // webhook, id: what it has been paged for.
 	HookLost      Table = 'L' // webhook, id: an incident that a restore may have lost, until it has been resolved.
-	HookPosts     Table = 'o' // webhook: the message being delivered. With "/aside", those that were refused.
+	HookPosts     Table = 'o' // webhook: the message being delivered. With "/failure", why that fails.
+	HookAside     Table = 'A' // webhook, then a number or a subject and a number: a message that was not taken, and its place.
 )
 
 // Key builds a key whose numbers sort by value.
