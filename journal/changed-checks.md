@@ -48,7 +48,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | 5 | The revision of a complete record, once a clock is found fast | Only in the two stories of [K11](bugs/K11.md), one of which is its expected failure |
 | 6, 8, 13 | The batch partition, `silence-twice` and `faded-link` | Mended, and strict again |
 | 7 | Three stories set their own time limits | Each is also played without that, as an expected failure of [clock-11](bugs/clock-11.md). They are late by 1, 4 and 59 s |
-| 9 | The revision of a complete record, for a step back into its window | **Still so**, while [seed-71650030](bugs/seed-71650030.md) is open. Without it, seeds 71500029 and 71800139 failed at both commits that were tried |
+| 9 | The revision of a complete record, for a step back into its window | Removed, with the fix of [seed-71650030](bugs/seed-71650030.md) |
 | 10 | Any alert, during any stall | Removed, which found [seed-1000002](bugs/seed-1000002.md). Seed 71990102 is also late by 2.5 s, after a fast clock is put right in a reboot, and was not traced |
 | 11 | `source_silent` for a switch in a clock's leap, and `not_dated` for a shuffled backlog | The first stays: a real pause gives the same input, and the record says that the clock may have stepped. The second **stays** where stamps have gone back |
 | 12 | `not_arrived` for 130 s after a blackout | Only until 30 s after that stream's backlog |

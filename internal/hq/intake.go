@@ -190,7 +190,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, error) {
 	if old.Undelivered {
 		delivered := *old
-		delivered.Undelivered, delivered.Alert.Checking = false, a.Checking
+		delivered.Undelivered, delivered.Alert.Checking, delivered.Alert.Undated = false, a.Checking, a.Undated
 		return &delivered, nil
 	}
 	if !supersedes(a, &old.Alert) {
@@ -201,6 +201,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	have.Ack, have.Remarks, have.EndUnsure = a.Ack, a.Remarks, a.EndUnsure
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
 	have.Value, have.Without, have.Timing, have.Checking = a.Value, a.Without, a.Timing, a.Checking
+	have.Undated = a.Undated
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition

@@ -191,14 +191,14 @@ func (w *pieceWriter) next() *pieceBatch {
 }
 
 // check returns assemble.ErrDigest unless headquarters has a span with just the samples that the farm now has.
-// Only a later piece adds or ends a note that sensors are silent. So it stores one of those samples and the check's notes.
+// Only a later piece adds or ends a note that sensors are silent, or brings back samples that were replaced. So it stores one of those samples and the check's notes.
 func (s *session) check(up *records.Up) error {
 	c, claim := up.Check, s.claimFor(0)
 	claim.Group = "checks"
 	var renewed []records.Piece
 	err := s.hq.cpu.Do(s.ctx, claim, func() error {
 		match, err := assemble.Compare(index.Source(s.ctx, s.hq.archive), assemble.Place{Farm: s.farm, Group: c.Group}, c.Span, c.Digest)
-		match.Noted = match.Noted || !match.SaysTheSame(up.Notes) || slices.ContainsFunc(up.Notes, records.Gap.ChangesHoles)
+		match.Noted = match.Noted || match.Replaced || !match.SaysTheSame(up.Notes) || slices.ContainsFunc(up.Notes, records.Gap.ChangesHoles)
 		switch {
 		case err != nil:
 			return err

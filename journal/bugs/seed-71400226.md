@@ -7,6 +7,9 @@
 **Cause,** from a trace of that stream's pieces. A field clock steps back during a blackout. The farm dates the samples and sends them, moves them and sends the span as empty, and then moves them back.
 Headquarters compares the farm's digest only with the latest edition, which is the empty one, and so asks for the samples.
 
-**Open.** No fix has been tried. Headquarters could store an earlier piece again under the new edition, if its digest matches.
+**Fix.** If the digest differs, and some of the span has been replaced, headquarters also compares it with what the span was after each earlier piece (`assemble/compare.go`).
+It stores a match again under the new edition, with the check's notes, just as if the farm had sent it.
 
-**Test.** The seed is now an expected failure, which CI still plays. It goes back to `once_failed.txt` with the fix.
+**Cost.** A check that fails on a span which was replaced before decodes its pieces once more.
+
+**Tests.** `TestSamplesOfAnEarlierEditionNeedNotCrossAgain`, and the seed in `once_failed.txt`.

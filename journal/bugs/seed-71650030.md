@@ -16,6 +16,14 @@ Holding the seals at the farm would have held those of first records too.
 
 **Its test.** `TestACompleteRecordIsNotRevisedForSealsOverSamplesInDoubt`.
 
-**Left.** A complete record once got a second revision, also complete, if a right clock stepped back into its window. That story failed in 13 of 30 runs, and now passes 70 of 70, as `TestAStepBackRevisesNoEarlierRecord`. Which change ended it was not traced.
-But if an outage follows the step at once, the few samples of the new run are pulled before they can be dated. The record turns partial, and complete again when they move.
-The simulation excuses those revisions (`steppedInto`). `TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord` is the expected failure, and no fix for it has been tried.
+**A third cause.** If an outage followed a step back at once, the new run's few samples crossed before they could be dated. The record turned partial, and complete again when they moved.
+The alert was not being checked, since its turbine had no offset yet. And HQ took a span that was read from another piece for other samples.
+
+**Its fix.** Late samples whose stamps have gone back into a picture mark its alert as `Undated`. A complete one's check then lasts until they are dated, or can no longer be (`state/outdated.go`).
+HQ then compares the samples themselves, and writes no revision if they are the same (`assemble/same.go`).
+Holding the pieces at the farm was not built: another alert may need that span by its deadline.
+
+**Cost.** A right clock's corrected sample, just before an outage, is the same input. Its revision now waits for the gateway's return, for 10 minutes at most, and the record stays as it was meanwhile.
+
+**Its tests.** `TestAStepBackBeforeAnOutageRevisesNoEarlierRecord`, `TestARecordIsRevisedOnceSamplesThatWentBackCanNoLongerMove`, and `TestACompleteRecordIsRevisedForUndatedSamplesOnlyIfTheyStay` in `hq`.
+The simulation no longer excuses such revisions.

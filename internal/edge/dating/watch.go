@@ -9,7 +9,7 @@ import (
 )
 
 // A doubt is settled as it stands after longestDoubt, or at mostPieces. That bounds what is kept of it, and what is read to move its samples.
-const longestDoubt, mostPieces = 10 * sample.Minute, 1024
+const longestDoubt, mostPieces = records.LongestDoubt, 1024
 
 // Sent is samples of one sensor that came together with one offset, and whose stamps follow on.
 type Sent struct {

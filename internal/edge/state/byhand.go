@@ -69,7 +69,7 @@ func (a *applier) checked(c *cut.Cut) {
 		return
 	}
 	for _, id := range a.Order {
-		if alert := a.Alerts[id]; alert.Checking && alert.Snapshot == c.ID {
+		if alert := a.Alerts[id]; alert.Checking && !alert.Undated && alert.Snapshot == c.ID {
 			a.revise(id, func(alert *Alert) { alert.Checking = false })
 		}
 	}

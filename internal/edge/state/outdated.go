@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
@@ -23,6 +24,22 @@ type Updated struct {
 	_       struct{} `cbor:",toarray"`
 	Alert   records.AlertID
 	Edition uint64
+}
+
+// Checkable returns the outdated alerts whose checks end once their late samples have crossed, and when there may be more.
+// A complete record waits for samples that may yet leave it. A revision could not be taken back.
+func (s *State) Checkable(now sample.Time) (alerts map[records.AlertID]Outdated, more sample.Time) {
+	alerts, more = maps.Clone(s.Outdated), sample.Forever
+	for id, outdated := range alerts {
+		if alert := s.Alerts[id]; alert == nil || !alert.Undated || alert.State != records.Complete {
+			continue
+		}
+		if until := s.mayLeaveUntil(outdated.Parts...); now < until {
+			more = min(more, until)
+			delete(alerts, id)
+		}
+	}
+	return alerts, more
 }
 
 // partsOf returns this farm's share of an alert's picture, causes first, and whether that has report-on-change kinds.
@@ -75,7 +92,11 @@ func (a *applier) noteChanges(snapshot string, again cut.Want) {
 }
 
 func (a *applier) mayBeMoved(again cut.Want) bool {
-	return again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0
+	return again.Replaces && len(a.Clocks[again.Turbines[0]]) > 0 || a.mayYetMove(again)
+}
+
+func (a *applier) mayYetMove(again cut.Want) bool {
+	return a.logic >= Logic5 && again.Replaces && a.now < a.mayLeaveUntil(again.Part)
 }
 
 // outdateUnfinished holds back the records that may lack this command's late changes, and are not yet complete.
@@ -99,8 +120,9 @@ func (a *applier) outdateUnfinished() {
 		if !slices.ContainsFunc(wants, func(want cut.Want) bool { return slices.ContainsFunc(parts, want.Meets) }) {
 			continue
 		}
-		if a.outdate(id, parts); !alert.Checking {
-			a.revise(id, func(alert *Alert) { alert.Checking = true })
+		undated := alert.Undated || slices.ContainsFunc(wants, a.mayYetMove)
+		if a.outdate(id, parts); !alert.Checking || undated != alert.Undated {
+			a.revise(id, func(alert *Alert) { alert.Checking, alert.Undated = true, undated })
 		}
 	}
 }
@@ -108,6 +130,6 @@ func (a *applier) outdateUnfinished() {
 func (a *applier) updated(u Updated) {
 	if have, ok := a.Outdated[u.Alert]; ok && have.Edition == u.Edition {
 		delete(a.Outdated, u.Alert)
-		a.revise(u.Alert, func(alert *Alert) { alert.Checking = false })
+		a.revise(u.Alert, func(alert *Alert) { alert.Checking, alert.Undated = false, false })
 	}
 }

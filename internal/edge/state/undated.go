@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -30,6 +31,22 @@ func (u *Undated) IsMove() bool { return u.HeldUntil == sample.Forever }
 
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
+
+// wentBackInto reports whether its source's stamps have gone back over some of a part.
+func (u *Undated) wentBackInto(part plan.Part) bool {
+	twice := sample.Span{From: u.Hole.From, To: u.Reached}
+	return !u.IsMove() && twice.Len() > records.OnTime && slices.Contains(part.Turbines, u.Group.Turbine) && !twice.Clip(part.Span).Empty()
+}
+
+// mayLeaveUntil returns until when samples may be moved out of some parts into which their stamps have gone back, or zero.
+func (s *State) mayLeaveUntil(parts ...plan.Part) (until sample.Time) {
+	for i := range s.Undated {
+		if u := &s.Undated[i]; slices.ContainsFunc(parts, u.wentBackInto) {
+			until = max(until, u.Settled+records.LongestDoubt)
+		}
+	}
+	return until
+}
 
 // Unproved returns those whose sources may still show their times. They have no chance to while the farm is deaf.
 func (s *State) Unproved(now sample.Time) []Undated {

@@ -17,6 +17,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 	const busyPoll = 25 * sample.Millisecond
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	moreChecks := sample.Forever
 	for {
 		select {
 		case <-ctx.Done():
@@ -30,10 +31,13 @@ func (s *session) sendPieces(ctx context.Context) error {
 		if !ready {
 			continue
 		}
-		if s.newCuts.Swap(false) {
+		if s.newCuts.Swap(false) || sample.Now() >= moreChecks {
 			var outdated map[records.AlertID]state.Outdated
 			var relayed map[string]int
-			s.Farm.Read(func(farm *state.State) { outdated, relayed = maps.Clone(farm.Outdated), maps.Clone(farm.Relayed) })
+			s.Farm.Read(func(farm *state.State) {
+				outdated, moreChecks = farm.Checkable(sample.Now())
+				relayed = maps.Clone(farm.Relayed)
+			})
 			cuts, groups := s.cuts()
 			s.mu.Lock()
 			s.scheduler.setCuts(sample.Now(), cuts, groups)
@@ -63,7 +67,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 		for _, p := range pulls {
 			s.work.Go(func() error { return s.sendPiece(ctx, p) })
 		}
-		if wakeAt <= now {
+		if wakeAt = min(wakeAt, moreChecks); wakeAt <= now {
 			wakeAt = now + busyPoll
 		}
 		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))

@@ -7,9 +7,15 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// heldFor is how long a later revision waits for its farm's check, before it says that this is not done.
+// heldFor returns how long a later revision waits for its farm's check, before it says that this is not done.
 // The check may begin only when the farm's own hold ends, and its pieces must then cross.
-const heldFor = records.LongestHold + sample.Minute
+func (job *job) heldFor() sample.Time {
+	const usually = records.LongestHold + sample.Minute
+	if row := job.row.Value; row.Alert.Undated && row.Latest().State == records.Complete {
+		return records.LongestDoubt + usually
+	}
+	return usually
+}
 
 // checksAll reports whether a farm is comparing all of a snapshot by hand with its logs.
 func checksAll(a *records.Alert) bool { return a.Checking && a.ByHand != nil }

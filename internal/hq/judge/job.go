@@ -257,5 +257,5 @@ func (job *job) revisionAt(now sample.Time) sample.Time {
 		return last + giveUp
 	}
 	job.newsSince = cmp.Or(job.newsSince, now)
-	return max(last+job.pace.pause(job.substance(), job.standing), job.newsSince+openGrace, job.heldSince+heldFor)
+	return max(last+job.pace.pause(job.substance(), job.standing), job.newsSince+openGrace, job.heldSince+job.heldFor())
 }

@@ -122,7 +122,7 @@ func (j *judge) write(due []record) {
 		var revised []*index.Row
 		blobs := map[string]index.Blob{}
 		for i := range due {
-			if row := due[i].addTo(&batch, blobs, j.Archive); row != nil {
+			if row := due[i].addTo(&batch, blobs, j.Archive, index.Source(j.ctx, j.Archive)); row != nil {
 				revised, due[i].isNew = append(revised, row), true
 			}
 		}
@@ -175,7 +175,7 @@ func (j *judge) store(batch *archive.Batch, blobs []index.Blob) error {
 }
 
 // addTo adds the record to a batch and its blobs to needed, and returns the alert's row if it has a new revision.
-func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob, stored index.Reader) *index.Row {
+func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob, stored index.Reader, pieces assemble.Source) *index.Row {
 	var blobs []index.Blob
 	for _, found := range r.sheets {
 		var blob index.Blob
@@ -187,7 +187,7 @@ func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob, store
 	}
 	row := *r.row.Value
 	row.Open = r.revision.Awaits && !r.givenUp && !r.revision.Pending
-	if r.repeatsLatest(stored) {
+	if r.repeatsLatest(stored, pieces) {
 		if !row.Open {
 			index.PutRow(batch, r.row, &row)
 		}
@@ -208,7 +208,7 @@ func (r *record) addTo(batch *archive.Batch, needed map[string]index.Blob, store
 }
 
 // repeatsLatest reports whether the record says nothing that the alert's latest doesn't.
-func (r *record) repeatsLatest(stored index.Reader) bool {
+func (r *record) repeatsLatest(stored index.Reader, pieces assemble.Source) bool {
 	row := r.row.Value
 	last := row.Latest()
 	switch {
@@ -238,5 +238,5 @@ func (r *record) repeatsLatest(stored index.Reader) bool {
 			now[i] = r.sheets[i].Sheet
 		}
 	}
-	return assemble.SameSamples(r.scope, before.Sheets, now)
+	return assemble.SameSamples(r.scope, pieces, before.Sheets, now)
 }

@@ -13,8 +13,6 @@
 package assemble
 
 import (
-	"reflect"
-
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -174,12 +172,6 @@ func addKinds(list, more []Kinds) []Kinds {
 		}
 	}
 	return list
-}
-
-// SameSamples reports whether two lists of a scope's sheets give the same raw samples, and the same reasons for the rest.
-func SameSamples(scope *Scope, a, b []*Sheet) bool {
-	x, y := Open(scope, nil, Findings{Sheets: a}), Open(scope, nil, Findings{Sheets: b})
-	return reflect.DeepEqual(x.lacks, y.lacks) && reflect.DeepEqual(x.choices, y.choices) && !y.addsUnsure(x) && !y.addsUnverified(x)
 }
 
 // Unrecorded gives the picture of an alert that its farm has not committed. No marker has gone out for it.

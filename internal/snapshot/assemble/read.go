@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // ErrNoStream reports a stream that is not in the alert's scope.
@@ -38,8 +37,12 @@ func ReadRuns(source Source, place Place, span sample.Span, choice Choice) ([]by
 		}
 		rows = appendClipped(rows, runs, share)
 	}
+	return encodeByTime(rows), nil
+}
+
+func encodeByTime(rows []sample.Run) []byte {
 	slices.SortStableFunc(rows, func(a, b sample.Run) int { return cmp.Compare(a.Start, b.Start) })
-	return encodeRuns(rows), nil
+	return encodeRuns(rows)
 }
 
 func appendClipped(rows []sample.Run, runs []byte, spans sample.Spans) []sample.Run {
@@ -163,27 +166,4 @@ func restateOnce(points []sample.Point, from sample.Time, gaps sample.Spans) []s
 		out[0].Offset = out[0].Time - source
 	}
 	return out
-}
-
-// Match is how a source's samples of a span compare with a digest.
-type Match struct {
-	Same bool // It has all of the span, with just those samples.
-	// Noted says that some of the span is noted as some sensors' silence. A late sample beyond it may have shown that to be none.
-	Noted bool
-	Runs  []byte
-
-	unsure records.Caveats
-}
-
-// Compare reads a group's span, and compares it with a digest.
-func Compare(source Source, place Place, span sample.Span, digest uint64) (Match, error) {
-	track, err := LoadTrack(source, place, span)
-	if err != nil || !track.Fills(span) {
-		return Match{}, err
-	}
-	runs, err := ReadRuns(source, place, span, Choice{Replaced: track.replaced})
-	if errors.Is(err, ErrDamaged) {
-		return Match{}, nil
-	}
-	return Match{Same: sample.Digest(runs, span) == digest, Noted: track.paused.Meets(span) || track.named.hasSilence(span), Runs: runs, unsure: track.unsureIn(span)}, err
 }

@@ -12,6 +12,9 @@ const MaxClocks, mostInForce = 64, 4096
 // LongestHold is how long a farm holds back pieces whose samples may yet be dated again.
 const LongestHold = 2 * sample.Minute
 
+// LongestDoubt is how long a farm waits for a source to show its samples' times. They then stay where they are.
+const LongestDoubt = 10 * sample.Minute
+
 // Clock gives an offset to what some of a turbine's sensors send by MQTT or line protocol.
 // Of a turbine's clocks, the last that has a sample's sensor and time counts.
 type Clock struct {

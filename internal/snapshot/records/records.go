@@ -88,7 +88,9 @@ type Alert struct {
 	EndUnsure bool `cbor:",omitempty"`
 	// Checking says that late samples may have outdated what headquarters has of its picture, as they may any old time
 	// that is asked for by hand. Its record can't be complete until the farm has compared what headquarters has with its logs.
-	Checking bool     `cbor:",omitempty"`
+	Checking bool `cbor:",omitempty"`
+	// Undated says that it is Checking for samples whose stamps have gone back into its picture. They may belong elsewhere, which can take LongestDoubt to show.
+	Undated  bool     `cbor:",omitempty"`
 	Standing Standing `cbor:",omitempty"`
 	// StandingReason says in plain words what input was missing, or what the late input showed.
 	StandingReason string `cbor:",omitempty"`

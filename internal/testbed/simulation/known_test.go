@@ -45,16 +45,3 @@ func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 		}
 	})
 }
-
-// The new run's first stamps lie in the window, and an outage keeps them from being dated.
-func TestKnownAStepBackBeforeAnOutageRevisesNoEarlierRecord(t *testing.T) {
-	s := loneTurbine(line, oldestFirst)
-	s.trip(rawLimit, 1, 1, 20*second)
-	s.befall(0, sim.Clock, 80*second+300*milli, 0, -60)
-	s.befall(0, sim.Outage, 80*second+700*milli, 40*second, 0)
-	play(t, s, func(r *run) { r.at(160*second, func() {}) }, func(r *run) {
-		if oneAlertNear(20 * second)(r); r.alerts[0].Revision > 1 {
-			r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
-		}
-	})
-}

@@ -76,3 +76,37 @@ func TestChecksBoundTheWaitForAClock(t *testing.T) {
 		}
 	})
 }
+
+// The new run's first stamps lie in the window, and an outage keeps them from being dated.
+func TestAStepBackBeforeAnOutageRevisesNoEarlierRecord(t *testing.T) {
+	for _, c := range []struct {
+		rule
+		outage sample.Time
+	}{{rawLimit, 40 * second}, {rolling, 4 * minute}} {
+		t.Run(c.name, func(t *testing.T) {
+			s := loneTurbine(line, oldestFirst)
+			s.rules = []rule{c.rule}
+			s.trip(c.rule, 1, 1, 20*second)
+			s.befall(0, sim.Clock, 80*second+300*milli, 0, -60)
+			s.befall(0, sim.Outage, 80*second+700*milli, c.outage, 0)
+			play(t, s, func(r *run) { r.at(120*second+c.outage, func() {}) }, func(r *run) {
+				if completeAlerts(1)(r); r.alerts[0].Revision > 1 {
+					r.Errorf("the complete record has %d revisions", r.alerts[0].Revision)
+				}
+			})
+		})
+	}
+}
+
+// The same input, but nothing ever shows that the samples belong elsewhere.
+func TestARecordIsRevisedOnceSamplesThatWentBackCanNoLongerMove(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.trip(rawLimit, 1, 1, 20*second)
+	s.befall(0, sim.Clock, 80*second+300*milli, 0, -60)
+	s.befall(0, sim.Death, 80*second+700*milli, 0, 0)
+	play(t, s, func(r *run) { r.at(80*second+longestDelay, func() {}) }, func(r *run) {
+		if oneAlertNear(20 * second)(r); r.alerts[0].Revision != 2 {
+			r.Errorf("the record has %d revisions", r.alerts[0].Revision)
+		}
+	})
+}

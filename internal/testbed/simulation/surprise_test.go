@@ -54,7 +54,7 @@ func (a *audit) checkWasSurprised(rec *record) {
 				isSurprised = true
 				continue
 			}
-			isSurprised = isSurprised || s.wasSurprised(span, rec.Alert) || s.steppedInto(span, sample.Time(rec.Alert.Saved))
+			isSurprised = isSurprised || s.wasSurprised(span, rec.Alert)
 			has := a.twinsIn(rec, s)
 			for _, x := range s.in(span) {
 				if x.kept() && x.within(span) && !has[x.twin()] && !s.isUnforeseen(x, span) {
@@ -67,13 +67,6 @@ func (a *audit) checkWasSurprised(rec *record) {
 	if !isSurprised {
 		a.failIn(rec, "promise 4, revised", "has a later revision")
 	}
-}
-
-// steppedInto reports whether a field sample was stamped in a span by a clock that had stepped back, and came too late for a revision.
-func (s *sensor) steppedInto(span sample.Span, saved sample.Time) bool {
-	return s.gateway.isDatedByFarm() && slices.ContainsFunc(s.readings, func(x *reading) bool {
-		return span.Has(x.stamp) && x.at > span.To && x.acked > saved-wordTakes
-	})
 }
 
 // hidingAFastClock is for the story of the known issue K11 in both its worlds. A record may then be revised as wasFoundFast says.
