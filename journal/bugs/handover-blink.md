@@ -19,6 +19,16 @@ Detecting a frozen process by its timers failed: an edge that is cut off from bo
 
 **Test.** Seeds 925010035, 925010007, 925010001 and 925010027 in `TestEdgesReadTurbinesThroughFaults`.
 
-**Open.** Seed 9103 did not show it in two later runs, but seed 9104 does in both of two. After each of two blackouts, the switches of an OPC UA turbine whose clock is 1.4 s slow are unknown for the first 0.7 and 1.3 s of its samples.
-By reading, a new connection vouches from its arrival, by the edge's clock, unless its samples are timely (`connection.Deliver`). Vouching by the server's clock was not tried: after a short break, that would come before the last connection's doubt, and void it.
-`go run ./audit -seed 9104 -fail-on needless-partial` shows it.
+## On a wrong clock
+
+The audit's seed 9104 went on showing it. After each of two blackouts, the switches of an OPC UA turbine whose clock was 1.4 s slow were unknown for the first 0.7 and 1.3 s of its samples.
+
+**Cause.** A connection's start and end were dated by the edge's clock, and its samples by the server's. So the whole hole lay 1.4 s late, and after a short break it missed the true one.
+
+**Fix.** Those notices keep the edges' times, which put connections in order. A connection's word also has the lag of the server's publishing times, and a read moves the hole by that (`lastvalue/lag.go`). The writer vouches again when the lag has moved by 0.2 s.
+
+**Not chosen.** Vouching by the server's clock. After a short break, that comes before the last connection's doubt, and voids it.
+
+**Test.** `TestAValueIsUnknownJustWhereAServerWithAWrongClockWasNotRead`, with slow, fast and drifting clocks.
+
+**Limits.** A clock that is over 2 s slow has `unverified` times, and its holes stay at the edges' times. On a fast clock, a change that was not yet on two disks when its connection ended is unknown from its arrival.

@@ -69,12 +69,14 @@ func (s *Sensor) doubted(c *Change, held sample.Span, lives *Lives) (doubts samp
 // doubtedSince is for a span in which the change was last confirmed at some time.
 func (s *Sensor) doubtedSince(c *Change, confirmed sample.Time, span sample.Span, lives *Lives) (doubts sample.Spans) {
 	var open []*Notice // Those that have not ended, but for like ones.
-	list := s.notices.through(span.To).after(max(min(c.Arrived, c.Dated), s.AffirmedAt(span.From)-1))
+	list := s.notices.through(span.To + MostLag).after(max(min(c.Arrived, c.Dated), s.AffirmedAt(span.From-MostLag)-1))
 	for i := range list {
 		switch n := &list[i]; {
 		case n.Kind != Doubt && n.Kind != Lost:
-			if first := slices.IndexFunc(open, n.ends); first >= 0 {
-				doubts = doubts.Add(span.Clip(sample.Span{From: open[first].Time, To: n.Time}))
+			for _, doubt := range open {
+				if n.ends(doubt) {
+					doubts = doubts.Add(span.Clip(s.between(doubt, n)))
+				}
 			}
 			open = slices.DeleteFunc(open, n.ends)
 		case n.Time < confirmed && n.isFarms():
@@ -82,10 +84,10 @@ func (s *Sensor) doubtedSince(c *Change, confirmed sample.Time, span sample.Span
 			open = append(open, n)
 		}
 	}
-	if len(open) == 0 {
-		return doubts
+	for _, doubt := range open {
+		doubts = doubts.Add(span.Clip(since(s.startOf(doubt))))
 	}
-	return doubts.Add(span.Clip(since(open[0].Time)))
+	return doubts
 }
 
 func since(t sample.Time) sample.Span { return sample.Span{From: t, To: sample.Forever} }

@@ -53,6 +53,8 @@ type Notice struct {
 	Traits     Traits
 	From, Time sample.Time
 	Value      float64 // Of a Report.
+	// Lag is how far the farm times of an Affirm's connection are behind the edges' clocks. It is zero, or from 2 ms to MostLag either way.
+	Lag sample.Time
 	// These place it in the order of arrival.
 	Arrived sample.Time
 	Entry   log.ID

@@ -193,10 +193,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			}
 			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: id, place: place})
 			place++
-			earliest = min(earliest, r.Farm())
-			if r.Mode == Replay {
-				earliest = min(earliest, r.Farm()-AliveGap)
-			}
+			earliest = min(earliest, g.bearsFrom(&r))
 			if !r.IsSample() {
 				continue
 			}

@@ -44,6 +44,8 @@ func (l *logged) notice(kind lastvalue.Kind) lastvalue.Notice {
 		n.From = l.Time
 	case kind == lastvalue.Affirm && l.Value == Resumed:
 		n.Kind = lastvalue.Resume
+	case kind == lastvalue.Affirm:
+		n.Lag = sample.Time(l.Value) * sample.Millisecond
 	default:
 		n.From -= sample.Time(l.Value) * sample.Millisecond
 	}
@@ -62,7 +64,9 @@ func loggedOf(n *lastvalue.Notice, sensor int) logged {
 		r.Time, r.Offset = n.From, n.Time-n.From
 	case lastvalue.Resume:
 		r.Value = Resumed
-	case lastvalue.Affirm, lastvalue.Follow, lastvalue.Replay:
+	case lastvalue.Affirm:
+		r.Value = float64(n.Lag / sample.Millisecond)
+	case lastvalue.Follow, lastvalue.Replay:
 	default:
 		r.Value = float64((n.Time - n.From) / sample.Millisecond)
 	}
@@ -78,6 +82,17 @@ func (g *group) addNotice(l *logged) {
 	case int(l.Sensor) < g.shape.Sensors:
 		g.sensor(l.Sensor).value.Add(l.notice(kind))
 	}
+}
+
+// bearsFrom returns the earliest time that a reading speaks of, once it has been added.
+func (g *group) bearsFrom(r *Reading) sample.Time {
+	switch {
+	case r.Mode == Replay:
+		return r.Farm() - AliveGap
+	case (r.Mode == Affirm || r.Mode == Doubt) && int(r.Sensor) < len(g.sensors):
+		return r.Farm() - max(0, g.sensors[r.Sensor].value.LagAt(r.Farm()))
+	}
+	return r.Farm()
 }
 
 // addReport takes a change. History and wills say nothing of what the source has now.

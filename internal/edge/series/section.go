@@ -62,7 +62,7 @@ const (
 	// Doubt says that changes may have been lost. A value that arrived before it is no longer known.
 	// Its Value is how many whole milliseconds earlier its connection had its birth. A later birth voids it.
 	Doubt
-	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time. Its Value is zero, or Resumed.
+	// Affirm ends a Doubt: the source has reported the value again, perhaps with its old time. Its Value is Resumed, or else its lag in milliseconds.
 	Affirm
 	// Follow says that the gateway also sends periodic samples, which show when it is alive.
 	// It is for the whole kind, and is repeated every lastvalue.FollowEvery.

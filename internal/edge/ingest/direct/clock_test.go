@@ -44,3 +44,49 @@ func TestAServersUnsetClockIsFoundByWhenItPublishes(t *testing.T) {
 		})
 	}
 }
+
+// cutOff has no edge reach the turbine for a while.
+func (f *farm) cutOff(length time.Duration) {
+	for _, isDeaf := range []bool{true, false} {
+		f.edges["a"].deaf.Store(isDeaf)
+		f.edges["b"].deaf.Store(isDeaf)
+		time.Sleep(length)
+	}
+	time.Sleep(15 * time.Second)
+}
+
+func TestAValueIsUnknownJustWhereAServerWithAWrongClockWasNotRead(t *testing.T) {
+	const ms = sample.Millisecond
+	// Each pair is the clock's error when the edges connect, and when they are cut off.
+	for _, slowBy := range [][2]sample.Time{{0, 0}, {200 * ms, 200 * ms}, {1400 * ms, 1400 * ms}, {1950 * ms, 1950 * ms}, {-1400 * ms, -1400 * ms}, {0, 1400 * ms}, {1400 * ms, 0}, {-1400 * ms, 0}} {
+		for _, length := range []time.Duration{600 * time.Millisecond, 10 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFarm(t, false)
+				f.slowBy.Store(int64(slowBy[0]))
+				f.cutOff(5 * time.Second)
+				for range 100 {
+					f.slowBy.Add(int64(slowBy[1]-slowBy[0]) / 100)
+					time.Sleep(200 * time.Millisecond)
+				}
+				time.Sleep(6 * time.Second)
+				span := sample.Span{From: sample.Now() - 5*sample.Second}
+				f.cutOff(length)
+				span.To = sample.Now() - 5*sample.Second
+				var holes [3]sample.Span
+				for kind := range holes {
+					for _, hole := range f.Read(1, sample.KindID(kind), span).Holes {
+						holes[kind] = holes[kind].Hull(hole.Span)
+					}
+					from, to := holes[kind].From-holes[ticks].From, holes[kind].To-holes[ticks].To
+					early := -from
+					if kind == counter { // A change that was not yet kept is lost from no later than its arrival.
+						early += min(0, slowBy[1])
+					}
+					if holes[kind].Empty() || max(from, early, to, -to) > 3*step {
+						t.Errorf("with a clock that is slow by %d ns, and a break of %v, kind %d's hole begins %v s and ends %v s after the samples'", slowBy, length, kind, from.Seconds(), to.Seconds())
+					}
+				}
+			})
+		}
+	}
+}

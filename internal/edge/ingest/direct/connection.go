@@ -28,8 +28,10 @@ type received struct {
 	at sample.Time
 	// sampled is just before its earliest timely reading, in a connection's first message. In any other it is at.
 	sampled sample.Time
-	epoch   uint64 // Of the farm's view when it was read.
-	isEnd   bool
+	// lag is how far the clock of its span is behind this edge's.
+	lag   sample.Time
+	epoch uint64 // Of the farm's view when it was read.
+	isEnd bool
 }
 
 // connection keeps a device connected, and is the Line of its Protocol.
@@ -39,13 +41,15 @@ type connection struct {
 	epoch func() uint64
 	inbox chan *received
 	rooms chan []Reading // Of messages that have been let go.
+	// hasClock says that the device dates its messages itself.
+	hasClock bool
 
-	mu               sync.Mutex
-	connected, heard sample.Time // The first is zero between connections.
-	pace, started    sample.Time
-	problem          string
-	warnings         []string
-	gaps             gaps
+	mu                 sync.Mutex
+	connected, heard   sample.Time // The first is zero between connections.
+	pace, started, lag sample.Time
+	problem            string
+	warnings           []string
+	gaps               gaps
 }
 
 // run closes the inbox when the context has ended.
@@ -86,11 +90,14 @@ func (c *connection) Deliver(m Message) {
 	c.mu.Lock()
 	at := min(now, c.heard+m.Span.Len()+slack)
 	sampled := at
+	c.measureLag(&m, now)
 	if c.connected == 0 {
 		c.connected, at, sampled = now, now, now
 		for _, r := range m.Readings {
-			if r.Time > now-series.Timely {
-				sampled = min(sampled, r.Time-sample.Millisecond)
+			for _, t := range [...]sample.Time{r.Time, r.Time + c.lag} {
+				if t > now-series.Timely {
+					sampled = min(sampled, t-sample.Millisecond)
+				}
 			}
 		}
 	}
@@ -104,9 +111,20 @@ func (c *connection) Deliver(m Message) {
 		c.log.Info("connected to a turbine")
 	}
 	c.heard, c.pace, c.problem = at, m.Pace, ""
-	r := &received{Message: m, read: now, at: at, sampled: sampled, epoch: epoch, connected: c.connected}
+	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected}
 	c.mu.Unlock()
 	c.inbox <- r
+}
+
+// measureLag lets the lag grow only slowly, since a message that is held up shows nothing of the clock. The log keeps it to a millisecond.
+func (c *connection) measureLag(m *Message, now sample.Time) {
+	lag := now - m.Span.To
+	if c.connected != 0 {
+		lag = min(lag, c.lag+min(m.Span.Len(), m.Pace)/10)
+	}
+	if c.hasClock {
+		c.lag = lag - lag%sample.Millisecond
+	}
 }
 
 func (c *connection) Room() []Reading {

@@ -46,6 +46,8 @@ type farm struct {
 	// The answers of this edge, if any, reach no other.
 	unheard    atomic.Pointer[edge]
 	hasNoTicks atomic.Bool
+	// slowBy is how far the server's clock is behind.
+	slowBy atomic.Int64
 	// connectsIn is how long a new connection takes.
 	connectsIn, connections atomic.Int64
 }
@@ -139,16 +141,18 @@ func (f *farm) place(owner, standby string) {
 	f.table.Store(&route.Table{Farm: 1, Catalog: f.Catalog(), View: view, Lanes: map[int][]route.Lane{1: {lane}}})
 }
 
+func (f *farm) serverTime() sample.Time { return sample.Now() - sample.Time(f.slowBy.Load()) }
+
 // serve gives a tick for each step, and a count for every third. The door stays shut.
 func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 	f.connections.Add(1)
 	defer f.connections.Add(-1)
 	chans.Sleep(ctx, time.Duration(f.connectsIn.Load()))
-	m, last := Message{Span: sample.Span{From: sample.Now()}}, [3]float64{-1, -1, -1}
+	m, last := Message{Span: sample.Span{From: f.serverTime()}}, [3]float64{-1, -1, -1}
 	var unread *Message // It lies in the socket of a frozen edge.
 	var queued [][]Reading
 	for chans.Sleep(ctx, time.Duration(step-(sample.Now()-e.phase)%step)) && !e.deaf.Load() {
-		now := sample.Now()
+		now := f.serverTime()
 		for sensor, every := range []sample.Time{step, 3 * step, 1000 * sample.Hour} {
 			r := Reading{Sensor: int32(sensor), Time: now - now%every, Value: float64(now / every), Initial: sensor != ticks && last[sensor] < 0}
 			if sensor == door {

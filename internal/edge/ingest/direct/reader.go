@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -21,6 +23,8 @@ const (
 	stalledPatience = 1100 * sample.Millisecond
 	// A connection that goes on for this long after another has not ended with it.
 	outlivedBy = 500 * sample.Millisecond
+	// mostDrift is how far a device's clock may move against this edge's before the farm is told.
+	mostDrift = 200 * sample.Millisecond
 )
 
 // reader decides what this edge writes of one device's messages.
@@ -45,10 +49,10 @@ type reader struct {
 	away     sample.Span // The last time of over a second in which none was read.
 	wrote    sample.Time // When a write was last handed to the farm.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
-	// tookOver is the time of the last takeover's newest message. epoch is the farm's view then.
-	tookOver   sample.Time
-	epoch      uint64
-	hasVouched bool // On this connection.
+	// tookOver is the time of the last takeover's newest message, and lag is that one's. epoch is the farm's view then.
+	tookOver, lag sample.Time
+	epoch         uint64
+	hasVouched    bool // On this connection.
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
 	lastChange []sample.Time
 	disputes   []dispute   // By sensor.
@@ -80,6 +84,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
+	r.line.hasClock = d.Protocol == catalog.OPCUA
 	var known uint64
 	r.line.epoch = func() uint64 {
 		if epoch := all.epoch.Load(); r.retired.Load() == nil && r.line.ctx.Err() == nil {
@@ -199,7 +204,8 @@ func (r *reader) mustVouch(m *held, v *rivals) bool {
 	isOutdone := r.writing && (v.vouched >= r.tookOver || v.lower.Writing) || v.unsettled >= r.tookOver || m.epoch != r.epoch || m.regains
 	// Before this, a takeover could void no other connection's doubt.
 	ofAge := m.connected + series.AliveGap
-	return r.hasChanges && (isOutdone || r.tookOver <= ofAge && ofAge < m.at)
+	hasDrifted := max(m.lag-r.lag, r.lag-m.lag) > mostDrift && m.lag <= lastvalue.MostLag
+	return r.hasChanges && (isOutdone || hasDrifted || r.tookOver <= ofAge && ofAge < m.at)
 }
 
 // end is for a connection that was last heard at some time.

@@ -113,7 +113,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Status: r.Status, Session: b.session})
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.lag, Status: r.Status, Session: b.session})
 	}
 }
 
@@ -243,7 +243,7 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	r.mu.Unlock()
 	last := r.held[len(r.held)-1]
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.share.Has)
-	b.opensView, r.epoch, r.tookOver = last.epoch != r.epoch, last.epoch, last.at
+	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
 		if r.Sensors[i].OnChange && r.share.Has(i) && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
@@ -303,7 +303,7 @@ func (b *batch) vouch(r Reading, m *held) {
 	if needsBirth && b.all.Inputs.Sink.Healthy() {
 		b.add(r, field.Birth, born)
 	} else if b.add(r, field.InOrder, 0); b.part != nil {
-		b.part.Vouch(catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, born)
+		b.write.Vouch(b.part, catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, born, b.lag)
 	}
 }
 

@@ -61,7 +61,18 @@ func (w *Write) MayHaveHung(p *Part, s catalog.Sensor, span sample.Span) {
 }
 
 // Vouch is a Birth that reports no value: the connection vouches for the one that the sensor has.
-func (p *Part) Vouch(s catalog.Sensor, born sample.Time) { p.vouch(s, born, 0, lastvalue.Numbered) }
+func (w *Write) Vouch(p *Part, s catalog.Sensor, born, lag sample.Time) {
+	const leastLag = 20 * sample.Millisecond // The way of a message explains less.
+	if lag != 0 {
+		lag -= offsetAt(w.in.turbine(p.entry.ID).currentClocks(), idOf(s), born-lag)
+	}
+	if max(lag, -lag) < leastLag || lag > lastvalue.MostLag || lag < -records.OnTime {
+		lag = 0
+	}
+	n := lastvalue.Notice{Kind: lastvalue.Affirm, Traits: lastvalue.Numbered, Time: born + 1, Lag: lag}
+	n.Gateway = p.gateway
+	p.add(s, series.NoticeOf(n))
+}
 
 // MarkPolled says that the times of the part's samples so far are those at which this edge asked for them.
 func (p *Part) MarkPolled() {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -34,11 +33,6 @@ func (s *Sender) SetWill(will *Write) {
 	}
 }
 
-// vouch says that a connection vouches for a sensor's value from a time on.
-func (p *Part) vouch(s catalog.Sensor, from sample.Time, client uint32, traits lastvalue.Traits) {
-	p.add(s, series.Reading{Time: from + 1, Gateway: p.gateway, Source: client, Traits: traits, Mode: series.Affirm})
-}
-
 // id is the client's, as notices have it.
 func (s *Sender) id() uint32 { return 1 + s.client%series.MaxSource }
 
@@ -60,7 +54,7 @@ func (s *Sender) vouch(w *Write, p *Part, losses []loss) {
 			one.refused = false
 			if one.since == 0 {
 				one.since = w.Came
-				p.vouch(one.sensor, w.Came, s.id(), 0)
+				p.add(one.sensor, series.Reading{Time: w.Came + 1, Gateway: p.gateway, Source: s.id(), Mode: series.Affirm})
 			}
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -268,7 +267,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 			p.addSample(s, r, onChange, at)
 			w.attribute(p, s.Kind, &r)
 			if onChange && r.Mode == Birth {
-				p.vouch(s, cmp.Or(r.Born, w.Arrived), 0, lastvalue.Numbered)
+				w.Vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag)
 			}
 		}
 	}
