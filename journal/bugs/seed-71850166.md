@@ -4,8 +4,12 @@
 
 **How it shows.** A gateway leaves a frozen edge, and sends its change again at another. When the first edge wakes, the switch becomes unsure as `connection_lost` until its next report.
 
-**Likely cause.** That edge reads the first copy and the connection's end only then, and takes them for later than the other edge's report.
+**Cause.** That edge gets the first copy and the connection's end only then, and took them for later than the other edge's report.
 
-**An attempt.** The doubt now goes by the earliest time at which the last packet may have come (`TestAnEdgeThatWakesDoubtsNoValueThatWasReportedMeanwhile`). The seed still fails.
+**What failed.** Going by the earliest time at which the last packet may have come (`TestAnEdgeThatWakesDoubtsNoValueThatWasReportedMeanwhile`). An edge knows that only if its own process stood still, and not if the network held the packet up.
 
-**The fix to make.** Name the client and its connection's start in the notice, and let any later connection of that client void it.
+**Fix.** The log has when each connection began, with its first change, and also its goodbye. An end doubts no value that was reported since its client began a later connection, if that is still open (`lastvalue/breaks.go`).
+
+**Tests.** `TestTheEndOfAConnectionThatItsClientHadLeftDoubtsNoLaterReport` and `TestAnEarlierConnectionThatWasNeverSeenToEndHidesNoDeath`. The seed passes.
+
+**Cost.** Two more notices in the log for each MQTT connection and turbine whose changes it sends.

@@ -23,6 +23,7 @@ type life struct {
 	words signs // A subscription's changes, of any kind.
 	// These are its breaks.
 	hangUps, unread notices
+	clients         notices // Its Joined and Left notices.
 }
 
 // Lives has those of one group's origins. The zero Lives has none.
@@ -78,7 +79,11 @@ func (all *Lives) AddSign(sign Sign) {
 
 // Add takes a notice of a kind from Follow on.
 func (all *Lives) Add(n Notice) {
-	switch l := all.of(n.Origin); n.Kind {
+	of := n.Origin
+	if n.Kind == HungUp || n.Kind == Joined || n.Kind == Left {
+		of.Source = 0
+	}
+	switch l := all.of(of); n.Kind {
 	case Follow:
 		l.follows.add(n.Time)
 	case Unfollow:
@@ -88,6 +93,8 @@ func (all *Lives) Add(n Notice) {
 		l.addReplay(n)
 	case HungUp:
 		l.hangUps.addBreak(n)
+	case Joined, Left:
+		l.clients.add(n)
 	case Unread:
 		l.unread.addBreak(n)
 	default:
@@ -235,7 +242,8 @@ func (all *Lives) InForce(t sample.Time, sensors []Notice) (inForce []Notice) {
 			inForce = append(inForce, Notice{Kind: Follow, Origin: l.Origin, From: rest.follows[0], Time: rest.follows[0]})
 		}
 		inForce = append(inForce, rest.unfollows.through(t)...)
-		inForce = slices.Concat(inForce, l.hangUps.thinned(t).through(t), l.unread.thinned(t).through(t))
+		hangUps, clients := l.thinnedEnds(t)
+		inForce = slices.Concat(inForce, hangUps.through(t), clients.through(t), l.unread.thinned(t).through(t))
 		if len(l.replays) > 0 {
 			inForce = append(inForce, l.replays[max(0, len(l.replays.through(t))-1)])
 		}
@@ -278,7 +286,8 @@ func (all *Lives) ForgetSigns(t sample.Time) {
 // Forget also drops notices. It keeps the Replays that could void a Doubt from some time on.
 func (all *Lives) Forget(t, oldestDoubt sample.Time) {
 	for _, l := range all.list {
-		l.following, l.hangUps, l.unread = l.from(t), l.hangUps.thinned(t), l.unread.thinned(t)
+		l.following, l.unread = l.from(t), l.unread.thinned(t)
+		l.hangUps, l.clients = l.thinnedEnds(t)
 		l.replays = l.replays[max(0, len(l.replays.through(oldestDoubt-AliveGap))-1):]
 	}
 	all.ForgetSigns(t)

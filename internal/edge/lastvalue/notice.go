@@ -44,6 +44,10 @@ const (
 	HungUp
 	// Unread says that a message of the gateway may have had any change.
 	Unread
+	// Joined says that a connection began at From. It goes with that one's first change, and its HungUp. Left says that one has ended with a goodbye.
+	// As for a HungUp, their Source is the MQTT client.
+	Joined
+	Left
 )
 
 // Notice is something that bears on values, and is none itself.

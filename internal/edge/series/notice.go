@@ -28,7 +28,7 @@ const (
 var modes = [...]Mode{
 	lastvalue.Affirm: Affirm, lastvalue.Resume: Affirm, lastvalue.Doubt: Doubt, lastvalue.Unbind: Unbind, lastvalue.Lost: Lost,
 	lastvalue.Report: reported, lastvalue.Follow: Follow, lastvalue.Unfollow: Unfollow, lastvalue.Replay: Replay, lastvalue.Lived: lived,
-	lastvalue.HungUp: HungUp, lastvalue.Unread: Unread, lastvalue.Suspect: Suspect,
+	lastvalue.HungUp: HungUp, lastvalue.Unread: Unread, lastvalue.Suspect: Suspect, lastvalue.Joined: Joined, lastvalue.Left: Left,
 }
 
 func (r *Reading) origin() lastvalue.Origin {

@@ -97,6 +97,9 @@ const (
 	Unread
 	// Suspect is for one sensor, and is explained there too.
 	Suspect
+	// Joined and Left are as HungUp.
+	Joined
+	Left
 )
 
 // takenBy says that the notices after it in its section were first logged by another process. The bits of its Value name that.

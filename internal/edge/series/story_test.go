@@ -306,6 +306,8 @@ func (d *drawer) drawChanges() {
 		}
 		if notice.Mode == Affirm && t/ms%2 == 0 {
 			notice.Value = Resumed
+		} else if notice.Mode == Affirm && t/ms%4 == 1 {
+			notice.Value = float64(t/ms%41-20) * 100 // Its lag.
 		}
 		if notice.Mode == Doubt && t/ms%3 == 0 {
 			notice.Mode = Unbind

@@ -71,7 +71,23 @@ func (s *Sender) Idle(w *Write) {
 // End is for the connection's last write. It takes when the connection was last heard, and when it seems to have ended.
 func (s *Sender) End(w *Write, heard, ended sample.Time, saidGoodbye bool) {
 	w.in.Sink.Note(state.Note{Key: s.turbinesKey(w)})
-	if !saidGoodbye {
-		w.addBreak(0, s.turbines, lastvalue.Notice{Kind: lastvalue.HungUp, From: heard + 1, Time: max(heard, ended) + 1})
+	n := lastvalue.Notice{Kind: lastvalue.HungUp, From: heard + 1, Time: max(heard, ended) + 1}
+	if n.Source = s.id(); saidGoodbye {
+		n.Kind = lastvalue.Left
+	} else {
+		w.addBreak(0, s.turbines, s.joining(w, n.Time)) // It may have sent no change.
 	}
+	w.addBreak(0, s.turbines, n)
+}
+
+// join is for a part that has a change.
+func (s *Sender) join(w *Write, p *Part) {
+	if !slices.Contains(s.joined, p.entry.ID) {
+		s.joined = append(s.joined, p.entry.ID)
+		p.breaks = append(p.breaks, series.NoticeOf(s.joining(w, w.Came)))
+	}
+}
+
+func (s *Sender) joining(w *Write, at sample.Time) lastvalue.Notice {
+	return lastvalue.Notice{Kind: lastvalue.Joined, Origin: lastvalue.Origin{Gateway: w.gateway(), Source: s.id()}, From: s.connected, Time: at}
 }

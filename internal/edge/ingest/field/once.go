@@ -40,6 +40,7 @@ type Sender struct {
 	// latest has the farm time of each sensor's last change.
 	latest   map[turbineSensor]sample.Time
 	turbines []string // The names of those sensors' turbines, in order.
+	joined   []int    // The turbines of which it has itself sent a change.
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
@@ -75,7 +76,7 @@ func (s *Sender) Hear(w *Write) {
 }
 
 // noteChanges takes a part whose samples have their offsets. There may be no sender.
-func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
+func (s *Sender) noteChanges(w *Write, p *Part, onChange []sample.KindID) {
 	if s == nil {
 		return
 	}
@@ -84,6 +85,7 @@ func (s *Sender) noteChanges(p *Part, onChange []sample.KindID) {
 			if key := (turbineSensor{p.entry.ID, records.SensorOf(kind, r.Sensor)}); r.IsSample() {
 				if s.latest[key] == 0 {
 					s.noteTurbine(p.name)
+					s.join(w, p)
 				}
 				s.latest[key] = max(s.latest[key], r.Farm())
 			}

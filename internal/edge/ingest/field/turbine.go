@@ -77,7 +77,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		}
 	}
 
-	w.sender.noteChanges(p, onChange)
+	w.sender.noteChanges(w, p, onChange)
 	w.loseOverflows(ctx, p, onChange)
 	isStale := w.isStale()
 

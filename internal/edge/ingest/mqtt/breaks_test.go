@@ -93,3 +93,37 @@ func TestAnEdgeThatWakesDoubtsNoValueThatWasReportedMeanwhile(t *testing.T) {
 		b.expectValue("2")
 	})
 }
+
+func TestTheEndOfAConnectionThatItsClientHadLeftDoubtsNoLaterReport(t *testing.T) {
+	for _, c := range []struct {
+		client      string
+		saysGoodbye bool
+		want        string
+	}{{"", false, "2"}, {"another", false, "2 connection_lost"}, {"", true, "2 connection_lost"}} {
+		withoutWill(t, func(b *bench) {
+			left := b.session
+			b.comeBackWithoutWill()
+			b.hello.clientID += c.client
+			b.deliver(change(nowMillis(), 2))
+			if c.saysGoodbye {
+				b.saidGoodbye.Store(true)
+				b.die(b.session)
+			}
+			time.Sleep(time.Minute)
+			b.send(left, packet{typ: v5.PINGREQ}) // The network has held it up.
+			b.die(left)
+			b.expectValue(c.want)
+			b.die(b.session)
+			b.expectValue("2 connection_lost")
+		})
+	}
+}
+
+func TestAnEarlierConnectionThatWasNeverSeenToEndHidesNoDeath(t *testing.T) {
+	withoutWill(t, func(b *bench) {
+		b.comeBackWithoutWill()
+		b.deliver(change(nowMillis(), 2))
+		b.die(b.session)
+		b.expectValue("2 connection_lost")
+	})
+}
