@@ -129,7 +129,7 @@ type FarmCoverage struct {
 	Blind     []Blind `json:"blind,omitempty"`
 	// Partly lists those of the watched turbines on which some of the rule's sensors have no value.
 	Partly []Blind `json:"partly,omitempty"`
-	// Unsure lists those of the watched turbines for which a report-on-change value may be out of date.
+	// Unsure lists those of the watched turbines for which a value may be out of date or misread.
 	Unsure []UnsureInput `json:"unsure,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
 	Unjudged []Span `json:"unjudged,omitempty"`

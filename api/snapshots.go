@@ -46,7 +46,7 @@ type Contents struct {
 	// Timing says how far the times of the raw streams can be trusted, wherever Timings says nothing else.
 	Timing  string   `json:"timing,omitempty"`
 	Timings []Timing `json:"timings,omitempty"`
-	// Unsure lists the report-on-change values that may be out of date.
+	// Unsure lists the values that may be out of date or misread.
 	Unsure []Unsure `json:"unsure,omitempty"`
 	// StatusCodes lists those that OPC UA servers gave to the edges that read them.
 	StatusCodes []StatusCode `json:"status_codes,omitempty"`
@@ -214,7 +214,7 @@ type Skip struct {
 	Kind    int `json:"kind"`
 	Span
 	Lost bool `json:"lost,omitempty"`
-	// Unsure, if set, is why the rule may have lacked a change in the span. It went on with the last value.
+	// Unsure, if set, is why the rule may have lacked a change in the span, or gone by a misread sample.
 	Unsure string `json:"unsure,omitempty"`
 }
 

@@ -1,6 +1,6 @@
 package api
 
-// Unsure is a span in which the values of some of a turbine's report-on-change sensors may be out of date.
+// Unsure is a span in which the values of some of a turbine's sensors may be out of date or misread.
 type Unsure struct {
 	Farm    int       `json:"farm"`
 	Turbine int       `json:"turbine"`
@@ -16,7 +16,7 @@ func (u *Unsure) Covers(s Stream) bool {
 	return (&Timing{Farm: u.Farm, Turbine: u.Turbine, Sensors: u.Sensors}).Covers(s)
 }
 
-// UnsureInput lists turbines that a rule watches with a value that may be out of date.
+// UnsureInput lists turbines that a rule watches with a value that may be out of date or misread.
 type UnsureInput struct {
 	Turbines []int  `json:"turbines"`
 	Sensor   string `json:"sensor"` // The name of its kind.

@@ -11,7 +11,7 @@ import (
 // unsureRemarks says which values may be out of date.
 func unsureRemarks(cat *api.Catalog, c *api.Contents) (remarks []string) {
 	for _, u := range c.Unsure[:min(len(c.Unsure), mostRemarked)] {
-		remarks = append(remarks, fmt.Sprintf("Values of %s are UNSURE after %s and through %s: they may have changed since %s. %s",
+		remarks = append(remarks, fmt.Sprintf("Values of %s are UNSURE after %s and through %s: they are in doubt since %s. %s",
 			sensorsAt(cat, c, u.Farm, u.Turbine, u.Sensors), u.After, u.Through, u.Since, u.Detail))
 	}
 	if len(c.Unsure) > mostRemarked {

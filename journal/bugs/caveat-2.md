@@ -14,5 +14,17 @@ A 0 that came before the first 192 of its own write was still good. Each write's
 
 **Cost.** A new field in the ledger. See [anew-6](anew-6.md) too.
 
-**Open.** Zeros that come in earlier writes than a gateway's first other number stay good. `TestKnownAnOPCClassicGatewaysVeryFirstZeroIsBad` is the expected failure.
-Until that number comes, the input is that of a sound OPC UA gateway. It could then have the earlier samples voided and logged again. That was not tried: the log would first have to say which good samples were written as 0, and by whom.
+## Before the dialect shows
+
+Zeros in earlier writes than a gateway's first other number stayed good, with no mark.
+
+**Two worlds.** Until that number comes, a sound OPC UA gateway and a Classic one whose probes have all failed send the same. So rules use those samples, and their alerts, coverage and records are unsure as `quality_unknown`.
+
+**Fix.** The log says which samples rest on that guess, and whose they are (`series/guess.go`). The ledger says which turbines and kinds have any. At the first Classic number, any edge logs one notice for each of those turbines, which makes the last hour's bad (`field/guess.go`).
+It is flagged as a void, so rules judge again and records get a revision. Older samples keep their mark.
+
+**Tests.** `TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect` plays both worlds. `TestAnOPCClassicGatewaysVeryFirstZeroIsBad` was the expected failure.
+
+**Cost.** An OPC UA gateway that writes its status as a decimal number has that mark until its first other status. One note in the ledger for each of its turbines.
+
+**Not chosen.** Reading such a 0 as uncertain: a sound gateway would then raise no alert. Voiding the samples and logging them again: that reads an hour of logs inside a write, and races with a correction of their times.

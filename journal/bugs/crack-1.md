@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast`.
 
-**Cost.** A node that loses a birth with other aliases, and then sends none for 5 s, is misread. It gives the same input as one that has only lost data.
+**Cost.** A node that loses a birth with other aliases, and then sends none for 5 s, is misread, and marked as unsure. It gives the same input as one that has only lost data.

@@ -21,7 +21,7 @@ func (r *run) unsureOf(f *finding) (without []records.Skip) {
 		for _, c := range r.timings[g].Within(causes) {
 			isNamed := slices.ContainsFunc(without, func(skip records.Skip) bool { return skip.Group == g && skip.Unsure == c.Unsure })
 			if c.Unsure != "" && !isNamed && r.restsOn(f.Key, g.Kind) {
-				without = append(without, records.Skip{Group: g, Span: sample.Span{From: c.Since, To: c.Span.To}, Unsure: c.Unsure})
+				without = append(without, records.Skip{Group: g, Span: sample.Span{From: c.UnsureSince(), To: c.Span.To}, Unsure: c.Unsure})
 			}
 		}
 	}
@@ -60,7 +60,7 @@ func (r *run) unsureNow() (list []records.UnsureInput) {
 	for g, caveats := range r.timings {
 		for _, c := range caveats {
 			if c.Unsure != "" && c.Span.Has(r.done) {
-				list = append(list, records.UnsureInput{Kind: g.Kind, Why: c.Unsure, Since: c.Since, Turbines: []int{g.Turbine}})
+				list = append(list, records.UnsureInput{Kind: g.Kind, Why: c.Unsure, Since: c.UnsureSince(), Turbines: []int{g.Turbine}})
 			}
 		}
 	}

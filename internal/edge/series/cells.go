@@ -14,6 +14,7 @@ type cell struct {
 	sensor     uint16
 	session    uint16
 	quality    sample.Quality
+	guess      Guess
 }
 
 // appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed, with no Status.
@@ -26,7 +27,7 @@ func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain boo
 		}
 		plain = plain && in.Mode == Timed && in.Status == 0
 		if in.HasTime() {
-			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality})
+			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality, in.Guess})
 		}
 	}
 	return cells, plain

@@ -87,16 +87,17 @@ func Latest(had []log.Entry, shape Shape) []sample.Point {
 
 // group is what some entries say of one kind on one turbine. It doesn't depend on the order in which they were added.
 type group struct {
-	shape     Shape
-	batches   batches
-	sensors   []sensor // Nil until there is a field reading.
-	origins   lastvalue.Lives
-	clocks    map[lastvalue.Origin]*clock
-	voided    map[log.ID]bool
-	stalls    map[log.ID]sample.Span
-	emptied   sample.Spans // Of the Void entries.
-	vacancies []vacancy
-	// hasStatuses says that some sample has had a status code.
+	shape       Shape
+	batches     batches
+	sensors     []sensor // Nil until there is a field reading.
+	origins     lastvalue.Lives
+	clocks      map[lastvalue.Origin]*clock
+	voided      map[log.ID]bool
+	stalls      map[log.ID]sample.Span
+	emptied     sample.Spans // Of the Void entries.
+	vacancies   []vacancy
+	refutations []refutation
+	// hasStatuses says that some sample has had a status code, or a guess.
 	hasStatuses bool
 	// unverified has the end of each entry that dating has marked so.
 	unverified map[log.ID]sample.Time
@@ -219,8 +220,9 @@ func (g *group) addReading(l logged) {
 		g.sensor(l.Sensor)
 	default:
 		s := g.sensor(l.Sensor)
+		g.refute(&l)
 		s.add(l)
-		g.hasStatuses = g.hasStatuses || l.Status != 0
+		g.hasStatuses = g.hasStatuses || l.Status != 0 || l.Guess != 0
 		if g.shape.OnChange {
 			s.addReport(&l)
 		}

@@ -15,7 +15,7 @@ type Reading struct {
 	Time   sample.Time // Source time.
 	Offset sample.Time // Farm time minus source time.
 	Value  float64
-	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
+	// Gateway tells apart those that send for one turbine. Periodic samples need none, unless they are ZeroIsGood. A change with none counts as from any.
 	Gateway uint32
 	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
 	Source uint32
@@ -29,6 +29,7 @@ type Reading struct {
 	Traits  lastvalue.Traits
 	Quality sample.Quality
 	Mode    Mode
+	Guess   Guess
 }
 
 // MaxSource is the highest Source that can be stored.
@@ -100,6 +101,8 @@ const (
 	// Joined and Left are as HungUp.
 	Joined
 	Left
+	// Refuted is only in entries that are flagged as voids. See Refutation.
+	Refuted
 )
 
 // takenBy says that the notices after it in its section were first logged by another process. The bits of its Value name that.
@@ -115,7 +118,7 @@ const Stalled Mode = 64
 //	tagTime:    varint: how far the time is from its forecast
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
-// If the quality has the bit hasMore, the details go on: session uvarint, status uvarint. The session has the catalogue in its bits from 16 on.
+// If the quality has the bit hasMore, the details go on: session uvarint, status uvarint. The session has the catalogue in its bits from 16 on, and the guess from 48 on.
 // The gateway's number has the traits in its bits from 32 on, and the source from 40 on.
 //
 // The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
@@ -140,7 +143,9 @@ func (r *Reading) sender() uint64 {
 	return uint64(r.Gateway) | uint64(r.Traits)<<32 | uint64(r.Source)<<40
 }
 
-func (r *Reading) reader() uint64 { return uint64(r.Session) | uint64(r.Catalog)<<16 }
+func (r *Reading) reader() uint64 {
+	return uint64(r.Session) | uint64(r.Catalog)<<16 | uint64(r.Guess)<<48
+}
 
 // forecast guesses each time of a section from those before it.
 type forecast struct {
@@ -333,11 +338,11 @@ func (in *bodyReader) next() bool {
 		sender := in.uvarint()
 		in.Gateway, in.Traits, in.Source = uint32(sender), lastvalue.Traits(sender>>32), uint32(sender>>40)
 		in.Quality = sample.Quality(in.byte())
-		in.Mode, in.Session, in.Catalog, in.Status = Mode(in.byte()), 0, 0, 0
+		in.Mode, in.Session, in.Catalog, in.Guess, in.Status = Mode(in.byte()), 0, 0, 0, 0
 		if in.Quality&hasMore != 0 {
 			in.Quality &^= hasMore
 			reader := in.uvarint()
-			in.Session, in.Catalog, in.Status = uint16(reader), uint32(reader>>16), uint32(in.uvarint())
+			in.Session, in.Catalog, in.Guess, in.Status = uint16(reader), uint32(reader>>16), Guess(reader>>48), uint32(in.uvarint())
 		}
 	}
 	newSensor := !in.begun || in.Sensor != lastSensor

@@ -20,6 +20,7 @@ type steady struct {
 	cells, newest []cell
 	sensors       []progress
 	session       uint16 // Of all its samples.
+	guess         Guess  // The same.
 	// latest is the arrival of the last entry, and earliest its first time.
 	latest   logged
 	earliest sample.Time
@@ -143,7 +144,7 @@ func (s *steady) follow(e part) bool {
 	}
 	s.newest = s.cells[had:]
 	if len(s.entries) == 0 && len(s.newest) > 0 {
-		s.session = s.newest[0].session
+		s.session, s.guess = s.newest[0].session, s.newest[0].guess
 	}
 	for i := range s.newest {
 		p, at := &s.sensors[s.newest[i].sensor], s.newest[i].at
@@ -151,7 +152,7 @@ func (s *steady) follow(e part) bool {
 			p.first, p.last = at, at-s.shape.Period
 		}
 		p.step, p.last = at-p.last, at
-		if p.step <= 0 || p.step > longestStep(s.shape.Period) || s.newest[i].session != s.session {
+		if p.step <= 0 || p.step > longestStep(s.shape.Period) || s.newest[i].session != s.session || s.newest[i].guess != s.guess {
 			return false
 		}
 		s.earliest = min(s.earliest, at)
@@ -229,6 +230,9 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 		out.Runs = own.pack(s.shape.Kind, columns)
 		hasOffset := slices.ContainsFunc(own.points, func(p sample.Point) bool { return p.Offset != 0 })
 		out.Caveats = s.timings(span, hasOffset, !slices.ContainsFunc(columns, func(points []sample.Point) bool { return len(points) == 0 }))
+	}
+	if s.guess != 0 {
+		out.Caveats = out.Caveats.Append(s.guess.caveat(0, s.shape.Sensors, span)).Joined()
 	}
 	if !heard || !slices.ContainsFunc(s.entries, func(e part) bool { return e.Span.From < timelyFor(e.Arrived).From }) {
 		return out

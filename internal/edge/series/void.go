@@ -90,7 +90,9 @@ func (g *group) addVoid(e *log.Entry) {
 	g.emptied = g.emptied.Add(e.Span)
 	had := len(g.voided)
 	for r := range readingsOf(e, g.shape.Kind) {
-		g.voided[r.voids()] = true
+		if g.voided[r.voids()] = true; r.Mode == Refuted { // That names no entry, and counts as a void all the same.
+			g.refutations = append(g.refutations, refutation{r.Gateway, r.Offset})
+		}
 	}
 	if span := vacatedBy(e, g.shape.Kind); !span.Empty() && len(g.voided) > had {
 		g.vacancies = append(g.vacancies, vacancy{span, e.Span.To})
@@ -98,6 +100,9 @@ func (g *group) addVoid(e *log.Entry) {
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.voided[l.entry] })
+		for j := range s.kept {
+			g.refute(&s.kept[j])
+		}
 		s.resends, s.settled = nil, 0
 		s.value.Void(g.voided)
 		s.resolve(sample.Span{To: sample.Forever})

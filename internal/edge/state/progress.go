@@ -112,7 +112,11 @@ func (f *Finding) reason() string {
 	text := f.standingReason()
 	if i := slices.IndexFunc(f.Without, func(skip records.Skip) bool { return skip.Unsure != "" }); i >= 0 && f.Standing != records.Withdrawn {
 		skip := &f.Without[i]
-		text += fmt.Sprintf(" It went by a value that may have changed since %s UTC. %s", skip.Span.From.UTC().Format(time.DateTime), records.UnsureWords(skip.Unsure))
+		doubt := "changed since " + skip.Span.From.UTC().Format(time.DateTime) + " UTC"
+		if skip.Unsure.IsGuess() {
+			doubt = "been misread"
+		}
+		text += fmt.Sprintf(" It went by a value that may have %s. %s", doubt, records.UnsureWords(skip.Unsure))
 	}
 	return strings.TrimSpace(text)
 }

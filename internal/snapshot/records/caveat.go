@@ -45,7 +45,7 @@ type Caveat struct {
 	// Stall, with Arrival, is a time in which their edge stood still. They may have come at any moment of it.
 	Stall sample.Span `cbor:"6,keyasint,omitzero"`
 
-	// Unsure is why report-on-change values may be out of date, and Since is from when.
+	// Unsure is why report-on-change values may be out of date, and Since is from when. Or it is why any may have been misread.
 	Unsure Reason      `cbor:"7,keyasint,omitempty"`
 	Since  sample.Time `cbor:"8,keyasint,omitempty"`
 

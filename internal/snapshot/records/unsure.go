@@ -22,17 +22,31 @@ const (
 	NoSignOfLife Reason = "no_sign_of_life"
 )
 
+// Why samples of any sensor may have been misread. Such a caveat has no Since.
+const (
+	QualityUnknown   Reason = "quality_unknown"
+	AliasUnconfirmed Reason = "alias_unconfirmed"
+)
+
+// IsGuess reports whether it is one of those.
+func (r Reason) IsGuess() bool { return r == QualityUnknown || r == AliasUnconfirmed }
+
+// UnsureSince returns Since, or else the start of the span.
+func (c *Caveat) UnsureSince() sample.Time { return cmp.Or(c.Since, c.Span.From) }
+
 var unsureWords = map[Reason]string{
-	GatewayPaused:  "The gateway's samples have a gap, in which a change may have been dropped.",
-	SourceQuiet:    "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
-	OrderUnknown:   "The times and the arrivals of the latest changes don't show which was the last.",
-	WillDisputed:   "It is the will of one connection, and the gateway may have gone on with another.",
-	FarmRestarted:  "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
-	EdgeCrashed:    "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
-	ConnectionLost: "The gateway's connection ended with no goodbye, and nothing shows that the value held after its last message.",
-	MessageUnread:  "A message of the gateway was cut short or could not be read, and may have had a change.",
-	ServerPaused:   "The OPC UA server sent nothing, and nothing shows whether it went on sampling.",
-	NoSignOfLife:   "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
+	QualityUnknown:   "Its quality was the number 0, which is good in OPC UA and bad in OPC Classic, and the gateway had not shown which it speaks.",
+	AliasUnconfirmed: "It came by a Sparkplug alias after a lost message, which may have been a birth that gave the alias to another sensor.",
+	GatewayPaused:    "The gateway's samples have a gap, in which a change may have been dropped.",
+	SourceQuiet:      "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
+	OrderUnknown:     "The times and the arrivals of the latest changes don't show which was the last.",
+	WillDisputed:     "It is the will of one connection, and the gateway may have gone on with another.",
+	FarmRestarted:    "All edges had restarted, and headquarters had yet to confirm that their disks were not old copies.",
+	EdgeCrashed:      "The farm's only edge had stopped without warning, and no second disk shows whether it kept the last changes that it took.",
+	ConnectionLost:   "The gateway's connection ended with no goodbye, and nothing shows that the value held after its last message.",
+	MessageUnread:    "A message of the gateway was cut short or could not be read, and may have had a change.",
+	ServerPaused:     "The OPC UA server sent nothing, and nothing shows whether it went on sampling.",
+	NoSignOfLife:     "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 
 // UnsureWords says in a sentence why a value may be out of date.

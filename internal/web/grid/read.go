@@ -152,6 +152,8 @@ func annotate(r *row, pic *assemble.Picture, place assemble.Place, lacking sampl
 		case caveat.Place != place:
 		case caveat.Timing.IsDoubtful():
 			r.note("The times of its %s may be wrong (%s).", name, caveat.Timing)
+		case caveat.Unsure.IsGuess():
+			r.note("Its %s may have been misread.", name)
 		case caveat.Unsure != "":
 			r.note("Its %s may be out of date.", name)
 		}

@@ -128,7 +128,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; no link to " + api.Numbered("farm", unheard)
 	}
 	if unsure != nil {
-		out.Summary += "; some values may be out of date on " + api.Numbered("farm", unsure)
+		out.Summary += "; some values may be out of date or misread on " + api.Numbered("farm", unsure)
 	}
 	if unjudged != nil {
 		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)

@@ -25,7 +25,7 @@ func unsureOf(pic *assemble.Picture) (list []api.Unsure) {
 		if _, have := places[k]; !have {
 			places[k] = len(list)
 			list = append(list, api.Unsure{
-				Farm: k.farm, Turbine: k.turbine, Span: serve.SpanOf(c.Span), Since: api.Time(c.Since), Reason: string(c.Unsure), Detail: records.UnsureWords(c.Unsure),
+				Farm: k.farm, Turbine: k.turbine, Span: serve.SpanOf(c.Span), Since: api.Time(c.UnsureSince()), Reason: string(c.Unsure), Detail: records.UnsureWords(c.Unsure),
 			})
 		}
 		u := &list[places[k]]

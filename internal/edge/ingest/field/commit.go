@@ -86,8 +86,9 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 
 // prepare turns the parts into entries, and gives what to call once they are kept.
 func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []func()) {
+	w.noteUA()
 	for _, p := range w.parts {
-		w.settleZeros(p)
+		w.settleGuesses(p)
 		more, noteKept := w.in.turbine(p.entry.ID).prepare(ctx, w, p)
 		w.arriveByFarmTime(more)
 		entries = append(entries, more...)
@@ -95,7 +96,9 @@ func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []
 		w.in.parts.Put(p)
 	}
 	w.parts = nil
-	return append(entries, w.parkedEntries()...), append(afterwards, w.forgetUnparked)
+	refutations, noteRefuted := w.refuteZeros()
+	entries = append(append(entries, w.parkedEntries()...), refutations...)
+	return entries, append(afterwards, w.forgetUnparked, noteRefuted)
 }
 
 // awaitAll takes as many signals as kept has room for. If all have come, it doesn't matter that ctx has ended.

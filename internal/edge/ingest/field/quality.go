@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -32,9 +33,6 @@ func (l *lastStatus) parse(text []byte) (sample.Status, error) {
 // probation is how long new credentials have to show that their name's gateway still speaks OPC Classic. Its 0 is bad meanwhile.
 const probation = 10 * sample.Second
 
-// goodSoFar is the Status of a sample whose 0 is good unless the rest of its write shows otherwise. It is never logged.
-const goodSoFar = 1
-
 // classic is the note of a gateway that has spoken OPC Classic.
 type classic struct {
 	Serial int64 // Of its latest credentials.
@@ -48,6 +46,7 @@ func (w *Write) ReadQuality(r *Reading, text []byte) error {
 	r.Status = 0
 	switch isClassic := s.IsDecimal && s.Code <= math.MaxUint8; {
 	case !isClassic:
+		w.spokeUA = w.spokeUA || s.IsDecimal && s.Code > math.MaxUint16
 	case s.Code != 0:
 		if !w.spokeClassic {
 			w.isClassic, w.knowsDialect, w.spokeClassic = true, true, true
@@ -58,7 +57,8 @@ func (w *Write) ReadQuality(r *Reading, text []byte) error {
 			w.isClassic, w.knowsDialect = w.wasClassic(), true
 		}
 		if !w.isClassic {
-			s.Quality, r.Status, w.hasZeros = 0, goodSoFar, true
+			s.Quality = 0
+			w.Guess(r, series.ZeroIsGood)
 		}
 	}
 	r.Quality, r.Overflowed = s.Quality, s.Overflowed()
@@ -67,10 +67,9 @@ func (w *Write) ReadQuality(r *Reading, text []byte) error {
 
 // dialect is what a write knows of its gateway's.
 type dialect struct {
-	isClassic    bool
-	knowsDialect bool // The farm has been asked.
-	spokeClassic bool // In this write.
-	hasZeros     bool // Some samples are goodSoFar.
+	isClassic             bool
+	knowsDialect          bool // The farm has been asked.
+	spokeClassic, spokeUA bool // In this write.
 }
 
 func (w *Write) wasClassic() bool {
@@ -92,22 +91,6 @@ func (w *Write) noteClassic(since sample.Time) {
 
 func (w *Write) classicKey() uint64 {
 	return ingest.NoteKey("dialect " + w.protocol + " " + w.who.Name)
-}
-
-// settleZeros takes a part of a write that has been read to its end.
-func (w *Write) settleZeros(p *Part) {
-	if !w.hasZeros {
-		return
-	}
-	for _, readings := range p.readings {
-		for i := range readings {
-			if r := &readings[i]; r.Status == goodSoFar {
-				if r.Status = 0; w.isClassic {
-					r.Quality = sample.Bad
-				}
-			}
-		}
-	}
 }
 
 // ParseQuality reads a quality as Sparkplug and Kepware write it, where 0 is bad.

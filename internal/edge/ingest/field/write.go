@@ -41,24 +41,25 @@ type Write struct {
 	// Unawaited says that its gateway gets no answer to it.
 	Unawaited bool
 
-	in       *Inputs
-	protocol string
-	who      trust.Identity
-	index    *index
-	parts    []*Part
-	count    int
-	samples  int // Those of count that are no notices or heartbeats.
-	refused  map[records.Refused]*tally
-	problems map[int]Problem
-	woke     sample.Time     // When the stall ended, if Came is from before one.
-	hungUp   <-chan struct{} // Closed once its gateway has ended the connection.
-	untimed  sample.Time     // The time for samples that have none.
-	heard    sample.Time     // When its last heartbeat came, if the edge has held that since.
-	message  *Message        // The one at hand, if it has a name.
-	sender   *Sender         // Its connection, if that outlasts it.
-	place    *ingest.Place   // Its connection's at the gate, if it has entered that.
-	refusing bool            // What is being added has been refused.
-	voices   map[int]voices  // By turbine.
+	in         *Inputs
+	protocol   string
+	who        trust.Identity
+	index      *index
+	parts      []*Part
+	count      int
+	samples    int // Those of count that are no notices or heartbeats.
+	refused    map[records.Refused]*tally
+	problems   map[int]Problem
+	woke       sample.Time     // When the stall ended, if Came is from before one.
+	hungUp     <-chan struct{} // Closed once its gateway has ended the connection.
+	untimed    sample.Time     // The time for samples that have none.
+	heard      sample.Time     // When its last heartbeat came, if the edge has held that since.
+	message    *Message        // The one at hand, if it has a name.
+	sender     *Sender         // Its connection, if that outlasts it.
+	place      *ingest.Place   // Its connection's at the gate, if it has entered that.
+	refusing   bool            // What is being added has been refused.
+	voices     map[int]voices  // By turbine.
+	hasGuesses bool
 	dialect
 	status  lastStatus
 	parking parking

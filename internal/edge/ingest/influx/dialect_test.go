@@ -72,3 +72,33 @@ func TestALineThatIsCutShortLeavesItsGatewaysValuesUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOPCClassicGatewaysVeryFirstZeroIsBad(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		g.readsZeroAs(1)
+		g.readsZeroAs(1, 192)
+		if g.farm.Points(1, polled, 0)[0].Quality != sample.Bad {
+			g.Error("the failed probe's sample is good")
+		}
+	})
+}
+
+func TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect(t *testing.T) {
+	for shows, want := range map[string]string{
+		"0i":          "1 quality_unknown, 2 quality_unknown",
+		"192i":        "1 not good, 2 not good",
+		"2156658688i": "1 quality_unknown, 2",
+	} {
+		withTelegraf(t, func(g *telegraf) {
+			for _, line := range []string{"k%[1]dx=1,k%[2]dx=1,quality=0i", "k%[3]dx=5,quality=" + shows, "k%[1]dx=2,k%[2]dx=2,quality=0i"} {
+				time.Sleep(time.Minute)
+				g.write(fmt.Sprintf("m,turbine=1 "+line+" %[4]d", polled, still, alsoPolled, sample.Now()))
+			}
+			for _, kind := range []sample.KindID{polled, still} {
+				if got := g.farm.Marked(kind); got != want {
+					g.Errorf("around a %s, kind %d has %q", shows, kind, got)
+				}
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package ingesttest
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -33,4 +34,25 @@ func (l *Log) IsHeard(kind sample.KindID, t sample.Time) bool {
 func wholeSecond(t sample.Time) sample.Span {
 	t -= t % sample.Second
 	return sample.Span{From: t - 1, To: t}
+}
+
+// Marked describes the samples of a kind's first sensor on turbine 1: each value, with its quality unless that is good, and why it is unsure.
+func (l *Log) Marked(kind sample.KindID) string {
+	var all []string
+	for _, p := range l.Points(1, kind, 0) {
+		if p.Quality&sample.Restated != 0 {
+			continue
+		}
+		text := fmt.Sprint(p.Value)
+		if p.Quality != 0 {
+			text += " not good"
+		}
+		for _, c := range l.Read(1, kind, sample.Span{From: p.Time - 1, To: p.Time}).Caveats {
+			if c.Unsure != "" && c.Has(0) {
+				text += " " + string(c.Unsure)
+			}
+		}
+		all = append(all, text)
+	}
+	return strings.Join(all, ", ")
 }

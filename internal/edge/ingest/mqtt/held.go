@@ -197,7 +197,7 @@ func (d *device) unpark(w *field.Write, t topic, byMeaning func() map[uint32]*de
 		if part := w.Turbine(noPacket, d.turbine); part != nil && !of.isHousekeeping {
 			d.add(w, noPacket, part, &metric{
 				name: of.name, datatype: of.datatype, declared: of, millis: uint64(s.Time / sample.Millisecond),
-				bits: s.Bits, valueField: protowire.Number(uint8(s.Form)), null: s.Form&isNull != 0, quality: s.Quality,
+				bits: s.Bits, valueField: protowire.Number(uint8(s.Form)), null: s.Form&isNull != 0, quality: s.Quality, isGuessed: len(d.missed) > 0,
 			}, field.Live)
 		}
 		return true

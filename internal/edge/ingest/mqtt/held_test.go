@@ -169,3 +169,29 @@ func TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast(t *testing.T) {
 		checkValues(t, port.Points(1, power, 0), 50, 52, 51, 1, 2)
 	})
 }
+
+// Whether a gap hides only data, or a birth with other aliases, the input is the same.
+func TestDataByAliasIsUnsureFromAGapUntilTheNextBirth(t *testing.T) {
+	for want, numbers := range map[string][]int64{
+		"50, 1 alias_unconfirmed, 2 alias_unconfirmed, 0, 1":   {1, 2},
+		"50, 52 alias_unconfirmed, 53 alias_unconfirmed, 0, 1": {52, 53},
+		"50, 52 alias_unconfirmed, 51, 53, 0, 1":               {52, 51, 53},
+		"50, 51, 52, 51, 52, 53, 0, 1":                         {51, 52, 51, 52, 53},
+	} {
+		onBench(t, func(b *bench) {
+			send := func(typ, name string, seq int64) {
+				time.Sleep(6 * time.Second)
+				b.node(typ, seq, appendMetric(nil, name, 1, nowMillis(), float32(seq)))
+			}
+			send("NBIRTH", "power", 50)
+			for _, seq := range numbers {
+				send("NDATA", "", seq)
+			}
+			send("NBIRTH", "power", 0)
+			send("NDATA", "", 1)
+			if got := b.farm.Marked(power); got != want {
+				b.Errorf("the samples are %q, want %q", got, want)
+			}
+		})
+	}
+}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This is expected to fail: see known/README.md.
+// These are expected to fail: see known/README.md.
 
 func TestKnownDataOfALostBirthWithOtherAliasesIsKept(t *testing.T) {
 	onBench(t, func(b *bench) {
@@ -18,6 +18,19 @@ func TestKnownDataOfALostBirthWithOtherAliasesIsKept(t *testing.T) {
 		b.node("NBIRTH", 0, appendMetric(nil, "power", 1, nowMillis(), 3))
 		if n := len(b.farm.Points(1, power, 0)); n != 2 {
 			t.Errorf("%d of 2 acknowledged samples are kept", n)
+		}
+	})
+}
+
+func TestKnownDataAfterALostBirthIsNotAnotherSensors(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.node("NBIRTH", 50, appendMetric(nil, "power", 1, nowMillis(), 1))
+		for seq := range int64(2) { // A lost birth has given that alias to the wind.
+			time.Sleep(6 * time.Second)
+			b.node("NDATA", 1+seq, appendMetric(nil, "", 1, nowMillis(), 2))
+		}
+		if n := len(b.farm.Points(1, power, 0)); n != 1 {
+			t.Errorf("%d of the wind's samples are kept as power", n-1)
 		}
 	})
 }

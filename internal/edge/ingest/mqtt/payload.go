@@ -222,6 +222,7 @@ type metric struct {
 	datatype         uint64
 	historical, null bool
 	quality          sample.Quality
+	isGuessed        bool // Its alias may have had another meaning.
 	valueField       protowire.Number
 	bits             uint64
 	declared         *declared // Nil until it is known.

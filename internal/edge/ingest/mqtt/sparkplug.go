@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -48,7 +49,8 @@ type edgeNode struct {
 	born     bool
 	bdSeq    uint64 // Of its birth.
 	seq      uint8
-	needed   bool // A new birth is.
+	newest   int64 // The highest seq, counted on past 255.
+	needed   bool  // A new birth is.
 	asked    sample.Time
 	isUrgent bool // Its aliases have been suspended since.
 	// heard is when its last message arrived. sent is the newest source time in that, and history the newest historical one, or zero.
@@ -73,6 +75,8 @@ type device struct {
 	refused bool
 	// isSuspended says that a later birth may have been lost, so that byAlias is not to be used.
 	isSuspended bool
+	// missed has the numbers of the messages that have not come since its birth.
+	missed []int64
 }
 
 type declared struct {
@@ -137,7 +141,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.releaseDead(w, t, m.bdSeq())
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped, node.isDeaf = true, false, false, false
-		node.bdSeq, node.seq = m.bdSeq(), uint8(m.seq)
+		node.bdSeq, node.seq, node.newest = m.bdSeq(), uint8(m.seq), int64(uint8(m.seq))
 	} else {
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
 	}
@@ -215,6 +219,9 @@ func (sp *sparkplug) loseOf(w *field.Write, place int, t topic) {
 	if node := sp.nodes[[2]string{t.group, t.node}]; node != nil {
 		if node.lose(w, place); strings.HasSuffix(t.typ, "BIRTH") {
 			node.suspendAliases(w.Arrived)
+			for _, d := range node.devices {
+				d.missed = []int64{missedForGood}
+			}
 		}
 	}
 }
@@ -333,7 +340,7 @@ func (d *device) identify(m *metric) bool {
 	if len(m.name) > 0 || !m.hasAlias {
 		entry = d.byName[string(m.name)]
 	} else if !d.isSuspended {
-		entry = d.withAlias(m.alias)
+		entry, m.isGuessed = d.withAlias(m.alias), len(d.missed) > 0
 	}
 	if entry != nil {
 		m.name, m.datatype, m.declared = entry.name, cmp.Or(entry.datatype, m.datatype), entry
@@ -384,6 +391,9 @@ func (d *device) add(w *field.Write, place int, part *field.Part, m *metric, mod
 	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since}
 	if m.null {
 		r.Quality = sample.Bad
+	}
+	if m.isGuessed {
+		w.Guess(&r, series.AliasHolds)
 	}
 	if m.valueField == 0 && !m.null {
 		w.AddText(place, part, m.name, r)
