@@ -30,8 +30,12 @@ type item struct {
 	isUndated bool
 	// It has had no reading since it was refused, or since a pause of the server's.
 	wasRefused, isLost bool
-	// repeats says that the server has sent one value twice, so it is not quiet for being steady. hasOwnClock says that its times are not by the server's.
-	repeats, hasOwnClock bool
+	// repeats says that the server has sent one value twice, so it is not quiet for being steady.
+	repeats bool
+	// behind is how far its source's clock is behind the server's, and wasBehind how far its last change was.
+	behind, wasBehind sample.Time
+	// heard is when its last reading was published, and goodAt the time that came with the last good one.
+	heard, goodAt sample.Time
 	// asked is when it was last asked for because it was quiet, and steadyAt the time of the last sample that this gave.
 	asked, steadyAt sample.Time
 }

@@ -9,18 +9,43 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Most servers send nothing while a value stays the same, since its source time is that of its last change.
 // So a periodic sensor that is quiet is asked for. The answer's server time says when the server last knew that value to be right.
 
+// learn takes an item's next reading, and when that was published. It dates a value that is back from a failure with the time of its last change.
+func (it *item) learn(r *direct.Reading, published sample.Span) {
+	goodAt := it.goodAt
+	if it.heard = published.To; r.Quality == 0 {
+		it.goodAt = r.Time
+	}
+	switch {
+	case r.Initial:
+	case r.Status != it.last.Status: // Its time shows nothing of its clock.
+		if r.Time <= goodAt {
+			r.Time = published.To - it.behind
+		}
+	default:
+		it.repeats = it.repeats || r.Value == it.last.Value && !it.last.Initial && r.Time-it.last.Time <= 2*it.step()
+		behind := published.To - r.Time
+		if r.Time >= published.From-it.step()-records.OnTime && behind >= -records.OnTime {
+			it.behind = 0
+		} else if it.wasBehind == 0 || max(behind-it.wasBehind, it.wasBehind-behind) <= records.OnTime { // One late change is no clock.
+			it.behind = behind
+		}
+		it.wasBehind = behind | 1
+	}
+}
+
 // isQuiet reports whether an item is due to be asked for, at some time by the server's clock.
 func (sub *subscription) isQuiet(it *item, now sample.Time) bool {
-	if !it.MayBeSteady || it.repeats || it.hasOwnClock || it.last.Time == 0 || it.isRefused() {
+	if !it.MayBeSteady || it.repeats || it.last.Time == 0 || it.isRefused() {
 		return false
 	}
 	every := max(it.step(), sample.Second)
-	return now-it.last.Time > every+every/4+sub.pace && now-it.asked > every-sub.pace/2
+	return now-it.heard > every+every/4+sub.pace && now-it.asked > every-sub.pace/2
 }
 
 // askForSteady adds to the next message a sample of each quiet sensor whose value the server vouches for. Its error is one of the channel's.
@@ -51,8 +76,8 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 	for at, result := range results {
 		it, v := &sub.items[quiet[at]], valueOf((*ua.DataValue)(result), 0)
 		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
-		if known := timeOf(result.ServerTimestamp, 0); r.Is(it.last) && known > max(it.steadyAt, it.asked-it.step()-sample.Second, it.last.Time+it.step()/2) {
-			r.Time, it.steadyAt = known, known
+		if known := timeOf(result.ServerTimestamp, 0); r.Is(it.last) && known > max(it.steadyAt, it.asked-it.step()-sample.Second, it.last.Time+it.behind+it.step()/2) {
+			r.Time, it.steadyAt = known-it.behind, known
 			m.Readings = append(m.Readings, r)
 		}
 	}

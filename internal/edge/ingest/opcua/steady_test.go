@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct/directtest"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // settling is a server that publishes some values of one node, and then only keep-alives.
@@ -19,6 +20,9 @@ type settling struct {
 	values []float64
 	// isStale says that it has not known the value since then.
 	isStale bool
+	// behind is how far each value's time is behind its publishing. The one at failsAt, unless that is zero, is bad.
+	behind  []float64
+	failsAt uint32
 
 	sent uint32
 	last *ua.DataValue
@@ -38,11 +42,29 @@ func (s *settling) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer 
 		now := time.Since(noon).Seconds()
 		if *answer = *notified(s.sent+1, now); int(s.sent) < len(s.values) {
 			s.last = good(s.values[s.sent], now)
+			if s.behind != nil {
+				s.last = good(s.values[s.sent], now-s.behind[s.sent])
+			}
+			if s.failsAt != 0 && s.sent == s.failsAt {
+				s.last.Status = ua.StatusBadNoCommunication
+				s.last.UpdateMask()
+			}
 			s.sent++
 			*answer = *notified(s.sent, now, s.last)
 		}
 	}
 	return ctx.Err()
+}
+
+// read takes the sheet's cell, and a look at what has come after a while.
+func (s *settling) read(t *testing.T, onChange string, look func(*directtest.Got)) {
+	line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
+		sub := &subscription{session: &session{channel: s}, line: line, next: 1, pace: keepAliveCount * publishEvery}
+		must.Do(sub.monitor(ctx, d.Sensors))
+		return sub.run(ctx)
+	}, directtest.Device("name,unit,hz,on change,node\noil,,5,"+onChange+",i=1", "opc.tcp://plc", ""))
+	time.Sleep(11700 * time.Millisecond)
+	line.Look(look)
 }
 
 func TestASteadyValueIsAskedForUnlessItsQuietIsASilence(t *testing.T) {
@@ -57,16 +79,33 @@ func TestASteadyValueIsAskedForUnlessItsQuietIsASilence(t *testing.T) {
 		"not known to its server": {settling{values: []float64{60, 61, 120}, isStale: true}, "", 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
-				sub := &subscription{session: &session{channel: &c.server}, line: line, next: 1, pace: keepAliveCount * publishEvery}
-				must.Do(sub.monitor(ctx, d.Sensors))
-				return sub.run(ctx)
-			}, directtest.Device("name,unit,hz,on change,node\noil,,5,"+c.onChange+",i=1", "opc.tcp://plc", ""))
-			time.Sleep(11700 * time.Millisecond)
-			line.Look(func(g *directtest.Got) {
+			c.server.read(t, c.onChange, func(g *directtest.Got) {
 				if len(g.Readings["oil"]) != 3+c.more || g.Last("oil") != "120" {
 					t.Errorf("%s: got %+v", name, g)
 				}
+			})
+		})
+	}
+}
+
+func TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad(t *testing.T) {
+	for name, server := range map[string]settling{
+		"back from a failure with its old time": {values: []float64{60, 60, 60}, behind: []float64{3600, 0, 3600.4}, failsAt: 1},
+		"on a slower clock than its server's":   {values: []float64{62, 61, 60}, behind: []float64{30, 30, 30}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				server.read(t, "", func(g *directtest.Got) {
+					got := g.Readings["oil"]
+					if len(got) != 13 || g.Last("oil") != "60" {
+						t.Fatalf("got %+v", g)
+					}
+					for i := 2; i < len(got); i++ {
+						if step := got[i].Time - got[i-1].Time; step <= 0 || step > 2*sample.Second {
+							t.Errorf("sample %d comes %v s after the last", i, step.Seconds())
+						}
+					}
+				})
 			})
 		})
 	}

@@ -275,14 +275,13 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 	if it.wasRefused || it.isLost {
 		sub.isNews, it.wasRefused, it.isLost = true, false, false
 	}
-	if it.MayBeSteady && !r.Initial {
-		it.repeats = it.repeats || r.Value == it.last.Value && r.Status == it.last.Status && !it.last.Initial && r.Time-it.last.Time <= 2*it.step()
-		it.hasOwnClock = r.Time < m.Span.From-it.step()-records.OnTime || r.Time > m.Span.To+records.OnTime
-	}
 	// An item's notifications come in order. A failure is dated when it is seen, and the value may then return with the time of its last change.
 	isOutOfOrder := it.OnChange && r.Time <= it.last.Time && (it.isUndated || r.Quality != it.last.Quality) && m.Span.To+records.OnTime >= it.last.Time
 	if it.sentTime, it.isUndated = r.Time, v.isUndated || isOutOfOrder; isOutOfOrder {
 		r.Time = max(m.Span.To, it.last.Time+sample.Millisecond)
+	}
+	if it.MayBeSteady {
+		it.learn(&r, m.Span)
 	}
 	it.last, m.Readings = r, append(m.Readings, r)
 }
