@@ -35,12 +35,14 @@ type Sender struct {
 	client    uint32
 	connected sample.Time
 	heard     sample.Time
+	named     sample.Time // The time of its last named message.
 	pause     sample.Span // The last long one.
 	looks     map[look]series.Names
 	// latest has the farm time of each sensor's last change.
 	latest   map[turbineSensor]sample.Time
 	turbines []string // The names of those sensors' turbines, in order.
 	joined   []int    // The turbines of which it has itself sent a change.
+	replays  replays
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
 }
@@ -111,7 +113,17 @@ type Message struct {
 	// ID is the part of its name that the client uses again.
 	ID uint16
 
+	time     sample.Time // That of its samples which have none, or zero until there is one.
 	receipts []receipt
+}
+
+// timeFrom takes when the message came. It has a time to itself, which tells it from its neighbours when it comes again.
+func (m *Message) timeFrom(came sample.Time) sample.Time {
+	if m.time == 0 {
+		m.time = max(came, m.From.named+1)
+		m.From.named = m.time
+	}
+	return m.time
 }
 
 // receipt is what became of a message's untimed samples of one turbine.
@@ -130,7 +142,6 @@ type stamp struct {
 
 // AddMessage calls decode, which adds a named message's samples.
 func (w *Write) AddMessage(m *Message, decode func()) {
-	// The message has a time to itself, which tells it from its neighbours when it comes again.
 	w.message = m
 	w.untimed++
 	decode()
@@ -181,10 +192,12 @@ func (w *Write) releasedAt(s *Sender, id uint16) sample.Time {
 
 // stampFor returns the stamp for a sensor's sample that has no time.
 func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
-	w.noteStall(p, s)
-	m, given := w.message, stamp{w.untimed, series.Untimed}
-	if m == nil {
-		return stamp{w.sender.after(p, s, w.untimedCame()), series.Untimed}
+	m, given := w.message, stamp{w.sender.after(p, s, w.untimedCame()), series.Untimed}
+	if m != nil {
+		given.time = m.timeFrom(given.time)
+	}
+	if w.noteStall(p, s, given.time); m == nil {
+		return given
 	}
 	for _, r := range m.receipts {
 		if r.id == p.entry.ID {

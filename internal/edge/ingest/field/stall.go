@@ -32,16 +32,11 @@ func (w *Write) untimedCame() sample.Time {
 	return min(w.untimed, w.Came+sample.Time(ingest.LookEvery)) // The stall had begun by then.
 }
 
-// noteStall says beside a sample with no time that it may have lain unread.
-func (w *Write) noteStall(p *Part, s catalog.Sensor) {
-	if w.Arrived-w.Came <= records.OnTime {
-		return
+// noteStall says beside a sample that it may have lain unread. It takes the time which that was given.
+func (w *Write) noteStall(p *Part, s catalog.Sensor, at sample.Time) {
+	if w.Arrived-w.Came > records.OnTime {
+		p.add(s, series.StallOf(at, sample.Span{From: w.Came, To: w.woke}))
 	}
-	at := w.untimed
-	if w.message == nil {
-		at = w.sender.after(p, s, w.untimedCame())
-	}
-	p.add(s, series.StallOf(at, sample.Span{From: w.Came, To: w.woke}))
 }
 
 // wasGivenUp reports whether the write is read on waking, and its gateway has left.

@@ -60,6 +60,7 @@ type Write struct {
 	refusing   bool            // What is being added has been refused.
 	voices     map[int]voices  // By turbine.
 	hasGuesses bool
+	replayOf   uint64 // The topic of the message at hand, if that may be a replay.
 	dialect
 	status  lastStatus
 	parking parking
@@ -256,20 +257,23 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 	case w.count >= MaxReadings:
 		lose(NoTime)
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
-	default:
-		w.count++
-		w.samples++
-		at := stamp{r.Time, series.Timed}
-		if r.Time == NoTime {
-			at = w.stampFor(p, sensors[0])
-		}
-		for _, s := range sensors {
-			onChange := w.index.cat.Kinds[s.Kind].OnChange
-			p.addSample(s, r, onChange, at)
-			w.attribute(p, s.Kind, &r)
-			if onChange && r.Mode == Birth {
-				w.Vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag)
-			}
+	case r.Time != NoTime:
+		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
+	case !w.holdsBack(p, sensors, r):
+		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
+	}
+}
+
+// addStamped adds one sample, under each of its sensor's ids.
+func (w *Write) addStamped(p *Part, sensors []catalog.Sensor, r Reading, at stamp) {
+	w.count++
+	w.samples++
+	for _, s := range sensors {
+		onChange := w.index.cat.Kinds[s.Kind].OnChange
+		p.addSample(s, r, onChange, at)
+		w.attribute(p, s.Kind, &r)
+		if onChange && r.Mode == Birth {
+			w.Vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag)
 		}
 	}
 }

@@ -49,6 +49,7 @@ type connection struct {
 	room    *semaphore.Weighted // Of maxCommitBytes.
 	place   *ingest.Place
 	pace    pace
+	lull    lull
 	// gatherUntil is the earliest that the decoder takes its next messages.
 	gatherUntil time.Time
 	// inUse ends at a takeover. What is left to read then waits for no turn, since the next connection waits for it.
@@ -88,6 +89,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	c.pace.paces, c.pace.sender = connected.paces, ingest.SenderAt(c.who.Name, c.conn.RemoteAddr().String())
 	connected.enter(id, c)
 	defer connected.leave(id, c)
+	c.lull.since = sample.Now()
 	c.tell(c.appendPacket(nil, accepted))
 
 	var readErr error
@@ -259,6 +261,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 			return err
 		}
 		w.Paced = c.pace.isTheFarms()
+		c.hasOpened = c.lull.end(min(c.inputs.Stalls.UnreadSince(), sample.At(g.read))) > openingPause || c.hasOpened
 		rest, err = c.handle(w, rest)
 		w.Unawaited = len(c.out) == 0
 		c.commits <- commit{w.Start(ctx), c.out, size, w.Arrived}
@@ -291,7 +294,9 @@ func (c *connection) answer() {
 		c.place.SetUnanswered(next.began)
 		err := next.wait()
 		c.place.SetUnanswered(0)
-		c.room.Release(next.size)
+		if c.room.Release(next.size); next.began != 0 {
+			c.lull.answer()
+		}
 		if next.size > 0 && len(next.answers) > 0 && c.place.HasBacklog() {
 			c.pace.noteAnswer()
 		}

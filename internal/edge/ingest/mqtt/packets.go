@@ -81,8 +81,9 @@ func (p *packet) name() uint32 {
 
 // codec reads and writes one connection's packets. CONNECT sets its version.
 type codec struct {
-	reader  *bufio.Reader
-	version byte
+	reader   *bufio.Reader
+	version  byte
+	isBridge bool
 }
 
 func (c *codec) read() (p packet, err error) {
@@ -95,7 +96,7 @@ func (c *codec) read() (p packet, err error) {
 	if err != nil {
 		return p, err
 	}
-	p.typ, p.resent = first>>4, first&0x08 != 0
+	p.typ, p.resent, p.retain = first>>4, first&0x08 != 0, first&0x01 != 0
 	keep := size
 	switch {
 	case size >= 1<<28 || (p.typ == v5.CONNECT) != (c.version == 0) || p.typ != v5.PUBLISH && size > maxControl:
@@ -123,7 +124,7 @@ func (c *codec) read() (p packet, err error) {
 func (c *codec) parse(p *packet, first byte, body []byte) error {
 	switch p.typ {
 	case v5.CONNECT:
-		c.version = readVersion(body)
+		c.version = c.readVersion(body)
 	case v5.DISCONNECT:
 		// Only its reason matters. Paho can't read the usual one, which leaves that out.
 		if len(body) > 0 {
@@ -144,9 +145,10 @@ func (c *codec) parse(p *packet, first byte, body []byte) error {
 
 // readVersion returns 5, or else 4, which reads 3.1 too and refuses the rest. It clears the
 // top bit of a CONNECT's version, with which Mosquitto says that it is a bridge.
-func readVersion(connect []byte) byte {
+func (c *codec) readVersion(connect []byte) byte {
 	for _, name := range []string{"\x00\x04MQTT", "\x00\x06MQIsdp"} {
 		if len(connect) > len(name) && bytes.HasPrefix(connect, []byte(name)) {
+			c.isBridge = connect[len(name)]&0x80 != 0
 			connect[len(name)] &^= 0x80
 		}
 	}

@@ -42,6 +42,7 @@ type session struct {
 	saidGoodbye atomic.Bool
 	hungUp      chan struct{} // Closed once there is no more to read.
 	filters     []string
+	hasOpened   bool // The client has sent all that it had when it connected.
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
 	unreleased map[uint16]*field.Message
 	sender     *field.Sender
@@ -255,6 +256,8 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	switch {
 	case p.tooBig:
 		w.RefuseAll(place, field.TooLarge, errTooBig, func() { s.loseUnread(w, place, root, rest) })
+	case root == jsonRoot && s.isBridge() && p != s.will:
+		w.AddOnTopic(rest, s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
@@ -275,9 +278,6 @@ func (s *session) loseUnread(w *field.Write, place int, root, rest string) {
 		s.sparkplug.lose(w, place, rest)
 	}
 }
-
-// isBridgeState reports whether a topic is where a broker tells that its bridge is up.
-func isBridgeState(topic string) bool { return strings.HasPrefix(topic, "$SYS/broker/connection/") }
 
 // report publishes a refusal, and returns its reason code.
 func (s *session) report(topic string, problem field.Problem) byte {

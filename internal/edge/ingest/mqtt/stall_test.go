@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -178,4 +179,23 @@ func TestAnUntimedChangeThatWasNotGivenUpKeepsTheTimeOfItsReading(t *testing.T) 
 			})
 		})
 	}
+}
+
+func TestNamedChangesThatWereGivenUpAreFromBeforeWhatWasSentElsewhere(t *testing.T) {
+	onBench(t, func(b *bench) {
+		named := func(id uint16, value string) {
+			b.unreleased = map[uint16]*field.Message{}
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte(value), qos: 2, id: id})
+		}
+		frozen := b.freeze()
+		named(3, "3")
+		time.Sleep(time.Second)
+		b.session, frozen.hungUp = frozen, make(chan struct{})
+		close(frozen.hungUp)
+		named(1, "1")
+		named(2, "2")
+		if got := b.farm.Marked(stopCommand); got != "1, 2, 3" {
+			t.Errorf("the changes are %s", got)
+		}
+	})
 }
