@@ -26,7 +26,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {rule.trial && (f.version === rule.version ? `, would have raised ${count(f.would_fire ?? 0, "alert")}` : " It has not reported on this trial.")}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
-                {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} may have changed since {when(u.since)} UTC. {u.detail}</p>)}
+                {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} is in doubt since {when(u.since)} UTC. {u.detail}</p>)}
                 {f.predated && <p>{capital(turbinesOf(f.farm, f.predated.turbines))}: samples dated before {when(f.predated.through)} UTC, when the rule began, came later and were not judged. Their clock may be slow.</p>}
                 {f.ambiguous?.map((a) => <p>{capital(turbinesOf(f.farm, a.turbines))}: samples from {when(a.after)} to {when(a.through)} UTC may be misdated by a wrong clock. Alerts that depend on them may be missing.</p>)}
               </td>

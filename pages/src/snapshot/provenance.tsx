@@ -22,7 +22,7 @@ function causeCheck({ alert, derived, missing = [], provenance }: Picture): stri
 /** Names input that a rule did without. Turbines that lack the same are one line. */
 function Skips({ picture: p, skips, lead }: { picture: Picture; skips: Skip[]; lead: string }): VNode {
   const [shown, more] = useMore([...Map.groupBy(skips, (s) => `${s.kind} ${!s.unsure} ${spanIn(p, s)}`).values()], 5);
-  const line = (alike: Skip[]): string => `${alike[0].unsure ? "It may have missed a change of" : lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${turbinesOf(p.alert.farm, alike.map((s) => s.turbine))} in some or all of ${spanIn(p, alike[0])}.`;
+  const line = (alike: Skip[]): string => `${alike[0].unsure ? "It went by an unsure value of" : lead} ${kindOf(p, alike[0].kind)?.name ?? "an input"} of ${turbinesOf(p.alert.farm, alike.map((s) => s.turbine))} in some or all of ${spanIn(p, alike[0])}.`;
   return <>{shown.map((alike) => <p>{line(alike)}</p>)}{more}</>;
 }
 

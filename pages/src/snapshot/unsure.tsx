@@ -1,4 +1,4 @@
-// Which of a snapshot's report-on-change values may be out of date.
+// Which of a snapshot's values may be out of date or misread.
 import type { VNode } from "preact";
 import { useMore } from "../lib/parts";
 import type { Picture, Unsure } from "../lib/types";
@@ -13,7 +13,7 @@ export function UnsureValues({ picture: p }: { picture: Picture }): VNode {
     const since = alike.map((u) => u.since).sort()[0];
     return (
       <p class="reason">
-        <b>Values unsure</b> for {kindsAmong(p, alike)} of {turbinesAmong(alike, p.alert.farm)}, within {spanIn(p, span)}. They may have changed since {when(since)} UTC. {alike[0].detail}
+        <b>Values unsure</b> for {kindsAmong(p, alike)} of {turbinesAmong(alike, p.alert.farm)}, within {spanIn(p, span)}. They are in doubt since {when(since)} UTC. {alike[0].detail}
       </p>
     );
   };
