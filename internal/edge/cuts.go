@@ -111,10 +111,26 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 		ranked := cuts.Ranked()
 		ranked[0].Join(others)
 		for _, pins := range ranked {
-			ranks = append(ranks, withNeighbours(table, pins))
+			ranks = append(ranks, withNeighbours(table, withForerunners(table, pins)))
 		}
 	})
 	e.log.Pin(ranks...)
+}
+
+// withForerunners adds to some pins what their sensors sent under earlier ids.
+func withForerunners(table *route.Table, pins state.Pins) state.Pins {
+	earlier := state.Pins{}
+	for g, spans := range pins {
+		for _, s := range table.Successions(g) {
+			for _, from := range s.From {
+				if past := spans.Clip(s.Span); len(past) > 0 {
+					earlier.Join(withForerunners(table, state.Pins{{Turbine: g.Turbine, Kind: from.Shape.Kind}: past}))
+				}
+			}
+		}
+	}
+	pins.Join(earlier)
+	return pins
 }
 
 // withNeighbours widens some pins to all that a read of them needs. Only the samples around a span show that its ends are whole.

@@ -14,6 +14,20 @@
 
 **What failed.** The report alone. That counts only after 2 s, and the rule was then blind for 10 s more.
 
-**Open.** The switch now holds, and a fault 5 s after the second import rings. `known/cases/wire/undone_import_forgets_switch.py` still fails, for another reason.
-There an earlier alert is 2 s from clearing at that import. It ends only 10 s after the next fault, which so gets no alert of its own. A move to a third component does the same.
-Probably the new task begins the wait for clearing afresh. That has not been traced, or tried.
+## Its second cause
+
+The script went on failing. An alert was 2 s from clearing at the import, and stayed active into the next fault.
+
+**Cause.** The new task reads the same history, but under the new id, which had none. So its gate was closed until the import. A `for` and a rolling window began afresh too, which lost their alerts.
+
+**Fix.** A source stage reads the time before an import from the sensors' earlier ids (`series/past.go`), for tasks and snapshots alike, and the log keeps those for them.
+An entry that a taker logged under the old id alone, just before it heard of the import, is logged again (`source/stragglers.go`).
+
+**Test.** `TestANewIDChangesNoAlert` and `TestANewIDHasItsSensorsPastAndItsStragglers`.
+
+**Cost.** A window that crosses such an import is read under both ids. With another unit or `on change`, the sensor counts as a new one, and has no past.
+
+**Wrong guesses.** That the new task has no input before the import: it has, of every other sensor.
+That a gap of 33 ms after the import was a straggler's: it was the time to the first sample under the new id, which now gets the last ones before it too.
+
+**Not chosen.** Handing the wait for clearing to the new task through the ledger, which leaves holds and windows broken. Having stages read both ids, which every record, export and seal would have to follow.

@@ -134,7 +134,7 @@ func (c *checker) heirsOf(r *sample.Run) (runs []sample.Run, isWhole bool) {
 		return nil, false
 	}
 	if f := c.former(r.Kind); f != nil && r.First+r.Sensors <= f.sensors {
-		return f.heirsOf(r)
+		return f.heirs.Runs(r)
 	}
 	return nil, false
 }

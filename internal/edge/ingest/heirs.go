@@ -14,8 +14,7 @@ import (
 // former is a kind that a source doesn't have in the catalogue that is in force, though it may have had.
 type former struct {
 	sensors int
-	// heirs has, by index, the sensors that have taken the place of its own, with the same unit.
-	heirs map[int]catalog.Sensor
+	heirs   series.Heirs
 }
 
 // formerKinds returns a look-up of a source's. It gives nil for a kind that has no heirs.
@@ -26,10 +25,10 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 		if have || int(id) >= len(cat.Kinds) || cat.Has(turbine, id) {
 			return f
 		}
-		heirs := series.Heirs(cat, turbine, id)
+		heirs := series.HeirsOf(cat, id, cat.Models[turbine.Model].Kinds)
 		for i, heir := range heirs {
 			was, is := &cat.Kinds[id], &cat.Kinds[heir.Kind]
-			if was.Unit != is.Unit || !s.has(was.Component) && !s.has(is.Component) {
+			if !s.has(was.Component) && !s.has(is.Component) {
 				delete(heirs, i)
 			}
 		}
@@ -43,26 +42,4 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 
 func (s Source) has(component string) bool {
 	return s.Components == nil || slices.Contains(s.Components, component)
-}
-
-// heirsOf returns a run's samples as the heirs'. It reports false if some have none.
-func (f *former) heirsOf(r *sample.Run) (runs []sample.Run, isWhole bool) {
-	first, inRow := f.heirs[r.First], true
-	for i := range r.Sensors {
-		heir, ok := f.heirs[r.First+i]
-		inRow = inRow && ok && heir == catalog.Sensor{Kind: first.Kind, Index: first.Index + i}
-	}
-	if inRow {
-		run := *r
-		run.Kind, run.First = first.Kind, first.Index
-		return []sample.Run{run}, true
-	}
-	for i := r.First; i < r.First+r.Sensors; i++ {
-		if heir, ok := f.heirs[i]; ok {
-			run, _ := r.Column(i)
-			run.Kind, run.First = heir.Kind, heir.Index
-			runs = append(runs, run)
-		}
-	}
-	return runs, len(runs) == r.Sensors
 }

@@ -283,11 +283,20 @@ func (t *Table) Rates(g sample.Group) (rates series.Rates) {
 	return rates
 }
 
-// Unlisted returns the times at which the catalogue lacked a group.
+// Unlisted returns the times at which the catalogue lacked some of a group's sensors, under any id.
 func (t *Table) Unlisted(g sample.Group) (spans sample.Spans) {
 	for _, then := range state.DeclaredOf(t.Catalog, t.Imports, t.Farm, g) {
 		if !then.Listed {
 			spans = spans.Add(then.Span)
+		}
+	}
+	for _, s := range t.Successions(g) {
+		if len(s.Newcomers(t.Shape(g))) > 0 {
+			continue
+		}
+		spans = spans.Minus(sample.Spans{s.Span})
+		for _, from := range s.From {
+			spans = spans.Union(t.Unlisted(sample.Group{Turbine: g.Turbine, Kind: from.Shape.Kind}).Clip(s.Span))
 		}
 	}
 	return spans

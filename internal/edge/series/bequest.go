@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -15,28 +14,8 @@ import (
 
 // Bequest is what one report-on-change kind left to another at an import.
 type Bequest struct {
-	From Shape
-	At   sample.Time
-	// heirs has each sensor's new index, by its old one.
-	heirs map[uint16]uint16
-}
-
-// BequestOf returns what a kind that a turbine lost at some time left to another. There is none unless their values mean the same.
-func BequestOf(cat *catalog.Catalog, t *catalog.Turbine, gone, kind sample.KindID, at sample.Time) (_ Bequest, found bool) {
-	if int(gone) >= len(cat.Kinds) { // Headquarters has gone back to an earlier catalogue.
-		return Bequest{}, false
-	}
-	was := &cat.Kinds[gone]
-	if !was.OnChange || was.Unit != cat.Kinds[kind].Unit {
-		return Bequest{}, false
-	}
-	heirs := map[uint16]uint16{}
-	for i, heir := range Heirs(cat, t, gone) {
-		if heir.Kind == kind {
-			heirs[uint16(i)] = uint16(heir.Index)
-		}
-	}
-	return Bequest{Shape{Kind: gone, Sensors: was.Count, OnChange: true}, at, heirs}, len(heirs) > 0
+	Forerunner
+	At sample.Time
 }
 
 // Entries takes both kinds' entries around the import. It returns those that give each heir its value, unless it has that.
@@ -45,14 +24,15 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 	isItsLapse := func(e log.Entry) bool {
 		return e.Flags == log.Changes && e.Span == sample.Span{From: b.At - 1, To: b.At}
 	}
-	gone, heirs := gather(slices.DeleteFunc(old, isItsLapse), b.From), gather(had, shape)
+	gone, heirs := gather(slices.DeleteFunc(old, isItsLapse), b.Shape), gather(had, shape)
 	own, shared := gone.inForce(b.At + mostAhead)
 	var samples []logged
 	for _, l := range own {
-		index, ok := b.heirs[l.Sensor]
+		to, ok := b.Heirs[int(l.Sensor)]
 		if !ok {
 			continue
 		}
+		index := uint16(to.Index)
 		was, heir := gone.sensor(l.Sensor), heirs.sensor(index)
 		switch l.Sensor = index; {
 		case countThrough(heir.kept, b.At+mostAhead) > 0 && l.IsSample():

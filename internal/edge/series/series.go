@@ -56,7 +56,7 @@ func joined(parts []Stretch) Stretch {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
 		all.Emptied = all.Emptied.Union(part.Emptied)
 		all.Silences = append(all.Silences, part.Silences...)
-		all.Caveats = append(all.Caveats, part.Caveats...)
+		all.Caveats, all.Early = append(all.Caveats, part.Caveats...), append(all.Early, part.Early...)
 		all.HeardApart = all.HeardApart || part.HeardApart
 		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())
 	}

@@ -29,7 +29,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 	}
 	l.lock()
 	defer l.unlock()
-	if len(l.all) > 0 {
+	if l.stragglers.note(e); len(l.all) > 0 {
 		l.arrive(time.Now(), new(*e))
 	}
 }

@@ -129,6 +129,11 @@ func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series
 
 // readFrom is read, from the span's entries.
 func (c *channel) readFrom(ctx context.Context, had *found, span sample.Span, heard bool) series.Stretch {
+	return c.withPast(ctx, c.readOwn(ctx, had, span, heard), heard)
+}
+
+// readOwn returns what came under the channel's own id.
+func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, heard bool) series.Stretch {
 	var unheard []series.Hole
 	if heard {
 		unheard = lostArrivals(had.Gathered, c.group.Kind, span)

@@ -8,10 +8,10 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// importHeir imports a catalogue that has another id for the nacelle's switch, and in which that may be in use.
+// importHeir imports a catalogue that has another id for the nacelle's sensor, and in which that may be in use.
 func (f *farm) importHeir(unit string, isUsed bool) sample.KindID {
 	cat := catalog.Reference(1, 1)
-	cat.Kinds[nacelle.Kind].OnChange = true
+	cat.Kinds[nacelle.Kind].OnChange = f.Table("a").Shape(nacelle).OnChange
 	heir := cat.Kinds[nacelle.Kind]
 	heir.ID, heir.Component, heir.Unit = sample.KindID(len(cat.Kinds)), "tower", unit
 	if cat.Kinds = append(cat.Kinds, heir); isUsed {
@@ -72,4 +72,25 @@ func TestAnInheritedValueEndsWithTheEdgeThatHasItsConnection(t *testing.T) {
 		f.wantOf(heir, 120, 7)
 		f.wantOf(heir, 140)
 	})
+}
+
+// The taker has yet to hear of the import, and logs the old id alone.
+func TestANewIDHasItsSensorsPastAndItsStragglers(t *testing.T) {
+	for name, stream := range map[string]func(f *farm, from, to sample.Time){
+		"batch": (*farm).stream,
+		"field": func(f *farm, from, to sample.Time) { f.streamField(from, to, 0) },
+	} {
+		story(t, func(f *farm) {
+			stream(f, 0, 10)
+			heir := f.importHeir("°C", true)
+			stream(f, 10, 13)
+			f.runUntil(25)
+			_, seen := f.late()
+			stretch, err := f.stages["a"].Fetch(f.t.Context(), sample.Group{Turbine: 1, Kind: heir}, f.span(1, 13), false, seen)
+			if err != nil || len(stretch.Holes) > 0 {
+				t.Errorf("%s: it has the holes %v: %v", name, stretch.Holes, err)
+			}
+			f.wantSamples(stretch.Runs, f.span(1, 13))
+		})
+	}
 }

@@ -39,12 +39,13 @@ type lane struct {
 	ledAt       sample.Time // The last beat at which the edge had a leader.
 
 	lateInput
-	dates     misdated
-	waits     waits
-	lastHeard time.Time    // When a gateway last was.
-	uncalled  []*log.Entry // Those since the last roll call.
-	out       outbox
-	lastTape  uint64
+	stragglers stragglers
+	dates      misdated
+	waits      waits
+	lastHeard  time.Time    // When a gateway last was.
+	uncalled   []*log.Entry // Those since the last roll call.
+	out        outbox
+	lastTape   uint64
 }
 
 func (l *lane) lock() { l.mu.Lock() }
@@ -125,6 +126,7 @@ func (l *lane) setTable(table *route.Table) {
 	if l.table.View.Epoch != table.View.Epoch {
 		l.forgetBorrowed()
 	}
+	l.stragglers.follow(l.turbine, l.table, table)
 	l.table = table
 	byKind := make([]*channel, len(table.Catalog.Kinds))
 	for _, placed := range table.Lanes[l.turbine] {

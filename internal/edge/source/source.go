@@ -156,7 +156,7 @@ func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	for _, run := range []func(context.Context){
-		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving,
+		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
 	} {
 		work.Go(func() { run(ctx) })
 	}
