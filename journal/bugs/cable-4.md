@@ -6,12 +6,14 @@
 
 **Cause.** Mosquitto opens each connection with its retained messages, and they were stamped on arrival.
 
-**Fix.** In a bridge's opening, a topic's first such value waits for more (`field/retained.go`). A queued message is always followed by its topic's retained one, so a value that stays alone is a replay.
-A switch's value counts at once if it differs from the farm's last, since a farm must learn it somehow.
+**Fix.** In a bridge's opening, such a value counts at once if it differs from the farm's last. Otherwise it waits for a message that can't be a replay (`field/retained.go`, `mqtt/bridge.go`).
 
-**Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample` and `TestWhatABridgeHadQueuedIsKeptThoughItIsRetained`.
+**A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart.
 
-**Cost.** One look in the logs for each turbine with such switches. A live gateway's replay still counts twice, as any resend with no time does ([K22](K22.md)).
-A periodic sensor's only message ever is taken for a replay, if it comes in the opening.
+**Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample`, `TestWhatABridgeHadQueuedIsKeptThoughItIsRetained` and `TestARetainedValueIsNewOnceItsBridgeHasPaused`.
 
-**Not chosen.** Going by the RETAIN flag alone: a bridge sets it on new messages too. Comparing with a periodic sensor's last sample: the logs may no longer have that.
+**Cost.** A look in the logs for each kind and turbine with such values, as a bridge connects. A live gateway's replays still count, as any resend with no time does ([K22](K22.md)).
+
+**Two worlds.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does a periodic sensor's only message in an hour. Both are taken for replays.
+
+**Not chosen.** Going by the RETAIN flag alone: a bridge sets it on new messages too.

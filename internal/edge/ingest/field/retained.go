@@ -15,11 +15,11 @@ import (
 )
 
 // A bridge opens each connection with the last retained message of every topic, however old, and flags those as it does new ones.
-// With no time of its own, such a sample would pass for the present word of a gateway that may be long dead. So a topic's first
-// counts only once more follows. A broker that had it queued sends the retained one after it.
+// With no time of its own, such a sample would pass for the present word of a gateway that may be long dead. So unless its value
+// is news to the farm, it counts only once a message follows that is no replay.
 
-// mostTopics is how many a connection remembers.
-const mostTopics = 1 << 17
+// lookBacks are how far the logs are searched, in turn, for a sensor's last sample.
+var lookBacks = [...]sample.Time{30 * sample.Second, 5 * sample.Minute, resentWithin}
 
 // noPlace is that of a refusal which is not about a message in hand.
 const noPlace = -1
@@ -29,8 +29,8 @@ type replays struct {
 	// samples wait for their topic's next message, and changes for their turbine's next sample.
 	samples map[uint64][]replay
 	changes map[int][]replay
-	// values has each turbine's last values.
-	values map[int]map[sample.KindID][]sample.Point
+	// latest has each sensor's last sample, by how far back that was looked for.
+	latest map[look][]sample.Point
 }
 
 type replay struct {
@@ -41,19 +41,16 @@ type replay struct {
 }
 
 // AddOnTopic calls decode, which adds a message. It is told whether a broker may have sent that only because it had retained it.
-func (w *Write) AddOnTopic(topic string, isRetained bool, decode func()) {
+func (w *Write) AddOnTopic(topic string, mayBeReplay bool, decode func()) {
 	all := &w.sender.replays
-	if all.samples == nil && isRetained {
-		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[int]map[sample.KindID][]sample.Point{}}
+	if all.samples == nil && mayBeReplay {
+		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look][]sample.Point{}}
 	}
-	if all.samples != nil {
-		key := ingest.NoteKey(topic) | 1
-		if held, isSeen := all.samples[key]; isSeen {
-			all.samples[key] = nil
-			w.addHeld(slices.DeleteFunc(held, w.isOverdue))
-		} else if isRetained && len(all.samples) < mostTopics {
-			all.samples[key], w.replayOf = nil, key
-		}
+	if key := ingest.NoteKey(topic) | 1; mayBeReplay {
+		w.replayOf = key
+	} else {
+		w.addHeld(slices.DeleteFunc(all.samples[key], w.isOverdue))
+		delete(all.samples, key)
 	}
 	decode()
 	w.replayOf = 0
@@ -88,9 +85,11 @@ func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r Reading) bool {
 		w.addHeld(slices.DeleteFunc(all.changes[turbine], isOutdated))
 		delete(all.changes, turbine)
 		return false
+	case w.isNews(p, s, &r):
+		return false
 	case !w.index.cat.Kinds[s.Kind].OnChange:
 		all.samples[w.replayOf] = append(all.samples[w.replayOf], replay{r, p.name, slices.Clone(sensors), w.untimedCame()})
-	case !w.hasChanged(p, s) && w.isLastValue(p, s, &r):
+	case !w.hasChanged(p, s):
 		all.changes[turbine] = append(all.changes[turbine], replay{r, p.name, slices.Clone(sensors), 0})
 	default:
 		return false
@@ -104,19 +103,25 @@ func (w *Write) hasChanged(p *Part, s catalog.Sensor) bool {
 	return w.sender.latest[turbineSensor{p.entry.ID, idOf(s)}] != 0 || slices.ContainsFunc(p.readings[s.Kind], isIts)
 }
 
-// isLastValue reports whether the farm had a report-on-change sensor's reading when the connection first looked.
-func (w *Write) isLastValue(p *Part, s catalog.Sensor, r *Reading) bool {
-	cat, values := w.index.cat, w.sender.replays.values
-	if _, hasLooked := values[p.entry.ID]; !hasLooked {
-		ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
-		defer cancel()
-		kinds := slices.DeleteFunc(slices.Clone(p.index.cat.Models[p.entry.Model].Kinds), func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
-		entries := w.in.Sink.Gather(ctx, log.Query{Turbine: p.entry.ID, Kinds: sample.KindsOf(kinds...), Span: instant(w.Arrived)})
-		values[p.entry.ID] = map[sample.KindID][]sample.Point{}
-		for _, kind := range kinds {
-			values[p.entry.ID][kind] = series.Latest(entries, series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: true})
+// isNews reports whether a reading differs from the farm's last of its sensor. A periodic sensor that has long had none may be long dead.
+func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
+	kind, g := &w.index.cat.Kinds[s.Kind], sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
+	for _, back := range lookBacks {
+		l := look{g, back}
+		latest, hasLooked := w.sender.replays.latest[l]
+		if !hasLooked {
+			ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
+			entries := w.in.Sink.Gather(ctx, log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: sample.Span{From: w.Arrived - back, To: w.Arrived}})
+			cancel()
+			latest = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Count, OnChange: kind.OnChange})
+			w.sender.replays.latest[l] = latest
+		}
+		if s.Index < len(latest) && latest[s.Index].Time != 0 {
+			return latest[s.Index].Quality != r.Quality || math.Float64bits(latest[s.Index].Value) != math.Float64bits(r.Value)
+		}
+		if kind.OnChange {
+			return true
 		}
 	}
-	last := values[p.entry.ID][s.Kind]
-	return s.Index < len(last) && last[s.Index].Time != 0 && last[s.Index].Quality == r.Quality && math.Float64bits(last[s.Index].Value) == math.Float64bits(r.Value)
+	return false
 }

@@ -1,15 +1,22 @@
 package mqtt
 
 import (
+	"hash/crc32"
 	"strings"
 	"sync"
 
+	v5 "github.com/eclipse/paho.golang/packets"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A bridge opens a connection with what it has queued, and then its retained messages. It has sent them all
+// A bridge opens a connection with what it has queued, and its retained messages. It has sent them all
 // once it has had every answer, and then nothing to say for openingPause. One that never pauses gets longestOpening.
 const openingPause, longestOpening = sample.Second, 10 * sample.Minute
+
+// mostSuspects bounds the messages of one opening that are taken for replays.
+const mostSuspects = 1 << 19
 
 // isBridgeState reports whether a topic is where a broker tells that its bridge is up.
 func isBridgeState(topic string) bool { return strings.HasPrefix(topic, "$SYS/broker/connection/") }
@@ -18,9 +25,56 @@ func (s *session) isBridge() bool {
 	return s.codec.isBridge || s.hello.will != nil && isBridgeState(s.hello.will.topic)
 }
 
+// opening is what a bridge has sent since it connected. Mosquitto queues a copy of each retained message whenever it tries to
+// connect, and sends one more when it has. Its packet ids rise, so they tell what it had queued from what is fresh.
+type opening struct {
+	isOver   bool
+	newest   uint16 // The id of the last fresh packet.
+	topics   map[uint64]retained
+	suspects int
+}
+
+// retained is a topic's first message. isPast says that a fresh copy of it has come, and isReplaced that another message has.
+type retained struct {
+	payload            uint32
+	isPast, isReplaced bool
+}
+
+// note takes each packet.
+func (o *opening) note(p *packet) {
+	const mostSkipped = 1024
+	if p.id != 0 && !p.resent && p.typ != v5.PUBREL && (o.newest == 0 || p.id-o.newest < mostSkipped) {
+		o.newest = p.id
+	}
+}
+
 // mayBeReplay reports whether a broker may have sent a message only because it had retained it. A resend at QoS 2 goes by its name.
 func (s *session) mayBeReplay(p *packet) bool {
-	return p.retain && (p.qos < 2 || !p.resent) && !s.hasOpened && s.heard-s.connected < longestOpening
+	o := &s.opening
+	if o.isOver || s.heard-s.connected >= longestOpening || o.suspects == mostSuspects {
+		o.topics = nil
+		return false
+	}
+	if !p.retain || p.qos == 2 && p.resent {
+		return false
+	}
+	topic, payload := ingest.NoteKey(p.topic), crc32.ChecksumIEEE(p.payload)
+	first, isSeen := o.topics[topic]
+	if !isSeen {
+		first.payload = payload
+	}
+	isFresh := p.id == o.newest
+	if p.qos == 0 {
+		isFresh = s.came-s.connected > openingPause
+	}
+	first.isReplaced = first.isReplaced || payload != first.payload || isFresh && first.isPast
+	if first.isPast = first.isPast || isFresh; o.topics == nil {
+		o.topics = map[uint64]retained{}
+	}
+	if o.topics[topic] = first; !first.isReplaced {
+		o.suspects++
+	}
+	return !first.isReplaced
 }
 
 // lull is a time in which a client awaits no answer.

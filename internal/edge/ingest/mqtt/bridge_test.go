@@ -1,6 +1,7 @@
 package mqtt
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,12 +15,14 @@ import (
 func (b *bench) bridgeMoves() {
 	b.comeBack(time.Minute)
 	b.will, b.codec.isBridge = nil, true
+	b.send(b.session, packet{typ: packets.UNSUBSCRIBE, id: 100, filters: []string{"windsnap/#"}})
 }
 
-func (b *bench) retain(tag string, values ...string) {
-	for _, value := range values {
+// retain sends a message under some ids. Those under 100 were queued before the bridge connected.
+func (b *bench) retain(tag, value string, ids ...uint16) {
+	for _, id := range ids {
 		time.Sleep(time.Millisecond)
-		b.deliver(packet{topic: "windsnap/1/" + tag, payload: []byte(value), retain: true})
+		b.deliver(packet{topic: "windsnap/1/" + tag, payload: []byte(value), retain: true, qos: 1, id: id})
 	}
 }
 
@@ -33,33 +36,37 @@ func (b *bench) expectSamples(want string) {
 func TestABridgesReplayOfADeadGatewaysValuesIsNoSample(t *testing.T) {
 	withWills(t, func(b *bench) {
 		b.will = nil
-		for range 2 {
-			b.retain("power", "120")
-			b.retain("stop_command", "1")
-			b.retain("heartbeat", "1")
+		var had int
+		for _, dead := range []time.Duration{0, 2 * time.Hour, 0} {
+			b.retain("power", "120", 101, 91, 95)
+			b.retain("stop_command", "1", 102, 92)
+			b.retain("heartbeat", "1", 103, 93)
+			if had = cmp.Or(had, len(b.farm.Entries(1))); len(b.farm.Entries(1)) != had {
+				t.Errorf("it logs %+v", b.farm.Entries(1)[had:])
+			}
+			time.Sleep(dead)
 			b.bridgeMoves()
 		}
-		for _, e := range b.farm.Entries(1) {
-			if age := (b.connected - e.Span.To).Seconds(); age < 100 {
-				t.Errorf("an entry is %v s old", age)
-			}
-		}
-		b.retain("power", "120")
+		b.retain("power", "120", 101)
 		time.Sleep(time.Minute)
-		b.retain("power", "60")
-		b.expectSamples("120, 60; 1")
+		b.retain("power", "60", 102)
+		b.expectSamples("120, 120, 120, 60; 1, 1")
 	})
 }
 
 func TestWhatABridgeHadQueuedIsKeptThoughItIsRetained(t *testing.T) {
 	withWills(t, func(b *bench) {
 		b.bridgeMoves()
-		b.retain("stop_command", "1")
-		b.expectSamples("; 1")
+		b.retain("stop_command", "1", 101)
+		b.retain("power", "1", 102, 103)
+		b.expectSamples("1, 1; 1")
 		b.bridgeMoves()
-		b.retain("stop_command", "1")
-		b.retain("power", "1", "2", "2")
-		b.expectSamples("1, 2, 2; 1, 1")
+		b.retain("power", "2", 101)
+		b.expectSamples("1, 1, 2; 1")
+		b.bridgeMoves()
+		b.retain("stop_command", "1", 101)
+		b.retain("power", "2", 102, 91, 103)
+		b.expectSamples("1, 1, 2, 2, 2, 2; 1, 1")
 	})
 }
 

@@ -261,7 +261,7 @@ func (c *connection) decodeGroup(ctx context.Context, g group) error {
 			return err
 		}
 		w.Paced = c.pace.isTheFarms()
-		c.hasOpened = c.lull.end(min(c.inputs.Stalls.UnreadSince(), sample.At(g.read))) > openingPause || c.hasOpened
+		c.opening.isOver = c.lull.end(min(c.inputs.Stalls.UnreadSince(), sample.At(g.read))) > openingPause || c.opening.isOver
 		rest, err = c.handle(w, rest)
 		w.Unawaited = len(c.out) == 0
 		c.commits <- commit{w.Start(ctx), c.out, size, w.Arrived}

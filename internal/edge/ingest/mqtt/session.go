@@ -42,7 +42,7 @@ type session struct {
 	saidGoodbye atomic.Bool
 	hungUp      chan struct{} // Closed once there is no more to read.
 	filters     []string
-	hasOpened   bool // The client has sent all that it had when it connected.
+	opening     opening
 	// unreleased has the QoS 2 messages that have been taken, and whose PUBREL has not come.
 	unreleased map[uint16]*field.Message
 	sender     *field.Sender
@@ -193,6 +193,7 @@ func (s *session) handleQuiet() []byte {
 }
 
 func (s *session) take(w *field.Write, place int, p *packet) error {
+	s.opening.note(p)
 	switch p.typ {
 	case v5.PUBLISH:
 		s.takePublish(w, place, p)
