@@ -6,7 +6,7 @@
 
 **Cause.** Mosquitto opens each connection with its retained messages, and they were stamped on arrival.
 
-**Fix.** In a bridge's opening, such a value counts at once if it differs from the farm's last. Otherwise it waits for a message that can't be a replay (`field/retained.go`, `mqtt/bridge.go`).
+**Fix.** In a bridge's opening, such a value counts at once if it is the sensor's first, or differs from its last. Otherwise it waits for a message that can't be a replay (`field/retained.go`, `mqtt/bridge.go`).
 
 **A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart.
 
@@ -14,6 +14,6 @@
 
 **Cost.** A look in the logs for each kind and turbine with such values, as a bridge connects. A live gateway's replays still count, as any resend with no time does ([K22](K22.md)).
 
-**Two worlds.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does a periodic sensor's only message in an hour. Both are taken for replays.
+**Two worlds.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does the only message of a periodic kind that has been silent for over an hour. Both are taken for replays.
 
 **Not chosen.** Going by the RETAIN flag alone: a bridge sets it on new messages too.

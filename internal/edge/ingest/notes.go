@@ -44,6 +44,9 @@ func NewFieldKinds(notes Notes, turbine int) FieldKinds {
 
 func (f *FieldKinds) all() sample.Kinds { return sample.Kinds(f.notes.Noted(f.key)) }
 
+// Has reports whether a field gateway has been the last to send a kind.
+func (f *FieldKinds) Has(kind sample.KindID) bool { return f.all().Has(kind) }
+
 // Add takes the kinds of a field gateway's samples.
 func (f *FieldKinds) Add(kinds sample.Kinds, now sample.Time) {
 	if f.isDue(kinds, now) {

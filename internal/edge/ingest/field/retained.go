@@ -31,6 +31,8 @@ type replays struct {
 	changes map[int][]replay
 	// latest has each sensor's last sample, by how far back that was looked for.
 	latest map[look][]sample.Point
+	// wasSent says whether the farm had ever had a group's samples, when the connection first looked.
+	wasSent map[sample.Group]bool
 }
 
 type replay struct {
@@ -44,7 +46,7 @@ type replay struct {
 func (w *Write) AddOnTopic(topic string, mayBeReplay bool, decode func()) {
 	all := &w.sender.replays
 	if all.samples == nil && mayBeReplay {
-		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look][]sample.Point{}}
+		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look][]sample.Point{}, map[sample.Group]bool{}}
 	}
 	if key := ingest.NoteKey(topic) | 1; mayBeReplay {
 		w.replayOf = key
@@ -103,9 +105,13 @@ func (w *Write) hasChanged(p *Part, s catalog.Sensor) bool {
 	return w.sender.latest[turbineSensor{p.entry.ID, idOf(s)}] != 0 || slices.ContainsFunc(p.readings[s.Kind], isIts)
 }
 
-// isNews reports whether a reading differs from the farm's last of its sensor. A periodic sensor that has long had none may be long dead.
+// isNews reports whether a reading differs from the farm's last of its sensor. If it has had none of late, so does any but that of a dead kind.
 func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 	kind, g := &w.index.cat.Kinds[s.Kind], sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
+	if _, isKnown := w.sender.replays.wasSent[g]; !isKnown {
+		sent := ingest.NewFieldKinds(w.in.Sink, g.Turbine)
+		w.sender.replays.wasSent[g] = sent.Has(g.Kind)
+	}
 	for _, back := range lookBacks {
 		l := look{g, back}
 		latest, hasLooked := w.sender.replays.latest[l]
@@ -119,9 +125,10 @@ func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 		if s.Index < len(latest) && latest[s.Index].Time != 0 {
 			return latest[s.Index].Quality != r.Quality || math.Float64bits(latest[s.Index].Value) != math.Float64bits(r.Value)
 		}
-		if kind.OnChange {
+		isAlive := slices.ContainsFunc(latest, func(p sample.Point) bool { return p.Time != 0 })
+		if kind.OnChange || isAlive && back == resentWithin {
 			return true
 		}
 	}
-	return false
+	return !w.sender.replays.wasSent[g]
 }

@@ -58,8 +58,9 @@ func TestWhatABridgeHadQueuedIsKeptThoughItIsRetained(t *testing.T) {
 	withWills(t, func(b *bench) {
 		b.bridgeMoves()
 		b.retain("stop_command", "1", 101)
-		b.retain("power", "1", 102, 103)
-		b.expectSamples("1, 1; 1")
+		b.retain("power", "1", 102)
+		b.expectSamples("1; 1")
+		b.retain("power", "1", 103)
 		b.bridgeMoves()
 		b.retain("power", "2", 101)
 		b.expectSamples("1, 1, 2; 1")
@@ -72,6 +73,7 @@ func TestWhatABridgeHadQueuedIsKeptThoughItIsRetained(t *testing.T) {
 
 func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		connect5(t, port, errorsTopic).send("windsnap/1", []byte(`{"wind_speed":5,"power":5}`))
 		c := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connect(t, port))})
 		will := &paho.WillMessage{Topic: "$SYS/broker/connection/site/state", Payload: []byte("0")}
 		_, err := c.Connect(t.Context(), &paho.Connect{KeepAlive: 30, Password: []byte(ingesttest.Token), PasswordFlag: true, WillMessage: will})
@@ -82,7 +84,7 @@ func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 			must(t, err)
 			time.Sleep(2 * time.Second)
 		}
-		checkValues(t, port.Points(1, windSpeed, 0))
-		checkValues(t, port.Points(1, power, 0), 5)
+		checkValues(t, port.Points(1, windSpeed, 0), 5)
+		checkValues(t, port.Points(1, power, 0), 5, 5)
 	})
 }
