@@ -32,3 +32,8 @@ The audit's seed 9104 went on showing it. After each of two blackouts, the switc
 **Test.** `TestAValueIsUnknownJustWhereAServerWithAWrongClockWasNotRead`, with slow, fast and drifting clocks.
 
 **Limits.** A clock that is over 2 s slow has `unverified` times, and its holes stay at the edges' times. On a fast clock, a change that was not yet on two disks when its connection ended is unknown from its arrival.
+
+## Two more needless losses
+
+- In the audit's seed 9103, an edge hung up once others had taken its place, and was then frozen. On waking it had no fresh status, so it wrote a loss for a time that another had read. An older status now counts too, if it reaches a second past that time (`TestAnEdgeThatIsCutOffJustAfterItsConnectionEndedLosesNothingThatAnotherRead`).
+- In seed 925400235, a writer was paused for half a second, and took itself for alone. It waited for the others' word only after a pause of over a second, and now does after 0.4 s.

@@ -34,8 +34,8 @@ type readRun struct {
 }
 
 func TestEdgesReadTurbinesThroughFaults(t *testing.T) {
-	// In the last four, the writer is refused the door, gets it again, or wakes from a short or a long pause.
-	for _, seed := range []uint64{0, 1, 2, 3, 10_035, 10_007, 10_001, 10_027} {
+	// In the last five, the writer is refused the door, gets it again, or wakes from a short or a long pause.
+	for _, seed := range []uint64{0, 1, 2, 3, 10_035, 10_007, 10_001, 10_027, 400_235} {
 		t.Run(fmt.Sprint(firstOfTurbines+seed), func(t *testing.T) { playReading(t, firstOfTurbines+seed) })
 	}
 }

@@ -74,12 +74,16 @@ type edge struct {
 	missesPolls atomic.Bool
 	missesAt    atomic.Int64
 	heldUntil   atomic.Int64 // Its writes wait for that time.
+	slowDisks   atomic.Bool  // It hears only after 5 s that a write is kept.
 }
 
 func (e *edge) Add(ctx context.Context, gateway string, entry log.Entry, kept func()) error {
 	time.Sleep(time.Duration(e.heldUntil.Load()) - time.Duration(sample.Now()))
 	if e.mute.Load() {
 		return nil
+	}
+	if e.slowDisks.Load() {
+		return e.Sink.Add(ctx, gateway, entry, func() { time.AfterFunc(5*time.Second, kept) })
 	}
 	return e.Sink.Add(ctx, gateway, entry, kept)
 }

@@ -23,7 +23,7 @@ const returnPatience = 2 * sample.Second
 // awaitRivals returns them. If a loss begins or ends in a message, it first waits to hear that they have got as far.
 func (r *reader) awaitRivals(ctx context.Context, m *held) rivals {
 	v := r.rivals(sample.Now())
-	if m.read-r.heard > sample.Second && r.heard != 0 {
+	if m.read-r.heard > slack && r.heard != 0 {
 		r.away = sample.Span{From: r.heard, To: m.read}
 	}
 	hasLoss := m.Pauses != nil || m.Lacks != "" && slices.ContainsFunc(m.Readings, func(reading Reading) bool { return reading.Lost })

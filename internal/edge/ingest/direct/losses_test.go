@@ -136,3 +136,18 @@ func TestAValueHoldsThroughAPauseAndIsUnsureUnlessAnotherEdgeReadIt(t *testing.T
 		})
 	}
 }
+
+func TestAnEdgeThatIsCutOffJustAfterItsConnectionEndedLosesNothingThatAnotherRead(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		a, b := f.edges["a"], f.edges["b"]
+		a.slowDisks.Store(true)
+		time.Sleep(time.Second)
+		b.deaf.Store(true)
+		time.Sleep(2500 * time.Millisecond)
+		f.unheard.Store(a)
+		time.Sleep(10 * time.Second)
+		f.unheard.Store(nil)
+		a.slowDisks.Store(false)
+		f.checkWhole("a")
+	})
+}

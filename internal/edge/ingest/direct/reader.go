@@ -46,7 +46,7 @@ type reader struct {
 	heard    sample.Time // When the last message came.
 	ended    sample.Time // When the last connection to have ended was last heard.
 	liveFrom sample.Time // When messages last began to come, or went on after a pause.
-	away     sample.Span // The last time of over a second in which none was read.
+	away     sample.Span // The last time of over slack in which none was read.
 	wrote    sample.Time // When a write was last handed to the farm.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
 	// tookOver is the time of the last takeover's newest message, and lag is that one's. epoch is the farm's view then.

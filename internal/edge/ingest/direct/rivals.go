@@ -21,6 +21,8 @@ type rivals struct {
 	lostTouch sample.Time
 	// fresh has the statuses that have come lately, from edges that have the same sensors in their catalogues.
 	fresh []Status
+	// older has the last of each other such edge.
+	older []Status
 	// hasStalled says that one of them has. vouched and unsettled are the latest of any.
 	hasStalled         bool
 	vouched, unsettled sample.Time
@@ -39,6 +41,9 @@ func (r *reader) rivals(now sample.Time) rivals {
 		rank, s, isFresh := slices.Index(placed, edge), p.statuses[r.ID], now-p.asked <= freshFor
 		if !isFresh {
 			v.lostTouch = max(v.lostTouch, p.asked)
+		}
+		if !isFresh && s.Digest == r.digest {
+			v.older = append(v.older, s)
 		}
 		if edge == table.Self || rank < 0 && !isFresh {
 			continue
@@ -111,10 +116,14 @@ func (v *rivals) haveInHand(m *held) bool {
 }
 
 // haveRead reports whether one of them has got all of a sensor's changes in a span. That one sees to it that the farm does.
+// One that no longer answers counts if it had lived long enough for that.
 func (v *rivals) haveRead(sensor int32, span sample.Span) bool {
-	return slices.ContainsFunc(v.fresh, func(s Status) bool {
-		return !span.Empty() && !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(span) || s.Kept.Covers(span))
-	})
+	hasRead := func(beyond sample.Time) func(Status) bool {
+		return func(s Status) bool {
+			return !span.Empty() && !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(sample.Span{From: span.From, To: span.To + beyond}) || s.Kept.Covers(span))
+		}
+	}
+	return slices.ContainsFunc(v.fresh, hasRead(0)) || slices.ContainsFunc(v.older, hasRead(2*copyAfter))
 }
 
 // readThrough returns how far they have read a sensor, or zero if none is reading it.
