@@ -218,8 +218,17 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 			offsets = append(offsets, proof.offset())
 		}
 	}
+	// A sensor that pauses just after a step has not shown its size, but others may have.
+	for _, offset := range stepsSince(l.Clocks, r[0].arrived, l.usual(r)) {
+		if before != nil && r.followsAtOnce(before.chain.pieces.under(before.offset).To, offset) {
+			offsets = append(offsets, offset)
+		}
+	}
 	return offsets, floor
 }
+
+// followsAtOnce reports whether an offset has it begin at about some farm time.
+func (r run) followsAtOnce(end, offset sample.Time) bool { return OnTime(r.under(offset).From, end) }
 
 // repeatsLeastLag reports whether it had that at arrivals which are some way apart.
 func (r run) repeatsLeastLag() bool {

@@ -63,6 +63,16 @@ func (t Terms) offsetBy(at sample.Time) (offset sample.Time) {
 	return offset
 }
 
+// stepsSince returns the offsets of the steps back from one that a turbine's sensors have shown since some time.
+func stepsSince(clocks []records.Clock, since, from sample.Time) (offsets []sample.Time) {
+	for _, c := range clocks {
+		if !c.ForAll() && c.At >= since && c.Offset > from+Tolerance {
+			offsets = append(offsets, c.Offset)
+		}
+	}
+	return offsets
+}
+
 // Shared returns the offset to use for one that has been measured: an earlier measurement of the same error, if there is one.
 // Sensors that share a clock then keep their order, and a resend gets the time that it had.
 func Shared(clocks []records.Clock, measured sample.Time) sample.Time {

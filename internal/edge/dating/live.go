@@ -139,7 +139,7 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 		return Shared(e.clocks, lag), sureAfter, true
 	case (e.keepsItsLag(p, lag) || OnTime(lag, was)) && !putRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
-	case e.hasSecondRun(p, lag) && !e.goesBack(p, was):
+	case e.hasSecondRun(p, lag, was) && !e.goesBack(p, was):
 		return e.afresh(p, lag), liveAfter, true
 	case unbroken && was < 0 && OnTime(lag, 0) && p.chain.pieces.under(0).To-p.last >= liveAfter:
 		return doubtful, sureAfter, true
@@ -178,12 +178,14 @@ func (e *era) keepsItsLag(p *piece, lag sample.Time) bool {
 }
 
 // hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.
-func (e *era) hasSecondRun(p *piece, lag sample.Time) bool {
+// Those that a greater offset takes off the first run don't count.
+func (e *era) hasSecondRun(p *piece, lag, offset sample.Time) bool {
 	if e.last == nil {
 		return false
 	}
 	var twice sample.Time
 	filled := sample.Span{From: -sample.Forever, To: e.last.chain.pieces.under(0).To} // Its start may have been left out.
+	filled.To -= max(0, offset-e.last.offset)
 	for _, c := range e.chains {
 		first := c.pieces[0]
 		cameBetween := first.arrived > e.last.arrived && first.arrived <= p.arrived+liveAfter
@@ -191,7 +193,8 @@ func (e *era) hasSecondRun(p *piece, lag sample.Time) bool {
 			twice += c.pieces.under(0).Clip(filled).Len()
 		}
 	}
-	return twice > Tolerance
+	isOfThisStep := func(other sample.Time) bool { return agree(other, lag) }
+	return twice > Tolerance || twice > 0 && slices.ContainsFunc(stepsSince(e.clocks, e.last.arrived, e.last.offset), isOfThisStep)
 }
 
 // afresh returns the offset of a live piece whose clock may have stepped.
@@ -218,7 +221,7 @@ func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 			lag -= delay // It is as late as it was before.
 		}
 		return Shared(e.clocks, lag)
-	case e.isFarBack(lag, base), e.hasSecondRun(p, lag) && e.last.offset >= base:
+	case e.isFarBack(lag, base), e.hasSecondRun(p, lag, base):
 		return Shared(e.clocks, lag)
 	}
 	return base

@@ -21,15 +21,6 @@ func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
 	})
 }
 
-// The sensor's last 3 s before its pause are the first of the new clock.
-func TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset(t *testing.T) {
-	s := loneTurbine(line, oldestFirst)
-	s.gateways[0].every = 5 * second
-	s.befall(0, sim.Clock, 5*second, 0, 5)
-	s.befall(0, sim.Clock, 40*second+100*milli, 0, -5)
-	s.events = append(s.events, sim.Event{Type: sim.Gap, Kind: "nacelle temp", Farm: 1, Turbine: 1, At: 43 * second, For: 14 * second})
-	play(t, s, nil, nil)
-}
 
 func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)

@@ -110,3 +110,21 @@ func TestARecordIsRevisedOnceSamplesThatWentBackCanNoLongerMove(t *testing.T) {
 		}
 	})
 }
+
+// The sensor's last samples before its pause are the first of the new clock.
+func TestSamplesBetweenAStepAndAPauseGetTheNewOffset(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, to float64
+		pause    sample.Time
+	}{"3 s, fast to slow": {5, -5, 43 * second}, "1 s, fast to slow": {5, -5, 41 * second}, "1 s, right to slow": {0, -12, 41 * second}} {
+		t.Run(name, func(t *testing.T) {
+			s := loneTurbine(line, oldestFirst)
+			s.gateways[0].every = 5 * second
+			s.befall(0, sim.Clock, 5*second, 0, c.from)
+			s.befall(0, sim.Clock, 40*second+100*milli, 0, c.to)
+			s.events = append(s.events, sim.Event{Type: sim.Gap, Kind: "nacelle temp", Farm: 1, Turbine: 1, At: c.pause, For: 14 * second})
+			s.trip(rawLimit, 1, 1, 80*second)
+			play(t, s, nil, oneAlertNear(80*second))
+		})
+	}
+}
