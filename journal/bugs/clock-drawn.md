@@ -27,11 +27,15 @@ In 3003141 and 3008411 a clock is fast only within an outage, and no stamp is ah
 Dating can't mark them: a watch can't tell an overlap from a resend, so each resend of a right clock would call for a look. A reader has the values, and can.
 So a live sample now speaks for none before two runs that lie on each other (`TestALiveSampleDoesNotSpeakForARunThatLiesOnAnother`).
 
-**Left.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending, and a last of 15,000 had 2.
-In 1000366, 1005181, 1020104, 3009638, 3019699, 4012267 and 4014195 samples beside a gap still get the wrong side's offset. All are marked, so they keep promise 6, but the test asks for more.
+**Two offsets can still fit.** The first 21,000 seeds pass. Three further sets of as many had 7, 3 and 5 failures, each before it was used for mending, and a last of 15,000 had 2.
+In 1000366, 1005181, 1020104, 3009638, 3019699, 4012267 and 4014195 samples beside a gap still get the wrong side's offset. All are marked, so they keep promise 6. Each is also the input of a gateway that held those samples for a few seconds, so the test asks too much there.
 
-`TestKnownSamplesBetweenAStepAndAPauseGetTheNewOffset` shows it on a whole farm, as an expected failure. A clock goes from 5 s fast to 5 s slow, and one sensor pauses within that flush.
-Its last 3 s keep the old offset, so they lie 10 s early, as `unverified`. The gateway's other sensors are dated rightly, so the farm could have known.
+**On a whole farm,** a clock went from 5 s fast to 5 s slow, and one sensor paused within that flush. Its last 3 s kept the old offset, and lay 10 s early, on the first run.
+A second run never counted as a step for a fast clock, since one that is put right has such a run too. It now counts as far as it would still lie on the first (`hasSecondRun`).
+And a run that nothing fits takes the offset of a step that its turbine has shown since, if it then follows its own live samples at once.
 
-**An attempt.** A sensor's unverified samples were given the offset that the other sensors had at those stamps of the same message. That misdated 9 of the shuffled backlogs in `TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart`.
-With only witnesses that had come on time, those passed, but the story still failed: dating doubts those samples only after the pause, when their arrival is about to count as settled. It was undone.
+**What failed.** Giving all of a sensor's unverified samples the offset that others had at those stamps of the same message. That misdated 9 of the shuffled backlogs in `TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart`.
+
+In seed 71310295 a backlog that led up to a settled Sparkplug birth took the offset of a later step, since no chain leads into what is settled. It now goes with that birth (`fitBefore`).
+
+**Tests.** `TestSamplesBetweenAStepAndAPauseGetTheNewOffset` and `TestABacklogThatLeadsUpToASettledBirthKeepsItsOffset`.

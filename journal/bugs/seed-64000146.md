@@ -10,6 +10,6 @@ So a live gateway that waited 400 ms for each answer was paced for good.
 **Fix.** A paced source counts as live once it has kept one lag, within 0.5 s, for 90 s (`edge/dating/paced.go`). A backlog that gains or loses 0.6% on the clock does not.
 One that is closer than that is the historian that is steadily late, and is marked `estimated` in the same way. Two minutes was tried first, and outlasted the snapshots' wait.
 
-**Left.** Its alerts come about 100 s after the step: see [clock-11](clock-11.md).
+Its alerts then came about 100 s after the step, which [seed-93000813](seed-93000813.md) mends.
 
 **Tests.** `TestALagThatOutlastsTheFarmsPaceIsASlowClock` and `TestASlowClockIsPutRightOnSlowDisks`.

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -30,5 +31,15 @@ func TestABirthInOneEntryWithItsTwinHasThatOnesTime(t *testing.T) {
 		if s.farm() != sample.Time(s.Says) {
 			t.Errorf("%+v is misdated", s)
 		}
+	}
+}
+
+// A gateway gets only its births through, for a while. Its backlog comes at last, after its clock has stepped back.
+func TestABacklogThatLeadsUpToASettledBirthKeepsItsOffset(t *testing.T) {
+	all := story(after100(0, -5), always(0), sample.Span{From: 50 * second, To: 58 * second})
+	samples := slices.Concat(all[:500], all[515:516], all[560:1020], arriving(all[500:515], 110*second+500*ms), all[1020:])
+	Periodic(samples, period, nil, Terms{Settled: epoch + 90*second})
+	if bad := misdated(samples); len(bad) > 0 {
+		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }

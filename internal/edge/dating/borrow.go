@@ -12,6 +12,7 @@ import (
 // lender finds offsets for the runs that were never live, such as the parts of a backlog between its gaps.
 type lender struct {
 	Terms
+	step   sample.Time
 	live   []*piece     // In order of arrival.
 	runs   []run        // Those that have their offsets,
 	filled sample.Spans // and their farm times.
@@ -20,11 +21,11 @@ type lender struct {
 }
 
 // borrow gives offsets to some runs, beside those that live pieces lead, and returns them all.
-func borrow(runs, led []run, pieces []piece, terms Terms) []run {
+func borrow(runs, led []run, pieces []piece, step sample.Time, terms Terms) []run {
 	if len(runs) == 0 {
 		return led
 	}
-	l := lender{Terms: terms, live: livePieces(pieces)}
+	l := lender{Terms: terms, step: step, live: livePieces(pieces)}
 	for _, r := range led {
 		l.add(r)
 	}
@@ -91,6 +92,7 @@ func (l *lender) place(r run) {
 			l.place(r[at:])
 			return
 		}
+		offset, fits = l.fitBefore(r)
 	}
 	offers, floor := l.offers(r)
 	prompt := slices.IndexFunc(offers, func(offset sample.Time) bool { return distance(lag, offset) <= steadyWithin })
@@ -173,6 +175,17 @@ func (l *lender) fit(r run) (_ sample.Time, found bool) {
 	for _, offset := range offsets {
 		if !InFuture(lag, offset) && r.under(offset).From >= floor && hasRoom(l.filled, r.under(offset)) {
 			return offset, true
+		}
+	}
+	return 0, false
+}
+
+// fitBefore returns the offset of settled samples that a run leads up to, if that leaves it room. No chain has such a link.
+func (l *lender) fitBefore(r run) (_ sample.Time, found bool) {
+	for _, next := range l.runs {
+		leadsUp := next[0].settled && followsOn(r[len(r)-1].last+1, next[0].first, l.step)
+		if leadsUp && !InFuture(r.leastLag(), next.offset()) && hasRoom(l.filled, r.under(next.offset())) && l.filled[0].From < r.under(next.offset()).From {
+			return next.offset(), true
 		}
 	}
 	return 0, false

@@ -106,6 +106,7 @@ type piece struct {
 	settled              bool
 	flushed              sample.Time // If set, it came then, and arrived is when a flush that ended with it would have.
 	paced                bool        // The farm decided when it came.
+	worth                worth
 
 	live  bool // Its offset is its own, and not its chain's or borrowed.
 	chain *chain
@@ -172,7 +173,7 @@ func date(pieces []piece, step sample.Time, terms Terms) Course {
 		c.runs = append(c.runs, led...)
 		others = append(others, rest...)
 	}
-	c.runs = borrow(others, c.runs, pieces, terms)
+	c.runs = borrow(others, c.runs, pieces, step, terms)
 	slices.SortStableFunc(c.runs, func(a, b run) int { return cmp.Compare(a.span().To, b.span().To) })
 	c.markUnverified()
 	return c

@@ -13,8 +13,14 @@ func beats(pieces []piece) (list []*piece) {
 	var began sample.Time
 	var farms pacing
 	for i := range pieces {
-		switch p, n := &pieces[i], len(list); {
-		case farms.mayExplain(p), p.settled:
+		p, since := &pieces[i], farms.since
+		if p.worth = max(p.worth, farms.weigh(p)); farms.since != since { // The lag that those suggested has not held.
+			for len(list) > 0 && list[len(list)-1].worth == suggests {
+				list = list[:len(list)-1]
+			}
+		}
+		switch n := len(list); {
+		case p.worth == showsNothing, p.settled:
 		case n == 0 || p.arrived-began >= slot:
 			list, began = append(list, p), p.arrived
 		case p.lag() < list[n-1].lag():
@@ -50,7 +56,7 @@ func steadyFrom(beats []*piece) steadiness {
 		}
 		met, longestWait = p.arrived, max(longestWait, p.arrived-met)
 		held := met - from.arrived
-		if longestWait > held*2/3 {
+		if longestWait > held*2/3 || p.worth == suggests {
 			held = min(held, likelyAfter)
 		}
 		s.held, s.lasts = max(s.held, held), beats[len(beats)-1].arrived-met <= steadyWithin
@@ -140,12 +146,12 @@ func (e *era) offsetOf(p *piece, lag sample.Time) (offset, needs sample.Time, is
 	case (e.keepsItsLag(p, lag) || OnTime(lag, was)) && !putRight:
 		return was, likelyAfter, !OnTime(lag, e.lag)
 	case e.hasSecondRun(p, lag, was) && !e.goesBack(p, was):
-		return e.afresh(p, lag), liveAfter, true
+		return e.afresh(p, lag), likelyAfter, true
 	case unbroken && was < 0 && OnTime(lag, 0) && p.chain.pieces.under(0).To-p.last >= liveAfter:
 		return doubtful, sureAfter, true
 	case unbroken: // Its delay has changed.
 		return was, liveAfter, true
-	case e.goesBack(p, was):
+	case e.goesBack(p, was), putRight && was < 0:
 		return e.afresh(p, lag), likelyAfter, true
 	}
 	return e.afresh(p, lag), liveAfter, true

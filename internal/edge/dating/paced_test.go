@@ -38,3 +38,26 @@ func TestALagThatOutlastsTheFarmsPaceIsASlowClock(t *testing.T) {
 		}
 	}
 }
+
+// A live gateway's stamps go back an hour while the farm paces it. Takers stop saying that once they have an offset.
+func TestAPacedStepBackGetsAFirstAnswerThatOnlyItsLagCanProve(t *testing.T) {
+	changesAt160 := func(rate float64) func(float64) float64 {
+		return func(t float64) float64 { return after100(0, -3600+max(0, t-160)*rate)(t) }
+	}
+	for name, c := range map[string]struct {
+		ahead func(float64) float64
+		final sample.Time
+	}{"a step": {changesAt160(0), sample.Hour}, "a backlog that then gains": {changesAt160(0.3), 0}, "one that then loses": {changesAt160(-0.3), 0}} {
+		samples := story(c.ahead, always(0), sample.Span{})
+		for i := range samples {
+			samples[i].Paced = 1010 <= i && i < 1100
+		}
+		for through, want := range map[int]sample.Time{103: sample.Hour, 160: sample.Hour, 400: c.final} {
+			some := samples[:through*10]
+			course := Periodic(some, period, nil, Terms{})
+			if !agree(some[1000].Offset, want) || !agree(some[len(some)-1].Offset, want) || want != 0 && course.isSettled() != (through == 400) {
+				t.Errorf("%s: at %d s the offset is %v, and settled: %t", name, through, some[1000].Offset.Seconds(), course.isSettled())
+			}
+		}
+	}
+}

@@ -16,6 +16,7 @@ type Sent struct {
 	First, Last, Arrived, Offset sample.Time
 	Says                         uint64 // Of the last.
 	Paced                        bool
+	worth                        worth
 	unverified                   bool
 }
 
@@ -98,7 +99,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 	}
 	wasAllLate, usualDelay := w.allLate, w.delay.usual
 	w.delay.note(&s)
-	s.Paced = w.pacing.mayExplain(&piece{last: s.Last, arrived: s.Arrived, paced: s.Paced}) // The outline is too short to tell.
+	s.worth = w.pacing.weigh(&piece{last: s.Last, arrived: s.Arrived, paced: s.Paced}) // The outline is too short to tell.
 	w.allLate = (isFirst || wasAllLate) && !OnTime(s.lag(), s.Offset)
 	if wasAllLate && !w.allLate && s.Offset > before.Offset+Tolerance {
 		w.doubt, w.newest = nil, s // A look has found a step that the outline lacks.
@@ -171,7 +172,7 @@ func (s *Sent) absorb(next Sent, step sample.Time) bool {
 		return false
 	}
 	lag := min(s.lag(), next.lag())
-	s.Paced = s.Paced || next.Paced
+	s.worth = max(s.worth, next.worth)
 	if next.Last > s.Last {
 		s.Last, s.Says = next.Last, next.Says
 	}
@@ -285,7 +286,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), flushed: d.flushed, offset: b.Offset, settled: true})
 	}
 	for _, s := range d.sent {
-		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, paced: s.Paced}
+		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, worth: s.worth}
 		if len(pieces) > 0 && s.Offset == d.before.Offset && s.First <= d.before.Last && s.Last > d.before.Last && OnTime(s.lag(), d.before.lag()) {
 			p.first = d.before.Last // It begins with a resend.
 		}

@@ -4,8 +4,6 @@ package simulation
 
 import (
 	"testing"
-
-	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // These are expected to fail: see known/README.md.
@@ -20,7 +18,6 @@ func TestKnownAnAlertJustAfterAStepBackIsPrompt(t *testing.T) {
 		}
 	})
 }
-
 
 func TestKnownAGatewayThatWaitsGetsAlertsFromALoneEdge(t *testing.T) {
 	s := loneTurbine(line, oldestFirst)

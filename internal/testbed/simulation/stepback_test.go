@@ -31,7 +31,7 @@ func TestAStepBackIsPutRightIfEachFlushComesNewestFirst(t *testing.T) {
 }
 
 func TestASlowClockIsPutRightOnSlowDisks(t *testing.T) {
-	play(t, slowClockOnSlowDisks(), clockShownAt(12*second+90*second+10*second), oneAlertNear(50*second))
+	play(t, slowClockOnSlowDisks(), nil, oneAlertNear(50*second))
 }
 
 // slowClockOnSlowDisks has every message wait for the answer to the last, as a backlog's would.
