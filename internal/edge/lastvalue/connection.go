@@ -40,6 +40,19 @@ type Connection struct {
 
 // Connections takes the sensor's changes, in order.
 func (s *Sensor) Connections(changes []Change) (open []Connection) {
+	gateways := s.gateways(sample.Forever)
+	if len(gateways) < 2 || slices.Contains(gateways, 0) {
+		return s.connections(changes)
+	}
+	for _, gateway := range gateways {
+		own := slices.DeleteFunc(slices.Clone(changes), func(c Change) bool { return c.Gateway != gateway })
+		open = append(open, s.ofGateway(gateway).connections(own)...)
+	}
+	return open
+}
+
+// connections takes each for the successor of the last.
+func (s *Sensor) connections(changes []Change) (open []Connection) {
 	replaced := sample.Forever
 	var freed []uint64  // The takers that have unbound the next Affirm to be met.
 	var doubts []Notice // Since that.

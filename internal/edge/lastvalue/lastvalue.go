@@ -110,6 +110,13 @@ func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Live
 			v.improve(s.judgeAlone(twin, before, span, lives), span)
 		}
 	}
+	if len(v.Unknown)+len(v.Unsure) > 0 {
+		for witness, whole := range s.witnesses(c, wider, lives) {
+			for _, span := range s.lost(witness, whole, lives).Holes(whole) {
+				v.improve(s.ofGateway(witness.Gateway).judgeAlone(witness, before, span, lives), span)
+			}
+		}
+	}
 	for _, span := range v.Unknown {
 		if held.Has(span.To + 1) {
 			v.Regained = append(v.Regained, span.To+1)
@@ -142,6 +149,11 @@ func (s *Sensor) Unheard(c *Change, held sample.Span, lives *Lives) sample.Spans
 	for twin, span := range s.twins(c, held, lives) {
 		if unheard.Meets(span) {
 			unheard = unheard.Minus(s.unheardAlone(twin, span, lives).Holes(span))
+		}
+	}
+	if len(unheard) > 0 {
+		for witness, span := range s.witnesses(c, held, lives) {
+			unheard = unheard.Minus(s.ofGateway(witness.Gateway).unheardAlone(witness, span, lives).Union(s.lost(witness, span, lives)).Holes(span))
 		}
 	}
 	return unheard

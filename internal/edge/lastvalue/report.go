@@ -16,23 +16,30 @@ import (
 const confirmsAfter = 2 * sample.Second
 
 func (s *Sensor) addReport(n Notice) {
-	at, have := slices.BinarySearchFunc(s.reports, n, byMessage)
+	list := &s.reports
+	if n.Traits&Replayed != 0 {
+		list = &s.history
+	}
+	at, have := slices.BinarySearchFunc(*list, n, byMessage)
 	switch {
 	case !have:
-		s.reports = slices.Insert(s.reports, at, n)
-	case byTime(n, s.reports[at]) > 0:
-		s.reports[at] = n
+		*list = slices.Insert(*list, at, n)
+	case byTime(n, (*list)[at]) > 0:
+		(*list)[at] = n
 	}
 }
 
 // Void drops the reports of some entries.
 func (s *Sensor) Void(voided map[log.ID]bool) {
-	s.reports = slices.DeleteFunc(s.reports, func(r Notice) bool { return voided[r.Entry] })
+	isVoided := func(r Notice) bool { return voided[r.Entry] }
+	s.reports, s.history = slices.DeleteFunc(s.reports, isVoided), slices.DeleteFunc(s.history, isVoided)
 }
 
 // arrivedBy counts the reports that had arrived by a time.
-func (s *Sensor) arrivedBy(t sample.Time) int {
-	return sort.Search(len(s.reports), func(i int) bool { return s.reports[i].Arrived > t })
+func (s *Sensor) arrivedBy(t sample.Time) int { return arrivedBy(s.reports, t) }
+
+func arrivedBy(list []Notice, t sample.Time) int {
+	return sort.Search(len(list), func(i int) bool { return list[i].Arrived > t })
 }
 
 // reportsInForce returns, of those dated up to a time, the last, the last that is Current, each origin's last, and all that take effect later.

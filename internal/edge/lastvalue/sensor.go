@@ -1,6 +1,7 @@
 package lastvalue
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -12,11 +13,17 @@ type Sensor struct {
 	affirms  instants
 	suspects notices
 	reports  []Notice // By arrival, one for each entry.
+	history  []Notice // The same, for those that are Replayed. They say nothing of what their source has now.
+	// first is the origin of some report, and isShared says that there has been another.
+	first    Origin
+	isShared bool
 }
 
 // Add takes a notice of a kind up to Report, in any order and any number of times.
 func (s *Sensor) Add(n Notice) {
 	if n.Kind == Report {
+		s.first = cmp.Or(s.first, n.Origin)
+		s.isShared = s.isShared || n.Origin != s.first
 		s.addReport(n)
 		return
 	}
@@ -57,16 +64,23 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 		}
 	}
 	suspects := slices.DeleteFunc(slices.Clone(s.suspects.through(t)), func(n Notice) bool { return n.From <= t })
-	return slices.Concat(inForce, suspects, s.reportsInForce(t))
+	all := slices.Concat(inForce, suspects, s.reportsInForce(t))
+	for _, n := range s.witnessesInForce(t, lives) {
+		if !slices.ContainsFunc(all, func(had Notice) bool { return had.Kind == n.Kind && byTime(had, n) == 0 }) {
+			all = append(all, n)
+		}
+	}
+	return all
 }
 
 // Forget drops the others.
 func (s *Sensor) Forget(t sample.Time, wills []Change, lives *Lives) {
-	if len(s.notices)+len(s.reports) < 2 {
+	if len(s.notices)+len(s.reports)+len(s.history) < 2 {
 		return
 	}
 	kept := slices.Concat(s.InForce(t, wills, lives), s.notices.after(t), s.suspects.after(t))
-	*s = Sensor{reports: slices.DeleteFunc(s.reports, func(r Notice) bool { return r.Time <= t })}
+	kept = append(kept, slices.DeleteFunc(append(s.reports, s.history...), func(r Notice) bool { return r.Time <= t })...)
+	*s = Sensor{}
 	for _, n := range kept {
 		s.Add(n)
 	}

@@ -17,6 +17,30 @@ const mostReporters = 4
 // twins ranges over those of a change, each with the part of a span for which it is its origin's last report.
 func (s *Sensor) twins(c *Change, held sample.Span, lives *Lives) iter.Seq2[*Change, sample.Span] {
 	return func(yield func(*Change, sample.Span) bool) {
+		for t, span := range s.allTwins(c, held) {
+			if !lives.isFollowed(t.Change) { // Nothing would show its death, so it counts only until another reports.
+				span.To = min(span.To, t.aloneUntil)
+			}
+			if !span.Empty() && !yield(t.Change, span) {
+				return
+			}
+		}
+	}
+}
+
+type twin struct {
+	*Change
+	aloneUntil sample.Time
+}
+
+func (c *Change) asReportedBy(r *Notice) *Change {
+	same := *c
+	same.Origin, same.Arrived, same.Taker, same.Traits = r.Origin, r.Arrived, r.Entry.Taker, r.Traits
+	return &same
+}
+
+func (s *Sensor) allTwins(c *Change, held sample.Span) iter.Seq2[twin, sample.Span] {
+	return func(yield func(twin, sample.Span) bool) {
 		if c.isWill() {
 			return
 		}
@@ -24,7 +48,7 @@ func (s *Sensor) twins(c *Change, held sample.Span, lives *Lives) iter.Seq2[*Cha
 		nextOfAny := sample.Forever
 		for i := s.arrivedBy(held.To-confirmsAfter-1) - 1; i >= 0 && s.reports[i].Arrived >= c.Arrived; i-- {
 			r := &s.reports[i]
-			span, alone := held.Clip(since(r.Arrived+confirmsAfter)), sample.Span{To: nextOfAny}
+			span, alone := held.Clip(since(r.Arrived+confirmsAfter)), nextOfAny
 			if nextOfAny = r.Arrived + confirmsAfter; r.Origin == c.Origin {
 				continue
 			}
@@ -37,12 +61,7 @@ func (s *Sensor) twins(c *Change, held sample.Span, lives *Lives) iter.Seq2[*Cha
 			if span.Empty() || !sameValue(r.Value, c.Value) || r.Time > c.Dated || r.Time < c.Dated && r.Traits&Current == 0 {
 				continue
 			}
-			twin := *c
-			twin.Origin, twin.Arrived, twin.Taker, twin.Traits = r.Origin, r.Arrived, r.Entry.Taker, r.Traits
-			if !lives.isFollowed(&twin) { // Nothing would show its death, so it counts only until another reports.
-				span = span.Clip(alone)
-			}
-			if !span.Empty() && !yield(&twin, span) {
+			if !yield(twin{c.asReportedBy(r), alone}, span) {
 				return
 			}
 		}
@@ -53,11 +72,16 @@ func (all *Lives) isFollowed(c *Change) bool {
 	return slices.ContainsFunc(all.livesOf(c), func(l *life) bool { return len(l.followed(c, false)) > 0 })
 }
 
-// Reporters returns a change, and its twins at a time.
+// Reporters returns a change, and its twins and witnesses at a time. Some may be there twice.
 func (s *Sensor) Reporters(c *Change, t sample.Time, lives *Lives) []*Change {
 	all := []*Change{c}
 	for twin := range s.twins(c, sample.Span{From: t - 1, To: t}, lives) {
 		all = append(all, twin)
+	}
+	for witness := range s.witnesses(c, sample.Span{From: t - 1, To: t}, lives) {
+		if lives.isFollowed(witness) {
+			all = append(all, witness)
+		}
 	}
 	return all
 }

@@ -95,10 +95,10 @@ func (g *group) bearsFrom(r *Reading) sample.Time {
 	return r.Farm()
 }
 
-// addReport takes a change. History and wills say nothing of what the source has now.
+// addReport takes a change. A will says nothing of what the source has now.
 func (s *sensor) addReport(l *logged) {
 	s.hasWill = s.hasWill || l.isWill()
-	if l.Traits&(lastvalue.Will|lastvalue.Replayed) == 0 {
+	if !l.isWill() {
 		s.value.Add(l.notice(lastvalue.Report))
 	}
 }
