@@ -45,7 +45,7 @@ func (e *Edge) look(beat bool) {
 	}
 	e.mesh.TradeLives(e.presence.Trade)
 	e.presence.Step(time.Now(), sight)
-	e.retired.Store(e.ledger.Retired() || e.opts.Creds.AreRevoked()) // The others tell a revoked edge nothing.
+	e.retired.Store(e.ledger.Retired() || e.opts.Creds.AreRevoked())
 }
 
 func (e *Edge) verdict() presence.Verdict { return e.presence.Verdict(time.Now()) }

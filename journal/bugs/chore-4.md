@@ -15,3 +15,4 @@ Only to raise the version would have given a warning, while the duty desk still 
 **Cost.** A change of webhooks, company sign-in or retention sends the configuration to every farm, as a new token does. A removed webhook may hear of the alerts that cross first, since alerts wait for nothing.
 
 **That was not all.** The case stops HQ within milliseconds of the change, so no farm had it. Nothing can show such a change, so after any restore of an HQ with webhooks `fleet` asks for a check of them, until its settings are next changed or for seven days.
+That breaks no promise: the only disks that had the change are gone, the manual says that only changes which had reached a farm come back, and nothing shows as well that isn't.

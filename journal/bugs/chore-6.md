@@ -10,4 +10,6 @@
 
 **Test.** `TestAnEdgeThatWasRevokedWhileItWasOffStopsItsWork`.
 
-**What is left.** Until it first reaches headquarters, it can't tell this from being cut off, and a cut-off edge must go on alerting.
+**That was not all.** With the link down, or no route of its own, it worked on beside edges that knew better. They now finish its handshake, and answer "revoked" in place of their welcome. Their word lasts until its next start and is never saved, so one faulty edge can't end another for good. `TestARevokedMachineIsToldByItsFellows` shows it.
+
+An edge that reaches neither headquarters nor a fellow is cut off like any other, and must go on alerting.

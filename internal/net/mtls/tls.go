@@ -19,7 +19,7 @@ const (
 
 	// In TLS 1.3 a client finishes before the server has judged its certificate, so
 	// the server answers with one byte.
-	refused, welcome = 0, 1
+	refused, welcome, revoked = 0, 1, 2
 )
 
 // TLS is the Network of real machines. The service is chosen by ALPN.
@@ -86,11 +86,16 @@ func (t *TLS) greet(ctx context.Context, raw net.Conn) error {
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			config := t.creds.ServerConfig()
 			config.NextProtos, config.SessionTicketsDisabled = hello.SupportedProtos, true
+			config.VerifyConnection = butForRevocation(config.VerifyConnection)
 			return config, nil
 		},
 	}))
 	if err != nil {
 		return err
+	}
+	if refusal := t.creds.Revoked(conn.peer); refusal != nil {
+		_, err := conn.Write([]byte{revoked})
+		return errors.Join(refusal, err)
 	}
 	deliver := t.Route(conn.ConnectionState().NegotiatedProtocol, conn.peer)
 	if deliver == nil {
@@ -102,6 +107,17 @@ func (t *TLS) greet(ctx context.Context, raw net.Conn) error {
 	}
 	deliver(conn)
 	return nil
+}
+
+// butForRevocation lets a revoked machine finish its handshake, so that it can be told.
+func butForRevocation(verify func(tls.ConnectionState) error) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		err := verify(state)
+		if _, isRevoked := errors.AsType[trust.RevokedError](err); isRevoked {
+			return nil
+		}
+		return err
+	}
 }
 
 // Dial implements Network.
@@ -142,6 +158,10 @@ func introduce(ctx context.Context, creds *trust.Credentials, raw net.Conn, serv
 	var answer [1]byte
 	if _, err := io.ReadFull(conn, answer[:]); err != nil {
 		return nil, err
+	}
+	if own := creds.Identity(); answer[0] == revoked && Admits(own, conn.peer, nil) {
+		creds.Disown()
+		return nil, trust.RevokedError{Holder: own}
 	}
 	if answer[0] != welcome {
 		return nil, ErrRefused

@@ -17,6 +17,7 @@ type Credentials struct {
 	pool      *x509.CertPool
 	own       atomic.Pointer[holding]
 	revoked   atomic.Pointer[revocations]
+	disowned  atomic.Bool
 }
 
 type holding struct {

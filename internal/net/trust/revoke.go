@@ -78,7 +78,12 @@ func (c *Credentials) Revoked(id Identity) error {
 }
 
 // AreRevoked reports whether the credentials know of their own revocation. They may be nil.
-func (c *Credentials) AreRevoked() bool { return c != nil && c.Revoked(c.Identity()) != nil }
+func (c *Credentials) AreRevoked() bool {
+	return c != nil && (c.disowned.Load() || c.Revoked(c.Identity()) != nil)
+}
+
+// Disown takes a fellow machine's word that the credentials are revoked. Only headquarters' is ever saved.
+func (c *Credentials) Disown() { c.disowned.Store(true) }
 
 // Revocations lists what Revoke has been told, in no order.
 func (c *Credentials) Revocations() []Revocation {
