@@ -214,7 +214,13 @@ func (b backend) Act(ctx context.Context, _ int, actions []records.Action) error
 }
 
 func (b backend) TakeSnapshot(ctx context.Context, asked records.Alert) error {
-	return b.commit(ctx, entry{Command: state.Command{ByHand: []records.Alert{asked}}})
+	err := b.commit(ctx, entry{Command: state.Command{AskedHere: &asked}})
+	b.Read(func(s *state.State) {
+		if err == nil && s.Alerts[asked.ID()] == nil {
+			err = model.ErrTooManyUnsaved
+		}
+	})
+	return err
 }
 
 func (b backend) Shelves() (shelves []records.Shelf) {

@@ -2,6 +2,7 @@ package hq
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -22,6 +23,13 @@ func (h *HQ) TakeSnapshot(ctx context.Context, asked records.Alert) error {
 		before, err := index.GetRow(h.archive, asked.ID())
 		if err != nil || before.Value != nil {
 			return err
+		}
+		if asked.ByHand.By != records.ByWindsnap {
+			newest, err := index.Get[[]byte](h.archive, index.LastByHand.Key())
+			if err = errors.Join(err, model.RoomByHand(ctx, h, asked.Farm)); err != nil {
+				return err
+			}
+			b.If = append(b.If, newest.Unchanged())
 		}
 		now := sample.Now()
 		index.PutRow(b, before, &index.Row{Alert: asked, Received: now, Due: dueByHand(asked.ByHand, now), Open: true, Undelivered: true})

@@ -163,6 +163,8 @@ type Command struct {
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
 	Trends   *TrendFindings    `cbor:",omitempty"`
+	// AskedHere is a snapshot by hand that headquarters has not counted.
+	AskedHere *records.Alert `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
 	Ambiguous *Ambiguous `cbor:",omitempty"`
 	// HandedBack says that the notices come from headquarters, since no edge in reach has committed them.
@@ -327,6 +329,9 @@ func (a *applier) hearFromHQ(c *Command) {
 	}
 	for _, asked := range c.ByHand {
 		a.takeByHand(asked)
+	}
+	if c.AskedHere != nil {
+		a.takeAskedHere(c.AskedHere)
 	}
 }
 

@@ -26,6 +26,9 @@ type ByHand struct {
 	Parts []plan.Part
 }
 
+// MostUnsavedByHand is how many of people's snapshots a farm may have that are not yet saved.
+const MostUnsavedByHand = 20
+
 // ByWindsnap is the By of a request that no person has made.
 const ByWindsnap = "windsnap"
 

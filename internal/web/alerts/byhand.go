@@ -25,11 +25,10 @@ import (
 
 // The limits of a snapshot by hand, besides records.LongestByHand.
 const (
-	furthestAhead  = 5 * sample.Minute
-	furthestBack   = 30 * 24 * sample.Hour
-	mostSamples    = 200_000_000
-	mostCollecting = 20 // For each farm.
-	maxKey         = 200
+	furthestAhead = 5 * sample.Minute
+	furthestBack  = 30 * 24 * sample.Hour
+	mostSamples   = 200_000_000
+	maxKey        = 200
 )
 
 // TakeSnapshot answers a request for a snapshot by hand.
@@ -94,16 +93,13 @@ func (s *Server) store(c *serve.Call, asked model.Alert, dryRun bool) (model.Ale
 		return asked, err
 	}
 	defer leave()
-	collecting, err := s.Backend.Alerts(c.Context(), model.Query{ByHand: true, ByPeople: true, Farm: asked.Farm, State: api.Collecting, Limit: mostCollecting})
-	switch {
-	case err != nil:
-		return asked, err
-	case len(collecting) == mostCollecting:
-		return asked, serve.Throttled("farm %d already has %d snapshots by hand that are not yet saved: wait for one of them", asked.Farm, mostCollecting)
-	case dryRun:
-		return asked, nil
+	if err = model.RoomByHand(c.Context(), s.Backend, asked.Farm); err == nil && !dryRun {
+		err = s.Backend.TakeSnapshot(c.Context(), asked.Alert) // Another machine may have taken the last place.
 	}
-	if err := s.Backend.TakeSnapshot(c.Context(), asked.Alert); err != nil {
+	if errors.Is(err, model.ErrTooManyUnsaved) {
+		err = serve.Throttled("farm %d already has %d snapshots by hand that are not yet saved: wait for one of them", asked.Farm, records.MostUnsavedByHand)
+	}
+	if err != nil || dryRun {
 		return asked, err
 	}
 	s.Audit(c, "asked for the snapshot %s by hand", asked.Snapshot)

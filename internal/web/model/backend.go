@@ -25,6 +25,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	ErrConflict = errors.New("changed meanwhile")
 	ErrRefused  = errors.New("refused")
+	// ErrTooManyUnsaved refuses a snapshot by hand beyond records.MostUnsavedByHand.
+	ErrTooManyUnsaved = errors.New("too many snapshots by hand are not yet saved")
 	// ErrDeleted is an ErrNotFound whose text says what is left.
 	ErrDeleted = fmt.Errorf("%w: retention has deleted it", ErrNotFound)
 	// ErrAtHQ says that a farm no longer holds a snapshot's samples.
