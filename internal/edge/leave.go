@@ -8,7 +8,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/datadir"
-	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -90,31 +89,17 @@ func (e *Edge) askLeave(ctx context.Context, name string) (sample.Time, error) {
 	return since, err
 }
 
-// keepReceipt leaves word for "windsnap wipe", if this edge is retired while it has leave.
 func (e *Edge) keepReceipt(ctx context.Context) {
-	path := e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.HandedOver)
-	for chans.Sleep(ctx, leaveRetry) && !e.ledger.Retired() {
-		if e.Led() {
-			_ = e.opts.FS.Remove(path) // There is one only if it has been added again.
-			break
-		}
-	}
-	for !e.ledger.Retired() && ctx.Err() == nil {
-		chans.Sleep(ctx, time.Second)
-	}
-	var hasLeave bool
-	e.Read(func(s *state.State) {
-		l := s.Leaving
-		hasLeave = l != nil && l.Edge == e.name && l.Boot == e.boot && sample.Now() <= l.Until
-	})
-	if !hasLeave || !e.ledger.Retired() {
-		return
-	}
-	file, err := durable.Replace(e.opts.FS, path, nil)
-	if err == nil {
-		err = file.Close()
-	}
-	if err != nil {
+	self := datadir.Member{IsLed: e.Led, IsRetired: e.ledger.Retired, HasLeave: e.hasLeave}
+	if err := self.KeepReceipt(ctx, e.opts.FS, e.opts.Settings.Data); err != nil {
 		e.opts.Log.Warn("could not note that this edge has handed its samples over", "error", err)
 	}
+}
+
+func (e *Edge) hasLeave() (has bool) {
+	e.Read(func(s *state.State) {
+		l := s.Leaving
+		has = l != nil && l.Edge == e.name && l.Boot == e.boot && sample.Now() <= l.Until
+	})
+	return has
 }

@@ -90,6 +90,8 @@ type HQ struct {
 	currentAt atomic.Pointer[time.Time]
 	// hasSaidRelease is set once the others can read which release this process is of.
 	hasSaidRelease atomic.Bool
+	// hasLeave says that this machine is being retired, and that the others have its data.
+	hasLeave atomic.Bool
 	// misshelved says that an active alert may be out of step with the shelves.
 	misshelved atomic.Bool
 	// misread has the leader's problems with rules that still run as an earlier release read them.
@@ -180,6 +182,7 @@ func Start(o Options) (*HQ, error) {
 	h.work.Go(h.proveCurrent)
 	h.work.Go(h.accept)
 	h.work.Go(h.heartbeat)
+	h.work.Go(h.keepReceipt)
 	if h.backups != nil {
 		h.work.Go(func() { h.backups.Run(h.ctx) })
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/ledger"
@@ -44,15 +45,36 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 		}
 		index.PutEdit(b, config, model.Edit{}, config.Version+1)
 		index.Set(b, leaving, name)
+		index.Set(b, leaveKey(member), !loseData)
 		return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return staying/2 + 1 })
 	}); err != nil {
 		return err
 	}
+	if !loseData {
+		h.archive.AwaitApplied(ctx, member) // It can't learn that it has leave once it is out.
+	}
 	err := h.archive.Remove(ctx, name)
 	if errors.Is(err, ledger.ErrTooFew) {
-		return errors.Join(fmt.Errorf("%w: %w", model.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving}}))
+		return errors.Join(fmt.Errorf("%w: %w", model.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving, leaveKey(member)}}))
 	}
 	return err
+}
+
+func leaveKey(m ledger.Member) []byte { return index.Leaving.Named("leave", m.ID) }
+
+// noteLeave follows a batch that may say whether this machine has leave to go.
+func (h *HQ) noteLeave() {
+	if self, found := h.member(h.opts.Settings.Name); found {
+		leave, _ := index.Get[bool](h.archive, leaveKey(self)) // Without it, "windsnap wipe" asks for --lose-data.
+		h.hasLeave.Store(leave.Value != nil && *leave.Value)
+	}
+}
+
+func (h *HQ) keepReceipt() {
+	self := datadir.Member{IsLed: func() bool { return h.archive.Leader() != "" }, IsRetired: h.archive.Retired, HasLeave: h.hasLeave.Load}
+	if err := self.KeepReceipt(h.ctx, h.opts.FS, h.opts.Settings.Data); err != nil {
+		h.log.Warn("could not note that the other machines have this one's data", "error", err)
+	}
 }
 
 // MayReplace implements model.Headquarters.

@@ -2,10 +2,12 @@ package hq_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -77,5 +79,22 @@ func TestRetirementsAtOnceDoNotCountOnEachOther(t *testing.T) {
 		r.refused(errors.Join(<-results, <-results, <-results), "too few")
 		time.Sleep(10 * time.Second)
 		r.check(r.machines[3].Ready())
+	})
+}
+
+func TestOnlyAMachineThatLeftWithItsDataCopiedMayBeWipedFreely(t *testing.T) {
+	inBubble(t, 5, 1, func(r *rig) {
+		time.Sleep(10 * time.Second)
+		leader, _ := r.roles()
+		others := slices.DeleteFunc(r.live(), func(m *machine) bool { return m == leader })
+		r.check(leader.Retire(r.Context(), others[0].name, false))
+		r.check(leader.Retire(r.Context(), others[1].name, true))
+		r.check(leader.Retire(r.Context(), leader.name, false))
+		time.Sleep(5 * time.Second)
+		for _, m := range r.machines {
+			if _, err := m.disk.Stat("/data/" + datadir.HandedOver); (err == nil) != (m == leader || m == others[0]) {
+				r.Errorf("the receipt of %s: %v", m.name, err)
+			}
+		}
 	})
 }

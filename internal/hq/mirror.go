@@ -126,6 +126,9 @@ func (h *HQ) applied(a archive.Applied) {
 			chans.Signal(s.wake)
 		}
 	}
+	if touched[index.Leaving] {
+		h.noteLeave()
+	}
 	if touched[index.HookEvents] {
 		chans.Signal(h.hookEvents)
 	}

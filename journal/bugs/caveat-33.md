@@ -6,4 +6,6 @@
 
 **Tests.** `TestOnlyAnEdgeThatHasHandedOverMayBeWipedFreely` in `internal/testbed/simulation`, and `TestWipingWarnsOfUnsentSnapshots` in `internal/cli/install`.
 
-**Still open at HQ.** A retired machine there can no longer read the archive, so it doesn't know whether it left with `--lose-data`. `known/cases/caveat/retired_hq_needs_lose_data.py` shows it.
+**Fix, at HQ.** That came later, since a retired machine there can no longer read the archive. The batch that decides a retirement now says whether the others have the data, and the machine is taken out only once it has applied that. One that was down meanwhile has no receipt.
+
+**Test.** `TestOnlyAMachineThatLeftWithItsDataCopiedMayBeWipedFreely` in `internal/hq`.

@@ -12,7 +12,7 @@ const (
 	Notices     = "notices"
 	Diary       = "diary"
 	Shelves     = "shelves" // Of a ledger that has been dropped, until the next one has them.
-	// HandedOver says that an edge was retired after the others had been given its samples.
+	// HandedOver says that a machine was retired after the others had been shown to have its data.
 	HandedOver = "handed-over"
 
 	// These are of release 0.1.0.

@@ -63,12 +63,6 @@ func PlanWipe(dir, data string) (*Wipe, error) {
 var sampleFiles = []string{datadir.Log + "/*.tail", datadir.Log + "/*.block", datadir.OldSamples + "/outbox-*"}
 
 func loss(data string) (string, error) {
-	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
-		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
-	}
-	if _, err := os.Stat(filepath.Join(data, datadir.Archive)); !errors.Is(err, fs.ErrNotExist) {
-		return "This machine holds a copy of every saved snapshot. If it is the last that does, they are gone for good.", err
-	}
 	for _, name := range datadir.Alerts() {
 		var pending []any
 		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (records.Unmarshal(text, &pending) != nil || len(pending) > 0) {
@@ -77,6 +71,12 @@ func loss(data string) (string, error) {
 	}
 	if _, err := os.Stat(filepath.Join(data, datadir.HandedOver)); !errors.Is(err, fs.ErrNotExist) {
 		return "", err
+	}
+	if _, err := os.Stat(trust.SignerFile(data)); err == nil {
+		return "This machine holds a copy of every saved snapshot, and of the fleet's authority. If it is the last that does, they are gone for good, and every machine must join anew.", nil
+	}
+	if _, err := os.Stat(filepath.Join(data, datadir.Archive)); !errors.Is(err, fs.ErrNotExist) {
+		return "This machine holds a copy of every saved snapshot. If it is the last that does, they are gone for good.", err
 	}
 	var size int64
 	for _, pattern := range sampleFiles {

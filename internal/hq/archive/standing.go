@@ -47,6 +47,16 @@ func (a *Archive) Standings(ctx context.Context) []Standing {
 	return all
 }
 
+// AwaitApplied returns once a machine has applied all that was written before the call, or has failed to answer.
+func (a *Archive) AwaitApplied(ctx context.Context, member ledger.Member) {
+	ctx, cancel := context.WithTimeout(ctx, silence/2)
+	defer cancel()
+	a.standingOf(ctx, member)
+}
+
+// Retired reports whether this machine knows that it has been taken out of headquarters.
+func (a *Archive) Retired() bool { return a.group.Retired() }
+
 func (a *Archive) standingOf(ctx context.Context, member ledger.Member) Standing {
 	if member.Name == a.cfg.Name {
 		own := a.reportSelf(ctx)

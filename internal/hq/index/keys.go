@@ -51,7 +51,7 @@ const (
 	Machines Table = 'm' // name: a headquarters machine's own report.
 	Backups  Table = 'B' // When the last scheduled backup was, and which machine is taking one.
 	Trends   Table = 'T' // Which headquarters machines have all the trends.
-	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided.
+	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided. With "leave", whether the others have its data.
 
 	HookEvents    Table = 'e' // webhook, time, alert id, event: alert ids.
 	HookLinks     Table = 'i' // farm: when its link went down, while webhooks believe that it is.
