@@ -133,7 +133,7 @@ type FarmCoverage struct {
 	Unsure []UnsureInput `json:"unsure,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
 	Unjudged []Span `json:"unjudged,omitempty"`
-	// LostDisks is those of Unjudged in which alerts may have been raised, and lost with every disk that had them.
+	// LostDisks is when alerts may have been raised, and lost with every disk that had them. Unjudged has the parts that no other edge judged.
 	LostDisks []Span `json:"lost_disks,omitempty"`
 	// Predated is set if samples came after the rule's condition began that are dated before it, and so were not judged.
 	Predated *Predated `json:"predated,omitempty"`

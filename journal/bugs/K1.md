@@ -9,7 +9,7 @@ Every other machine has seen exactly what it would have in a run with no fault o
 
 The loss is narrowed already: a notice goes to every edge in reach and to headquarters, and samples that were not acknowledged raise the same alert elsewhere if the gateway sends them again.
 
-**What is said.** Until the ledger has it, the alert says that it may be on one machine only. Once the edge has a new disk, or is retired while down, each rule's coverage lists its time away as `unjudged` and under `lost_disks`.
+**What is said.** Until the ledger has it, the alert says that it may be on one machine only. Once the edge has a new disk, or is retired while down, each rule's coverage lists its time away under `lost_disks`.
 
 **Test.** `TestALoneEdgesLostDiskIsListedWhetherOrNotItHadAnAlert`, in the simulation.
 

@@ -19,7 +19,7 @@ func (a *applier) noteDisk(r *Report) {
 		return
 	}
 	if old, isKnown := a.Disks[r.Edge]; isKnown && old.Born != r.Born {
-		a.loseDisk(old.Heard, a.now)
+		a.loseOneDisk(old.Heard)
 	}
 	if a.Disks == nil {
 		a.Disks = map[string]Disk{}
@@ -30,7 +30,7 @@ func (a *applier) noteDisk(r *Report) {
 // retireDisk is for an edge that is about to leave the view. One that works has shared its alerts.
 func (a *applier) retireDisk(edge string) {
 	if disk, isKnown := a.Disks[edge]; isKnown && a.View.Edges[edge].Role == Down {
-		a.loseDisk(disk.Heard, a.now)
+		a.loseOneDisk(disk.Heard)
 	}
 	delete(a.Disks, edge)
 }
@@ -42,10 +42,25 @@ func (a *applier) noteLostLedger(relay *records.Relay) {
 	}
 }
 
+// loseOneDisk also notes when the others had a quorum, and a copy of all that was acknowledged, and so have judged that.
+func (a *applier) loseOneDisk(heard sample.Time) {
+	const most = 20
+	judged := sample.Spans{}.Add(sample.Span{From: max(heard-unsharedFor, a.standstillsKeptFrom()), To: a.now}).Minus(a.LostDisks)
+	if a.loseDisk(heard, a.now); a.logic < Logic5 || len(a.View.Edges) < 2 {
+		return
+	}
+	for _, still := range a.Standstills {
+		judged = judged.Minus(sample.Spans{still.Span})
+	}
+	a.Outlasted = a.Outlasted.Union(judged)
+	a.Outlasted = a.Outlasted[max(0, len(a.Outlasted)-most):]
+}
+
 // loseDisk adds a span to LostDisks. Beyond a few, the oldest become one.
 func (s *State) loseDisk(heard, until sample.Time) {
 	const most = 10
-	s.LostDisks = s.LostDisks.Union(sample.Spans{}.Add(sample.Span{From: heard - unsharedFor, To: until}))
+	away := sample.Spans{}.Add(sample.Span{From: heard - unsharedFor, To: until})
+	s.LostDisks, s.Outlasted = s.LostDisks.Union(away), s.Outlasted.Minus(away)
 	if len(s.LostDisks) > most {
 		s.LostDisks = s.LostDisks.Add(s.LostDisks[0].Hull(s.LostDisks[1]))
 	}

@@ -48,6 +48,8 @@ type State struct {
 	Joined map[string]sample.Time // When each edge was first in a view.
 	// Retired is when edges were retired.
 	Retired []sample.Time
+	// Outlasted is the parts of LostDisks in which the other edges judged all that was acknowledged.
+	Outlasted sample.Spans `cbor:",omitempty"`
 	// LostDisks is when alerts may have been raised that were only on disks which are lost.
 	LostDisks sample.Spans    `cbor:",omitempty"`
 	Disks     map[string]Disk `cbor:",omitempty"`

@@ -181,6 +181,7 @@ type RuleStatus struct {
 	Since         sample.Time      // When the rule came into force.
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
 	LostDisks     sample.Spans     `cbor:",omitempty"` // When alerts may have been raised that were only on disks which are lost.
+	Outlasted     sample.Spans     `cbor:",omitempty"` // The parts of that in which other edges judged all that was acknowledged.
 	Predated      *Predated        `cbor:",omitempty"`
 	Ambiguous     []Ambiguous      `cbor:",omitempty"`
 }

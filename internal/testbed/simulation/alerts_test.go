@@ -69,10 +69,14 @@ func (a *audit) fetchUnjudged() {
 func (a *audit) takeCoverage(rule int, farm *api.FarmCoverage) {
 	key := [2]int{farm.Farm, rule}
 	a.began[key] = sample.Time(farm.Since)
+	var lostDisks sample.Spans
+	for _, span := range farm.LostDisks {
+		a.checkLostDisk(farm.Farm, spanOf(span))
+		lostDisks = lostDisks.Add(spanOf(span))
+	}
 	for _, span := range farm.Unjudged {
 		switch {
-		case slices.Contains(farm.LostDisks, span):
-			a.checkLostDisk(farm.Farm, spanOf(span))
+		case lostDisks.Covers(spanOf(span)):
 		case isZero(a.holdMB) || !a.mayBeUnheard(farm.Farm, rule).Covers(spanOf(span)):
 			a.unjudged[key] = a.unjudged[key].Add(spanOf(span))
 		}

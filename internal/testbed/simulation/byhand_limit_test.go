@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -34,6 +35,6 @@ func TestRequestsAtSeveralMachinesKeepToTheLimit(t *testing.T) {
 	for group := range 2 {
 		s := small(rawLimit)
 		s.hq = 3
-		wantLimitKept(t, s, group)
+		t.Run(fmt.Sprint(group), func(t *testing.T) { wantLimitKept(t, s, group) })
 	}
 }

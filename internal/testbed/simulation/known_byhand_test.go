@@ -2,7 +2,10 @@
 
 package simulation
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // This is expected to fail: see known/README.md.
 
@@ -10,6 +13,6 @@ func TestKnownTheLimitByHandHoldsWithTheLinkDown(t *testing.T) {
 	for _, groups := range [][]int{{0}, {1}, {0, 1}} {
 		s := small(rawLimit)
 		s.add(away(linkDown, 0, 2_000, 30_000))
-		wantLimitKept(t, s, groups...)
+		t.Run(fmt.Sprint(groups), func(t *testing.T) { wantLimitKept(t, s, groups...) })
 	}
 }

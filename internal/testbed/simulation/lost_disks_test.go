@@ -37,11 +37,12 @@ func (a *audit) checkLostDisk(farm int, span sample.Span) {
 	}
 }
 
-// listsLostDisk wants headquarters and the farm to say that alerts from about one time to another may be lost.
-func listsLostDisk(r *run, from, to sample.Time) {
+// listsLostDisk wants headquarters and the farm to say that alerts from about one time to another may be lost, and whether that went unjudged.
+func listsLostDisk(r *run, from, to sample.Time, isUnjudged bool) {
 	for _, g := range r.groups {
 		got := must.Get(g.api.Rule(r.ctx, 1)).Coverage.Farms[0]
-		if len(got.LostDisks) != 1 || !slices.Contains(got.Unjudged, got.LostDisks[0]) {
+		hasAll := func(s api.Span) bool { return spanOf(s).From <= r.origin+from && r.origin+to <= spanOf(s).To }
+		if len(got.LostDisks) != 1 || isUnjudged && !slices.ContainsFunc(got.Unjudged, hasAll) || !isUnjudged && got.Unjudged != nil {
 			r.Fatalf("group %d has the coverage %+v", g.farm, got)
 		}
 		span := spanOf(got.LostDisks[0])
@@ -76,7 +77,7 @@ func TestALoneEdgesLostDiskIsListedWhetherOrNotItHadAnAlert(t *testing.T) {
 			if len(shown) != alerts || alerts > 0 && !strings.Contains(shown[0].StandingReason, "on one machine only") {
 				r.Errorf("the lone edge showed %+v", shown)
 			}
-			listsLostDisk(r, 20*second, 52*second)
+			listsLostDisk(r, 20*second, 52*second, true)
 		})
 	})
 }
@@ -88,7 +89,7 @@ func TestALostLedgerIsListedWhetherOrNotItHadAnAlert(t *testing.T) {
 			if left := must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{})); len(before) != alerts || len(left) != 0 {
 				r.Errorf("the farm had %+v, and %+v are left", before, left)
 			}
-			listsLostDisk(r, 20*second, 52*second)
+			listsLostDisk(r, 20*second, 52*second, true)
 		})
 	})
 }
@@ -98,5 +99,20 @@ func TestARetirementThatWaitedListsItsDisk(t *testing.T) {
 	s := small(rawLimit)
 	s.edges = 5
 	s.add(away(powerOff, 1, 10_000, 60_000), away(retire, 2, 15_000, 15_000), away(kill, 2, 58_000, 70_000))
-	play(t, s, nil, func(r *run) { listsLostDisk(r, 58*second, 60*second) })
+	play(t, s, nil, func(r *run) { listsLostDisk(r, 58*second, 60*second, false) })
+}
+
+func TestTimeThatTheOthersJudgedIsNotUnjudged(t *testing.T) {
+	for name, faults := range map[string][]fault{
+		"dead":      {away(wipe, 3, 20_000, 52_000)},
+		"cut off":   {away(isolate, 3, 20_000, 51_000), away(wipe, 3, 50_000, 52_000)},
+		"two disks": {away(wipe, 3, 20_000, 52_000), away(wipe, 4, 20_000, 52_000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			s.edges = 5
+			s.add(faults...)
+			playUnchecked(t, s, func(*run) {}, func(r *run) { listsLostDisk(r, 20*second, 52*second, name == "two disks") })
+		})
+	}
 }

@@ -58,7 +58,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var tooOld, unheard, unsure, unjudged, predated, ambiguous []int
+	var tooOld, unheard, unsure, unjudged, lostDisk, predated, ambiguous []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -87,9 +87,14 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			for _, span := range status.LostDisks {
 				one.LostDisks = append(one.LostDisks, serve.SpanOf(span))
 			}
-			one.Unjudged = append(one.Unjudged, one.LostDisks...)
-			if status.Unjudged.Union(status.LostDisks).Meets(lastDay) {
+			lostInput := status.LostDisks.Minus(status.Outlasted)
+			for _, span := range lostInput {
+				one.Unjudged = append(one.Unjudged, serve.SpanOf(span))
+			}
+			if status.Unjudged.Union(lostInput).Meets(lastDay) {
 				unjudged = append(unjudged, farm.ID)
+			} else if status.LostDisks.Meets(lastDay) {
+				lostDisk = append(lostDisk, farm.ID)
 			}
 			for _, a := range status.Ambiguous {
 				one.Ambiguous = append(one.Ambiguous, api.Ambiguous{Span: serve.SpanOf(a.Span), Turbines: a.Turbines})
@@ -132,6 +137,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	}
 	if unjudged != nil {
 		out.Summary += "; in the last day, some input went unjudged on " + api.Numbered("farm", unjudged)
+	}
+	if lostDisk != nil {
+		out.Summary += "; a disk was lost in the last day on " + api.Numbered("farm", lostDisk) + ", with any alert that its edge had raised while cut off"
 	}
 	if predated != nil {
 		out.Summary += "; late samples dated before it began, or before a clear by hand, were not judged on " + api.Numbered("farm", predated) + ", where a clock may be slow"
