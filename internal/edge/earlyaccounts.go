@@ -1,8 +1,15 @@
 package edge
 
 import (
+	"context"
+	"errors"
+	"io/fs"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/datadir"
+	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -36,6 +43,37 @@ func (a *earlyAccounts) latest() heardAccounts {
 
 func (e *Edge) hearConfig(config *records.Config) {
 	e.accounts.early.hear(heardAccounts{config.Version, config.Access})
+}
+
+func (e *Edge) accountsPath() string {
+	return e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Accounts)
+}
+
+// saveEarlyAccounts keeps those that the ledger still lacks, so that a restart brings nobody's access back.
+func (e *Edge) saveEarlyAccounts(ctx context.Context) {
+	for saved := 0; chans.Sleep(ctx, presence.CurrentFor/4); {
+		heard, committed := e.accounts.early.latest(), e.replica.config.Load()
+		if committed == nil || heard.Version <= max(saved, committed.Version) {
+			continue
+		}
+		file, err := durable.Replace(e.opts.FS, e.accountsPath(), marshalSummed(nil, heard))
+		if err == nil && file.Close() == nil { // Health tells of a disk that fails.
+			saved = heard.Version
+		}
+	}
+}
+
+func (e *Edge) loadEarlyAccounts() {
+	var heard heardAccounts
+	data, err := durable.Read(e.opts.FS, e.accountsPath())
+	if err == nil {
+		err = unmarshalSummed(data, &heard)
+	}
+	if err == nil {
+		e.accounts.early.hear(heard)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		e.opts.Log.Error("could not read the accounts that had come with no quorum", "error", err)
+	}
 }
 
 // configInForce returns the ledger's configuration, with the latest accounts that are known. It may be nil.

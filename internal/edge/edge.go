@@ -153,6 +153,7 @@ func Start(opts Options) (*Edge, error) {
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
 	e.replica.showOld()
+	e.loadEarlyAccounts()
 	if err := e.notices.load(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
@@ -164,7 +165,7 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
-		e.runLooks, e.runProofs, e.runAccounts, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
+		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // changeAccess edits the accounts. A token's secret is its name.
@@ -155,6 +156,24 @@ func TestAFarmsWordAloneEndsNoAccount(t *testing.T) {
 				said.Version, said.Access = said.Version+1, emptied.Encode()
 				r.farm(1).running(&said)
 				r.admits("after the farm", "kept")
+			})
+		})
+	}
+}
+
+func TestGoingBackInTimeRevivesNoSession(t *testing.T) {
+	for name, goBack := range map[string]func(*rig){
+		"a backup":     func(r *rig) { r.revokeAndRestore() },
+		"a disk image": func(r *rig) { r.farm(1).running(r.revokeAndPutBack()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, 1, 1, func(r *rig) {
+				r.check(r.any().Write(r.Context(), model.Record{Key: signin.SessionKeys + "c1", Value: []byte{1}}))
+				goBack(r)
+				time.Sleep(10 * time.Second)
+				if left := must.Get(r.any().Scan(signin.SessionKeys, signin.SessionKeys+"~", 1)); len(left) > 0 {
+					r.Errorf("it has %v", left)
+				}
 			})
 		})
 	}

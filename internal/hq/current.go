@@ -84,7 +84,7 @@ func (h *HQ) Current(ctx context.Context) error {
 			return h.whyCatchingUp()
 		}
 		// A lone machine has all that there is, and people must be able to reach it to make room.
-		if h.provedWithin(currentFor) || len(h.archive.Members()) == 1 {
+		if h.provedWithin(currentFor) || len(h.archive.Members()) == 1 && h.votes() && !h.archive.Retired() {
 			return nil
 		}
 		if !h.provedWithin(currentFor+electionPatience) || !chans.Sleep(ctx, watchEvery) {

@@ -11,7 +11,8 @@ const (
 	Log         = "log"
 	Notices     = "notices"
 	Diary       = "diary"
-	Shelves     = "shelves" // Of a ledger that has been dropped, until the next one has them.
+	Shelves     = "shelves"  // Of a ledger that has been dropped, until the next one has them.
+	Accounts    = "accounts" // That headquarters sent while the ledger could not take them.
 	// HandedOver says that a machine was retired after the others had been shown to have its data.
 	HandedOver = "handed-over"
 
@@ -23,7 +24,7 @@ const (
 
 // All lists every name.
 func All() []string {
-	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Diary, Shelves, HandedOver, OldSamples)
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Diary, Shelves, Accounts, HandedOver, OldSamples)
 }
 
 // Alerts lists the files with alerts that the farm's ledger lacks.

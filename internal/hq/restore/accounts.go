@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // A backup lacks the revocations that came after it. So headquarters refuses its accounts until
@@ -34,6 +35,7 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 		return err
 	}
 	state.Doubt(sample.Forever)
+	endSessions(b)
 	for _, r := range self.Revoked {
 		state.KeepRevoked(r)
 	}
@@ -42,6 +44,11 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 	}
 	index.Set(b, index.Access.Key(), state.Encode())
 	return nil
+}
+
+// endSessions signs everybody out, and ends the sign-in links, since nothing shows which had ended.
+func endSessions(b *archive.Batch) {
+	b.Clear = append(b.Clear, archive.Prefix(index.Web.Named(signin.SessionKeys)))
 }
 
 // MendAccess adds to a batch what a farm knows of the changes of access that headquarters has lost, and makes those of the policy.
@@ -69,6 +76,7 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 	before := ours.Encode()
 	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image.
 		ours.Doubt(theirs.Seal.At)
+		endSessions(b)
 		doubtPolicy(policy, theirs.Seal.At)
 	}
 	if ours.Narrow(farm, theirs, isProven); ours.Doubted != 0 {
