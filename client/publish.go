@@ -210,6 +210,7 @@ func (p *Publisher) AddTable(s SensorSet, start time.Time, step time.Duration, v
 func (p *Publisher) Lose(s SensorSet, n uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	s.use()
 	for i := range s.Count {
 		s.sensor(i).lose(n)
 	}
@@ -219,6 +220,7 @@ func (s SensorSet) sensor(i int) *pendingSensor { return &s.kind.sensors[s.first
 
 // admit checks rows from one source time to another.
 func (p *Publisher) admit(s SensorSet, from, to sample.Time) error {
+	s.use()
 	err := p.observe(from, to, s.kind.latest(s.first, s.Count), false)
 	if err == nil && p.pending.size > maxPending {
 		err = ErrNotFlushed

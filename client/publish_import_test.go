@@ -15,14 +15,19 @@ import (
 
 // replaceOil imports a catalogue in which the oil temperature has a new id.
 func (p *probe) replaceOil(change func(*catalog.Kind)) sample.KindID {
+	return p.replace(oilTemp, change)
+}
+
+func (p *probe) replace(kind sample.KindID, change func(*catalog.Kind)) sample.KindID {
 	cat := catalog.Reference(1, 3)
-	heir := cat.Kinds[oilTemp]
+	cat.Kinds = slices.Clone(p.site.Catalog().Kinds)
+	heir := cat.Kinds[kind]
 	heir.ID = sample.KindID(len(cat.Kinds))
 	change(&heir)
 	cat.Version, cat.Kinds = cat.Version+1, append(cat.Kinds, heir)
 	for i := range cat.Models {
 		m := &cat.Models[i]
-		m.Kinds = append(slices.DeleteFunc(slices.Clone(m.Kinds), func(id sample.KindID) bool { return id == oilTemp }), heir.ID)
+		m.Kinds = append(slices.DeleteFunc(slices.Clone(m.Kinds), func(id sample.KindID) bool { return id == kind }), heir.ID)
 	}
 	p.site.SetCatalog(cat)
 	return heir.ID
@@ -116,4 +121,64 @@ func TestAChangeOfUnitIsToldAfterARenameToo(t *testing.T) {
 			p.Errorf("in the old unit: %v", err)
 		}
 	})
+}
+
+func TestOnlyTheLastIDOfASwitchIsRestated(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		const pump = 2
+		name := p.site.Catalog().Kinds[pump].Name
+		report := func(set SensorSet, value float64) {
+			must(p.T, p.Add(set, time.Now().Add(time.Millisecond), value))
+			p.send(5*time.Second + 3*tenth)
+		}
+		old, _ := p.Sensors(name)
+		report(old, 1)
+		heir := p.replace(pump, func(k *catalog.Kind) { k.Component = "drivetrain" })
+		p.send(time.Second)
+		renewed, _ := p.Sensors(name)
+		for i, set := range []SensorSet{renewed, old} {
+			report(set, float64(2+i))
+			var values []float64
+			for r := range sample.Runs(p.site.Read(1, heir, sample.Span{From: sample.Now() - 4*sample.Second, To: sample.Now()}).Runs) {
+				for _, point := range r.AppendPoints(nil, 0) {
+					values = append(values, point.Value)
+				}
+			}
+			if !slices.Equal(slices.Compact(values), []float64{float64(2 + i)}) {
+				p.Errorf("after %d was reported, it reads %v", 2+i, values)
+			}
+		}
+	})
+}
+
+func TestABacklogIsTakenByTheCatalogueOfItsTime(t *testing.T) {
+	for name, change := range map[string]func(*probe){
+		"another unit": func(p *probe) { p.replaceOil(func(k *catalog.Kind) { k.Unit = "°F" }) },
+		"no sensor": func(p *probe) {
+			p.replaceOil(func(k *catalog.Kind) { k.Name, k.Tags, k.Aliases = "cellar damp", nil, nil })
+		},
+		"no turbine": func(p *probe) {
+			cat := catalog.Reference(1, 3)
+			cat.Version, cat.Farms[0].Turbines = cat.Version+1, cat.Farms[0].Turbines[1:]
+			p.site.SetCatalog(cat)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withProbe(t, PublishOptions{}, func(p *probe) {
+				pause := func(paused bool) {
+					for _, host := range p.site.Hosts {
+						host.Pause(paused)
+					}
+				}
+				pause(true)
+				p.send(3 * time.Second)
+				p.site.Formers.Store(&[]catalog.Former{{Catalog: p.site.Catalog(), Through: sample.Now()}})
+				change(p)
+				pause(false)
+				time.Sleep(10 * time.Second)
+				p.site.SetCatalog(p.site.Former()[0].Catalog) // To read by.
+				p.expectAll(0)
+			})
+		})
+	}
 }

@@ -34,6 +34,7 @@ type pendingKind struct {
 	incarnation uint32
 	// hasOtherUnit says that an import has changed the unit that the program was told.
 	hasOtherUnit bool
+	hasTwins     bool
 	sensors      []pendingSensor
 	points       [][]sample.Point // Loose samples, by sensor.
 	loose        bool
@@ -49,6 +50,7 @@ type pendingSensor struct {
 	knownFrom uint64
 	// unheard says that its source has been silent since its last report.
 	unheard bool
+	twins   *twins // Nil if it has had one id.
 }
 
 // lose skips the numbers of some samples.
@@ -84,8 +86,9 @@ func (p *pendingSamples) kind(k *catalog.Kind, known *knownSensors) *pendingKind
 	}
 	have := p.kinds[i]
 	have.onChange, have.was = k.OnChange, *k
-	for len(have.sensors) < k.Count {
-		have.sensors, have.points = append(have.sensors, pendingSensor{}), append(have.points, nil)
+	if more := k.Count - len(have.sensors); more > 0 {
+		have.sensors, have.points = append(have.sensors, make([]pendingSensor, more)...), append(have.points, make([][]sample.Point, more)...)
+		p.findTwins(have, known)
 	}
 	return have
 }
@@ -263,7 +266,7 @@ func (p *pendingSamples) restate(batch []byte, k *pendingKind, end sample.Time) 
 	}
 	for i := range k.sensors {
 		s := &k.sensors[i]
-		known := s.held.Time != 0 && s.held.Seq >= s.knownFrom && !s.unheard
+		known := s.held.Time != 0 && s.held.Seq >= s.knownFrom && !s.unheard && k.speaksFor(s)
 		if known && end-s.held.Time >= column.RestateEvery {
 			s.held = column.Restate(s.held, end)
 			k.points[i] = append(k.points[i], s.held)

@@ -24,7 +24,7 @@ func (c *Catalog) Forerunners(id sample.KindID) (list []Forerunner) {
 		}
 		places := make([]int, k.Count)
 		for sensor := range places {
-			places[sensor] = k.placeIn(old, sensor)
+			places[sensor] = k.PlaceIn(old, sensor)
 		}
 		if slices.Max(places) >= 0 {
 			list = append(list, Forerunner{old.ID, places})
@@ -33,8 +33,8 @@ func (c *Catalog) Forerunners(id sample.KindID) (list []Forerunner) {
 	return list
 }
 
-// placeIn returns a sensor's index in another kind, or -1. Tags decide where both have them, and else names do.
-func (k *Kind) placeIn(old *Kind, sensor int) int {
+// PlaceIn returns a sensor's index in another kind, or -1. Tags decide where both have them, and else names do.
+func (k *Kind) PlaceIn(old *Kind, sensor int) int {
 	if len(k.Tags) > 0 && len(old.Tags) > 0 {
 		return slices.IndexFunc(old.Tags, func(tag string) bool { return strings.EqualFold(tag, k.Tags[sensor]) })
 	}

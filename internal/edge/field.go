@@ -26,7 +26,7 @@ func (e *Edge) startField(ctx context.Context) error {
 		Outdated: e.hasMissedAnImport,
 		Stalls:   &e.stalls,
 		Dropped:  func() catalog.Dropped { return e.table.Load().Dropped },
-		Former:   func() []catalog.Former { return e.table.Load().Former },
+		Former:   sink{e}.Former,
 	})
 	e.inputs, e.readers.Inputs = inputs, inputs
 	e.work.Go(func() { e.runNotes(ctx) })

@@ -41,6 +41,8 @@ func (s sink) Catalog() *catalog.Catalog {
 	return nil
 }
 
+func (s sink) Former() []catalog.Former { return s.table.Load().Former }
+
 func (s sink) Healthy() bool {
 	table := s.table.Load()
 	return table != nil && table.Member.Role != state.Down && s.verdict().InTouch

@@ -40,6 +40,7 @@ type checker struct {
 	through sample.Time                 // The end of the last batch; zero before the first.
 	kinds   []progress                  // By id. One that is not the source's has no sensors.
 	former  func(sample.KindID) *former // May be nil.
+	leases  map[sample.KindID]lease
 	// sent has the kinds of the last batch's runs.
 	sent []sample.KindID
 }
@@ -101,6 +102,8 @@ func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batch
 		var heirs []sample.Run
 		if !isWhole {
 			heirs, isWhole = c.heirsOf(&r)
+			then := c.leases[r.Kind]
+			isWhole = isWhole || r.Start <= then.through && r.First+r.Sensors <= then.sensors
 		}
 		if !isWhole && stray == nil {
 			stray = batchproto.Errorf(batchproto.CodeUnknownSensor,

@@ -103,6 +103,9 @@ type gateway struct {
 	refill     *refill // Nil unless it answers recalls.
 	batches    int
 	complained sample.Time
+	// gone, if set, refuses the batches from goneAt on, when an import took the source out.
+	gone   error
+	goneAt sample.Time
 
 	started   time.Time
 	heartbeat *time.Timer
@@ -222,10 +225,16 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 
 func (g *gateway) welcome(cat *catalog.Catalog) error {
 	kinds, err := g.source.Kinds(cat, g.Farm)
-	if err != nil {
+	if errors.Is(err, ErrNotReady) {
 		return sinkError(err)
 	}
-	g.catalog = cat
+	formers := g.sink.Former()
+	if g.gone = err; err != nil {
+		if kinds, g.goneAt = g.source.lastKinds(formers, g.Farm); g.goneAt == 0 {
+			return err
+		}
+	}
+	g.catalog, g.checker.leases = cat, g.source.leases(formers, g.Farm)
 	g.checker.setKinds(kinds)
 	g.checker.former = g.source.formerKinds(cat, g.Farm)
 	var ids []sample.KindID
@@ -254,6 +263,9 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 	b, err := batchproto.ParseBatch(body)
 	if err != nil {
 		return err
+	}
+	if g.gone != nil && b.Span.From >= g.goneAt {
+		return g.gone
 	}
 	now := sample.Now()
 	stray, refusal := g.checker.check(&b, now)

@@ -26,6 +26,8 @@ type Sink interface {
 	Notes
 	// Catalog is nil until headquarters has sent one.
 	Catalog() *catalog.Catalog
+	// Former lists the earlier catalogues whose times are still judged, oldest first. It needs a catalogue.
+	Former() []catalog.Former
 	// Healthy is false while this machine is out of touch with most of its farm.
 	// A gateway should then prefer another, and stay only if there is none.
 	Healthy() bool

@@ -22,6 +22,8 @@ import (
 type Log struct {
 	t       testing.TB
 	catalog atomic.Pointer[catalog.Catalog]
+	// Formers, if set, has the earlier catalogues that batch gateways are served by.
+	Formers atomic.Pointer[[]catalog.Former]
 	// Discard, set before use, keeps no entries. It is for benchmarks.
 	Discard bool
 	// Slow, set before use, is how far the edges' clocks are behind the farm's.
@@ -53,6 +55,14 @@ func (l *Log) SetCatalog(cat *catalog.Catalog) { l.catalog.Store(cat) }
 
 // Catalog implements field.Sink.
 func (l *Log) Catalog() *catalog.Catalog { return l.catalog.Load() }
+
+// Former implements ingest.Sink.
+func (l *Log) Former() []catalog.Former {
+	if list := l.Formers.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
 
 // Healthy implements field.Sink.
 func (l *Log) Healthy() bool { return !l.NoQuorum.Load() }

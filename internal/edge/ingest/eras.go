@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A backlog is taken by the catalogue of its time, since that is what the rules and snapshots of that time read.
+
+// lease is until when a source had a kind, with how many sensors.
+type lease struct {
+	sensors int
+	through sample.Time
+}
+
+// leases returns those that some former catalogues give a source.
+func (s Source) leases(formers []catalog.Former, farm int) map[sample.KindID]lease {
+	leases := map[sample.KindID]lease{}
+	for _, era := range formers {
+		kinds, _ := s.Kinds(era.Catalog, farm) // It has none in a catalogue that lacks it.
+		for i := range kinds {
+			leases[kinds[i].ID] = lease{kinds[i].Count, era.Through}
+		}
+	}
+	return leases
+}
+
+// lastKinds is Kinds by the last former catalogue that has the source. It returns the end of that one too, or zero.
+func (s Source) lastKinds(formers []catalog.Former, farm int) (_ []catalog.Kind, through sample.Time) {
+	for _, era := range slices.Backward(formers) {
+		if kinds, err := s.Kinds(era.Catalog, farm); err == nil {
+			return kinds, era.Through
+		}
+	}
+	return nil, 0
+}
