@@ -31,3 +31,7 @@ An entry that a taker logged under the old id alone, just before it heard of the
 That a gap of 33 ms after the import was a straggler's: it was the time to the first sample under the new id, which now gets the last ones before it too.
 
 **Not chosen.** Handing the wait for clearing to the new task through the ledger, which leaves holds and windows broken. Having stages read both ids, which every record, export and seal would have to follow.
+
+**What the fix broke.** At first it matched the sensors' names anew at every read, under a lane's lock. After an import that replaced 57 sets, the audit's farm stalled. That is now done once for each routing.
+
+**Also found by** independent tests of the core and of what people are shown, as a lost `for`.

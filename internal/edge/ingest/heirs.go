@@ -25,7 +25,7 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 		if have || int(id) >= len(cat.Kinds) || cat.Has(turbine, id) {
 			return f
 		}
-		heirs := series.HeirsOf(cat, id, cat.Models[turbine.Model].Kinds)
+		heirs := series.HeirsOf(cat, []sample.KindID{id}, cat.Models[turbine.Model].Kinds)[id]
 		for i, heir := range heirs {
 			was, is := &cat.Kinds[id], &cat.Kinds[heir.Kind]
 			if !s.has(was.Component) && !s.has(is.Component) {

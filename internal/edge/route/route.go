@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -49,6 +50,8 @@ type Table struct {
 	OnTheClock map[sample.Group]bool
 	// Stages is where the prefixes of the rules that are split run.
 	Stages map[StageID]*Stage
+
+	successions func() map[sample.Group][]series.Succession
 }
 
 // Lane is where some kinds of a turbine are kept, and where their source stages run.
@@ -79,6 +82,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
 		OnTheClock: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
+	t.successions = sync.OnceValue(t.findSuccessions)
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])
 	}

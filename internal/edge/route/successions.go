@@ -1,53 +1,76 @@
 package route
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Successions returns the imports that have given a turbine a kind, newest first.
-func (t *Table) Successions(g sample.Group) (list []series.Succession) {
+func (t *Table) Successions(g sample.Group) []series.Succession {
 	if len(t.Imports) == 0 {
 		return nil
 	}
-	var after sample.Kinds
-	if turbine := t.Catalog.Farm(t.Farm).Turbine(g.Turbine); turbine != nil {
-		after = sample.KindsOf(t.Catalog.Models[turbine.Model].Kinds...)
-	}
-	until := sample.Forever
-	for _, imported := range slices.Backward(t.Imports) {
-		before, changed := imported.Turbines[g.Turbine]
-		if !changed {
-			continue
-		}
-		switch had, has := before.Kinds.Has(g.Kind), after.Has(g.Kind); {
-		case has && !had:
-			list = append(list, series.Succession{Kind: g.Kind, Span: sample.Span{To: imported.At}, Until: until, From: t.forerunners(g, before.Kinds, after)})
-		case had && !has:
-			if until = imported.At; list != nil {
-				list[len(list)-1].Span.From = until
-			}
-		}
-		after = before.Kinds
-	}
-	return list
+	return t.successions()[g]
 }
 
-// forerunners takes a turbine's kinds before and after an import. It returns those whose values mean the same as a group's.
-func (t *Table) forerunners(g sample.Group, before, after sample.Kinds) (list []series.Forerunner) {
-	known := func(kinds sample.Kinds) []sample.KindID { // Headquarters may have gone back to an earlier catalogue.
-		return slices.DeleteFunc(slices.Collect(kinds.All()), func(id sample.KindID) bool { return int(id) >= len(t.Catalog.Kinds) })
-	}
-	for _, gone := range known(before.Minus(after)) {
-		shape, heirs := t.Shape(sample.Group{Turbine: g.Turbine, Kind: gone}), series.HeirsOf(t.Catalog, gone, known(after.Minus(before)))
-		maps.DeleteFunc(heirs, func(_ int, heir catalog.Sensor) bool { return heir.Kind != g.Kind })
-		if len(heirs) > 0 && shape.OnChange == t.Catalog.Kinds[g.Kind].OnChange {
-			list = append(list, series.Forerunner{Shape: shape, Heirs: heirs})
+func (t *Table) findSuccessions() map[sample.Group][]series.Succession {
+	all, fitted, lost := map[sample.Group][]series.Succession{}, map[int]sample.Kinds{}, map[sample.Group]sample.Time{}
+	matched := map[[2]sample.Kinds]map[sample.KindID][]series.Forerunner{} // Most turbines change alike, and matching names is slow.
+	if farm := t.Catalog.Farm(t.Farm); farm != nil {
+		for _, turbine := range farm.Turbines {
+			fitted[turbine.ID] = sample.KindsOf(t.Catalog.Models[turbine.Model].Kinds...)
 		}
 	}
-	return list
+	for _, imported := range slices.Backward(t.Imports) {
+		for turbine, before := range imported.Turbines {
+			gone, added := before.Kinds.Minus(fitted[turbine]), fitted[turbine].Minus(before.Kinds)
+			change := [2]sample.Kinds{gone, added}
+			if matched[change] == nil && gone != "" {
+				matched[change] = t.forerunners(series.HeirsOf(t.Catalog, t.known(gone), t.known(added)))
+			}
+			for kind := range added.All() {
+				g, from := sample.Group{Turbine: turbine, Kind: kind}, slices.Clone(matched[change][kind])
+				for i := range from {
+					from[i].Shape = t.Shape(sample.Group{Turbine: turbine, Kind: from[i].Shape.Kind})
+				}
+				all[g] = append(all[g], series.Succession{Kind: kind, Span: sample.Span{To: imported.At}, Until: cmp.Or(lost[g], sample.Forever), From: from})
+			}
+			for kind := range gone.All() {
+				g := sample.Group{Turbine: turbine, Kind: kind}
+				if lost[g] = imported.At; all[g] != nil {
+					all[g][len(all[g])-1].Span.From = imported.At
+				}
+			}
+			fitted[turbine] = before.Kinds
+		}
+	}
+	return all
+}
+
+// known lists those of some kinds that the catalogue has. Headquarters may have gone back to an earlier one.
+func (t *Table) known(kinds sample.Kinds) []sample.KindID {
+	return slices.DeleteFunc(slices.Collect(kinds.All()), func(id sample.KindID) bool { return int(id) >= len(t.Catalog.Kinds) })
+}
+
+// forerunners takes the heirs of the kinds that a turbine has lost. It returns, by new kind, those whose values mean the same.
+func (t *Table) forerunners(heirs map[sample.KindID]series.Heirs) map[sample.KindID][]series.Forerunner {
+	from := map[sample.KindID][]series.Forerunner{}
+	for _, gone := range slices.Sorted(maps.Keys(heirs)) {
+		shape, shares := t.Shape(sample.Group{Kind: gone}), map[sample.KindID]series.Heirs{}
+		for i, heir := range heirs[gone] {
+			if shape.OnChange != t.Catalog.Kinds[heir.Kind].OnChange {
+				continue
+			}
+			if shares[heir.Kind] == nil {
+				shares[heir.Kind] = series.Heirs{}
+				from[heir.Kind] = append(from[heir.Kind], series.Forerunner{Shape: shape, Heirs: shares[heir.Kind]})
+			}
+			shares[heir.Kind][i] = heir
+		}
+	}
+	return from
 }

@@ -9,19 +9,21 @@ import (
 // Heirs has, by index, the sensors that have taken the place of one kind's, with the same unit.
 type Heirs map[int]catalog.Sensor
 
-// HeirsOf takes a kind that a turbine has lost, and those that it had afterwards, in rising order.
-func HeirsOf(cat *catalog.Catalog, gone sample.KindID, fitted []sample.KindID) Heirs {
-	all := Lineages{lines: map[records.SensorID]lineage{}, kinds: map[sample.KindID]*catalog.Kind{}}
-	for i := range cat.Kinds[gone].Count {
-		was := tenure{Kind: &cat.Kinds[gone], index: uint16(i)}
-		all.lines[was.sensor()] = lineage{was}
+// HeirsOf takes some kinds that a turbine has lost, and those that it had afterwards, in rising order. It returns each one's heirs.
+func HeirsOf(cat *catalog.Catalog, gone, fitted []sample.KindID) map[sample.KindID]Heirs {
+	all, heirs := Lineages{lines: map[records.SensorID]lineage{}, kinds: map[sample.KindID]*catalog.Kind{}}, map[sample.KindID]Heirs{}
+	for _, kind := range gone {
+		heirs[kind] = Heirs{}
+		for i := range cat.Kinds[kind].Count {
+			was := tenure{Kind: &cat.Kinds[kind], index: uint16(i)}
+			all.lines[was.sensor()] = lineage{was}
+		}
 	}
 	then := &catalog.Catalog{Kinds: cat.Kinds, Models: []catalog.Model{{Kinds: fitted}}}
 	all.add(catalog.Former{Catalog: then, Through: sample.Forever}, &catalog.Turbine{})
-	heirs := Heirs{}
 	for _, line := range all.lines {
 		if was, is := line[0], line.last(); len(line) > 1 && was.Unit == is.Unit {
-			heirs[int(was.index)] = catalog.Sensor{Kind: is.ID, Index: int(is.index)}
+			heirs[was.ID][int(was.index)] = catalog.Sensor{Kind: is.ID, Index: int(is.index)}
 		}
 	}
 	return heirs

@@ -31,28 +31,36 @@ func (s *Succession) IsMissedBy(e *log.Entry) bool {
 		slices.ContainsFunc(s.From, func(from Forerunner) bool { return e.Kinds.Has(from.Shape.Kind) })
 }
 
-// AppendInherited appends an entry that has another's periodic samples under their new ids, if there are any.
-func (s *Succession) AppendInherited(entries []log.Entry, e *log.Entry) []log.Entry {
+// Inherited returns an entry that has another's periodic samples under the new ids which it misses. That may have no data.
+func Inherited(e *log.Entry, successions []Succession) log.Entry {
 	heir := log.Entry{
-		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & log.Recalled, Paced: e.Paced, Arrived: e.Arrived,
-		Span: e.Span, Before: e.Before, Timing: e.Timing, Kinds: sample.KindsOf(s.Kind),
+		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & log.Recalled, Paced: e.Paced, Arrived: e.Arrived, Span: e.Span, Before: e.Before, Timing: e.Timing,
 	}
+	for i := range successions {
+		if s := &successions[i]; s.IsMissedBy(e) {
+			if data := s.dataOf(e); data != nil {
+				heir.Kinds, heir.Data = heir.Kinds.Or(sample.KindsOf(s.Kind)), append(heir.Data, data...)
+			}
+		}
+	}
+	return heir
+}
+
+// dataOf returns an entry's samples of the forerunners, as the kind's.
+func (s *Succession) dataOf(e *log.Entry) (data []byte) {
 	for kind, section := range e.Sections() {
 		i := slices.IndexFunc(s.From, func(from Forerunner) bool { return from.Shape.Kind == kind })
 		switch {
 		case i < 0:
 		case e.Form == log.Batch:
-			heir.Data = s.From[i].Heirs.appendRuns(heir.Data, section, e.Span)
+			data = s.From[i].Heirs.appendRuns(data, section, e.Span)
 		default:
 			if readings := s.From[i].Heirs.readings(log.SectionBody(section), s.Span.To); readings != nil {
-				heir.Data = log.AppendSection(heir.Data, s.Kind, AppendReadings(nil, readings))
+				data = log.AppendSection(data, s.Kind, AppendReadings(nil, readings))
 			}
 		}
 	}
-	if heir.Data == nil {
-		return entries
-	}
-	return append(entries, heir)
+	return data
 }
 
 // readings returns a section's samples as the heirs'. It leaves out those that an edge read by the old sheets after the import, which may be of other registers.

@@ -68,11 +68,13 @@ func (s *Stages) passOnStragglers(ctx context.Context) {
 }
 
 func (l *lane) inheritedFrom(all *stragglers) (entries []log.Entry) {
+	query := log.Query{Turbine: l.turbine, Span: all.due}
 	for _, s := range all.successions {
-		for _, e := range l.Keeper.Local(log.Query{Turbine: l.turbine, Kinds: s.Kinds(), Span: all.due}).Entries {
-			if s.IsMissedBy(&e) {
-				entries = s.AppendInherited(entries, &e)
-			}
+		query.Kinds = query.Kinds.Or(s.Kinds())
+	}
+	for _, e := range l.Keeper.Local(query).Entries {
+		if heir := series.Inherited(&e, all.successions); heir.Data != nil {
+			entries = append(entries, heir)
 		}
 	}
 	return entries
