@@ -27,6 +27,16 @@ func (s *Sensor) isFreed(doubt *Notice, t sample.Time) bool {
 	return slices.ContainsFunc(s.notices.through(t).after(doubt.From), func(n Notice) bool { return n.Kind == Unbind && n.ends(doubt) })
 }
 
+// StandingBirth returns when a gateway last vouched for the sensor up to a time, or zero if a Doubt about that had arrived by then.
+func (s *Sensor) StandingBirth(gateway uint32, t sample.Time) sample.Time {
+	own := s.ofGateway(gateway)
+	born := own.AffirmedAt(t + 1)
+	if slices.ContainsFunc(own.notices, func(n Notice) bool { return n.Kind == Doubt && n.isOf(gateway, born) && n.Arrived <= t }) {
+		return 0
+	}
+	return born
+}
+
 // Connection is one that has vouched for a value, which no Doubt has followed.
 type Connection struct {
 	// Taker is the process that has it.

@@ -1,7 +1,6 @@
 package field
 
 import (
-	"context"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -233,10 +231,8 @@ func (w *Write) names(s *Sender, l look) series.Names {
 	if names, ok := s.looks[l]; ok {
 		return names
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
-	defer cancel()
 	span := sample.Span{From: max(l.from, w.Arrived-resentWithin), To: sample.Forever}
-	entries := w.in.Sink.Gather(ctx, log.Query{Turbine: l.group.Turbine, Kinds: sample.KindsOf(l.group.Kind), Span: span})
+	entries := w.look(l.group.Turbine, sample.KindsOf(l.group.Kind), span)
 	s.looks[l] = series.NamesIn(entries, l.group.Kind, s.client)
 	return s.looks[l]
 }

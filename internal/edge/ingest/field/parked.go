@@ -121,10 +121,10 @@ func (w *Write) parkedEntries() (entries []log.Entry) {
 
 // Unpark calls add with each of a device's parked samples, in order of arrival, and a write that has room for it.
 // They stay parked until each is done, and all those writes are on two disks.
-func (w *Write) Unpark(device string, add func(*Write, Parked) (isDone bool)) {
+func (w *Write) Unpark(device string, add func(*Write, Parked) (isDone bool)) (isWhole bool) {
 	key, at := w.whereParked(device)
 	if len(at.Arrived) == 0 {
-		return
+		return true
 	}
 	into, isWhole := w, w.in.Sink.Healthy()
 	commit := func() {
@@ -149,6 +149,7 @@ func (w *Write) Unpark(device string, add func(*Write, Parked) (isDone bool)) {
 	if commit(); isWhole {
 		w.parking.unparked = append(w.parking.unparked, key)
 	}
+	return isWhole
 }
 
 // parkedIn returns those that arrived in a span. It reports false if an edge has hung.

@@ -2,13 +2,11 @@ package field
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -116,9 +114,7 @@ func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 		l := look{g, back}
 		latest, hasLooked := w.sender.replays.latest[l]
 		if !hasLooked {
-			ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
-			entries := w.in.Sink.Gather(ctx, log.Query{Turbine: g.Turbine, Kinds: sample.KindsOf(g.Kind), Span: sample.Span{From: w.Arrived - back, To: w.Arrived}})
-			cancel()
+			entries := w.look(g.Turbine, sample.KindsOf(g.Kind), sample.Span{From: w.Arrived - back, To: w.Arrived})
 			latest = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Count, OnChange: kind.OnChange})
 			w.sender.replays.latest[l] = latest
 		}

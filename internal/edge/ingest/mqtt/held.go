@@ -148,11 +148,11 @@ func (n *edgeNode) holder(w *field.Write, place int, t topic, d *device) func(*m
 	}
 }
 
-// release adds what any connection has parked for a device that has just been born.
-func (n *edgeNode) release(w *field.Write, t topic, d *device) {
+// release adds what any connection has parked for a device that has just been born, and reports whether all could be read.
+func (n *edgeNode) release(w *field.Write, t topic, d *device) (isWhole bool) {
 	h := n.held[t.device]
-	d.unpark(w, t, sync.OnceValue(d.byMeaning), h != nil && h.unbroken)
 	delete(n.held, t.device)
+	return d.unpark(w, t, sync.OnceValue(d.byMeaning), h != nil && h.unbroken)
 }
 
 // releaseDead is releaseUnborn for each of a node's devices that has died with data parked.
@@ -180,16 +180,17 @@ func releaseUnborn(w *field.Write, t topic, bdSeq uint64) {
 }
 
 // unpark is told whether no message is missing since the last that was parked. What only a birth could name waits for one.
-func (d *device) unpark(w *field.Write, t topic, byMeaning func() map[uint32]*declared, isUnbroken bool) {
+func (d *device) unpark(w *field.Write, t topic, byMeaning func() map[uint32]*declared, isUnbroken bool) (isWhole bool) {
 	var newest sample.Time
-	w.Unpark(t.source(), func(w *field.Write, s field.Parked) (isDone bool) {
+	var hasRefused bool
+	isWhole = w.Unpark(t.source(), func(w *field.Write, s field.Parked) (isDone bool) {
 		if s.Form&followsGap != 0 && newest != 0 && newest < s.Time {
 			d.doubt(w, noPacket, field.LostAfter, newest)
 		}
 		newest = max(newest, s.Time)
 		of := byMeaning()[s.Sensor]
 		if of == nil {
-			if d.born {
+			if hasRefused = true; d.born {
 				w.Malformed(noPacket, errOtherAliases)
 			}
 			return d.born
@@ -205,4 +206,5 @@ func (d *device) unpark(w *field.Write, t topic, byMeaning func() map[uint32]*de
 	if newest != 0 && !isUnbroken {
 		d.doubt(w, noPacket, field.LostAfter, newest)
 	}
+	return isWhole && !hasRefused
 }

@@ -5,6 +5,8 @@ package mqtt
 import (
 	"testing"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // These are expected to fail: see known/README.md.
@@ -31,6 +33,19 @@ func TestKnownDataAfterALostBirthIsNotAnotherSensors(t *testing.T) {
 		}
 		if n := len(b.farm.Points(1, power, 0)); n != 1 {
 			t.Errorf("%d of the wind's samples are kept as power", n-1)
+		}
+	})
+}
+
+func TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove(t *testing.T) {
+	onBench(t, func(b *bench) {
+		for range 2 {
+			b.bridgeMoves()
+			b.deliver(packet{topic: "spBv1.0/farm/NBIRTH/T1", qos: 1, payload: wholeMetric("stop command", nowMillis(), 1)})
+			b.die(b.session)
+		}
+		if b.farm.Value(stopCommand, b.connected-sample.Second) == "?" {
+			t.Error("the switch is unknown during the move")
 		}
 	})
 }

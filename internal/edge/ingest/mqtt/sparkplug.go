@@ -39,8 +39,10 @@ type sparkplug struct {
 	measured   bool        // A timestamp has been read as it came, so that ahead is all of the clock's error.
 	// tellsRefusals says that the client hears of it if the message in hand is refused.
 	tellsRefusals bool
-	filters       []string    // The client's, when that came.
-	standing      sample.Time // This edge's, when it was last looked at.
+	// isRelayed says that a bridge has sent that, and will again unless it is acknowledged. isResent says that it may have before.
+	isRelayed, isResent bool
+	filters             []string    // The client's, when that came.
+	standing            sample.Time // This edge's, when it was last looked at.
 }
 
 type edgeNode struct {
@@ -61,6 +63,10 @@ type edgeNode struct {
 	suspended sample.Time
 	isDeaf    bool
 	stamps    stamps
+	// These are for one behind a bridge, and may be nil.
+	resumed  *resumption
+	handover *field.Handover
+	numbers  *field.Numbers
 }
 
 type device struct {
@@ -142,8 +148,17 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped, node.isDeaf = true, false, false, false
 		node.bdSeq, node.seq, node.newest = m.bdSeq(), uint8(m.seq), int64(uint8(m.seq))
+		node.handover, node.numbers = node.handOver(w, t), nil
 	} else {
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
+	}
+	if isData := strings.HasSuffix(t.typ, "DATA"); isData && node.heard == 0 && sp.isRelayed {
+		node.resumed = &resumption{uint8(m.seq), sp.isResent}
+	} else if !isData {
+		node.resumed = nil
+	}
+	if t.typ == "DDEATH" {
+		node.handover = nil
 	}
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
 		node.backdate(w, place, d, timeOf(m.millis))
@@ -153,10 +168,16 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	if t.typ == "DBIRTH" || t.typ == "DDEATH" {
 		sp.forget(w, place, node, t.device)
 	}
-	if t.typ == "DDEATH" {
-		return nil
+	if t.typ != "DDEATH" {
+		err = sp.readMetrics(w, place, t, node, &m)
 	}
-	return sp.readMetrics(w, place, t, node, &m)
+	if _, isRefused := w.ProblemAt(place); isRefused || err != nil {
+		node.resumed = nil
+	}
+	if node.numbers != nil && sp.isRelayed {
+		w.AddNumber(node.numbers, node.number())
+	}
+	return err
 }
 
 // noteArrival dates a message. That of a fast clock must not seem to follow a birth that was sent after it.
@@ -194,7 +215,7 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 // lose notes that a message has been lost since the last. It may have held any change, live or else
 // the next of the node's history, and only a new birth says what holds now.
 func (n *edgeNode) lose(w *field.Write, place int) {
-	n.skipped, n.needed = n.born, true
+	n.skipped, n.needed, n.resumed, n.handover = n.born, true, nil, nil
 	for _, h := range n.held {
 		h.unbroken = false
 	}
@@ -287,7 +308,9 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 	})
 	if birth {
 		_, d.refused = w.ProblemAt(place)
-		node.release(w, t, d)
+		if isWhole := node.release(w, t, d); part != nil && sp.isRelayed {
+			node.carryOn(w, t, d, part, isWhole)
+		}
 		w.Declare(t.source(), d.summary(w, part, node.bdSeq))
 	}
 	return nil
