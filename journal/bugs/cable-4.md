@@ -10,6 +10,8 @@
 
 **A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart.
 
+A retained start-up message also undid a later change on another topic. A retained change now has its topic as its source, and the farm remembers each source's last (`TestAReplayUndoesNoLaterChangeOfAnotherTopic`).
+
 **Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample`, `TestWhatABridgeHadQueuedIsKeptThoughItIsRetained` and `TestARetainedValueIsNewOnceItsBridgeHasPaused`.
 
 **Cost.** A look in the logs for each kind and turbine with such values, as a bridge connects. A live gateway's replays still count, as any resend with no time does ([K22](K22.md)).

@@ -14,6 +14,7 @@
 //	The farm could not take or keep changes      unknown                it is confirmed
 //	Its source's signs of life stop              unknown                they go on, or a backlog fills the pause
 //	They go on, and the pause stays unfilled     unsure, GatewayPaused  it is confirmed
+//	They stop just as a new gateway's begin      unsure, GatewayChanged it is repeated
 //	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
 //	With no such signs, a connection breaks      unsure, ConnectionLost it is repeated
 //	A server that an edge reads may have hung    unsure, ServerPaused   it samples again
@@ -117,6 +118,13 @@ func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Live
 			}
 		}
 	}
+	if len(v.Unknown) > 0 {
+		for next, span := range lives.successors(c, wider) {
+			as := Verdict{Unknown: lives.unseen(next, span.Clip(since(lives.began(next))), false).Union(s.doubted(next, span, lives))}
+			as.addUnsure(span, records.GatewayChanged, lives.began(next))
+			v.improve(as, span)
+		}
+	}
 	for _, span := range v.Unknown {
 		if held.Has(span.To + 1) {
 			v.Regained = append(v.Regained, span.To+1)
@@ -154,6 +162,9 @@ func (s *Sensor) Unheard(c *Change, held sample.Span, lives *Lives) sample.Spans
 	if len(unheard) > 0 {
 		for witness, span := range s.witnesses(c, held, lives) {
 			unheard = unheard.Minus(s.ofGateway(witness.Gateway).unheardAlone(witness, span, lives).Union(s.lost(witness, span, lives)).Holes(span))
+		}
+		for next, span := range lives.successors(c, held) {
+			unheard = unheard.Minus(s.unheardAlone(next, span, lives).Holes(span))
 		}
 	}
 	return unheard

@@ -15,6 +15,7 @@ import (
 type life struct {
 	Origin
 	following
+	kinds   uint64  // As SignsOf has them.
 	replays notices // Each with its latest arrival.
 	sent    signs   // By the times of samples, changes too.
 	heard   signs   // By when the farm heard them.
@@ -86,6 +87,7 @@ func (all *Lives) Add(n Notice) {
 	switch l := all.of(of); n.Kind {
 	case Follow:
 		l.follows.add(n.Time)
+		l.kinds |= uint64(n.Value)
 	case Unfollow:
 		l.unfollows.add(n)
 		l.beats.add(sample.Span{From: n.Time - 1, To: n.Time}) // It ends a pause as a sign would.
@@ -239,7 +241,7 @@ func (all *Lives) InForce(t sample.Time, sensors []Notice) (inForce []Notice) {
 	for _, l := range all.list {
 		rest := l.from(t)
 		if len(rest.follows) > 0 {
-			inForce = append(inForce, Notice{Kind: Follow, Origin: l.Origin, From: rest.follows[0], Time: rest.follows[0]})
+			inForce = append(inForce, Notice{Kind: Follow, Origin: l.Origin, From: rest.follows[0], Time: rest.follows[0], Value: float64(l.kinds)})
 		}
 		inForce = append(inForce, rest.unfollows.through(t)...)
 		hangUps, clients := l.thinnedEnds(t)

@@ -72,11 +72,14 @@ func (all *Lives) isFollowed(c *Change) bool {
 	return slices.ContainsFunc(all.livesOf(c), func(l *life) bool { return len(l.followed(c, false)) > 0 })
 }
 
-// Reporters returns a change, and its twins and witnesses at a time. Some may be there twice.
+// Reporters returns a change, and its twins, successors and witnesses at a time. Some may be there twice.
 func (s *Sensor) Reporters(c *Change, t sample.Time, lives *Lives) []*Change {
 	all := []*Change{c}
 	for twin := range s.twins(c, sample.Span{From: t - 1, To: t}, lives) {
 		all = append(all, twin)
+	}
+	for next := range lives.successors(c, sample.Span{From: t - 1, To: t}) {
+		all = append(all, next)
 	}
 	for witness := range s.witnesses(c, sample.Span{From: t - 1, To: t}, lives) {
 		if lives.isFollowed(witness) {
@@ -89,6 +92,17 @@ func (s *Sensor) Reporters(c *Change, t sample.Time, lives *Lives) []*Change {
 // HasReportOf reports whether it remembers one of an origin.
 func (s *Sensor) HasReportOf(o Origin) bool {
 	return slices.ContainsFunc(s.reports, func(r Notice) bool { return r.Origin == o })
+}
+
+// LastReports returns the value of each that it remembers of a gateway's sources.
+func (s *Sensor) LastReports(gateway uint32) map[uint32]float64 {
+	values := map[uint32]float64{}
+	for _, r := range s.reports {
+		if r.Gateway == gateway {
+			values[r.Source] = r.Value
+		}
+	}
+	return values
 }
 
 // improve takes a twin's verdict on a span, wherever that is better.

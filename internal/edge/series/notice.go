@@ -38,7 +38,7 @@ func (r *Reading) origin() lastvalue.Origin {
 func (l *logged) notice(kind lastvalue.Kind) lastvalue.Notice {
 	n := lastvalue.Notice{Kind: kind, Origin: l.origin(), Traits: l.Traits, From: l.Farm(), Time: l.Farm(), Arrived: l.arrived, Entry: l.entry, Place: l.place}
 	switch {
-	case kind == lastvalue.Report:
+	case kind == lastvalue.Report || kind == lastvalue.Follow:
 		n.Value = l.Value
 	case kind == lastvalue.Lived:
 		n.From = l.Time
@@ -58,7 +58,7 @@ func NoticeOf(n lastvalue.Notice) Reading { return loggedOf(&n, 0).Reading }
 func loggedOf(n *lastvalue.Notice, sensor int) logged {
 	r := Reading{Time: n.Time, Gateway: n.Gateway, Source: n.Source, Traits: n.Traits, Sensor: uint16(sensor), Mode: modes[n.Kind]}
 	switch n.Kind {
-	case lastvalue.Report:
+	case lastvalue.Report, lastvalue.Follow:
 		r.Value = n.Value
 	case lastvalue.Lived:
 		r.Time, r.Offset = n.From, n.Time-n.From
@@ -66,7 +66,7 @@ func loggedOf(n *lastvalue.Notice, sensor int) logged {
 		r.Value = Resumed
 	case lastvalue.Affirm:
 		r.Value = float64(n.Lag / sample.Millisecond)
-	case lastvalue.Follow, lastvalue.Replay:
+	case lastvalue.Replay:
 	default:
 		r.Value = float64((n.Time - n.From) / sample.Millisecond)
 	}

@@ -18,6 +18,7 @@ const (
 	ConnectionLost Reason = "connection_lost"
 	MessageUnread  Reason = "message_unread"
 	ServerPaused   Reason = "server_paused"
+	GatewayChanged Reason = "gateway_changed"
 	// NoSignOfLife is only in the coverage of a rule that tests for silence.
 	NoSignOfLife Reason = "no_sign_of_life"
 )
@@ -46,6 +47,7 @@ var unsureWords = map[Reason]string{
 	ConnectionLost:   "The gateway's connection ended with no goodbye, and nothing shows that the value held after its last message.",
 	MessageUnread:    "A message of the gateway was cut short or could not be read, and may have had a change.",
 	ServerPaused:     "The OPC UA server sent nothing, and nothing shows whether it went on sampling.",
+	GatewayChanged:   "Its gateway stopped just as one with another name began, which may be the same under new credentials.",
 	NoSignOfLife:     "Its gateway sends no periodic samples, heartbeat or will, so the sensor never counts as silent.",
 }
 

@@ -27,8 +27,8 @@ type replays struct {
 	// samples wait for their topic's next message, and changes for their turbine's next sample.
 	samples map[uint64][]replay
 	changes map[int][]replay
-	// latest has each sensor's last sample, by how far back that was looked for.
-	latest map[look][]sample.Point
+	// pasts go by how far back they reach.
+	pasts map[look]past
 	// wasSent says whether the farm had ever had a group's samples, when the connection first looked.
 	wasSent map[sample.Group]bool
 }
@@ -41,19 +41,23 @@ type replay struct {
 }
 
 // AddOnTopic calls decode, which adds a message. It is told whether a broker may have sent that only because it had retained it.
-func (w *Write) AddOnTopic(topic string, mayBeReplay bool, decode func()) {
+func (w *Write) AddOnTopic(topic string, isRetained, mayBeReplay bool, decode func()) {
 	all := &w.sender.replays
 	if all.samples == nil && mayBeReplay {
-		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look][]sample.Point{}, map[sample.Group]bool{}}
+		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look]past{}, map[sample.Group]bool{}}
 	}
-	if key := ingest.NoteKey(topic) | 1; mayBeReplay {
+	key := ingest.NoteKey(topic) | 1
+	if isRetained {
+		w.retainedOn = 1 + uint32(key%series.MaxSource)
+	}
+	if mayBeReplay {
 		w.replayOf = key
 	} else {
 		w.addHeld(slices.DeleteFunc(all.samples[key], w.isOverdue))
 		delete(all.samples, key)
 	}
 	decode()
-	w.replayOf = 0
+	w.replayOf, w.retainedOn = 0, 0
 }
 
 // isOverdue reports whether a periodic sensor has been silent since.
@@ -71,8 +75,11 @@ func (w *Write) addHeld(held []replay) {
 	}
 }
 
-// holdsBack takes a sample with no time, and reports whether it must wait. If it is no replay, it adds the changes that have waited for it.
-func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r Reading) bool {
+// holdsBack takes a sample with no time, and reports whether it must wait, or is a replay of a value that has since changed. If it is no replay, it adds the changes that have waited for it.
+func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r *Reading) bool {
+	if w.index.cat.Kinds[sensors[0].Kind].OnChange { // The farm remembers each source's last change.
+		r.Source.id = cmp.Or(r.Source.id, w.retainedOn)
+	}
 	if w.sender == nil || w.sender.replays.samples == nil {
 		return false
 	}
@@ -85,12 +92,12 @@ func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r Reading) bool {
 		w.addHeld(slices.DeleteFunc(all.changes[turbine], isOutdated))
 		delete(all.changes, turbine)
 		return false
-	case w.isNews(p, s, &r):
-		return false
+	case w.isNews(p, s, r):
+		return w.wasRetained(p, s, r)
 	case !w.index.cat.Kinds[s.Kind].OnChange:
-		all.samples[w.replayOf] = append(all.samples[w.replayOf], replay{r, p.name, slices.Clone(sensors), w.untimedCame()})
+		all.samples[w.replayOf] = append(all.samples[w.replayOf], replay{*r, p.name, slices.Clone(sensors), w.untimedCame()})
 	case !w.hasChanged(p, s):
-		all.changes[turbine] = append(all.changes[turbine], replay{r, p.name, slices.Clone(sensors), 0})
+		all.changes[turbine] = append(all.changes[turbine], replay{*r, p.name, slices.Clone(sensors), 0})
 	default:
 		return false
 	}
@@ -103,28 +110,54 @@ func (w *Write) hasChanged(p *Part, s catalog.Sensor) bool {
 	return w.sender.latest[turbineSensor{p.entry.ID, idOf(s)}] != 0 || slices.ContainsFunc(p.readings[s.Kind], isIts)
 }
 
+// past is what the logs have of each of a group's sensors.
+type past struct {
+	latest  []sample.Point
+	reports []map[uint32]float64 // By source.
+}
+
+// pastOf looks only once for each connection.
+func (w *Write) pastOf(p *Part, id sample.KindID, back sample.Time) past {
+	l, pasts := look{sample.Group{Turbine: p.entry.ID, Kind: id}, back}, w.sender.replays.pasts
+	if kind := &w.index.cat.Kinds[id]; len(pasts[l].latest) < kind.Count {
+		shape := series.Shape{Kind: id, Sensors: kind.Count, OnChange: kind.OnChange}
+		entries := w.look(p.entry.ID, sample.KindsOf(id), sample.Span{From: w.Arrived - back, To: w.Arrived})
+		pasts[l] = past{series.Latest(entries, shape), nil}
+		if kind.OnChange {
+			pasts[l] = past{pasts[l].latest, series.LastReports(entries, shape, p.gateway)}
+		}
+	}
+	return pasts[l]
+}
+
+func sameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
+
 // isNews reports whether a reading differs from the farm's last of its sensor. If it has had none of late, so does any but that of a dead kind.
 func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
-	kind, g := &w.index.cat.Kinds[s.Kind], sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
+	g := sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
 	if _, isKnown := w.sender.replays.wasSent[g]; !isKnown {
 		sent := ingest.NewFieldKinds(w.in.Sink, g.Turbine)
 		w.sender.replays.wasSent[g] = sent.Has(g.Kind)
 	}
 	for _, back := range lookBacks {
-		l := look{g, back}
-		latest, hasLooked := w.sender.replays.latest[l]
-		if !hasLooked {
-			entries := w.look(g.Turbine, sample.KindsOf(g.Kind), sample.Span{From: w.Arrived - back, To: w.Arrived})
-			latest = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Count, OnChange: kind.OnChange})
-			w.sender.replays.latest[l] = latest
-		}
-		if s.Index < len(latest) && latest[s.Index].Time != 0 {
-			return latest[s.Index].Quality != r.Quality || math.Float64bits(latest[s.Index].Value) != math.Float64bits(r.Value)
+		latest := w.pastOf(p, s.Kind, back).latest
+		if last := latest[s.Index]; last.Time != 0 {
+			return last.Quality != r.Quality || !sameBits(last.Value, r.Value)
 		}
 		isAlive := slices.ContainsFunc(latest, func(p sample.Point) bool { return p.Time != 0 })
-		if kind.OnChange || isAlive && back == resentWithin {
+		if w.index.cat.Kinds[s.Kind].OnChange || isAlive && back == resentWithin {
 			return true
 		}
 	}
 	return !w.sender.replays.wasSent[g]
+}
+
+// wasRetained reports whether a change is the last that its topic had retained.
+func (w *Write) wasRetained(p *Part, s catalog.Sensor, r *Reading) bool {
+	reports := w.pastOf(p, s.Kind, lookBacks[0]).reports
+	if reports == nil {
+		return false
+	}
+	value, has := reports[s.Index][r.Source.id]
+	return has && sameBits(value, r.Value)
 }

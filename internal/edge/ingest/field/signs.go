@@ -133,6 +133,8 @@ func (s *signer) followOne(o *origin, periodic []sample.KindID, beats bool) {
 	if !o.noteSigns(s.w.index.cat, s.p.entry, periodic, beats) {
 		followed = 0
 		notice, isDue = o.unfollow(s.w, s.p, periodic)
+	} else if isDue {
+		notice.Value = lastvalue.SignsOf(o.signs, o.beats)
 	}
 	if !isDue {
 		return

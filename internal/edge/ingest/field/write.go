@@ -61,6 +61,7 @@ type Write struct {
 	voices     map[int]voices  // By turbine.
 	hasGuesses bool
 	replayOf   uint64 // The topic of the message at hand, if that may be a replay.
+	retainedOn uint32 // That topic as a source, if a bridge has retained the message.
 	dialect
 	status  lastStatus
 	parking parking
@@ -259,7 +260,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	case r.Time != NoTime:
 		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
-	case !w.holdsBack(p, sensors, r):
+	case !w.holdsBack(p, sensors, &r):
 		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
 	}
 }

@@ -81,3 +81,21 @@ func TestAGatewayThatHasPassedOverAChangeNoLongerSpeaksForTheValue(t *testing.T)
 		b.expectKnownWhile(false, former)
 	})
 }
+
+// A gateway with a new token, and another that takes over only its periodic samples, give the same input.
+func TestAValueIsUnsureWhileAnotherNameCarriesOnItsGatewaysSigns(t *testing.T) {
+	for pause, want := range map[time.Duration]string{0: "1 gateway_changed", 5 * time.Second: "?"} {
+		onBench(t, func(b *bench) {
+			b.expectKnownWhile(true, b.gatewayOf("a", "json"))
+			for _, name := range []string{"b", "c"} {
+				time.Sleep(pause)
+				b.who.Name = name
+				b.expectKnownWhile(want != "?", b.session)
+				if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != want {
+					t.Errorf("under %s, the value is %q, want %q", name, got, want)
+				}
+			}
+			b.expectKnownWhile(false)
+		})
+	}
+}
