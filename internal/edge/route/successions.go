@@ -74,3 +74,20 @@ func (t *Table) forerunners(heirs map[sample.KindID]series.Heirs) map[sample.Kin
 	}
 	return from
 }
+
+// Heirs returns the sensors that took the place of a group's at an import.
+func (t *Table) Heirs(g sample.Group, at sample.Time) series.Heirs {
+	heirs := series.Heirs{}
+	for _, lane := range t.Lanes[g.Turbine] {
+		for kind := range lane.Kinds.All() {
+			for _, s := range t.Successions(sample.Group{Turbine: g.Turbine, Kind: kind}) {
+				for _, from := range s.From {
+					if from.Shape.Kind == g.Kind && s.Span.To == at {
+						maps.Copy(heirs, from.Heirs)
+					}
+				}
+			}
+		}
+	}
+	return heirs
+}

@@ -32,6 +32,7 @@ type carries struct {
 	carriedUnder  setting
 	// lapsesLogged has the times of the lapses that the log is known to have. Only a carry uses it.
 	lapsesLogged []sample.Time
+	lapseDue     sample.Time // Zero unless one is still to come.
 	// inheritedUnder is the last catalogue whose bequests it has taken. Only a carry uses it.
 	inheritedUnder int
 }
@@ -59,7 +60,7 @@ func (c *channel) addElsewhere(span sample.Span) {
 }
 
 func (c *channel) isCarryDue(now sample.Time) bool {
-	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || c.carriedUnder != c.setting())
+	return c.shape.OnChange && (now-c.carriedAt >= carryEvery || c.carryFrom != sample.Forever || c.carriedUnder != c.setting() || c.lapseDue != 0 && now > c.lapseDue)
 }
 
 func (s *Stages) runCarries(ctx context.Context) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -29,17 +30,45 @@ func lapsesOf(farm *state.State, g sample.Group) []series.Reading {
 // logLapses is called with c.carrying held.
 func (c *channel) logLapses(ctx context.Context) {
 	var lapses []series.Reading
-	c.Ledger.Read(func(farm *state.State) { lapses = lapsesOf(farm, c.group) })
-	for _, lapse := range lapses {
-		at := lapse.Time
-		if at == 0 || slices.Contains(c.lapsesLogged, at) {
-			continue
-		}
-		had := c.entries(ctx, sample.Span{From: at - 1, To: at}, false)
-		var notices []series.Reading
-		c.Background.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
-		if c.logNotices(ctx, notices) == nil && !had.unsure {
-			c.lapsesLogged = append(c.lapsesLogged, at)
-		}
+	var cat *catalog.Catalog
+	c.Ledger.Read(func(farm *state.State) { lapses, cat = lapsesOf(farm, c.group), farm.Catalog() })
+	imported, over := lapses[0], lapses[0].Time+series.Outlasts
+	c.lock()
+	var heirs series.Heirs
+	if cat != nil && cat.Version != c.table.Catalog.Version { // The routing is about to follow, and bring another carry.
+		imported.Time = 0
+	}
+	if imported.Time != 0 {
+		heirs = c.table.Heirs(c.group, imported.Time)
+	}
+	// A sensor with a new id is kept under its old one too, for the windows that cross the import.
+	isOver := len(heirs) > 0 && sample.Now() > over
+	if c.lapseDue = 0; len(heirs) > 0 && !isOver {
+		c.lapseDue = over
+	}
+	c.unlock()
+	hasHeir := func(n series.Reading) bool {
+		_, has := heirs[int(n.Sensor)]
+		return has
+	}
+	c.logLapse(ctx, imported, hasHeir)
+	if isOver {
+		c.logLapse(ctx, series.Reading{Time: over}, func(n series.Reading) bool { return !hasHeir(n) })
+	}
+	for _, lapse := range lapses[1:] {
+		c.logLapse(ctx, lapse, func(series.Reading) bool { return false })
+	}
+}
+
+func (c *channel) logLapse(ctx context.Context, lapse series.Reading, isSpared func(series.Reading) bool) {
+	at := lapse.Time
+	if at == 0 || slices.Contains(c.lapsesLogged, at) {
+		return
+	}
+	had := c.entries(ctx, sample.Span{From: at - 1, To: at}, false)
+	var notices []series.Reading
+	c.Background.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
+	if c.logNotices(ctx, slices.DeleteFunc(notices, isSpared)) == nil && !had.unsure {
+		c.lapsesLogged = append(c.lapsesLogged, at)
 	}
 }

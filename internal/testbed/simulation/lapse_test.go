@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // For 10 s, the catalogue has no way for turbine 2's gateway to report its switch. Nothing can show whether that changed meanwhile.
@@ -67,5 +68,17 @@ func TestASwitchIsUnknownAfterItsFarmIsPutBackFromDiskImages(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestAWindowThatCrossesAnImportHasASteadySwitchWithANewID(t *testing.T) {
+	t.Parallel()
+	hot := sim.Event{Type: sim.Step, Kind: "nacelle temp", Value: 85, For: second}
+	s := small(rule{"gated", "read nacelle temp | only while " + switchName + " above 0 | alert if above 70", hot})
+	s.turbines, s.taps = 1, []tap{{-minute, 1}}
+	s.gateways = []habit{{protocol: line, components: append(slices.Clone(components), tapComponent)}}
+	s.trip(s.rules[0], 1, 1, 10*second)
+	if told := alertsWithImports(t, s, giveNewID(switchName), 20*second); len(told) != 1 {
+		t.Errorf("the alerts are %v", told)
 	}
 }

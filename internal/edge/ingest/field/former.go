@@ -143,10 +143,10 @@ func (w *Write) goneKinds(p *Part) (gone map[sample.KindID]sample.Time) {
 	return gone
 }
 
-// signsForGone returns what a periodic entry says of report-on-change kinds that are gone: that their gateway was alive, while they were there.
+// signsForGone returns what a periodic entry says of report-on-change kinds that are gone: that their gateway was alive, while they were kept.
 func signsForGone(e *log.Entry, gateway uint32, cat *catalog.Catalog, gone map[sample.KindID]sample.Time) (signs []log.Entry) {
 	for _, kind := range slices.Sorted(maps.Keys(gone)) {
-		span := e.Span.Clip(sample.Span{To: gone[kind]})
+		span := e.Span.Clip(sample.Span{To: gone[kind] + series.Outlasts})
 		if !cat.Kinds[kind].OnChange || span.Empty() {
 			continue
 		}
