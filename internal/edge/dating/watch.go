@@ -294,7 +294,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 	}
 	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled})
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
-		if !agree(p.offset, d.sent[i].Offset) {
+		if !agree(p.offset, d.sent[i].Offset) && !p.fitsAsWell(d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true
 		}
 		// What came late has that word with no look.
@@ -303,6 +303,13 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		}
 	}
 	return course, differs
+}
+
+// fitsAsWell reports whether another offset is a measurement of the same error as the piece's own.
+// A look may choose either, and a doubt that asked for the other would never end.
+func (p *piece) fitsAsWell(other sample.Time) bool {
+	lag := p.chain.pieces.leastLag()
+	return other != 0 && p.offset != 0 && OnTime(lag, other) && OnTime(lag, p.offset)
 }
 
 // keepsOneLag reports whether the last samples are as late as some that came a while before, which a backlog's are not.

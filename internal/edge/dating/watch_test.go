@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // firstOffset plays samples to a Watch, and returns the first offset that one of its looks gives the newest, or zero.
@@ -109,5 +110,21 @@ func TestSnapshotsWaitAgainWhenADoubtedSourceReturnsLate(t *testing.T) {
 	flush(w, 117*second, sample.Span{From: 6 * second, To: 50 * second})
 	if _, until := w.Doubt(); until <= epoch+117*second {
 		t.Errorf("they wait until %v s", (until - epoch).Seconds())
+	}
+}
+
+// A fast clock's backlog showed only part of its error, just before the watch began. Takers have the whole of it since.
+func TestADoubtEndsThoughTwoOffsetsFitItsClock(t *testing.T) {
+	clocks := []records.Clock{{Sensors: []records.SensorID{0}, Offset: -3300 * ms, At: epoch}, {Sensors: []records.SensorID{0}, Offset: -5 * second, At: epoch + 31*second}}
+	w := Watch{Period: period}
+	add := func(last, now sample.Time) {
+		w.Add(Sent{First: epoch + last - second + period, Last: epoch + last, Arrived: epoch + now, Offset: -5 * second}, epoch+now)
+		w.Check(clocks, epoch+now)
+	}
+	for last := 33 * second; last < 100*second; last += second {
+		add(last, max(last-5*second, 32*second))
+	}
+	if hole, _ := w.Doubt(); !hole.Empty() {
+		t.Error("it is in doubt after a minute on time")
 	}
 }
