@@ -28,16 +28,6 @@ func (a *audit) outOfStep(farm, rule, turbine int) (spans sample.Spans) {
 	return spans
 }
 
-// isListedOutOfStep reports whether an alert's samples are dated beside others with another error, and its rule says that they may be.
-func (a *audit) isListedOutOfStep(o *offline, rule int, e expectation, own clockErrors) bool {
-	dated := e.Time + own.most
-	isListed := func(l api.Ambiguous) bool {
-		return spanOf(l.Span).Has(dated) && slices.Contains(l.Turbines, e.Key.Turbine)
-	}
-	return slices.ContainsFunc(a.ambiguous[[2]int{o.farm, rule}], isListed) &&
-		a.errorsIn(o.Rule, e.Key, sample.Span{From: dated - o.Leeway(e.Severity), To: dated}, false).mayChangeAlerts()
-}
-
 func (r *run) firstCoverage() api.FarmCoverage {
 	rule, err := r.groups[1].api.Rule(r.ctx, 1)
 	r.check(err)
@@ -115,20 +105,6 @@ func TestInputsThatAreOutOfStepAreAmbiguousInBothWorlds(t *testing.T) {
 	}
 }
 
-// The gate shuts at 33 s, which its clock dates before the fault.
-func TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates(t *testing.T) {
-	s := small(whileTapped)
-	s.turbines, s.taps = 1, []tap{{-minute, 1}, {33 * second, 0}}
-	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components, steady: true}}
-	s.befall(0, sim.Clock, -10*minute, 0, -5)
-	s.trip(whileTapped, 1, 1, 30*second)
-	play(t, s, nil, func(r *run) {
-		if got := r.firstCoverage().Ambiguous; len(got) != 1 || !spanOf(got[0].Span).Has(r.origin+30*second) {
-			r.Errorf("the coverage has %+v", got)
-		}
-	})
-}
-
 func TestASlowGateBackdatesNoClearByHand(t *testing.T) {
 	gated := rule{"gated", "read nacelle temp | only while power above -1000000 | critical if above 70 | clear manually | snapshot only power", manualLimit.anomaly}
 	gated.anomaly.For = 10 * second
@@ -138,4 +114,33 @@ func TestASlowGateBackdatesNoClearByHand(t *testing.T) {
 	s.trip(gated, 1, 1, 30*second)
 	s.add(fault{kind: clearByHand, at: 50 * second, farm: 1})
 	play(t, s, nil, standing(1))
+}
+
+// gateShutsAfterAFault has a switch on a gateway of its own, which shuts a gate 3 s after a fault has begun.
+func gateShutsAfterAFault() *script {
+	s := small(whileTapped)
+	s.turbines, s.taps = 1, []tap{{-minute, 1}, {33 * second, 0}}
+	s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components, steady: true}}
+	s.trip(whileTapped, 1, 1, 30*second)
+	return s
+}
+
+// The change is stamped 28 s, and comes at 33 s.
+func TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates(t *testing.T) {
+	isListed := func(r *run) {
+		if got := r.firstCoverage().Ambiguous; len(got) != 1 || !spanOf(got[0].Span).Has(r.origin+30*second) {
+			r.Errorf("the coverage has %+v", got)
+		}
+	}
+	t.Run("a slow clock", func(t *testing.T) {
+		s := gateShutsAfterAFault()
+		s.befall(0, sim.Clock, -10*minute, 0, -5)
+		play(t, s, nil, isListed)
+	})
+	t.Run("a delay", func(t *testing.T) {
+		s := gateShutsAfterAFault()
+		s.taps = []tap{{-minute - 5*second, 1}, {28 * second, 0}}
+		s.gateways[0].mislays, s.gateways[0].findsAt = sample.Span{From: 27 * second, To: 29 * second}, 33*second
+		play(t, s, nil, isListed)
+	})
 }

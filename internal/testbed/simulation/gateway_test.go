@@ -53,6 +53,9 @@ type habit struct {
 	quiet   bool        // A Sparkplug node that has nothing to send sends no pings either.
 	// exchanges is when the samples were taken that change places, in a backlog, with later ones that have their stamps.
 	exchanges sample.Span
+	// mislays is when the samples were taken that it sends only from findsAt on.
+	mislays sample.Span
+	findsAt sample.Time
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.

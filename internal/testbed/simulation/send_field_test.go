@@ -41,9 +41,10 @@ type fieldSender struct {
 	cancel func()
 	done   chan struct{}
 
-	mu    sync.Mutex
-	queue []*reading  // Oldest first.
-	wrote sample.Time // When it last wrote to an edge.
+	mu      sync.Mutex
+	queue   []*reading // Oldest first.
+	mislaid []*reading
+	wrote   sample.Time // When it last wrote to an edge.
 }
 
 func (g *gateway) startField() *fieldSender {
@@ -96,6 +97,9 @@ func (f *fieldSender) dequeue() (message []*reading, more bool) {
 	defer f.mu.Unlock()
 	if !f.exchanges.Empty() {
 		f.exchange()
+	}
+	if !f.mislays.Empty() {
+		f.mislay()
 	}
 	ready := len(f.queue)
 	for f.holds > 0 && f.run.now() < 2*f.holds && ready > 0 && f.queue[ready-1].taken > sample.Now()-f.holds {

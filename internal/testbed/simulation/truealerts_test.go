@@ -107,7 +107,7 @@ func (a *audit) checkIsRaised(o *offline, id int, e expectation, got []api.Alert
 	})
 	isPredated := a.isPredated(o.farm, id, e.Key, sample.Span{From: due.From - o.Leeway(e.Severity), To: due.To})
 	isDue := a.isJudged(o.farm, id, e.Time) && due.To < a.horizon && (errors.settleable || !isPredated)
-	if isDue && !errors.mayChangeAlerts() && !isRaised && !a.isListedOutOfStep(o, id, e, errors) {
+	if isDue && !errors.mayChangeAlerts() && !isRaised {
 		a.fail("promise 8, missed: by true times, rule %d has a %v on farm %d turbine %d sensor %d at %s. Its samples are dated %v to %v s off",
 			id, e.Severity, o.farm, e.Key.Turbine, e.Key.Sensor, a.when(e.Time), errors.least.Seconds(), errors.most.Seconds())
 	}
