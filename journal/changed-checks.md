@@ -24,7 +24,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | Simulation: `connection_lost` | Passed if the gateway gave up a connection at any later time | **Looser. Now** within 15 s of its next message. It caught a stand-in gateway that never pinged |
 | Simulation: `checkPredated` | Passed at a clear by hand of any farm and rule | **Looser. Now** only its own |
 | Simulation: a false silence | Passes if the alert and the coverage both say `unjudged` | Looser, and as strict as promise 8. Another check wants that budget to have run out |
-| Simulation: `isListedOutOfStep` | A missed alert passes if its rule lists the span as `ambiguous` | **Looser, and stays.** It widens row 4 below |
+| Simulation: `isListedOutOfStep` | A missed alert passes if its rule lists the span as `ambiguous` | **Looser. Removed**, so [seed-71850548](bugs/seed-71850548.md) is an expected failure |
 
 ## "No fix is possible"
 

@@ -11,11 +11,14 @@
 **What failed.** The last first went by the last piece to come. In a shuffled flush, some of a kind's sensors then moved and others not, and a record called those silent (62004019).
 Without asking that nothing else has come since, it moved part of a right clock's shuffled backlog, in 1 of 300.
 
-**Left.**
+A paced gateway waited 100 s for that answer ([seed-93000813](seed-93000813.md)), and a clock that was put right 10 s ([seed-71990102](seed-71990102.md)). Every step back now has the same.
 
-- A step between two flushes, or in the last 0.5 s of one, waits for the next. Laying any first message after the old run was not built: a late sample of a right clock would be moved to the present for a while, and could raise an alert there.
-- An outage straight after the step puts the answer off until it ends, and a step in a backlog waits for live samples.
-- A step of over ten minutes waits 100 s if the farm paces its gateway ([seed-64000146](seed-64000146.md)).
-- A clock that is 5 s fast and is put right in a reboot seems only to be late, and takes three flushes of 5 s (seed 71800100). On slow disks, even a prompt move can miss by 0.2 s (71800166).
+**No fix is possible** for the wait until two messages have shown one lag. A flush comes at 55 s, with stamps of 10 to 15 s and a fault at 14 s.
+In one world the clock has stepped back 40 s, and promise 7 wants an alert of 54 s by 56 s. In the other the clock is right, and those samples are late. Promise 6 then forbids any offset, since nothing is evidence of one, and the alert is of 14 s.
+Up to the next flush the input is the same, so any answer by 56 s breaks a promise in one of them. The same holds through an outage, and through a backlog, until that ends.
 
-**Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestKnownAnAlertJustAfterAStepBackIsPrompt`, an expected failure.
+So the farm shows at once what is true in both: a provisional alert at the stamps' time, with `unverified` times. It is withdrawn, and raised at its true time, once the clock has shown itself.
+A rule that looks back may have no such alert, if the first run's samples lie among the second's.
+
+**Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
+`TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures.

@@ -12,6 +12,10 @@ But the withdrawn alert has no `timing`, and its reason doesn't say that the cha
 
 **Not chosen.** Keeping the alert. If the change was only delayed, the alert is false, and the samples kept don't give it.
 
-**Test.** `TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates`. The seed's check looked for misdated changes only up to an alert's true time. It now also looks up to the time that its sample was given, but only if the rule lists that.
+**No fix is possible** for the missed alert. A change is stamped 28 s, and comes at 33 s, from a gateway that sends nothing else. If its clock is 5 s slow, a fault at 30 s had an open gate, and its alert is true.
+If the gateway held it for 5 s, the gate was shut, and that alert is invented. No later input tells the two apart. The coverage says what is true in both.
+
+**Tests.** `TestASwitchsLateChangeIsAmbiguousInTheRuleThatItGates` plays both worlds. `TestKnownASlowGateHidesNoAlert` and the seed are expected failures.
+The simulation for a while passed a missed alert if its rule listed that time. That was looser than before, and is gone.
 
 **Cost.** A lone switch's backlog marks its gated rules too.

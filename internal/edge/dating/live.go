@@ -167,10 +167,14 @@ func (e *era) goesBack(p *piece, offset sample.Time) bool {
 	first := p.chain.pieces[0]
 	start := first.first + offset + min(Tolerance, distance(offset, e.last.offset)) // Only another offset can be inexact.
 	return start < end || slices.ContainsFunc(e.chains, func(c *chain) bool {
-		cameBetween := c.pieces[0].arrived > e.last.arrived && c.pieces[0].arrived < first.arrived
 		filled := c.pieces.under(e.last.offset)
-		return cameBetween && filled.Has(start) && filled.Has(start+Tolerance) && OnTime(c.pieces.leastLag(), e.last.offset)
+		return filled.Has(start) && filled.Has(start+Tolerance) && e.cameOnTimeBefore(c, first)
 	})
+}
+
+// cameOnTimeBefore reports whether a chain began to come between the last live piece and another, and has been on time.
+func (e *era) cameOnTimeBefore(c *chain, p *piece) bool {
+	return c.pieces[0].arrived > e.last.arrived && c.pieces[0].arrived < p.arrived && OnTime(c.pieces.leastLag(), e.last.offset)
 }
 
 // keepsItsLag reports whether a piece's lag is that of the era, but for a step of up to Tolerance. At about that size the stamps
@@ -183,20 +187,28 @@ func (e *era) keepsItsLag(p *piece, lag sample.Time) bool {
 	return OnTime(lag, e.lag)
 }
 
-// hasSecondRun reports whether the last live chain's stamps have come again before a piece, as if its lag were a step back.
-// Those that a greater offset takes off the first run don't count.
+// hasSecondRun reports whether the stamps of the last live chain, or of the last that has come on time since, have come again
+// before a piece, as if its lag were a step back. Those that a greater offset takes off the first run don't count.
 func (e *era) hasSecondRun(p *piece, lag, offset sample.Time) bool {
 	if e.last == nil {
 		return false
 	}
 	var twice sample.Time
-	filled := sample.Span{From: -sample.Forever, To: e.last.chain.pieces.under(0).To} // Its start may have been left out.
-	filled.To -= max(0, offset-e.last.offset)
-	for _, c := range e.chains {
-		first := c.pieces[0]
-		cameBetween := first.arrived > e.last.arrived && first.arrived <= p.arrived+liveAfter
-		if c.lastLive == nil && cameBetween && first.first+lag >= e.last.last+e.last.offset-Tolerance {
-			twice += c.pieces.under(0).Clip(filled).Len()
+	countOver := func(filled sample.Span, since sample.Time) {
+		filled.To -= max(0, offset-e.last.offset)
+		for _, c := range e.chains {
+			first := c.pieces[0]
+			cameBetween := first.arrived > since && first.arrived <= p.arrived+liveAfter
+			if c.lastLive == nil && cameBetween && first.first+lag >= e.last.last+e.last.offset-Tolerance {
+				twice += c.pieces.under(0).Clip(filled).Len()
+			}
+		}
+	}
+	countOver(sample.Span{From: -sample.Forever, To: e.last.chain.pieces.under(0).To}, e.last.arrived) // Its start may have been left out.
+	for _, c := range slices.Backward(e.chains) {
+		if first := c.pieces[0]; twice == 0 && OnTime(first.lag(), e.last.offset) && e.cameOnTimeBefore(c, p) {
+			countOver(c.pieces.under(0), first.arrived)
+			break
 		}
 	}
 	isOfThisStep := func(other sample.Time) bool { return agree(other, lag) }
@@ -211,7 +223,8 @@ func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 		from = min(p.place, max(before.place+1, p.chain.lastWeak(before.place, p.place)))
 	}
 	base := e.admin.Offset
-	if e.last != nil && e.last.offset < base && OnTime(lag, base) { // Beyond a weak link, that may be from before it was put right.
+	isPutRight := e.last != nil && e.last.offset < base && OnTime(lag, base)
+	if isPutRight || e.hasSecondRun(p, lag, base) && e.cameOnTimeBefore(p.chain, p) { // Beyond a weak link, that may be from before the step.
 		from = max(from, p.chain.lastWeak(0, p.place))
 	}
 	lag = min(lag, p.chain.pieces[from:p.place+1].leastLag())

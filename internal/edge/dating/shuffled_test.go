@@ -104,3 +104,15 @@ func TestAClockThatIsPutRightInAFlushKeepsNoPartOfItsOffset(t *testing.T) {
 		}
 	}
 }
+
+// A gateway is on time for only 3 s between a reboot and an outage, in which its clock steps back.
+// Its backlog has the end of the first run last, so a chain crosses from that run to the second.
+func TestASecondRunCountsIfTheFirstCameOnTimeOnlyBriefly(t *testing.T) {
+	all := story(after100(0, -12), always(0), sample.Span{})
+	at := func(from, to int, arrived sample.Time) []Sample { return arriving(all[from*10:to*10], arrived) }
+	samples := slices.Concat(all[:600], all[700:730], at(73, 88, 150*second), at(100, 150, 150*second+10*ms), at(88, 100, 150*second+20*ms), all[1500:])
+	Periodic(samples, period, nil, Terms{})
+	if last := samples[len(samples)-1]; !agree(last.Offset, 12*second) {
+		t.Errorf("the live samples have the offset %v s", last.Offset.Seconds())
+	}
+}

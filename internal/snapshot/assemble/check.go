@@ -23,6 +23,7 @@ const (
 	silentWords  = "The farm had nothing from this sensor when it recorded this time. Any samples that come later make a new revision."
 	leapWords    = "The sensor's times leap here, but its sequence numbers run on. It paused, or its clock stepped forward."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
+	trickleWords = "The record has all the samples that the sensor sent in this time. Between them, it sent fewer than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	redatedWords = "The source's times go back here. Its clock has stepped, or the farm is still moving its samples to their right times."
 	restartWords = "The source restarted and began its sequence numbers again."
 )
@@ -235,6 +236,9 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 	}
 	if last != nil && next != nil && isSeam(last, next, span) {
 		h.Detail = seamWords
+	}
+	if next != nil && next.endsTrickle {
+		h.Detail = trickleWords
 	}
 	switch {
 	case last != nil && next != nil && !last.followedBy(next):

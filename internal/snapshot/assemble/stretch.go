@@ -17,6 +17,8 @@ type stretch struct {
 	Min, Max    sample.Time // The spacing of the rows; zero for a single row.
 	Offset      sample.Time
 	Restated    bool // The first row repeats an earlier sample.
+	// endsTrickle says that there are rows between the stretch before and this one, whose times the summary lacks.
+	endsTrickle bool
 }
 
 func (s *stretch) regular() bool { return s.Min > 0 && s.Min == s.Max }
@@ -185,6 +187,7 @@ func atTrickles(list []stretch, limit sample.Time) (out []stretch) {
 			out = append(out, atPauses([]stretch{s}, limit)...)
 		default:
 			out = append(out, s.row(0, s.Start), s.row(s.Count-1, s.End))
+			out[len(out)-1].endsTrickle = s.Count > 2
 		}
 	}
 	return out

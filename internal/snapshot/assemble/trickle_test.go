@@ -3,6 +3,7 @@ package assemble_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -84,6 +85,32 @@ func ownTimesTrickle(t *testing.T, period sample.Time) {
 	for _, m := range assembled(t, l.Scope, stored).Missing {
 		if m.Reason == records.SourceSilent && slices.ContainsFunc(sensors[m.Key.Sensor-1], func(p sample.Point) bool { return m.Span.Has(p.Time) }) {
 			t.Fatalf("it lists %.1f s as missing, and has samples of that time: %s", m.Span.Len().Seconds(), m.Detail)
+		}
+	}
+}
+
+// The sensors keep their rate until the window's last 20 s.
+func TestAListedSpanThatHasSamplesSaysSo(t *testing.T) {
+	const period = 10 * ms
+	l, rng := newLone(t, false), rand.New(rand.NewPCG(1, 2))
+	sensors := make([][]sample.Point, 6)
+	for i := range sensors {
+		for at := l.Window.From - second; at < l.Window.To+second; at += period {
+			if at > l.Window.To-20*second {
+				at += 2 * period
+			}
+			sensors[i] = append(sensors[i], sample.Point{Time: at + sample.Time(rng.Int64N(int64(period/10))), Incarnation: sample.Unnumbered})
+		}
+	}
+	stored := packed(rng, l.place, l.Window, sensors)
+	for i := range stored[l.place] {
+		piece := &stored[l.place][i]
+		piece.Gaps = append(piece.Gaps, records.RateNote(piece.Span, period))
+	}
+	for _, m := range assembled(t, l.Scope, stored).Missing {
+		hasSome := m.Step == 0 && slices.ContainsFunc(sensors[m.Key.Sensor-1], func(p sample.Point) bool { return m.Span.Has(p.Time) })
+		if hasSome && !strings.Contains(m.Detail, "has all the samples") {
+			t.Fatalf("it has samples in %.1f s, and says: %s", m.Span.Len().Seconds(), m.Detail)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -58,4 +59,55 @@ func TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds(t *testing.T) 
 			}, oneAlertNear(fault))
 		})
 	}
+}
+
+// twinsInABacklog has a clock step back 12 s in an outage. A window ends before the step. Some of its samples may change places with those that have their stamps again.
+func twinsInABacklog(exchanged sample.Span) *script {
+	s := loneTurbine(line, oldestFirst)
+	s.gateways[0].most, s.gateways[0].exchanges = 100, exchanged
+	s.befall(0, sim.Outage, 25*second, 35*second, 0)
+	s.befall(0, sim.Clock, 40*second, 0, -12)
+	s.trip(rawLimit, 1, 1, 8*second)
+	return s
+}
+
+var twinned = sample.Span{From: 35 * second, To: 36 * second}
+
+func TestARecordCallsTimesThatWereStampedTwiceUnverifiedInBothWorlds(t *testing.T) {
+	isMarked := func(r *run) {
+		rec, err := r.download(r.list(r.groups[0])[0].ID, 0)
+		r.check(err)
+		var count int
+		for _, s := range slices.Concat(slices.Collect(maps.Values(rec.samples))...) {
+			if word, _ := rec.timingOf(&s); twinned.Has(sample.Time(s.Time) - r.origin) {
+				if count++; word != api.Unverified {
+					r.Fatalf("a sample at %s is %s", r.when(sample.Time(s.Time)), word)
+				}
+			}
+		}
+		if count != 10*len(rec.samples) {
+			r.Errorf("its %d streams have %d samples of that second", len(rec.samples), count)
+		}
+	}
+	t.Run("in order", func(t *testing.T) { play(t, twinsInABacklog(sample.Span{}), nil, isMarked) })
+	t.Run("exchanged", func(t *testing.T) { play(t, twinsInABacklog(twinned), nil, isMarked) })
+}
+
+// hasOnlyExchanges reports whether a record has one sample for each time of a span, and calls unverified all that have taken their twins' places, of which it has some.
+func (rec *record) hasOnlyExchanges(s *sensor, span sample.Span) (some bool) {
+	samples := rec.samples[s.Stream]
+	for i, x := range rec.readings[s.Stream] {
+		at := sample.Time(samples[i].Time)
+		switch word, _ := rec.timingOf(&samples[i]); {
+		case !span.Has(at):
+		case i > 0 && at-sample.Time(samples[i-1].Time) < s.gateway.period(s.kind)*3/4:
+			return false
+		case distance(at, x.taken) <= nearEnough:
+		case word != api.Unverified || !x.tookItsTwinsPlace(at):
+			return false
+		default:
+			some = true
+		}
+	}
+	return some
 }
