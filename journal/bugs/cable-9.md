@@ -9,3 +9,7 @@
 **Fix.** For a sensor that has a new id, both last those 31 s (`source/lapse.go`).
 
 **Test.** `TestAWindowThatCrossesAnImportHasASteadySwitchWithANewID`.
+
+**Batch gateways** still lacked 68 ms, until their next restatement, or all the rest if they had gone over to the new id. For those 31 s a batch now speaks for the former ids too, and its runs are kept under them (`ingest/eras.go`). `TestANewIDChangesNoAlert` has that as a window's end.
+
+**What failed.** Reading the old id from its heir, as the heir's past is read. Neither knew the value between the last sign of life under one id and the first under the other.

@@ -41,6 +41,7 @@ type checker struct {
 	kinds   []progress                  // By id. One that is not the source's has no sensors.
 	former  func(sample.KindID) *former // May be nil.
 	leases  map[sample.KindID]lease
+	gone    []sample.KindID // Those of leases that it no longer has.
 	// sent has the kinds of the last batch's runs.
 	sent []sample.KindID
 }
@@ -124,6 +125,7 @@ func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batch
 		}
 		at += size
 	}
+	inherited = append(inherited, c.outlasting(b.Runs[:kept], b.Span)...)
 	b.Runs, c.through = append(b.Runs[:kept:kept], inherited...), b.Span.To
 	return stray, nil
 }

@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -35,4 +37,32 @@ func (s Source) lastKinds(formers []catalog.Former, farm int) (_ []catalog.Kind,
 		}
 	}
 	return nil, 0
+}
+
+// outlasting returns a batch's runs under their sensors' former ids, while earlier alerts' windows may still read those. The batch then speaks for them too.
+func (c *checker) outlasting(runs []byte, span sample.Span) (old []byte) {
+	for _, id := range c.gone {
+		if span.From >= c.leases[id].through+series.Outlasts {
+			continue
+		}
+		f := c.former(id)
+		if f == nil || len(f.forerunners) == 0 {
+			continue
+		}
+		c.sent = append(c.sent, id)
+		for r := range sample.Runs(runs) {
+			if forerunners := f.forerunners[r.Kind]; forerunners != nil {
+				parts, _ := forerunners.Runs(r)
+				for i := range parts {
+					old = parts[i].Append(old)
+				}
+			}
+		}
+	}
+	return old
+}
+
+func (c *checker) setLeases(leases map[sample.KindID]lease) {
+	c.leases = leases
+	c.gone = slices.DeleteFunc(slices.Sorted(maps.Keys(leases)), func(id sample.KindID) bool { return c.has(&sample.Run{Kind: id, Sensors: 1}) })
 }

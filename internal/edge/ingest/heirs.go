@@ -15,6 +15,8 @@ import (
 type former struct {
 	sensors int
 	heirs   series.Heirs
+	// forerunners is heirs the other way round, by their kind.
+	forerunners map[sample.KindID]series.Heirs
 }
 
 // formerKinds returns a look-up of a source's. It gives nil for a kind that has no heirs.
@@ -33,7 +35,16 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 			}
 		}
 		if len(heirs) > 0 {
-			f = &former{cat.Kinds[id].Count, heirs}
+			f = &former{cat.Kinds[id].Count, heirs, map[sample.KindID]series.Heirs{}}
+		}
+		for i, heir := range heirs {
+			if cat.Kinds[id].OnChange != cat.Kinds[heir.Kind].OnChange {
+				continue
+			}
+			if f.forerunners[heir.Kind] == nil {
+				f.forerunners[heir.Kind] = series.Heirs{}
+			}
+			f.forerunners[heir.Kind][heir.Index] = catalog.Sensor{Kind: id, Index: i}
 		}
 		found[id] = f
 		return f

@@ -234,8 +234,9 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 			return err
 		}
 	}
-	g.catalog, g.checker.leases = cat, g.source.leases(formers, g.Farm)
+	g.catalog = cat
 	g.checker.setKinds(kinds)
+	g.checker.setLeases(g.source.leases(formers, g.Farm))
 	g.checker.former = g.source.formerKinds(cat, g.Farm)
 	var ids []sample.KindID
 	for i := range kinds {

@@ -57,6 +57,9 @@ func TestANewIDChangesNoAlert(t *testing.T) {
 		"a window, twice": {
 			"read nacelle temp | group by turbine | rolling min 20s | alert if above 70", "nacelle temp", []sample.Time{16 * second, 24 * second},
 		},
+		"a window's end": {
+			"read nacelle temp | only while " + switchName + " above 0 | rolling min 2s | alert if above 70", switchName, []sample.Time{22 * second, 30 * second},
+		},
 		"across turbines": {"read nacelle temp | rolling min 20s | group by farm | take highest | alert if above 70", "nacelle temp", []sample.Time{22 * second}},
 	} {
 		for _, protocol := range []protocol{line, batch} {
