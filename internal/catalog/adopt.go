@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,6 +34,29 @@ func (c *Catalog) Adopt(farms, shared []Kind) (kinds []Kind, clashes []sample.Ki
 		}
 	}
 	return kinds, clashes, nil
+}
+
+// Regrow gives each set the further members that a farm has had, since samples are read by the count in force, which
+// so may never fall under one id. It changes c.Kinds, and adds to Adopt's clashes each set for which that would not be valid.
+func (c *Catalog) Regrow(farms []Kind, clashes []sample.KindID) []sample.KindID {
+	for i, theirs := range farms {
+		was, kind := c.Kinds[i], &c.Kinds[i]
+		if theirs.Count <= was.Count || slices.Contains(clashes, was.ID) {
+			continue
+		}
+		kind.Count, kind.WasOne, kind.Coding = theirs.Count, theirs.WasOne, cmp.Or(was.Coding, theirs.Coding)
+		kind.Tags, kind.Nodes, kind.Registers = extended(was.Tags, theirs.Tags), extended(was.Nodes, theirs.Nodes), extended(was.Registers, theirs.Registers)
+		if c.Validate() != nil {
+			*kind, clashes = was, append(clashes, was.ID)
+		}
+	}
+	return clashes
+}
+
+// extended returns a list with the later members of a longer one. If that is empty, so is the result.
+func extended[T any](list, longer []T) []T {
+	n := min(len(list), len(longer))
+	return slices.Concat(list[:n], longer[n:])
 }
 
 // differsBeyond reports whether two sets have different tags in a place after their first few.

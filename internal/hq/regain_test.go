@@ -363,3 +363,16 @@ func (r *rig) save(id, version int, what, text string) {
 	rule.Version, rule.Name = version, fmt.Sprint("rule ", id)
 	r.edit(model.Edit{Rules: []model.RuleChange{{Rule: *rule, What: what, At: sample.Now()}}})
 }
+
+func TestGoingBackShrinksNoSet(t *testing.T) {
+	goingBack(t, func(r *rig, keep func() func()) {
+		r.check(r.importingDoors("A", "B"))
+		goBack := keep()
+		r.check(r.importingDoors("A", "B", "C"))
+		ran := r.gets(1, nil)
+		goBack()
+		if doors := r.gets(1, ran).Catalog.Kinds[idOf(ran, "door")]; doors.Count != 3 || !slices.Equal(doors.Tags, []string{"A", "B", "C"}) {
+			r.Errorf("the farm gets %+v", doors)
+		}
+	})
+}

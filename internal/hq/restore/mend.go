@@ -36,6 +36,17 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if err != nil {
 		return Mending{}, fmt.Errorf("the farm's catalogue: %w", err)
 	}
+	next := *config
+	next.Catalog = new(*config.Catalog)
+	next.Catalog.Kinds = kinds
+	// A set grows on the whole fleet, so a farm's word is not enough, unless its release keeps no seal.
+	isSealed, err := isOwn(from, records.Signed{At: said.Seal.At, Proof: said.Seal.Kinds}, records.Marshal(said.Kinds))
+	if err != nil {
+		return Mending{}, err
+	}
+	if isSealed || known.Release != 0 && known.Release <= records.Release4 {
+		clashes = next.Catalog.Regrow(lost, clashes)
+	}
 	if err := noteLostMembers(from, b, kinds, lost); err != nil {
 		return Mending{}, err
 	}
@@ -49,10 +60,6 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	m := Mending{Clash: clashText(farm, clashes, config.Catalog, said.Kinds)}
 	m.Lost = sinceFloor && (ahead || (differs || adopts || len(clashes) > 0) && known.Config < said.Config.Version)
 	m.Changed = m.Lost || adopts || sinceFloor && differs
-
-	next := *config
-	next.Catalog = new(*config.Catalog)
-	next.Catalog.Kinds = kinds
 	if m.Lost {
 		renumber(b, life, &next)
 	} else if m.Changed {

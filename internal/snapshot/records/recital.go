@@ -25,6 +25,7 @@ type Recital struct {
 type Signed struct {
 	At    sample.Time
 	Proof []byte
+	Kinds []byte `cbor:",omitempty"` // In a configuration's, a second proof, for its catalogue's kinds.
 }
 
 // Wording is what people have made of a rule. Origin is the version that last changed its condition.
