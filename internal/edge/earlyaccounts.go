@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,8 +10,10 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // heardAccounts are those of a configuration that headquarters has sent.
@@ -49,9 +52,32 @@ func (e *Edge) accountsPath() string {
 	return e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Accounts)
 }
 
-// saveEarlyAccounts keeps those that the ledger still lacks, so that a restart brings nobody's access back.
+// earlyKey is that of the ledger's record of them.
+const earlyKey = "early-accounts"
+
+// shareEarlyAccounts gives the other edges those whose configuration has not followed, and takes theirs.
+func (e *Edge) shareEarlyAccounts(ctx context.Context) {
+	var shared heardAccounts
+	var record []byte
+	for heard := (heardAccounts{}); chans.Sleep(ctx, presence.CurrentFor/4); heard = e.accounts.early.latest() {
+		if found, _ := (backend{e}).Scan(earlyKey, earlyKey+"~", 1); len(found) > 0 && !bytes.Equal(found[0].Value, record) {
+			if record = found[0].Value; records.Unmarshal(record, &shared) == nil {
+				e.accounts.early.hear(heardAccounts{shared.Version, bytes.Clone(shared.Access)})
+			}
+		}
+		if committed := e.replica.config.Load(); committed == nil || heard.Version <= committed.Version {
+			continue
+		}
+		if heard.Version > shared.Version && e.Led() {
+			_ = backend{e}.Write(ctx, model.Record{Key: earlyKey, Value: records.Marshal(heard)}) // The next round tries again.
+		}
+	}
+}
+
+// saveEarlyAccounts keeps those that the ledger lacks, so that a restart brings nobody's access back. Its last look is after ctx has ended.
 func (e *Edge) saveEarlyAccounts(ctx context.Context) {
-	for saved := 0; chans.Sleep(ctx, presence.CurrentFor/4); {
+	for saved, runs := 0, true; runs; {
+		runs = chans.Sleep(ctx, mesh.Beat)
 		heard, committed := e.accounts.early.latest(), e.replica.config.Load()
 		if committed == nil || heard.Version <= max(saved, committed.Version) {
 			continue

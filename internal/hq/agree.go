@@ -87,6 +87,9 @@ func (s *session) compare(before index.Farm) error {
 		} else if m.Clash == "" {
 			return nil
 		}
+		if config := s.hq.Config(); config != nil {
+			s.sendAccounts(config.Version, config.Access)
+		}
 	}
 	return context.Cause(s.ctx)
 }

@@ -70,6 +70,7 @@ type session struct {
 	steward steward
 
 	reopener reopener
+	accounts accountsAlone
 
 	number         atomic.Uint64 // Among its farm's connections, once it has claimed the farm.
 	heard          atomic.Int64  // The time of the last message.
@@ -266,6 +267,7 @@ func (s *session) handleRest(up *records.Up) error {
 		return errors.New("a messenger sent pieces")
 	}
 	if s.hello.Messenger {
+		s.accounts.said.CompareAndSwap(nil, up.Recital)
 		return nil
 	}
 	if err := s.storePieces(up); err != nil {

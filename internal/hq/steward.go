@@ -279,6 +279,9 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 		t.record.Catalog, t.storedAt = v.config.Catalog.Version, 0
 	}
 	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
+	if spared {
+		s.sendAccounts(v.config.Version, v.config.Access)
+	}
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {

@@ -30,18 +30,6 @@ func (s *session) passOnUnled() {
 	_ = s.hq.write(s.ctx, &archive.Batch{Note: records.Marshal(word)}) // It soon comes again, and the connection's alerts matter more.
 }
 
-// supplyAccounts lets an edge with no leader know whose access has ended. After a restore, the farm must first have given its own.
-func (s *session) supplyAccounts(v *view) {
-	record := v.farms[s.farm]
-	if !s.hello.Messenger || record == nil || record.Config == 0 || record.Compared != v.lineage.Floor || record.Clash != "" {
-		return
-	}
-	if sent := &s.steward.record.Config; *sent < v.config.Version {
-		*sent = v.config.Version
-		s.send(&records.Down{Config: &records.Config{Version: v.config.Version, Access: v.config.Access}})
-	}
-}
-
 func (h *HQ) noteUnled(farm int, word unled) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -83,6 +83,9 @@ func (s *session) take(down *records.Down) {
 		}
 	}
 	s.learnConfig(down.Config)
+	if down.Accounts != nil && s.Heard != nil {
+		s.Heard(down.Accounts)
+	}
 	if down.Relay != nil && down.Relay.At > s.relayAt {
 		learnt.Relay, s.relayAt = down.Relay, down.Relay.At
 		s.asked = unanswered(down.Relay.Cuts)

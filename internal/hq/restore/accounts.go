@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -91,6 +92,18 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
 	return "", nil
+}
+
+// AccessFor returns the accounts as they would be once a farm had said its own. It stores nothing, since one edge may be behind its farm.
+func AccessFor(config *records.Config, farm int, said *records.Recital) ([]byte, error) {
+	ours, err := access.Decode(config.Access)
+	theirs, theirErr := access.Decode(said.Access)
+	if err = errors.Join(err, theirErr); err != nil {
+		return nil, err
+	}
+	ours.Narrow(farm, theirs, true)
+	ours.Regain(farm, theirs)
+	return ours.Encode(), nil
 }
 
 // unconfirmed tells, in plain words, of the accounts and grants that wait.

@@ -29,7 +29,7 @@ func Losses(config *records.Config, policy *model.Policy, life Lineage, farms ma
 			out = append(out, f.Clash)
 		case f.Lost == 0:
 		case HasLostFarm(config, id, f):
-			out = append(out, fmt.Sprintf(ran+"It keeps that, and the samples of its snapshots, until the catalogue here has the farm", id, f.Lost))
+			out = append(out, fmt.Sprintf(ran+"It keeps its rules and catalogue, and the samples of its snapshots, until the catalogue here has the farm", id, f.Lost))
 		case f.Config == f.Lost || now-f.LostAt < lossShown:
 			out = append(out, fmt.Sprintf(ran+"%sCheck the rules, catalogue, people and webhooks: "+records.LostChangesAdvice, id, f.Lost, idleText(f.IdleRules, config)))
 		}

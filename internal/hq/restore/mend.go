@@ -104,6 +104,6 @@ func clashText(farm int, clashes []sample.KindID, ours *catalog.Catalog, theirs 
 		}
 		pairs = append(pairs, pair)
 	}
-	return fmt.Sprintf("farm %d gets no change of rules, catalogue or users, since it has sensors that headquarters has lost: %s. "+
+	return fmt.Sprintf("farm %d gets no change of rules or catalogue, since it has sensors that headquarters has lost: %s. "+
 		"Import the sensor sheet without the first of each pair, wait until this message has gone, and import it whole again", farm, strings.Join(pairs, ", and "))
 }

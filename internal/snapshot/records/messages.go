@@ -216,6 +216,8 @@ type Down struct {
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 	// Trends is as in Up.
 	Trends []byte `cbor:"110,keyasint,omitempty"`
+	// Accounts has only the Version and Access of a configuration that the farm can't take whole.
+	Accounts *Config `cbor:"97,keyasint,omitempty"`
 }
 
 // Welcome answers Hello.

@@ -81,3 +81,24 @@ func TestANewLedgerTakesTheSnapshotIDThatHeadquartersHas(t *testing.T) {
 		sameAlerts(r, before)
 	})
 }
+
+// No disk is lost, and headquarters has the alert already.
+func TestANewLedgerSealsTheStepsOfAnOpenRecord(t *testing.T) {
+	s := small(rolling)
+	s.trip(rolling, 1, 1, 30*second)
+	playUnchecked(t, s, func(r *run) {
+		r.at(55*second, func() {
+			for _, m := range r.groups[1].machines {
+				defer r.stop(m, kill)()
+			}
+			for _, m := range r.groups[1].machines {
+				must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+			}
+		})
+	}, func(r *run) {
+		got := must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{}))
+		if len(got) == 0 || got[len(got)-1].State != api.Complete {
+			r.Errorf("the alerts are %+v", got)
+		}
+	})
+}

@@ -2,12 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
 )
 
 // outrun makes more entries than a leader sends to an edge that acknowledges none.
@@ -125,4 +127,44 @@ func revokeWithNoQuorum(t *testing.T, dead []int) {
 			})
 		}
 	}, nil)
+}
+
+func TestARevocationReachesAFarmThatGetsNoRulesAfterARestore(t *testing.T) {
+	for name, lacksFarm := range map[string]bool{"the backup lacks the farm": true, "the farm has no quorum": false} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			if s.farms = 2; !lacksFarm {
+				s.add(away(kill, 1, 30_000, 120_000), away(kill, 2, 30_000, 120_000))
+			}
+			playUnchecked(t, s, func(r *run) {
+				hq, tokens := r.groups[0].api, map[string]string{}
+				setFarms := func(farms []catalog.Farm) {
+					cat := must.Get(hq.Catalog(r.ctx))
+					cat.Farms = farms
+					must.Get(hq.SetCatalog(r.ctx, cat))
+				}
+				farms := must.Get(hq.Catalog(r.ctx)).Farms
+				if lacksFarm {
+					r.at(5*second, func() { setFarms(farms[1:]) })
+					r.at(15*second, func() { setFarms(farms) })
+				}
+				for _, name := range []string{"kept", "before", "after"} {
+					tokens[name] = must.Get(hq.AddToken(r.ctx, api.Token{Name: name})).Secret
+				}
+				r.loseSite(10*second, 35*second, 40*second)
+				r.at(20*second, func() { r.check(hq.RevokeToken(r.ctx, "before")) })
+				r.at(80*second, func() { r.check(hq.RevokeToken(r.ctx, "after")) })
+				r.at(90*second, func() {
+					for _, m := range r.groups[1].machines {
+						for name, secret := range tokens {
+							status := r.try(m, leaver{header: "Authorization", secret: "Bearer " + secret}, "GET /api/v1/shelves", "").StatusCode
+							if m.process != nil && (status == http.StatusOK) != (name == "kept") {
+								r.Errorf("%s answers the token %q with %d", m.name, name, status)
+							}
+						}
+					}
+				})
+			}, func(*run) {})
+		})
+	}
 }
