@@ -9,7 +9,7 @@ Cause: `applier.raise` (internal/edge/state/progress.go) makes a new id, and the
 
 **Test.** `TestAnAlertThatIsRaisedAgainAfterADiskImageHasItsSnapshotID` in `internal/edge/state`.
 
-**No fix is possible for the rest.** If the alert had joined another's snapshot, and the image has lost that one for good, it opens its own. Take two pasts, with and without that other alert. Promise 9 gives the alert the other's id in the first, and its own in the second.
+**No fix is possible for the rest.** If the alert had joined another's snapshot, and the image has lost that one for good, it opens its own. So it does if its gateway is the first to send again, and the other alert then joins it. Take two pasts, with and without that other alert. Promise 9 gives the alert the other's id in the first, and its own in the second.
 After the image, with the link down, the farm has the same disk and the same input in both. Promise 1 lets no id wait for the link, so it is wrong in one. To take HQ's id later would change an id that the farm has shown.
 Only an id that follows from the alert alone escapes this. Ids by fixed spans of time were rejected on paper: they split a storm at each boundary, against promise 9. The alert keeps its own id and its record, which HQ has under the first snapshot id.
 

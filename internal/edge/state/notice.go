@@ -177,5 +177,9 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	if alert.Cleared == 0 {
 		alert.stop(a.Started, "its farm's ledger was begun again")
 	}
-	delete(a.Unsealed, alert.ID())
+	seals := alert.Seals
+	isSealed := len(seals) > 0 && sealsAll(seals, alert, len(a.Rules[alert.Watch].Plan.Steps)) && !records.AnyOpen(seals) && !seals[0].Outdated
+	if isSealed || a.logic < Logic5 {
+		delete(a.Unsealed, alert.ID())
+	}
 }

@@ -97,8 +97,8 @@ func TestANewLedgerSealsTheStepsOfAnOpenRecord(t *testing.T) {
 		})
 	}, func(r *run) {
 		got := must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{}))
-		if len(got) == 0 || got[len(got)-1].State != api.Complete {
-			r.Errorf("the alerts are %+v", got)
+		if first := got[len(got)-1]; first.State != api.Complete {
+			r.Errorf("the record is %s, and lacks %+v", first.State, must.Get(r.groups[0].api.Picture(r.ctx, first.ID, 0)).Missing)
 		}
 	})
 }

@@ -29,7 +29,7 @@ import (
 
 // Seeds that draw the runbook's operations, on a fleet that has one of everything.
 
-var operationSeeds = flag.Uint64("operations", 0, "how many seeds to play with the runbook's operations")
+var operationSeeds = flag.Uint64("operations", 5, "how many seeds to play with the runbook's operations")
 
 // operations each begin at 60 s, and end by 100 s. A fault strikes during each, and the tools that work on a disk first lose power at a drawn write.
 var operations = []struct {
@@ -128,9 +128,6 @@ func (r *run) holdings(g *group) (all []string) {
 }
 
 func TestTheRunbooksOperationsKeepEverything(t *testing.T) {
-	if *operationSeeds == 0 {
-		t.Skip("give -operations")
-	}
 	for seed := range *operationSeeds {
 		operation, dice := operations[seed%uint64(len(operations))], rand.New(rand.NewPCG(seed, 45))
 		t.Run(fmt.Sprint(seed, " ", operation.name), func(t *testing.T) {
