@@ -23,6 +23,8 @@ const (
 	recordWithin = 5*sample.Minute - 6*sample.Second
 	// routeSearch is how long a farm may take to find an edge with a route. With two that have none, it takes 15 s.
 	routeSearch = 30 * sample.Second
+	// longestHeldBack is how old a pending alert can be with no fault of the link: a farm with no quorum keeps a silence to itself for 3 minutes.
+	longestHeldBack = 3*sample.Minute + routeSearch
 	// lateDetector is how much of the five minutes a detector's own lag can use up.
 	lateDetector = sample.Minute
 )
@@ -162,6 +164,9 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 	returned := s.opened
 	if s.isDetour.Load() {
 		returned -= routeSearch
+	}
+	if a.Snapshot == "" && now-a.Raised < longestHeldBack {
+		returned = began // A connection may have been replaced meanwhile.
 	}
 	row.Due, row.Open = max(began, returned)+recordWithin, true
 	if pending != nil && !pending.Recorded() {
