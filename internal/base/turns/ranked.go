@@ -13,12 +13,26 @@ import (
 type Ranked struct {
 	mu      sync.Mutex
 	free    int
-	waiting []*waiter // By rising rank.
+	waiting queue
 }
 
 type waiter struct {
 	rank int64
 	turn chan struct{}
+}
+
+// queue is by rising rank, and then in the order of joining.
+type queue []*waiter
+
+func (q *queue) join(rank int64) *waiter {
+	w := &waiter{rank, make(chan struct{})}
+	*q = slices.Insert(*q, sort.Search(len(*q), func(i int) bool { return (*q)[i].rank > rank }), w)
+	return w
+}
+
+func (q *queue) letFirstGo() {
+	close((*q)[0].turn)
+	(*q)[0], *q = nil, (*q)[1:]
 }
 
 // NewRanked returns turns of which some number can be taken at once.
@@ -57,14 +71,11 @@ func (r *Ranked) TakeFor(ctx context.Context, rank int64, longest time.Duration)
 func (r *Ranked) ask(rank int64) *waiter {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := &waiter{rank, make(chan struct{})}
+	w := r.waiting.join(rank)
 	if r.free > 0 {
 		r.free--
-		close(w.turn)
-		return w
+		r.waiting.letFirstGo()
 	}
-	place := sort.Search(len(r.waiting), func(i int) bool { return r.waiting[i].rank > rank })
-	r.waiting = slices.Insert(r.waiting, place, w)
 	return w
 }
 
@@ -87,6 +98,5 @@ func (r *Ranked) Leave() {
 		r.free++
 		return
 	}
-	close(r.waiting[0].turn)
-	r.waiting[0], r.waiting = nil, r.waiting[1:]
+	r.waiting.letFirstGo()
 }

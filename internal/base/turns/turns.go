@@ -24,13 +24,31 @@ func Patiently(ctx context.Context) context.Context {
 // IsPatient reports whether a context has that mark.
 func IsPatient(ctx context.Context) bool { return ctx.Value(patientKey{}) != nil }
 
+type hurriedKey struct{}
+
+// Hurried says whether an alert is likely to be waiting for the work that is done under a context.
+func Hurried(ctx context.Context, is bool) context.Context {
+	return context.WithValue(ctx, hurriedKey{}, is)
+}
+
+// IsHurried reports what Hurried has said of a context.
+func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) == true }
+
+// RankNow returns the rank of work that asks for a turn now. Hurried work overtakes only what has waited for under a second, so none starves.
+func RankNow(isHurried bool) int64 {
+	if isHurried {
+		return time.Now().Add(-time.Second).UnixNano()
+	}
+	return time.Now().UnixNano()
+}
+
 // Turns is safe for concurrent use. Work can't be interrupted, so if patient work has every turn, there is one more for the rest.
 type Turns struct {
 	mu              sync.Mutex
 	free            int // It is -1 while that extra turn is out.
 	urgentAtWork    int
-	overtakers      int             // Since patient work last got a turn.
-	urgent, patient []chan struct{} // Those that wait, each in the order in which they came.
+	overtakers      int // Since patient work last got a turn.
+	urgent, patient queue
 	rationed        bool
 	resting         int // The pieces of patient work whose rests are not over.
 }
@@ -41,7 +59,7 @@ func New(atOnce int) *Turns { return &Turns{free: atOnce} }
 // Do calls work in its turn, also if ctx has ended by then.
 func (t *Turns) Do(ctx context.Context, work func()) {
 	patient := IsPatient(ctx)
-	<-t.ask(patient)
+	<-t.ask(patient, RankNow(IsHurried(ctx)))
 	defer t.leave(patient, time.Now())
 	work()
 }
@@ -53,17 +71,16 @@ func (t *Turns) Ration(rationed bool) {
 	t.rationed = rationed
 }
 
-func (t *Turns) ask(patient bool) <-chan struct{} {
+func (t *Turns) ask(patient bool, rank int64) <-chan struct{} {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	turn := make(chan struct{})
+	waiting := &t.urgent
 	if patient {
-		t.patient = append(t.patient, turn)
-	} else {
-		t.urgent = append(t.urgent, turn)
+		waiting = &t.patient
 	}
+	w := waiting.join(rank)
 	t.grant()
-	return turn
+	return w.turn
 }
 
 func (t *Turns) leave(patient bool, began time.Time) {
@@ -103,8 +120,7 @@ func (t *Turns) grant() {
 	}
 }
 
-func (t *Turns) start(queue *[]chan struct{}) {
+func (t *Turns) start(waiting *queue) {
 	t.free--
-	close((*queue)[0])
-	*queue = (*queue)[1:]
+	waiting.letFirstGo()
 }

@@ -50,3 +50,22 @@ func TestPatientWorkWaitsButIsNotStarved(t *testing.T) {
 func TestNoWorkWaitsForPatientWork(t *testing.T) {
 	expectStarts(t, "ABab", map[rune]int{'A': 0, 'a': 0, 'b': 1, 'B': 2})
 }
+
+func TestHurriedWorkOvertakesOnlyWhatHasWaitedBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all sync.WaitGroup
+		turns, order := New(1), ""
+		for _, letter := range "abcdH" {
+			all.Go(func() {
+				turns.Do(Hurried(t.Context(), letter == 'H'), func() {
+					order += string(letter)
+					time.Sleep(time.Minute)
+				})
+			})
+			time.Sleep(400 * time.Millisecond)
+		}
+		if all.Wait(); order != "abHcd" {
+			t.Errorf("they went in the order %s", order)
+		}
+	})
+}

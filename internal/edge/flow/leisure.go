@@ -2,9 +2,9 @@ package flow
 
 import (
 	"context"
+	"fmt"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -49,6 +49,14 @@ func (t *task) noteAlerts(farm *state.State) {
 	if alerts := farm.Tasks[t.slot].Alerts; len(alerts) > 0 {
 		last := farm.Alerts[alerts[len(alerts)-1].ID]
 		t.alertedAt = max(last.Time+plan.After, last.Cleared)
+	}
+}
+
+// succeed takes the task that has had the slot on this edge until now, or nil. When a quorum returns, every
+// task judges the whole outage again, but only those whose stand-ins lacked input are likely to find news.
+func (t *task) succeed(standIn *task) {
+	if standIn != nil && standIn.hasLacked.Load() {
+		t.suspectUntil = sample.Now() + suspectFor
 	}
 }
 
@@ -172,9 +180,8 @@ func (r *Runner) awaitLeisure(t *task, c *chore, rank int64, peeking func(sample
 		}
 		if span := c.unseen(); !span.Empty() {
 			peeking(span)
-			isLate := c == t.toReview
 			t.mu.Unlock()
-			r.peek(t, span, isLate)
+			r.peek(t, span)
 			continue
 		}
 		ctx, wake := context.WithCancel(t.ctx)
@@ -193,17 +200,13 @@ func (r *Runner) awaitLeisure(t *task, c *chore, rank int64, peeking func(sample
 }
 
 // peek makes a task suspect unless it finds all the samples of a span inside its limits.
-func (r *Runner) peek(t *task, span sample.Span, isLate bool) {
+func (r *Runner) peek(t *task, span sample.Span) {
 	span.To = min(span.To, sample.Now())
-	turn, rank := reviewTurn{of: r}, int64(sample.Now()+patience*(span.Len()+t.warmUp))
-	defer turn.leave()
+	rank, step := int64(sample.Now()+patience*(span.Len()+t.warmUp)), strideOf(t.rate).usual
 	isCalm := span.Len() <= longestPeek
-	for i := 0; isCalm && i < len(t.inputs); i++ {
-		for rest := span; isCalm && t.uses[i].tests && !rest.Empty(); {
-			if isLate && !turn.take(t, rank) {
-				return
-			}
-			rest.From, isCalm = r.peekAtStart(t, i, rest, rank)
+	for i, g := range t.inputs {
+		for from := span.From; isCalm && t.uses[i].tests && from < span.To; from += step {
+			isCalm = r.isCalmOn(t, g, sample.Span{From: from, To: min(span.To, from+step)}, rank)
 		}
 	}
 	if !isCalm {
@@ -214,23 +217,17 @@ func (r *Runner) peek(t *task, span sample.Span, isLate bool) {
 	}
 }
 
-// peekAtStart returns how much of a span of one input is dealt with, and whether the task is calm on that.
-func (r *Runner) peekAtStart(t *task, input int, span sample.Span, rank int64) (through sample.Time, isCalm bool) {
-	g, part := t.inputs[input], sample.Span{From: span.From, To: min(span.To, span.From+strideOf(t.rate).usual)}
-	get := func(ctx context.Context, _ int, span sample.Span, seen uint64) (series.Stretch, error) {
-		return r.farm.Fetch(ctx, g, span, false, seen)
-	}
-	spans := make([]sample.Span, len(t.inputs))
-	spans[input] = part
-	stretch := r.fetch(t.ctx, r.sharing(&t.spec, get), r.fetches, rank, spans)[input]
-	switch {
-	case stretch == nil:
-		return span.To, false
-	case stretch.Span.Empty():
-		return span.To, true // The rest will be pushed.
-	}
-	survey := stage.NewSurvey(t.catalog.Kinds[g.Kind].Count, part.From)
-	return stretch.Span.To, t.calm.Holds(survey.Take(stretch.Runs, stretch.Span.To))
+// isCalmOn shares its peek with the group's other readers.
+func (r *Runner) isCalmOn(t *task, g sample.Group, span sample.Span, rank int64) bool {
+	listed := r.listed.Load()
+	values, err, _ := r.peeks.Do(fmt.Sprint(g, int64(span.From), int64(span.To), listed), func() (any, error) {
+		if !r.fetches.Take(r.ctx, rank) {
+			return nil, r.ctx.Err()
+		}
+		defer r.fetches.Leave()
+		return r.farm.Peek(r.ctx, g, span, listed)
+	})
+	return err == nil && t.ctx.Err() == nil && t.calm.Holds(values.(stage.Range))
 }
 
 // goOnThePast starts a catch-up or a review.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -63,6 +65,21 @@ func TestAfterABacklogATaskThatWillAlertGoesFirst(t *testing.T) {
 		f.lack(1)
 		f.list(1, 52, 53)
 		f.wantAlertWithin(2*time.Second, 52)
+		f.list(1, 50, 60)
+	})
+}
+
+func TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing(t *testing.T) {
+	amongQuietRules(t, func(f *farm) {
+		f.cutOff(1, 50, 60)
+		f.heatUp(1, 52, 55)
+	}, func(f *farm) {
+		f.runner.placed.Load().rereads.end()
+		f.runner.SetUnread(mesh.Unread{1: {Kinds: sample.KindsOf(edgetest.NacelleTemp), From: f.at(53)}})
+		f.lack(1)
+		f.list(1, 52, 53)
+		f.wantAlertWithin(4*time.Second, 52)
+		f.runner.SetUnread(nil)
 		f.list(1, 50, 60)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -158,6 +159,13 @@ func (t *task) endOf(f *finding, led bool) sample.Time {
 // mayShowEnd reports whether the ledger has had its time, and this edge has all the input that ended an episode.
 // People are not told that a fault has passed on the word of only part of a farm.
 func (t *task) mayShowEnd(ended, now sample.Time) bool {
+	// What other edges have heard can only end it sooner.
+	values := *t.condition()
+	values.Tests = slices.DeleteFunc(slices.Clone(values.Tests), func(test plan.Test) bool { return test.Check == plan.Silent && test.Times == 0 })
 	ending := t.bearsOn(ended, ended)
-	return ended+showAfter <= now && !t.front.holes.lostIn(ending) && !t.outdated(ending)
+	needed := ending
+	if len(values.Tests) > 0 {
+		needed.From = ended - values.WarmUp()
+	}
+	return ended+showAfter <= now && !t.front.holes.lostIn(needed) && !t.outdated(ending)
 }

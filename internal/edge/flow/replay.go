@@ -68,7 +68,7 @@ func (r *Runner) fetch(ctx context.Context, get fetcher, room *turns.Ranked, ran
 		}
 		calls.Go(func() {
 			defer room.Leave()
-			if stretch, err := get(r.ctx, i, spans[i], seen); err == nil {
+			if stretch, err := get(turns.Hurried(r.ctx, turns.IsHurried(ctx)), i, spans[i], seen); err == nil {
 				fetched[i] = &stretch
 			}
 		})
@@ -118,6 +118,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
 	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))-t.headStart()
+	ctx := turns.Hurried(t.ctx, t.headStart() > 0)
 	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
 	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
 	if step.isFirst = false; isShared {
@@ -129,7 +130,7 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	if isLarge && !r.largeSteps.Take(t.ctx, rank) {
 		return true // The task has stopped, as the next step finds.
 	}
-	fetched := r.fetch(t.ctx, get, r.fetches, rank, spans)
+	fetched := r.fetch(ctx, get, r.fetches, rank, spans)
 	step.after(fetched)
 
 	t.mu.Lock()

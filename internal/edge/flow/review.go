@@ -3,10 +3,12 @@ package flow
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -206,7 +208,7 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(t, v, spans, v.rank(goal)-headStart, &step, &turn)
+		r.reviewStep(turns.Hurried(t.ctx, headStart > 0), t, v, spans, v.rank(goal)-headStart, &step, &turn)
 		if v.guard.Failure != nil {
 			t.mu.Lock()
 			t.failure = v.guard.Failure
@@ -222,12 +224,12 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 }
 
 // reviewStep works through some spans.
-func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
+func (r *Runner) reviewStep(ctx context.Context, t *task, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
 	began, before := sample.Now(), v.done
 	if !turn.take(t, rank) {
 		return
 	}
-	fetched := r.fetch(t.ctx, r.reviewFetcher(v.run), r.fetches, rank, spans)
+	fetched := r.fetch(ctx, r.reviewFetcher(v.run), r.fetches, rank, spans)
 	step.after(fetched)
 	for i, stretch := range fetched {
 		if stretch != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
@@ -227,6 +228,12 @@ func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bo
 	f.fetches.Add(1)
 	span.To = max(span.From, min(span.To, f.through))
 	return f.stretch(g.Turbine, span), nil
+}
+
+func (f *farm) Peek(ctx context.Context, g sample.Group, span sample.Span, seen uint64) (stage.Range, error) {
+	stretch, err := f.Fetch(ctx, g, span, false, seen)
+	survey := stage.NewSurvey(1, span.From)
+	return survey.Take(stretch.Runs, span.To), err
 }
 
 func (f *farm) Secure(ctx context.Context, _ string, _ uint64, _ []int, _ bool) (lateAt uint64, err error) {

@@ -248,6 +248,10 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if !hole.Open {
 		return
 	}
+	if !hole.Unheard {
+		r.hasLacked.Store(true)
+		r.stages.MayHaveHeard(g, hole.Span.To)
+	}
 	blind := hole.Span
 	if r.since > r.inForce { // What lies before since is an earlier run's to judge.
 		blind = sample.Span{From: max(blind.From, r.since), To: max(blind.To, r.since+1)}

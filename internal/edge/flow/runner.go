@@ -22,6 +22,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
@@ -29,6 +31,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -47,8 +50,9 @@ type Farm interface {
 	CutOffUntil() sample.Time
 	// Seen is the ledger index up to which this edge's source stages have taken in what is late.
 	Seen() uint64
-	// Fetch is source.Stages.Fetch, and Secure is keep.Keeper.Secure.
+	// Fetch and Peek are those of source.Stages, and Secure is keep.Keeper.Secure.
 	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
+	Peek(ctx context.Context, g sample.Group, span sample.Span, seen uint64) (stage.Range, error)
 	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (lateAt uint64, err error)
 	// Show announces alerts, and ends of alerts, that the ledger is slow to commit.
 	Show(notices []state.Notice)
@@ -75,6 +79,7 @@ type Runner struct {
 	fetches, sealFetches, reviews, rationedReviews, largeSteps, leisurely *turns.Ranked
 	// onThePast counts the catch-ups and reviews, with those that wait.
 	onThePast atomic.Int64
+	peeks     singleflight.Group
 	unread    atomic.Pointer[mesh.Unread]
 
 	stirred, unsecured *taskSet
@@ -145,6 +150,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
 			t = newTask(r.ctx, farm, slot)
+			t.succeed(old.tasks[slot])
 			started = append(started, t)
 		}
 		if t.follow(farm, table) {

@@ -60,6 +60,9 @@ type spec struct {
 	calm            *stage.Calm
 	uses            []use
 	reach, settling sample.Time
+
+	// hasLacked is set by any run that goes without samples which edges that are away may have.
+	hasLacked *atomic.Bool
 }
 
 // task is one slot at work.
@@ -134,7 +137,7 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	t := &task{until: entry.Span.To, shown: map[records.AlertID]bool{}, spec: spec{
 		slot: slot, farm: farm.Farm, rule: rule, catalog: cat, dataFrom: line.DataFrom, inForce: line.Span.From, ownedAt: entry.OwnedAt,
 		began: entry.Began, strays: slices.Clone(entry.Strays), unfit: rule.Plan.Check(cat) != nil, warmUp: condition.WarmUp(),
-		levelledAt: farm.Levelled(), before5: farm.Before5(),
+		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm) })

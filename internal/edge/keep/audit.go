@@ -128,10 +128,18 @@ func AddLate(list []state.Late, late state.Late) []state.Late {
 	near := sample.Span{From: late.Span.From - sample.Second, To: late.Span.To + sample.Second}
 	for i := range list {
 		have := &list[i]
-		if have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray && !have.Span.Clip(near).Empty() {
+		isAlike := have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray
+		if isAlike && !have.Span.Clip(near).Empty() && (late.Stray || !widens(have, &late) && !widens(&late, have)) {
 			have.Kinds, have.Span, have.Field = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span), have.Field || late.Field
 			return list
 		}
 	}
 	return append(list, late)
+}
+
+// widens reports whether to join one span to another would list some of the other's kinds for much longer.
+// A switch's late change bears on all the time since, and every rule on its turbine's other sensors would judge that again.
+func widens(one, other *state.Late) bool {
+	const little = 2 * sample.Second
+	return !other.Kinds.Within(one.Kinds) && one.Span.Hull(other.Span).Len() > other.Span.Len()+little
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/log"
 )
 
@@ -14,7 +15,7 @@ const longestTurn = 100 * time.Millisecond
 // If all did at once, live samples would wait for a processor behind them, come late, and have to be read again too.
 func (k *Keeper) readLog(q log.Query) log.Found {
 	if q.InTurn {
-		leave, _ := k.reading.TakeFor(context.Background(), 0, longestTurn)
+		leave, _ := k.reading.TakeFor(context.Background(), turns.RankNow(q.Hurried), longestTurn)
 		defer leave()
 	}
 	return k.log.Read(q)

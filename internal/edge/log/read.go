@@ -16,8 +16,8 @@ type Query struct {
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
 	// Bare leaves out the entries' data. That is still checked for damage.
 	Bare bool
-	// InTurn asks the log's keeper to do only a few such reads at once.
-	InTurn bool `cbor:",omitempty"`
+	// InTurn asks the log's keeper to do only a few such reads at once, and Hurried to do this one ahead of others.
+	InTurn, Hurried bool `cbor:",omitempty"`
 }
 
 // Found is the answer to a Query.

@@ -93,6 +93,7 @@ const (
 	SourceStandIn
 	Accounts
 	KeepProve
+	SourcePeek
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

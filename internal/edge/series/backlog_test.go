@@ -77,3 +77,25 @@ func TestAFeedThatWaitsHoldsOnlyMinutesOfSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedThatWaitsKeepsLittleOfABacklogBehindIt(t *testing.T) {
+	shape := Shape{Sensors: 10, Period: second / 10}
+	entries := upload(shape, 10*sample.Minute, 0)
+	f := NewFeed(shape, nil, t0-5*second)
+	for _, e := range entries[:len(entries)-1] {
+		f.WaitFor(e.Span.From)
+		f.Add(&e)
+		f.Take(e.Arrived, true)
+	}
+	kept := len(f.steady.cells)
+	for _, s := range f.group.sensors {
+		kept += len(s.kept)
+	}
+	if kept > 3000 {
+		t.Errorf("it keeps %d samples", kept)
+	}
+	f.Add(&entries[len(entries)-1])
+	got, _ := f.Take(t0, true)
+	expect(t, got.Span.To >= t0-second, true)
+	expectSame(t, tell(shape, got), tell(shape, readAny(entries, shape, got.Span, false)))
+}

@@ -248,6 +248,9 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	if f.isSteady() {
 		return f.steady.whole(now - trail)
 	}
+	if f.steady.all.end < f.through && len(f.unread.all) > 0 { // A backlog is coming, and the frontier may not move until it has.
+		f.forget()
+	}
 	f.readUnread()
 	g := &f.group
 	g.settle()

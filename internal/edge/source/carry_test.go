@@ -150,3 +150,21 @@ func TestAValueFromBeforeALedgerThatWasBegunAgainIsUnknown(t *testing.T) {
 		f.wantValue(145, 2)
 	})
 }
+
+func TestRulesGetAChangeThatIsInReachThoughOthersMayNotBe(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(30)
+		for _, edge := range []string{"a", "b"} {
+			f.machines[edge].Stop()
+			f.Evict(edge)
+		}
+		f.route("c")
+		f.change(f.at(15), 1)
+		f.runUntil(40)
+		got := f.fetch(f.span(10, 20))
+		if times := edgetest.Times(got.Runs); len(times) != 1 || times[0] != f.at(15) || !holesOf(got).Covers(f.span(15, 20)) {
+			f.t.Errorf("it reads %+v", got)
+		}
+	})
+}

@@ -50,6 +50,7 @@ type channel struct {
 	blind        bool
 	blindThrough sample.Time
 	carries
+	repairs
 	// changedThrough is how far changes that landed behind a frontier, of this stage or an earlier one, may bear. A carry may hide those.
 	changedThrough sample.Time
 	// heldFrom is from when this edge has had a copy of every entry, as the standby. The edges that are away can't add to that.
@@ -68,7 +69,7 @@ func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
 	takeover := sample.Now() + l.Mesh.Ahead()
 	c := &channel{lane: l, group: g, shape: l.table.Shape(g), rates: l.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
-	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
+	c.carrying, c.repairing, c.carryFrom = make(chan struct{}, 1), make(chan struct{}, 1), sample.Forever
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
 	c.changedThrough, c.eagerFrom = takeover, takeover

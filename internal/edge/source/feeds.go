@@ -35,7 +35,7 @@ func (s *Stages) runFeeds(ctx context.Context) {
 		work.SetLimit(together)
 		for _, channels := range shares {
 			work.Go(func() error {
-				s.startFeeds(ctx, channels)
+				s.startFeeds(turns.Hurried(ctx, true), channels) // Live alerts wait for it.
 				return nil
 			})
 		}
@@ -129,7 +129,7 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 		c.startFeed(ctx, had, began, noted)
 		return
 	}
-	query := log.Query{Turbine: channels[0].group.Turbine, Arrived: true, InTurn: !turns.IsPatient(ctx)}
+	query := inTurn(ctx, log.Query{Turbine: channels[0].group.Turbine, Arrived: true})
 	for _, c := range channels {
 		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
 	}

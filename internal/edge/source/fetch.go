@@ -85,9 +85,15 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 	return c.entriesIn(ctx, c.around(span), span, arrived)
 }
 
+// inTurn gives a query the place among the logs' reads that its work has.
+func inTurn(ctx context.Context, q log.Query) log.Query {
+	q.InTurn, q.Hurried = !turns.IsPatient(ctx), turns.IsHurried(ctx)
+	return q
+}
+
 // entriesIn is entries, from those that meet a wider span.
 func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrived bool) *found {
-	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived, InTurn: !turns.IsPatient(ctx)}
+	query := inTurn(ctx, log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived})
 	c.lock()
 	elsewhere, lost := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough
 	c.unlock()
@@ -124,7 +130,9 @@ func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series
 			return c.readFrom(ctx, had, span, false)
 		}
 	}
-	return c.readFrom(ctx, c.entries(ctx, span, heard), span, heard)
+	had := c.entries(ctx, span, heard)
+	had.isForRules = !turns.IsPatient(ctx)
+	return c.readFrom(ctx, had, span, heard)
 }
 
 // readFrom is read, from the span's entries.
@@ -160,7 +168,7 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 	}
 	stretch.Emptied = stretch.Emptied.Union(series.Emptied(had.Entries, c.group.Kind))
 	for _, stale := range slices.Backward(had.stale) {
-		forget(&stretch, stale)
+		forget(&stretch, stale, had.isForRules)
 	}
 	if len(stretch.Holes) == 0 {
 		stretch.Holes = unheard

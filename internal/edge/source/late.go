@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// reportPause lets a backlog's entries share a report.
-	reportPause = 50 * time.Millisecond
+	// reportPause lets a backlog's entries share a report. Every edge applies each, and looks at all tasks that it
+	// names, so more share one while the farm is behind.
+	reportPause, pauseWhileBehind = 50 * time.Millisecond, 200 * time.Millisecond
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
 	slowReport     = 500 * time.Millisecond
@@ -53,7 +54,9 @@ func (s *Stages) runReports(ctx context.Context) {
 			return
 		case <-seconds:
 		case <-s.reportDue:
-			chans.Sleep(ctx, reportPause)
+			if chans.Sleep(ctx, reportPause); len(s.Backlogs.Unread()) > 0 {
+				chans.Sleep(ctx, pauseWhileBehind)
+			}
 		}
 		s.mu.Lock()
 		table, number := s.table.Load(), s.reports.Add(1)
@@ -155,7 +158,8 @@ func (s *Stages) AwaitReport(ctx context.Context, turbines []int) (lateAt uint64
 }
 
 // sift adds to a list the suspects that really change what their channels have brought.
-// That only saves work, so those that it has no time for are listed whole.
+// That only saves work, so those that it has no time for are listed whole. So are a field gateway's
+// while more of its backlog waits: to sift one costs as much as to read ten seconds of that.
 func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	var suspects []suspect
 	for l := range s.each {
@@ -168,12 +172,14 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	if len(suspects) == 0 {
 		return late
 	}
+	unread := s.Backlogs.Unread()
 	s.Background.Do(ctx, func() {
 		began := time.Now()
 		for i := range suspects {
 			l := s.lane(suspects[i].entry.Turbine)
 			voids := suspects[i].entry.Flags&log.Void != 0 // What it voids may be on other edges.
-			if !voids && i < mostSifted && time.Since(began) < siftFor {
+			moreWaits := suspects[i].entry.Form == log.Field && unread[l.turbine].Kinds.Meets(suspects[i].kinds)
+			if !voids && !moreWaits && i < mostSifted && time.Since(began) < siftFor {
 				late = l.siftOne(late, &suspects[i])
 			} else {
 				late = l.addUnsifted(late, &suspects[i])
@@ -187,16 +193,15 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 func (l *lane) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
 	shapes, read := l.readSoFar(one.kinds)
-	var hull sample.Span
 	for i, shape := range shapes {
 		span := series.Around(shape, e.Span)
 		if shape.OnChange && e.Form == log.Field {
 			span.To = sample.Forever
 		}
 		span.To = min(span.To, read[i])
-		hull = hull.Hull(span)
+		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: true})
 	}
-	return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: hull, Replaces: true})
+	return late
 }
 
 // plainNews is a quick way for the commonest suspects, which need none of their neighbours' samples read:

@@ -29,6 +29,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -78,9 +79,10 @@ type host struct {
 	reader   Reader
 	recorder *recorder.Recorder
 	// Each of these wakes the worker for something that a lane can't do at once.
-	feedsDue, pastDue, reportDue, repairDue chan struct{}
-	reports                                 atomic.Int64 // How many have begun.
-	takers                                  takerWatch
+	feedsDue, pastDue, reportDue chan struct{}
+	awaitedRepairs               chan awaitedRepair
+	reports                      atomic.Int64 // How many have begun.
+	takers                       takerWatch
 }
 
 // Stages is one edge's source stages. It is safe for concurrent use.
@@ -89,11 +91,13 @@ type Stages struct {
 	encoding      chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
 	asked         chan struct{} // Has a place for each of askedTogether.
 	listed, owing chan struct{}
+	noted         chan noted // Empty while somebody adds to it.
 
 	unsealed atomic.Pointer[[]unsealed]
 	received *chans.Inbox[[]byte] // Other edges' markers.
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
+	peek  *mesh.Method[peekRequest, stage.Range]
 	pull  *mesh.Method[pullRequest, pullReply]
 
 	standIn *mesh.Method[standInRequest, []pullReply]
@@ -117,14 +121,17 @@ type Stages struct {
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), repairDue: signal()},
+		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), awaitedRepairs: make(chan awaitedRepair)},
 		reported: make(chan struct{}), encoding: signal(), listed: signal(),
 		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
+		noted: make(chan noted, 1),
 	}
+	s.noted <- noted{strayed: map[int]bool{}}
 	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
+	s.peek = mesh.NewMethod(s.Mesh, mesh.SourcePeek, s.answerPeek)
 	s.pull = mesh.NewMethod(s.Mesh, mesh.SourcePull, s.answerPull)
 	s.standIn, s.rescuer = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn), keep.NewRescuer(s.Keeper)
 	return s
@@ -156,7 +163,7 @@ func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	for _, run := range []func(context.Context){
-		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
+		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runAwaitedRepairs, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
 	} {
 		work.Go(func() { run(ctx) })
 	}

@@ -19,6 +19,8 @@ type found struct {
 	stale []keep.Missing
 	// unsure says that the values in force at the end may have been changed on edges that are away.
 	unsure bool
+	// isForRules says that no record is made from it.
+	isForRules bool
 	// goneAt, unless zero, is from when values are unknown for good, which no carry says yet.
 	goneAt sample.Time
 }
@@ -148,18 +150,20 @@ func carriesIn(entries []log.Entry, kind sample.KindID) (carries []sample.Time, 
 	return carries, hasValues
 }
 
-// forget makes a hole of one span of a stretch.
-func forget(stretch *series.Stretch, stale keep.Missing) {
+// forget makes a hole of one span of a stretch. With keepsReports, that still has the changes that are in reach.
+// They are true whatever else the edges that are away have, so their alerts needn't wait for those.
+func forget(stretch *series.Stretch, stale keep.Missing, keepsReports bool) {
 	gone := sample.Spans{}.Add(stale.Span.Clip(stretch.Span))
 	if len(gone) == 0 {
 		return
 	}
 	var runs sample.Builder
-	for _, span := range gone.Holes(stretch.Span) {
-		for whole := range sample.Runs(stretch.Runs) {
-			part := whole.Clip(span)
-			runs.Add(&part)
+	for whole := range sample.Runs(stretch.Runs) {
+		runs.Add(new(whole.Clip(sample.Span{From: stretch.Span.From, To: gone[0].From})))
+		if keepsReports && stale.Reason == records.EdgesAway {
+			addReports(&runs, whole.Clip(gone[0]))
 		}
+		runs.Add(new(whole.Clip(sample.Span{From: gone[0].To, To: stretch.Span.To})))
 	}
 	holes := []series.Hole{{Span: gone[0], Reason: stale.Reason, Open: stale.Reason == records.EdgesAway}}
 	for _, hole := range stretch.Holes {
@@ -169,4 +173,16 @@ func forget(stretch *series.Stretch, stale keep.Missing) {
 	}
 	slices.SortFunc(holes, byStart)
 	stretch.Runs, stretch.Holes = runs.Bytes(), holes
+}
+
+// addReports adds those of a run's samples that are not restated.
+func addReports(runs *sample.Builder, run sample.Run) {
+	for row := range run.Count {
+		for column := range run.Sensors {
+			if run.QualityAt(row, column)&sample.Restated == 0 {
+				report, _ := new(run.Rows(row, row+1)).Column(run.First + column)
+				runs.Add(&report)
+			}
+		}
+	}
 }

@@ -20,6 +20,14 @@ func AllValues() Range { return Range{math.Inf(-1), math.Inf(1)} }
 // Hull returns the range of both one's values and the other's.
 func (r Range) Hull(o Range) Range { return Range{min(r.Low, o.Low), max(r.High, o.High)} }
 
+// With returns the range that also has a sample's value, if that is known.
+func (r Range) With(value float64, quality sample.Quality) Range {
+	if r.Low <= value && value <= r.High || !known(finite(value)) || quality&(sample.Bad|sample.Uncertain) != 0 {
+		return r
+	}
+	return r.Hull(Range{value, value})
+}
+
 // Covers reports whether another range lies within it.
 func (r Range) Covers(o Range) bool { return r.Low <= o.Low && o.High <= r.High }
 

@@ -16,6 +16,7 @@ type silence struct {
 	read    *reader
 	sensors [][]int       // By alert key: columns of read.
 	excused []sample.Time // By column: the task's start, or the end of the last lost span.
+	away    []sample.Time // By column: the latest that MayHaveHeard was given.
 	// hasOthers says, by column, that its key has a periodic sensor, which shows better whether anything is heard.
 	hasOthers []bool
 	edge      sample.Time // The last start or end of a lost span that was passed.
@@ -41,7 +42,8 @@ type silentKey struct {
 func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Time) *silence {
 	s := &silence{
 		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
-		excused: filled(len(read.keys), from), keys: make([]silentKey, len(index)), early: map[*inlet][]early{}, came: map[int]early{},
+		excused: filled(len(read.keys), from), away: filled(len(read.keys), never),
+		keys: make([]silentKey, len(index)), early: map[*inlet][]early{}, came: map[int]early{},
 	}
 	for column, key := range read.keys {
 		i := index[l.final(key)]
@@ -133,6 +135,16 @@ func (t *Task) Deaf(group sample.Group, span sample.Span) {
 	}
 }
 
+// MayHaveHeard says that edges which are away probably heard a group up to some time. An episode that began later then
+// ends as if they had. Else it would wait for the next arrival, and hide every other fault of a backlog.
+func (t *Task) MayHaveHeard(group sample.Group, through sample.Time) {
+	for in := range t.ears(group) {
+		for i, had := range t.detector.silence.away[in.column:][:in.count] {
+			t.detector.silence.away[in.column+i] = max(had, through)
+		}
+	}
+}
+
 // ears yields the inlets through which the "silent" tests hear a group.
 func (t *Task) ears(group sample.Group) iter.Seq[*inlet] {
 	return func(yield func(*inlet) bool) {
@@ -196,12 +208,15 @@ func (s *silence) describe(key int, e *Event) {
 	}
 }
 
-// tick judges one alert key, whose gate opened at the given time.
-func (s *silence) tick(key int, t, opened sample.Time) verdict {
+// tick judges one alert key, whose gate opened at one time, and whose last event was at another.
+func (s *silence) tick(key int, t, opened, lastEvent sample.Time) verdict {
 	k := &s.keys[key]
-	heard, excused := never, opened
+	heard, likely, excused := never, never, opened
 	for _, column := range s.sensors[key] {
 		heard, excused = max(heard, s.read.at[column]), max(excused, s.excused[column])
+		if s.away[column] < min(t, lastEvent) {
+			likely = max(likely, s.away[column])
+		}
 	}
 	k.since, k.verdict = max(heard, excused), 0
 	reporting := opened <= t
@@ -211,7 +226,7 @@ func (s *silence) tick(key int, t, opened sample.Time) verdict {
 			continue
 		}
 		met := t-k.since >= s.cond.QuietFor(test)
-		reporting = reporting && t-heard < s.cond.QuietFor(test)
+		reporting = reporting && t-max(heard, likely) < s.cond.QuietFor(test)
 		if test.Times > 0 {
 			reached := k.tallies[i].reached(test, met, t, opened, plan.Recall)
 			met, reporting = met && reached, reporting && !reached
