@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/datadir"
+	"github.com/windsnap/windsnap/internal/base/receipt"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -90,7 +90,7 @@ func (e *Edge) askLeave(ctx context.Context, name string) (sample.Time, error) {
 }
 
 func (e *Edge) keepReceipt(ctx context.Context) {
-	self := datadir.Member{IsLed: e.Led, IsRetired: e.ledger.Retired, HasLeave: e.hasLeave}
+	self := receipt.Member{IsLed: e.Led, IsRetired: e.ledger.Retired, HasLeave: e.hasLeave}
 	if err := self.KeepReceipt(ctx, e.opts.FS, e.opts.Settings.Data); err != nil {
 		e.opts.Log.Warn("could not note that this edge has handed its samples over", "error", err)
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/base/datadir"
+	"github.com/windsnap/windsnap/internal/base/receipt"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/net/ledger"
@@ -71,7 +71,7 @@ func (h *HQ) noteLeave() {
 }
 
 func (h *HQ) keepReceipt() {
-	self := datadir.Member{IsLed: func() bool { return h.archive.Leader() != "" }, IsRetired: h.archive.Retired, HasLeave: h.hasLeave.Load}
+	self := receipt.Member{IsLed: func() bool { return h.archive.Leader() != "" }, IsRetired: h.archive.Retired, HasLeave: h.hasLeave.Load}
 	if err := self.KeepReceipt(h.ctx, h.opts.FS, h.opts.Settings.Data); err != nil {
 		h.log.Warn("could not note that the other machines have this one's data", "error", err)
 	}

@@ -1,4 +1,5 @@
-package datadir
+// Package receipt notes in a data folder that its machine has been retired with its data handed over.
+package receipt
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
 )
 
@@ -17,9 +19,9 @@ type Member struct {
 	HasLeave func() bool
 }
 
-// KeepReceipt writes HandedOver, for "windsnap wipe", if the machine is retired while it has leave. It returns then, or when ctx ends.
+// KeepReceipt writes datadir.HandedOver, for "windsnap wipe", if the machine is retired while it has leave. It returns then, or when ctx ends.
 func (m Member) KeepReceipt(ctx context.Context, disk vfs.FS, folder string) error {
-	path, wasLed := disk.PathJoin(folder, HandedOver), false
+	path, wasLed := disk.PathJoin(folder, datadir.HandedOver), false
 	for !m.IsRetired() && chans.Sleep(ctx, 250*time.Millisecond) {
 		if !wasLed && m.IsLed() && !m.IsRetired() {
 			wasLed = true
