@@ -33,7 +33,8 @@ The audit's seed 9104 went on showing it. After each of two blackouts, the switc
 
 **Limits.** A clock that is over 2 s slow has `unverified` times, and its holes stay at the edges' times. On a fast clock, a change that was not yet on two disks when its connection ended is unknown from its arrival.
 
-## Two more needless losses
+## Three more needless losses
 
 - In the audit's seed 9103, an edge hung up once others had taken its place, and was then frozen. On waking it had no fresh status, so it wrote a loss for a time that another had read. An older status now counts too, if it reaches a second past that time (`TestAnEdgeThatIsCutOffJustAfterItsConnectionEndedLosesNothingThatAnotherRead`).
+- That seed showed it again where the successor was frozen too, and read its queue only later. A reader that hangs up now ends its values with a doubt, which a takeover voids, and not with a loss (`TestAnEdgeThatHangsUpLosesNothingThatItsFrozenSuccessorReadsLater`).
 - In seed 925400235, a writer was paused for half a second, and took itself for alone. It waited for the others' word only after a pause of over a second, and now does after 0.4 s.

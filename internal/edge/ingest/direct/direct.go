@@ -66,6 +66,8 @@ type Reading struct {
 	// Initial is what the sensor had when the connection began. It may be old.
 	Initial bool
 
+	// isLast is for a loss at the end of its reader's last connection. Another may yet show that it has missed nothing.
+	isLast  bool
 	message int32 // In a comparison, its place among those compared, or -1 if it came before them.
 }
 

@@ -116,7 +116,7 @@ func (r *reader) loseUnkept() {
 	for _, m := range r.held {
 		for _, reading := range m.Readings {
 			if !m.kept && m.connected == last.connected && r.Sensors[reading.Sensor].OnChange && !isLost[reading.Sensor] {
-				isLost[reading.Sensor], end.Readings = true, append(end.Readings, Reading{Time: last.Span.To, Sensor: reading.Sensor, Lost: true})
+				isLost[reading.Sensor], end.Readings = true, append(end.Readings, Reading{Time: last.Span.To, Sensor: reading.Sensor, Lost: true, isLast: r.line.ctx.Err() != nil})
 			}
 		}
 	}

@@ -151,3 +151,20 @@ func TestAnEdgeThatIsCutOffJustAfterItsConnectionEndedLosesNothingThatAnotherRea
 		f.checkWhole("a")
 	})
 }
+
+func TestAnEdgeThatHangsUpLosesNothingThatItsFrozenSuccessorReadsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		a, b := f.edges["a"], f.edges["b"]
+		a.slowDisks.Store(true)
+		f.place("a", "")
+		for b.readers.Connections() != nil && b.readers.Connections()[0].Connected {
+			time.Sleep(10 * time.Millisecond)
+		}
+		a.frozen.Store(true)
+		time.Sleep(11 * time.Second)
+		a.slowDisks.Store(false)
+		a.frozen.Store(false)
+		f.checkWhole("a")
+	})
+}

@@ -107,9 +107,12 @@ func (b *batch) start() (wait func() error) {
 
 // add takes, for a birth or a doubt, when the connection vouched.
 func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
-	if r.Lost {
+	switch {
+	case r.isLast: // None of this reader's changes arrives later.
+		mode, r.Time = field.Doubt, b.came
+	case r.Lost:
 		mode = field.LostAfter
-	} else if r.Initial && !b.Sensors[r.Sensor].OnChange {
+	case r.Initial && !b.Sensors[r.Sensor].OnChange:
 		mode = field.Birth
 	}
 	if b.hasRoom() {
