@@ -95,7 +95,7 @@ func (c *causeCheck) checkTrends(r *Report) error {
 		return err
 	}
 	job := ontrends.Job{Condition: &c.Rule.Plan.Condition, Catalog: c.Catalog, Farm: c.Alert.Farm, Source: ontrends.SourceOf(columns)}
-	value, err := job.ValueAt(c.Alert.Key, c.Alert.Time)
+	value, err := job.Recompute(c.Alert.Key, c.Alert.Time, float64(*recorded))
 	if value != float64(*recorded) {
 		r.problem("%s gives the alert the value %v, and its record says %v", trendsFile, value, float64(*recorded))
 	} else {

@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -43,7 +44,7 @@ type alertName struct {
 func nameOf(a *ontrends.Alert) alertName { return alertName{a.Key, a.Severity, a.Period} }
 
 func asJudged(a *state.Alert) ontrends.Alert {
-	return ontrends.Alert{Key: a.Key, Severity: a.Severity, Period: ontrends.JudgedAt(a.Time), Value: a.Value}
+	return ontrends.Alert{Key: a.Key, Severity: a.Severity, Period: ontrends.JudgedAt(a.Time), Value: a.Value, Missing: stage.Members(a.Missing), Waited: a.Waited}
 }
 
 // recall reads the rule's past from the ledger.
@@ -60,6 +61,31 @@ func (c *ruleCase) recall(farm *state.State) {
 		}
 		rule, cat := farm.RuleOf(w.ID)
 		c.terms[len(c.terms)-1].Job = ontrends.Job{Condition: &rule.Plan.Condition, Catalog: cat, Farm: c.Farm, Source: c.Source}
+	}
+	c.splitAt(farm.Before5())
+}
+
+// splitAt begins a term at the farm's upgrade to 0.5.0, so that the upgrade changes no earlier alert.
+func (c *ruleCase) splitAt(upgrade sample.Time) {
+	n := 0
+	for n < len(c.terms) && c.terms[n].since < upgrade {
+		n++
+	}
+	if n > 0 && upgrade != sample.Forever && (n == len(c.terms) || c.terms[n].since > upgrade) {
+		c.terms = slices.Insert(c.terms, n, term{c.terms[n-1].Job, upgrade})
+	}
+	for i := range n {
+		c.terms[i].Before5 = true
+	}
+}
+
+// handOver gives the alerts that are active from before a term the places that their missing members have in it.
+func (c *ruleCase) handOver(h *hearing, from, to *term) {
+	for i := range h.active {
+		a := &h.active[i]
+		if have := h.known[nameOf(a)]; have == nil || have.Time < to.since {
+			a.Missing = a.Missing.Among(stage.MembersOf(from.Condition, from.Catalog, c.Farm, a.Key), stage.MembersOf(to.Condition, to.Catalog, c.Farm, a.Key))
+		}
 	}
 }
 
@@ -110,6 +136,9 @@ func (c *ruleCase) find(first, last trend.Period) (findings []state.Finding, lin
 	first = max(first, c.earliest(last))
 	h := c.open(c.terms[0].timeOf(first))
 	for i, t := range c.terms {
+		if i > 0 {
+			c.handOver(h, &c.terms[i-1], &t)
+		}
 		until := sample.Forever
 		t.From, t.To = max(first, ontrends.JudgedAt(t.since)), last+1
 		if i+1 < len(c.terms) {
@@ -193,7 +222,7 @@ func (h *hearing) judge(t *term, until sample.Time) ([]ontrends.Line, error) {
 	h.active = nil
 	for _, a := range alerts {
 		f := h.findingOf(t, &a)
-		if f.Unchecked = a.Unchecked; a.Ended != 0 {
+		if f.Unchecked, f.Waited = a.Unchecked, a.Waited; a.Ended != 0 {
 			f.Ended = t.timeOf(a.Ended - 1)
 		} else {
 			h.active = append(h.active, a)
@@ -206,10 +235,13 @@ func (h *hearing) judge(t *term, until sample.Time) ([]ontrends.Line, error) {
 func (h *hearing) findingOf(t *term, a *ontrends.Alert) *state.Finding {
 	name := nameOf(a)
 	if _, isFound := h.places[name]; !isFound {
-		f := state.Finding{Key: a.Key, Severity: a.Severity, Time: t.timeOf(a.Period), Value: a.Value, Standing: records.Confirmed}
+		f := state.Finding{Key: a.Key, Severity: a.Severity, Time: t.timeOf(a.Period), Value: a.Value, Missing: []byte(a.Missing), Standing: records.Confirmed}
 		have := h.known[name]
 		if have != nil {
 			f.Time, f.Without = have.Time, have.Without
+			if a.Period < t.From || have.Time < t.since {
+				f.Missing = have.Missing // It has the places of its own term.
+			}
 		}
 		// At its start, a job doesn't know how many samples are usual, and may see holes that are none.
 		if without := t.Without(a); have == nil || have.Value != a.Value || without == nil || a.Period > t.From+trend.Hour {

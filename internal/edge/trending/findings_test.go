@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -141,12 +142,12 @@ func TestOnlyAbsentRowsLeaveAnAlertStandingWithNoValue(t *testing.T) {
 	}
 }
 
-// The gateway is away from late in period -4 on.
+// The gateway is away from late in period -4 until period -1.
 func TestAnAlertNamesTheRowsThatItLacked(t *testing.T) {
 	isAway := true
 	j := &judged{T: t, text: "read power | rolling mean 70 min | warn if above 80", stat: func(_ string, _ int, p trend.Period) *trend.Stat {
 		switch {
-		case isAway && p > -4:
+		case isAway && p > -4 && p < -1:
 			return nil
 		case isAway && p == -4:
 			return &trend.Stat{Mean: 85, Count: 500}
@@ -155,7 +156,7 @@ func TestAnAlertNamesTheRowsThatItLacked(t *testing.T) {
 	}}
 	j.importLayout(0, "1,1")
 	j.want(-1, "T1 v1 confirmed -1-")
-	hole := sample.Span{From: (firstJudged - 4).Start() - 1, To: firstJudged.Start() - 1}
+	hole := sample.Span{From: (firstJudged - 4).Start() - 1, To: (firstJudged - 1).Start() - 1}
 	if a := j.farm.TrendAlerts(0)[0]; len(a.Without) != 1 || a.Without[0].Span != hole || !strings.Contains(a.StandingReason, "without") {
 		t.Errorf("it is without %v: %s", a.Without, a.StandingReason)
 	}
@@ -190,5 +191,61 @@ func TestRowsThatComeDaysLateAreJudgedOrDeclared(t *testing.T) {
 				t.Errorf("over %s: %s, want %s", window, got, want)
 			}
 		})
+	}
+}
+
+// The hotter turbine stops reporting for two days, in which the other has a fault of its own.
+func TestAnEpisodeWaitsForAMemberForLongerThanIsJudgedAgain(t *testing.T) {
+	const fault, back = 200, 2 * trend.Day
+	j := &judged{T: t, text: "read power | rolling min 70 min | group by farm | take highest | warn if above 80", stat: func(_ string, turbine int, p trend.Period) *trend.Stat {
+		switch {
+		case turbine == 1 && p < 3, turbine == 2 && p >= fault-6 && p <= fault:
+			return flat(100)
+		case turbine == 1 && p < back:
+			return nil
+		}
+		return flat(60)
+	}}
+	j.importLayout(0, "1,1\n1,2\n1,4")
+	j.want(5, "T0 v1 confirmed -1-")
+	j.importLayout(6, "1,1\n1,2\n1,3\n1,4")
+	j.want(100, "T0 v1 confirmed -1-")
+	j.want(fault-1, "T0 v1 confirmed -1-")
+	if !j.farm.TrendAlerts(0)[0].Unchecked {
+		t.Error("the alert counts as checked")
+	}
+	j.want(fault, "T0 v1 confirmed -1-, T0 v2 confirmed 200-")
+	j.want(back, "T0 v1 confirmed -1-201, T0 v2 confirmed 200-201")
+}
+
+func TestAnEpisodeEndsWithoutTheMembersThatItNeverHad(t *testing.T) {
+	j := &judged{T: t, text: "read power | rolling min 70 min | group by farm | take highest | warn if above 80", stat: func(_ string, _ int, p trend.Period) *trend.Stat {
+		return flat(280 - float32(p))
+	}}
+	j.importLayout(0, "1,2\n1,4")
+	j.want(5, "T0 v1 confirmed -1-")
+	j.importLayout(6, "1,1\n1,2\n1,3\n1,4")
+	j.want(100, "T0 v1 confirmed -1-")
+	j.want(201, "T0 v1 confirmed -1-200")
+}
+
+// Both turbines stop twice, with a mean that then rises as old periods drop out. Release 0.4.0 rang for that.
+func TestAnUpgradeChangesNoEarlierAlert(t *testing.T) {
+	j := &judged{T: t, text: "read power | only while wind speed above 6 | rolling mean 70 min | warn if above 80", stat: func(sensor string, turbine int, p trend.Period) *trend.Stat {
+		switch at := (p + 20) % 20; {
+		case sensor == "wind speed" && at > 8 && at < 15:
+			return flat(0)
+		case at == 8 && turbine == 1:
+			return flat(85)
+		}
+		return flat(60)
+	}}
+	j.importLayout(0, "1,1\n1,2")
+	j.farm.Started, j.farm.Logic5At = 1, (firstJudged+20).Start()+sample.Minute
+	j.want(18, "T1 v1 confirmed 14-15")
+	j.want(40, "T1 v1 confirmed 14-15")
+	job, a := ontrends.Job{Condition: &lang.Check(j.text, j.cat, nil).Plan.Condition, Catalog: j.cat, Farm: 1, Source: j.rows}, j.farm.TrendAlerts(0)[0]
+	if value := must.Get(job.Recompute(a.Key, a.Time, a.Value)); value != 85 {
+		t.Errorf("its value is recomputed as %v", value)
 	}
 }

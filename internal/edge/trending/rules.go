@@ -147,23 +147,23 @@ func (m *Maker) awaitSecondCopy(ctx context.Context) {
 
 func (v *verdict) describe(c *ruleCase, lines []ontrends.Line) {
 	for _, l := range lines {
-		probe := records.Probe{Step: "the tested value", Key: l.Key, Time: v.period.End(), Value: l.Values[len(l.Values)-1]}
+		probe := records.Probe{Step: "the tested value", Key: l.Key, Time: v.period.End(), Value: l.Values[len(l.Values)-1], Note: l.Untested}
 		if math.IsNaN(probe.Value) {
-			probe.Note = lacksTrends
+			probe.Note = cmp.Or(probe.Note, lacksTrends)
 		}
 		v.values = append(v.values, probe)
 	}
 	v.status.Sensors = records.SensorCounts{}
 	for _, id := range c.Watched(c.Catalog, c.Farm) {
 		var count records.SensorCount
+		reason := lacksTrends
 		for _, probe := range v.of(id, c.Catalog.Farm(c.Farm).Turbine(id).Feeder) {
 			if count.All++; probe.Note != "" {
-				count.Unknown++
+				count.Unknown, reason = count.Unknown+1, probe.Note
 			}
 		}
-		reason := ""
-		if v.status.Sensors[id] = count; count.Unknown == count.All {
-			reason = lacksTrends
+		if v.status.Sensors[id] = count; count.Unknown < count.All {
+			reason = ""
 		}
 		v.status.Blind[reason] = append(v.status.Blind[reason], id)
 	}

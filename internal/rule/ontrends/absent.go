@@ -14,11 +14,11 @@ import (
 // unproven returns, by key, those of some alerts that lack a value in the job's lines only for want of rows.
 func (j Job) unproven(raised []Alert, lines []Line) (map[plan.Key][]Alert, error) {
 	hasValueIn := func(lines []Line) func(Alert) bool {
-		values := map[plan.Key][]float64{}
+		byKey := map[plan.Key]*Line{}
 		for _, l := range lines {
-			values[l.Key] = l.Values
+			byKey[l.Key] = &l
 		}
-		return func(a Alert) bool { return values[a.Key] != nil && isKnown(values[a.Key][a.Period-j.From]) }
+		return func(a Alert) bool { return byKey[a.Key] != nil && isKnown(byKey[a.Key].live(int(a.Period-j.From))) }
 	}
 	byKey := map[plan.Key][]Alert{}
 	if raised = slices.DeleteFunc(slices.Clone(raised), hasValueIn(lines)); len(raised) == 0 {
@@ -43,7 +43,7 @@ func (in *input) standIn(lines []Line, hasRow []bool) {
 			switch {
 			case isKnown(v):
 				counted = v
-			case hasRow[at] || in.closed[l.Key.Turbine][at]:
+			case hasRow[at] || in.gateOf(l.Key)[at].isClosed():
 			case in.Catalog.Kinds[l.Key.Kind].Class != catalog.Counter:
 				l.Values[at] = 10 + 1/float64(at+l.Key.Turbine+int(l.Key.Kind)+l.Key.Sensor)
 			case isKnown(counted): // A counter must not fall.

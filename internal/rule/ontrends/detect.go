@@ -1,10 +1,13 @@
 package ontrends
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
@@ -14,9 +17,26 @@ type Alert struct {
 	Severity plan.Severity
 	Period   trend.Period
 	Value    float64
-	// Ended is the period after the one in which its value recovered, or zero. Unchecked says that it is active, and now has no value.
+	// Ended is the period after the one in which its value recovered, or zero. Unchecked says that it is active, and now has no value or waits for a member.
 	Ended     trend.Period
 	Unchecked bool
+	// Missing is the members that its merge lacked. Waited is the latest times in which it would have ended but for another.
+	Missing stage.Members
+	Waited  sample.Spans
+}
+
+// mostWaits is as many as two days can have.
+const mostWaits = int(trend.Day)
+
+// setWaiting says whether the alert waits from a period on.
+func (a *Alert) setWaiting(p trend.Period, waits bool) {
+	onward := sample.Span{From: p.Start(), To: sample.Forever}
+	if waits {
+		a.Waited = a.Waited.Union(sample.Spans{onward})
+	} else if len(a.Waited) > 0 {
+		a.Waited = a.Waited.Minus(sample.Spans{onward})
+	}
+	a.Waited = a.Waited[max(0, len(a.Waited)-mostWaits):]
 }
 
 // Past is what bears on alerts besides the trends. The zero Past has nothing.
@@ -52,17 +72,24 @@ func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 	}
 	lines = j.merge(lines, j.Tests[0].Group, func(members []Line) Line {
 		key := j.widen(members[0].Key, j.Tests[0].Group)
-		d, values := detector{Job: &j, past: &past, alerts: active[key]}, unknowns(int(j.To-j.From))
+		d, values := detector{Job: &j, past: &past, alerts: active[key], roll: members[0].roll}, unknowns(int(j.To-j.From))
+		if j.Before5 {
+			d.roll = nil
+		}
 		for _, l := range members {
 			d.members = append(d.members, member{Line: l, beyond: make([]trend.Period, len(j.Tests))})
 		}
 		for period := held.From; period < j.To; period++ {
-			met, v, isBack := d.count(int(period - held.From))
+			at := int(period - held.From)
+			met, v, isBack := d.count(period, at)
 			if period < j.From {
 				continue
 			}
-			values[period-j.From] = v
-			d.decide(Alert{Key: key, Severity: met, Period: period, Value: v}, isBack && met == 0)
+			next := Alert{Key: key, Severity: met, Period: period, Value: v, Missing: members[0].roll.missingIn(period)}
+			if values[period-j.From] = v; !anyLive(members, at) {
+				next.Value, isBack = math.NaN(), false
+			}
+			d.decide(next, isBack && met == 0, members[0].gate[at].isClosed())
 			for _, a := range given[key] {
 				if a.Unchecked = true; a.Period == period {
 					d.alerts = append(d.alerts, a)
@@ -70,7 +97,7 @@ func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 			}
 		}
 		alerts = append(alerts, d.alerts...)
-		return Line{Values: values}
+		return Line{Values: values, Untested: cmp.Or(members[0].Untested, d.whyHeld(j.To-1, values[len(values)-1]))}
 	})
 	return alerts, lines, err
 }
@@ -96,6 +123,7 @@ type detector struct {
 	alerts  []Alert
 	episode int // Where those of the open one begin.
 	members []member
+	roll    *roll
 }
 
 // member is one of a key's lines. Any one can meet a test.
@@ -121,24 +149,28 @@ func (l *Line) isBeyond(at int, check plan.Check, low, high float64) bool {
 
 // count takes the next period, and returns the highest severity that is met and the value that meets it, or else any.
 // To go missing is not to recover.
-func (d *detector) count(at int) (met plan.Severity, v float64, isBack bool) {
+func (d *detector) count(p trend.Period, at int) (met plan.Severity, v float64, isBack bool) {
 	v, isBack = math.NaN(), true
 	for i := range d.members {
 		m := &d.members[i]
-		if own := m.count(d.Condition, at); own > met || !isKnown(v) {
+		if m.gate[at].isFalse() && !d.Before5 {
+			m.Values[at] = math.NaN()
+		}
+		doubts := func(t *plan.Test) bool { return m.hasLapsed(at) || p >= d.From && d.roll.doubts(t, p, m.Values[at]) }
+		if own := m.count(d.Condition, at, doubts); own > met || !isKnown(v) {
 			met, v = own, m.Values[at]
 		}
-		isBack = isBack && (m.back >= max(1, Periods(d.Clear.For)) || !isKnown(m.Values[at]) && !m.isAway)
+		isBack = isBack && !m.isAway && (m.back >= max(1, Periods(d.Clear.For)) || !isKnown(m.Values[at]))
 	}
 	return met, v, isBack && isKnown(v)
 }
 
-func (m *member) count(c *plan.Condition, at int) (met plan.Severity) {
+func (m *member) count(c *plan.Condition, at int, doubts func(*plan.Test) bool) (met plan.Severity) {
 	isBack := isKnown(m.Values[at])
 	for i, t := range c.Tests {
 		if m.beyond[i]++; !m.isBeyond(at, t.Check, t.Low, t.High) {
 			m.beyond[i] = 0
-		} else if isBack = false; m.beyond[i] >= Periods(t.For) {
+		} else if isBack = false; m.beyond[i] >= Periods(t.For) && !doubts(&c.Tests[i]) {
 			met = t.Severity
 		}
 	}
@@ -148,17 +180,36 @@ func (m *member) count(c *plan.Condition, at int) (met plan.Severity) {
 	if m.back++; !isBack || c.Clear.Manual {
 		m.back = 0
 	}
-	if isKnown(m.Values[at]) {
+	if isKnown(m.live(at)) {
 		m.isAway = !isBack
 	}
 	return met
 }
 
-func (d *detector) decide(next Alert, ends bool) {
+// lastRaise returns that of the open episode, or nil.
+func (d *detector) lastRaise() (last *Alert) {
+	for i := d.episode; i < len(d.alerts); i++ {
+		if last == nil || d.alerts[i].Period >= last.Period {
+			last = &d.alerts[i]
+		}
+	}
+	return last
+}
+
+// decide ends the open episode or raises the next alert, if a period calls for it.
+func (d *detector) decide(next Alert, ends, isClosed bool) {
+	var waited, waits bool
+	if last := d.lastRaise(); last != nil {
+		// A fault among the members that are left must not go unseen behind one that may never return.
+		waited = !isClosed && last.Waited.Meets(sample.Span{From: next.Period.Start() - 1, To: next.Period.Start()}) && d.roll.lacks(last.Missing, next.Period, 1)
+		waits = waited && next.Severity == 0 || ends && d.roll.lacks(last.Missing, next.Period, max(1, Periods(d.Clear.For)))
+		last.setWaiting(next.Period, waits)
+		ends = ends && !waits
+	}
 	var highest plan.Severity
 	for i := d.episode; i < len(d.alerts); i++ {
 		a := &d.alerts[i]
-		if a.Unchecked = !isKnown(next.Value); ends {
+		if a.Unchecked = waits || !isKnown(next.Value); ends {
 			a.Ended = next.Period + 1
 		} else if d.past.IsCleared == nil || !d.past.IsCleared(a, next.Period) {
 			highest = max(highest, a.Severity)
@@ -166,9 +217,21 @@ func (d *detector) decide(next Alert, ends bool) {
 	}
 	if ends {
 		d.episode = len(d.alerts)
-	} else if next.Severity > highest {
+	} else if next.Severity > highest || waited && next.Severity > 0 {
 		d.alerts = append(d.alerts, next)
 	}
+}
+
+// whyHeld says how missing members hold back the tests of the last period's value, if they do.
+func (d *detector) whyHeld(p trend.Period, v float64) string {
+	switch last := d.lastRaise(); {
+	case !isKnown(v):
+	case last != nil && d.roll.lacks(last.Missing, p, 1) && (d.past.IsCleared == nil || !d.past.IsCleared(last, p)):
+		return stage.AwaitsMember
+	case slices.ContainsFunc(d.Tests, func(t plan.Test) bool { return d.roll.doubts(&t, p, v) }):
+		return stage.MembersChanged
+	}
+	return ""
 }
 
 // Possible counts, by turbine, the periods in which one of the job's Extremes takes some key beyond a limit.

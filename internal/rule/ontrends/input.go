@@ -15,44 +15,13 @@ import (
 type input struct {
 	*Job
 	watched []int
-	closed  map[int][]bool // By turbine: the periods in which its "only while" did not hold throughout.
+	gates   map[plan.Key][]closure // By turbine, feeder or farm.
+	rolls   map[plan.Key]*roll     // By alert key.
 }
 
 func (j *Job) open() (*input, error) {
-	in := &input{j, j.Watched(j.Catalog, j.Farm), map[int][]bool{}}
-	for _, id := range in.watched {
-		in.closed[id] = make([]bool, j.To-j.From)
-	}
-	for i := range j.While {
-		g := &j.While[i]
-		lines, err := in.read(g.Sensors, func(l *Line, at int, s trend.Stat) {
-			if holds(g, l.Key, s) {
-				l.Values[at] = 1
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-		for _, id := range in.watched {
-			own := slices.DeleteFunc(slices.Clone(lines), func(l Line) bool { return l.Key.Turbine != id })
-			for at := range in.closed[id] {
-				in.closed[id][at] = len(own) == 0 || slices.ContainsFunc(own, func(l Line) bool { return !isKnown(l.Values[at]) })
-			}
-		}
-	}
-	return in, nil
-}
-
-// holds reports whether every sample of a period must have passed. An imported period with no extremes goes by its mean.
-func holds(g *plan.Gate, key plan.Key, s trend.Stat) bool {
-	low, high := float64(s.Min), float64(s.Max)
-	if !isKnown(low + high) {
-		low, high = float64(s.Mean), float64(s.Mean)
-	}
-	isRange := g.In == nil && g.InByKind == nil && g.Mask == 0
-	staysOnOneSide := low == high || isRange && low < high && (!g.Not || high <= g.Low || low >= g.High)
-	wrapsOutside := isRange && g.Not && low >= g.High && high <= g.Low
-	return (staysOnOneSide || wrapsOutside) && g.Passes(key.Kind, low) && g.Passes(key.Kind, high)
+	in := &input{j, j.Watched(j.Catalog, j.Farm), map[plan.Key][]closure{}, map[plan.Key]*roll{}}
+	return in, in.readGates()
 }
 
 // holderOf returns the place whose rows of some sensors a turbine goes by, or nil.
@@ -67,7 +36,7 @@ func holderOf(cat *catalog.Catalog, farm, turbine int, s plan.Sensors) *catalog.
 	return holder
 }
 
-// read returns a line for each of some sensors that each watched turbine has or goes by, in which take has set the open periods that have rows.
+// read returns a line for each of some sensors that each watched turbine has or goes by, in which take has set the periods that have rows.
 func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.Stat)) (lines []Line, err error) {
 	for _, sensors := range list {
 		byHolder, hasRow, whole := map[int][]Line{}, map[int][]bool{}, map[int][]wholeness{}
@@ -90,7 +59,7 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 			for i := range own {
 				hasRow[r.Group.Turbine][at] = true
 				s := r.Stat(own[i].Key.Sensor - 1)
-				if wholes[i].note(at, s); s.Count > 0 && !in.closed[own[i].Key.Turbine][at] {
+				if wholes[i].note(at, s); s.Count > 0 {
 					take(&own[i], at, s)
 				}
 			}
@@ -100,7 +69,7 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 		}
 		for _, holder := range slices.Sorted(maps.Keys(byHolder)) {
 			for i, l := range byHolder[holder] {
-				in.Holes.add(sample.Group{Turbine: holder, Kind: sensors.Kind}, in.From, whole[holder][i].isWhole, in.closed[l.Key.Turbine])
+				in.Holes.add(sample.Group{Turbine: holder, Kind: sensors.Kind}, in.From, whole[holder][i].isWhole, in.gateOf(l.Key))
 			}
 			if lines = append(lines, byHolder[holder]...); in.standsIn {
 				in.standIn(byHolder[holder], hasRow[holder])
@@ -113,6 +82,9 @@ func (in *input) read(list []plan.Sensors, take func(l *Line, at int, s trend.St
 // load reads what a function needs of each period. With none, that is the mean.
 func (in *input) load(list []plan.Sensors, fn plan.Func) ([]Line, error) {
 	return in.read(list, func(l *Line, at int, s trend.Stat) {
+		if in.gateOf(l.Key)[at].isClosed() {
+			return
+		}
 		switch l.Values[at] = float64(s.Mean); fn {
 		case plan.Max:
 			l.Values[at] = float64(s.Max)

@@ -14,15 +14,21 @@ import (
 // MostValues bounds those that one job has in memory.
 const MostValues = 8_000_000
 
-// Values counts those that a rule reads on a farm, to judge some periods.
-func Values(c *plan.Condition, cat *catalog.Catalog, farm int, judged trend.Period) (values int) {
+// sensorsOf lists those that a rule's gates and first steps read.
+func sensorsOf(c *plan.Condition, steps int) []plan.Sensors {
 	lists := slices.Clone(c.Read)
 	for _, g := range c.While {
 		lists = append(lists, g.Sensors...)
 	}
-	for _, s := range c.Steps {
+	for _, s := range c.Steps[:steps] {
 		lists = append(lists, s.Other...)
 	}
+	return lists
+}
+
+// Values counts those that a rule reads on a farm, to judge some periods.
+func Values(c *plan.Condition, cat *catalog.Catalog, farm int, judged trend.Period) (values int) {
+	lists := sensorsOf(c, len(c.Steps))
 	for _, id := range c.Watched(cat, farm) {
 		for _, s := range lists {
 			if holderOf(cat, farm, id, s) != nil {

@@ -22,6 +22,12 @@ const Rejudged = trend.Day
 type Line struct {
 	Key    plan.Key
 	Values []float64
+	// Untested says why the last period can't be tested, unless it just has no value.
+	Untested string
+	lapsed   []bool // By period, or nil.
+	// gate and roll are set on the tested values.
+	gate []closure
+	roll *roll
 	// deviations is set while a first step needs those too.
 	deviations []float64
 	// sizes is nil until a step could make a value much smaller than the numbers behind it.
@@ -39,6 +45,8 @@ type Job struct {
 	Extremes []plan.Func
 	// Holes, if it is not nil, is told of those in the rows that are read.
 	Holes Holes
+	// Before5 has it find what release 0.4.0 did, so that the alerts of that time stand.
+	Before5 bool
 	// extreme is the one that is being calculated.
 	extreme plan.Func
 	// standsIn puts made-up values in place of absent rows.
@@ -76,6 +84,17 @@ func (j Job) ValueAt(key plan.Key, t sample.Time) (float64, error) {
 	return math.NaN(), err
 }
 
+// Recompute is ValueAt for an alert that may be from before release 0.5.0, and is said to have some value.
+func (j Job) Recompute(key plan.Key, t sample.Time, said float64) (float64, error) {
+	value, err := j.ValueAt(key, t)
+	if j.Before5 = true; err == nil && value != said {
+		if earlier, err := j.ValueAt(key, t); earlier == said {
+			return earlier, err
+		}
+	}
+	return value, err
+}
+
 // Calculate returns the tested values.
 func (j Job) Calculate() ([]Line, error) {
 	back := LookBack(j.Condition)
@@ -96,18 +115,41 @@ func (j Job) Calculate() ([]Line, error) {
 		return nil, err
 	}
 	for i, l := range lines {
-		if lines[i] = (Line{Key: l.Key, Values: slices.Clone(l.Values[back:])}); l.sizes != nil {
-			lines[i].sizes = slices.Clone(l.sizes[back:])
-		}
+		lines[i] = in.result(&l, back)
 	}
 	return lines, nil
 }
 
+// result returns what the tests need of a line, less its first periods.
+func (in *input) result(l *Line, back trend.Period) Line {
+	gate := in.gateOf(l.Key)
+	out := Line{Key: l.Key, Values: slices.Clone(l.Values[back:]), gate: gate[back:], roll: in.rolls[in.widen(l.Key, in.Tests[0].Group)]}
+	if l.sizes != nil {
+		out.sizes = slices.Clone(l.sizes[back:])
+	}
+	if l.lapsed != nil {
+		out.lapsed = l.lapsed[back:]
+	}
+	switch last := len(gate) - 1; {
+	case gate[last].isClosed():
+		out.Untested = gate[last].why(in.Condition, l.Key)
+	case l.hasLapsed(last) && isKnown(l.Values[last]):
+		out.Untested = "its trends lack a value for the last ten minutes"
+	}
+	return out
+}
+
 func (in *input) step(i int, lines []Line) (_ []Line, err error) {
 	s := &in.Steps[i]
+	if i == in.Merge() {
+		in.takeRolls(lines)
+	}
 	if s.Op == plan.Rolling || s.Op == plan.Take {
 		return in.merge(lines, s.Group, func(members []Line) Line {
-			return merged(s, members, func() []float64 { return in.take(i, members) })
+			lapsed := in.dropLapsed(i, members)
+			l := merged(s, members, func() []float64 { return in.take(i, members) })
+			l.lapsed = lapsed
+			return l
 		}), nil
 	}
 	switch keepSizes(lines); {

@@ -52,6 +52,7 @@ func drawn(name string, turbine, sensor, at int) trend.Stat {
 type plain struct {
 	text              string
 	value             func(turbine, sensor, at int) float64
+	isLive            func(turbine, sensor, at int) bool       // Its window has had input in that period.
 	stat              func(turbine, sensor, at int) trend.Stat // Nil after the first step.
 	isOpen            func(at int) bool
 	share             float64
@@ -83,15 +84,27 @@ func sumUp(fn string, values []float64, least float64) float64 {
 	}[fn]
 }
 
-// window is a rolling step over seven periods.
-func (p plain) window(fn string, turbine, sensor, at int) float64 {
-	read := func(fn string, i int) float64 {
+func (p plain) live(turbine, sensor, at int) float64 {
+	if !p.isLive(turbine, sensor, at) {
+		return nan
+	}
+	return p.value(turbine, sensor, at)
+}
+
+// before returns what a function reads so many periods before one.
+func (p plain) before(turbine, sensor, at int) func(fn string, i int) float64 {
+	return func(fn string, i int) float64 {
 		if p.stat == nil {
-			return p.value(turbine, sensor, at-i)
+			return p.live(turbine, sensor, at-i)
 		}
 		s := p.stat(turbine, sensor, at-i)
 		return map[string]float64{"mean": float64(s.Mean), "max": float64(s.Max), "peak": float64(s.Max), "min": float64(s.Min), "rms": math.Hypot(float64(s.Mean), float64(s.Deviation))}[fn]
 	}
+}
+
+// window is a rolling step over seven periods.
+func (p plain) window(fn string, turbine, sensor, at int) float64 {
+	read := p.before(turbine, sensor, at)
 	if fn == "std dev" {
 		rms, mean := p.window("rms", turbine, sensor, at), sumUp("mean", known(7, func(i int) float64 { return read("mean", i) + 0*read("rms", i) }), 1)
 		return math.Sqrt(max(0, rms*rms-mean*mean))
@@ -107,6 +120,9 @@ func (p plain) then(rng *rand.Rand, step int) plain {
 	case step == 0:
 		fn := pick(rng, "mean", "max", "min", "peak", "rms", "std dev")
 		text, next.value = "rolling "+fn+" 70 min", func(t, s, at int) float64 { return p.window(fn, t, s, at) }
+		next.isLive = func(t, s, at int) bool {
+			return !math.IsNaN(p.before(t, s, at)(strings.Replace(fn, "std dev", "rms", 1), 0))
+		}
 	case step == 1 || p.turbines == 1:
 		text, next.value = "change over 80 min", func(t, s, at int) float64 { return p.value(t, s, at) - p.value(t, s, at-8) }
 	case step == 2:
@@ -126,8 +142,19 @@ func (p plain) then(rng *rand.Rand, step int) plain {
 			level, members, next.turbines = "farm", members*turbines, 1
 		}
 		least := map[string]int{"take total": members, "count above 9": members, "take spread": 2}[fn]
-		text, next.value = "group by "+level+" | "+fn, func(t, _, at int) float64 {
-			return sumUp(fn, known(members, func(i int) float64 { return p.value(t+i/p.sensors, 1+i%p.sensors, at) }), float64(least))
+		adds := fn == "take total" || fn == "count above 9"
+		each := func(value func(t, s, at int) float64, t, at int) []float64 {
+			return known(members, func(i int) float64 { return value(t+i/p.sensors, 1+i%p.sensors, at) })
+		}
+		next.isLive = func(t, _, at int) bool {
+			live := len(each(p.live, t, at))
+			return live == members || live > 0 && !adds
+		}
+		text, next.value = "group by "+level+" | "+fn, func(t, s, at int) float64 {
+			if adds || !next.isLive(t, s, at) {
+				return sumUp(fn, each(p.value, t, at), float64(least))
+			}
+			return sumUp(fn, each(p.live, t, at), float64(least))
 		}
 	}
 	next.text += " | " + text
@@ -150,6 +177,7 @@ func randomRule(rng *rand.Rand) plain {
 		return drawn(name, t, s, at)
 	}
 	p.value = func(t, s, at int) float64 { return float64(p.stat(t, s, at).Mean) }
+	p.isLive = func(int, int, int) bool { return true }
 	rule := p
 	if name == "power" && rng.IntN(3) == 0 {
 		rule.text, rule.stat, rule.value = p.text+" | rolling mean 70 min | compare with power curve in %", nil, func(t, s, at int) float64 {
@@ -162,6 +190,9 @@ func randomRule(rng *rand.Rand) plain {
 			periods := known(7, func(i int) float64 { return sumUp("mean", known(2, func(n int) float64 { return wind(2*i + n) }), 1) })
 			expected := 100*sumUp("mean", known(14, wind), 1) + 0*sumUp("mean", periods, 7*p.share)
 			return 100 * (p.window("mean", t, s, at) - expected) / expected
+		}
+		rule.isLive = func(t, s, at int) bool {
+			return p.stat(t, s, at).Count > 0 && drawn("wind speed", t, 1, at).Count+drawn("wind speed", t, 2, at).Count > 0
 		}
 	}
 	for range 1 + rng.IntN(3) {

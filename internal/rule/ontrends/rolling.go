@@ -44,7 +44,7 @@ func (j *Job) rolling(step int, members []Line, length trend.Period) []float64 {
 
 // over cuts time into blocks as long as the window, counted from the epoch. Each window is then the end of one and the start of the next.
 func (w window) over(members []Line, from trend.Period) []float64 {
-	out := members[0].Values
+	out := make([]float64, len(members[0].Values))
 	periods := make([]sums, len(out))
 	for at := range periods {
 		periods[at] = w.sumsAt(members, at)

@@ -59,11 +59,11 @@ func knownAt(values []float64, lines []Line, at, but int) []float64 {
 	return values
 }
 
-// take is a rolling step too. It has no total or count while a member has no value, since that would look like a fall.
-func (j *Job) take(step int, members []Line) []float64 {
-	s := &j.Steps[step]
+// take is a rolling step too. It has no total or count while a member lacks data, since that would look like a fall.
+func (in *input) take(step int, members []Line) []float64 {
+	s := &in.Steps[step]
 	if !s.Adds() && s.Func != plan.Spread {
-		return j.rolling(step, members, max(1, Periods(s.Window)))
+		return in.rolling(step, members, max(1, Periods(s.Window)))
 	}
 	out := unknowns(len(members[0].Values))
 	var values []float64
@@ -72,9 +72,13 @@ func (j *Job) take(step int, members []Line) []float64 {
 		case s.Func == plan.Spread && len(values) > 1:
 			stage.Sort(values, s.Wraps)
 			out[at] = values[len(values)-1] - values[0]
-		case s.Adds() && len(values) == len(members):
+		case s.Adds() && len(values) > 0 && !in.lacksData(members, at):
 			out[at] = 0
-			for i, v := range values {
+			for i := range members {
+				v := members[i].Values[at]
+				if !isKnown(v) {
+					continue
+				}
 				if s.Rounds {
 					v = members[i].snap(at, s.Limit)
 				}
@@ -87,6 +91,11 @@ func (j *Job) take(step int, members []Line) []float64 {
 		}
 	}
 	return out
+}
+
+// lacksData reports whether a member of a total or a count does. One whose "only while" is false just adds nothing.
+func (in *input) lacksData(members []Line, at int) bool {
+	return slices.ContainsFunc(members, func(l Line) bool { return !isKnown(l.Values[at]) && (in.Before5 || !in.gateOf(l.Key)[at].isFalse()) })
 }
 
 func change(s *plan.Step, lines []Line) {
@@ -180,7 +189,9 @@ func (in *input) references(s *plan.Step) (map[int][]Line, error) {
 	loaded, err := in.load(s.Other, "")
 	if s.Curves != nil {
 		mean := window{fn: plan.Mean, length: int(max(1, Periods(s.OtherWindow))), share: LeastShare(in.Condition)}
-		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) Line { return Line{Values: mean.over(winds, in.From)} })
+		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) Line {
+			return Line{Values: mean.over(winds, in.From), lapsed: in.lapses(winds, s.Other)}
+		})
 	}
 	others := map[int][]Line{}
 	for _, l := range loaded {
@@ -211,6 +222,7 @@ func (in *input) pair(s *plan.Step, lines []Line) (paired []Line, err error) {
 			for at, reference := range theirs[partner].Values {
 				l.Values[at] = against(s, l.Values[at], reference)
 			}
+			l.lapseWith(&theirs[partner])
 			paired = append(paired, l)
 		}
 	}

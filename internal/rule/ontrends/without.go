@@ -42,14 +42,14 @@ func (w *wholeness) note(at int, s trend.Stat) {
 }
 
 // add notes the periods from one on that are neither whole nor behind a closed gate.
-func (h Holes) add(g sample.Group, from trend.Period, isWhole, isClosed []bool) {
+func (h Holes) add(g sample.Group, from trend.Period, isWhole []bool, gate []closure) {
 	if h == nil {
 		return
 	}
 	var spans sample.Spans
 	for at := range isWhole {
 		switch span, n := (from + trend.Period(at)).Span(), len(spans); {
-		case isWhole[at] || isClosed[at]:
+		case isWhole[at] || gate[at].isClosed():
 		case n > 0 && spans[n-1].To == span.From:
 			spans[n-1].To = span.To
 		default:

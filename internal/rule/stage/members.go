@@ -109,21 +109,26 @@ func newRoll(t *Task, index map[plan.Key]int) *roll {
 	if step < 0 {
 		return nil
 	}
-	in := t.input(step)
+	merge, _ := t.steps[step].calculator.(*take)
+	return rollOf(t.cond, t.input(step), merge, len(index), func(member plan.Key) int { return index[t.final(member)] })
+}
+
+// rollOf takes the stream that a rule's Merge reads, that step if it is a take, and which of so many alert keys each member is behind.
+func rollOf(c *plan.Condition, in *stream, merge *take, keys int, keyOf func(plan.Key) int) *roll {
 	r := &roll{
-		cond: t.cond, step: step, in: in, since: filled(len(in.keys), sample.Forever), keys: make([]rollKey, len(index)),
+		cond: c, step: c.Merge(), in: in, since: filled(len(in.keys), sample.Forever), keys: make([]rollKey, keys),
 		was: filled(len(in.keys), unknown), now: filled(len(in.keys), unknown),
 	}
 	for column, key := range in.keys {
-		k := &r.keys[index[t.final(key)]]
+		k := &r.keys[keyOf(key)]
 		k.columns = append(k.columns, column)
 	}
-	for i := range t.cond.Tests {
-		left, _ := t.cond.Doubt(&t.cond.Tests[i])
+	for i := range c.Tests {
+		left, _ := c.Doubt(&c.Tests[i])
 		r.wait = max(r.wait, left)
 	}
-	if r.wait > 0 && jumpsCarry(t.cond, step) {
-		r.merge, _ = t.steps[step].calculator.(*take)
+	if r.wait > 0 && jumpsCarry(c, r.step) {
+		r.merge = merge
 	}
 	return r
 }

@@ -78,7 +78,7 @@ func (t *Task) whyHeld(column int) string {
 	}
 	key, v := d.keyOf[column], d.instances[column].value
 	if e := &d.episodes[key]; e.Severity != 0 && d.lacks(key, e.Missing, t.now, 0) {
-		return "part of the group has had no value since its alert was raised, so the alert can't clear by itself"
+		return AwaitsMember
 	}
 	low, high := d.bounds(column, v)
 	for i := range t.cond.Tests {
@@ -87,7 +87,7 @@ func (t *Task) whyHeld(column int) string {
 			continue
 		}
 		if over, under := d.roll.doubt(test, key, t.now); straddles(test, v-over, v+under) {
-			return "part of the group has just lost or regained its value"
+			return MembersChanged
 		}
 		if straddles(test, low, high) {
 			return "part of the group has no data, and could put it on either side of the limit"

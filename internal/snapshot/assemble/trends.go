@@ -19,7 +19,7 @@ func DeriveOnTrends(scope *Scope, rows trend.Source) (*Derived, error) {
 		return nil, err
 	}
 	job.Source = ontrends.SourceOf(columns)
-	value, err := job.ValueAt(a.Key, a.Time)
+	value, err := job.Recompute(a.Key, a.Time, a.Value)
 	out := &Derived{Value: &value}
 	if value == a.Value {
 		out.Trends = columns
