@@ -44,7 +44,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "a new `folder` for the record, findings and machines' logs; by default, a temporary one")
 	flag.StringVar(&o.recheck, "check", "", "judge this saved `record`, and run nothing")
 	flag.BoolVar(&o.all, "all", false, "print every finding, and not just the first of each sort")
-	flag.StringVar(&o.failOn, "fail-on", "", "only a finding of this `sort` makes the status 1; the others are still printed")
+	flag.StringVar(&o.failOn, "fail-on", "", "only a finding of this `sort` makes the status 1, or with \"answers\" any but lateness; the others are still printed")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -73,7 +73,9 @@ func audit(ctx context.Context, o options) (bool, error) {
 		return false, err
 	}
 	result := check.Record(rec)
-	failed := slices.ContainsFunc(result.Findings, func(f check.Finding) bool { return o.failOn == "" || f.Sort == o.failOn })
+	failed := slices.ContainsFunc(result.Findings, func(f check.Finding) bool {
+		return o.failOn == "" || f.Sort == o.failOn || o.failOn == "answers" && f.Promise != 7
+	})
 	return !failed, report(os.Stdout, rec, result, path, o.all)
 }
 

@@ -126,6 +126,7 @@ func (j *judge) checkStandings() {
 		if wasConfirmed {
 			j.checkHadInput(a, confirmed)
 		}
+		j.checkWithout(a)
 		switch {
 		case !a.listed:
 			shown := a.sightings[0]
