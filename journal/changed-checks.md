@@ -43,7 +43,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 |---|---|---|
 | 1 | Any late alert in CI's scenarios | **Still so** on real processes, where a busy computer decides. Seeds now hold each alert to its time at headquarters too. The late alerts of `dips` are [frozen-taker](bugs/frozen-taker.md) |
 | 2 | Seven deleted expected failures | Back |
-| 3 | A false `without`, and any withdrawal after one | Seeds check both, which found [left-doubt](bugs/left-doubt.md). **Still so** in the scenarios' checker and the audit |
+| 3 | A false `without`, and any withdrawal after one | Seeds check both, which found [left-doubt](bugs/left-doubt.md). The audit checks the final `without` of periodic sensors, but not that of a silence: it at first blamed two of those in seed 9304, from around a frozen edge, and they were not traced. **Still so** in the scenarios' checker |
 | 4 | A missed alert, where field clocks are out of step | **Still so.** The alerts of the samples as dated are checked exactly, and only those by true times have this excuse |
 | 5 | The revision of a complete record, once a clock is found fast | Only in the two stories of [K11](bugs/K11.md), one of which is its expected failure |
 | 6, 8, 13 | The batch partition, `silence-twice` and `faded-link` | Mended, and strict again |
@@ -52,7 +52,7 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | 10 | Any alert, during any stall | Removed, which found [seed-1000002](bugs/seed-1000002.md). Seed 71990102 is also late by 2.5 s, after a fast clock is put right in a reboot, and was not traced |
 | 11 | `source_silent` for a switch in a clock's leap, and `not_dated` for a shuffled backlog | The first stays: a real pause gives the same input, and the record says that the clock may have stepped. The second **stays** where stamps have gone back |
 | 12 | `not_arrived` for 130 s after a blackout | Only until 30 s after that stream's backlog |
-| 14 | CI plays no `slow` case | **Still so** |
+| 14 | CI plays no `slow` case | **Still so.** It does play the audit, with no machine failing, and fails on all but lateness |
 | 15 | 1.5 s for pictures as headquarters' machine fails | 1 s again |
 | 16 | A resend within 5 s of its acknowledgement, or of a hello | Within 0.1 s of its acknowledgement |
 | 17 | Three allowances of the scenarios' checker | `unansweredFrom` and `countsFromArrival` go by what the gateway logged as acknowledged, which is all that is known from outside. `trendBytes` **stays** an upper bound, but the simulation checks promise 9 piece by piece |

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -247,6 +248,10 @@ var plants = []plant{
 	{"an alert is a tick late", "6 wrong-window, 8 wrong", func(f farm) { f.change("hold", func(a *record.Alert) { a.Time = api.Time(at(461)) }) }},
 	{"an alert stays active", "8 never-cleared", func(f farm) { f.change("switch", func(a *record.Alert) { a.Active = true }) }},
 	{"an alert vanishes", "8 missed, 8 vanished", func(f farm) { f.unlist("limit") }},
+	{"an alert names input that it had", "8 false-without", func(f farm) {
+		hole, _ := json.Marshal([]api.Skip{{Turbine: 1, Kind: kind(f.Rules[0].Reads).ID, Span: api.Span{After: api.Time(at(400)), Through: api.Time(at(410))}}})
+		f.change("limit", func(a *record.Alert) { a.Without = record.RawJSON(hole) })
+	}},
 	{"an alert stays provisional", "8 still-provisional", func(f farm) { f.change("limit", func(a *record.Alert) { a.Standing = api.Provisional }) }},
 	{"a provisional alert is withdrawn", "", func(f farm) {
 		f.invent(600)

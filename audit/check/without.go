@@ -9,9 +9,9 @@ import (
 )
 
 // checkWithout wants each hole that an alert finally names to be one in the samples that the farm took (promise 8).
-// A value that reports on change can be unknown with no sample missing, so only periodic sensors are judged.
+// A value that reports on change can be unknown with no sample missing, and a silence goes by arrivals, so those are not judged.
 func (j *judge) checkWithout(a *alert) {
-	if a.Without == "" || !a.Confirmed() {
+	if a.Without == "" || !a.Confirmed() || j.rules[a.Rule].Silent > 0 {
 		return
 	}
 	var holes []api.Skip

@@ -288,20 +288,26 @@ func (t *Table) Rates(g sample.Group) (rates series.Rates) {
 }
 
 // Unlisted returns the times at which the catalogue lacked some of a group's sensors, under any id.
-func (t *Table) Unlisted(g sample.Group) (spans sample.Spans) {
+func (t *Table) Unlisted(g sample.Group) sample.Spans {
+	return t.unlistedIn(g, sample.Span{From: -sample.Forever, To: sample.Forever})
+}
+
+// unlistedIn goes on to ever earlier spans, so it ends though an id may be its forerunner's forerunner.
+func (t *Table) unlistedIn(g sample.Group, span sample.Span) (spans sample.Spans) {
 	for _, then := range state.DeclaredOf(t.Catalog, t.Imports, t.Farm, g) {
 		if !then.Listed {
 			spans = spans.Add(then.Span)
 		}
 	}
 	for _, s := range t.Successions(g) {
-		if len(s.Newcomers(t.Shape(g))) > 0 {
+		past := span.Clip(s.Span)
+		if past.Empty() || len(s.Newcomers(t.Shape(g))) > 0 {
 			continue
 		}
 		spans = spans.Minus(sample.Spans{s.Span})
 		for _, from := range s.From {
-			spans = spans.Union(t.Unlisted(sample.Group{Turbine: g.Turbine, Kind: from.Shape.Kind}).Clip(s.Span))
+			spans = spans.Union(t.unlistedIn(sample.Group{Turbine: g.Turbine, Kind: from.Shape.Kind}, past))
 		}
 	}
-	return spans
+	return spans.Clip(span)
 }

@@ -12,12 +12,18 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// giveNewID has a set of sensors go on under another id.
+// giveNewID has a set of sensors go on under another id. After two such changes, that is its first again.
 func giveNewID(name string) func(*catalog.Catalog) {
 	return func(cat *catalog.Catalog) {
 		kinds := &cat.Models[0].Kinds
 		at := slices.IndexFunc(*kinds, func(id sample.KindID) bool { return cat.Kinds[id].Name == name })
 		heir := cat.Kinds[(*kinds)[at]]
+		ids := slices.DeleteFunc(slices.Clone(cat.Kinds), func(k catalog.Kind) bool { return k.Name != name })
+		if len(ids) == 3 {
+			(*kinds)[at] = ids[0].ID
+			slices.Sort(*kinds)
+			return
+		}
 		heir.ID = sample.KindID(len(cat.Kinds))
 		cat.Kinds, *kinds = append(cat.Kinds, heir), append(slices.Delete(*kinds, at, at+1), heir.ID)
 	}
@@ -59,6 +65,9 @@ func TestANewIDChangesNoAlert(t *testing.T) {
 		},
 		"a window's end": {
 			"read nacelle temp | only while " + switchName + " above 0 | rolling min 2s | alert if above 70", switchName, []sample.Time{22 * second, 30 * second},
+		},
+		"and back": {
+			"read nacelle temp | group by turbine | rolling min 20s | alert if above 70", "nacelle temp", []sample.Time{14 * second, 19 * second, 24 * second},
 		},
 		"across turbines": {"read nacelle temp | rolling min 20s | group by farm | take highest | alert if above 70", "nacelle temp", []sample.Time{22 * second}},
 	} {
