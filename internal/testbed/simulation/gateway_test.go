@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -56,6 +57,10 @@ type habit struct {
 	// mislays is when the samples were taken that it sends only from findsAt on.
 	mislays sample.Span
 	findsAt sample.Time
+	// atMostOnce and exactlyOnce send JSON at QoS 0 and 2, in place of 1.
+	atMostOnce, exactlyOnce bool
+	// renewsAt, if set, is when it gets credentials of another name, and connects again with those.
+	renewsAt sample.Time
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.
@@ -67,6 +72,9 @@ func (h habit) String() string {
 	if h.protocol != batch {
 		text += fmt.Sprintf("; every %v s; %d samples at most; backlog %q; roams %t; untimed %t",
 			cmp.Or(h.every, 100*milli).Seconds(), cmp.Or(h.most, 1000), h.backlog, h.roams, h.untimed)
+	}
+	if h.atMostOnce || h.exactlyOnce || h.renewsAt != 0 {
+		text += fmt.Sprintf("; QoS 0 %t; QoS 2 %t; new credentials at %v s", h.atMostOnce, h.exactlyOnce, h.renewsAt.Seconds())
 	}
 	return text
 }
@@ -107,7 +115,9 @@ type gateway struct {
 	booted sample.Time
 	host   *memnet.Host
 	sender sender // Nil while it is down.
-	stays  stays  // Of a Sparkplug node.
+	// isRenewed says that it has new credentials, and has yet to report its switch with those.
+	isRenewed atomic.Bool
+	stays     stays // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {

@@ -122,7 +122,12 @@ func (f *fieldSender) work(ctx context.Context, w wire) {
 	defer w.hangUp()
 	edge := f.turbine + f.kinds[0][0].Kind
 	every := cmp.Or(f.every, 100*milli)
+	isRenewed := f.renewsAt == 0
 	for ctx.Err() == nil {
+		if !isRenewed && f.run.now() >= f.renewsAt {
+			f.renew(w)
+			isRenewed = true
+		}
 		message, more := f.dequeue()
 		for !f.try(ctx, w, f.edges[edge%len(f.edges)], message) && ctx.Err() == nil {
 			if f.untimed {

@@ -21,6 +21,8 @@ type broker struct {
 	// commanded says that the edge has published something.
 	commanded bool
 	asked     sample.Time // When it last sent.
+	// arrived is what it has sent at QoS 0, and doesn't yet count as acknowledged.
+	arrived []arrival
 }
 
 // open connects, unless it is connected to that edge.
@@ -82,7 +84,7 @@ func (b *broker) close() {
 	}
 }
 
-// jsonWire sends JSON records at QoS 1.
+// jsonWire sends JSON records.
 type jsonWire struct{ broker }
 
 // keepAlive sends a ping, if its keep-alive time calls for one.
@@ -94,6 +96,9 @@ func (b *broker) keepAlive(ctx context.Context) (err error) {
 }
 
 func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([]*reading, error) {
+	if len(message) == 0 && len(w.arrived) > 0 {
+		return w.sendUnanswered(ctx, nil)
+	}
 	if len(message) == 0 {
 		return nil, w.keepAlive(ctx)
 	}
@@ -122,7 +127,15 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 		return nil, err
 	}
 	w.run.sent.markSent(message, sample.Now())
-	answer, err := w.ask(ctx, &packets.Publish{Topic: fmt.Sprint("windsnap/", w.turbine), QoS: 1, PacketID: 1, Payload: payload, Properties: &packets.Properties{}})
+	publish := &packets.Publish{Topic: fmt.Sprint("windsnap/", w.turbine), QoS: 1, PacketID: 1, Payload: payload, Properties: &packets.Properties{}}
+	switch {
+	case w.atMostOnce:
+		publish.QoS = 0
+		return w.sendUnanswered(ctx, message, publish)
+	case w.exactlyOnce:
+		return w.sendExactlyOnce(ctx, message, publish)
+	}
+	answer, err := w.ask(ctx, publish)
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +149,48 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 	return message, nil
 }
 
-func (w *jsonWire) hangUp() []*reading {
-	w.close()
-	return nil
+type arrival struct {
+	at       sample.Time
+	readings []*reading
+}
+
+// sendUnanswered sends a message at QoS 0. It counts as acknowledged once the edge has answered a ping that was sent a second after its arrival.
+func (b *broker) sendUnanswered(ctx context.Context, message []*reading, requests ...io.WriterTo) (acked []*reading, err error) {
+	asked := sample.Now()
+	if _, err := b.ask(ctx, append(requests, &packets.Pingreq{})...); err != nil {
+		return nil, err
+	}
+	for len(b.arrived) > 0 && b.arrived[0].at+second <= asked {
+		acked, b.arrived = append(acked, b.arrived[0].readings...), b.arrived[1:]
+	}
+	if len(message) > 0 {
+		b.arrived = append(b.arrived, arrival{sample.Now(), message})
+	}
+	return acked, nil
+}
+
+func (b *broker) sendExactlyOnce(ctx context.Context, message []*reading, publish *packets.Publish) (acked []*reading, err error) {
+	publish.QoS = 2
+	answer, err := b.ask(ctx, publish)
+	if err != nil {
+		return nil, err
+	}
+	received, ok := answer.(*packets.Pubrec)
+	switch {
+	case !ok:
+		return nil, fmt.Errorf("publish: %v", answer)
+	case received.ReasonCode >= packets.PubrecUnspecifiedError:
+		return nil, fmt.Errorf("%w: %s", errRefused, received.Properties.ReasonString)
+	}
+	_, err = b.ask(ctx, &packets.Pubrel{PacketID: publish.PacketID, Properties: &packets.Properties{}})
+	return message, err
+}
+
+func (b *broker) hangUp() (again []*reading) {
+	b.close()
+	for _, a := range b.arrived {
+		again = append(again, a.readings...)
+	}
+	b.arrived = nil
+	return again
 }

@@ -21,12 +21,6 @@ type sparkplugWire struct {
 	broker
 	seq      uint8
 	declared []*sensor
-	arrived  []arrival
-}
-
-type arrival struct {
-	at       sample.Time
-	readings []*reading
 }
 
 func (w *sparkplugWire) post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
@@ -52,17 +46,7 @@ func (w *sparkplugWire) post(ctx context.Context, addr string, message []*readin
 	if len(message) > 0 {
 		requests = append(requests, w.publish("NDATA", message))
 	}
-	asked := sample.Now()
-	if _, err := w.ask(ctx, append(requests, &packets.Pingreq{})...); err != nil {
-		return nil, err
-	}
-	for len(w.arrived) > 0 && w.arrived[0].at+second <= asked {
-		acked, w.arrived = append(acked, w.arrived[0].readings...), w.arrived[1:]
-	}
-	if len(message) > 0 {
-		w.arrived = append(w.arrived, arrival{sample.Now(), message})
-	}
-	return acked, nil
+	return w.sendUnanswered(ctx, message, requests...)
 }
 
 // wasInDoubt reports whether a span lies between a Sparkplug node's last message before an outage and its first after it,
@@ -144,13 +128,4 @@ func (w *sparkplugWire) publish(typ string, readings []*reading) *packets.Publis
 	w.seq++
 	w.run.sent.markSent(readings, now)
 	return &packets.Publish{Topic: w.topic(typ), Payload: payload, Properties: &packets.Properties{}}
-}
-
-func (w *sparkplugWire) hangUp() (again []*reading) {
-	w.close()
-	for _, a := range w.arrived {
-		again = append(again, a.readings...)
-	}
-	w.arrived = nil
-	return again
 }

@@ -86,7 +86,7 @@ func (g *gateway) readSwitch(readings []*reading, s *sensor, span sample.Span) [
 		seq++
 	}
 	after, origin := span.From, g.run.origin+sample.Time(g.turbine-1)*g.run.tapsApart
-	if seq == 0 || !g.forgetful && g.during(sim.Silence).Meets(instant(span.From)) {
+	if g.isRenewed.Swap(false) || seq == 0 || !g.forgetful && g.during(sim.Silence).Meets(instant(span.From)) {
 		after = min(span.To, (span.From/milli+1)*milli)
 		report(after, g.run.tapAt(after-origin))
 	}

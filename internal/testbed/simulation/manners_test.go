@@ -1,0 +1,30 @@
+package simulation
+
+import "github.com/windsnap/windsnap/internal/net/trust"
+
+// A million seeds from this one on are like those of clocks. Their gateways also use every QoS, and may get new credentials.
+const firstOfManners = 72_000_000
+
+func (d *drawer) manners() {
+	for i := range d.gateways {
+		h := &d.gateways[i]
+		if h.protocol == mqttJSON {
+			qos := d.IntN(3)
+			h.atMostOnce, h.exactlyOnce = qos == 0, qos == 2
+		}
+		if h.protocol != batch && d.IntN(2) == 0 {
+			h.renewsAt = max(milli, d.moment())
+		}
+	}
+}
+
+// renew connects again under another name. As docs/gateways.md asks, it then reports its switch again.
+func (f *fieldSender) renew(w wire) {
+	who := f.identity()
+	who.Name += "-renewed"
+	creds, err := f.run.authority.Issue(who)
+	f.run.check(err)
+	f.config = creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: f.farm})
+	f.enqueue(w.hangUp())
+	f.isRenewed.Store(true)
+}
