@@ -56,6 +56,9 @@ type doubt struct {
 	stirred   sample.Time
 	leastLag  sample.Time // Under the offsets given.
 	heldUntil sample.Time
+	// disputed is since when the outline has been sure of another offset than takers give, or zero. given is the last that they gave.
+	disputed sample.Time
+	given    Sent
 }
 
 // step is the declared period or, if the sensor is slower, its own.
@@ -155,7 +158,7 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		d.heldUntil = max(d.heldUntil, now+briefly) // A backlog in no order gains nothing on the clock, and may hide a step.
 	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
-	d.settled, d.heard = min(d.settled, s.Arrived-1), now
+	d.settled, d.heard, d.given = min(d.settled, s.Arrived-1), now, s
 	slot := steadyWithin
 	if now-d.began > 2*likelyAfter {
 		slot = likelyAfter
@@ -216,6 +219,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 		return 0, false
 	}
 	course, differs := d.date(w.Sensor, w.step(), clocks, now)
+	d.noteDispute(&course, now)
 	if differs {
 		d.stirred = now
 		w.newest = slices.MaxFunc(append(d.sent[:len(d.sent):len(d.sent)], d.before), func(a, b Sent) int { return cmp.Compare(a.Last+a.Offset, b.Last+b.Offset) })
@@ -294,7 +298,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 	}
 	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled})
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
-		if !agree(p.offset, d.sent[i].Offset) && !p.fitsAsWell(d.sent[i].Offset) {
+		if !agree(p.offset, d.sent[i].Offset) && !d.fitsAsWell(&p, d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true
 		}
 		// What came late has that word with no look.
@@ -303,13 +307,6 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		}
 	}
 	return course, differs
-}
-
-// fitsAsWell reports whether another offset is a measurement of the same error as the piece's own.
-// A look may choose either, and a doubt that asked for the other would never end.
-func (p *piece) fitsAsWell(other sample.Time) bool {
-	lag := p.chain.pieces.leastLag()
-	return other != 0 && p.offset != 0 && OnTime(lag, other) && OnTime(lag, p.offset)
 }
 
 // keepsOneLag reports whether the last samples are as late as some that came a while before, which a backlog's are not.

@@ -128,3 +128,23 @@ func TestADoubtEndsThoughTwoOffsetsFitItsClock(t *testing.T) {
 		t.Error("it is in doubt after a minute on time")
 	}
 }
+
+func TestADoubtEndsIfItsWatchHasMissedTheStep(t *testing.T) {
+	for _, hadEarlier := range []bool{false, true} {
+		clocks, w := []records.Clock{{Sensors: []records.SensorID{0}, Offset: 5 * second, At: epoch + 45*second}}, Watch{Period: period}
+		if hadEarlier {
+			w.Recall(Sent{First: epoch + 30*second, Last: epoch + 30*second, Arrived: epoch + 30*second})
+		}
+		for last := 52 * second; last < 120*second; last += second {
+			now := epoch + max(last+5*second, 62*second)
+			w.Add(Sent{First: epoch + last - second + period, Last: epoch + last, Arrived: now, Offset: 5 * second}, now)
+			w.Check(clocks, now)
+			if hole, _ := w.Doubt(); last >= 100*second && hole.Empty() != (!hadEarlier || last > 110*second) {
+				t.Fatalf("with an earlier sample (%t), the doubt at %v s is %v", hadEarlier, last.Seconds(), hole)
+			}
+			if last == 110*second {
+				w.Overrule(now)
+			}
+		}
+	}
+}

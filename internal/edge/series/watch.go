@@ -333,3 +333,10 @@ func (w *Watch) sources(yield func(*dating.Watch, bool) bool) {
 		}
 	}
 }
+
+// Overrule is dating.Watch's, for all that it follows.
+func (w *Watch) Overrule(looked sample.Time) {
+	for source := range w.sources {
+		source.Overrule(looked)
+	}
+}

@@ -47,6 +47,8 @@ type misdated struct {
 	recentFrom   sample.Time
 	// called is when a look was last called for. The next comes no sooner than next.
 	called, next, rest sample.Time
+	// agreed is the start of the last look that found nothing to change.
+	agreed sample.Time
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
 	copies       map[copyKey]bool // Those that are being logged.
@@ -179,12 +181,16 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 	}
 
 	one := look{lane: l, stages: s, table: table, since: open}
+	began := sample.Now()
 	done := one.take(ctx)
 
 	l.lock()
 	defer l.unlock()
 	now := sample.Now()
 	m.looking, m.due, m.copies = false, m.due || !done, nil
+	if done && !one.changed {
+		m.agreed = began
+	}
 	m.rest = min(2*m.rest, mostRest)
 	if m.due || one.changed {
 		m.rest = leastRest

@@ -110,6 +110,9 @@ func (l *lane) reportWait(g sample.Group, w series.Wait) {
 func (l *lane) checkWatches(now sample.Time) {
 	check := func(kind sample.KindID, w *series.Watch) {
 		was, m := w.Wait, &l.dates
+		if was.Until != 0 {
+			w.Overrule(m.agreed)
+		}
 		if settled, look := w.Check(m.clocks, now, m.due || m.looking); look {
 			m.callForLook(settled, now)
 		}
