@@ -11,7 +11,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/web/model"
-	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // An edge with no quorum or a bad disk goes on answering, since the farm depends on it.
@@ -46,7 +45,7 @@ func (e *Edge) sumAccounts() accountsSum {
 	ledger, sum := e.ledger.Incarnation(), sha256.New()
 	r := e.replica
 	r.mu.RLock()
-	index, config, sessions := r.State.Index, r.State.Config, r.Records.Scan(signin.SessionKeys, signin.SessionKeys+"~", math.MaxInt32)
+	index, config, sessions := r.State.Index, r.State.Config, r.Records.Scan(model.SessionKeys, model.SessionKeys+"~", math.MaxInt32)
 	r.mu.RUnlock()
 	if config != nil {
 		sum.Write(config.Access)

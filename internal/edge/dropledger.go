@@ -18,7 +18,7 @@ import (
 )
 
 // DropLedger deletes a stopped edge's copy of its farm's ledger, so that the farm can begin another. The alerts and snapshots by hand that
-// headquarters may lack, or lack the seals of, become notices first, and it returns how many there were. Shelves are kept too.
+// headquarters awaits word of become notices first, and it returns how many there were. Shelves are kept too.
 // If it can't read them all, it goes on only with loseData.
 func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, err error) {
 	r, path := newReplica(farm, nil, func(state.Changes) {}), disk.PathJoin(data, noticesFile)
@@ -30,9 +30,8 @@ func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, er
 		r.showOld()
 		var unsent []state.Notice
 		for _, id := range r.State.Order {
-			_, isUnsealed := r.State.Unsealed[id]
-			if alert := r.State.Alerts[id]; r.State.Unsent[id] || isUnsealed && alert.State != records.Complete {
-				unsent = append(unsent, state.NoticeOf(&alert.Alert))
+			if r.State.OwesHQ(id) {
+				unsent = append(unsent, state.NoticeOf(&r.State.Alerts[id].Alert))
 			}
 		}
 		if err := keepShelves(disk, data, r.State.Shelves); err != nil {

@@ -13,7 +13,6 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
-	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // changeAccess edits the accounts. A token's secret is its name.
@@ -168,10 +167,10 @@ func TestGoingBackInTimeRevivesNoSession(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, 1, 1, func(r *rig) {
-				r.check(r.any().Write(r.Context(), model.Record{Key: signin.SessionKeys + "c1", Value: []byte{1}}))
+				r.check(r.any().Write(r.Context(), model.Record{Key: model.SessionKeys + "c1", Value: []byte{1}}))
 				goBack(r)
 				time.Sleep(10 * time.Second)
-				if left := must.Get(r.any().Scan(signin.SessionKeys, signin.SessionKeys+"~", 1)); len(left) > 0 {
+				if left := must.Get(r.any().Scan(model.SessionKeys, model.SessionKeys+"~", 1)); len(left) > 0 {
 					r.Errorf("it has %v", left)
 				}
 			})

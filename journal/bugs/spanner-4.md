@@ -8,3 +8,6 @@
 An edge that lacks such an alert was away in its window, so its samples went with the others' disks.
 
 **Test.** `TestANewLedgerSealsTheStepsOfAnOpenRecord` in the simulation.
+
+**The same kind.** A ledger that was begun again every few seconds, under load, left one record of 136 `not_checked` for good: its alert had been waiting for late samples to cross. Such alerts are kept too, and the new ledger compares their whole pictures. `TestANewLedgerFinishesACheck` in `internal/edge/state` shows it.
+That run lost no disk, and its records still said `copies_lost` of a switch, and of a time before the first sample. None lacked an acknowledged sample. A new ledger can't know what the last one had lost, and the runbook says so.

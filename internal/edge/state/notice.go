@@ -153,6 +153,13 @@ func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
 	return rule != nil
 }
 
+// OwesHQ reports whether headquarters lacks a change of an alert, or can't finish its record without word from the farm.
+func (s *State) OwesHQ(id records.AlertID) bool {
+	_, isUnsealed := s.Unsealed[id]
+	alert := s.Alerts[id]
+	return s.Unsent[id] || alert.Checking || isUnsealed && alert.State != records.Complete
+}
+
 // takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing confirms or overturns it.
 func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert) {
 	f.Standing = records.Provisional
@@ -181,5 +188,8 @@ func (a *applier) takeEarlier(alert *Alert, f Finding, committed *records.Alert)
 	isSealed := len(seals) > 0 && sealsAll(seals, alert, len(a.Rules[alert.Watch].Plan.Steps)) && !records.AnyOpen(seals) && !seals[0].Outdated
 	if isSealed || a.logic < Logic5 {
 		delete(a.Unsealed, alert.ID())
+	}
+	if committed != nil && committed.Checking && a.logic >= Logic5 { // Only the last ledger knew which samples were late.
+		a.unsave([]records.AlertID{alert.ID()})
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
-	"github.com/windsnap/windsnap/internal/web/signin"
 )
 
 // A backup lacks the revocations that came after it. So headquarters refuses its accounts until
@@ -49,7 +48,7 @@ func doubtAccess(b *archive.Batch, config *records.Config, self Machine, hasNewA
 
 // endSessions signs everybody out, and ends the sign-in links, since nothing shows which had ended.
 func endSessions(b *archive.Batch) {
-	b.Clear = append(b.Clear, archive.Prefix(index.Web.Named(signin.SessionKeys)))
+	b.Clear = append(b.Clear, archive.Prefix(index.Web.Named(model.SessionKeys)))
 }
 
 // MendAccess adds to a batch what a farm knows of the changes of access that headquarters has lost, and makes those of the policy.

@@ -23,3 +23,6 @@ func Readmit(ctx context.Context) error {
 	}
 	return nil
 }
+
+// SessionKeys begins the key of each Record that says who is signed in.
+const SessionKeys = "session/"

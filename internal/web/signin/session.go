@@ -29,9 +29,6 @@ const (
 	shareTimeout = 3 * time.Second
 )
 
-// SessionKeys begins the key of each record that says who is signed in.
-const SessionKeys = "session/"
-
 // session is stored under the digest of its cookie, or of its link's code.
 type session struct {
 	Name      string
@@ -112,7 +109,7 @@ func (s *Server) sessionAccount(state *access.State, keyOf func(secret string) s
 
 // makeRoom returns the deletions of sessions that have ended, or refuses one more.
 func (s *Server) makeRoom(fresh session) ([]model.Record, error) {
-	all, err := s.sessions(SessionKeys)
+	all, err := s.sessions(model.SessionKeys)
 	if err != nil {
 		return nil, err
 	}
