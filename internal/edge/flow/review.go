@@ -62,12 +62,20 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	for _, f := range list {
 		alert := farm.Alerts[f.id]
 		f.belief, f.isApart = t.beliefIn(f, alert), farm.WasJudgedApart(f.Time) || farm.WasJudgedApart(f.Ended)
-		if f.belief >= asConfirmed {
+		if f.belief >= asConfirmed && !f.hadAllTheInputOf(alert) {
 			f.Without, f.Losses = alert.Without, alert.Losses // A run may since have found it again on less.
 		}
 	}
 	slices.SortFunc(list, func(a, b *finding) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.id, b.id)) })
 	return list
+}
+
+// hadAllTheInputOf reports whether a run has found an alert again, and lacked no more than the ledger says. It may not yet be sure enough to tell that.
+func (f *finding) hadAllTheInputOf(alert *state.Alert) bool {
+	isNew := func(own records.Skip) bool {
+		return !slices.ContainsFunc(alert.Without, func(told records.Skip) bool { return told.Group == own.Group && told.Span.Clip(own.Span) == own.Span })
+	}
+	return f.assessed && f.origin != absent && !f.lost && !slices.ContainsFunc(f.Without, isNew)
 }
 
 func (t *task) beliefIn(f *finding, have *state.Alert) belief {

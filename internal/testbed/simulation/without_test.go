@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -82,6 +83,19 @@ func TestADoubtOfAClockDoesNotOutliveItsEdge(t *testing.T) {
 		standing(1)(r)
 		if a := r.alerts[0]; a.Standing != api.Confirmed || len(a.Without) > 0 {
 			r.Errorf("%s is without %v: %s", r.describe(a), a.Without, a.StandingReason)
+		}
+	})
+}
+
+// The backlog's last reviews begin after the alert, while its new word still waits for the source's times to be proved.
+func TestAnActiveAlertNamesNoHoleThatABacklogHasFilled(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, s.sync = []rule{hotOrSilent}, 200*time.Millisecond
+	s.gateways[0].every, s.gateways[0].most = 5*second, 1000
+	s.befall(0, sim.Outage, 25*second+500*milli, 70*second, 0)
+	play(t, s, func(r *run) { r.at(150*second, func() {}) }, func(r *run) {
+		if standing(1)(r); len(r.alerts[0].Without) > 0 {
+			r.Errorf("%s is without %v", r.describe(r.alerts[0]), r.alerts[0].Without)
 		}
 	})
 }
