@@ -2,13 +2,11 @@
 
 **Found by** an independent test of the manual's stated limits.
 
-**How it showed.** A historian that is steadily over 10 minutes late has its times moved. `--set 0` then mends only what comes later.
+**How it shows.** A historian that is steadily over 10 minutes late has its times moved. `--set 0` then mends only what comes later.
 
-**Fix.** A clock says whether its only evidence was a lag from the start (`Presumed`). An admin's 0 refutes such a clock, and looks then go through the logs from its beginning, 12 minutes at a time, and move its samples back (`edge/dating/refuted.go`).
+**An attempt.** A clock said whether its only evidence was a lag from the start. An admin's 0 then had looks go through the logs from its beginning, 12 minutes at a time, and move its samples back.
+That mended this case, on real processes too. It was undone for [pry-8](pry-8.md), which is worse.
 
-**Not chosen.** Applying every admin's offset to the past. An admin may set 0 just before putting right a clock that had stepped back, and right samples would then be laid an hour back, on others.
-And samples under 10 minutes late keep the times that were sent, as `unverified`: nothing says since when an admin's figure has held.
+Moving them only if the source stays as late after the 0 has not been built. It needs a note in the ledger, and would still misdate the past for an admin who sets 0 first, and mends the clock next. The request would have to say that it is meant for the past.
 
-**Cost.** The turbine's logs since then are written again, and judged again. A 0 for a clock that has truly been slow from the start misdates its past too.
-
-**Test.** `TestAnAdminsZeroMovesBackOnlyWhatWasPresumedSlow`. The script that showed it on real processes passes.
+**Open.** `known/cases/caveat/offset_mends_nothing_kept.py` shows it.

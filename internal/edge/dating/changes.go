@@ -16,9 +16,6 @@ import (
 // Its guides are periodic sensors of its gateway, and its kin the rest.
 // It returns the offset for the next, and the first stamp that it is for. There must be a sample.
 func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Terms) records.Clock {
-	for i := range guides {
-		guides[i].terms.believe(samples)
-	}
 	admin := records.LastAdminClock(terms.Clocks)
 	settled := max(terms.Settled, admin.At)
 	f := follower{guides: guides, kin: kin, clocks: terms.Clocks, admin: admin}

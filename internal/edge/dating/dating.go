@@ -187,7 +187,7 @@ func (c *Course) Clock() (_ records.Clock, found bool) {
 	if len(c.runs) == 0 {
 		return records.Clock{}, false
 	}
-	return records.Clock{From: c.head()[0].first, Offset: c.head().offset(), Presumed: c.isPresumed()}, true
+	return records.Clock{From: c.head()[0].first, Offset: c.head().offset()}, true
 }
 
 // MayMove reports whether the newest samples are late, and may get another offset if more come as late. There must be a Clock.

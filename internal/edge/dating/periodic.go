@@ -28,8 +28,7 @@ func (s *Sample) farm() sample.Time { return s.Stamp + s.Offset }
 // Periodic sets the offsets of a periodic sensor's samples, which are in the order in which they came.
 // fresh is what its turbine's sensors show of their messages, and may be nil.
 func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Course {
-	terms.believe(samples)
-	// Otherwise an admin's word is for what follows it, and what came before says nothing against it.
+	// An admin's word is for what follows it, and what came before says nothing against it.
 	admin := records.LastAdminClock(terms.Clocks).At
 	terms.Settled = max(terms.Settled, admin)
 	settled, step := terms.Settled, usualStep(samples, period)

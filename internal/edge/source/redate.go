@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -124,17 +123,10 @@ func (s *Stages) runRedating(ctx context.Context) {
 }
 
 // noteClocks calls for a look around each clock that is new, or has more sensors. Changes may have to follow it.
-// For an admin's, it goes back to any offset that this refutes.
 func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 	for _, c := range clocks {
 		isSame := func(old records.Clock) bool { return old.At == c.At && len(old.Sensors) == len(c.Sensors) }
-		switch {
-		case c.At <= now-lookAgainFor, slices.ContainsFunc(m.clocks, isSame):
-		case c.ForAll():
-			for _, wrong := range dating.Refuted(clocks) {
-				m.callForLook(max(wrong.At-records.LongestDoubt, now-state.LateLimit), now)
-			}
-		default:
+		if !c.ForAll() && c.At > now-lookAgainFor && !slices.ContainsFunc(m.clocks, isSame) {
 			m.callForLook(c.At-stepSeenWithin, now)
 		}
 	}

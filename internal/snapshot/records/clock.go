@@ -29,8 +29,6 @@ type Clock struct {
 	Replaces *sample.Time `cbor:",omitempty"`
 	// Spares says that no clock which is in force is dropped for this one, and that it takes any earlier figure for its error. Those of 0.4.0 and earlier lack it.
 	Spares bool `cbor:",omitempty"`
-	// Presumed says that its sensors were that late from the start, as those of a historian with a right clock are too.
-	Presumed bool `cbor:",omitempty"`
 }
 
 // LastAdminClock returns the last of a turbine's clocks that an admin has set, or a zero one.

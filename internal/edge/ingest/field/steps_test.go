@@ -62,14 +62,6 @@ func TestAnAdminsZeroEndsTheOffsetThatAHistorianWasGiven(t *testing.T) {
 		}
 		s.expectOffset(-sample.Hour, 0)
 		s.steady(time.Minute, -sample.Hour)
-		isMoved := func(p sample.Point) bool { return p.Offset != 0 }
-		if asSent := slices.DeleteFunc(s.samples(oil), isMoved); len(asSent) != 601 {
-			s.Errorf("takers have left %d samples as sent, want the 601 since", len(asSent))
-		}
-		s.redate()
-		if all := s.samples(oil); len(all) != 721 || slices.ContainsFunc(all, isMoved) {
-			s.Errorf("after a look there are %d samples, want all 721 as sent", len(all))
-		}
 	})
 }
 
