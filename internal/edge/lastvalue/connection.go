@@ -63,7 +63,7 @@ func (s *Sensor) Connections(changes []Change) (open []Connection) {
 
 // connections takes each for the successor of the last.
 func (s *Sensor) connections(changes []Change) (open []Connection) {
-	replaced := sample.Forever
+	replaced, successor := sample.Forever, uint64(0)
 	var freed []uint64  // The takers that have unbound the next Affirm to be met.
 	var doubts []Notice // Since that.
 	for _, n := range slices.Backward(s.notices) {
@@ -75,10 +75,13 @@ func (s *Sensor) connections(changes []Change) (open []Connection) {
 		case n.Kind == Affirm || n.Kind == Resume && n.Gateway != 0:
 			c := Connection{Taker: n.Entry.Taker, Replaced: replaced, affirm: n}
 			c.hear(changes)
-			if !c.weigh(doubts) && !slices.Contains(freed, c.Taker) && n.Time+1 < replaced {
+			hasGoneOn := c.Taker != 0 && c.Taker == successor // So it has told of any end itself.
+			if !c.weigh(doubts) && !hasGoneOn && !slices.Contains(freed, c.Taker) && n.Time+1 < replaced {
 				open = append(open, c)
 			}
-			replaced, doubts, freed = n.Time, nil, nil
+			if replaced, doubts, freed, successor = n.Time, nil, nil, 0; n.Kind == Affirm {
+				successor = c.Taker
+			}
 		}
 	}
 	return open
