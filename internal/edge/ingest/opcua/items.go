@@ -34,6 +34,7 @@ type item struct {
 	repeats bool
 	// behind is how far its source's clock is behind the server's, and wasBehind how far its last change was.
 	behind, wasBehind sample.Time
+	isMeasured        bool
 	// heard is when its last reading was published, and goodAt the time that came with the last good one.
 	heard, goodAt sample.Time
 	// asked is when it was last asked for because it was quiet, and steadyAt the time of the last sample that this gave.

@@ -8,6 +8,7 @@ import (
 	"github.com/gopcua/opcua/ua"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -29,14 +30,27 @@ func (it *item) learn(r *direct.Reading, published sample.Span) {
 		}
 	default:
 		it.repeats = it.repeats || r.Value == it.last.Value && !it.last.Initial && r.Time-it.last.Time <= 2*it.step()
-		behind := published.To - r.Time
-		if r.Time >= published.From-it.step()-records.OnTime && behind >= -records.OnTime {
-			it.behind = 0
-		} else if it.wasBehind == 0 || max(behind-it.wasBehind, it.wasBehind-behind) <= records.OnTime { // One late change is no clock.
-			it.behind = behind
+		if published.Len() <= it.step()+records.OnTime { // A backlog shows nothing of it.
+			it.measure(published.To - r.Time)
 		}
-		it.wasBehind = behind | 1
+		it.heard = min(published.To, r.Time+it.behind)
 	}
+}
+
+// measure takes how long after its time a change was published. A sample that is asked for must not be dated after the next change.
+func (it *item) measure(behind sample.Time) {
+	if max(behind, -behind) <= series.Timely {
+		behind = 0
+	}
+	switch {
+	case !it.isMeasured:
+		it.behind = behind
+	case max(behind-it.wasBehind, it.wasBehind-behind) <= records.OnTime:
+		it.behind = max(behind, it.wasBehind)
+	case max(behind, -behind) <= records.OnTime: // But one change that is far off is no clock.
+		it.behind = behind
+	}
+	it.wasBehind, it.isMeasured = behind, true
 }
 
 // isQuiet reports whether an item is due to be asked for, at some time by the server's clock.
@@ -76,8 +90,8 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 	for at, result := range results {
 		it, v := &sub.items[quiet[at]], valueOf((*ua.DataValue)(result), 0)
 		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
-		if known := timeOf(result.ServerTimestamp, 0); r.Is(it.last) && known > max(it.steadyAt, it.asked-it.step()-sample.Second, it.last.Time+it.behind+it.step()/2) {
-			r.Time, it.steadyAt = known-it.behind, known
+		if known := timeOf(result.ServerTimestamp, 0); r.Is(it.last) && known > max(it.steadyAt+it.behind, it.asked-it.step()-sample.Second, it.last.Time+it.behind+it.step()/2) {
+			r.Time, it.steadyAt = known-it.behind, known-it.behind
 			m.Readings = append(m.Readings, r)
 		}
 	}

@@ -91,6 +91,7 @@ func TestASteadyValueIsAskedForUnlessItsQuietIsASilence(t *testing.T) {
 func TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad(t *testing.T) {
 	for name, server := range map[string]settling{
 		"back from a failure with its old time": {values: []float64{60, 60, 60}, behind: []float64{3600, 0, 3600.4}, failsAt: 1},
+		"published a little late":               {values: []float64{62, 61, 60}, behind: []float64{1.1, 1.1, 1.1}},
 		"on a slower clock than its server's":   {values: []float64{62, 61, 60}, behind: []float64{30, 30, 30}},
 	} {
 		t.Run(name, func(t *testing.T) {
