@@ -10,12 +10,12 @@
 
 **A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart.
 
-A retained start-up message also undid a later change on another topic. A retained change now has its topic as its source, and the farm remembers each source's last (`TestAReplayUndoesNoLaterChangeOfAnotherTopic`).
+A retained start-up message still undoes a later change on another topic: see [pry-3](pry-3.md).
 
 **Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample`, `TestWhatABridgeHadQueuedIsKeptThoughItIsRetained` and `TestARetainedValueIsNewOnceItsBridgeHasPaused`.
 
 **Cost.** A look in the logs for each kind and turbine with such values, as a bridge connects. A live gateway's replays still count, as any resend with no time does ([K22](K22.md)).
 
-**Two worlds.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does the only message of a periodic kind that has been silent for over an hour. Both are taken for replays.
+**No fix is possible for what is left.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does the only message of a periodic kind that has been silent for over an hour. Both are taken for replays, and so are acknowledged and dropped. Such a sample waits in memory, so an edge's death drops it too. `TestKnownARepeatThatABridgeHadQueuedIsKept` is the expected failure.
 
 **Not chosen.** Going by the RETAIN flag alone: a bridge sets it on new messages too.

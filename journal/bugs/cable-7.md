@@ -14,5 +14,5 @@
 
 **Cost.** One more small log entry for each write of a bridged node that has switches, and two looks in the logs for each turbine at a move. Neither has been measured.
 
-**No fix is possible for what is left.** A node that sends nothing during the move gives the same input as one whose pulse a restarted broker has lost, since a birth begins its numbers anew.
+**No fix is possible for what is left.** A node that sends nothing during the move gives the same input as one whose pulse the bridge's full queue has dropped, since a birth begins its numbers anew.
 Its switches are unknown for that time, and the record says so. `TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove` is the expected failure.

@@ -20,10 +20,12 @@ Zeros in earlier writes than a gateway's first other number stayed good, with no
 
 **Two worlds.** Until that number comes, a sound OPC UA gateway and a Classic one whose probes have all failed send the same. So rules use those samples, and their alerts, coverage and records are unsure as `quality_unknown`.
 
-**Fix.** The log says which samples rest on that guess, and whose they are (`series/guess.go`). The ledger says which turbines and kinds have any. At the first Classic number, any edge logs one notice for each of those turbines, which makes the last hour's bad (`field/guess.go`).
+**Fix.** The log says which samples rest on that guess, and whose they are (`series/guess.go`). The ledger says which turbines and kinds have any. At a turbine's first sample with a Classic number, any edge logs a notice, which makes the last hour's bad (`field/guess.go`).
 It is flagged as a void, so rules judge again and records get a revision. Older samples keep their mark.
 
 **Tests.** `TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect` plays both worlds. `TestAnOPCClassicGatewaysVeryFirstZeroIsBad` was the expected failure.
+
+**No fix is possible for what is left.** Until that number comes, a Classic gateway's false alert stands, with the mark. `TestKnownAnOPCClassicGatewaysOnlyZeroIsBad` is the expected failure.
 
 **Cost.** An OPC UA gateway that writes its status as a decimal number has that mark until its first other status. One note in the ledger for each of its turbines.
 

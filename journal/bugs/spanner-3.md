@@ -13,4 +13,4 @@ After a longer pause they are unknown, as after any gateway's death.
 
 **Test.** `TestAValueIsUnsureWhileAnotherNameCarriesOnItsGatewaysSigns`.
 
-**Cost.** In the second world such a switch is not `silent`. Its rule's coverage has the mark.
+**No fix is possible for what is left.** In the second world such a switch is not `silent`, though its rule's coverage has the mark. `TestKnownADeadGatewaysSwitchIsSilentThoughAnotherTakesOverItsSigns` is the expected failure.

@@ -94,17 +94,6 @@ func (s *Sensor) HasReportOf(o Origin) bool {
 	return slices.ContainsFunc(s.reports, func(r Notice) bool { return r.Origin == o })
 }
 
-// LastReports returns the value of each that it remembers of a gateway's sources.
-func (s *Sensor) LastReports(gateway uint32) map[uint32]float64 {
-	values := map[uint32]float64{}
-	for _, r := range s.reports {
-		if r.Gateway == gateway {
-			values[r.Source] = r.Value
-		}
-	}
-	return values
-}
-
 // improve takes a twin's verdict on a span, wherever that is better.
 func (v *Verdict) improve(twin Verdict, span sample.Span) {
 	served := twin.Unknown.Holes(span)

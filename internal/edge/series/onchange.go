@@ -35,15 +35,6 @@ func ChangeTimes(had []log.Entry, shape Shape) [][]sample.Time {
 	return times
 }
 
-// LastReports returns, for each sensor, the last value that each of a gateway's sources has reported.
-func LastReports(had []log.Entry, shape Shape, gateway uint32) []map[uint32]float64 {
-	values := make([]map[uint32]float64, shape.Sensors)
-	for i, s := range gather(had, shape).sensors {
-		values[i] = s.value.LastReports(gateway)
-	}
-	return values
-}
-
 // served returns the sensor, to be read only, with its changes placed against its wills.
 func (s *sensor) served() *sensor {
 	served, _ := s.placed()

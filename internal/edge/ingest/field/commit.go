@@ -89,16 +89,15 @@ func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []
 	w.noteUA()
 	for _, p := range w.parts {
 		w.settleGuesses(p)
+		refutations, noteRefuted := w.refuteZeros(p)
 		more, noteKept := w.in.turbine(p.entry.ID).prepare(ctx, w, p)
 		w.arriveByFarmTime(more)
-		entries = append(entries, more...)
-		afterwards = append(afterwards, noteKept)
+		entries = append(append(entries, more...), refutations...)
+		afterwards = append(afterwards, noteKept, noteRefuted)
 		w.in.parts.Put(p)
 	}
 	w.parts = nil
-	refutations, noteRefuted := w.refuteZeros()
-	entries = append(append(entries, w.parkedEntries()...), refutations...)
-	return entries, append(afterwards, w.forgetUnparked, noteRefuted)
+	return append(entries, w.parkedEntries()...), append(afterwards, w.forgetUnparked)
 }
 
 // awaitAll takes as many signals as kept has room for. If all have come, it doesn't matter that ctx has ended.

@@ -1,12 +1,9 @@
 package field
 
 import (
-	"cmp"
-	"slices"
 	"strconv"
 
 	"github.com/windsnap/windsnap/internal/base/must"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -16,17 +13,19 @@ import (
 )
 
 // Until a gateway shows its dialect, it is a guess that its quality 0 is good. Notes say where those samples are,
-// so that any edge can make them bad if it turns out to speak OPC Classic.
+// so that any edge can make them bad once that turbine's samples turn out to be OPC Classic's.
 
 // refutedFor is how far back that reaches. The logs keep at least that much, and older samples stay unsure.
 const refutedFor = sample.Hour
+
+// classicNumber is no guess, and is never logged. It marks a sample whose quality is from 1 to 255.
+const classicNumber series.Guess = 255
 
 // zeros is the note of a gateway's credentials. Each turbine has another, with the kinds.
 type zeros struct {
 	IsUA bool // They have sent an OPC UA status as a number, so their 0 is no guess.
 	// Since is when the first guess arrived, or zero. From is before all their times.
 	Since, From sample.Time
-	Refuting    sample.Time // When an edge last began that.
 }
 
 // Guess marks a reading that is yet to be added. Its Status has that until the write has been read to its end.
@@ -65,6 +64,8 @@ func (w *Write) settleGuesses(p *Part) {
 		for i := range readings {
 			r := &readings[i]
 			switch r.Guess, r.Status = series.Guess(r.Status), 0; {
+			case r.Guess == classicNumber:
+				r.Guess, p.isClassic = 0, true
 			case r.Guess != series.ZeroIsGood:
 			case w.isClassic:
 				r.Guess, r.Quality = 0, sample.Bad
@@ -90,37 +91,43 @@ func (w *Write) settleGuesses(p *Part) {
 	}
 }
 
-// refuteZeros returns the entries that are due if the gateway speaks OPC Classic. Call kept once they are.
-func (w *Write) refuteZeros() (entries []log.Entry, kept func()) {
-	var z zeros
-	if w.isClassic {
-		z = w.zeros()
+// refuteZeros takes a part whose guesses are settled. It returns the entries that are due if its own samples are OPC Classic's. Call kept once they are.
+func (w *Write) refuteZeros(p *Part) (entries []log.Entry, kept func()) {
+	key, noted := uint64(0), sample.Kinds("")
+	if p.isClassic {
+		key = w.zerosKey(p.entry.ID)
+		noted = sample.Kinds(w.in.Sink.Noted(key))
 	}
-	if z.Since == 0 || w.Arrived-z.Refuting <= sample.Time(commitPatience) {
+	if noted == "" || !w.in.turbine(p.entry.ID).mayRefute(w.Arrived) {
 		return nil, func() {}
 	}
-	z.Refuting = w.Arrived
-	w.noteZeros(z)
-	keys := []uint64{w.zerosKey(-1)}
-	arrived, from := sample.Span{From: z.Since, To: w.Arrived}, max(z.From, w.Arrived-refutedFor)
-	cat := w.index.cat
-	for _, t := range cmp.Or(cat.Farm(w.in.Farm), new(catalog.Farm)).Turbines {
-		key := w.zerosKey(t.ID)
-		noted := sample.Kinds(w.in.Sink.Noted(key))
-		if noted == "" {
-			continue
-		}
-		keys = append(keys, key)
-		for _, onChange := range [...]bool{true, false} {
-			isOther := func(kind sample.KindID) bool { return !noted.Has(kind) || cat.Kinds[kind].OnChange != onChange }
-			if kinds := slices.DeleteFunc(slices.Clone(cat.Models[t.Model].Kinds), isOther); len(kinds) > 0 {
-				entries = append(entries, series.Refutation(t.ID, sample.KindsOf(kinds...), onChange, w.gateway(), arrived, from))
+	byChange := map[bool][]sample.KindID{}
+	for _, e := range w.index.eras {
+		if t := e.cat.Farm(w.in.Farm).Turbine(p.entry.ID); t != nil {
+			for _, kind := range e.cat.Models[t.Model].Kinds {
+				if onChange := e.cat.Kinds[kind].OnChange; onChange || noted.Has(kind) { // A value may have gone to a new id.
+					byChange[onChange] = append(byChange[onChange], kind)
+				}
 			}
 		}
 	}
-	return entries, func() {
-		for _, key := range keys {
-			w.in.Sink.Note(state.Note{Key: key})
+	z := w.zeros()
+	arrived, from := sample.Span{From: z.Since, To: w.Arrived}, max(z.From, w.Arrived-refutedFor)
+	for _, onChange := range [...]bool{true, false} {
+		if kinds := byChange[onChange]; kinds != nil {
+			entries = append(entries, series.Refutation(p.entry.ID, sample.KindsOf(kinds...), onChange, p.gateway, arrived, from))
 		}
 	}
+	return entries, func() { w.in.Sink.Note(state.Note{Key: key}) }
+}
+
+// mayRefute reports whether no earlier refutation can still be on its way.
+func (t *turbine) mayRefute(now sample.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.refuted <= sample.Time(commitPatience) {
+		return false
+	}
+	t.refuted = now
+	return true
 }

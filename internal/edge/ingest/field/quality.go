@@ -48,7 +48,7 @@ func (w *Write) ReadQuality(r *Reading, text []byte) error {
 	case !isClassic:
 		w.spokeUA = w.spokeUA || s.IsDecimal && s.Code > math.MaxUint16
 	case s.Code != 0:
-		if !w.spokeClassic {
+		if w.Guess(r, classicNumber); !w.spokeClassic {
 			w.isClassic, w.knowsDialect, w.spokeClassic = true, true, true
 			w.noteClassic(0)
 		}

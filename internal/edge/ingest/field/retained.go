@@ -27,8 +27,8 @@ type replays struct {
 	// samples wait for their topic's next message, and changes for their turbine's next sample.
 	samples map[uint64][]replay
 	changes map[int][]replay
-	// pasts go by how far back they reach.
-	pasts map[look]past
+	// latest has each sensor's last sample, by how far back that was looked for.
+	latest map[look][]sample.Point
 	// wasSent says whether the farm had ever had a group's samples, when the connection first looked.
 	wasSent map[sample.Group]bool
 }
@@ -41,15 +41,12 @@ type replay struct {
 }
 
 // AddOnTopic calls decode, which adds a message. It is told whether a broker may have sent that only because it had retained it.
-func (w *Write) AddOnTopic(topic string, isRetained, mayBeReplay bool, decode func()) {
+func (w *Write) AddOnTopic(topic string, mayBeReplay bool, decode func()) {
 	all := &w.sender.replays
 	if all.samples == nil && mayBeReplay {
-		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look]past{}, map[sample.Group]bool{}}
+		*all = replays{map[uint64][]replay{}, map[int][]replay{}, map[look][]sample.Point{}, map[sample.Group]bool{}}
 	}
 	key := ingest.NoteKey(topic) | 1
-	if isRetained {
-		w.retainedOn = 1 + uint32(key%series.MaxSource)
-	}
 	if mayBeReplay {
 		w.replayOf = key
 	} else {
@@ -57,7 +54,7 @@ func (w *Write) AddOnTopic(topic string, isRetained, mayBeReplay bool, decode fu
 		delete(all.samples, key)
 	}
 	decode()
-	w.replayOf, w.retainedOn = 0, 0
+	w.replayOf = 0
 }
 
 // isOverdue reports whether a periodic sensor has been silent since.
@@ -75,11 +72,8 @@ func (w *Write) addHeld(held []replay) {
 	}
 }
 
-// holdsBack takes a sample with no time, and reports whether it must wait, or is a replay of a value that has since changed. If it is no replay, it adds the changes that have waited for it.
+// holdsBack takes a sample with no time, and reports whether it must wait. If it is no replay, it adds the changes that have waited for it.
 func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r *Reading) bool {
-	if w.index.cat.Kinds[sensors[0].Kind].OnChange { // The farm remembers each source's last change.
-		r.Source.id = cmp.Or(r.Source.id, w.retainedOn)
-	}
 	if w.sender == nil || w.sender.replays.samples == nil {
 		return false
 	}
@@ -93,7 +87,7 @@ func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r *Reading) bool {
 		delete(all.changes, turbine)
 		return false
 	case w.isNews(p, s, r):
-		return w.wasRetained(p, s, r)
+		return false
 	case !w.index.cat.Kinds[s.Kind].OnChange:
 		all.samples[w.replayOf] = append(all.samples[w.replayOf], replay{*r, p.name, slices.Clone(sensors), w.untimedCame()})
 	case !w.hasChanged(p, s):
@@ -110,27 +104,15 @@ func (w *Write) hasChanged(p *Part, s catalog.Sensor) bool {
 	return w.sender.latest[turbineSensor{p.entry.ID, idOf(s)}] != 0 || slices.ContainsFunc(p.readings[s.Kind], isIts)
 }
 
-// past is what the logs have of each of a group's sensors.
-type past struct {
-	latest  []sample.Point
-	reports []map[uint32]float64 // By source.
-}
-
-// pastOf looks only once for each connection.
-func (w *Write) pastOf(p *Part, id sample.KindID, back sample.Time) past {
-	l, pasts := look{sample.Group{Turbine: p.entry.ID, Kind: id}, back}, w.sender.replays.pasts
-	if kind := &w.index.cat.Kinds[id]; len(pasts[l].latest) < kind.Count {
-		shape := series.Shape{Kind: id, Sensors: kind.Count, OnChange: kind.OnChange}
-		entries := w.look(p.entry.ID, sample.KindsOf(id), sample.Span{From: w.Arrived - back, To: w.Arrived})
-		pasts[l] = past{series.Latest(entries, shape), nil}
-		if kind.OnChange {
-			pasts[l] = past{pasts[l].latest, series.LastReports(entries, shape, p.gateway)}
-		}
+// latestOf returns the last sample of each of a kind's sensors. It looks only once for each connection.
+func (w *Write) latestOf(g sample.Group, back sample.Time) []sample.Point {
+	l, latest := look{g, back}, w.sender.replays.latest
+	if kind := &w.index.cat.Kinds[g.Kind]; len(latest[l]) < kind.Count {
+		entries := w.look(g.Turbine, sample.KindsOf(g.Kind), sample.Span{From: w.Arrived - back, To: w.Arrived})
+		latest[l] = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Count, OnChange: kind.OnChange})
 	}
-	return pasts[l]
+	return latest[l]
 }
-
-func sameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
 
 // isNews reports whether a reading differs from the farm's last of its sensor. If it has had none of late, so does any but that of a dead kind.
 func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
@@ -140,9 +122,9 @@ func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 		w.sender.replays.wasSent[g] = sent.Has(g.Kind)
 	}
 	for _, back := range lookBacks {
-		latest := w.pastOf(p, s.Kind, back).latest
+		latest := w.latestOf(g, back)
 		if last := latest[s.Index]; last.Time != 0 {
-			return last.Quality != r.Quality || !sameBits(last.Value, r.Value)
+			return last.Quality != r.Quality || math.Float64bits(last.Value) != math.Float64bits(r.Value)
 		}
 		isAlive := slices.ContainsFunc(latest, func(p sample.Point) bool { return p.Time != 0 })
 		if w.index.cat.Kinds[s.Kind].OnChange || isAlive && back == resentWithin {
@@ -150,14 +132,4 @@ func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 		}
 	}
 	return !w.sender.replays.wasSent[g]
-}
-
-// wasRetained reports whether a change is the last that its topic had retained.
-func (w *Write) wasRetained(p *Part, s catalog.Sensor, r *Reading) bool {
-	reports := w.pastOf(p, s.Kind, lookBacks[0]).reports
-	if reports == nil {
-		return false
-	}
-	value, has := reports[s.Index][r.Source.id]
-	return has && sameBits(value, r.Value)
 }

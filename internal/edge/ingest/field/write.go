@@ -61,7 +61,6 @@ type Write struct {
 	voices     map[int]voices  // By turbine.
 	hasGuesses bool
 	replayOf   uint64 // The topic of the message at hand, if that may be a replay.
-	retainedOn uint32 // That topic as a source, if a bridge has retained the message.
 	dialect
 	status  lastStatus
 	parking parking

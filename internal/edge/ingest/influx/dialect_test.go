@@ -102,3 +102,15 @@ func TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyATurbinesOwnSamplesMakeItsEarlierZerosBad(t *testing.T) {
+	for _, other := range []string{fmt.Sprintf("m,turbine=2 k%dx=5,quality=192i", polled), "modem,turbine=1 rssi=-70,quality=80i"} {
+		withTelegraf(t, func(g *telegraf) {
+			g.readsZeroAs(1)
+			g.writeUnder(1, other)
+			if got := g.farm.Marked(polled); got != "5 quality_unknown" {
+				g.Errorf("after %q, the sample is %q", other, got)
+			}
+		})
+	}
+}

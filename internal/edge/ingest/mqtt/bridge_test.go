@@ -88,19 +88,3 @@ func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 		checkValues(t, port.Points(1, power, 0), 5, 5)
 	})
 }
-
-func TestAReplayUndoesNoLaterChangeOfAnotherTopic(t *testing.T) {
-	withWills(t, func(b *bench) {
-		start := func(value string) {
-			b.bridgeMoves()
-			b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"stop_command":` + value + `}`), retain: true, qos: 1, id: 101})
-			time.Sleep(time.Second)
-		}
-		start("1")
-		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("0")})
-		start("1")
-		b.retain("power", "5", 102, 103)
-		start("2")
-		b.expectSamples("5, 5; 1, 0, 2")
-	})
-}

@@ -43,7 +43,8 @@ func (n *edgeNode) count(seq uint8, skipsZero bool) {
 	}
 	isFar := max(ahead, -ahead) > mostOvertaken || skipsZero && ahead <= 0
 	for _, d := range n.devices {
-		if isFar || len(d.missed) > mostOvertaken {
+		mayHaveRestarted := ahead <= 0 && n.newest < mostOvertaken && !slices.Contains(d.missed, n.newest+ahead)
+		if isFar || mayHaveRestarted || len(d.missed) > mostOvertaken {
 			d.missed = []int64{missedForGood}
 			continue
 		}

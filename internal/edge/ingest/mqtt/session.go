@@ -258,7 +258,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	case p.tooBig:
 		w.RefuseAll(place, field.TooLarge, errTooBig, func() { s.loseUnread(w, place, root, rest) })
 	case root == jsonRoot && s.isBridge() && p != s.will:
-		w.AddOnTopic(rest, p.retain, s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
+		w.AddOnTopic(rest, s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
