@@ -59,21 +59,24 @@ func (e *Edge) sumAccounts() accountsSum {
 // runAccounts compares with the other edges, for as long as the ledger can't show that this one has every change.
 func (e *Edge) runAccounts(ctx context.Context) {
 	for chans.Sleep(ctx, presence.CurrentFor/4) {
-		if e.verdict().Current {
+		if !e.verdict().Current {
+			e.compareAccounts(ctx)
+		}
+	}
+}
+
+func (e *Edge) compareAccounts(ctx context.Context) {
+	for name := range e.mesh.Statuses() {
+		if name == e.name {
 			continue
 		}
-		for name := range e.mesh.Statuses() {
-			if name == e.name {
-				continue
-			}
-			call, cancel := context.WithTimeout(ctx, presence.CurrentFor)
-			theirs, err := e.accounts.sums.Call(call, name, e.accounts.early.latest().Version)
-			if cancel(); err == nil && theirs.Heard != nil {
-				e.accounts.early.hear(*theirs.Heard)
-			}
-			if own := e.sumAccounts(); err == nil && theirs.Ledger == own.Ledger && theirs.Index > own.Index && theirs.Sum != own.Sum {
-				e.accounts.needed.Store(max(theirs.Index, e.accounts.needed.Load()))
-			}
+		call, cancel := context.WithTimeout(ctx, presence.CurrentFor)
+		theirs, err := e.accounts.sums.Call(call, name, e.accounts.early.latest().Version)
+		if cancel(); err == nil && theirs.Heard != nil {
+			e.accounts.early.hear(*theirs.Heard)
+		}
+		if own := e.sumAccounts(); err == nil && theirs.Ledger == own.Ledger && theirs.Index > own.Index && theirs.Sum != own.Sum {
+			e.accounts.needed.Store(max(theirs.Index, e.accounts.needed.Load()))
 		}
 	}
 }

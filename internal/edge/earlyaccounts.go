@@ -116,3 +116,12 @@ func (e *Edge) configInForce() *records.Config {
 	}
 	return a.joined
 }
+
+// latestAccounts asks the other edges first, since a new leader may have been away when those came.
+func (e *Edge) latestAccounts(ctx context.Context) []byte {
+	e.compareAccounts(ctx)
+	if config := e.configInForce(); config != nil {
+		return config.Access
+	}
+	return nil
+}

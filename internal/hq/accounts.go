@@ -4,16 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // The end of somebody's access can't wait until a farm may have the whole configuration. Such a farm gets the accounts alone.
 
 type accountsAlone struct {
-	ask  sync.Once
-	said atomic.Pointer[records.Recital] // A messenger's.
-	sent atomic.Int64                    // The version.
+	ask    sync.Once
+	mended atomic.Int64 // The first version that has taken in a messenger's, or zero.
+	sent   atomic.Int64 // The version.
 }
 
 func (s *session) sendAccounts(version int, access []byte) {
@@ -24,20 +23,23 @@ func (s *session) sendAccounts(version int, access []byte) {
 
 // supplyAccounts is for an edge with no leader. If its farm may have changes that a restore has lost, it must first give its own.
 func (s *session) supplyAccounts(v *view) {
-	record := v.farms[s.farm]
+	record, mended := v.farms[s.farm], int(s.accounts.mended.Load())
 	switch {
 	case s.awaitHello() != nil || !s.hello.Messenger || s.accounts.sent.Load() == int64(v.config.Version):
-	case record != nil && record.Config != 0 && record.Compared == v.lineage.Floor:
+	case record != nil && record.Config != 0 && record.Compared == v.lineage.Floor, mended != 0 && mended <= v.config.Version:
 		s.sendAccounts(v.config.Version, v.config.Access)
-	case v.lineage.At == 0:
-	case s.accounts.said.Load() == nil:
+	case v.lineage.At != 0:
 		s.accounts.ask.Do(func() { s.send(&records.Down{Recite: true}) })
-	default:
-		access, err := restore.AccessFor(v.config, s.farm, s.accounts.said.Load())
-		if err != nil {
-			s.end(err)
-			return
-		}
-		s.sendAccounts(v.config.Version, access)
 	}
+}
+
+func (s *session) takeMessengersAccounts(said *records.Recital) error {
+	if said == nil {
+		return nil
+	}
+	_, err := s.mendAccess(said)
+	if config := s.hq.Config(); err == nil && config != nil {
+		s.accounts.mended.Store(int64(config.Version))
+	}
+	return err
 }

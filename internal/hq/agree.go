@@ -100,7 +100,7 @@ func (s *session) mendAccess(said *records.Recital) (clash string, err error) {
 	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
 		return s.hq.changePolicy(b, func(policy *model.Policy) error {
 			had = slices.Clone(policy.Webhooks)
-			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, s.hello.Release, said)
+			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, s.hello, said)
 			regained = policy.Webhooks
 			return err
 		})

@@ -267,8 +267,7 @@ func (s *session) handleRest(up *records.Up) error {
 		return errors.New("a messenger sent pieces")
 	}
 	if s.hello.Messenger {
-		s.accounts.said.CompareAndSwap(nil, up.Recital)
-		return nil
+		return s.takeMessengersAccounts(up.Recital)
 	}
 	if err := s.storePieces(up); err != nil {
 		return fmt.Errorf("store pieces: %w", err)

@@ -25,10 +25,18 @@ func (s *session) recital() *records.Recital {
 	return config.Recite()
 }
 
+func (s *session) recite(ctx context.Context) error {
+	said := s.recital()
+	if s.Accounts != nil {
+		said.Access = s.Accounts(ctx)
+	}
+	return s.conn.Send(records.Pack(records.Up{Recital: said}), satlink.Tail, 0)
+}
+
 // recall starts on the answers that a message needs.
 func (s *session) recall(ctx context.Context, down *records.Down) {
 	if down.Recite {
-		s.work.Go(func() error { return s.conn.Send(records.Pack(records.Up{Recital: s.recital()}), satlink.Tail, 0) })
+		s.work.Go(func() error { return s.recite(ctx) })
 	}
 	if len(down.Offsets) > 0 {
 		s.work.Go(func() error { return s.takeOffsets(ctx, down.Offsets) })

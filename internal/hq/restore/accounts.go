@@ -2,7 +2,6 @@ package restore
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -53,13 +52,13 @@ func endSessions(b *archive.Batch) {
 
 // MendAccess adds to a batch what a farm knows of the changes of access that headquarters has lost, and makes those of the policy.
 // If the farm's release can't tell, it says in plain words why the farm must keep its own.
-func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, policy *model.Policy, farm, release int, said *records.Recital) (clash string, err error) {
+func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, policy *model.Policy, farm int, hello *records.Hello, said *records.Recital) (clash string, err error) {
 	ours, err := access.Decode(config.Access)
 	if err != nil {
 		return "", err
 	}
 	ranLost := life != nil && life.Lost(config, said.Config.Version)
-	if release < recitesAccess {
+	if hello.Release < recitesAccess && (!hello.Messenger || said.Access == nil) { // A messenger doesn't say its release.
 		if ranLost && ours.Unconfirmed() != nil {
 			clash = fmt.Sprintf("farm %d gets no change of rules, catalogue or users until it is upgraded, or the backup's accounts are confirmed", farm)
 		}
@@ -79,7 +78,11 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 		endSessions(b)
 		doubtPolicy(policy, theirs.Seal.At)
 	}
-	if ours.Narrow(farm, theirs, isProven); ours.Doubted != 0 {
+	narrow := ours.Narrow
+	if hello.Messenger {
+		narrow = ours.NarrowByEdge
+	}
+	if narrow(farm, theirs, isProven); ours.Doubted != 0 {
 		ours.Regain(farm, theirs)
 	}
 	if isLost, err := regainPolicy(from, policy, theirs.Deposit); err != nil {
@@ -91,18 +94,6 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
 	return "", nil
-}
-
-// AccessFor returns the accounts as they would be once a farm had said its own. It stores nothing, since one edge may be behind its farm.
-func AccessFor(config *records.Config, farm int, said *records.Recital) ([]byte, error) {
-	ours, err := access.Decode(config.Access)
-	theirs, theirErr := access.Decode(said.Access)
-	if err = errors.Join(err, theirErr); err != nil {
-		return nil, err
-	}
-	ours.Narrow(farm, theirs, true)
-	ours.Regain(farm, theirs)
-	return ours.Encode(), nil
 }
 
 // unconfirmed tells, in plain words, of the accounts and grants that wait.

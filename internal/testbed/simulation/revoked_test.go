@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // outrun makes more entries than a leader sends to an edge that acknowledges none.
@@ -165,6 +167,30 @@ func TestARevocationReachesAFarmThatGetsNoRulesAfterARestore(t *testing.T) {
 					}
 				})
 			}, func(*run) {})
+		})
+	}
+}
+
+func TestARestoreRevivesNoTokenThatOnlyALoneEdgeKnowsToBeRevoked(t *testing.T) {
+	for name, quorumAt := range map[string]sample.Time{"the quorum returns first": 58 * second, "headquarters does": 110 * second} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			for machine := range 2 {
+				s.add(fault{kind: kill, at: 10 * second, length: quorumAt - 10*second, farm: 1, machine: machine + 1})
+			}
+			wantRevoked := func(r *run) {
+				for _, m := range []*machine{r.groups[0].machines[0], r.groups[1].machines[2]} {
+					if slices.ContainsFunc(must.Get(m.api.Tokens(r.ctx)), func(t api.Token) bool { return t.Name == "contractor" }) {
+						r.Errorf("%s has the token again", m.name)
+					}
+				}
+			}
+			playUnchecked(t, s, func(r *run) {
+				r.addContractor()
+				r.loseSite(5*second, 55*second, 70*second)
+				r.at(48*second, func() { r.check(r.groups[0].api.RevokeToken(r.ctx, "contractor")) })
+				r.at(100*second, func() { wantRevoked(r) })
+			}, wantRevoked)
 		})
 	}
 }

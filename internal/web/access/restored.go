@@ -43,10 +43,17 @@ func (s *State) Confirm() {
 // Narrow takes away what a farm's later state shows to have ended. It revokes only that farm's certificates,
 // since a farm is trusted less than headquarters. For the same reason a farm has a say on confirmed accounts
 // only once, and only if its state is proven to be later.
-func (s *State) Narrow(farm int, later *State, isProven bool) {
-	isWitness := isProven && !slices.Contains(s.Witnesses, farm)
+func (s *State) Narrow(farm int, later *State, isProven bool) { s.narrow(farm, farm, later, isProven) }
+
+// NarrowByEdge is Narrow on the word of an edge with no quorum. That may be behind its farm, which so keeps its own say.
+func (s *State) NarrowByEdge(farm int, later *State, isProven bool) {
+	s.narrow(farm, -farm, later, isProven)
+}
+
+func (s *State) narrow(farm, witness int, later *State, isProven bool) {
+	isWitness := isProven && !slices.Contains(s.Witnesses, witness)
 	if isWitness {
-		s.Witnesses = append(s.Witnesses, farm)
+		s.Witnesses = append(s.Witnesses, witness)
 		s.RevokedSetup = append(s.RevokedSetup, later.RevokedSetup...)
 		slices.SortFunc(s.RevokedSetup, bytes.Compare)
 		s.RevokedSetup = slices.CompactFunc(s.RevokedSetup, bytes.Equal)

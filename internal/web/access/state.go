@@ -34,7 +34,7 @@ type State struct {
 	Seal Seal `cbor:",omitzero"`
 	// Doubted is when headquarters last found that it may have lost changes.
 	Doubted sample.Time `cbor:",omitempty"`
-	// Witnesses are the farms that have shown a lost change since then.
+	// Witnesses are the farms that have shown a lost change since then. A negative one stands for a lone edge of that farm.
 	Witnesses []int `cbor:",omitempty"`
 	// EndedGateways has the hashes of the gateways' tokens that were last revoked, so that no farm brings one back.
 	EndedGateways [][]byte `cbor:",omitempty"`
