@@ -20,7 +20,8 @@ func (p *probe) replaceOil(change func(*catalog.Kind)) sample.KindID {
 
 func (p *probe) replace(kind sample.KindID, change func(*catalog.Kind)) sample.KindID {
 	cat := catalog.Reference(1, 3)
-	cat.Kinds = slices.Clone(p.site.Catalog().Kinds)
+	was := p.site.Catalog()
+	cat.Version, cat.Kinds, cat.Models = was.Version, slices.Clone(was.Kinds), slices.Clone(was.Models)
 	heir := cat.Kinds[kind]
 	heir.ID = sample.KindID(len(cat.Kinds))
 	change(&heir)
@@ -181,4 +182,17 @@ func TestABacklogIsTakenByTheCatalogueOfItsTime(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASensorIsKeptUnderTheIDBetweenTwoImports(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		middle := p.replaceOil(func(k *catalog.Kind) { k.Component = "drivetrain" })
+		p.site.Formers.Store(&[]catalog.Former{{Catalog: p.site.Catalog(), Through: sample.Now()}})
+		p.replace(middle, func(k *catalog.Kind) { k.Component = "tower" })
+		p.send(time.Second)
+		p.expectAll(0)
+		if got := p.site.Points(1, middle, 0); len(got) != 10 {
+			p.Errorf("it has %d of 10 samples", len(got))
+		}
+	})
 }

@@ -51,11 +51,12 @@ func (c *checker) outlasting(runs []byte, span sample.Span) (old []byte) {
 		}
 		c.sent = append(c.sent, id)
 		for r := range sample.Runs(runs) {
-			if forerunners := f.forerunners[r.Kind]; forerunners != nil {
-				parts, _ := forerunners.Runs(r)
-				for i := range parts {
-					old = parts[i].Append(old)
-				}
+			if r.Kind == id {
+				continue
+			}
+			present, _ := c.heirsOf(r)
+			for _, run := range append(present, *r) {
+				old = f.forerunners[run.Kind].Append(old, &run)
 			}
 		}
 	}

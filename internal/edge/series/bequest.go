@@ -25,11 +25,20 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 		return e.Flags == log.Changes && e.Span == sample.Span{From: b.At - 1, To: b.At}
 	}
 	gone, heirs := gather(slices.DeleteFunc(old, isItsLapse), b.Shape), gather(had, shape)
-	own, shared := gone.inForce(b.At + mostAhead)
-	var samples []logged
+	shared, samples := b.inForce(gone, heirs, b.At+mostAhead, func(*sensor) bool { return true })
+	// An heir that has changed just after the import still lacks its value up to that.
+	moreShared, earlier := b.inForce(gone, heirs, b.At, func(heir *sensor) bool {
+		return countThrough(heir.kept, b.At) == 0 && countThrough(heir.kept, b.At+mostAhead) > 0
+	})
+	return b.byMessage(append(shared, moreShared...), turbine, shape.Kind), b.byMessage(append(samples, earlier...), turbine, shape.Kind)
+}
+
+// inForce returns what gives some heirs the values of some time.
+func (b *Bequest) inForce(gone, heirs *group, at sample.Time, isDue func(heir *sensor) bool) (shared, samples []logged) {
+	own, shared := gone.inForce(at)
 	for _, l := range own {
 		to, ok := b.Heirs[int(l.Sensor)]
-		if !ok {
+		if !ok || !isDue(heirs.sensor(uint16(to.Index))) {
 			continue
 		}
 		index := uint16(to.Index)
@@ -50,7 +59,7 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 	if len(samples) == 0 {
 		return nil, nil
 	}
-	return b.byMessage(shared, turbine, shape.Kind), b.byMessage(samples, turbine, shape.Kind)
+	return shared, samples
 }
 
 // resumes ends the imports' doubts of a change. The new tasks look back, so that begins a while before.

@@ -51,14 +51,20 @@ func (heirs Heirs) Runs(r *sample.Run) (runs []sample.Run, isWhole bool) {
 	return runs, len(runs) == r.Sensors
 }
 
+// Append appends a run's samples as the heirs'.
+func (heirs Heirs) Append(dst []byte, r *sample.Run) []byte {
+	parts, _ := heirs.Runs(r)
+	for i := range parts {
+		dst = parts[i].Append(dst)
+	}
+	return dst
+}
+
 // appendRuns appends a span of some runs, as the heirs'.
 func (heirs Heirs) appendRuns(dst, runs []byte, span sample.Span) []byte {
 	for whole := range sample.Runs(runs) {
 		if clipped := whole.Clip(span); clipped.Count > 0 {
-			parts, _ := heirs.Runs(&clipped)
-			for i := range parts {
-				dst = parts[i].Append(dst)
-			}
+			dst = heirs.Append(dst, &clipped)
 		}
 	}
 	return dst

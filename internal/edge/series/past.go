@@ -25,6 +25,10 @@ type Forerunner struct {
 	Heirs Heirs
 }
 
+// Past returns the time that is read from the forerunners. An id that comes back has its values again only after the import's instant.
+// Both ends move, or two ids would be read from each other for that instant.
+func (s *Succession) Past() sample.Span { return sample.Span{From: s.Span.From + 1, To: s.Span.To + 1} }
+
 // Newcomers returns a kind's sensors that have no forerunner, as their own heirs.
 func (s *Succession) Newcomers(shape Shape) Heirs {
 	newcomers := selves(shape)
@@ -48,7 +52,7 @@ func selves(shape Shape) Heirs {
 // Those count, except where they lack something and the kind lacks nothing.
 func (s *Succession) Fill(own *Stretch, shape Shape, past []Stretch) Stretch {
 	var shares []share
-	taken := sample.Spans{}.Add(own.Span.Clip(s.Span))
+	taken := sample.Spans{}.Add(own.Span.Clip(s.Past()))
 	for i := range past {
 		shares = append(shares, share{&past[i], s.From[i].Heirs})
 		taken = taken.Minus(past[i].holed(true).Minus(own.holed(true)))

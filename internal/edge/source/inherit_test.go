@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -93,4 +95,21 @@ func TestANewIDHasItsSensorsPastAndItsStragglers(t *testing.T) {
 			f.wantSamples(stretch.Runs, f.span(1, 13))
 		})
 	}
+}
+
+func TestAnHeirThatChangesAtOnceHasItsValueUpToThat(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(5)
+		f.change(f.at(5), 7)
+		f.runUntil(100)
+		heir, changed := f.importHeir("°C", true), f.at(101)+second/2
+		f.keep("c", log.Entry{
+			Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Kinds: sample.KindsOf(heir), Span: sample.Span{From: changed - 1, To: changed},
+			Data: log.AppendSection(nil, heir, series.AppendReadings(nil, []series.Reading{{Time: changed, Value: 8}})),
+		})
+		f.runUntil(160)
+		f.wantOf(heir, 101, 7)
+		f.wantOf(heir, 150, 8)
+	})
 }

@@ -11,7 +11,7 @@ import (
 // withPast adds to a stretch what its sensors sent under their earlier ids.
 func (c *channel) withPast(ctx context.Context, stretch series.Stretch, heard bool) series.Stretch {
 	for _, s := range c.successions() {
-		span := stretch.Span.Clip(s.Span)
+		span := stretch.Span.Clip(s.Past())
 		if span.Empty() || s.From == nil {
 			continue
 		}
@@ -28,7 +28,7 @@ func (c *channel) withPast(ctx context.Context, stretch series.Stretch, heard bo
 func (c *channel) pastThrough() sample.Time {
 	for _, s := range c.successions() {
 		if s.From != nil {
-			return s.Span.To
+			return s.Past().To
 		}
 	}
 	return 0

@@ -64,7 +64,7 @@ func TestANewIDChangesNoAlert(t *testing.T) {
 			"read nacelle temp | group by turbine | rolling min 20s | alert if above 70", "nacelle temp", []sample.Time{16 * second, 24 * second},
 		},
 		"a window's end": {
-			"read nacelle temp | only while " + switchName + " above 0 | rolling min 2s | alert if above 70", switchName, []sample.Time{22 * second, 30 * second},
+			"read nacelle temp | only while " + switchName + " above 0 | rolling min 2s | alert if above 70", switchName, []sample.Time{16 * second, 22 * second, 30 * second},
 		},
 		"and back": {
 			"read nacelle temp | group by turbine | rolling min 20s | alert if above 70", "nacelle temp", []sample.Time{14 * second, 19 * second, 24 * second},
