@@ -28,6 +28,8 @@ type GridFarm struct {
 type GridTurbine struct {
 	Turbine int    `json:"turbine"`
 	Name    string `json:"name,omitempty"`
+	// Station says that it is no turbine, so its outcome is never known.
+	Station bool `json:"station,omitempty"`
 	// HasVoltage says that a dip was seen, or that every phase is known to have had none.
 	HasVoltage bool `json:"has_voltage"`
 	Dips       int  `json:"dips"`
@@ -47,7 +49,7 @@ type GridDip struct {
 	Seconds float64 `json:"seconds"`
 	// BeganUnseen says that it may have begun before From.
 	BeganUnseen bool `json:"began_unseen,omitempty"`
-	// Unfinished says that its start or its end was not seen, so it may have been longer and deeper.
+	// Unfinished says that part of it was not seen on some phase, so it may have been longer and deeper.
 	Unfinished bool    `json:"unfinished,omitempty"`
 	Lowest     float64 `json:"lowest"`
 	Unit       string  `json:"unit"`

@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
 )
@@ -40,8 +41,11 @@ type block struct {
 
 type turbineID struct{ farm, turbine int }
 
-// sources has where each turbine's voltages, and its power, were saved.
-type sources map[turbineID][]*block
+// sources has where each turbine's voltages, and its power, were saved, and for what.
+type sources struct {
+	blocks map[turbineID][]*block
+	faults faults
+}
 
 // Report writes the page, or its JSON.
 func (s Server) Report(c *serve.Call) error {
@@ -61,7 +65,7 @@ func (s Server) Report(c *serve.Call) error {
 		return err
 	}
 	defer leave()
-	saved := sources{}
+	saved := sources{map[turbineID][]*block{}, faults{}}
 	if err := s.Compute(c, func() error { return s.find(c, saved, at) }); err != nil {
 		return err
 	}
@@ -95,6 +99,9 @@ func (s Server) find(c *serve.Call, saved sources, at sample.Time) error {
 		if err != nil {
 			continue // Its turbines are listed as not saved, or not for this account.
 		}
+		if scope.Rule != nil && alerts[i].Standing != records.Withdrawn {
+			saved.faults.add(&scope.Rule.Plan.Condition, alerts[i].Severity)
+		}
 		from, cat := &alert{Alert: &alerts[i]}, scope.Catalog
 		if _, ok := ofGrid[cat.Version]; !ok {
 			ofGrid[cat.Version] = slices.DeleteFunc(cat.InUse(), func(id sample.KindID) bool { return !cat.Kinds[id].IsGridVoltage() && !cat.Kinds[id].IsPower() })
@@ -119,7 +126,7 @@ func (s sources) add(cat *catalog.Catalog, ofGrid []sample.KindID, part *plan.Pa
 	for _, turbine := range part.Turbines {
 		if slices.ContainsFunc(b.kinds, func(id sample.KindID) bool { return cat.Has(cat.Farm(part.Farm).Turbine(turbine), id) }) {
 			at := turbineID{part.Farm, turbine}
-			s[at] = append(s[at], b)
+			s.blocks[at] = append(s.blocks[at], b)
 		}
 	}
 	return b
@@ -136,10 +143,15 @@ func (s Server) noSnapshot() string {
 func (s Server) readFarm(c *serve.Call, saved sources, farm *catalog.Farm, at sample.Time) (api.GridFarm, error) {
 	out := api.GridFarm{Farm: farm.ID, Name: farm.Name}
 	for _, turbine := range farm.Turbines {
-		blocks, r := saved[turbineID{farm.ID, turbine.ID}], row{api.GridTurbine{Turbine: turbine.ID, Name: turbine.Name, Outcome: api.NotKnown}, &out, at}
+		blocks, r := saved.blocks[turbineID{farm.ID, turbine.ID}], row{api.GridTurbine{Turbine: turbine.ID, Name: turbine.Name, Station: turbine.Station, Outcome: api.NotKnown}, &out, at, saved.faults}
+		if turbine.Station && firstWith(blocks, (*catalog.Kind).IsGridVoltage) < 0 {
+			continue
+		}
 		err := s.Compute(c, func() error {
 			phases, span, err1 := s.read(c, &r, blocks, "grid voltage", (*catalog.Kind).IsGridVoltage)
-			findDips(&r, phases, span)
+			if findDips(&r, phases, span); turbine.Station {
+				return err1
+			}
 			powers, span, err2 := s.read(c, &r, blocks, "power", (*catalog.Kind).IsPower)
 			for i := 0; i < len(powers) && r.Outcome == api.NotKnown; i++ {
 				findTrip(&r, powers[i], span)

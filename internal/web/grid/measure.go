@@ -11,26 +11,15 @@ import (
 )
 
 const (
-	// A level takes levelTime of values.
-	levelTime = 3 * sample.Second
-	// These are shares of that level.
+	// These are shares of a stream's level.
 	dipsAt, recoversAt, stopsAt = 0.9, 0.92, 0.05
-	// No grid swells to highestSwell times its level and stays there, so a voltage that does was in a dip before.
-	highestSwell = 1.25
 	// A turbine has tripped if its power stays down for tripTime.
 	tripTime = 10 * sample.Second
 	// What happens within nearTime of an event is part of it.
 	nearTime = 5 * sample.Second
+	// Samples over briefDip apart miss a fault that is cleared quickly, and those over longDip apart nearly all.
+	briefDip, longDip = 150 * sample.Millisecond, 1500 * sample.Millisecond
 )
-
-// isWaveform reports whether a voltage swings through zero, as no rms does.
-func isWaveform(phase signal) bool {
-	var low, high float64
-	for _, s := range phase.stretches {
-		low, high = min(low, s.value), max(high, s.value)
-	}
-	return low < -high/2
-}
 
 // reading is a phase's voltage from some time on. Its share of the level is NaN if it is not known.
 type reading struct {
@@ -40,18 +29,25 @@ type reading struct {
 }
 
 // readingsOf also reports whether the phases are known throughout a span.
-func readingsOf(phases []signal, event sample.Time, span sample.Span) (readings []reading, isWhole bool) {
+func readingsOf(out *row, phases []signal, span sample.Span) (readings []reading, isWhole bool) {
 	isWhole = len(phases) > 0
-	for i, phase := range phases {
-		level, ok := phase.median(0, event)
-		if later, _ := phase.median(event, sample.Forever); later > highestSwell*level {
-			level = later
-		}
-		if !ok || level <= 0 {
+	for i, all := range phases {
+		level, isSure := levelOf(all.without(func(v float64) bool { return v < 0 }), out.event)
+		if level == 0 {
 			isWhole = false
 			continue
 		}
-		isWhole = isWhole && phase.known.Covers(span)
+		phase := all.without(func(v float64) bool { return v < -stopsAt*level })
+		if len(phase.stretches) < len(all.stretches) {
+			out.note("Its voltage has readings far below zero, which are left out.")
+		}
+		if !isSure {
+			out.note("Its voltage may have been in a dip since well before the event.")
+		}
+		if phase.interval > briefDip {
+			out.note("Its voltage has a sample only each %.2g s, so a shorter dip may not show.", phase.interval.Seconds())
+		}
+		isWhole = isWhole && isSure && phase.interval <= longDip && phase.known.Covers(span)
 		for n, s := range phase.stretches {
 			readings = append(readings, reading{s.from, i, s.value, s.value / level})
 			if n+1 == len(phase.stretches) || phase.stretches[n+1].from > s.to {
@@ -65,18 +61,19 @@ func readingsOf(phases []signal, event sample.Time, span sample.Span) (readings 
 
 // dipsOf returns each time in which some phase is known to be low. Two with no recovery seen between them count as one.
 func dipsOf(readings []reading, phases []signal) (dips []api.GridDip, count int) {
-	isLow, isNormal := make([]bool, len(phases)), make([]bool, len(phases))
+	isLow, isKnown := make([]bool, len(phases)), make([]bool, len(phases))
 	wasLow, wasNormal, hasRecovered := false, false, true
 	for len(readings) > 0 {
 		now, lowest := readings[0].time, reading{share: 1}
 		for ; len(readings) > 0 && readings[0].time == now; readings = readings[1:] {
 			r := readings[0]
 			isLow[r.phase] = r.share < dipsAt || isLow[r.phase] && r.share < recoversAt
-			if isNormal[r.phase] = !isLow[r.phase] && !math.IsNaN(r.share); r.share < lowest.share {
+			if isKnown[r.phase] = !math.IsNaN(r.share); r.share < lowest.share {
 				lowest = r
 			}
 		}
-		low, normal := slices.Contains(isLow, true), !slices.Contains(isNormal, false)
+		low, known := slices.Contains(isLow, true), !slices.Contains(isKnown, false)
+		normal := known && !low
 		if low && !wasLow {
 			dips = append(dips, api.GridDip{From: api.Time(now), Percent: 100, BeganUnseen: !wasNormal})
 			if hasRecovered {
@@ -86,7 +83,7 @@ func dipsOf(readings []reading, phases []signal) (dips []api.GridDip, count int)
 		if low || wasLow {
 			d := &dips[len(dips)-1]
 			d.Seconds = float64(time.Duration(now-sample.Time(d.From)).Round(time.Microsecond)) / float64(time.Second)
-			if d.Unfinished = d.BeganUnseen || !normal; 100*lowest.share < d.Percent {
+			if d.Unfinished = d.Unfinished || d.BeganUnseen || !known; 100*lowest.share < d.Percent {
 				d.Lowest, d.Unit, d.Percent = lowest.value, phases[lowest.phase].unit, 100*lowest.share
 			}
 		}
@@ -98,7 +95,7 @@ func dipsOf(readings []reading, phases []signal) (dips []api.GridDip, count int)
 // findDips says that there was none only if every phase is known throughout a span.
 func findDips(out *row, phases []signal, span sample.Span) {
 	phases = slices.DeleteFunc(phases, isWaveform)
-	readings, isWhole := readingsOf(phases, out.event, span)
+	readings, isWhole := readingsOf(out, phases, span)
 	dips, count := dipsOf(readings, phases)
 	if out.HasVoltage, out.Dips, out.AtLeast = isWhole || count > 0, count, !isWhole && count > 0; count == 0 {
 		return
@@ -123,7 +120,7 @@ func findTrip(out *row, power signal, span sample.Span) {
 		return
 	}
 	latest, _ := power.median(first-nearTime, first)
-	if level = max(level, latest); level <= 0 {
+	if level = max(level, latest); level <= power.idle {
 		if power.known.Covers(sample.Span{From: first - levelTime, To: first}) {
 			out.Outcome = api.NotProducing
 		}

@@ -59,6 +59,9 @@ func TestADipIsAFigureABoundOrNotKnown(t *testing.T) {
 		"a fault as the time begins": {shape{{-30, -26, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
 		"a deeper fault before":      {shape{{-20, -17, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
 		"a long fault before":        {shape{{-29, -8, 140}, {0, 1, 350}}, "2: 50% at 0 for 1"},
+		"a long sag":                 {shape{{-20, 5, 560}}, "1: 80% at -20 for 25"},
+		"a sag that lasts":           {shape{{-20, 31, 560}}, "not known"},
+		"a placeholder":              {shape{{-20, -19.95, -9999}, {0, 1, 350}}, "1 or more: 50% at 0 for 1"},
 		"a swell after":              {shape{{0, 31, 805}}, "0"},
 		"a gap over its end":         {shape{{0, 2.1, 350}, {1.2, 7, absent}}, "1 or more: 50% at 0 for 1.1 or more"},
 		"a gap over its start":       {shape{{0, 2, 350}, {-1, 1.5, absent}}, "1 or more: 50% at 1.5 or before for 0.5 or more"},
@@ -139,6 +142,61 @@ func TestRandomDipsAndGapsGiveNoUntrueFigure(t *testing.T) {
 		}
 		if !isRight {
 			t.Errorf("dips %v with holes %v give %+v and %+v", dips, holes, r, r.Deepest)
+		}
+	}
+}
+
+func TestAVoltageBeyondItsAlertsLimitIsNoLevel(t *testing.T) {
+	for sag, want := range map[[3]float64]string{{-20, 31, 560}: "true 1", {-40, 5, 560}: "true 1", {-40, 31, 560}: "false 0", {}: "true 0"} {
+		r, phase, passed := row{event: event}, shape{sag}.signal(false), faults{}
+		passed.add(&plan.Condition{Read: []plan.Sensors{{}}, Tests: []plan.Test{{Severity: plan.Alert, Check: plan.Below, Low: 600}}}, plan.Alert)
+		phase.faults = passed[0]
+		if findDips(&r, []signal{phase}, plan.Window(event)); fmt.Sprint(r.HasVoltage, r.Dips) != want || r.Dips > 0 && r.Deepest.Percent != 80 {
+			t.Errorf("%v gives %+v and %+v", sag, r, r.Deepest)
+		}
+	}
+}
+
+func TestADipThatOnePhaseLackedForAWhileMayHaveBeenLower(t *testing.T) {
+	r := row{event: event}
+	findDips(&r, []signal{shape{{0, 1, 560}}.signal(false), shape{{0, 1, 560}, {0, 0.8, wrong}}.signal(false)}, plan.Window(event))
+	station := api.GridTurbine{Station: true, Outcome: api.NotKnown}
+	if got, want := sumOf(api.GridFarm{Turbines: []api.GridTurbine{r.GridTurbine, station}}), (sum{Turbines: 1, Dipped: 1, Deepest: r.Deepest, OrLower: true}); got != want {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func sampled(kind catalog.Kind, step sample.Time, value func(seconds float64) float64) signal {
+	var points []sample.Point
+	for at := -40 * sample.Second; at < 40*sample.Second; at += step {
+		points = append(points, sample.Point{Time: event + at, Value: value(at.Seconds())})
+	}
+	t := track{kind: &kind}
+	t.add(points, sample.Spans{{To: sample.Forever}}, plan.Window(event))
+	out, _ := t.signal()
+	return out
+}
+
+func TestOnlyAnRMSThatIsFastEnoughShowsThatThereWasNoDip(t *testing.T) {
+	steady := func(float64) float64 { return 690 }
+	for want, phase := range map[string]signal{
+		"true 0 0":  sampled(catalog.Kind{}, sample.Second/10, steady),
+		"true 0 1":  sampled(catalog.Kind{}, sample.Second, steady),
+		"false 0 1": sampled(catalog.Kind{}, 5*sample.Second, steady),
+		"false 0 0": sampled(catalog.Kind{}, 3*sample.Millisecond, func(at float64) float64 { return 563 * math.Sin(100*math.Pi*at) }),
+	} {
+		r := row{event: event}
+		if findDips(&r, []signal{phase}, plan.Window(event)); fmt.Sprint(r.HasVoltage, r.Dips, len(r.Notes)) != want {
+			t.Errorf("got %+v, want %s", r, want)
+		}
+	}
+}
+
+func TestATurbineThatIdlesIsNotProducing(t *testing.T) {
+	for power, want := range map[float64]string{2: api.NotProducing, 50: api.RodeThrough} {
+		r := row{event: event}
+		if findTrip(&r, sampled(catalog.Kind{Unit: "kW"}, sample.Second, func(float64) float64 { return power }), plan.Window(event)); r.Outcome != want {
+			t.Errorf("at %v kW: got %s, want %s", power, r.Outcome, want)
 		}
 	}
 }

@@ -23,10 +23,11 @@ type pageData struct {
 	IsLimited bool // The account is of some farms only.
 }
 
-// sum counts a farm's turbines.
+// sum counts a farm's turbines. The deepest dip may be a station's.
 type sum struct {
-	Dipped, Tripped, Unknown, Noted int
-	Deepest                         *api.GridDip
+	Turbines, Dipped, Tripped, Unknown, Noted int
+	Deepest                                   *api.GridDip
+	OrLower                                   bool
 }
 
 func sumOf(farm api.GridFarm) (s sum) {
@@ -36,13 +37,17 @@ func sumOf(farm api.GridFarm) (s sum) {
 		}
 	}
 	for _, t := range farm.Turbines {
+		if t.Deepest != nil && (s.Deepest == nil || t.Deepest.Percent < s.Deepest.Percent) {
+			s.Deepest = t.Deepest
+		}
+		if s.OrLower = s.OrLower || t.Deepest != nil && t.Deepest.Unfinished; t.Station {
+			continue
+		}
+		s.Turbines++
 		count(&s.Dipped, t.Dips > 0)
 		count(&s.Tripped, t.Outcome == api.Tripped)
 		count(&s.Unknown, t.Outcome == api.NotKnown || !t.HasVoltage)
 		count(&s.Noted, t.Notes != nil)
-		if t.Deepest != nil && (s.Deepest == nil || t.Deepest.Percent < s.Deepest.Percent) {
-			s.Deepest = t.Deepest
-		}
 	}
 	return s
 }

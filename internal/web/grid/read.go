@@ -16,8 +16,9 @@ import (
 // row is a turbine's, while it is made.
 type row struct {
 	api.GridTurbine
-	farm  *api.GridFarm
-	event sample.Time
+	farm   *api.GridFarm
+	event  sample.Time
+	faults faults
 }
 
 func (r *row) note(format string, args ...any) {
@@ -30,13 +31,18 @@ func (r *row) during(span sample.Span) string {
 	return fmt.Sprintf("%+.2f to %+.2f s", (span.From + 1 - r.event).Seconds(), (span.To - r.event).Seconds())
 }
 
+// firstWith returns the index of the first block that has a wanted kind, or -1.
+func firstWith(blocks []*block, wanted func(*catalog.Kind) bool) int {
+	return slices.IndexFunc(blocks, func(b *block) bool {
+		return slices.ContainsFunc(b.kinds, func(id sample.KindID) bool { return wanted(&b.cat.Kinds[id]) })
+	})
+}
+
 // read returns a turbine's streams of some kinds, and notes in its row what they lack.
 // The span is what their snapshots should have, and at least the event itself.
 func (s Server) read(c *serve.Call, r *row, blocks []*block, what string, wanted func(*catalog.Kind) bool) (signals []signal, span sample.Span, err error) {
 	span = sample.Span{From: r.event - levelTime, To: r.event + nearTime}
-	first := slices.IndexFunc(blocks, func(b *block) bool {
-		return slices.ContainsFunc(b.kinds, func(id sample.KindID) bool { return wanted(&b.cat.Kinds[id]) })
-	})
+	first := firstWith(blocks, wanted)
 	if first < 0 {
 		r.note("%s has its %s.", s.noSnapshot(), what)
 		return nil, span, nil
@@ -56,6 +62,7 @@ func (s Server) read(c *serve.Call, r *row, blocks []*block, what string, wanted
 		}
 		for _, t := range tracks {
 			one, bad := t.signal()
+			one.faults = r.faults[kind.ID]
 			if signals = append(signals, one); len(bad) > 0 {
 				r.note("Its %s has no good value for %.2f s of %s.", kind.Name, bad.Len().Seconds(), r.during(bad[0].Hull(bad[len(bad)-1])))
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -70,11 +71,31 @@ type signal struct {
 	unit      string
 	stretches []stretch
 	known     sample.Spans
+	interval  sample.Time // The usual time between samples, unless it reports on change.
+	idle      float64     // Of a power.
+	faults    []plan.Test
+}
+
+// without returns the signal as if some values were bad.
+func (s signal) without(isBad func(float64) bool) signal {
+	var bad sample.Spans
+	s.stretches = slices.DeleteFunc(slices.Clone(s.stretches), func(one stretch) bool {
+		if !isBad(one.value) {
+			return false
+		}
+		bad.Put(sample.Span{From: one.from - 1, To: one.to - 1})
+		return true
+	})
+	s.known = s.known.Minus(bad)
+	return s
 }
 
 func (t *track) signal() (s signal, bad sample.Spans) {
-	s.unit = t.kind.Unit
-	s.stretches, bad = t.stretches()
+	s.unit, s.idle = t.kind.Unit, idlePower(t.kind)
+	if s.stretches, bad = t.stretches(); !t.kind.OnChange && len(s.stretches) > 0 {
+		middle := slices.SortedFunc(slices.Values(s.stretches), func(a, b stretch) int { return cmp.Compare(a.to-a.from, b.to-b.from) })[len(s.stretches)/2]
+		s.interval = middle.to - middle.from
+	}
 	for _, span := range t.saved {
 		i, _ := slices.BinarySearchFunc(t.points, span.From+1, func(p sample.Point, at sample.Time) int { return cmp.Compare(p.Time, at) })
 		if i == len(t.points) || !span.Has(t.points[i].Time) {
