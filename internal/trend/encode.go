@@ -78,7 +78,7 @@ func (s Stat) append(dst []byte) []byte {
 // Append appends the row's encoding to dst. Those of one cell may be concatenated.
 func (r *Row) Append(dst []byte) []byte {
 	body := make([]byte, 0, 32+20*len(r.Stats))
-	for _, n := range [...]uint64{uint64(r.Group.Turbine), r.Version, r.Base, uint64(r.Scale)} {
+	for _, n := range [...]uint64{uint64(r.Group.Turbine), r.Version, r.Base, uint64(min(r.Scale, Signed))} {
 		body = binary.AppendUvarint(body, n)
 	}
 	for _, s := range r.Stats {

@@ -134,7 +134,7 @@ func Impossible(r *api.TrendRow, kind *catalog.Kind) error {
 	case r.Deviation != nil && *r.Deviation < 0:
 		return fmt.Errorf("its deviation, %v, is below zero", *r.Deviation)
 	case kind.Class == catalog.Direction: // A nacelle's may count a few turns.
-		low, high = -900, 900
+		low, high = min(low, -900), max(high, 900)
 	case r.Min != nil && r.Max != nil && *r.Min > *r.Max:
 		return fmt.Errorf("its minimum, %v, is above its maximum, %v", *r.Min, *r.Max)
 	}

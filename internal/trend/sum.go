@@ -11,8 +11,8 @@ type Sum struct {
 	// hardly moves keeps its deviation. For directions, they sum sines and cosines.
 	first, a, b float64
 	// Directions have their extremes twice: min and max on the Compass, and these as Signed.
-	signedMin, signedMax float32
-	imported             bool
+	signedMin, signedMax     float32
+	imported, lacksDeviation bool
 }
 
 // AddOnLine is Add for a sample on a Line. It is small enough to be inlined.
@@ -69,9 +69,13 @@ func (s *Sum) add(scale Scale, mean, low, high, deviation, weight float64) {
 		s.b += weight * ((mean-s.first)*(mean-s.first) + deviation*deviation)
 		return
 	}
-	s.addArc(low, high)
+	if scale == Turns {
+		s.min, s.max = min(s.min, low, high), max(s.max, low, high)
+	} else {
+		s.addArc(low, high)
+	}
 	if math.IsNaN(deviation) {
-		s.first, deviation = deviation, 0
+		s.lacksDeviation, deviation = true, 0
 	}
 	sin, cos := math.Sincos(mean * radiansPerDegree)
 	length := max(0, 1-deviation*deviation*(radiansPerDegree*radiansPerDegree/2))
@@ -111,17 +115,33 @@ func (s *Sum) Stat(scale Scale) Stat {
 		return out
 	}
 	// The rounding has 359 and 1 average to 0, and not to just under 360.
-	out.Mean = float32(scale.Wrap(float64(float32(scale.Wrap(math.Round(math.Atan2(s.a, s.b)/radiansPerDegree*1e9) / 1e9)))))
+	mean := math.Round(math.Atan2(s.a, s.b)/radiansPerDegree*1e9) / 1e9
+	if scale == Turns {
+		mean = s.onItsTurn(mean)
+	}
+	out.Mean = float32(scale.Wrap(float64(float32(scale.Wrap(mean)))))
 	out.Deviation = float32(math.Sqrt(max(0, 2*(1-math.Hypot(s.a, s.b)/s.weight))) / radiansPerDegree)
-	if math.IsNaN(s.first) {
-		out.Deviation = float32(s.first)
+	if s.lacksDeviation {
+		out.Deviation = float32(math.NaN())
 	}
 	return out
+}
+
+// onItsTurn returns the number for a direction that is nearest to the values.
+func (s *Sum) onItsTurn(direction float64) float64 {
+	near := (s.min + s.max) / 2
+	if math.IsNaN(near) {
+		near = s.first
+	}
+	return direction + 360*math.Round((near-direction)/360)
 }
 
 // arc returns the narrower pair of extremes.
 func (s *Sum) arc(scale Scale) (low, high float32) {
 	from, to := s.min, s.max
+	if scale == Turns {
+		return narrow(from), narrow(to)
+	}
 	if float64(s.signedMax-s.signedMin) < to-from-1e-3 {
 		from, to = float64(s.signedMin), float64(s.signedMax)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -36,6 +37,7 @@ func TestStats(t *testing.T) {
 		"across south":      {statOf(Compass, 179, 181), Stat{180, 179, 181, 1, 2, false}},
 		"signed, at north":  {statOf(Signed, -3, -1), Stat{-2, -3, -1, 1, 2, false}},
 		"signed, at south":  {statOf(Signed, 179.5, -178.5), Stat{-179.5, 179.5, -178.5, 1, 2, false}},
+		"counted turns":     {statOf(ScaleOf(&catalog.Kind{Class: catalog.Direction, Min: -720, Max: 720}), 599, 601), Stat{600, 599, 601, 1, 2, false}},
 		"beyond one circle": {statOf(Compass, 370, 10), Stat{10, 10, 10, 0, 2, false}},
 	} {
 		if !isNear(c.got, c.want, 1e-4) {
@@ -76,6 +78,17 @@ func TestWhatAnImportLacksStaysUnknown(t *testing.T) {
 		if got := s.Stat(scale); got.Mean != 15 || !got.Imported || got.Min == got.Min || got.Max == got.Max || got.Deviation == got.Deviation {
 			t.Errorf("on scale %d, got %+v", scale, got)
 		}
+	}
+}
+
+func TestARowKeepsItsTurnsUnderAScaleThatEveryReleaseReads(t *testing.T) {
+	row, got := Row{Version: 1, Scale: Turns, Stats: []Stat{statOf(Turns, 600)}}, Row{}
+	rows, err := Split(nil, row.Append(nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rows[0].Decode(row.Cell(), &got); got.Scale != Signed || got.Stats[0].Mean != 600 || !got.SaysTheSame(&row) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -50,6 +50,7 @@ const (
 	Line    Scale = iota
 	Compass       // Directions from 0 to 360 degrees.
 	Signed        // Directions from -180 to 180.
+	Turns         // Directions that count their turns, as a nacelle's may. Their rows are stored as Signed, which every release reads.
 )
 
 // ScaleOf returns that of a kind.
@@ -57,6 +58,8 @@ func ScaleOf(k *catalog.Kind) Scale {
 	switch {
 	case k.Class != catalog.Direction:
 		return Line
+	case max(k.Max, -k.Min) >= 540:
+		return Turns
 	case k.Min < 0:
 		return Signed
 	}
@@ -65,7 +68,7 @@ func ScaleOf(k *catalog.Kind) Scale {
 
 // Wrap returns a value as the scale has it.
 func (s Scale) Wrap(v float64) float64 {
-	if s == Line {
+	if s == Line || s == Turns {
 		return v
 	}
 	if v = math.Mod(v, 360); v < 0 {
@@ -80,6 +83,7 @@ func (s Scale) Wrap(v float64) float64 {
 // Stat sums up one sensor's good samples of some time. It means nothing if Count is zero.
 //
 // A direction's Min and Max are the ends of an arc that holds them all, clockwise. So Min is the greater where that wraps.
+// On Turns, they are the plain numbers.
 type Stat struct {
 	Mean, Min, Max, Deviation float32
 	// Count is of samples or, for a sensor that reports on change, of the seconds in which its value was known.

@@ -1,7 +1,9 @@
 package csvfile
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,17 +22,23 @@ var (
 
 // Qualities is a column that says which of another's samples are good.
 type Qualities struct {
-	Column     int
-	mayBeState bool // It is headed "status", so only words for a bad sample count.
-	zeroIsBad  bool // It has OPC Classic's numbers, and not OPC UA's.
+	Column       int
+	mayBeState   bool // It is headed "status", and doesn't look like OPC Classic's, so only words for a bad sample count.
+	zeroIsBad    bool // It has OPC Classic's numbers, and not OPC UA's.
+	beginsAtZero bool // Its first cells are all 0.
 }
 
 // Qualities returns them by the column that they are about: the one that their heading names, or else the one before.
-func (r *Reader) Qualities() map[int][]Qualities {
+// Columns may be given other names besides their headings.
+func (r *Reader) Qualities(otherNames map[string]int) map[int][]Qualities {
 	bare := func(heading string) string { return marks.ReplaceAllString(strings.ToLower(heading), "") }
-	named := map[string]int{}
+	named, hasClassic := map[string]int{}, false
+	for name, i := range otherNames {
+		named[bare(name)] = i
+	}
 	for i, c := range r.Columns {
 		named[bare(c.Name)], named[bare(c.Heading)] = i, i
+		hasClassic = hasClassic || qualityName.MatchString(bare(c.Heading)) && areClassic(r.FirstCells(i))
 	}
 	found := map[int][]Qualities{}
 	for i, c := range r.Columns {
@@ -40,15 +48,33 @@ func (r *Reader) Qualities() map[int][]Qualities {
 		}
 		named[""] = i - 1
 		if about, ok := named[m[1]]; ok {
-			found[about] = append(found[about], Qualities{i, m[2] == "status", slices.ContainsFunc(r.FirstCells(i), isClassicGood)})
+			cells, isStatus := r.FirstCells(i), m[2] == "status"
+			q := Qualities{Column: i, beginsAtZero: cells != nil && !slices.ContainsFunc(cells, func(cell string) bool { return codeOf(cell) != 0 })}
+			q.zeroIsBad = q.beginsAtZero && hasClassic || areClassic(cells) || !isStatus && slices.ContainsFunc(cells, isClassicGood)
+			q.mayBeState = isStatus && !q.zeroIsBad
+			found[about] = append(found[about], q)
 		}
 	}
 	return found
 }
 
-func isClassicGood(cell string) bool {
-	code, err := strconv.ParseFloat(cell, 64)
-	return err == nil && code >= 192 && code <= 255
+// classicGood is OPC Classic's number for a sample that is plainly good.
+const classicGood = 192
+
+// codeOf returns a cell's number, or NaN.
+func codeOf(cell string) float64 {
+	if code, err := strconv.ParseFloat(cell, 64); err == nil {
+		return code
+	}
+	return math.NaN()
+}
+
+func isClassicGood(cell string) bool { return codeOf(cell) >= classicGood && codeOf(cell) <= 255 }
+
+// areClassic tells OPC Classic's numbers from a maker's states: some are plainly good, and all fit a byte.
+func areClassic(cells []string) bool {
+	return slices.ContainsFunc(cells, func(cell string) bool { return codeOf(cell) == classicGood }) &&
+		!slices.ContainsFunc(cells, func(cell string) bool { return !(codeOf(cell) >= 0 && codeOf(cell) <= 255) })
 }
 
 // isGood reads one cell. An export's may list several words, of which the worst is first.
@@ -57,6 +83,8 @@ func (q Qualities) isGood(cell string) (bool, error) {
 	code, err := strconv.ParseFloat(cell, 64)
 	isSmallNumber := err == nil && code >= 0 && code < 1<<30
 	switch {
+	case q.beginsAtZero && !q.zeroIsBad && code == classicGood:
+		return false, errors.New("192 shows that the zeros above it may mean bad, as in OPC Classic: write good and bad in their place, or give the column another heading")
 	case slices.Contains(remarks, cell) || q.mayBeState && isSmallNumber:
 		return true, nil
 	case isSmallNumber && code == 0:

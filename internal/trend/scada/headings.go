@@ -122,7 +122,16 @@ func (f *File) readHeadings() error {
 
 // findQualities gives each sensor its columns of qualities, and returns those. In a long file, all are about the line's value.
 func (f *File) findQualities() map[int]bool {
-	heeded, found := map[int]bool{}, f.table.Qualities()
+	stems := map[string]int{}
+	for _, s := range f.sensors {
+		stems[s.name] = s.columns[mean]
+		for own, name := range f.options.Columns {
+			if name == s.name {
+				stems[own], stems[statAfter.ReplaceAllString(own, "")] = s.columns[mean], s.columns[mean]
+			}
+		}
+	}
+	heeded, found := map[int]bool{}, f.table.Qualities(stems)
 	for _, about := range slices.Sorted(maps.Keys(found)) {
 		at := slices.IndexFunc(f.sensors, func(s sensor) bool {
 			return f.sensor != absent || about != absent && slices.Contains(s.columns[:], about)

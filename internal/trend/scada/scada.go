@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/csvfile"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
@@ -69,11 +70,13 @@ func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
 
 // Each gives visit every usable value once, in the file's order, both as the API takes it and as that will be stored.
 func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
+	periods := times{}
 	for f.table.Next() {
 		place, err := f.place()
 		if err != nil {
 			return err
 		}
+		periods[trend.PeriodOf(sample.Time(place.Time))] = true
 		for i := range f.sensors {
 			row, value, err := f.value(place, &f.sensors[i])
 			if err == nil && row.Mean != nil {
@@ -84,7 +87,10 @@ func (f *File) Each(visit func(api.TrendRow, trend.Value) error) error {
 			}
 		}
 	}
-	return f.table.Err()
+	if err := f.table.Err(); err != nil || f.options.Unchecked {
+		return err
+	}
+	return periods.check(f.sensor != absent && f.column(named("imported")) != absent)
 }
 
 // place reads the time, farm and turbine of the current line.

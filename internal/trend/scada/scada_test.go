@@ -86,6 +86,10 @@ func TestNoValueIsChangedOrDroppedSilently(t *testing.T) {
 		"a column of units":               {"time,turbine,sensor,units,mean" + at + "1,power,MW,5", Options{}, `line 2, column "units": the catalogue has power in "kW"`},
 		"a long file's qualities":         {"time,turbine,sensor,mean,note,Quality" + at + "1,power,5,1,Good" + at + "2,power,6,1,Bad", Options{}, "note; " + power},
 		"a wide file's qualities":         {"time,turbine,power,power quality" + at + "1,5,192" + at + "2,6,0", Options{}, power},
+		"a quality beside three figures":  {"time,turbine,power avg,power min,power max,power quality" + at + "1,5,,,good" + at + "2,0,0,0,bad", Options{}, power},
+		"a quality of another name":       {"time,turbine,Pw_avg,Pw_quality" + at + "1,5,good" + at + "2,0,bad", Options{Columns: map[string]string{"Pw": "power"}}, power},
+		"OPC Classic's status":            {"time,turbine,power,power status" + at + "1,5,192" + at + "2,6,0", Options{}, power},
+		"zeros beside OPC Classic's":      {"time,turbine,power,power quality,wind speed,wind speed quality" + at + "1,5,192,0,0", Options{}, power},
 		"a station and a turbine":         {"time,Station,Turbine,power" + at + "3,1,5", Options{}, "Station; " + power},
 		"a line twice":                    {"time,turbine,power" + at + "1,5" + at + "1,5", Options{}, power},
 		"two values": {"time,turbine,power" + at + "1,5" + at + "1,6", Options{},
@@ -113,5 +117,17 @@ func TestAZoneThatNeverHasTheFilesOffsetIsRefused(t *testing.T) {
 	berlin.Zone = "Europe/Berlin"
 	if got := read("# Time zone: (UTC) Dublin\n# time,turbine,power\n2024-07-01 02:00,1,5\n", berlin); !strings.Contains(got, "UTC+00:00, which is never the time in Europe/Berlin") {
 		t.Error(got)
+	}
+}
+
+func TestAFileOfALongerStepIsRefused(t *testing.T) {
+	hourly := "time,turbine,power\n"
+	for hour := range stepShownBy {
+		hourly += fmt.Sprintf("2024-03-01 %02d:00,1,5\n", hour)
+	}
+	for text, want := range map[string]string{hourly: "60 minutes apart", "time,turbine,sensor,mean,imported\n2024-03-01 00:00,1,power,5,true\n": "a longer step"} {
+		if got := read(text, Options{}); !strings.Contains(got, want) {
+			t.Errorf("%sgot %s, want %s", text, got, want)
+		}
 	}
 }

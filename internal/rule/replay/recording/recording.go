@@ -85,7 +85,7 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 		return nil, err
 	}
 	r := &Recording{table: t, clock: t.Clock(), ready: make(chan error, 1)}
-	qualities := t.Qualities()
+	qualities := t.Qualities(nil)
 	for i, c := range t.Columns {
 		switch {
 		case c.Name == "" || r.clock.Has(i):
