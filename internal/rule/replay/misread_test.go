@@ -2,8 +2,12 @@ package replay_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
 )
 
 func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
@@ -128,5 +132,16 @@ func TestARecordingIsReadRightlyOrRefused(t *testing.T) {
 				t.Errorf("got:\n%s\nwant it to hold:\n%s", &out, c.want)
 			}
 		})
+	}
+}
+
+func TestAColumnWhoseStatesDifferByModelIsRefusedIfItIsRead(t *testing.T) {
+	const sheet = "name,unit,hz,kind,states,models\noil temp,°C,1,,,\nturbine state,,1,state,0=stopped;7=producing,A\nturbine state,,1,state,7=stopped;1=producing,B\n"
+	for gate, isRefused := range map[string]bool{"only while producing | ": true, "": false} {
+		job := newJob("read oil temp | "+gate+"alert if above 95°C", strings.NewReader("time,oil temp,turbine state\n0,100,1\n1,100,1\n"), io.Discard, io.Discard)
+		job.Fleet = must.Get(catalog.InRows(strings.NewReader(sheet), 1, 1))
+		if err := job.Run(t.Context()); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "models differ") {
+			t.Errorf("with %q: %v", gate, err)
+		}
 	}
 }

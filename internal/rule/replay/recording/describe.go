@@ -13,6 +13,17 @@ import (
 // assumedHz is the rate of a recording with only one row.
 const assumedHz = 10
 
+// differences says why a column that names a sensor of several models can't stand for the first of them, if it can't.
+func differences(c *column, found []catalog.Sensor, fleet *catalog.Catalog) error {
+	first := &fleet.Kinds[found[0].Kind]
+	for _, s := range found[1:] {
+		if k := &fleet.Kinds[s.Kind]; !slices.Equal(k.States, first.States) || c.Unit == "" && k.Unit != first.Unit && !lang.SameUnit(k.Unit, first.Unit) {
+			return fmt.Errorf("the catalogue's models differ in the states or the unit of %q: give --catalog a sheet with the sensors of this turbine's model alone", c.Name)
+		}
+	}
+	return nil
+}
+
 // describe makes the recording's catalogue, and gives each column its sensor.
 // A kind with too few samples to show its rate gets that of the rows.
 func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Catalog {
@@ -33,6 +44,7 @@ func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Ca
 		found := names.Find(c.Name)
 		if len(found) > 0 {
 			c.sensor = catalog.Sensor{Kind: found[0].Kind, Index: max(0, found[0].Index)}
+			c.fault = cmp.Or(c.fault, differences(c, found, fleet))
 			if unit := cat.Kinds[c.sensor.Kind].Unit; c.Unit == "" || lang.SameUnit(c.Unit, unit) {
 				c.Unit = unit
 			}
