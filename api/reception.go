@@ -27,6 +27,9 @@ type SensorState struct {
 	Time    Time   `json:"time,omitempty"`
 	Value   *Float `json:"value,omitempty"`
 	Quality uint8  `json:"quality,omitempty"`
+	// LastTime is given in their place if it stopped a short while ago, and LastValue too if that sample was good.
+	LastTime  Time   `json:"last_time,omitempty"`
+	LastValue *Float `json:"last_value,omitempty"`
 	// Hz is its real rate, and Delay how long its last sample took to arrive. Neither is given with OnChange.
 	Hz    float64  `json:"hz,omitempty"`
 	Delay *float64 `json:"delay_s,omitempty"`

@@ -40,7 +40,7 @@ type LimitRequest struct {
 // NewLimit is one of those texts, which is unchanged if it has no such limit.
 type NewLimit struct {
 	Text string `json:"text"`
-	Unit string `json:"unit"` // That in which its old limit is the one asked for.
+	Unit string `json:"unit"` // That in which its old limit is the one asked for. Several have commas between.
 }
 
 // Starter is a rule to begin from, which suits the site's catalogue.

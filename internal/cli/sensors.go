@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,8 +61,8 @@ func connectionRow(c *api.Connection) []any {
 
 func sensorRow(sensor *api.SensorState) []any {
 	var value, rate, delay string
-	if sensor.Value != nil {
-		value = fmt.Sprintf("%s %s", sensor.Value, sensor.Unit)
+	if last := cmp.Or(sensor.Value, sensor.LastValue); last != nil {
+		value = fmt.Sprintf("%s %s", last, sensor.Unit)
 	}
 	if sensor.Hz > 0 {
 		rate = fmt.Sprintf("%.3g Hz", sensor.Hz)
@@ -73,5 +74,5 @@ func sensorRow(sensor *api.SensorState) []any {
 	if sensor.OnChange {
 		declared = "on change"
 	}
-	return []any{sensor.Name, sensor.Tag, value, when(sensor.Time), rate, declared, delay, strings.Join(sensor.Problems, "; ")}
+	return []any{sensor.Name, sensor.Tag, value, when(cmp.Or(sensor.Time, sensor.LastTime)), rate, declared, delay, strings.Join(sensor.Problems, "; ")}
 }

@@ -52,6 +52,9 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}), now)...)
 		}
 	}
+	if len(out.Away) == 0 { // One that is away may have later samples.
+		out.Stopped = e.stopped(ctx, table, turbine, out.Sensors)
+	}
 	slices.Sort(out.Away)
 	out.Away = slices.Compact(out.Away)
 	return out, ctx.Err()

@@ -60,6 +60,10 @@ func sensorStates(cat *catalog.Catalog, farm int, turbine *catalog.Turbine, got 
 	for i, h := range got.Sensors {
 		byKey[api.Key{Turbine: turbine.ID, Kind: int(h.Kind), Sensor: h.Sensor + 1}] = &got.Sensors[i]
 	}
+	stopped := map[api.Key]records.Heard{}
+	for _, h := range got.Stopped {
+		stopped[api.Key{Turbine: turbine.ID, Kind: int(h.Kind), Sensor: h.Sensor + 1}] = h
+	}
 	states := []api.SensorState{}
 	for _, id := range cat.Models[turbine.Model].Kinds {
 		kind := &cat.Kinds[id]
@@ -78,6 +82,11 @@ func sensorStates(cat *catalog.Catalog, farm int, turbine *catalog.Turbine, got 
 				if h.Arrived != 0 {
 					state.Delay = new((h.Arrived - h.Time).Seconds())
 					silence = (got.At - h.Arrived).Seconds()
+				}
+			}
+			if h, found := stopped[key]; found {
+				if state.LastTime = api.Time(h.Time); (sample.Point{Value: h.Value, Quality: h.Quality}).IsGood() {
+					state.LastValue = new(api.Float(h.Value))
 				}
 			}
 			state.Problems = sensorProblems(kind, &state, silence)

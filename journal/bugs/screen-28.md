@@ -13,5 +13,4 @@
 | The grid report's "Lowest" was not the lowest sample | It is headed "Its deepest phase". Phases can have different levels, so the figure was the right one | None |
 | Raw reason codes, a slow save that closed the next dialog, tokens' rows and secret | Each was mended | None |
 | Trends' times and capitals, and vowel signs in names | Each was mended | With those pages' tests |
-
-One is left as it is: a sensor that has stopped shows "not heard", with no last value. That is true, and is what the manual says. To find an older value would take a search of the whole log.
+| A sensor that had stopped lost its last value and time | It is still "not heard", but the farm reads further back for its last sample: an hour, or 4 million samples, which is about two minutes of a whole turbine of 1,000 sensors. An older one would take a search of the whole log | `TestReceptionShowsEachSensor` |

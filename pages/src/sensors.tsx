@@ -15,11 +15,12 @@ const oldSeconds = 6;
 const hertz = (hz: number): string => `${number(hz, 3)} Hz`;
 
 function SensorRow({ sensor: s }: { sensor: SensorState }): VNode {
+  const value = s.value ?? s.last_value, time = s.time ?? s.last_time;
   return (
     <tr>
       <td>{s.name} <span class="quiet">{s.tag}</span></td>
-      <td class="num">{s.value === undefined ? "–" : `${number(s.value)} ${s.unit ?? ""}`}</td>
-      <td class="num" data-label="at">{s.time ? when(s.time) : "–"}</td>
+      <td class="num">{value === undefined ? "–" : `${number(value)} ${s.unit ?? ""}`}</td>
+      <td class="num" data-label="at">{time ? when(time) : "–"}</td>
       <td class="num" data-label="rate">{s.hz ? hertz(s.hz) : "–"}</td>
       <td class="num" data-label="declared">{s.on_change ? "on change" : hertz(s.declared_hz)}</td>
       <td class="num" data-label="delay">{s.delay_s === undefined ? "–" : duration(s.delay_s)}</td>

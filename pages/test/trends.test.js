@@ -76,3 +76,11 @@ test("the median of directions near north stays on the compass", async () => {
   await page.getByRole("img", { name: "Trend of nacelle direction" }).locator(".u-over").hover();
   await shows(page.locator(".readout"), /median 1$/);
 });
+
+test("a direction that moves across the far side of the median is ranked by the short way", async () => {
+  const times = [today - 6 * day, today - 5 * day].map((time) => new Date(time).toISOString());
+  const rows = times.flatMap((time, i) => [10, 10, 10, 10, 189 + 2 * i].map((mean, n) => ({ time, farm: 1, turbine: n + 1, sensor: "nacelle direction", mean })));
+  await site.api("POST", "/trends", { rows });
+  await page.goto(`${site.hq}/trends?sensor=nacelle direction&since=${times[0]}&until=${new Date(today - 4 * day).toISOString()}`);
+  await shows(page.locator("#ranking tbody tr").first(), /^T5\s+\+2\s+\+179\s+.179\s+.180/);
+});

@@ -7,7 +7,7 @@ import (
 	"unicode"
 )
 
-// WithLimit returns a rule's text with another number wherever an alert's limit is from, and the unit that from was taken in.
+// WithLimit returns a rule's text with another number wherever an alert's limit is from, and the units that from was taken in, with commas between.
 // Both are typed as in a rule. With no unit, from is in the limit's own or else the sensor's, and to is in that of from.
 // Each limit keeps the unit that it is written in.
 func (v *Vocabulary) WithLimit(text, from, to string) (changed, unit string, err error) {
@@ -15,6 +15,7 @@ func (v *Vocabulary) WithLimit(text, from, to string) (changed, unit string, err
 	c := &checker{text: text, names: names, cat: names.cat}
 	_ = refusalOf(c.compile) // Saving such a rule says what is wrong with it.
 	slices.SortFunc(c.alertLimits, func(a, b limit) int { return b.digits.start - a.digits.start })
+	var units []string
 	for _, l := range c.alertLimits {
 		old, err := c.readLimit(from)
 		if err != nil {
@@ -39,9 +40,11 @@ func (v *Vocabulary) WithLimit(text, from, to string) (changed, unit string, err
 		if unit = c.value.String(); old.hasUnit && (old.x != was || old.per != 0) {
 			unit = measure{unit: old.unit, per: old.per}.String()
 		}
+		units = append(units, unit)
 		text = text[:l.digits.start] + c.dashBefore(l, x) + decimal(x) + text[l.digits.end:]
 	}
-	return text, unit, nil
+	slices.Sort(units)
+	return text, strings.Join(slices.Compact(units), ", "), nil
 }
 
 // dashBefore returns what must stay of the dash in "1.5-6", which is scanned as part of the second number, if that becomes x.

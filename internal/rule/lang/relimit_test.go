@@ -18,6 +18,7 @@ func TestALimitIsChangedHoweverItIsWritten(t *testing.T) {
 		{"alert if above 203°F", "95", "92", "alert if above 197.6°F in °C"},
 		{"alert if above 95°F", "95", "92", "alert if above 92°F in °F"},
 		{"alert if above 95°F", "95 °C", "92", "alert if above 95°F in "},
+		{"warn if above 95°F | critical if above 95°C", "95", "99", "warn if above 99°F | critical if above 99°C in °C, °F"},
 		{"alert if above 95", "95 bar", "92", "alert if above 95 in "},
 		{"alert if above 95", "203 F", "212", "alert if above 100 in °F"},
 		{"alert if outside 1.5-6", "6", "7", "alert if outside 1.5-7 in °C"},

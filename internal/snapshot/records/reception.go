@@ -7,6 +7,8 @@ type Reception struct {
 	Sensors     []Heard      // Only those that have sent something.
 	Refusals    []Refusal    // The latest first.
 	Connections []Connection `cbor:",omitempty"`
+	// Stopped has the last samples of sensors that have not lately been heard.
+	Stopped []Heard `cbor:",omitempty"`
 	// Away names the edges that could not be asked.
 	Away []string `cbor:",omitempty"`
 	// At is when the farm was asked, by the clock that dates arrivals. A farm of release 0.2.0 gives none.

@@ -30,7 +30,7 @@ func TestReceptionShowsEachSensor(t *testing.T) {
 						}
 						for _, sensor := range got.Sensors {
 							hasItsRate := turbine == 3 || math.Abs(sensor.Hz-10) < 0.2
-							if !slices.Equal(sensor.Problems, want[turbine]) || !hasItsRate {
+							if !slices.Equal(sensor.Problems, want[turbine]) || !hasItsRate || (sensor.LastValue != nil) != (turbine == 3) {
 								r.Errorf("turbine %d has %+v", turbine, sensor)
 							}
 						}

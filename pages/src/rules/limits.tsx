@@ -31,7 +31,7 @@ export function ChangeLimit({ rules }: { rules: Rule[] }): VNode {
   const [ticks, setTicks] = useState<Record<number, boolean>>({});
   const { found, error } = useNewLimits(rules, from, to);
   const changed = (found ?? []).map((one, i) => ({ ...one, rule: rules[i] })).filter(({ rule, text }) => text !== rule.text);
-  const units = [...new Set(changed.map(({ unit }) => unit || "no unit"))];
+  const units = [...new Set(changed.flatMap(({ unit }) => (unit || "no unit").split(", ")))];
   const isTicked = (id: number): boolean => ticks[id] ?? units.length === 1, chosen = changed.filter(({ rule }) => isTicked(rule.id));
   const [shown, more] = useMore(changed, 20);
   const act = ({ confirm }: Record<string, string>): Promise<unknown> =>

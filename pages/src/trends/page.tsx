@@ -11,7 +11,7 @@ import { capital, clock, day, duration, millis, number, shortTurbine } from "../
 import type { Range } from "../snapshot/chart";
 import { sensorName, upTo } from "../snapshot/streams";
 import { linesOf, TrendPlot, type Lines } from "./plot";
-import { average, daySeconds, statistics, trendsPath, useTable, utc } from "./table";
+import { average, daySeconds, less, statistics, trendsPath, useTable, utc } from "./table";
 
 const lengths = { 1: "Day", 7: "Week", 30: "30 days", 90: "90 days", 365: "Year", 730: "Two years" };
 const statisticNames = { mean: "Mean", min: "Lowest", max: "Highest", deviation: "Standard deviation" };
@@ -30,8 +30,8 @@ function sensorsOn(catalog: Catalog, farm: CatalogFarm): Map<string, Kind> {
 function Ranking({ lines, unit, chosen, choose, farm }: { lines: Lines; unit: string; farm: number; chosen: number; choose(turbine: number): void }): VNode {
   const ranked = useMemo(() => [...lines.apart].map(([id, drawn]) => {
     const line = drawn.filter((v) => !Number.isNaN(v));
-    const tenth = Math.ceil(line.length / 10), early = average(line.subarray(0, tenth)), late = average(line.subarray(-tenth));
-    return { id, figures: [line.length > 1 ? late - early : NaN, early, late, average(line)] };
+    const tenth = Math.ceil(line.length / 10), early = average(line.subarray(0, tenth), lines.wraps), late = average(line.subarray(-tenth), lines.wraps);
+    return { id, figures: [line.length > 1 ? less(late, early, lines.wraps) : NaN, early, late, average(line, lines.wraps)] };
   }), [lines]);
   const [by, sortBy] = useState(0), size = (r: (typeof ranked)[number]) => Math.abs(r.figures[by]) || 0;
   const [listed, more] = useMore(ranked.toSorted((a, b) => size(b) - size(a) || a.id - b.id), 10);

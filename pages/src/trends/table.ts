@@ -57,7 +57,10 @@ function medianOf(values: number[], wraps: boolean): number {
 
 export const medianLine = (lines: Float64Array[], wraps: boolean): Float64Array => lines[0].map((_, i) => medianOf(lines.map((line) => line[i]), wraps));
 
-export function average(line: Float64Array): number {
-  const known = line.filter((v) => !Number.isNaN(v));
-  return known.reduce((sum, v) => sum + v, 0) / known.length;
+/** That of directions is the direction of their unit vectors' sum, and NaN if those cancel. */
+export function average(values: Float64Array, wraps: boolean): number {
+  const mean = (of: (v: number) => number): number => values.reduce((sum, v) => sum + of(v), 0) / values.length;
+  if (!wraps) return mean((v) => v);
+  const radians = Math.PI / 180, sin = mean((v) => Math.sin(v * radians)), cos = mean((v) => Math.cos(v * radians));
+  return Math.hypot(sin, cos) < 1e-9 ? NaN : Math.round((Math.atan2(sin, cos) / radians) * 1e9) / 1e9 + 0;
 }
