@@ -103,13 +103,17 @@ func TestAnHeirThatChangesAtOnceHasItsValueUpToThat(t *testing.T) {
 		f.runUntil(5)
 		f.change(f.at(5), 7)
 		f.runUntil(100)
-		heir, changed := f.importHeir("°C", true), f.at(101)+second/2
+		heir, changed := f.importHeir("°C", true), f.at(100)+second/2
 		f.keep("c", log.Entry{
-			Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: sample.Now(), Kinds: sample.KindsOf(heir), Span: sample.Span{From: changed - 1, To: changed},
+			Turbine: 1, Form: log.Field, Flags: log.Changes, Arrived: changed, Kinds: sample.KindsOf(heir), Span: sample.Span{From: changed - 1, To: changed},
 			Data: log.AppendSection(nil, heir, series.AppendReadings(nil, []series.Reading{{Time: changed, Value: 8}})),
 		})
 		f.runUntil(160)
-		f.wantOf(heir, 101, 7)
+		_, seen := f.late()
+		stretch, err := f.stages["a"].Fetch(f.t.Context(), sample.Group{Turbine: 1, Kind: heir}, f.span(98, 102), false, seen)
+		if err != nil || len(stretch.Holes) > 0 {
+			t.Errorf("it has the holes %v: %v", stretch.Holes, err)
+		}
 		f.wantOf(heir, 150, 8)
 	})
 }
