@@ -9,3 +9,5 @@
 **Fix.** One whose first sample is after the import inherits the value of the import's time.
 
 **Test.** `TestAnHeirThatChangesAtOnceHasItsValueUpToThat`.
+
+**What failed.** The first version of this fix did nothing, and the script passed by chance. Its test passed without the fix too, which is how that showed.

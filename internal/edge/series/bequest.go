@@ -44,7 +44,7 @@ func (b *Bequest) inForce(gone, heirs *group, at sample.Time, isDue func(heir *s
 		index := uint16(to.Index)
 		was, heir := gone.sensor(l.Sensor), heirs.sensor(index)
 		switch l.Sensor = index; {
-		case countThrough(heir.kept, b.At+mostAhead) > 0 && l.IsSample():
+		case countThrough(heir.kept, at) > 0 && l.IsSample():
 			// The id is back, and imports have cast doubt on it.
 			if !heir.value.IsReportedAfter(b.At) && was.isKnownAt(b.At-AliveGap, &gone.origins) {
 				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
