@@ -8,4 +8,4 @@
 
 **Tests.** `TestADipIsAFigureABoundOrNotKnown`, `TestAVoltageBeyondItsAlertsLimitIsNoLevel`.
 
-**Cost.** The catalogue has no nominal voltage. With no alert on the voltage, a sag of under 20% that began over 30 s before the event still passes for the level.
+**Still open.** With no alert on the voltage, a sag of up to 20% that began over 30 s before the event still passes for the level, as does any that outlasts the snapshot on both sides. The catalogue has no nominal voltage, and the samples alone fit a swell after the event as well. The sensor's trends could tell, which was not tried. `TestKnownASagFromBeforeTheSnapshotIsNoAllClear` shows it.
