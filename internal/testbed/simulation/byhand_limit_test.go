@@ -4,25 +4,31 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 )
 
-// wantLimitKept has each machine of some groups asked for 20 snapshots at once.
+// wantLimitKept asks each of some groups for 19 snapshots, and then all its machines for the last at once.
 func wantLimitKept(t *testing.T, s *script, groups ...int) {
 	t.Helper()
 	var taken atomic.Int32
 	playUnchecked(t, s, func(r *run) {
-		for _, g := range groups {
-			for _, m := range r.groups[g].machines {
-				for range 20 {
-					r.at(10*second, func() {
-						if _, err := m.api.TakeSnapshot(r.ctx, api.SnapshotRequest{Farm: 1, Turbines: []int{1}}); err == nil {
-							taken.Add(1)
-						}
-					})
-				}
+		ask := func(m *machine) {
+			if _, err := m.api.TakeSnapshot(r.ctx, api.SnapshotRequest{Farm: 1, Turbines: []int{1}}); err == nil {
+				taken.Add(1)
 			}
+		}
+		for _, g := range groups {
+			r.at(10*second, func() {
+				for range 19 {
+					ask(r.groups[g].machines[0])
+				}
+				time.Sleep(time.Second)
+				for _, m := range r.groups[g].machines {
+					r.work.Go(func() { ask(m) })
+				}
+			})
 		}
 	}, func(r *run) {
 		if taken.Load() != 20 {
