@@ -9,7 +9,7 @@ import (
 )
 
 // runBacklogs keeps the farm told of how far this edge is behind its gateways.
-// Alerts wait for those samples, so snapshots' work gives way to them.
+// Alerts wait for those samples, so snapshots' work gives way to them, as it does to a queue of reviews.
 func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.TellBrokenOff(e.gate.TakeBrokenOff())
@@ -17,7 +17,7 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 		unread := e.backlogs.Unread()
 		e.runner.SetUnread(unread)
 		isBehind := len(unread) > 0
-		e.background.Ration(isBehind)
+		e.background.Ration(isBehind || e.runner.IsHeldUp())
 		e.dating.Ration(isBehind)
 	}
 }

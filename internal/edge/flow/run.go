@@ -248,8 +248,7 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if !hole.Open {
 		return
 	}
-	if !hole.Unheard {
-		r.hasLacked.Store(true)
+	if r.hasLacked.Store(true); !hole.Unheard {
 		r.stages.MayHaveHeard(g, hole.Span.To)
 	}
 	blind := hole.Span

@@ -79,6 +79,7 @@ type Runner struct {
 	fetches, sealFetches, reviews, rationedReviews, largeSteps, leisurely *turns.Ranked
 	// onThePast counts the catch-ups and reviews, with those that wait.
 	onThePast atomic.Int64
+	heldUp    heldUp
 	peeks     singleflight.Group
 	unread    atomic.Pointer[mesh.Unread]
 

@@ -3,6 +3,7 @@ package flow
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/turns"
@@ -44,12 +45,32 @@ func (turn *reviewTurn) take(t *task, rank int64) bool {
 	}
 	turn.leave()
 	turn.endRation = turn.of.takeRationed(t, rank)
-	if turn.endRation == nil && !turn.of.reviews.Take(t.ctx, rank) {
+	if turn.endRation == nil && !turn.of.takeReviewTurn(t, rank) {
 		return false
 	}
 	turn.began = time.Now()
 	return true
 }
+
+func (r *Runner) takeReviewTurn(t *task, rank int64) bool {
+	defer r.heldUp.count()()
+	return r.reviews.Take(t.ctx, rank)
+}
+
+// heldUp counts the waits that have lasted over a second, and still go on.
+type heldUp struct{ atomic.Int64 }
+
+func (h *heldUp) count() (end func()) {
+	timer := time.AfterFunc(time.Second, func() { h.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			h.Add(-1)
+		}
+	}
+}
+
+// IsHeldUp reports whether reviews are waiting long for their turns.
+func (r *Runner) IsHeldUp() bool { return r.heldUp.Load() > 0 }
 
 // takeRationed waits for one of those turns, for as long as a task needs that. It returns nil if it has none.
 func (r *Runner) takeRationed(t *task, rank int64) (end func()) {

@@ -33,3 +33,19 @@ func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
 		f.want(slices.Repeat([]life{{provisional, confirmed}}, rules)...)
 	})
 }
+
+func TestARunnerSaysWhileItsReviewsAreHeldUp(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		f.setRules(slices.Repeat([]string{hot}, 12)...)
+		f.cutOff(1, 5, 20)
+		f.runUntil(30)
+		f.runner.placed.Load().rereads.end()
+		f.inject(faults{lag: 900 * time.Millisecond})
+		f.replay(1, 5, 20)
+		for _, s := range []sample.Time{30, 33, 90} {
+			if f.runUntil(s); f.runner.IsHeldUp() != (s == 33) {
+				f.t.Errorf("at %d s, it says %t", s, f.runner.IsHeldUp())
+			}
+		}
+	})
+}
