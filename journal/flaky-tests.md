@@ -66,4 +66,4 @@ The checker had no room for trends, which cross once in ten minutes (84 kB here)
 | `e2e`: small scenarios | Starvation is a fault that their checker is not told of, as above | Not mended |
 
 `TestAShortOutageKeepsTheConnection` passed 40 of 40 runs: its twelve seeds fix which packets are lost. On one seed of the first 300, at least, the farm moves to another machine.
-- **Not explained:** the small `chaos` failed twice at load averages of 150 to 400, when its generators had taken over a minute to start. The silences of the turbine that dies had times that the checker did not expect. It passed on a quiet computer, and on two shared cores. Whether the farm or the checker was wrong is not known.
+- **Not explained:** the small `chaos` failed twice at load averages of 150 to 400, when its generators had taken over a minute to start. The silences of the turbine that dies had times that the checker did not expect. It passed on a quiet computer, and on two shared cores. Whether the farm or the checker was wrong is not known. Two more runs that shared one core were stopped after seven minutes, before any verdict.

@@ -34,20 +34,24 @@ But nearly all tasks will find nothing, and the few seconds that they have not j
 
 Skipping such a task's review was passed over. Its windows would lack the late samples, so a later alert could have a wrong value. With a change of order alone, a wrong peek costs only time.
 
+## Where a backlog's seconds went
+
+`backlog`, seed 8802, was traced with 40 turbines on 12 cores. One late alert's review took 2 ms, and the peek before it 10.2 s. Taking the samples in had about 20 of the edges' 167 processor-seconds, and fetches 53.
+
+| Cause | Change | Test |
+|---|---|---|
+| A switch's late span reaches to the frontier, and was joined with those of its turbine's other kinds. So 6,780 peeks read 62 s each | Spans stay apart if joining would widen one | `TestASwitchsLongSpanListsNoOtherKindForAsLong` |
+| A peek was a whole fetch, and shared the reviews' fifth of a processor | It reads only values, and has no ration | `TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing` |
+| A waiting feed unpacked and kept the backlog behind it. At full size, feeds had 2.7 GB | It forgets that as it comes | `TestAFeedThatWaitsKeepsLittleOfABacklogBehindIt` |
+| A fetch waited for the repairs of all channels, which took seconds | It has its own made at once | `TestARuleWaitsOnlyForItsOwnChannelsRepair` |
+| A task that went first still queued at the log | Its reads overtake those of the last second | `TestHurriedWorkOvertakesOnlyWhatHasWaitedBriefly` |
+| Sifting field entries took 9%, and each edge reported up to 20 times a second | While the farm is behind, those entries are not sifted, and reports are 250 ms apart | None |
+
+The changes were not run apart. At full size on 32 cores, the outage's alerts were then all raised within 10.2 and 9.8 s of the return, in two runs. Only the second was checked, and it had no violation.
+Peeks that each task made for itself were tried, and lost: a hundred rules on one sensor missed their limit after a failover.
+
 ## What is left
 
-`backlog`, seed 8802, with 40 turbines on eight cores, took 35 s to catch up on a minute's outage. 61 alerts were late, and no answer was wrong. The cores were nearly full:
-
-| Work in those 35 s | Share of the edges |
-|---|---:|
-| Fetches for peeks and reviews | 32% |
-| Within all reads, sorting a span again to say which of its times are unverified (`steady.timings`) | 17% |
-| Taking samples in | 17% |
-| The collector | 10% |
-| Reviews' arithmetic | 7% |
-
-Not all of that is needed. The late spans that the ledger listed were 35 s long on average, so each round of peeks read most of the outage again.
-The likely cause is that `keep.AddLate` joins a switch's long span with the short ones of its turbine's other kinds. That was not changed.
-Since that run, quiet reviews wait until the whole farm has caught up, and not only their own turbine. Its effect has not been measured.
+Quiet tasks' reviews follow for about 10 s more. Nearly half of their reading is `steady.timings`, which sorts a span again if only some of it came late.
 
 A rule that tests silence, or is split across turbines, can't be judged by a range, and waits its turn as before.

@@ -14,4 +14,23 @@ The audit also reports the one that waited for the whole outage under promise 12
 Two runs of seed 310 on release 0.4.0 had three overloaded cores. Such alerts were seen 26 and 34 s after the return.
 In the slower, records of a rule across turbines still listed a step as `marker_not_arrived`, open, when the audit ended 72 s after the return. That was not diagnosed, and the other run didn't have it.
 
-**Since tasks that may alert [read their past first](../reading-the-past.md),** seed 310 still had 11 late alerts on eight cores, 9 to 15 s after the return, and the one that waited for the whole outage. So the order of reviews is not the cause, or not the only one. Nine of them read a switch or a gate. Their carries were not profiled.
+**Mended since.** Seed 310 went from 11 late alerts to 4, since the other seven no longer wait for the quorum.
+
+| What waited | Cause | Fix | Test |
+|---|---|---|---|
+| Switches' and gates' alerts | [seed-1000002](seed-1000002.md) | | |
+| The one that was late by the whole outage | Its rule also tests `silent`, so an episode ends only once the sensor is heard, and the last hearing was on edges that were away. A backlog's first fault hid the next | Such a hearing is presumed, for an episode that began later. The alerts are provisional | `TestEachFaultOfABacklogIsShownAndClearsWithoutAQuorum` |
+| Two to four silences' first records, by up to 13 s | They had been held back, and headquarters counted their five minutes from a connection that had replaced another | A pending alert of under 3.5 minutes counts from its own time | `TestASilenceThatWasHeldBackHasItsRecordInTimeOnANewConnection` |
+
+**Left.** Four alerts come 9 to 14 s after the return on eight quiet cores, and 14 to 21 s on a busy computer. The earlier guess that processors were idle was wrong: the two edges that stayed still have every task, and both their threads are full.
+
+| Work on those two, of 37 processor-seconds | |
+|---|---:|
+| Reading the log for each other, mostly switches' signs of life over the whole outage, a dozen times for each | 7.6 |
+| Snapshots of the outage's alerts | 7.1 |
+| The collector | 5.3 |
+| Repairs, mostly carries | 3.2 |
+| Tasks' own fetches | 2.0 |
+
+So much of it is not needed, or not yet. One late alert's review worked for 0.1 s, after a wait of 10.6 s behind shorter ones.
+Three changes of order made no clear difference: repairs on demand, a head start for tasks that had lacked input, and resting snapshots' work. Not tried: reading a lane's signs once, and keeping what was judged during the outage.

@@ -31,3 +31,6 @@ Looks at field gateways' clocks took 4.5, starting feeds 2.0, and tasks' reads 2
 On [separate 2-core machines](../fleet.md), field gateways that kept their samples through a cut of 20 s took 165 and 173 s to catch up. Alerts in that backlog waited for up to 132 s.
 
 **Since tasks that may alert [read their past first](../reading-the-past.md),** seed 7712 had no late alert, in one run on eight cores. The full-size scenario was not repeated.
+
+With [later changes](../reading-the-past.md#where-a-backlogs-seconds-went), seed 9341 was traced once at full size, on 32 cores. The 50 alerts that were due at the return were raised 2.4 to 2.8 s after the edges started.
+The run was stopped before its check, so when they were shown, and whether the storm's last alerts were in time, is not known. Those 5 s took 78 of the edges' 100 processor-seconds, and reads for other edges had the largest share, 17%. The cut on 2-core machines was not repeated.

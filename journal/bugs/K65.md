@@ -21,6 +21,7 @@ So it helps where an edge has a processor to spare, and may hurt where it has no
 
 **Test.** `TestNoWorkWaitsForPatientWork` in `internal/base/turns`.
 
-**Left.** The limit is still missed. Reviews go two at a time, those with least to read first, so a long backlog's wait behind hundreds of short ones. One other alert of that run came 3.5 s late, just after the gateway's return.
+**The rest** was peeks that waited for the reviews' ration, and reads that queued behind those of quiet tasks: see [the order of work](../reading-the-past.md#where-a-backlogs-seconds-went), which names the tests.
+Snapshots' work also rests while a review has waited for over a second (`TestARunnerSaysWhileItsReviewsAreHeldUp`), so records can come later after a failover.
 
-**Since tasks that may alert [read their past first](../reading-the-past.md),** one run of seed 9321 was begun. The edges filled its eight cores, and it was stopped before its check.
+Seed 9321 then had no violation, in one full-size run on 24 cores. The backlog was judged 3.8 s after its gateway's return, which was 13 s after a blackout. On 12 full cores, just to take it in took 10 s.

@@ -32,4 +32,9 @@ The squeezed run was not repeated.
 
 **Left.** The lateness, which [backlogs](../backlogs.md#what-is-left) has, and that 0.8% of the link. A new connection to headquarters knows of no earlier seam ([failover-seam](failover-seam.md)). And a gap waits only 30 s for the ledger to list its seam.
 
-**Since tasks that may alert [read their past first](../reading-the-past.md),** seed 8802 had 61 late alerts with 40 turbines on eight cores, and no other violation. That entry has the profile, and two kinds of needless work that are left in it.
+**The lateness** had [six causes](../reading-the-past.md#where-a-backlogs-seconds-went). With those mended, the full-size run had no violation on 32 cores.
+
+**Open: too few processors.** With the generators and all ten edges on 12 cores, 52 Sparkplug gateways had not caught up after three minutes. Each one's ping lay behind megabytes in its own socket, so it left after 5 s, and sent its backlog again.
+Those resends made the work: of 430 processor-seconds, dating them under the lanes' locks took 73, sifting 49 and carries 37. With the first three changes, gateways still left 541 times in 75 s. That run was not repeated with all six.
+
+A wrong guess was that TCP stalled on the edge's small buffer. A plain socket with that buffer moved 6 MB/s or more.

@@ -5,6 +5,10 @@
 **How it shows.** Disks take 200 ms to sync. One edge is retired, and another loses its power 0.35 s after that takes effect. A switch's gateway then sends 70 s of backlog.
 Its alert is right, but is shown 3.5 s after its limit, and 1.4 s after that edge's return. It did so at each of three commits.
 
-**Cause.** Not traced. The times suggest that the rule waits for the switch's earlier value, which only those two edges had.
+**Cause.** The two edges may have had other changes of that time, so a read made a hole of it. That dropped the backlog's own changes too, though they were in reach.
 
-**Test.** The seed is an expected failure. CI still plays it, and fails on anything but lateness.
+**Fix.** Rules get the reported changes in such a hole, and no restated value. Their alerts are provisional. Records are as before.
+
+**Cost.** Such an alert may be withdrawn when the edges return.
+
+**Test.** `TestRulesGetAChangeThatIsInReachThoughOthersMayNotBe` in `internal/edge/source`, and the seed.
