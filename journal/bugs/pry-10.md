@@ -11,3 +11,5 @@
 **Test.** `TestAnHeirThatChangesAtOnceHasItsValueUpToThat`.
 
 **What failed.** The first version of this fix did nothing, and the script passed by chance. Its test passed without the fix too, which is how that showed.
+
+**Open.** In six runs of fifteen, each record still lacks 0.1 s at the import. Handing on the signs of life from just after it changed nothing. `known/cases/wire/change_after_import_leaves_hole.py` shows it.
