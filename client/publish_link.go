@@ -204,7 +204,17 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		}
 		return 0
 	}
-	for searching, homing := false, false; ; {
+	var searching, homing, choosy bool
+	stopSearch := func() {}
+	search := func(ctx context.Context, stop context.CancelFunc, candidates []string, onlyHealthy bool) {
+		searching, choosy, stopSearch = true, onlyHealthy, stop
+		helpers.Go(func() {
+			defer stop()
+			e, _ := l.search(ctx, candidates, onlyHealthy)
+			found <- e
+		})
+	}
+	for {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -241,20 +251,21 @@ func (s *edgeSession) watch(ctx context.Context, failed <-chan error) (*edgeConn
 		if ticks%pingTicks == 0 {
 			s.askTime()
 		}
-		if why := trouble(); why != nil && !searching && ticks >= nextSearch {
-			searching, homing = true, false
-			helpers.Go(func() {
-				e, _ := l.search(ctx, l.others(s.addr), !errors.Is(why, errEdgeSilent))
-				found <- e
-			})
-		} else if !searching && ticks%homesickTicks == 0 && s.addr != l.order[0] {
-			searching, homing = true, true
-			helpers.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, settleFor)
-				defer cancel()
-				e, _ := l.search(ctx, l.order[:1], true)
-				found <- e
-			})
+		why := trouble()
+		isSilent := errors.Is(why, errEdgeSilent)
+		wasTooChoosy := isSilent && choosy // Any edge is better than a silent one.
+		switch {
+		case searching && wasTooChoosy:
+			stopSearch()
+		case searching:
+		case wasTooChoosy || why != nil && ticks >= nextSearch:
+			ctx, stop := context.WithCancel(ctx)
+			homing = false
+			search(ctx, stop, l.others(s.addr), !isSilent)
+		case ticks%homesickTicks == 0 && s.addr != l.order[0]:
+			ctx, stop := context.WithTimeout(ctx, settleFor)
+			homing = true
+			search(ctx, stop, l.order[:1], true)
 		}
 	}
 }

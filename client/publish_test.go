@@ -111,6 +111,26 @@ func TestPublisherLeavesAFailedEdgeWithinASecond(t *testing.T) {
 	}
 }
 
+// The freeze comes before, during and after a search for a healthy edge.
+func TestPublisherLeavesAFrozenEdgeAsSoonWhenNoneIsHealthy(t *testing.T) {
+	for unhealthyFor := tenth; unhealthyFor <= 18*tenth; unhealthyFor += tenth {
+		withProbe(t, PublishOptions{}, func(p *probe) {
+			p.send(time.Second)
+			first := p.Status().Edge
+			for _, edge := range p.site.Edges {
+				edge.Unhealthy.Store(true)
+			}
+			p.send(unhealthyFor)
+			p.site.Hosts[first].Pause(true)
+			p.send(time.Second)
+			if now := p.Status().Edge; now == first || now == "" {
+				p.Fatalf("it is on %q, a second after %s froze with no healthy edge for %v", now, first, unhealthyFor)
+			}
+			p.expectAll(0)
+		})
+	}
+}
+
 func TestPublisherStaysWhenEveryEdgeIsUnhealthy(t *testing.T) {
 	withProbe(t, PublishOptions{}, func(p *probe) {
 		p.site.HoldAcks(true)
