@@ -14,6 +14,6 @@
 
 **Wrong guess.** The spans looked like remnants of holes that a review had not cleared. A trace showed that they were doubts.
 
-**Not done.** The doubt ends only when it has run out, so those alerts are still provisional for up to a minute, as the manual allows. To end it sooner would change when snapshots take their samples.
+The doubt at first ended only when it had run out: see [seed-71310405](seed-71310405.md).
 
 In one of the 14 seeds a doubt stays, rightly: that clock is 2 s slow, and has never been on time at its new edge.

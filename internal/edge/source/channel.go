@@ -41,6 +41,7 @@ type channel struct {
 	idleUntil sample.Time
 	watch     *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
 	watched   sample.Time       // The last arrival that a watch has had.
+	onTime    sample.Span       // In which its sources have been seen on time, since the ledger's last wait for them.
 	early     series.EarlySpans // Of the entries that the feed has yet to pass.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time

@@ -9,9 +9,12 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// No watch ends a wait that has run out, as one does whose edge has lost the lane. Alerts name it as input that they lack.
+// No watch ends a wait that has run out, or whose edge has lost the lane. Snapshots wait for it, and alerts name it as input that they lack.
 
-// endLeftOver ends those whose sources have since got beyond them, each after a last look. It needs the lane's lock.
+// provedAfter is well over how long a source must be on time, for a look to date all that it had sent before.
+const provedAfter = 15 * sample.Second
+
+// endLeftOver ends those whose sources have since got beyond them or shown their times, each after a last look. It needs the lane's lock.
 func (l *lane) endLeftOver(undated []state.Undated, now sample.Time) {
 	m, lookedAt := &l.dates, l.waits.lookedAt
 	l.waits.lookedAt = nil
@@ -36,5 +39,16 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	}
 	_, hasChanged := l.waits.unreported[records.Skip{Group: u.Group, Span: u.Hole}]
 	c := l.channel(u.Group.Kind)
-	return !hasChanged && c != nil && c.reached > u.Until && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
+	return !hasChanged && c != nil && (c.hasProved(u) || c.reached > u.Until) && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
+}
+
+// hasProved follows the sources of a wait, and reports whether they have since been on time for long enough.
+func (c *channel) hasProved(u *state.Undated) bool {
+	if c.onTime.To = 0; c.watch != nil {
+		c.onTime.To = c.watch.OnTimeThrough()
+	}
+	if min(c.onTime.From, c.onTime.To) <= u.Arrived {
+		c.onTime.From = c.onTime.To
+	}
+	return c.onTime.Len() >= provedAfter
 }
