@@ -1,7 +1,11 @@
-# seed-71310051: a span is unjudged though the budget has room
+# seed-71310051: a farm that listened says that it has not judged silences
 
-**Found by** a sweep of the simulation.
+**Found by** a sweep of the simulation. The check was wrong.
 
-**How it shows.** A farm has a blackout, an old disk, a full disk, a frozen edge and a mute one, all overlapping. A rule with `silent` then lists 89 s as unjudged. That farm's clocks are right.
+**How it showed.** For 7 s one of three edges was frozen, and a second had a full disk. The third heard the gateways, and then lost its disk. A blackout followed. The coverage had those 7 s as `unjudged`.
 
-**Open.** It has not been traced, so the check may also be at fault.
+**Two worlds.** The ledger stood still, and no diary of that time was left. So the farm's disks are as if the blackout had begun 7 s sooner, and `unjudged` is true in both.
+
+**Fix.** `halfAway` also counts a time in which half of the edges could not write, and none has kept a diary. Such a span still excuses no missed alert.
+
+**Test.** The seed, and `TestChecksBoundDeclaredSpans` for the bounds.

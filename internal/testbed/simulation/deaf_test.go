@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -44,20 +46,49 @@ func (a *audit) listensAgain(farm int, back sample.Time) sample.Time {
 }
 
 // halfAway returns when half of a farm's first edges, or more, can't be shown to run.
+// That is also when the ledger could not move, and no edge's diary has lasted.
 func (r *run) halfAway(farm int) sample.Spans {
+	stopped := func(f fault) sample.Span {
+		if f.is(blackout, kill, powerOff, wipe, oldDisk, pause, stutter) {
+			return r.spanOfFault(f)
+		}
+		return sample.Span{}
+	}
+	unrecorded := func(f fault) sample.Span {
+		endsIt := func(stop fault) bool {
+			isIts := stop.kind == blackout || stop.machine == f.machine && stop.is(kill, powerOff, wipe, oldDisk)
+			return stop.farm == farm && isIts && r.spanOfFault(f).Has(r.origin+stop.at)
+		}
+		if f.kind == fullDisk && slices.ContainsFunc(r.faults, endsIt) {
+			return r.spanOfFault(f)
+		}
+		return stopped(f)
+	}
+	forgotten := func(f fault) sample.Span {
+		if f.is(wipe, oldDisk) {
+			return sample.Span{To: r.spanOfFault(f).To}
+		}
+		return unrecorded(f)
+	}
+	half := (r.edges + 1) / 2
+	still := r.sharedBy(half, farm, unrecorded)
+	return r.sharedBy(half, farm, stopped).Union(still.Minus(still.Minus(r.sharedBy(r.edges, farm, forgotten))))
+}
+
+// sharedBy returns the times that faults give to at least so many of a farm's first edges.
+func (r *run) sharedBy(edges, farm int, timeOf func(fault) sample.Span) sample.Spans {
 	atLeast := make([]sample.Spans, r.edges+1)
 	atLeast[0] = sample.Spans{{To: sample.Forever}}
 	for machine := 1; machine <= r.edges; machine++ {
-		var away sample.Spans
+		var its sample.Spans
 		for _, f := range r.faults {
-			isAway := f.kind == blackout || f.is(kill, powerOff, wipe, oldDisk, pause, stutter) && (f.machine == machine || f.machine == 0)
-			if f.farm == farm && isAway {
-				away = away.Add(r.spanOfFault(f))
+			if f.farm == farm && (f.kind == blackout || f.machine == machine || f.machine == 0) {
+				its = its.Add(timeOf(f))
 			}
 		}
 		for n := machine; n > 0; n-- {
-			atLeast[n] = atLeast[n].Union(away.Minus(away.Minus(atLeast[n-1])))
+			atLeast[n] = atLeast[n].Union(its.Minus(its.Minus(atLeast[n-1])))
 		}
 	}
-	return atLeast[(r.edges+1)/2]
+	return atLeast[edges]
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -50,7 +51,8 @@ func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) str
 	case "digest_mismatch":
 		return unless(had(suppressMarkers) || a.traffic.harm != nil, "nothing had harmed a piece or its markers")
 	case "marker_not_arrived":
-		return unless(had(suppressMarkers) || stream.Step > 0 && len(faults) > 0, "nothing had held up a marker")
+		awaitsNewSeal := m.Open && strings.HasPrefix(m.Detail, "Input has come late") && a.hadLateInput(p)
+		return unless(had(suppressMarkers) || stream.Step > 0 && (len(faults) > 0 || awaitsNewSeal), "nothing had held up a marker")
 	case "seal_mismatch":
 		return unless(m.Open && lacksCause(p, m, true) && (len(faults) > 0 || a.hadLateInput(p)), "no samples that it lists could have been on their way")
 	case "value_mismatch":
