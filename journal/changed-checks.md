@@ -59,4 +59,32 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 
 The checks of `without` and of the time to headquarters run only under the seeds command. In `go test` the order of goroutines is left to chance, so a rare failure there could not be played again.
 
-The changes of this last table, and the argument of `frozen-taker`, have had no second reader.
+The changes of this last table have had no second reader.
+
+## From 76032ac1 to 8eec6509
+
+Another reader, who wrote none of these, judged them by reading alone. `docs/promises.md` is unchanged. The stand-in gateways' new ways of sending were not read.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `steppedInto`, `isListedOutOfStep`, a slow clock's extra 100 s | Deleted | Stricter. Row 4 above is mended, and seed 71850548 is an expected failure |
+| Expected failures in `influx`, `hq` and the simulation | Deleted | Their bugs are mended, and have ordinary tests |
+| `lost_disks_test.go`, `takeCoverage` | A lost disk's time need not be `unjudged` | As strict. Every such span is still bounded, and excuses no missed alert |
+| `checkHoles` | Passes exchanged twins with no declared overlap | **Looser,** and as strict as promise 6: it wants one sample for each time, and a mark on each that is misdated |
+| `ontrends/random_test.go`, `TestAnAlertNamesTheRowsThatItLacked` | Follow a change to the language | Still exact, but changed along with the engine |
+| `wantLimitKept` | Machines race for the last place, and not for all 20 | The same limit, with less load |
+
+| Argument | Verdict |
+|---|---|
+| [frozen-taker](bugs/frozen-taker.md) | Holds. Its test plays only the world with a fault |
+| [wire-12](bugs/wire-12.md) | Holds. A restart within a node's first few numbers can pass for a resend, and then has no mark |
+| [wrench-2](bugs/wrench-2.md), [office-20](bugs/office-20.md), [clock-11](bugs/clock-11.md), [seed-71850548](bugs/seed-71850548.md) | Hold, and one test plays both worlds of each |
+| [caveat-50](bugs/caveat-50.md) | Holds, but was **listed too narrowly:** another order of the resends is enough. Put right |
+| [cable-7](bugs/cable-7.md) | **Its second world was wrong,** since `bdSeq` shows a broker's restart. It holds with a full queue. Put right |
+| [cable-4](bugs/cable-4.md) | Holds, but an acknowledged sample is dropped in one world, which was **not listed.** It now is |
+| [spanner-3](bugs/spanner-3.md) | Holds, but a silence is missed in one world, which was **not listed.** It now is |
+| [caveat-2](bugs/caveat-2.md) | Holds until the dialect shows, and is now listed. **It does not hold for zeros that are then over an hour old:** the input tells, and the refutation could reach as far as the logs |
+
+Three new durations decide an answer: that hour, the length of a bridge's opening in cable-4, and the 3 s of spanner-3.
+
+That reader loosened two checks, for [seed-71310051](bugs/seed-71310051.md) and [seed-71310145](bugs/seed-71310145.md), and moved seed 213050 to [K1](bugs/K1.md). Those changes have had no second reader.
