@@ -17,4 +17,31 @@ Sensors that all repeat just under 2.5 times a second (K44) are such an overload
 **On the link,** starved edges also send more [padding](../flaky-tests.md#padding-on-starved-machines). Each has its own budget, so a farm whose lead keeps moving could exceed the test bed's allowance of bytes.
 That has not been seen since there is a budget. Padding repeats no sample, which is what promise 9 forbids, so it has no expected failure.
 
-**One more loop that fed itself** is mended in [behind-1](behind-1.md). `storm` on three cores was not repeated.
+**One more loop that fed itself** is mended in [behind-1](behind-1.md).
+
+## A starved farm, traced
+
+Each is one run. `storm`, seed 9312, with the whole test bed on three cores, showed its alerts within 1.35 s at the farm and 1.9 s at HQ. All were found within about 0.4 s of the storm's start, and every picture was complete.
+
+Then ten edges and the generator of 60 turbines had about one core between them for 25 minutes, with a storm and 60 lone alerts in the first four. That core was never idle when looked at.
+
+| | What was seen |
+|---|---|
+| Alerts | 4,080 came, as many as were due. The storm's took up to 16 s, and lone ones up to 181 s |
+| Memory | No edge took over 404 MB in the first 15 minutes |
+| Records | After ten minutes, 9 were complete and 4,060 partial |
+| Health | "The farm is up to 778 s behind what the gateways of 60 turbines are sending" |
+| With 12 cores again | One turbine was still behind after 20 s, and gained about 20 s a second. The largest edge took 730 MiB. The run ended before that one had caught up |
+
+| Work, while it was behind | Share of the edges |
+|---|--:|
+| The collector | 13% |
+| Taking samples into logs and feeds | 9% |
+| Tasks' fetches, nearly all for reviews | 8% |
+| Tasks | 6% |
+| Pulls for snapshots | 5% |
+| Answering the test bed's questions about health | 3% |
+
+**A wrong guess.** That pulls pile up, since an edge goes on with one after its caller has given up. The number of goroutines stayed level.
+
+**Left.** The ledger went through 17 terms in four minutes, and each new leader connects to HQ afresh. What that costs was not measured. Nor was a long step's effect on other rules after a failover.

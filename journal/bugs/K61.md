@@ -27,3 +27,18 @@ The cores were idle 62% of the whole run.
 **Left.** Each edge and headquarters still keep a record for each alert, so the storm's own last alerts are late.
 
 On [separate machines](../fleet.md), three farms had storms of 6,030 at once. Of one farm's alerts, 1,395 then took 1.3 to 1.43 s to reach HQ. That may have another cause.
+
+## A profile
+
+`flood`, shortened to 24 s, ran once at full size with the whole test bed on 12 cores. No answer was wrong. The storm took up to 2.4 s at the farm and 4.4 s to HQ, and a lone alert 1.4 and 2.5 s.
+Detectors had found 99% of the storm within 0.4 s of its start, so the rest is the ledger, the feeds and HQ's store. These are the CPU-seconds of the 5 s around it:
+
+| Ten edges | 24.1 | Headquarters | 14.5 |
+|---|--:|---|--:|
+| Applying the ledger's entries | 4.9 | The 500 readers' lists | 3.6 |
+| The collector | 4.9 | The collector | 2.7 |
+| Recording and compressing for snapshots | 4.2 | Making rows | 2.5 |
+| Taking samples in | 1.8 | Applying them | 1.2 |
+| Tasks | 1.2 | The feed | 0.5 |
+
+That does not show the cores full of needed work: snapshots' share could wait, and 5 s is too coarse to say how much of it came before the last alert. Their pause is a fixed 2 s, which this storm outlasts. Nothing was changed.
