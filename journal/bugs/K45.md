@@ -42,6 +42,9 @@ Then ten edges and the generator of 60 turbines had about one core between them 
 | Pulls for snapshots | 5% |
 | Answering the test bed's questions about health | 3% |
 
+**Its check failed,** and not only for lateness and partial records. It also reported acknowledged samples as missing (promise 10), and confirmed alerts whose samples were not kept (promise 8).
+It began while the farm was over ten minutes behind, and went on while that caught up, so it may have compared different moments. That is not diagnosed: this run does not show that a starved farm stays right.
+
 **A wrong guess.** That pulls pile up, since an edge goes on with one after its caller has given up. The number of goroutines stayed level.
 
 **Left.** The ledger went through 17 terms in four minutes, and each new leader connects to HQ afresh. What that costs was not measured. Nor was a long step's effect on other rules after a failover.

@@ -41,6 +41,6 @@ One turbine a storm loses its time before the detector. After the freeze and the
 The others lose theirs between the detector and the feed. The edges used 6.4 cores on average, of which tasks' fetches took 17%.
 
 A second run had logs in the source stages and tasks, and feeds whose reads go first. Its slowest tasks found their alerts after 0.6 and 0.9 s, but for one turbine's two, at 7 and 23 s.
-Those may be a new owner finding known alerts again. The run was stopped before its check, so that is not proved.
+Both came in catch-ups of under 0.4 s, so they may be a new owner finding known alerts again. The run was stopped before its check, so that is not proved.
 
 **Not tried.** The old owner could go on judging until the new one has caught up. And a catch-up that is under way never looks at its pushes again (`seemsQuiet`), so it gets no head start when a storm begins meanwhile.
