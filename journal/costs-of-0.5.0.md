@@ -21,3 +21,18 @@ In 0.4.0's first run of those, the cores together waited 112 s for the host's. I
 Only adding the rules in `single` is clearly slower. That was not traced. Each bug's file has the costs that these runs don't show.
 
 A first try stopped `single` and `site` after 250 s, before they had given any figure.
+
+## Costs of the later fixes
+
+These follow from the design, and were not measured.
+
+| Fix | Cost |
+|---|---|
+| [K58](bugs/K58.md), [backlog-5](bugs/backlog-5.md) | Snapshots' work rests while a review has waited over 1 s, so records can come later after a failover. While a farm is behind, late samples are listed up to 0.2 s later |
+| [seed-71650030](bugs/seed-71650030.md) | A corrected sample that is its gateway's last before an outage revises a complete record only when that gateway returns, or after 10 minutes |
+| [seed-93000813](bugs/seed-93000813.md) | A backlog of over 10 minutes that is read at the clock's pace can raise provisional alerts that are then withdrawn |
+| [crack-5](bugs/crack-5.md) | A window that crosses an import is read under both of a sensor's ids |
+| [crack-7](bugs/crack-7.md) | After a restore, PagerDuty gets one request for each alert since the backup |
+| [cable-7](bugs/cable-7.md) | One more small log entry for each write of a bridged Sparkplug node with switches |
+| [glass-1](bugs/glass-1.md) | A rule on trends keeps its merge's input in memory while it is judged |
+| [screen-28](bugs/screen-28.md) | Asking for a turbine's sensors reads up to 4 million more samples if some have stopped |

@@ -6,7 +6,7 @@ Right: that time's alerts come within 11 s of the return; 35 s are allowed here,
 import os, sys
 is_control = "control" in sys.argv
 sys.argv[1:] = "8 length=120 turbines=70 rules=8 storm=0.3 long=0 meter=1".split()
-from trace_rig import *
+from tally_rig import *
 import copy, pickle
 seed = int(sys.argv[1])
 o = dict(edges="3", hq="1", turbines="5", rules="40", length="240", storm="0", jitter="0", links="", settings="", long="1", draw="edge,edge,edge,quorum,blackout,link,backlog,imports,renames")
