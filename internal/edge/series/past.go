@@ -49,13 +49,15 @@ func selves(shape Shape) Heirs {
 }
 
 // Fill takes a stretch of the kind, and each forerunner's of the part that lies before the import.
-// Those count, except where they lack something and the kind lacks nothing.
+// Those count, except where they lack something and a periodic kind lacks nothing. An inherited value knows nothing of its earlier gaps.
 func (s *Succession) Fill(own *Stretch, shape Shape, past []Stretch) Stretch {
 	var shares []share
 	taken := sample.Spans{}.Add(own.Span.Clip(s.Past()))
 	for i := range past {
 		shares = append(shares, share{&past[i], s.From[i].Heirs})
-		taken = taken.Minus(past[i].holed(true).Minus(own.holed(true)))
+		if !shape.OnChange {
+			taken = taken.Minus(past[i].holed(true).Minus(own.holed(true)))
+		}
 	}
 	if newcomers := s.Newcomers(shape); len(newcomers) > 0 {
 		shares = append(shares, share{own, newcomers})

@@ -152,4 +152,4 @@ until(at + 55)
 old = [a for a in c.alerts() if ts(a["time"]) < at]
 late, open_ = max(ts(a["raised"]) - at for a in old), sum(a["standing"] == "provisional" for a in old)
 ok = late < 35 and not open_
-finish(ok, "wrong: " * (not ok) + "the last of %d alerts came %.0f s after the return, and %d are provisional after 55 s" % (len(old), late, open_))
+finish(ok, "the last of %d alerts came %.0f s after the return, and %d are provisional after 55 s" % (len(old), late, open_))
