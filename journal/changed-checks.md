@@ -87,6 +87,6 @@ Another reader, who wrote none of these, judged them by reading alone. `docs/pro
 
 Three new durations decide an answer: that hour, the length of a bridge's opening in cable-4, and the 3 s of spanner-3.
 
-That reader loosened two checks, for [seed-71310051](bugs/seed-71310051.md) and [seed-71310145](bugs/seed-71310145.md), and moved seed 213050 to [K1](bugs/K1.md). Those changes have had no second reader.
+That reader loosened two checks, for [seed-71310051](bugs/seed-71310051.md) and [seed-71310145](bugs/seed-71310145.md), and moved seed 213050 to [K1](bugs/K1.md).
 
 `halfAway` and the open `marker_not_arrived` were read by someone who had not changed them. Each passes more than it did, and only answers that are true: time that no diary outlasted, and a seal that late input has outdated.
