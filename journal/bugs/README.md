@@ -6,35 +6,31 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [crack-5](crack-5.md) | an import that is undone forgets a steady switch | Open |
+| [pry-12](pry-12.md) | a short freeze of a bridge's edge makes Sparkplug switches unknown | Open |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Open |
-| [seed-93000813](seed-93000813.md) | a reboot's gap was listed as `not_dated` | Open |
-| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Open |
-| [seed-93000743](seed-93000743.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Open |
-| [seed-71650030](seed-71650030.md) | a clock that was put right kept part of its offset for good | Open |
-| [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
-| [K65](K65.md) | a gateway's backlog is judged late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Open |
-| [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | Open |
-| [caveat-32](caveat-32.md) | Replacing a dead edge lists all its time away as unjudged, though the others judged it | Open |
-| [caveat-33](caveat-33.md) | `wipe` needs `--lose-data` even after a clean retirement, so that flag guards nothing | Open |
-| [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
-| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
+| [seed-71310995](seed-71310995.md) | a partial record restates a switch's old value | Open |
+| [seed-71310268](seed-71310268.md) | a gateway that is always behind has samples moved from before its step | Open |
+| [pry-3](pry-3.md) | a retained start-up message undoes later values at a bridge's move | Open |
+| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
+| [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
+| [pry-silence](pry-silence.md) | a new id starts a sensor's silence afresh | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
-| [left-613](left-613.md) | refused or hung messages hold up a receiver's others | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
-| [seed-1000002](seed-1000002.md) | a switch's backlog alerts late while an edge is away, just after another was retired | Open |
-| [seed-71850166](seed-71850166.md) | a switch is unsure though its gateway has only moved | Open |
-| [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | Open |
-| [crack-7](crack-7.md) | After a restore, a pager's incident that was opened since the backup is never resolved | Open |
-| [seed-71400226](seed-71400226.md) | samples that are moved, and moved back, cross the link twice | Open |
-| [seed-71990102](seed-71990102.md) | alerts are seconds late in two stories with wrong clocks | Open |
+| [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
+| [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
+| [glass-3](glass-3.md) | the grid report said "Dips 0" of the sag that raised its alert | Open |
+| [starved-rebirth](starved-rebirth.md) | a Sparkplug switch has a needless gap while its edge is starved | Open |
+| [pry-10](pry-10.md) | a switch that changes just after an import has a hole up to that | Open |
+| [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
+| [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Open |
+| [shelf-forgotten](shelf-forgotten.md) | at its farm, a cleared alert stops being `shelved` | Open |
+| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
@@ -45,6 +41,67 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | No fix is possible |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | No fix is possible |
+| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | No fix is possible |
+| [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | No fix is possible |
+| [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | No fix is possible |
+| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | No fix is possible |
+| [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
+| [clock-11](clock-11.md) | alerts wait after a field clock's step back | No fix is possible |
+| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
+| [cable-4](cable-4.md) | a bridge's retained values are taken as new samples at each move | No fix is possible |
+| [spanner-3](spanner-3.md) | a new token stops the rules that a gateway's steady switches gate | No fix is possible |
+| [cable-1](cable-1.md) | a Go gateway restates a switch's old value after an import | Mended |
+| [cable-2](cable-2.md) | a steady OPC UA value that was bad for a second is never asked for again | Mended |
+| [cable-3](cable-3.md) | a batch backlog is dropped after an import | Mended |
+| [cable-5](cable-5.md) | a QoS 2 change that is read on waking outranks later ones | Mended |
+| [cable-6](cable-6.md) | a new OPC UA session invents a sample of a sensor with a slower clock | Mended |
+| [cable-8](cable-8.md) | one gateway's end blinds a switch that another has reported | Mended |
+| [cable-9](cable-9.md) | a window that crosses an import lacks a steady switch with a new id | Mended |
+| [glass-1](glass-1.md) | a rule on trends took a dead probe for a change | Mended |
+| [glass-2](glass-2.md) | on trends, a period with two producing states didn't count as producing | Mended |
+| [glass-4](glass-4.md) | untrue figures in the grid report | Mended |
+| [glass-5](glass-5.md) | a rule on trends raised and cleared behind a closed gate | Mended |
+| [glass-6](glass-6.md) | `trends import` stored values that their file marked bad | Mended |
+| [glass-7](glass-7.md) | small untrue answers | Mended |
+| [glass-8](glass-8.md) | on trends, one stopped turbine blinded a farm's count, and a direction lost its turns | Mended |
+| [glass-9](glass-9.md) | a new id for a gate's sensor cost a first fault its alert | Mended |
+| [pry-1](pry-1.md) | another device's quality withdraws true alerts | Mended |
+| [pry-11](pry-11.md) | an admin's 0 for a historian lost its switches | Mended |
+| [pry-13](pry-13.md) | undoing an import leaves a hole of an instant in each switch | Mended |
+| [pry-2](pry-2.md) | a rebooted gateway's start-up message is dropped | Mended |
+| [pry-4](pry-4.md) | bad zeros outlast an import | Mended |
+| [pry-6](pry-6.md) | an import that is undone exhausts the edges' memory | Mended |
+| [pry-7](pry-7.md) | a restore revived a token whose revocation had reached a farm with no quorum | Mended |
+| [pry-8](pry-8.md) | an offset of 0 for a mended clock withdrew true alerts | Mended |
+| [pry-9](pry-9.md) | a batch gateway loses samples at its second import | Mended |
+| [pry-gap](pry-gap.md) | an inherited value fills a gap in its past, and raises a false alert | Mended |
+| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended in part |
+| [seed-71310051](seed-71310051.md) | a farm that listened says that it has not judged silences | Mended |
+| [seed-71310136](seed-71310136.md) | with no healthy edge, the Go client stays 4 s on a frozen one | Mended |
+| [seed-71310145](seed-71310145.md) | `marker_not_arrived` with no fault | Mended |
+| [seed-71310405](seed-71310405.md) | snapshots wait out a doubt that no edge follows | Mended |
+| [seed-71310651](seed-71310651.md) | an active alert named a hole that a backlog had filled | Mended |
+| [seed-71310854](seed-71310854.md) | a fast clock stayed in doubt for ten minutes | Mended |
+| [spanner-1](spanner-1.md) | the retired one of two HQ machines accepted revoked tokens | Mended |
+| [spanner-2](spanner-2.md) | a restore brought back ended sessions and used sign-in links | Mended |
+| [spanner-4](spanner-4.md) | after `drop-ledger`, an open record of a rule with a step stayed partial | Mended |
+| [spanner-5](spanner-5.md) | after a restore, records came back without the sensors by which a set had grown | Mended |
+| [spanner-6](spanner-6.md) | a farm whose link was up went on accepting a revoked token | Mended |
+| [crack-5](crack-5.md) | an import that is undone forgets a steady switch | Mended |
+| [seed-93000813](seed-93000813.md) | a reboot's gap was listed as `not_dated` | Mended |
+| [clock-drawn](clock-drawn.md) | one drawn gateway in a thousand was misdated | Mended |
+| [seed-93000743](seed-93000743.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Mended |
+| [seed-71650030](seed-71650030.md) | a clock that was put right kept part of its offset for good | Mended |
+| [handover-blink](handover-blink.md) | a switch is unknown for a moment, with nothing lost | Mended |
+| [K65](K65.md) | a gateway's backlog is judged late | Mended |
+| [caveat-32](caveat-32.md) | Replacing a dead edge lists all its time away as unjudged, though the others judged it | Mended |
+| [caveat-33](caveat-33.md) | `wipe` needs `--lose-data` even after a clean retirement, so that flag guards nothing | Mended |
+| [left-613](left-613.md) | refused or hung messages hold up a receiver's others | Mended |
+| [seed-1000002](seed-1000002.md) | a switch's backlog alerts late while an edge is away, just after another was retired | Mended |
+| [seed-71850166](seed-71850166.md) | a switch is unsure though its gateway has only moved | Mended |
+| [crack-7](crack-7.md) | After a restore, a pager's incident that was opened since the backup is never resolved | Mended |
+| [seed-71400226](seed-71400226.md) | samples that are moved, and moved back, cross the link twice | Mended |
+| [seed-71990102](seed-71990102.md) | alerts are seconds late in two stories with wrong clocks | Mended |
 | [stop-panic](stop-panic.md) | an edge could panic as it stopped | Mended |
 | [bare-read](bare-read.md) | a test of bare reads failed 9 of 100 runs | Mended |
 | [crack-1](crack-1.md) | one Sparkplug message out of order stops a node's alerting | Mended |
@@ -130,7 +187,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [inlet-10](inlet-10.md) | a will with a time raises its alert at the connection's start, and none at the death | Mended |
 | [caveat-10](caveat-10.md) | Two field clocks that differ can hide a gated alert, unmarked | Mended |
 | [trace-10](trace-10.md) | Coverage says that no data arrives from a turbine with a slow clock | Mended |
-| [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | Mended |
 | [seed-71850479](seed-71850479.md) | part of a backlog follows a later step of its clock | Mended |
 | [seed-71990043](seed-71990043.md) | Samples near a clock's step are misdated, or their two runs aren't declared | Mended |
 | [seed-71850334](seed-71850334.md) | records don't wait for a step back that only a parted edge sees | Mended |
@@ -165,7 +221,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [chore-6](chore-6.md) | a dead edge that was retired and revoked sent false alerts when it booted | Mended in part |
 | [chore-7](chore-7.md) | After a restore, an edge that was replaced since the backup shows as revoked, and can be replaced with no check | Mended |
 | [chore-8](chore-8.md) | a rename by `rules apply --prune` left the rule's webhook quiet | Mended |
-| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Mended |
 | [wire-13](wire-13.md) | a new QoS 2 change is taken for a resend of an old one, and lost | Mended |
 | [wire-14](wire-14.md) | removing a component's last sensor stops a Go gateway's other components | Mended |
 | [wire-15](wire-15.md) | An export for one maker has other farms' models and power curves | Mended |
@@ -178,7 +233,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [faded-link](faded-link.md) | a small record takes over 2 s on a faded link | Mended |
 | [office-19](office-19.md) | an account that was limited to a farm during headquarters' upgrade was spoilt | Mended |
 | [office-17](office-17.md) | a one-farm account could not read its own turbines' offsets | Mended |
-| [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | Mended in part |
 | [judge-11](judge-11.md) | a new rule that falls asleep is shown as watching nothing | Mended |
 | [pilot-16](pilot-16.md) | a group's alert names sensors that its place lacks | Mended |
 | [screen-26](screen-26.md) | a mended receiver's next alert waited for the retry that was due | Mended |
