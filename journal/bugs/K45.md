@@ -48,3 +48,5 @@ It began while the farm was over ten minutes behind, and went on while that caug
 **A wrong guess.** That pulls pile up, since an edge goes on with one after its caller has given up. The number of goroutines stayed level.
 
 **Left.** The ledger went through 17 terms in four minutes, and each new leader connects to HQ afresh. What that costs was not measured. Nor was a long step's effect on other rules after a failover.
+
+**Checked after its recovery,** `storm` 9330 had no violation in one run. Its edges had shared one busy core for two minutes from the storm on. That is far less starving than above.
