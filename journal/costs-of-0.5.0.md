@@ -24,7 +24,7 @@ A first try stopped `single` and `site` after 250 s, before they had given any f
 
 ## Costs of the later fixes
 
-These follow from the design, and were not measured.
+Those in the table follow from the design, and were not measured.
 
 | Fix | Cost |
 |---|---|
@@ -36,3 +36,7 @@ These follow from the design, and were not measured.
 | [cable-7](bugs/cable-7.md) | One more small log entry for each write of a bridged Sparkplug node with switches |
 | [glass-1](bugs/glass-1.md) | A rule on trends keeps its merge's input in memory while it is judged |
 | [screen-28](bugs/screen-28.md) | Asking for a turbine's sensors reads up to 4 million more samples if some have stopped |
+
+`storm` was timed as above, at 76032ac1 and ef2faae0, with no violation. Its slowest picture took 0.914, 0.887 and 0.876 s before, and 0.876, 0.878 and 0.887 after.
+The edges used 1.42 to 1.54 cores before, and 1.40 to 1.46 after. An edge's peak memory went from 329–344 MB to 347–361.
+In one of the later runs, adding the rules took 5.8 s for 3.9, and the link's figure was 117% for 27%. That was not traced.
