@@ -20,6 +20,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
 | [pry-silence](pry-silence.md) | a new id starts a sensor's silence afresh | Open |
 | [pry-back](pry-back.md) | records are partial when a third import gives sensors their first ids again | Open |
+| [audit-9104](audit-9104.md) | a gated alert is 0.3 s late in its episode after a blackout | Open |
+| [audit-9308](audit-9308.md) | a Modbus answer has no sample near its time | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
