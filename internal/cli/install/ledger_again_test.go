@@ -20,6 +20,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/cli/install"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 )
 
 const influxOffset = 3
@@ -105,6 +106,7 @@ func beginLedgerAgainWithOffsets(t *testing.T, clearsFirst bool) {
 	edges[2], _ = s.replace("e3")
 	edges[0].stop()
 	oil[2].Store(0)
+	time.Sleep(time.Duration(plan.Stale)) // A hot sample is the latest value for so long, and would rightly ring as the rule starts again.
 	must.Do(os.RemoveAll(filepath.Join(edges[0].Data, "ledger")))
 	must.Do(os.Remove(filepath.Join(edges[0].Data, "credentials", "fellows.json")))
 	clearOld := func() {
