@@ -4,8 +4,8 @@
 
 **How it showed.** A gateway was silent for 30 s, and an import gave its sensor a new id half way through. `silent for 20s` raised nothing.
 
-**Cause.** `State.WatchedSince` goes by ids, so the sensor counts as one that the import has added.
+**Cause.** `State.WatchedSince` went by ids, so the sensor counted as one that the import had added.
 
-**Fix.** None yet. It should follow the sensor's earlier ids, as reads do.
+**Fix.** It asks for the id that the sensor had under each version of the rule, by the same successions that reads follow.
 
-**Test.** `known/cases/wire/new_id_restarts_silence.py` is expected to fail.
+**Test.** `TestANewIDNeitherEndsNorBeginsASilence` in the simulation.

@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -12,11 +13,12 @@ import (
 // This file has what a task takes over from those that judged its keys before an import.
 
 // addedOf returns since when the rule has read each of some sensors that it did not read from the first.
-func (s *spec) addedOf(farm *state.State, sensors []plan.Key) map[plan.Key]sample.Time {
+func (s *spec) addedOf(farm *state.State, table *route.Table, sensors []plan.Key) map[plan.Key]sample.Time {
 	added := map[plan.Key]sample.Time{}
 	horizon := max(s.inForce, s.began-s.warmUp)
 	for _, sensor := range sensors {
-		if since := farm.WatchedSince(s.slot, sensor, horizon); since > horizon {
+		sensorAt := func(at sample.Time) plan.Key { return table.SensorAt(sensor, at) }
+		if since := farm.WatchedSince(s.slot, sensorAt, horizon); since > horizon {
 			added[sensor] = since
 		}
 	}

@@ -150,7 +150,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	for _, slot := range table.Own {
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
-			t = newTask(r.ctx, farm, slot)
+			t = newTask(r.ctx, farm, table, slot)
 			t.succeed(old.tasks[slot])
 			started = append(started, t)
 		}

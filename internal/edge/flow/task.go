@@ -130,7 +130,7 @@ type input struct {
 	early  []*series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
 
-func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
+func newTask(ctx context.Context, farm *state.State, table *route.Table, slot state.Slot) *task {
 	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
 	rule, cat := farm.RuleOf(entry.Watch)
 	condition := &rule.Plan.Condition
@@ -140,7 +140,7 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm) })
+	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm, table) })
 	if t.unfit {
 		return t
 	}
@@ -172,11 +172,11 @@ func newTask(ctx context.Context, farm *state.State, slot state.Slot) *task {
 	return t
 }
 
-func (t *task) findInputs(farm *state.State) {
+func (t *task) findInputs(farm *state.State, table *route.Table) {
 	stages := stage.New(t.condition(), t.catalog, t.farm, t.slot.Partition(), t.dataFrom)
 	t.raw, t.testsSilence = stages.Inputs(), stages.TestsSilence()
 	if t.testsSilence {
-		t.added = t.addedOf(farm, stages.Sensors())
+		t.added = t.addedOf(farm, table, stages.Sensors())
 	}
 	t.inputs, t.prefix = t.raw, stage.Split(t.condition(), t.catalog, t.farm)
 	if t.prefix != nil {

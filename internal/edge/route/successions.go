@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -15,6 +16,23 @@ func (t *Table) Successions(g sample.Group) []series.Succession {
 		return nil
 	}
 	return t.successions()[g]
+}
+
+// SensorAt returns the id under which a sensor's samples of some time are read.
+func (t *Table) SensorAt(sensor plan.Key, at sample.Time) plan.Key {
+	for _, s := range t.Successions(sample.Group{Turbine: sensor.Turbine, Kind: sensor.Kind}) {
+		if !s.Span.Has(at) {
+			continue
+		}
+		for _, from := range s.From {
+			for i, heir := range from.Heirs {
+				if heir.Index+1 == sensor.Sensor {
+					return t.SensorAt(plan.Key{Turbine: sensor.Turbine, Kind: from.Shape.Kind, Sensor: i + 1}, at)
+				}
+			}
+		}
+	}
+	return sensor
 }
 
 func (t *Table) findSuccessions() map[sample.Group][]series.Succession {

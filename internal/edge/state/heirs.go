@@ -144,15 +144,16 @@ func (s *State) Bequest(slot Slot, key plan.Key) (lacked []records.Skip, isSettl
 	}
 }
 
-// WatchedSince returns since when a task's line has read a sensor without a break. It looks no further back than a time.
-func (s *State) WatchedSince(slot Slot, sensor plan.Key, horizon sample.Time) sample.Time {
+// WatchedSince returns since when a task's line has read a sensor without a break, under the id that it had at each time.
+// It looks no further back than a horizon.
+func (s *State) WatchedSince(slot Slot, sensorAt func(sample.Time) plan.Key, horizon sample.Time) sample.Time {
 	since := sample.Forever
 	for _, w := range slices.Backward(s.Lines[slot.Line].Watches) {
 		if w.ID > s.Tasks[slot].Watch {
 			continue
 		}
 		rule, cat := s.RuleOf(w.ID)
-		if since <= horizon || !rule.Plan.Watches(cat, s.Farm, sensor) {
+		if since <= horizon || !rule.Plan.Watches(cat, s.Farm, sensorAt(w.From+1)) {
 			break
 		}
 		since = w.From

@@ -29,8 +29,8 @@ func giveNewID(name string) func(*catalog.Catalog) {
 	}
 }
 
-// alertsWithImports tells of a script's alerts and records. The audit can't, since it goes by one catalogue.
-func alertsWithImports(t *testing.T, s *script, change func(*catalog.Catalog), times ...sample.Time) (told []string) {
+// playWithImports shows a script's alerts to a check. The audit can't check them, since it goes by one catalogue.
+func playWithImports(t *testing.T, s *script, change func(*catalog.Catalog), times []sample.Time, check func(*run, api.Alert)) {
 	synctest.Test(t, func(t *testing.T) {
 		r, finish := newRun(t, s)
 		defer finish()
@@ -42,14 +42,51 @@ func alertsWithImports(t *testing.T, s *script, change func(*catalog.Catalog), t
 		r.perform()
 		r.sleepUntil(max(r.now(), 130*second))
 		for _, a := range r.list(r.groups[0]) {
-			p := r.picture(a)
-			told = append(told, fmt.Sprintln(a.Time, a.Value, a.Standing, a.Cleared, a.State, p.Missing))
-			if a.State != api.Complete {
-				r.Errorf("the record is %s: %+v", a.State, p.Missing)
-			}
+			check(r, a)
+		}
+	})
+}
+
+// alertsWithImports tells of a script's alerts and records, which must be complete.
+func alertsWithImports(t *testing.T, s *script, change func(*catalog.Catalog), times ...sample.Time) (told []string) {
+	playWithImports(t, s, change, times, func(r *run, a api.Alert) {
+		p := r.picture(a)
+		told = append(told, fmt.Sprintln(a.Time, a.Value, a.Standing, a.Cleared, a.State, p.Missing))
+		if a.State != api.Complete {
+			r.Errorf("the record is %s: %+v", a.State, p.Missing)
 		}
 	})
 	return told
+}
+
+func TestANewIDNeitherEndsNorBeginsASilence(t *testing.T) {
+	for name, c := range map[string]struct {
+		at     []sample.Time
+		silent sample.Time
+		alerts int
+	}{
+		"within":    {[]sample.Time{25 * second}, 30 * second, 1},
+		"and back":  {[]sample.Time{15 * second, 20 * second, 25 * second}, 30 * second, 1},
+		"too short": {[]sample.Time{25 * second}, 18 * second, 0},
+	} {
+		for _, protocol := range []protocol{line, batch} {
+			t.Run(fmt.Sprint(name, " ", protocol), func(t *testing.T) {
+				t.Parallel()
+				alerts := func(imports []sample.Time) (told []string) {
+					s := small(rule{name: name, text: "read nacelle temp | alert if silent for 20s"})
+					s.turbines, s.gateways = 1, []habit{{protocol: protocol, components: components}}
+					s.befall(0, sim.Silence, 10*second, c.silent, 0)
+					playWithImports(t, s, giveNewID("nacelle temp"), imports, func(_ *run, a api.Alert) {
+						told = append(told, fmt.Sprintln(a.Time, a.Standing, a.Cleared))
+					})
+					return told
+				}
+				if want, got := alerts(nil), alerts(c.at); len(want) != c.alerts || !slices.Equal(got, want) {
+					t.Errorf("the alerts are\n%v\nand with no import\n%v", got, want)
+				}
+			})
+		}
+	}
 }
 
 func TestANewIDChangesNoAlert(t *testing.T) {
