@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,4 +102,16 @@ func TestANewLedgerSealsTheStepsOfAnOpenRecord(t *testing.T) {
 			r.Errorf("the record is %s, and lacks %+v", first.State, must.Get(r.groups[0].api.Picture(r.ctx, first.ID, 0)).Missing)
 		}
 	})
+}
+
+func TestAnEdgeThatWaitsForItsAccountsCallsNoTokenWrong(t *testing.T) {
+	playUnchecked(t, small(), func(r *run) {
+		token := r.addContractor()
+		r.dropEveryLedger()
+		r.at(60*second, func() {
+			if got := r.try(r.groups[1].machines[0], leaver{header: "Authorization", secret: "Bearer " + token.Secret}, "GET /api/v1/shelves", ""); got.StatusCode != http.StatusServiceUnavailable {
+				r.Errorf("it answers %d", got.StatusCode)
+			}
+		})
+	}, func(*run) {})
 }

@@ -63,7 +63,11 @@ func (s *State) narrow(farm, witness int, later *State, isProven bool) {
 	}
 	for _, a := range slices.Clone(s.Accounts) {
 		isInDoubt, isNewer := a.Unconfirmed || a.Restored && isWitness, later.Seal.At != 0 && a.Created > later.Seal.At
-		switch theirs := later.Find(a.Name); {
+		theirs := later.Find(a.Name)
+		if i := slices.IndexFunc(later.Accounts, a.hasTokenOf); a.Role == api.Gateway && a.Token != nil && i >= 0 { // Regain may have renamed it.
+			theirs = &later.Accounts[i]
+		}
+		switch {
 		case !isInDoubt || isNewer:
 		case theirs == nil || len(theirs.Farms) > 0 && !slices.Equal(theirs.Farms, a.Farms) || !bytes.Equal(theirs.Stamp(), a.Stamp()):
 			s.Remove(a.Name)
@@ -77,6 +81,8 @@ func (s *State) narrow(farm, witness int, later *State, isProven bool) {
 		}
 	}
 }
+
+func (a *Account) hasTokenOf(other Account) bool { return bytes.Equal(a.Token, other.Token) }
 
 func (s *State) hasEnded(token []byte) bool {
 	return slices.ContainsFunc(s.EndedGateways, func(ended []byte) bool { return bytes.Equal(ended, token) })
@@ -92,8 +98,7 @@ func (s *State) endGateway(token []byte) {
 // Neither opens anything beyond that farm, so its word is enough.
 func (s *State) Regain(farm int, later *State) {
 	for _, a := range later.Accounts {
-		if a.Role != api.Gateway || a.Farm != farm || a.Password != nil || s.hasEnded(a.Token) ||
-			slices.ContainsFunc(s.Accounts, func(ours Account) bool { return bytes.Equal(ours.Token, a.Token) }) {
+		if a.Role != api.Gateway || a.Farm != farm || a.Password != nil || s.hasEnded(a.Token) || slices.ContainsFunc(s.Accounts, a.hasTokenOf) {
 			continue
 		}
 		if s.Find(a.Name) != nil {

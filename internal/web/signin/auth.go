@@ -63,6 +63,7 @@ func mustSignIn(message string) error {
 
 // authenticate returns the account of a request's token or, if it has none, its session.
 func (s *Server) authenticate(r *http.Request) (*access.Account, error) {
+	_, unconfigured := s.Config()
 	state, err := s.AccessState()
 	if err != nil {
 		return nil, err
@@ -87,6 +88,9 @@ func (s *Server) authenticate(r *http.Request) (*access.Account, error) {
 	}
 	switch {
 	case account == nil || !bytes.Equal(account.Token, access.Digest(token)):
+		if unconfigured != nil {
+			return nil, unconfigured
+		}
 		return nil, mustSignIn("that token is not known here: it is mistyped or revoked, or too new to have reached this machine")
 	case account.Expired(sample.Now()):
 		return nil, mustSignIn("that token has expired")

@@ -132,6 +132,8 @@ func TLS(creds *trust.Credentials) *tls.Config {
 // certified is where a connection keeps what its certificate says, so that it is parsed once.
 func (in *Inputs) Identify(state *tls.ConnectionState, certified *trust.Identity, token string) (trust.Identity, error) {
 	switch {
+	case token != "" && in.Sink.Catalog() == nil: // The accounts come with that.
+		return trust.Identity{}, ingest.ErrNotReady
 	case token != "":
 		if id, ok := in.Token(token); ok {
 			return id, nil

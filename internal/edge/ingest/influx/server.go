@@ -131,6 +131,10 @@ func (h *handler) identify(w http.ResponseWriter, r *http.Request) (who trust.Id
 	if err == nil {
 		return who, true
 	}
+	if errors.Is(err, ingest.ErrNotReady) {
+		answerError(w, http.StatusServiceUnavailable, err.Error())
+		return who, false
+	}
 	status := http.StatusUnauthorized
 	// Telegraf's version 1 output throws a batch away on any 4xx, and the token may be good on the next edge.
 	if r.URL.Path == version1Path && strings.HasPrefix(strings.ToLower(r.UserAgent()), "telegraf") {

@@ -126,6 +126,15 @@ func TestAnswers(t *testing.T) {
 	})
 }
 
+func TestAnEdgeWithNoConfigurationCallsNoTokenWrong(t *testing.T) {
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		port.SetCatalog(nil)
+		if status, text := poster(t, port, port.Client)("/write?p=unheard", []byte("m,turbine=1 power=1")); status != 503 {
+			t.Errorf("%d %s", status, text)
+		}
+	})
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte("m,turbine=1,quality=bad power=1,value=2i,a\\ b=\"c\",Quality=\"(0x40000000)\" 1799150400000000000\nm x=t"))
 	inputs := ingesttest.NewLog(f, catalog.Reference(1, 3)).Field()

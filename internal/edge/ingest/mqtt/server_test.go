@@ -97,6 +97,16 @@ func (c client5) send(topic string, payload []byte) string {
 	return response.Properties.ReasonString
 }
 
+func TestAnEdgeWithNoConfigurationCallsNoTokenWrong(t *testing.T) {
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		port.SetCatalog(nil)
+		client := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connect(t, port))})
+		if answer, err := client.Connect(t.Context(), &paho.Connect{CleanStart: true, Password: []byte("unheard"), PasswordFlag: true}); answer == nil || answer.ReasonCode != serverUnavailable {
+			t.Errorf("%v: %v", answer, err)
+		}
+	})
+}
+
 func TestJSON(t *testing.T) {
 	onServer(t, func(t *testing.T, port *ingesttest.Port) {
 		c, now := connect5(t, port, errorsTopic), time.Now().Truncate(time.Second)

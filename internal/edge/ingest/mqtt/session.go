@@ -77,11 +77,11 @@ func (s *session) admit() packet {
 	if s.hello.code != 0 {
 		return packet{typ: v5.CONNACK, code: s.hello.code, reason: s.hello.reason}
 	}
-	if err := s.identify(); err != nil {
-		return packet{typ: v5.CONNACK, code: badCredentials, reason: err.Error()}
-	}
 	if s.inputs.Sink.Catalog() == nil || s.inputs.IsOutdated() {
 		return packet{typ: v5.CONNACK, code: serverUnavailable, reason: "this edge machine lacks its farm's catalogue"}
+	}
+	if err := s.identify(); err != nil {
+		return packet{typ: v5.CONNACK, code: badCredentials, reason: err.Error()}
 	}
 	if s.hello.clientID == "" {
 		s.hello.clientID = rand.Text()
