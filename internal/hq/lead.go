@@ -114,6 +114,7 @@ func (h *HQ) tendConfig(ctx context.Context) {
 	for chans.Sleep(ctx, 2*time.Second) { // What fails is tried again.
 		_ = h.removeOldTests(ctx)
 		_ = h.rereadRules(ctx, known)
+		_ = h.finishRetirements(ctx)
 	}
 }
 

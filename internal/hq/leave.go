@@ -33,7 +33,6 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 	if !found {
 		return fmt.Errorf("%w: headquarters has no machine named %q", model.ErrNotFound, name)
 	}
-	leaving := index.Leaving.Key(member.ID)
 	if err := h.update(ctx, func(b *archive.Batch) error {
 		config := h.Config()
 		if config == nil {
@@ -44,7 +43,7 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 			return err
 		}
 		index.PutEdit(b, config, model.Edit{}, config.Version+1)
-		index.Set(b, leaving, name)
+		index.Set(b, index.Leaving.Key(member.ID), name)
 		index.Set(b, leaveKey(member), !loseData)
 		return h.mayLeave(ctx, name, register, loseData, func(staying int) int { return staying/2 + 1 })
 	}); err != nil {
@@ -55,9 +54,34 @@ func (h *HQ) Retire(ctx context.Context, name string, loseData bool) error {
 	}
 	err := h.archive.Remove(ctx, name)
 	if errors.Is(err, ledger.ErrTooFew) {
-		return errors.Join(fmt.Errorf("%w: %w", model.ErrRefused, err), h.write(ctx, &archive.Batch{Delete: [][]byte{leaving, leaveKey(member)}}))
+		return errors.Join(fmt.Errorf("%w: %w", model.ErrRefused, err), h.withdrawLeave(ctx, member))
+	}
+	if _, stays := h.member(name); !stays { // The leader may have been quicker.
+		return nil
 	}
 	return err
+}
+
+func (h *HQ) withdrawLeave(ctx context.Context, m ledger.Member) error {
+	return h.write(ctx, &archive.Batch{Delete: [][]byte{index.Leaving.Key(m.ID), leaveKey(m)}})
+}
+
+// finishRetirements sees to those that were decided and then cut short. One that would now be refused is undone.
+func (h *HQ) finishRetirements(ctx context.Context) error {
+	for _, m := range h.archive.Members() {
+		leaving, err := index.Get[string](h.archive, index.Leaving.Key(m.ID))
+		isCopied, leaveErr := index.Get[bool](h.archive, leaveKey(m))
+		if errors.Join(err, leaveErr) != nil || leaving.Value == nil {
+			continue
+		}
+		if isCopied.Value != nil { // Release 0.4.0 does not say.
+			if err := h.Retire(ctx, m.Name, !*isCopied.Value); !errors.Is(err, model.ErrRefused) {
+				return err
+			}
+		}
+		return h.withdrawLeave(ctx, m)
+	}
+	return nil
 }
 
 func leaveKey(m ledger.Member) []byte { return index.Leaving.Named("leave", m.ID) }

@@ -1,6 +1,7 @@
 package hq_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -96,5 +97,23 @@ func TestOnlyAMachineThatLeftWithItsDataCopiedMayBeWipedFreely(t *testing.T) {
 				r.Errorf("the receipt of %s: %v", m.name, err)
 			}
 		}
+	})
+}
+
+func TestARetirementThatIsCutShortLeavesNoMachineHalfGone(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		asked, before := r.machines[0], r.any().Config().Version
+		ctx, cancel := context.WithCancel(r.Context())
+		go func() {
+			for asked.Config().Version == before {
+				time.Sleep(10 * time.Microsecond)
+			}
+			cancel()
+		}()
+		if asked.Retire(ctx, "hq2", false) == nil {
+			r.Fatal("it was not cut short")
+		}
+		time.Sleep(10 * time.Second)
+		r.check(asked.MayReplace(r.Context(), 0, "hq1", &access.State{}, false))
 	})
 }
