@@ -33,8 +33,7 @@ func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
 		if old.Value != nil { // It must win even if the farm's clock is ahead.
 			shelf.Changed = max(shelf.Changed, old.Value.Changed+1)
 		}
-		b.If = append(b.If, old.Unchanged())
-		index.Set(b, old.Key, shelf)
+		putShelf(b, old, shelf)
 		return err
 	})
 	if err != nil {
@@ -43,13 +42,19 @@ func (h *HQ) Shelve(ctx context.Context, shelf records.Shelf) error {
 	return h.reshelve(ctx)
 }
 
+func putShelf(b *archive.Batch, old index.Record[records.Shelf], shelf records.Shelf) {
+	b.If = append(b.If, old.Unchanged())
+	if index.Set(b, old.Key, shelf); shelf.Farm != 0 {
+		index.Set(b, index.NewShelves.Named(shelf.ID), shelf)
+	}
+}
+
 // followShelves keeps the active alerts in step with the shelves and the time, until ctx ends.
 func (h *HQ) followShelves(ctx context.Context) {
 	var applied records.Shelves
 	h.misshelved.Store(true)
-	known := h.Shelves()
 	for chans.Sleep(ctx, shelvesEvery) {
-		known = h.reshelveCleared(ctx, known)
+		_ = h.reshelveCleared(ctx) // What fails is tried again.
 		inForce := records.Shelves(h.Shelves()).InForce(sample.Now())
 		misshelved := h.misshelved.Swap(false)
 		if !misshelved && slices.Equal(inForce, applied) {
@@ -64,12 +69,13 @@ func (h *HQ) followShelves(ctx context.Context) {
 }
 
 // reshelveCleared applies the shelves that a farm may have made or ended while its link was down to the alerts that
-// cleared meanwhile, as the farm does. It takes the shelves for which that has been done, and returns them.
-func (h *HQ) reshelveCleared(ctx context.Context, known []records.Shelf) []records.Shelf {
+// cleared meanwhile, as the farm does.
+func (h *HQ) reshelveCleared(ctx context.Context) error {
 	const longestActive = 30 * 24 * sample.Hour
-	shelves := h.Shelves()
-	for _, shelf := range shelves {
-		if shelf.Farm == 0 || slices.Contains(known, shelf) {
+	due, err := index.All[records.Shelf](h.archive, index.NewShelves.Range())
+	for _, record := range due {
+		shelf := *record.Value
+		if !slices.Contains(h.Shelves(), shelf) { // Its batch is being applied.
 			continue
 		}
 		isWrong := func(row *index.Row, shelves records.Shelves, now sample.Time) bool {
@@ -80,10 +86,13 @@ func (h *HQ) reshelveCleared(ctx context.Context, known []records.Shelf) []recor
 			return a.Cleared >= shelf.From && a.Shelved != shelves.Cover(&a, now)
 		}
 		if err := h.correctShelved(ctx, index.OfFarm(shelf.Farm), shelf.From-longestActive, isWrong); err != nil {
-			return known
+			return err
+		}
+		if err := h.write(ctx, &archive.Batch{If: []archive.Condition{record.Unchanged()}, Delete: [][]byte{record.Key}}); err != nil {
+			return err
 		}
 	}
-	return shelves
+	return err
 }
 
 // checkShelved notices an alert that was stored just as a shelf began or ended.
@@ -142,10 +151,9 @@ func (s *session) storeShelves(shelves []records.Shelf) error {
 			if err != nil {
 				return err
 			}
-			newer := old.Value == nil || old.Value.Farm == s.farm && old.Value.Changed < shelf.Changed
+			newer := old.Value == nil && sample.Now()-shelf.Until < shelfLife || old.Value != nil && old.Value.Farm == s.farm && old.Value.Changed < shelf.Changed
 			if shelf.Farm == s.farm && newer {
-				b.If = append(b.If, old.Unchanged())
-				index.Set(b, old.Key, shelf)
+				putShelf(b, old, shelf)
 			} else if ours := old.Value; ours != nil && ours.Farm == 0 && shelf.Farm == 0 && ours.Changed < shelf.Changed {
 				b.If = append(b.If, old.Unchanged())
 				index.Set(b, old.Key, afterLostChange(*ours, shelf))

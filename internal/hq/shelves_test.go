@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -143,6 +144,24 @@ func TestAShelfThatComesLateCoversAnAlertThatClearedUnderIt(t *testing.T) {
 		f.wait(20 * time.Second)
 		a, err := r.any().Alert(r.Context(), scope.Alert.ID())
 		if r.check(err); !a.Shelved {
+			r.Error("it is shelved only at its farm")
+		}
+	})
+}
+
+func TestALateShelfCountsThoughHeadquartersStopsAsItComes(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, f, now := r.rule(oilRule), r.connected(1), sample.Now()
+		scope := r.alert(rule, 1, 1, now-10*sample.Second)
+		scope.Alert.Cleared = now
+		f.raise(scope)
+		f.wait(20 * time.Second)
+		f.send(records.Up{Shelves: []records.Shelf{{ID: "crew", Farm: 1, Turbine: 1, From: now - 1, Until: now + sample.Second, Changed: now}}})
+		r.powerOff(r.machines...)
+		r.boot(r.machines[0])
+		r.settle()
+		time.Sleep(20 * time.Second)
+		if !must.Get(r.any().Alert(r.Context(), scope.Alert.ID())).Shelved {
 			r.Error("it is shelved only at its farm")
 		}
 	})

@@ -52,11 +52,24 @@ func (a *applier) clearByHand(named *Alert, action records.Action) {
 }
 
 func (a *applier) shelve(shelf records.Shelf) {
-	const keepExpired = 7 * 24 * sample.Hour // Long enough for headquarters to hear how it ended.
 	if slices.ContainsFunc(a.Shelves, func(s records.Shelf) bool { return s.ID == shelf.ID && s.Changed >= shelf.Changed }) {
 		return
 	}
+	spent := a.spentShelves()
 	a.Shelves = append(slices.DeleteFunc(slices.Clone(a.Shelves), func(s records.Shelf) bool {
-		return s.ID == shelf.ID || a.now-s.Until > keepExpired
+		return s.ID == shelf.ID || slices.Contains(spent, s)
 	}), shelf)
+}
+
+// spentShelves returns those that ended long ago, and that no remembered alert cleared under.
+func (a *applier) spentShelves() records.Shelves {
+	const keepExpired = 7 * 24 * sample.Hour // Long enough for headquarters to hear how it ended.
+	spent := slices.DeleteFunc(slices.Clone(a.Shelves), func(s records.Shelf) bool { return a.now-s.Until <= keepExpired })
+	for _, alert := range a.Alerts {
+		if len(spent) == 0 || a.logic < Logic5 {
+			break
+		}
+		spent = slices.DeleteFunc(spent, func(s records.Shelf) bool { return records.Shelves{s}.Cover(&alert.Alert, a.now) })
+	}
+	return spent
 }

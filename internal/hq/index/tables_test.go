@@ -16,7 +16,7 @@ import (
 // came after its backup. This says what becomes of that, as docs/storage.md does for users.
 var afterARestore = map[string][]Table{
 	"farms send it again":            {Alerts, Shelves, Rules, Catalogs, Access, Policy, Offsets, Farms, Coverage},
-	"it is worked out again":         {Lists, Listed, Sheets, Deriveds, Cuts, LastByHand, Expired, Machines, Backups, Trends, HookLinks},
+	"it is worked out again":         {NewShelves, Lists, Listed, Sheets, Deriveds, Cuts, LastByHand, Expired, Machines, Backups, Trends, HookLinks},
 	"it is the restore's own":        {ConfigVersion, Lineage, Seals, LostMembers, LostRules, LostCatalogs, Regained, HookLost},
 	"unanswered alerts go again":     {HookEvents, HookWaits, HookIncidents, HookPosts, HookAside},
 	"it is lost, as the manual says": {Reviews, Remains, Web},

@@ -1,5 +1,3 @@
-//go:build known
-
 package state_test
 
 import (
@@ -10,9 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// This is expected to fail: see known/README.md.
-
-func TestKnownAClearedAlertStaysShelvedAtItsFarm(t *testing.T) {
+func TestAClearedAlertStaysShelvedAtItsFarm(t *testing.T) {
 	l, f := newLedger(t, hot, "a"), found(1, 2*second)
 	shelve := func(id string, at sample.Time) {
 		l.apply(at, state.Command{Shelves: []records.Shelf{{ID: id, Turbine: 1, From: t0 + at, Until: t0 + at + sample.Hour, Changed: t0 + at}}})
