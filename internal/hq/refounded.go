@@ -28,9 +28,28 @@ func (s *session) noteRefounded(config int) error {
 		return err
 	}
 	s.log.Warn("a farm has begun its ledger again", "farm", s.farm, "open records", len(open))
-	t := &s.steward
-	t.record.Refounded, t.record.Heard = true, cmp.Or(t.found.CaughtUp, t.found.LastContact)
+	s.steward.endLedger()
 	return s.record(s.ctx, &b)
+}
+
+// endLedger notes until when headquarters has the alerts of the farm's last ledger, and what that knew to be lost.
+func (t *steward) endLedger() {
+	r, isListed := &t.record, len(t.coverage) == 0
+	for _, rule := range t.coverage {
+		r.LostDisks, r.Outlasted = r.LostDisks.Union(rule.LostDisks), r.Outlasted.Union(rule.Outlasted)
+		isListed = isListed || r.Heard == 0 || rule.LostDisks.Meets(sample.Span{From: r.Heard - 1, To: r.Heard})
+	}
+	if r.Refounded = true; isListed { // Otherwise that ledger was too brief to tell of the one before.
+		r.Heard = cmp.Or(t.found.CaughtUp, t.found.LastContact)
+	}
+}
+
+// withEarlierLedgers adds to a rule's status what those had left unjudged.
+func (t *steward) withEarlierLedgers(rule records.RuleStatus) records.RuleStatus {
+	if t.record.Refounded {
+		rule.Unjudged = rule.Unjudged.Union(t.coverage[rule.Rule].Unjudged.Clip(sample.Span{To: t.record.Heard}))
+	}
+	return rule
 }
 
 // openRows lists the farm's committed alerts that came before some time, and whose records may yet change.

@@ -2,9 +2,11 @@ package hq_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -103,6 +105,21 @@ func TestAFarmGivesBackTheRuleThatARestoreHasLost(t *testing.T) {
 		}
 		if rules := r.any().Config().Rules; len(rules) > 0 {
 			r.Errorf("these are in force: %+v", rules)
+		}
+	})
+}
+
+func TestWhatALedgerLeftUnjudgedStaysListedUnderTheNext(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		rule, span := r.rule(oilRule), sample.Span{From: sample.Now() - sample.Minute, To: sample.Now()}
+		r.changeAccess([]string{"admin"})
+		for _, unjudged := range []sample.Spans{{span}, nil} {
+			f := r.farm(1)
+			f.connect(r.any(), records.Hello{})
+			f.send(records.Up{Status: &records.Status{At: sample.Now(), Config: r.any().Config().Version, Rules: []records.RuleStatus{{Rule: rule.ID, Version: rule.Version, Unjudged: unjudged}}}})
+		}
+		if got := r.any().get("admin", api.Prefix+"/rules/1").Body.String(); !strings.Contains(got, `"unjudged"`) {
+			r.Errorf("the rule is %s", got)
 		}
 	})
 }

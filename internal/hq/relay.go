@@ -103,6 +103,7 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 		}
 	}
 	relay := &records.Relay{At: max(now, state.at+1), Refounded: s.steward.record.Refounded, Heard: s.steward.record.Heard, PutBack: s.steward.record.PutBack, Checked: s.steward.checked}
+	relay.LostDisks, relay.Outlasted = s.steward.record.LostDisks, s.steward.record.Outlasted
 	var listed []byte
 	if relay.Refounded { // A farm takes no relay until it has a configuration.
 		listed = index.Cuts.Key(uint64(s.steward.record.Config))

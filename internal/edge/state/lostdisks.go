@@ -38,6 +38,7 @@ func (a *applier) retireDisk(edge string) {
 // noteLostLedger takes headquarters' word of what the farm's last ledger had told it.
 func (a *applier) noteLostLedger(relay *records.Relay) {
 	if relay.Heard != 0 {
+		a.LostDisks, a.Outlasted = a.LostDisks.Union(relay.LostDisks), a.Outlasted.Union(relay.Outlasted)
 		a.loseDisk(relay.Heard, a.Started)
 	}
 }

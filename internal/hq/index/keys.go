@@ -31,6 +31,7 @@ const (
 	Expired    Table = 'z' // The latest cutoff by which retention has deleted an alert.
 	Remains    Table = 'j' // alert id: the listing.Review of an alert that retention has deleted.
 	Shelves    Table = 'h' // shelf id: report.Shelf.
+	NewShelves Table = 'H' // shelf id: one farm's shelf, until it has been applied to the alerts that have cleared.
 
 	ConfigVersion Table = 'n' // The version of the next three together.
 	Access        Table = 'u' // report.Config.Access.

@@ -33,6 +33,8 @@ type Up struct {
 	Inquiry sample.Spans `cbor:"20,keyasint,omitempty"`
 	// Recital answers Down.Recite.
 	Recital *Recital `cbor:"30,keyasint,omitempty"`
+	// Accounts has a version and its accounts, which an edge has had and its ledger has not.
+	Accounts *Config `cbor:"130,keyasint,omitempty"`
 	// Forgotten lists the alerts that headquarters has asked about or acted on, and that the farm's ledger lacks.
 	Forgotten []AlertID `cbor:"31,keyasint,omitempty"`
 	// Declined lists those of Down.Pending that the ledger will never take, since it lacks their version of the rule.
@@ -253,6 +255,8 @@ type Relay struct {
 	Refounded bool `cbor:",omitempty"`
 	// Heard, with Refounded, is until when headquarters had every alert of that ledger.
 	Heard sample.Time `cbor:",omitempty"`
+	// LostDisks and Outlasted, with Refounded, are what its earlier ledgers had in each RuleStatus.
+	LostDisks, Outlasted sample.Spans `cbor:",omitempty"`
 	// PutBack is the last time of which the farm has lost its logs to disk images.
 	PutBack sample.Span `cbor:",omitzero"`
 	// Checked is the last restart of the farm's edges that headquarters has looked at for that.

@@ -11,12 +11,14 @@ import (
 // dropEveryLedger begins the farm's ledger again at 50 s, with no disk lost, while its link is down.
 func (r *run) dropEveryLedger() {
 	r.add(fault{kind: linkDown, farm: 1, at: second, length: 70 * second})
-	r.at(50*second, func() {
-		for _, m := range r.groups[1].machines {
-			defer r.stop(m, kill)()
-			must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
-		}
-	})
+	r.at(50*second, r.dropLedgers)
+}
+
+func (r *run) dropLedgers() {
+	for _, m := range r.groups[1].machines {
+		defer r.stop(m, kill)()
+		must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+	}
 }
 
 func TestDroppingALedgerKeepsItsSnapshotsByHandAndShelves(t *testing.T) {

@@ -116,3 +116,17 @@ func TestTimeThatTheOthersJudgedIsNotUnjudged(t *testing.T) {
 		})
 	}
 }
+
+func TestAThirdLedgerStillListsWhatWentWithTheFirst(t *testing.T) {
+	s := small(rawLimit)
+	s.add(away(linkDown, 0, 20_000, 52_000))
+	loseLedger(t, s, func(r *run, _ []api.Alert) {
+		r.dropLedgers()
+		r.sleepUntil(r.now() + 30*second)
+		for _, g := range r.groups {
+			if got := must.Get(g.api.Rule(r.ctx, 1)).Coverage.Farms[0].Unjudged; len(got) != 2 || !spanOf(got[0]).Has(r.origin+30*second) {
+				r.Errorf("group %d lists %v as unjudged", g.farm, got)
+			}
+		}
+	})
+}
