@@ -53,6 +53,32 @@ func (c *Catalog) Regrow(farms []Kind, clashes []sample.KindID) []sample.KindID 
 	return clashes
 }
 
+// Reshrink follows Regrow, and takes the kinds from before that. Where a farm had since given a grown set fewer members, and so
+// another id, it returns a catalogue whose models have that id. It returns nil if there is no such set.
+func (c *Catalog) Reshrink(before []Kind, farmUses []sample.KindID) *Catalog {
+	out, isChanged := *c, false
+	out.Models = slices.Clone(c.Models)
+	for i := range before {
+		was := &before[i]
+		if c.Kinds[i].Count == was.Count || slices.Contains(farmUses, was.ID) {
+			continue
+		}
+		heir := slices.IndexFunc(c.Kinds, func(k Kind) bool { return slices.Contains(farmUses, k.ID) && k.continues(was) })
+		for m := range out.Models {
+			kinds := slices.Clone(out.Models[m].Kinds)
+			if at := slices.Index(kinds, was.ID); at >= 0 && heir >= 0 {
+				kinds[at] = c.Kinds[heir].ID
+				slices.Sort(kinds)
+				out.Models[m].Kinds, isChanged = kinds, true
+			}
+		}
+	}
+	if !isChanged || out.Validate() != nil {
+		return nil
+	}
+	return &out
+}
+
 // extended returns a list with the later members of a longer one. If that is empty, so is the result.
 func extended[T any](list, longer []T) []T {
 	n := min(len(list), len(longer))

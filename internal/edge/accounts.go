@@ -26,6 +26,8 @@ type accountsSum struct {
 
 type accounts struct {
 	sums *mesh.Method[int, accountsSum]
+	// show has the edge with the link show some to headquarters.
+	show *mesh.Method[heardAccounts, struct{}]
 	// needed is how far the ledger must get before the edge may answer.
 	needed atomic.Uint64
 	early  earlyAccounts
@@ -38,6 +40,9 @@ func (e *Edge) serveAccounts() {
 			sum.Heard = &heard
 		}
 		return sum, nil
+	})
+	e.accounts.show = mesh.NewMethod(e.mesh, mesh.ShowAccounts, func(ctx context.Context, heard heardAccounts) (struct{}, error) {
+		return struct{}{}, e.uplink.ShowAccounts(ctx, heard.Version, heard.Access)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/datadir"
@@ -28,6 +29,9 @@ type earlyAccounts struct {
 	heard heardAccounts
 	// joined is base with the heard accounts. Its readers know a change by its address.
 	base, joined *records.Config
+	// unshown is the last that this edge had from headquarters itself, while that may have lost them.
+	unshown atomic.Pointer[heardAccounts]
+	loaded  int // The version that was on disk at the start.
 }
 
 func (a *earlyAccounts) hear(heard heardAccounts) {
@@ -44,8 +48,13 @@ func (a *earlyAccounts) latest() heardAccounts {
 	return a.heard
 }
 
+func (a *earlyAccounts) hearFirstHand(heard heardAccounts) {
+	a.unshown.Store(&heard)
+	a.hear(heard)
+}
+
 func (e *Edge) hearConfig(config *records.Config) {
-	e.accounts.early.hear(heardAccounts{config.Version, config.Access})
+	e.accounts.early.hearFirstHand(heardAccounts{config.Version, config.Access})
 }
 
 func (e *Edge) accountsPath() string {
@@ -74,11 +83,35 @@ func (e *Edge) shareEarlyAccounts(ctx context.Context) {
 	}
 }
 
+// showEarlyAccounts shows headquarters those that the ledger has not taken, since nothing else could tell it that it has lost them.
+func (e *Edge) showEarlyAccounts(ctx context.Context) {
+	for unshown := &e.accounts.early.unshown; chans.Sleep(ctx, presence.CurrentFor/4); {
+		heard, committed := unshown.Load(), e.replica.config.Load()
+		if heard == nil || committed == nil || !e.Led() {
+			continue
+		}
+		var err error
+		isPassed := heard.Version <= committed.Version
+		if !isPassed || !bytes.Equal(heard.Access, committed.Access) {
+			call, cancel := context.WithTimeout(ctx, commitPatience)
+			_, err = e.accounts.show.Call(call, e.ledger.Leader(), *heard)
+			cancel()
+		}
+		if isPassed && err == nil {
+			unshown.CompareAndSwap(heard, nil)
+		}
+	}
+}
+
 // saveEarlyAccounts keeps those that the ledger lacks, so that a restart brings nobody's access back. Its last look is after ctx has ended.
 func (e *Edge) saveEarlyAccounts(ctx context.Context) {
-	for saved, runs := 0, true; runs; {
+	for saved, runs := e.accounts.early.loaded, true; runs; {
 		runs = chans.Sleep(ctx, mesh.Beat)
 		heard, committed := e.accounts.early.latest(), e.replica.config.Load()
+		if committed != nil && saved != 0 && saved <= committed.Version && e.accounts.early.unshown.Load() == nil {
+			_ = e.opts.FS.Remove(e.accountsPath()) // Otherwise they are shown once more.
+			saved = 0
+		}
 		if committed == nil || heard.Version <= max(saved, committed.Version) {
 			continue
 		}
@@ -96,7 +129,8 @@ func (e *Edge) loadEarlyAccounts() {
 		err = unmarshalSummed(data, &heard)
 	}
 	if err == nil {
-		e.accounts.early.hear(heard)
+		e.accounts.early.loaded = heard.Version
+		e.accounts.early.hearFirstHand(heard)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		e.opts.Log.Error("could not read the accounts that had come with no quorum", "error", err)
 	}
@@ -118,10 +152,10 @@ func (e *Edge) configInForce() *records.Config {
 }
 
 // latestAccounts asks the other edges first, since a new leader may have been away when those came.
-func (e *Edge) latestAccounts(ctx context.Context) []byte {
+func (e *Edge) latestAccounts(ctx context.Context) (version int, access []byte) {
 	e.compareAccounts(ctx)
 	if config := e.configInForce(); config != nil {
-		return config.Access
+		return max(config.Version, e.accounts.early.latest().Version), config.Access
 	}
-	return nil
+	return 0, nil
 }

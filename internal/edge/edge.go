@@ -165,7 +165,8 @@ func Start(opts Options) (*Edge, error) {
 	e.work.Go(e.runner.Run)
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
-		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
+		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
+		e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -11,35 +12,58 @@ import (
 
 type accountsAlone struct {
 	ask    sync.Once
-	mended atomic.Int64 // The first version that has taken in a messenger's, or zero.
+	mended atomic.Int64 // The first version that may replace the farm's, or zero.
 	sent   atomic.Int64 // The version.
 }
 
-func (s *session) sendAccounts(version int, access []byte) {
-	if s.accounts.sent.Swap(int64(version)) != int64(version) {
-		s.send(&records.Down{Accounts: &records.Config{Version: version, Access: access}})
+func (s *session) sendAccounts(config *records.Config) {
+	version, mended := int64(config.Version), s.accounts.mended.Load()
+	if mended != 0 && mended <= version && s.accounts.sent.Swap(version) != version {
+		s.send(&records.Down{Accounts: &records.Config{Version: config.Version, Access: config.Access}})
 	}
 }
 
-// supplyAccounts is for an edge with no leader. If its farm may have changes that a restore has lost, it must first give its own.
+// supplyAccounts is for an edge with no leader. That first gives its own, since it may have changes that headquarters has lost.
 func (s *session) supplyAccounts(v *view) {
-	record, mended := v.farms[s.farm], int(s.accounts.mended.Load())
-	switch {
-	case s.awaitHello() != nil || !s.hello.Messenger || s.accounts.sent.Load() == int64(v.config.Version):
-	case record != nil && record.Config != 0 && record.Compared == v.lineage.Floor, mended != 0 && mended <= v.config.Version:
-		s.sendAccounts(v.config.Version, v.config.Access)
-	case v.lineage.At != 0:
+	if s.awaitHello() == nil && s.hello.Messenger {
 		s.accounts.ask.Do(func() { s.send(&records.Down{Recite: true}) })
+		s.sendAccounts(v.config)
 	}
+}
+
+// takeAccounts takes in those that are in force at the farm, after which it may be sent others.
+func (s *session) takeAccounts(said *records.Recital) (clash string, err error) {
+	if clash, err = s.mendAccess(s.hello, said); err != nil {
+		return "", err
+	}
+	config := s.hq.Config()
+	if config == nil {
+		return "", errCatchingUp
+	}
+	isKin, err := restore.SharesPast(s.hq.archive, config, said)
+	if isKin {
+		s.accounts.mended.Store(int64(config.Version))
+	}
+	return clash, err
 }
 
 func (s *session) takeMessengersAccounts(said *records.Recital) error {
 	if said == nil {
 		return nil
 	}
-	_, err := s.mendAccess(said)
-	if config := s.hq.Config(); err == nil && config != nil {
-		s.accounts.mended.Store(int64(config.Version))
+	_, err := s.takeAccounts(said)
+	if config := s.hq.Config(); config != nil {
+		s.sendAccounts(config)
 	}
+	return err
+}
+
+// takeEdgesAccounts takes in some that one edge has had, and its ledger has not.
+func (s *session) takeEdgesAccounts(had *records.Config) error {
+	if had == nil {
+		return nil
+	}
+	said := &records.Recital{Config: records.Print{Version: had.Version}, AccessVersion: had.Version, Access: had.Access}
+	_, err := s.mendAccess(&records.Hello{Messenger: true}, said)
 	return err
 }

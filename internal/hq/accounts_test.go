@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 	"github.com/windsnap/windsnap/internal/web/access"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -176,4 +177,24 @@ func TestGoingBackInTimeRevivesNoSession(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEmptyHeadquartersLeavesAFarmItsAccounts(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.addGateway("gw", 1)
+		ran := r.gets(1, nil)
+		time.Sleep(time.Minute)
+		r.startOn(memdisk.New())
+		for _, hello := range []records.Hello{{Release: records.Release, Config: ran.Version}, {Messenger: true}} {
+			f := r.farm(1)
+			f.dial(r.any())
+			for _, up := range []records.Up{{Hello: &hello}, {Unled: hello.Messenger}, {Recital: ran.Recite()}, {Unled: hello.Messenger}} {
+				f.post(up)
+				time.Sleep(2 * time.Second)
+			}
+			if slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Accounts != nil }) {
+				r.Errorf("after %+v, it got accounts that lack its gateway", hello)
+			}
+		}
+	})
 }

@@ -59,7 +59,7 @@ func (s *session) compare(before index.Farm) error {
 		if config := s.hq.Config(); config == nil || config.Version == compared || isRecent(mended) {
 			continue
 		}
-		clash, err := s.mendAccess(said)
+		clash, err := s.takeAccounts(said)
 		if err != nil {
 			return err
 		}
@@ -88,19 +88,22 @@ func (s *session) compare(before index.Farm) error {
 			return nil
 		}
 		if config := s.hq.Config(); config != nil {
-			s.sendAccounts(config.Version, config.Access)
+			s.sendAccounts(config)
 		}
 	}
 	return context.Cause(s.ctx)
 }
 
 // mendAccess keeps the next configuration from reviving an account that the farm knows to have ended, or cutting off its gateways.
-func (s *session) mendAccess(said *records.Recital) (clash string, err error) {
+func (s *session) mendAccess(from *records.Hello, said *records.Recital) (clash string, err error) {
+	if err := s.overtake(said.AccessVersion); err != nil {
+		return "", err
+	}
 	var had, regained hook.Audience
 	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
 		return s.hq.changePolicy(b, func(policy *model.Policy) error {
 			had = slices.Clone(policy.Webhooks)
-			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, s.hello, said)
+			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, from, said)
 			regained = policy.Webhooks
 			return err
 		})

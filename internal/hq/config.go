@@ -192,6 +192,11 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 	for i := range e.Rules {
 		e.Rules[i].Rule.StandIns = nil
 	}
+	if e.Catalog != nil {
+		if err := restore.WakeRules(h.archive, config, &e, v.farms); err != nil {
+			return err
+		}
+	}
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	if e.Access != nil {
 		if err := h.mayLimitAccounts(ctx, config.Access, e.Access); err != nil {

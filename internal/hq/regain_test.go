@@ -376,3 +376,68 @@ func TestGoingBackShrinksNoSet(t *testing.T) {
 		}
 	})
 }
+
+func TestGoingBackGrowsNoSetThatHadShrunkAgain(t *testing.T) {
+	for _, last := range [][]string{{"A", "B"}, {"A", "B", "C"}} {
+		goingBack(t, func(r *rig, keep func() func()) {
+			r.check(r.importingDoors("A", "B"))
+			r.save(1, 1, model.RuleAdded, "read door | warn if above 5")
+			first, goBack := idOf(r.any().Config(), "door"), keep()
+			r.check(r.importingDoors("A", "B", "C", "D"))
+			r.check(r.importingDoors(last...))
+			ran := r.gets(1, nil)
+			goBack()
+			got := r.gets(1, ran)
+			if doors := got.Catalog.InUse(); !slices.Equal(doors, ran.Catalog.InUse()) || got.Rules[0].Plan.Read[0].Kind != doors[0] || got.Catalog.Kinds[first].Count != 4 {
+				r.Errorf("the farm gets %v of %+v, and a rule on %v", doors, got.Catalog.Kinds[first:], got.Rules[0].Plan.Read)
+			}
+		})
+	}
+}
+
+func TestARuleThatAFarmGaveBackRunsOnceTheCatalogueAllows(t *testing.T) {
+	const one, both, own = "read power | only farm 1 | warn if above 1", "read power | only farms 1, 2 | warn if above 1", "read power | only farm 2 | warn if above 2"
+	goingBack(t, func(r *rig, keep func() func()) {
+		setFarms := func(n int) {
+			cat := *r.any().Config().Catalog
+			cat.Version, cat.Farms = cat.Version+1, r.cat.Farms[:n]
+			r.edit(model.Edit{Catalog: &cat})
+		}
+		setFarms(1)
+		r.save(1, 1, model.RuleAdded, one)
+		goBack := keep()
+		setFarms(2)
+		r.save(1, 2, model.RuleChanged, both)
+		r.save(2, 1, model.RuleAdded, own)
+		ran, f := r.gets(2, nil), r.farm(2)
+		goBack()
+		f.dial(r.any())
+		f.post(records.Up{Hello: &records.Hello{Release: records.Release, Config: ran.Version}})
+		f.send(records.Up{Recital: ran.Recite()})
+		time.Sleep(time.Second)
+		setFarms(2)
+		got := f.awaitDown("the configuration", isConfig).Config
+		if !slices.Equal(textsIn(got), textsIn(ran)) {
+			r.Fatalf("the farm ran %q, and gets %q", textsIn(ran), textsIn(got))
+		}
+		r.save(2, got.Rules[1].Version+1, model.RuleRemoved, own)
+		if setFarms(2); len(r.any().Config().Rules) != 1 {
+			r.Errorf("after a removal and another import, the rules are %q", textsIn(r.any().Config()))
+		}
+	})
+}
+
+func TestAGatewaysTokenThatCameBackUnderAnotherNameStays(t *testing.T) {
+	goingBack(t, func(r *rig, keep func() func()) {
+		goBack := keep()
+		r.addGateway("gw", 1)
+		ran := r.gets(1, nil)
+		goBack()
+		r.editAccess(func(s *access.State) {
+			r.check(s.Add(access.Account{Name: "gw", Role: api.Gateway, Farm: 1, Token: access.Digest("another"), Created: sample.Now()}))
+		})
+		if first, second := accountsIn(r.gets(1, ran)), accountsIn(r.gets(2, ran)); !strings.HasPrefix(first, "gw gw-") || second != first {
+			r.Errorf("the accounts are %q after one farm, and %q after the other", first, second)
+		}
+	})
+}

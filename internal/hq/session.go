@@ -240,6 +240,9 @@ func (s *session) handle(data []byte, cost int64) error {
 	if err := s.storeAlerts(up.Alerts); err != nil {
 		return fmt.Errorf("store alerts: %w", err)
 	}
+	if err := s.takeEdgesAccounts(up.Accounts); err != nil {
+		return fmt.Errorf("compare accounts: %w", err)
+	}
 	err := s.handleRest(&up)
 	if errors.Is(err, assemble.ErrDigest) {
 		s.send(&records.Down{Differs: []uint64{up.N}})

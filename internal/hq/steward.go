@@ -225,7 +225,7 @@ func (s *session) cover(status *records.Status) bool {
 	t := &s.steward
 	for _, rule := range status.Rules {
 		if status.At >= t.coverageAt[rule.Rule] {
-			t.coverage[rule.Rule], t.coverageAt[rule.Rule] = rule, status.At
+			t.coverage[rule.Rule], t.coverageAt[rule.Rule] = t.withEarlierLedgers(rule), status.At
 		}
 	}
 	had := len(t.coverage)
@@ -280,7 +280,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	}
 	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
 	if spared {
-		s.sendAccounts(v.config.Version, v.config.Access)
+		s.sendAccounts(v.config)
 	}
 	// One configuration crosses at a time, so a burst of edits sends only some of its versions.
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&

@@ -7,3 +7,17 @@
 **Fix.** It recites the latest that any edge in reach has. HQ takes a lone edge's as it does a farm's, and the farm keeps its own say, since that edge may be behind.
 
 **Test.** `TestARestoreRevivesNoTokenThatOnlyALoneEdgeKnowsToBeRevoked` in the simulation.
+
+## After a disk image
+
+**Found by** a reading of that fix, and shown in the simulation in three orders. HQ accepted the token for good. If the lone edge had heard several versions, it also ignored HQ's next few, and so their revocations.
+
+**Cause.** A restore gives out a new version, so every farm is asked for its accounts. An image has the very version of the farm's ledger, so nobody was.
+
+**Fix.** HQ always asks a lone edge first. Once there is a quorum, each edge shows HQ, through the leader, any accounts that it had and the ledger has not, and keeps their file until then. Their version makes HQ renumber, as a ledger's does.
+
+**What would have failed.** A flag in the hello. The edge that knows may return after HQ has given out a later version.
+
+**Cost.** A lone edge's connection carries one recital.
+
+**Test.** `TestADiskImageRevivesNoTokenThatOnlyALoneEdgeKnowsToBeRevoked`.

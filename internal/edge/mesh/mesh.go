@@ -94,6 +94,7 @@ const (
 	Accounts
 	KeepProve
 	SourcePeek
+	ShowAccounts
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -2,6 +2,8 @@ package uplink
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -28,9 +30,33 @@ func (s *session) recital() *records.Recital {
 func (s *session) recite(ctx context.Context) error {
 	said := s.recital()
 	if s.Accounts != nil {
-		said.Access = s.Accounts(ctx)
+		said.AccessVersion, said.Access = s.Accounts(ctx)
 	}
 	return s.conn.Send(records.Pack(records.Up{Recital: said}), satlink.Tail, 0)
+}
+
+// ShowAccounts returns once headquarters has compared some accounts with its own. They cross once for each connection.
+func (u *Uplink) ShowAccounts(ctx context.Context, version int, access []byte) error {
+	u.mu.Lock()
+	s := u.session
+	u.mu.Unlock()
+	if s == nil {
+		return errors.New("the link is down")
+	}
+	up := records.Up{Accounts: &records.Config{Version: version, Access: access}}
+	saved, isSent := s.shownAccounts.LoadOrStore(sha256.Sum256(records.Marshal(up)), make(chan struct{}))
+	if !isSent {
+		up.N = s.awaited.add(unsaved{saved: saved.(chan struct{})})
+		if err := s.conn.Send(records.Pack(up), satlink.Tail, 0); err != nil {
+			return errors.Join(err, s.conn.Close())
+		}
+	}
+	select {
+	case <-saved.(chan struct{}):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // recall starts on the answers that a message needs.

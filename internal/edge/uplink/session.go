@@ -47,6 +47,8 @@ type session struct {
 	// isSuccessor says that it has the link's rate from the session before.
 	isSuccessor bool
 	trends      chan []byte // Nil until headquarters has spoken of them.
+	// shownAccounts has, by the digest of each Up.Accounts, a channel that its acknowledgement closes.
+	shownAccounts sync.Map
 
 	// Alerts need only these, so none waits for the scheduler.
 	newCuts, isWelcomed atomic.Bool

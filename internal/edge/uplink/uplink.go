@@ -89,7 +89,7 @@ type Options struct {
 	// Heard, if set, is given each configuration before the ledger has it. One for a farm with no leader has only the accounts.
 	Heard func(*records.Config)
 	// Accounts, if set, returns the latest that any edge in reach has heard.
-	Accounts func(context.Context) []byte
+	Accounts func(context.Context) (version int, access []byte)
 	// Trends, if set, trades trends over a connection until ctx ends. It is given headquarters' messages.
 	Trends func(ctx context.Context, conn satlink.Conn, received <-chan []byte)
 }

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -94,6 +95,22 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
 	return "", nil
+}
+
+// SharesPast reports whether a farm's accounts, if it has any, came from this archive or the one that it was restored from.
+// Those of an archive that was begun empty would cut the farm's gateways off.
+func SharesPast(from index.Reader, config *records.Config, said *records.Recital) (bool, error) {
+	ours, ourErr := access.Decode(config.Access)
+	theirs, err := access.Decode(said.Access)
+	switch {
+	case err != nil || ourErr != nil:
+		return false, errors.Join(err, ourErr)
+	case ours.Doubted != 0 || said.Access == nil:
+		return true, nil
+	case theirs.Seal.At == 0: // They were last changed before 0.4.0.
+		return said.Config.Version >= config.Floor, nil
+	}
+	return isOwn(from, theirs.Seal, nil)
 }
 
 // unconfirmed tells, in plain words, of the accounts and grants that wait.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -40,12 +42,15 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	next.Catalog = new(*config.Catalog)
 	next.Catalog.Kinds = kinds
 	// A set grows on the whole fleet, so a farm's word is not enough, unless its release keeps no seal.
-	isSealed, err := isOwn(from, records.Signed{At: said.Seal.At, Proof: said.Seal.Kinds}, records.Marshal(said.Kinds))
+	isSealed, err := isOwn(from, records.Signed{At: said.Seal.At, Proof: said.Seal.Kinds}, records.Marshal([]any{said.Kinds, said.InUse}))
 	if err != nil {
 		return Mending{}, err
 	}
 	if isSealed || known.Release != 0 && known.Release <= records.Release4 {
 		clashes = next.Catalog.Regrow(lost, clashes)
+		if shrunk := next.Catalog.Reshrink(config.Catalog.Kinds, said.InUse); shrunk != nil {
+			next = replanned(next, shrunk)
+		}
 	}
 	if err := noteLostMembers(from, b, kinds, lost); err != nil {
 		return Mending{}, err
@@ -66,6 +71,20 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 		reissue(b, &next)
 	}
 	return m, nil
+}
+
+// replanned returns a configuration with another catalogue, unless one of its rules can't run on that.
+func replanned(config records.Config, cat *catalog.Catalog) records.Config {
+	rules, words := slices.Clone(config.Rules), lang.NewVocabulary(cat)
+	for i := range rules {
+		plan := words.Check(rules[i].Text, nil).Plan
+		if plan == nil {
+			return config
+		}
+		rules[i].Plan, rules[i].StandIns = *plan, nil
+	}
+	config.Catalog, config.Rules = cat, rules
+	return config
 }
 
 // overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.

@@ -23,7 +23,7 @@ import (
 func SealRules(key string, config *records.Config) *records.Config {
 	sealed, now := *config, sample.Now()
 	sealed.Seal = records.Signed{At: now, Proof: proof(key, now, records.Marshal(config.Wordings()))}
-	sealed.Seal.Kinds = proof(key, now, records.Marshal(config.Catalog.Kinds))
+	sealed.Seal.Kinds = proof(key, now, records.Marshal([]any{config.Catalog.Kinds, config.Catalog.InUse()}))
 	return &sealed
 }
 

@@ -16,16 +16,18 @@ type Recital struct {
 	Rules           []Print
 	Kinds           []catalog.Kind
 	Access          []byte `cbor:",omitempty"` // From release 0.4.0 on.
-	// Wordings and their Seal are from release 0.5.0 on.
-	Wordings []Wording `cbor:",omitempty"`
-	Seal     Signed    `cbor:",omitzero"`
+	// The rest are from release 0.5.0 on. AccessVersion is that of the configuration which Access came with.
+	AccessVersion int             `cbor:",omitempty"`
+	InUse         []sample.KindID `cbor:",omitempty"`
+	Wordings      []Wording       `cbor:",omitempty"`
+	Seal          Signed          `cbor:",omitzero"`
 }
 
 // Signed proves to headquarters that it gave something out at some time.
 type Signed struct {
 	At    sample.Time
 	Proof []byte
-	Kinds []byte `cbor:",omitempty"` // In a configuration's, a second proof, for its catalogue's kinds.
+	Kinds []byte `cbor:",omitempty"` // In a configuration's, a second proof, for its catalogue's kinds and which are in use.
 }
 
 // Wording is what people have made of a rule. Origin is the version that last changed its condition.
@@ -76,7 +78,7 @@ func PrintOf(cat *catalog.Catalog) Print {
 
 // Recite describes a configuration.
 func (c *Config) Recite() *Recital {
-	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds, Access: c.Access, Wordings: c.Wordings(), Seal: c.Seal}
+	r := &Recital{Catalog: PrintOf(c.Catalog), Kinds: c.Catalog.Kinds, InUse: c.Catalog.InUse(), Access: c.Access, Wordings: c.Wordings(), Seal: c.Seal}
 	for i := range c.Rules {
 		r.Rules = append(r.Rules, c.Rules[i].Print())
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/memdisk"
 )
 
 // outrun makes more entries than a leader sends to an edge that acknowledges none.
@@ -191,6 +192,46 @@ func TestARestoreRevivesNoTokenThatOnlyALoneEdgeKnowsToBeRevoked(t *testing.T) {
 				r.at(48*second, func() { r.check(r.groups[0].api.RevokeToken(r.ctx, "contractor")) })
 				r.at(100*second, func() { wantRevoked(r) })
 			}, wantRevoked)
+		})
+	}
+}
+
+// Headquarters is put back at 70 s, and changes its accounts again at 100 s.
+func TestADiskImageRevivesNoTokenThatOnlyALoneEdgeKnowsToBeRevoked(t *testing.T) {
+	for name, faults := range map[string][]fault{
+		"the quorum returns first":  {away(kill, 1, 10_000, 58_000), away(kill, 2, 10_000, 58_000)},
+		"headquarters does":         {away(kill, 1, 10_000, 130_000), away(kill, 2, 10_000, 130_000)},
+		"that edge returns at last": {away(kill, 1, 10_000, 58_000), away(kill, 2, 10_000, 58_000), away(kill, 3, 56_000, 110_000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small(rawLimit)
+			s.add(faults...)
+			wantOnlyLater := func(r *run) {
+				for _, m := range []*machine{r.groups[0].machines[0], r.groups[1].machines[2]} {
+					has := map[string]bool{}
+					for _, token := range must.Get(m.api.Tokens(r.ctx)) {
+						has[token.Name] = true
+					}
+					if has["contractor"] || !has["later"] {
+						r.Errorf("%s has the tokens %v", m.name, has)
+					}
+				}
+			}
+			playUnchecked(t, s, func(r *run) {
+				var image *memdisk.Disk
+				hq := r.groups[0].api
+				r.addContractor()
+				r.at(5*second, func() { image = r.groups[0].machines[0].disk.Crash(nil) })
+				r.at(48*second, func() {
+					for i := range 5 { // Its version is then ahead of any that the image soon gives out.
+						must.Get(hq.AddToken(r.ctx, api.Token{Name: fmt.Sprint("lost", i)}))
+					}
+					r.check(hq.RevokeToken(r.ctx, "contractor"))
+				})
+				r.putBack(55*second, 70*second, func() *memdisk.Disk { return image })
+				r.at(100*second, func() { must.Get(hq.AddToken(r.ctx, api.Token{Name: "later"})) })
+				r.at(125*second, func() { wantOnlyLater(r) })
+			}, wantOnlyLater)
 		})
 	}
 }
