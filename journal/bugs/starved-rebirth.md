@@ -8,4 +8,12 @@
 
 **Fix.** Such a birth is no orphan (`TestABirthThatItsOwnProcessHasReplacedIsNoOrphan`).
 
-**Open.** The two of seed 9302 have not been diagnosed, or run again since that fix.
+**Cause of the gaps of seconds.** The farm doubts the births of an edge that it drops. If the connection outlasted that, the doubt stayed until the next birth, though `seq` showed that nothing was lost.
+One freeze of 4 s did the same, and holds on the switch missed their alerts.
+
+**Fix.** That next birth voids the doubts about its device's last, if it has the same `bdSeq` and no number was skipped (`mqtt/moved.go`). So it also closes the moment between a node's birth and its devices'.
+Behind a bridge, the node must have sent something since the doubt, as in [cable-7](cable-7.md).
+
+**Test.** `TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts`.
+
+**Cost.** One look in the logs for each device with switches, when its edge returns.

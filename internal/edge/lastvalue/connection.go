@@ -24,17 +24,35 @@ func (n *Notice) ends(doubt *Notice) bool {
 
 // isFreed reports whether a Doubt's connection has been unbound by some time.
 func (s *Sensor) isFreed(doubt *Notice, t sample.Time) bool {
-	return slices.ContainsFunc(s.notices.through(t).after(doubt.From), func(n Notice) bool { return n.Kind == Unbind && n.ends(doubt) })
+	return slices.ContainsFunc(s.notices.through(t).after(doubt.From-sample.Millisecond), func(n Notice) bool { return n.Kind == Unbind && n.ends(doubt) })
 }
 
-// StandingBirth returns when a gateway last vouched for the sensor up to a time, or zero if a Doubt about that had arrived by then.
-func (s *Sensor) StandingBirth(gateway uint32, t sample.Time) sample.Time {
+// HandOver returns the Unbind that voids the Doubts about a gateway's last birth up to a time, or nil if one had arrived by then.
+func (s *Sensor) HandOver(gateway uint32, stood sample.Time) *Notice {
+	const earliestDoubt = 30 * sample.Second // The farm knows of any process that it was alive since.
 	own := s.ofGateway(gateway)
-	born := own.AffirmedAt(t + 1)
-	if slices.ContainsFunc(own.notices, func(n Notice) bool { return n.Kind == Doubt && n.isOf(gateway, born) && n.Arrived <= t }) {
-		return 0
+	born := own.AffirmedAt(stood + 1)
+	if born == 0 || own.firstDoubt(gateway, born, stood) != nil {
+		return nil
 	}
-	return born
+	return &Notice{Kind: Unbind, Origin: Origin{Gateway: gateway}, From: born, Time: max(born+1, stood-earliestDoubt)}
+}
+
+// Outlast returns the Unbind that voids the Doubts about a birth from its end, and those that had arrived while it was known to stand.
+func (s *Sensor) Outlast(gateway uint32, born, stood, ended sample.Time) *Notice {
+	if doubt := s.firstDoubt(gateway, born, stood); doubt != nil {
+		ended = min(ended, doubt.Time)
+	}
+	return &Notice{Kind: Unbind, Origin: Origin{Gateway: gateway}, From: born, Time: max(born, ended)}
+}
+
+// firstDoubt returns the earliest about a birth, of those that had arrived by a time, or nil.
+func (s *Sensor) firstDoubt(gateway uint32, born, by sample.Time) *Notice {
+	i := slices.IndexFunc(s.notices, func(n Notice) bool { return n.Kind == Doubt && n.isOf(gateway, born) && n.Arrived <= by })
+	if i < 0 {
+		return nil
+	}
+	return &s.notices[i]
 }
 
 // Connection is one that has vouched for a value, which no Doubt has followed.

@@ -42,14 +42,12 @@ func (c *Birth) Doubt(alive sample.Time) Reading {
 	return loggedOf(new(c.End(alive)), c.sensor).Reading
 }
 
-// Unbinds returns, by sensor, the notice that voids the Doubts about a gateway's last connection up to a time. It is only for a birth that still stood then.
-func Unbinds(had []log.Entry, shape Shape, gateway uint32, stood sample.Time) map[int]Reading {
-	const earliestDoubt = 30 * sample.Second // The farm knows of any process that it was alive since.
+// Unbinds returns, by sensor, the notices that a function gives.
+func Unbinds(had []log.Entry, shape Shape, unbind func(*lastvalue.Sensor) *lastvalue.Notice) map[int]Reading {
 	g, notices := gather(had, shape), map[int]Reading{}
 	for i := range g.sensors {
-		if born := g.sensors[i].value.StandingBirth(gateway, stood); born != 0 {
-			n := lastvalue.Notice{Kind: lastvalue.Unbind, Origin: lastvalue.Origin{Gateway: gateway}, From: born, Time: max(born+1, stood-earliestDoubt)}
-			notices[i] = NoticeOf(n)
+		if n := unbind(&g.sensors[i].value); n != nil {
+			notices[i] = NoticeOf(*n)
 		}
 	}
 	return notices

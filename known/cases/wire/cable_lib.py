@@ -25,7 +25,7 @@ class Node:
 
     def run(self):
         import select
-        tick = int(time.time() * 10)
+        tick, last = int(time.time() * 10), {}
         while self.running:
             tick += 1
             until(tick / 10)
@@ -37,7 +37,7 @@ class Node:
                 self.send("NBIRTH", metric("bdSeq", 1, kind=8), *[metric(s, v, tick * 100, alias=i) for i, (s, v) in enumerate(now.items())])
             elif new := [metric("", v, tick * 100, alias=i) for i, (s, v) in enumerate(now.items()) if s in self.periodic or v != last[s]]:
                 self.send("NDATA", *new)
-            self.due = False
+            last, self.due = now, False
             tick % 10 or self.m.send(0xC0, b"")
 
     def die(self):

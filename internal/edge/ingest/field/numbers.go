@@ -1,11 +1,13 @@
 package field
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -33,23 +35,16 @@ func (w *Write) NumbersBeside(p *Part, name []byte, node string) *Numbers {
 	return &Numbers{uint32(w.deviceKey(numbersOf(node))), []byte(p.name), s}
 }
 
-// AddNumber logs one.
-func (w *Write) AddNumber(at *Numbers, number uint32) {
+// AddNumber logs one, of up to 53 bits.
+func (w *Write) AddNumber(at *Numbers, number uint64) {
 	if p := w.Turbine(noPlace, at.turbine); p != nil {
-		p.add(at.sensor, series.Name(at.key, number, w.Arrived))
+		p.add(at.sensor, series.Reading{Time: w.Arrived, Gateway: at.key, Value: float64(number), Mode: series.Named})
 	}
 }
 
-// Handover is where a node's last connection ended.
-type Handover struct {
-	Number uint32
-	at     sample.Time
-	// unbinds has each turbine's, by kind.
-	unbinds map[int]map[sample.KindID]map[int]series.Reading
-}
-
-// Handover returns nil if the logs have no number of a node's, from the hour before the write's connection.
-func (w *Write) Handover(node string) *Handover {
+// Handover looks ever further back for a node's numbers, through the hour before the write's connection. It gives them to find, in order,
+// until that is sure which of them the connection follows on from. It returns nil for the place -1.
+func (w *Write) Handover(node string, find func(numbers []uint64) (place int, isSure bool)) *Handover {
 	note, connected := w.Declared(numbersOf(node)), w.sender.connected
 	if note == nil {
 		return nil
@@ -58,31 +53,62 @@ func (w *Write) Handover(node string) *Handover {
 	must.Do(records.Unmarshal(note, &g))
 	for _, back := range lookBacks {
 		span := sample.Span{From: connected - back, To: connected}
-		for _, r := range slices.Backward(series.NamedIn(w.look(g.Turbine, sample.KindsOf(g.Kind), span), g.Kind, uint32(w.deviceKey(numbersOf(node))))) {
-			if span.Has(r.Time) {
-				return &Handover{uint32(r.Value), r.Time, map[int]map[sample.KindID]map[int]series.Reading{}}
-			}
+		named := series.NamedIn(w.look(g.Turbine, sample.KindsOf(g.Kind), span), g.Kind, uint32(w.deviceKey(numbersOf(node))))
+		named = slices.DeleteFunc(named, func(r series.Reading) bool { return !span.Has(r.Time) })
+		slices.SortStableFunc(named, func(a, b series.Reading) int { return cmp.Compare(a.Time, b.Time) })
+		numbers := make([]uint64, len(named))
+		for i := range named {
+			numbers[i] = uint64(named[i].Value)
+		}
+		switch place, isSure := find(numbers); {
+		case !isSure:
+		case place < 0:
+			return nil
+		default:
+			stood := named[place].Time
+			return &Handover{at: stood, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice { return s.HandOver(gateway, stood) }}
 		}
 	}
 	return nil
 }
 
-// CarryOn says that none of a sensor's changes has been missed since a handover, so that the last connection's end casts no doubt on it.
+// Handover says that no message has been missed between a device's last birth and its next.
+type Handover struct {
+	at     sample.Time // When the logs are read.
+	unbind func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice
+	// unbinds has each group's, by sensor.
+	unbinds map[sample.Group]map[int]series.Reading
+}
+
+// Outlasted returns the Handover of a birth on the write's own connection, which is known to have stood up to some time, and has been ended for the next.
+func (w *Write) Outlasted(born, stood, ended sample.Time) *Handover {
+	return &Handover{at: w.Came, unbind: func(s *lastvalue.Sensor, gateway uint32) *lastvalue.Notice {
+		return s.Outlast(gateway, born+1, stood, ended)
+	}}
+}
+
+// CarryOn voids the doubts that have been cast on a sensor's last birth.
 func (w *Write) CarryOn(h *Handover, p *Part, name []byte) {
 	cat, turbine := w.index.cat, p.entry.ID
 	s, ok := p.index.find(p, name)
 	if !ok || !cat.Kinds[s.Kind].OnChange {
 		return
 	}
-	if h.unbinds[turbine] == nil {
+	g := sample.Group{Turbine: turbine, Kind: s.Kind}
+	if h.unbinds == nil {
+		h.unbinds = map[sample.Group]map[int]series.Reading{}
+	}
+	if h.unbinds[g] == nil {
+		h.unbinds[g] = map[int]series.Reading{}
 		kinds := slices.DeleteFunc(slices.Clone(p.index.cat.Models[p.entry.Model].Kinds), func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
 		entries := w.look(turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
-		h.unbinds[turbine] = map[sample.KindID]map[int]series.Reading{}
+		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s, p.gateway) }
 		for _, kind := range kinds {
-			h.unbinds[turbine][kind] = series.Unbinds(entries, series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: true}, p.gateway, h.at)
+			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: true}
+			h.unbinds[sample.Group{Turbine: turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
 		}
 	}
-	if notice, ok := h.unbinds[turbine][s.Kind][s.Index]; ok {
+	if notice, ok := h.unbinds[g][s.Index]; ok {
 		p.add(s, notice)
 	}
 }

@@ -52,3 +52,82 @@ func TestASwitchIsKnownThroughABridgesMoveOnlyIfNoMessageIsMissing(t *testing.T)
 		})
 	}
 }
+
+// relay sends a message of turbine 1's node as a bridge does. A birth has the switch on.
+func (b *bench) relay(typ string, count int64, resent bool) {
+	payload := appendNumber(nil, payloadSeq, count%256)
+	if payload = append(payload, wholeMetric("Properties/count", 0, count)...); typ == "NBIRTH" {
+		payload = append(payload, wholeMetric("stop command", nowMillis(), 1)...)
+	}
+	b.deliver(packet{topic: "spBv1.0/farm/" + typ + "/T1", qos: 1, resent: resent, payload: payload})
+	time.Sleep(time.Millisecond)
+}
+
+func TestASwitchIsKnownThoughItsBridgesLastEdgeReadsOnAfterAnAbsence(t *testing.T) {
+	for name, c := range map[string]struct {
+		away        time.Duration
+		read, first int64
+		want        string
+	}{
+		"a few are sent again": {5 * time.Second, 20, 2, "1"},
+		"the numbers wrap":     {5 * time.Second, 400, 2, "1"},
+		"it was long away":     {2 * time.Minute, 20, 2, "1"},
+		"one is lost":          {5 * time.Second, 400, 402, "?"},
+		"many are lost":        {5 * time.Second, 20, 200, "?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.bridgeMoves()
+				b.relay("NBIRTH", 0, false)
+				b.relay("NDATA", 1, false)
+				b.loseEdge()
+				during := sample.Now()
+				time.Sleep(c.away)
+				for count := int64(2); count <= c.read; count++ {
+					b.relay("NDATA", count, false)
+				}
+				b.die(b.session)
+				b.bridgeMoves()
+				b.relay("NDATA", c.first, true)
+				b.relay("NBIRTH", 0, false)
+				for _, at := range []sample.Time{during, sample.Now() - sample.Second} {
+					if got := b.farm.Value(stopCommand, at); got != c.want {
+						t.Errorf("%.0f s before the birth, the value is %q", (sample.Now() - at).Seconds(), got)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts(t *testing.T) {
+	for name, c := range map[string]struct {
+		isBridge bool
+		numbers  []int64
+		want     string
+	}{
+		"a quiet node":                 {false, nil, "1"},
+		"the numbers go on":            {true, []int64{1, 2}, "1"},
+		"one is lost":                  {false, []int64{1, 3}, "?"},
+		"a quiet node behind a bridge": {true, nil, "?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.bridgeMoves()
+				b.codec.isBridge = c.isBridge
+				b.relay("NBIRTH", 0, false)
+				b.loseEdge()
+				during := sample.Now() - sample.Second
+				for _, count := range c.numbers {
+					b.relay("NDATA", count, false)
+				}
+				b.relay("NBIRTH", 0, false)
+				if got := b.farm.Value(stopCommand, during); got != c.want {
+					t.Errorf("during the absence, the value is %q", got)
+				}
+				b.loseEdge()
+				b.expectValue("?")
+			})
+		})
+	}
+}

@@ -263,7 +263,8 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
 		s.sparkplug.tellsRefusals, s.sparkplug.filters = p.qos > 0 && s.codec.version == 5, s.filters
-		s.sparkplug.isRelayed, s.sparkplug.isResent = p.qos > 0 && (s.isBridge() || s.sparkplug.recalled), p.resent
+		s.sparkplug.isBridged = s.isBridge() || s.sparkplug.recalled
+		s.sparkplug.isRelayed, s.sparkplug.isResent = p.qos > 0 && s.sparkplug.isBridged, p.resent
 		s.sparkplug.decode(w, place, rest, p.payload)
 	case isBridgeState(p.topic):
 	default:

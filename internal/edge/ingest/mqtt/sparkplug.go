@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"slices"
 	"strings"
@@ -41,6 +42,7 @@ type sparkplug struct {
 	tellsRefusals bool
 	// isRelayed says that a bridge has sent that, and will again unless it is acknowledged. isResent says that it may have before.
 	isRelayed, isResent bool
+	isBridged           bool        // At any QoS.
 	filters             []string    // The client's, when that came.
 	standing            sample.Time // This edge's, when it was last looked at.
 }
@@ -67,6 +69,10 @@ type edgeNode struct {
 	resumed  *resumption
 	handover *field.Handover
 	numbers  *field.Numbers
+	// wasDropped says that the farm has dropped this edge since its birth. outlasted has, by device, what follows from that when it is reborn.
+	wasDropped bool
+	outlasted  map[string]*field.Handover
+	reborn     sample.Time
 }
 
 type device struct {
@@ -144,6 +150,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.came = min(sp.came+birthsApart, w.Arrived)
 	}
 	if t.typ == "NBIRTH" {
+		node.outlast(w, m.bdSeq(), sp.came, sp.isBridged)
 		node.releaseDead(w, t, m.bdSeq())
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped, node.isDeaf = true, false, false, false
@@ -153,12 +160,12 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
 	}
 	if isData := strings.HasSuffix(t.typ, "DATA"); isData && node.heard == 0 && sp.isRelayed {
-		node.resumed = &resumption{uint8(m.seq), sp.isResent}
+		node.resumed = &resumption{uint8(m.seq), crc32.ChecksumIEEE(payload), sp.isResent}
 	} else if !isData {
 		node.resumed = nil
 	}
 	if t.typ == "DDEATH" {
-		node.handover = nil
+		node.handover, node.outlasted = nil, nil
 	}
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
 		node.backdate(w, place, d, timeOf(m.millis))
@@ -175,7 +182,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		node.resumed = nil
 	}
 	if node.numbers != nil && sp.isRelayed {
-		w.AddNumber(node.numbers, node.number())
+		w.AddNumber(node.numbers, node.number(node.seq, crc32.ChecksumIEEE(payload)))
 	}
 	return err
 }
@@ -215,7 +222,7 @@ func (sp *sparkplug) node(t topic) (*edgeNode, error) {
 // lose notes that a message has been lost since the last. It may have held any change, live or else
 // the next of the node's history, and only a new birth says what holds now.
 func (n *edgeNode) lose(w *field.Write, place int) {
-	n.skipped, n.needed, n.resumed, n.handover = n.born, true, nil, nil
+	n.skipped, n.needed, n.resumed, n.handover, n.outlasted = n.born, true, nil, nil, nil
 	for _, h := range n.held {
 		h.unbroken = false
 	}
@@ -308,8 +315,8 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 	})
 	if birth {
 		_, d.refused = w.ProblemAt(place)
-		if isWhole := node.release(w, t, d); part != nil && sp.isRelayed {
-			node.carryOn(w, t, d, part, isWhole)
+		if isWhole := node.release(w, t, d); part != nil {
+			node.carryOn(w, t, d, part, isWhole, sp.isRelayed)
 		}
 		w.Declare(t.source(), d.summary(w, part, node.bdSeq))
 	}
@@ -488,7 +495,7 @@ func (sp *sparkplug) noteStanding(standing sample.Time) {
 	}
 	sp.standing = standing
 	for _, node := range sp.nodes {
-		node.needed = true
+		node.needed, node.wasDropped = true, true
 	}
 }
 
