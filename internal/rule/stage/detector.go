@@ -185,7 +185,7 @@ func (d *detector) tick(t sample.Time) {
 		}
 		var silent verdict
 		if d.silence != nil {
-			silent, d.tested = d.silence.tick(key, t, opened, e.Time), d.tested || opened <= t
+			silent, d.tested = d.silence.tick(key, t, opened, e), d.tested || opened <= t
 		}
 		held := d.decide(key, t, silent)
 		if opened > t {

@@ -137,6 +137,7 @@ func (t *Task) Deaf(group sample.Group, span sample.Span) {
 
 // MayHaveHeard says that edges which are away probably heard a group up to some time. An episode that began later then
 // ends as if they had. Else it would wait for the next arrival, and hide every other fault of a backlog.
+// A silence ends only by what is truly heard.
 func (t *Task) MayHaveHeard(group sample.Group, through sample.Time) {
 	for in := range t.ears(group) {
 		for i, had := range t.detector.silence.away[in.column:][:in.count] {
@@ -208,15 +209,18 @@ func (s *silence) describe(key int, e *Event) {
 	}
 }
 
-// tick judges one alert key, whose gate opened at one time, and whose last event was at another.
-func (s *silence) tick(key int, t, opened, lastEvent sample.Time) verdict {
+// tick judges one alert key, whose gate opened at some time.
+func (s *silence) tick(key int, t, opened sample.Time, e *Episode) verdict {
 	k := &s.keys[key]
 	heard, likely, excused := never, never, opened
 	for _, column := range s.sensors[key] {
 		heard, excused = max(heard, s.read.at[column]), max(excused, s.excused[column])
-		if s.away[column] < min(t, lastEvent) {
+		if s.away[column] < min(t, e.Time) {
 			likely = max(likely, s.away[column])
 		}
+	}
+	if likely > heard && s.hasRaised(e) {
+		likely = never
 	}
 	k.since, k.verdict = max(heard, excused), 0
 	reporting := opened <= t
@@ -240,6 +244,13 @@ func (s *silence) tick(key int, t, opened, lastEvent sample.Time) verdict {
 		k.verdict |= recovered
 	}
 	return k.verdict
+}
+
+// hasRaised reports whether an episode's last alert is of a silence.
+func (s *silence) hasRaised(e *Episode) bool {
+	return slices.ContainsFunc(s.cond.Tests, func(test plan.Test) bool {
+		return test.Check == plan.Silent && test.Severity == e.Severity && e.Value == s.cond.QuietFor(&test).Seconds()
+	})
 }
 
 // idle passes over ticks at which nothing can change.

@@ -73,3 +73,17 @@ func TestAFaultThatLastsRingsAgainAfterEnd(t *testing.T) {
 	task.End(events[0].Key, epoch+5*second)
 	wantEvents(t, task.Advance(epoch+10*second, events), "1 raised alert", "5.1 raised alert")
 }
+
+func TestWhatAbsentEdgesMayHaveHeardEndsAFaultButNoSilence(t *testing.T) {
+	resumed := func(severity plan.Severity, value float64) []stage.Event {
+		task, group := shakeTask(epoch), sample.Group{Turbine: 1, Kind: shake}
+		task.HearApart()
+		task.Resume(epoch+52*second, []stage.Episode{{Key: task.Sensors()[0], Severity: severity, Value: value}})
+		task.Deaf(group, sample.Span{From: epoch + 40*second, To: epoch + 50*second})
+		task.MayHaveHeard(group, epoch+50*second)
+		task.Feed(1, shaking(53, 60, 0)) // These came late.
+		return task.Advance(epoch+65*second, nil)
+	}
+	wantEvents(t, resumed(plan.Alert, 9), "54 cleared alert")
+	wantEvents(t, resumed(plan.Warn, 20))
+}
