@@ -102,6 +102,8 @@ func TestTryingOnTrendsSaysWhatTheyHide(t *testing.T) {
 		"rolling mean 10s | alert if above 95":  "6 turbines: 2.2 has 1 alerts and 2 possible. This goes by ten-minute values, which hide",
 		"change over 70 min | alert if above 5": "6 turbines: 2.2 has 1 alerts and 0 possible. <nil>",
 		"change over 5s | alert if above 5":     "0 turbines: ten-minute values show nothing of 'change over 5s'",
+
+		"only while producing for 30 min | alert if below 30": "0 turbines: ten-minute values show nothing of 'only while producing for ...'",
 	} {
 		tried, err := c.TryRule(t.Context(), api.TryRequest{Text: "read gearbox oil temp | " + steps, Trends: true})
 		got := fmt.Sprint(len(tried.Places), " turbines: ")

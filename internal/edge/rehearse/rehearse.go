@@ -128,16 +128,14 @@ func (r *rehearsal) began() sample.Time {
 // player runs one place's tasks.
 type player struct {
 	*rehearsal
-	place    records.RehearsedPlace
-	due, had sample.Time // Of all inputs together.
-	// covered is when each input was there to judge, the warm-up included.
-	covered map[sample.Group]sample.Spans
+	place   records.RehearsedPlace
+	sensors map[input]*presence
 	// open has the keys whose episodes began before the span, and had not ended by its start.
 	open map[plan.Key]bool
 }
 
 func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span sample.Span) (records.RehearsedPlace, error) {
-	p := player{rehearsal: r, place: records.RehearsedPlace{Turbine: partitions[0].Turbine, Span: span}, open: map[plan.Key]bool{}, covered: map[sample.Group]sample.Spans{}}
+	p := player{rehearsal: r, place: records.RehearsedPlace{Turbine: partitions[0].Turbine, Span: span}, open: map[plan.Key]bool{}, sensors: map[input]*presence{}}
 	done := span.From - r.Condition.WarmUp()
 	var tasks []*stage.Task
 	for _, partition := range partitions {
@@ -159,9 +157,7 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 	}
 	p.place.Active = len(p.open)
 	p.place.Tested = p.place.Alerts+p.place.Active > 0 || p.place.Tested && p.couldHaveHeld()
-	if p.due > 0 {
-		p.place.Input = float64(p.had) / float64(p.due)
-	}
+	p.place.Input = p.inputShare()
 	return p.place, nil
 }
 
@@ -176,7 +172,6 @@ func (p *player) read(ctx context.Context, task *stage.Task, span sample.Span) e
 			p.place.Span.To = max(p.place.Span.From, min(p.place.Span.To, stretch.Span.To))
 		}
 		p.feed(task, g, &stretch)
-		p.measure(&stretch)
 	}
 	return nil
 }
@@ -202,42 +197,7 @@ func (p *player) feed(task *stage.Task, g sample.Group, stretch *series.Stretch)
 	for _, span := range deaf {
 		task.Deaf(g, span)
 	}
-	unknown := deaf.Add(sample.Span{From: stretch.Span.From, To: max(stretch.Span.From, p.began())})
-	for _, hole := range stretch.Holes {
-		if !hole.Some && !task.TestsSilence() {
-			unknown = unknown.Add(hole.Span)
-		}
-	}
-	p.covered[g] = p.covered[g].Union(sample.Spans{}.Add(stretch.Span).Minus(unknown))
-}
-
-// couldHaveHeld reports whether some sensor that the rule reads was there for as long as its quickest test waits.
-func (p *player) couldHaveHeld() bool {
-	wait := slices.MinFunc(p.Condition.Tests, func(a, b plan.Test) int { return cmp.Compare(a.For, b.For) }).For
-	for _, step := range p.Condition.Steps {
-		wait += step.Window
-	}
-	for g, spans := range p.covered {
-		if spans.Len() >= wait && slices.ContainsFunc(p.Condition.Read, func(s plan.Sensors) bool { return s.Kind == g.Kind }) {
-			return true
-		}
-	}
-	return false
-}
-
-func (p *player) measure(stretch *series.Stretch) {
-	due := stretch.Span.Clip(p.place.Span)
-	if due.Empty() {
-		return
-	}
-	var lacking sample.Spans
-	for _, hole := range stretch.Holes {
-		if !hole.Some {
-			lacking = lacking.Add(hole.Span)
-		}
-	}
-	p.due += due.Len()
-	p.had += due.Len() - lacking.Clip(due).Len()
+	p.measure(task, g, stretch, deaf.Add(sample.Span{From: stretch.Span.From, To: p.began()}))
 }
 
 func (p *player) advance(tasks []*stage.Task, to sample.Time) {

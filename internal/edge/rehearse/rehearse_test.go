@@ -125,3 +125,27 @@ func TestAHoldLongerThanTheDataIsNotTested(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheGoodSamplesOfARulesOwnSensorsAreItsInput(t *testing.T) {
+	// The first sensor goes on. After 5 s, the second stops, and the third turns bad.
+	fetch := func(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+		stretch := must.Get(highUntil(0)(ctx, g, span, false, 0))
+		for run := range sample.Runs(slices.Clone(stretch.Runs)) {
+			brief, rest := run.Clip(sample.Span{From: now - 60*sample.Second, To: now - 55*sample.Second}), run.Clip(sample.Span{From: now - 55*sample.Second, To: now})
+			rest.Quality = slices.Repeat([]byte{byte(sample.Bad)}, rest.Count)
+			for i, r := range []sample.Run{brief, brief, rest} {
+				if r.First = min(i+1, 2); r.Count > 0 {
+					stretch.Runs = r.Append(stretch.Runs)
+				}
+			}
+		}
+		return stretch, nil
+	}
+	for sensor, want := range map[string]float64{"1": 60, "2": 8, "3": 5} {
+		condition := lang.Check("read gearbox bearing temp "+sensor+" | only turbines 3 | alert if above 95 for 20s", table.Catalog, nil).Plan.Condition
+		ask := &records.Rehearsal{Condition: condition, Catalog: table.Catalog.Version, Span: sample.Span{From: now - sample.Minute, To: now}}
+		if got := must.Get(Run(t.Context(), table, fetch, ask)).Places[0]; math.Round(60*got.Input) != want || got.Tested != (want == 60) {
+			t.Errorf("sensor %s: got %+v, want %v s of input", sensor, got, want)
+		}
+	}
+}

@@ -23,13 +23,13 @@ func (c *checker) putOnTrends(windows sample.Time) {
 			c.stop(t.at, near, "%s, so its times are multiples of 10 min. Did you mean %s?", readsTrends, near)
 		}
 	}
-	if part := ontrends.NeedsSamples(p); part != "" {
-		c.stop(c.longestAt, noFix, "%s, and '%s' needs the samples themselves. Shorten this time.", readsTrends, part)
-	}
 	for _, g := range p.While {
 		if g.For > 0 {
 			c.stop(c.whileAt, noFix, "%s. It takes those in which 'only while' held throughout, so leave out its 'for'.", readsTrends)
 		}
+	}
+	if part := ontrends.NeedsSamples(p); part != "" {
+		c.stop(c.longestAt, noFix, "%s, and '%s' needs the samples themselves. Shorten this time.", readsTrends, part)
 	}
 	if c.group != "" {
 		c.stop(c.longestAt, noFix, "%s, and tests one value at a time. Put 'take highest' or another 'take' after 'group by %s'.", readsTrends, c.group)

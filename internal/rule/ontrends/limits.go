@@ -51,6 +51,9 @@ func NeedsSamples(c *plan.Condition) string {
 		if g.Within > 0 {
 			return "only within"
 		}
+		if g.For > 0 {
+			return g.Step() + " for ..."
+		}
 	}
 	for _, s := range c.Steps {
 		if s.Op == plan.Band || (s.Op == plan.Change || s.Op == plan.Rate) && s.Window%trend.Step != 0 {

@@ -203,6 +203,19 @@ func (t *Task) Inputs() []sample.Group {
 	return groups
 }
 
+// InputSensors returns the indexes of those that it reads of a group, each with how long one of its samples holds.
+func (t *Task) InputSensors(g sample.Group) map[int]sample.Time {
+	holds := map[int]sample.Time{}
+	for _, r := range t.readers {
+		for _, in := range r.inlets {
+			for i := 0; in.group == g && i < in.count; i++ {
+				holds[in.first+i] = max(holds[in.first+i], r.staleAfter(in.column+i))
+			}
+		}
+	}
+	return holds
+}
+
 // Feed queues a run. Each sensor's times must rise, and rows up to the last Advance
 // are ignored. The task keeps the run's byte slices, but not r.
 func (t *Task) Feed(turbine int, r *sample.Run) {
