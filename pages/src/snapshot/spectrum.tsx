@@ -7,6 +7,7 @@ import type { Picture, Series, Spectrum } from "../lib/types";
 import { number, offset } from "../lib/words";
 import { Chart, type Range, type Sheet } from "./chart";
 import { label, rule } from "./paint";
+import { peakOf } from "./peak";
 import { arrival, kindsOn, parse, plotPath, streamName, streamsPath, type PlotSpec } from "./streams";
 import type { Timeline } from "./timeline";
 
@@ -20,11 +21,6 @@ function useRotor(picture: Picture, stream: string, view: Range): Range | undefi
   const kind = kindsOn(picture, farm, turbine).find((k) => k.unit === "rpm" && [k.name, ...(k.aliases ?? [])].some((name) => /^rotor (speed|rpm)$/i.test(name)));
   const speed = useLoad<Series[]>(kind && plotPath(picture, [streamName({ farm, turbine, kind: kind.id }, 1)], view, 1), { version: arrival(picture) }).data?.[0];
   return speed && Number(speed.max) > 0 ? [Number(speed.min) / 60, Number(speed.max) / 60] : undefined;
-}
-
-/** The strongest frequency in a range, and its amplitude. */
-function peakOf({ amplitudes = [], step_hz }: Spectrum, [from, to]: Range): [number, number] {
-  return amplitudes.reduce<[number, number]>((best, a, i) => (i && i * step_hz >= from && i * step_hz <= to && a > best[1] ? [i * step_hz, a] : best), [0, 0]);
 }
 
 /** The highest frequency whose amplitude shows beside the strongest. */

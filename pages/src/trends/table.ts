@@ -44,9 +44,10 @@ export const less = (a: number, b: number, wraps: boolean): number => (wraps ? a
 
 /** It needs three values. Directions are taken along the shortest arc that holds them. */
 function medianOf(values: number[], wraps: boolean): number {
-  let sorted = values.filter((v) => !Number.isNaN(v)).sort((a, b) => a - b);
+  const place = (v: number): number => (wraps ? v - 360 * Math.floor(v / 360) : v);
+  let sorted = values.filter((v) => !Number.isNaN(v)).sort((a, b) => place(a) - place(b));
   if (wraps) {
-    const gaps = sorted.map((v, i) => v - (i ? sorted[i - 1] : sorted.at(-1)! - 360)), start = gaps.indexOf(Math.max(...gaps));
+    const gaps = sorted.map(place).map((v, i, all) => v - (i ? all[i - 1] : all.at(-1)! - 360)), start = gaps.indexOf(Math.max(...gaps));
     sorted = [...sorted.slice(start), ...sorted.slice(0, start)];
   }
   const low = sorted[(sorted.length - 1) >> 1];
