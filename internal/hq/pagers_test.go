@@ -192,3 +192,53 @@ func TestAnActiveAlertOutlastsADaysOutage(t *testing.T) {
 		c.hears(30*time.Second, "alert_raised 1")
 	})
 }
+
+func TestAfterAnOutageOnlyWhatNeedsSomebodyPages(t *testing.T) {
+	for _, format := range []string{api.FormatPagerDuty, api.FormatJSON} {
+		t.Run(format, func(t *testing.T) {
+			inBubble(t, 3, 1, func(r *rig) {
+				c := r.onCall(model.Webhook{Format: format, Secret: "key", Repeat: sample.Hour})
+				down := c.breakDown()
+				answered := c.raise(1)
+				c.gets(10 * time.Second)
+				c.change(answered, acknowledge)
+				c.raise(1)
+				c.gets(10 * time.Second)
+				c.f.send(records.Up{Shelves: []records.Shelf{{ID: "crew", Farm: 1, Turbine: 1, Until: sample.Now() + 2*sample.Minute}}})
+				c.gets(2 * time.Second)
+				down.isOver.Store(true)
+				c.rings(time.Minute, 0)
+				c.rings(3*time.Minute, 1)
+			})
+		})
+	}
+}
+
+func TestAnOutageAcrossTheEndOfTheHoursPutsAPageOff(t *testing.T) {
+	for _, format := range []string{api.FormatPagerDuty, api.FormatJSON} {
+		t.Run(format, func(t *testing.T) {
+			inBubble(t, 3, 1, func(r *rig) {
+				now := time.Now().UTC()
+				hours := now.Add(5*time.Minute).Format("15:04-") + now.Add(time.Minute).Format("15:04")
+				c := r.onCall(model.Webhook{Format: format, Secret: "key", Hours: must.Get(model.ParseHours(hours, "UTC"))})
+				down := c.breakDown()
+				c.raise(1)
+				c.gets(time.Minute)
+				down.isOver.Store(true)
+				c.rings(3*time.Minute, 0)
+				c.rings(6*time.Minute, 1)
+			})
+		})
+	}
+}
+
+// rings wants so many messages that announce an alert.
+func (c *onCall) rings(wait time.Duration, want int) {
+	c.Helper()
+	pages := slices.DeleteFunc(c.after(wait), func(body []byte) bool {
+		return !bytes.Contains(body, []byte(`"trigger"`)) && !bytes.Contains(body, []byte(api.HookAlertRaised))
+	})
+	if len(pages) != want {
+		c.Fatalf("it gets %d pages, want %d", len(pages), want)
+	}
+}

@@ -99,6 +99,8 @@ func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Unde
 				return nil, errors.Join(err, asideErr)
 			case stored.Value != nil:
 				found.Since, found.Reason = stored.Value.Since, stored.Value.Reason
+			case aside > 0 && !hook.Hours.Has(sample.Now()):
+				found.Since, found.Reason = since, fmt.Sprintf("it had not taken a message when its hours ended, which holds back %s", api.Count(aside, "message"))
 			case aside > 0:
 				found.Since, found.Reason = since, fmt.Sprintf("it refuses what a message says, or has yet to take one, which holds back %s", api.Count(aside, "message"))
 			default:

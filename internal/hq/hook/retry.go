@@ -37,7 +37,7 @@ type awaited struct {
 }
 
 func staysAside(err error) bool {
-	return errors.Is(err, notify.ErrContent) || errors.Is(err, notify.ErrUnanswered) || errors.Is(err, errBehind)
+	return errors.Is(err, notify.ErrContent) || errors.Is(err, notify.ErrUnanswered) || errors.Is(err, errBehind) || errors.Is(err, errOffDuty)
 }
 
 // sendOrSetAside returns nil if the queue may go on once the batch is written.
@@ -60,6 +60,9 @@ func (s *server) send(ctx context.Context, at place, message *post) error {
 		return notify.ErrUnanswered
 	}
 	if isStale, err := s.isStale(s.hook.ID, message); isStale || err != nil {
+		return err
+	}
+	if isNeedless, err := s.isNeedless(s.hook, message); isNeedless || err != nil {
 		return err
 	}
 	if isBehind, err := s.isBehind(s.hook.ID, at.Number, message.subjects()...); err != nil {
