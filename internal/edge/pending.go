@@ -27,6 +27,7 @@ func shown(committed *state.Alert, p *pending) (alert model.Alert) {
 	}
 	if p != nil && p.notice.Finding.Ended != 0 && alert.Cleared == 0 {
 		alert.Cleared, alert.Unchecked = p.notice.Finding.Ended, false
+		alert.Backlogged = alert.Snapshot == "" && alert.Cleared < alert.Raised // As the ledger will have it.
 	}
 	return alert
 }

@@ -203,7 +203,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	}
 	have := old.Alert
 	have.Rev, have.Cleared, have.ClearedBy, have.Unchecked = a.Rev, a.Cleared, a.ClearedBy, a.Unchecked
-	have.Ack, have.Remarks, have.EndUnsure = a.Ack, a.Remarks, a.EndUnsure
+	have.Ack, have.Remarks, have.EndUnsure, have.Backlogged = a.Ack, a.Remarks, a.EndUnsure, a.Backlogged
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
 	have.Value, have.Without, have.Timing, have.Checking = a.Value, a.Without, a.Timing, a.Checking
 	have.Undated = a.Undated

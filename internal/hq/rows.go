@@ -30,7 +30,7 @@ func (h *HQ) newRowWriter() *rowWriter {
 // put stores after, which nobody else may have yet, in place of before.
 func (w *rowWriter) put(b *archive.Batch, before index.Record[index.Row], after *index.Row) {
 	old := before.Value
-	if a := after.View().Alert; old == nil || a.Cleared == 0 || a.Cleared != old.View().Cleared || w.reshelves {
+	if a := after.View().Alert; old == nil || a.Cleared == 0 || a.Cleared != old.View().Cleared || a.Backlogged != old.Alert.Backlogged || w.reshelves {
 		after.Alert.Shelved = w.shelves.Cover(&a, w.now)
 	} else {
 		after.Alert.Shelved = old.Alert.Shelved

@@ -166,3 +166,18 @@ func TestALateShelfCountsThoughHeadquartersStopsAsItComes(t *testing.T) {
 		}
 	})
 }
+
+func TestAShelvedAlertIsAnnouncedOnceItIsFoundToBeOfABacklog(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		hook, rule, f, now := r.listen(api.HookAlertRaised), r.rule(oilRule), r.connected(1), sample.Now()
+		r.check(r.any().Shelve(r.Context(), records.Shelf{ID: "crew", Farm: 1, Turbine: 1, From: now, Until: now + sample.Hour}))
+		scope := r.alert(rule, 1, 1, now-sample.Minute)
+		scope.Alert.Raised = now
+		f.raise(scope)
+		scope.Alert.Rev, scope.Alert.Cleared, scope.Alert.Backlogged = 1, now-sample.Second, true
+		f.raise(scope)
+		if f.wait(20 * time.Second); len(hook.about(scope)) != 1 {
+			r.Errorf("a webhook heard %+v", hook.about(scope))
+		}
+	})
+}

@@ -4,7 +4,7 @@
 
 **Cause.** A cleared alert was held against its shelves at its `cleared` time, which is a sample's. A clock that was behind put that before the shelf.
 
-**Fix.** If it was raised after that time, a shelf at either time covers it. An alert in a backlog is so shelved if it was raised under a shelf, as an active one always was.
+**Fix.** If it was raised after that time, a shelf at either time covers it. That also hid faults in a backlog, until [socket-1](socket-1.md) told the two apart.
 
 **A wrong first try** went by the later time alone. An independent test of it (again-5) found that a shelved test run was announced, if its backlog came after the shelf.
 

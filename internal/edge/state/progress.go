@@ -219,7 +219,7 @@ func (a *applier) find(t *Task, f *Finding) {
 		a.raise(raised, f)
 	case have != nil && have.Differs(f) && !a.isStale(f, have):
 		a.revise(id, func(alert *Alert) {
-			alert.take(f, a.now)
+			a.take(alert, f)
 			a.creditClear(alert)
 			a.endWithLast(alert)
 		})
@@ -244,7 +244,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	rule := a.Rules[alert.Watch]
 	id := alert.ID()
 	alert.Slot, alert.Trial = f.Slot, rule.Trial
-	alert.take(f, a.now)
+	a.take(alert, f)
 	a.creditClear(alert)
 	if t := a.Tasks[f.Slot]; t != nil {
 		t.insert(Dated{Time: alert.Time, ID: id})

@@ -23,3 +23,28 @@ func TestAClearedAlertStaysShelvedAtItsFarm(t *testing.T) {
 		t.Error("the cleared alert is no longer shelved")
 	}
 }
+
+// A fault lasts from 2 s to 8 s by its samples' times. Its turbine is shelved at 20 s, and it is raised at 30 s.
+func TestALaterShelfHidesNoFaultOfABacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		timing    records.Timing
+		endComes  sample.Time
+		isShelved bool
+	}{
+		"all at once":                 {records.Unverified, 0, false},
+		"in two messages":             {records.Unverified, 32 * second, false},
+		"slowly, with trusted times":  {"", 36 * second, false},
+		"at the pace of a slow clock": {records.Unverified, 36 * second, true},
+	} {
+		l, f := newLedger(t, hot, "a"), found(1, 2*second)
+		f.Found, f.Timing.Timing = t0+30*second, c.timing
+		l.apply(20*second, state.Command{Shelves: []records.Shelf{{ID: "crew", Turbine: 1, From: t0 + 20*second, Until: t0 + sample.Hour}}})
+		if c.endComes != 0 {
+			l.tell(30*second, f)
+		}
+		l.tell(max(c.endComes, 31*second), ended(f, 8*second))
+		if got := records.Shelves(l.Shelves).Cover(&l.alert(f).Alert, l.Now); got != c.isShelved {
+			t.Errorf("if it comes %s, shelved is %v", name, got)
+		}
+	}
+}

@@ -52,7 +52,7 @@ func (a *applier) findOnTrends(found *TrendFindings) {
 		case a.Alerts[id] != nil && a.Alerts[id].Differs(f):
 			a.count(line, a.Alerts[id], -1)
 			a.revise(id, func(alert *Alert) {
-				alert.take(f, a.now)
+				a.take(alert, f)
 				alert.StandingReason = a.reasonOnTrends(f)
 			})
 			a.count(line, a.Alerts[id], +1)

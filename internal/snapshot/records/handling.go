@@ -109,8 +109,8 @@ type Shelves []Shelf
 // is in force. A cleared one stays as it was when it cleared.
 func (shelves Shelves) Cover(a *Alert, now sample.Time) bool {
 	at := cmp.Or(a.Cleared, now)
-	// Cleared is a sample's time. If that is before the raising, it came in a backlog or from a slow clock, and nothing says which.
-	raisedLater := a.Cleared != 0 && a.Raised > a.Cleared
+	// Cleared is a sample's time. A slow clock can put that before the raising.
+	raisedLater := a.Cleared != 0 && a.Raised > a.Cleared && !a.Backlogged
 	for i := range shelves {
 		if (shelves[i].InForce(at) || raisedLater && shelves[i].InForce(a.Raised)) && shelves[i].Names(a) {
 			return true

@@ -84,6 +84,8 @@ type Alert struct {
 	Unchecked bool        `cbor:",omitempty"` // Active, but its "only while" is false or part of its group has no value.
 	Ack       *Ack        `cbor:",omitempty"` // The earliest.
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
+	// Backlogged says that it had truly ended before it was raised. Otherwise a slow clock may have made it seem so.
+	Backlogged bool `cbor:",omitempty"`
 	// EndUnsure says that it has cleared while input that could take that back was missing, and may yet come.
 	EndUnsure bool `cbor:",omitempty"`
 	// Checking says that late samples may have outdated what headquarters has of its picture, as they may any old time

@@ -1,0 +1,12 @@
+# socket-1: a shelf hid a fault that had ended before the shelf was made
+
+**Found by** an independent test of paging. A gateway was cut off during a fault, its turbine was shelved, and the backlog came. Nobody was ever told.
+
+**Cause.** The fix of [shown-9](shown-9.md) counts a shelf at the raising too, for slow clocks, and held that nothing tells those from a backlog.
+
+**Fix.** Something does. With a slow clock, an alert's end comes as long after its raising as their times say. The ledger marks an alert as `Backlogged` if its end came in under half of that, or under a second, or if its times are trusted. Only a shelf at its end then counts.
+
+**Cost.** With a slow clock, an alert under a shelf is announced if it lasts under a second, or begins and ends with no quorum, and its times lie before the shelf. Where it can't be known, a page is safer than silence.
+A backlog with unverified times that comes at under twice its own pace still looks like a slow clock. Farms on 0.4.0 set no mark.
+
+**Tests.** `TestALaterShelfHidesNoFaultOfABacklog` in `internal/edge/state`, and `TestAShelvedAlertIsAnnouncedOnceItIsFoundToBeOfABacklog` in `internal/hq`.
