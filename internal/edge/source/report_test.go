@@ -1,0 +1,55 @@
+package source_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// leaveHole has the channel pass ten seconds without their samples, on a farm that may be behind some other turbine.
+func (f *farm) leaveHole(isBehind bool) sample.Span {
+	f.stream(0, 20)
+	f.stream(30, 40)
+	if isBehind {
+		f.stages["b"].Backlogs.Tell(mesh.Unread{2: {Kinds: sample.KindsOf(nacelle.Kind), From: f.at(0)}})
+	}
+	time.Sleep(100 * time.Millisecond)
+	return f.span(20, 30)
+}
+
+// Tasks confirm nothing until AwaitReport has returned, so no answer depends on how long a report is put off.
+func TestWhoeverAwaitsAReportThatIsPutOffLearnsOfItsLateSamples(t *testing.T) {
+	for _, isBehind := range []bool{false, true} {
+		for _, asksAfter := range []time.Duration{0, 100 * time.Millisecond, 240 * time.Millisecond, 400 * time.Millisecond} {
+			story(t, func(f *farm) {
+				hole := f.leaveHole(isBehind)
+				f.machines["a"].Arrived(new(edgetest.Batch(1, hole)))
+				came := time.Now()
+				time.Sleep(asksAfter)
+				told, err := f.stages["a"].AwaitReport(f.t.Context(), []int{1})
+				if late, index := f.late(); err != nil || !late.Covers(hole) || told < index || time.Since(came) > time.Second/2 {
+					t.Errorf("behind: %v. After %v, it was told of index %d (%v), and %v is listed at %d", isBehind, time.Since(came), told, err, late, index)
+				}
+			})
+		}
+	}
+}
+
+func TestMoreLateEntriesShareAReportWhileTheFarmIsBehind(t *testing.T) {
+	story(t, func(f *farm) {
+		hole, reports := f.leaveHole(true), map[uint64]bool{}
+		for from := hole.From; from < hole.To; from += second / 5 {
+			go f.keep("c", edgetest.Batch(1, sample.Span{From: from, To: from + second/5}))
+			time.Sleep(40 * time.Millisecond)
+			_, index := f.late()
+			reports[index] = true
+		}
+		time.Sleep(time.Second / 2)
+		if late, _ := f.late(); !late.Covers(hole) || len(reports) > 12 {
+			t.Errorf("%d reports in 2 s have listed %v", len(reports), late)
+		}
+	})
+}
