@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -17,7 +18,7 @@ func (s *session) sendPieces(ctx context.Context) error {
 	const busyPoll = 25 * sample.Millisecond
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	moreChecks := sample.Forever
+	moreChecks, restedAt := sample.Forever, time.Now()
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,23 +28,14 @@ func (s *session) sendPieces(ctx context.Context) error {
 		}
 		s.mu.Lock()
 		ready := s.scheduler != nil && s.awaited.count() < maxUnsaved
+		hasNoCuts := ready && s.scheduler.cuts == nil
 		s.mu.Unlock()
 		if !ready {
 			continue
 		}
-		if s.newCuts.Swap(false) || sample.Now() >= moreChecks {
-			var outdated map[records.AlertID]state.Outdated
-			var relayed map[string]int
-			s.Farm.Read(func(farm *state.State) {
-				outdated, moreChecks = farm.Checkable(sample.Now())
-				relayed = maps.Clone(farm.Relayed)
-			})
-			cuts, groups := s.cuts()
-			s.mu.Lock()
-			s.scheduler.setCuts(sample.Now(), cuts, groups)
-			s.scheduler.setOutdated(outdated, groups)
-			s.relayed = relayed
-			s.mu.Unlock()
+		// A backlog can make cuts of tens of thousands of wants, and change them many times a second. More changes then share one look.
+		if (hasNoCuts || time.Until(restedAt) <= 0) && (s.newCuts.Swap(false) || sample.Now() >= moreChecks) {
+			moreChecks, restedAt = s.takeCuts()
 		}
 		now := sample.Now()
 		s.mu.Lock()
@@ -67,11 +59,32 @@ func (s *session) sendPieces(ctx context.Context) error {
 		for _, p := range pulls {
 			s.work.Go(func() error { return s.sendPiece(ctx, p) })
 		}
+		if s.newCuts.Load() {
+			wakeAt = min(wakeAt, now+sample.Time(time.Until(restedAt)))
+		}
 		if wakeAt = min(wakeAt, moreChecks); wakeAt <= now {
 			wakeAt = now + busyPoll
 		}
 		timer.Reset(time.Duration(min(wakeAt-now, sample.Hour)))
 	}
+}
+
+// takeCuts gives the scheduler the ledger's. It returns when more checks are due, and when that work has had its rest.
+func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
+	var outdated map[records.AlertID]state.Outdated
+	var relayed map[string]int
+	s.Farm.Read(func(farm *state.State) {
+		outdated, moreChecks = farm.Checkable(sample.Now())
+		relayed = maps.Clone(farm.Relayed)
+	})
+	cuts, groups := s.cuts()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	began := time.Now()
+	s.scheduler.setCuts(sample.Now(), cuts, groups)
+	s.scheduler.setOutdated(outdated, groups)
+	s.relayed = relayed
+	return moreChecks, time.Now().Add(turns.RestAfter(began))
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {

@@ -280,12 +280,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 			j.stop, next = j.stops(now, s.isLinkSlow)
 			class := j.class(now, heldUp && !s.goesFirst(j))
 			if !full || class == satlink.Tail {
-				free := room - queued(class, j.rank)
-				for p := range s.pulls {
-					if p.class < class || p.class == class && p.rank <= j.rank {
-						free -= p.bytes
-					}
-				}
+				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(class, j.rank) }
 				if s.fill(j, now, class, free, &pulls) {
 					j.cursor, j.passed, j.wakeAt = 0, j.stop, min(next, now+rescanEvery)
 				} else if class == satlink.Bulk {
@@ -301,8 +296,20 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 	return pulls, wakeAt
 }
 
+// pullsAhead returns the bytes of the pulls under way that will cross before some class and rank.
+func (s *scheduler) pullsAhead(class satlink.Class, rank int64) (bytes int) {
+	for p := range s.pulls {
+		if p.class < class || p.class == class && p.rank <= rank {
+			bytes += p.bytes
+		}
+	}
+	return bytes
+}
+
 // fill goes on with a pass over the job's groups, and reports whether it came to the end.
-func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int, pulls *[]*pull) bool {
+// Most passes find nothing to pull, and so never ask how many bytes the link has room for.
+func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func() int, pulls *[]*pull) bool {
+	free, hasAsked := 0, false
 	for ; j.cursor < len(j.groups); j.cursor++ {
 		g := j.groups[j.cursor]
 		sh, due := s.group(g), s.unsent(g, s.due(j, g, now))
@@ -317,6 +324,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, free int,
 		}
 		for _, hole := range sh.wanting(due) {
 			for pieces := s.piecesIn(g, hole); pieces > 0; pieces-- {
+				if !hasAsked {
+					free, hasAsked = room(), true
+				}
 				if free <= 0 || len(s.pulls) >= maxPulls && (j.Weight >= cut.Heavy || class == satlink.Bulk) {
 					return false
 				}

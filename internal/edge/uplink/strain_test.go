@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/base/allocs"
@@ -48,5 +49,18 @@ func TestAnAlertDoesNotWaitForTheScheduler(t *testing.T) {
 	cancel()
 	if err := s.sendAlerts(ctx); conn.message == nil {
 		t.Errorf("nothing was sent: %v", err)
+	}
+}
+
+// To ask costs as much as there are pulls under way, and a backlog makes tens of thousands of jobs.
+func TestJobsWithNothingToPullDoNotAskForTheLinksRoom(t *testing.T) {
+	c := cutOf("s1", 1, 0, 1000)
+	c.Wants = slices.Repeat(c.Wants, 1000)
+	d := drive(31*second, nil, c)
+	d.run(second)
+	asked := 0
+	d.next(d.now+second, 1<<20, func(satlink.Class, int64) int { asked++; return 0 })
+	if covered, _ := d.covered(); asked > 10 || !covered.Covers(c.Wants[0].Span) {
+		t.Errorf("it has shipped %v, and then asked %d times", covered, asked)
 	}
 }
