@@ -42,7 +42,7 @@ func TestMoreLateEntriesShareAReportWhileTheFarmIsBehind(t *testing.T) {
 	story(t, func(f *farm) {
 		hole, reports := f.leaveHole(true), map[uint64]bool{}
 		for from := hole.From; from < hole.To; from += second / 5 {
-			go f.keep("c", edgetest.Batch(1, sample.Span{From: from, To: from + second/5}))
+			f.machines["a"].Arrived(new(edgetest.Batch(1, sample.Span{From: from, To: from + second/5})))
 			time.Sleep(40 * time.Millisecond)
 			_, index := f.late()
 			reports[index] = true
