@@ -15,6 +15,14 @@ type chain struct {
 	lastLive *piece
 }
 
+// lastSettled returns the last of the settled pieces with which it begins, or nil.
+func (c *chain) lastSettled() *piece {
+	if n := sort.Search(len(c.pieces), func(i int) bool { return !c.pieces[i].settled }); n > 0 {
+		return c.pieces[n-1]
+	}
+	return nil
+}
+
 // longestPause is the longest between two stamps that hides no step of the clock.
 func longestPause(step sample.Time) sample.Time { return step*3/2 + sample.Second }
 
@@ -27,6 +35,7 @@ type joint struct {
 	from, to int
 	missing  sample.Time // How many samples would lie between them.
 	bridges  bool        // It passes over one sample, for which several pieces contend.
+	rivalled bool        // The first also leads up to a settled piece that came at about its time.
 	against  int         // How many of the two have a step on that side of them, in their own message.
 }
 
@@ -47,15 +56,20 @@ func joints(pieces []piece, step sample.Time) []joint {
 	for n, from := range byStamp {
 		end, later := pieces[from].last, byStamp[n+1:]
 		later = later[sort.Search(len(later), func(i int) bool { return pieces[later[i]].first >= end }):]
-		own := len(all)
+		own, leadsUp := len(all), false
 		for _, to := range later[:min(len(later), mostRivals)] {
-			if !followsOn(end, pieces[to].first, step) {
+			missing := max(0, pieces[to].first-end-step/2) / step
+			if !followsOn(end, pieces[to].first, step) || leadsUp && missing > 0 {
 				break
 			}
 			if pieces[to].settled && (!pieces[from].settled || pieces[from].offset != pieces[to].offset) {
+				leadsUp = leadsUp || missing == 0 && pieces[from].arrived-pieces[to].arrived <= Tolerance
 				continue // What led up to it may have been left out.
 			}
-			all = append(all, joint{from: from, to: to, missing: max(0, pieces[to].first-end-step/2) / step, against: steps[from+1] + steps[to]})
+			all = append(all, joint{from: from, to: to, missing: missing, against: steps[from+1] + steps[to]})
+		}
+		for i := own; leadsUp && i < len(all); i++ {
+			all[i].rivalled = true
 		}
 		bridge(all[own:], pieces)
 	}
@@ -106,7 +120,7 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 	for i := range all {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
-			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
+			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0 || j.rivalled
 			pieces[j.to].afterGap, pieces[j.to].bridged = j.missing > 0 || j.bridges, j.bridges
 		}
 	}

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -219,7 +220,7 @@ func (e *era) hasSecondRun(p *piece, lag, offset sample.Time) bool {
 func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 	// What has led up to it must not come to lie in the future.
 	from := 0
-	if before := p.chain.lastLive; before != nil {
+	if before := cmp.Or(p.chain.lastLive, p.chain.lastSettled()); before != nil {
 		from = min(p.place, max(before.place+1, p.chain.lastWeak(before.place, p.place)))
 	}
 	base := e.admin.Offset

@@ -116,3 +116,21 @@ func TestASecondRunCountsIfTheFirstCameOnTimeOnlyBriefly(t *testing.T) {
 		t.Errorf("the live samples have the offset %v s", last.Offset.Seconds())
 	}
 }
+
+// The last flush before an outage is in no order, and only partly settled. A chain may lead from its settled part into the second run.
+func TestSettledSamplesDoNotBoundALaterStepBack(t *testing.T) {
+	for _, back := range []float64{5, 6} {
+		all := story(after100(0, -back), always(0), sample.Span{})
+		at := func(from, to int, arrived sample.Time) []Sample { return arriving(all[from:to], arrived) }
+		live := all[:925]
+		if back == 6 { // The second run follows on with no gap, from a chain that was never live.
+			live = all[:900]
+		}
+		samples := slices.Concat(live, at(940, 955, 95600*ms), at(925, 935, 96*second), at(935, 940, 96400*ms),
+			at(955, 1000, 150*second), at(1000, 1500, 150*second+10*ms), all[1500:])
+		Periodic(samples, period, nil, Terms{Settled: epoch + 96*second})
+		if last := samples[len(samples)-1]; !agree(last.Offset, sample.Time(back)*second) {
+			t.Errorf("after a step of %v s, the live samples have the offset %v s", back, last.Offset.Seconds())
+		}
+	}
+}
