@@ -35,6 +35,16 @@ func (sh *shipped) reclaim(span sample.Span) {
 	}
 }
 
+// splitSaved has the rest of a span taken again, if a part that was reclaimed has been saved during its pull. It reports whether it did.
+func (s *scheduler) splitSaved(p *pull, now sample.Time) bool {
+	if !s.group(p.group).saved.Meets(p.span) {
+		return false
+	}
+	delete(s.pulls, p)
+	s.takeAgain(p, p.span, now)
+	return true
+}
+
 // awaitsHoldings reports whether a job is of a time so old that what headquarters has of it is not known.
 func (s *scheduler) awaitsHoldings(j *job) bool { return !s.known.Covers(j.Span) }
 

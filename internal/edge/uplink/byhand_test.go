@@ -74,3 +74,30 @@ func TestAReclaimedSpanStaysDoubted(t *testing.T) {
 		t.Errorf("headquarters must be asked first; got %+v", pulls)
 	}
 }
+
+func TestASpanThatIsSavedWhileAnAlertPullsItCrossesOnlyForLateSamples(t *testing.T) {
+	for edition, want := range map[uint64]sample.Time{0: 10 * second, 5: plan.Window(t0).Len()} {
+		asked, alert, late, g := cutOf("hand", 1, -10*second, 1), cutOf("alert", 1, 0, 1), cutOf("late", 1, 0, 1), sample.Group{Turbine: 1}
+		asked.Wants[0].ByHand, late.Wants[0].Edition, late.Wants[0].Replaces = true, edition, true
+		d := drive(40*second, nil, asked)
+		d.known = sample.Spans{{To: sample.Forever}}
+		idle, groups := func(satlink.Class, int64) int { return 0 }, func(*plan.Part) []sample.Group { return []sample.Group{g} }
+		queued, _ := d.next(d.now, 1<<20, idle)
+		piece := &records.Piece{Group: g, Span: queued[0].span}
+		d.pulled(queued[0], piece, 0, d.now)
+		d.setCuts(d.now, []*cut.Cut{asked, alert}, groups)
+		pulls, _ := d.next(d.now, 1<<20, idle)
+
+		d.saved(piece, 0)
+		d.setCuts(d.now, []*cut.Cut{asked, alert, late}, groups)
+		if edition > 0 {
+			d.failed(pulls[0], d.now)
+		} else if !d.splitSaved(pulls[0], d.now) {
+			t.Fatal("the saved part is sent again")
+		}
+		d.run(second)
+		if sent, _ := d.covered(); sent.Len() != want {
+			t.Errorf("in edition %d, sent %v", edition, d.sent)
+		}
+	}
+}

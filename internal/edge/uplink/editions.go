@@ -39,7 +39,7 @@ func (s *scheduler) reopenGroup(g sample.Group, j *job) {
 	}
 	for p := range s.pulls {
 		if p.group == g {
-			spans = spans.Minus(sample.Spans{p.span}) // Its edition will show whether it has the late samples.
+			spans = spans.Minus(sh.saved.Holes(p.span)) // Its edition will show whether it has the late samples.
 		}
 	}
 	for _, sent := range sh.unanswered {

@@ -102,7 +102,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	if s.scheduler.measure(p, &piece, sample.Now()) {
 		chans.Signal(s.pump)
 	}
-	if s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
+	if s.scheduler.splitSaved(p, sample.Now()) || s.scheduler.splitLarge(p, &piece, sample.Now()) || s.scheduler.splitDoubted(p, &piece, sample.Now()) {
 		chans.Signal(s.pump)
 		return nil
 	}
