@@ -12,8 +12,16 @@ import (
 
 // A report that brings no new last value still says something of the one in force: that it holds, or that it may not.
 
-// confirmsAfter is how long a Current report takes to count. By then no frontier has passed it, so it is never late input.
+// confirmsAfter is how long a Current report takes to count. By then no frontier has passed it, so it is late input only if the farm holds it up.
 const confirmsAfter = 2 * sample.Second
+
+// Backed returns the time for which a report that has been added may uphold a value, even if it is no new change.
+func (s *Sensor) Backed(traits Traits, arrived sample.Time) sample.Span {
+	if traits&Current == 0 && !s.isShared {
+		return sample.Span{}
+	}
+	return since(arrived + confirmsAfter)
+}
 
 func (s *Sensor) addReport(n Notice) {
 	list := &s.reports

@@ -14,7 +14,7 @@ const longestCompared = 10 * sample.Minute
 
 // News returns the span in which Read's runs or holes differ once an entry is added to what the log had
 // for Around(shape, e.Span). It is empty for a resend, and ends at sample.Forever if the entry changes
-// a value that stays in force. It starts no earlier than Around does, though a batch may give the reason
+// or upholds a value that stays in force. It starts no earlier than Around does, though a batch may give the reason
 // for a longer hole. replaces is false if the entry only fills holes in which no sensor had samples.
 func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replaces bool) {
 	if !e.Kinds.Has(shape.Kind) {
@@ -45,7 +45,21 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 		onlyValue := shape.Sensors == 1 && oldStates[0].time == 0
 		return span.Hull(lasting), replaces || !onlyValue
 	}
-	return span, replaces
+	backed := g.backedBy(e)
+	return span.Hull(backed), replaces || !backed.Empty()
+}
+
+// backedBy returns the time for which an entry that has been added may uphold old values. That goes by its arrival, which may lie far beyond what was read.
+func (g *group) backedBy(e *log.Entry) (span sample.Span) {
+	if !g.shape.OnChange || !isNews(e) {
+		return span
+	}
+	for r := range readingsOf(e, g.shape.Kind) {
+		if r.IsSample() && int(r.Sensor) < len(g.sensors) {
+			span = span.Hull(g.sensors[r.Sensor].value.Backed(r.Traits, e.Arrived))
+		}
+	}
+	return span
 }
 
 // difference adds an entry, and compares a window before and after.

@@ -28,7 +28,11 @@ func forStories(t *testing.T, check func(*testing.T, *drawer)) {
 
 func forGatewaysStories(t *testing.T, check func(*testing.T, *drawer)) {
 	t.Parallel()
+	seeds := []uint64{93} // Each once failed.
 	for seed := range *stories {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		if !t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, draw(seed)) }) {
 			return
 		}
