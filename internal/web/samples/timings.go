@@ -14,9 +14,13 @@ import (
 func timingsOf(pic *assemble.Picture) (list []api.Timing) {
 	type entry struct {
 		first assemble.Caveat
-		index int
+		// Its members' spans begin and end between those of these two.
+		inner, outer sample.Span
+		index        int
 	}
-	near := func(a, b sample.Time) bool { return max(a-b, b-a) <= sample.Second }
+	near := func(a, b sample.Span) bool {
+		return max(a.From-b.From, b.From-a.From, a.To-b.To, b.To-a.To) <= sample.Second
+	}
 	entries := map[[2]int][]entry{}
 	for _, c := range pic.Caveats {
 		if c.Timing == "" {
@@ -24,13 +28,15 @@ func timingsOf(pic *assemble.Picture) (list []api.Timing) {
 		}
 		turbine := [2]int{c.Place.Farm, c.Place.Turbine}
 		i := slices.IndexFunc(entries[turbine], func(e entry) bool {
-			return e.first.Timing == c.Timing && e.first.Stall == c.Stall && near(e.first.Span.From, c.Span.From) && near(e.first.Span.To, c.Span.To)
+			return e.first.Timing == c.Timing && e.first.Stall == c.Stall && near(e.inner, c.Span) && near(e.outer, c.Span)
 		})
 		if i < 0 {
-			i, entries[turbine] = len(entries[turbine]), append(entries[turbine], entry{c, len(list)})
+			i, entries[turbine] = len(entries[turbine]), append(entries[turbine], entry{c, c.Span, c.Span, len(list)})
 			list = append(list, api.Timing{Farm: c.Place.Farm, Turbine: c.Place.Turbine, Span: serve.SpanOf(c.Span), Timing: string(c.Timing)})
 		}
-		t := &list[entries[turbine][i].index]
+		e := &entries[turbine][i]
+		e.inner, e.outer = sample.Span{From: max(e.inner.From, c.Span.From), To: min(e.inner.To, c.Span.To)}, e.outer.Hull(c.Span)
+		t := &list[e.index]
 		t.Sensors = append(t.Sensors, api.Sensors{Kind: int(c.Place.Kind), First: c.First + 1, Count: c.Count})
 		t.After, t.Through, t.LagNS = min(t.After, api.Time(c.Span.From)), max(t.Through, api.Time(c.Span.To)), max(t.LagNS, int64(c.Lag))
 		if !c.Stall.Empty() {
