@@ -42,6 +42,9 @@ func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Te
 			s.Offset = next.Offset
 		}
 	}
+	if len(guides) == 0 {
+		markBeforeProofs(changes, settled)
+	}
 	for i := range samples {
 		if s := &samples[i]; s.Arrived > settled {
 			first := originals[s.saying()]
@@ -49,6 +52,23 @@ func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Te
 		}
 	}
 	return f.next()
+}
+
+// markBeforeProofs marks the changes that seemed on time, just before another proved their clock fast.
+func markBeforeProofs(changes []*Sample, settled sample.Time) {
+	proved := sample.Forever
+	for _, s := range slices.Backward(changes) {
+		if InFuture(s.lag(), 0) {
+			proved = s.Arrived
+		} else if s.Arrived > settled && s.Offset == 0 && OnTime(s.lag(), 0) && proved-s.Arrived <= Tolerance {
+			s.Unverified = true
+		}
+	}
+}
+
+// MayFollowLater reports whether the clock that Changes has returned only seems to be put right, which its guides may yet disprove.
+func MayFollowLater(clock records.Clock, guides []Course) bool {
+	return clock.Offset == doubtful && len(guides) > 0
 }
 
 // follower dates one sensor's changes, each by the one before.
@@ -76,6 +96,9 @@ func (f *follower) date(s *Sample) (offset sample.Time, unverified bool) {
 	case own == 0 && distance(beside.arrived, s.Arrived) <= sample.Second:
 		return 0, true // A fast clock's backlog passes through the present.
 	}
+	if own := f.own(); own < 0 && OnTime(s.lag(), 0) && f.isStillFast(s, own) { // It lies in a gap of theirs.
+		return own, false
+	}
 	offset = f.alone(s)
 	return offset, offset == 0 && f.kinFoundFast(s)
 }
@@ -84,6 +107,14 @@ func (f *follower) date(s *Sample) (offset sample.Time, unverified bool) {
 func (s *Sample) outlasts(p *piece) bool {
 	isLater := func(other *piece) bool { return other.arrived >= s.Arrived }
 	return p.offset < 0 && OnTime(s.lag(), 0) && s.Arrived-p.arrived > Tolerance && !slices.ContainsFunc(p.chain.pieces, isLater)
+}
+
+// isStillFast reports whether a guide's next run after a change proves its clock to be as fast as before.
+func (f *follower) isStillFast(s *Sample, offset sample.Time) bool {
+	return slices.ContainsFunc(f.guides, func(g Course) bool {
+		i := slices.IndexFunc(g.runs, func(r run) bool { return r[len(r)-1].arrived > s.Arrived })
+		return i >= 0 && f.shares(&g) && agree(g.runs[i].offset(), offset) && InFuture(g.runs[i].leastLag(), 0)
+	})
 }
 
 // kinFoundFast reports whether the clock of another of the gateway's switches has proved fast since the change before one.

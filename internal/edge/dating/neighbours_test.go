@@ -39,3 +39,11 @@ func TestABacklogThatComesNewestFirstFollowsNoLaterStep(t *testing.T) {
 		t.Errorf("it has %+v", samples[i])
 	}
 }
+
+// Its clock may have been fast all along, behind a delay that has just ended.
+func TestAChangeJustBeforeOneFromTheFutureIsMarked(t *testing.T) {
+	changes := []Sample{{Stamp: epoch + 30*second, Arrived: epoch + 30*second}, {Stamp: epoch + 39*second, Arrived: epoch + 39700*ms}, {Stamp: epoch + 43*second, Arrived: epoch + 40*second}}
+	if Changes(changes, nil, nil, Terms{}); changes[0].Unverified || !changes[1].Unverified {
+		t.Errorf("it has %+v", changes)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -98,7 +99,7 @@ func (r *run) weigh(f *finding, all holes) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
-			if span.Empty() || onlySilence && !lost {
+			if span.Empty() || onlySilence && !lost || hole.OfArrivals && !r.mayRestOnSilence(f) {
 				continue
 			}
 			spans = spans.Add(span)
@@ -119,6 +120,11 @@ func (r *run) weigh(f *finding, all holes) {
 			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
 		}
 	}
+}
+
+// mayRestOnSilence reports whether an alert is a silence, or would be no news during one.
+func (s *spec) mayRestOnSilence(f *finding) bool {
+	return slices.ContainsFunc(s.condition().Tests, func(test plan.Test) bool { return test.Check == plan.Silent && test.Severity >= f.Severity })
 }
 
 // knownHoles lists, one span a group, the holes that could still bear on an alert, but that a run from since would not read.

@@ -12,7 +12,11 @@ import (
 
 // undated returns the holes into which an alert's samples may yet move, if their clock proves fast, and reports whether to wait for that.
 func (t *task) undated(farm *state.State, f *finding, now sample.Time) (without []records.Skip, wait bool) {
-	if len(farm.Undated) == 0 || f.origin == absent || f.origin == inherited {
+	if len(farm.Undated) == 0 || f.origin == inherited {
+		return nil, false
+	}
+	// Samples that may yet move don't disprove a confirmed alert.
+	if have := farm.Alerts[f.id]; f.origin == absent && (have == nil || have.Standing != records.Confirmed) {
 		return nil, false
 	}
 	isSilence := stage.IsSilence(t.condition(), f.Severity, f.Value)

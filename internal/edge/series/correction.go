@@ -193,6 +193,7 @@ func (c *corrector) dateChanges(shapes []Shape, moves sample.Kinds) {
 				}
 				guides := slices.Concat(c.guides[gateway], c.guides[0])
 				clock := dating.Changes(samples, guides, kin[gateway], c.terms)
+				c.Unsettled = c.Unsettled || dating.MayFollowLater(clock, guides)
 				for _, id := range c.lineages.idsOf(s.shape.Kind, i) {
 					c.post(id, clock)
 				}

@@ -87,6 +87,8 @@ type Hole struct {
 	Doubted bool `cbor:",omitempty"`
 	// Unheard says that the edges in reach were listening, and heard nothing. It is put down to edges that are away only for want of a leader.
 	Unheard bool `cbor:",omitempty"`
+	// OfArrivals says that only the times at which samples came may be missing.
+	OfArrivals bool `cbor:",omitempty"`
 }
 
 // Alike reports whether two holes differ in nothing but their spans.

@@ -40,6 +40,9 @@ func (w Wait) Ahead() sample.Span {
 	return sample.Span{From: w.Reached, To: w.Arrived}
 }
 
+// AwaitsOnlyALook reports whether it is for changes alone. No later sample need show their times.
+func (w Wait) AwaitsOnlyALook() bool { return w.Settled == w.Reached-changesReverseWithin }
+
 // Watch follows a group's field entries as they arrive, for samples that a Correction may move.
 // It follows each periodic sensor by itself. Changes go by the signs of life of the gateways that send them.
 type Watch struct {

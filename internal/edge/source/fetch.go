@@ -215,7 +215,7 @@ func (h *host) heardElsewhere(had *keep.Gathered, span sample.Span) (holes []ser
 		return holes
 	}
 	for _, part := range singly {
-		holes = append(holes, series.Hole{Span: part, Reason: records.EdgesAway, Open: true})
+		holes = append(holes, series.Hole{Span: part, Reason: records.EdgesAway, Open: true, OfArrivals: true})
 	}
 	return holes
 }

@@ -39,7 +39,10 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	}
 	_, hasChanged := l.waits.unreported[records.Skip{Group: u.Group, Span: u.Hole}]
 	c := l.channel(u.Group.Kind)
-	return !hasChanged && c != nil && (c.hasProved(u) || c.reached > u.Until) && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
+	if hasChanged || c == nil {
+		return false
+	}
+	return (c.hasProved(u) || c.reached > u.Until || waitOf(u).AwaitsOnlyALook()) && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
 }
 
 // hasProved follows the sources of a wait, and reports whether they have since been on time for long enough.

@@ -69,6 +69,12 @@ func (r *run) describe(a api.Alert) string {
 // audit returns what is wrong now. Unless it is the last, it checks only what waiting could
 // put right, and downloads few samples.
 func (r *run) audit(last bool) []string {
+	if last { // The check of the feeds goes by the samples' times too, and may have stopped each earlier audit short of those.
+		dates, a := r.readDates(), r.newAudit()
+		r.sent.mu.Lock()
+		a.takeDates(dates)
+		r.sent.mu.Unlock()
+	}
 	alerts, err := r.groups[0].api.Alerts(r.ctx, client.AlertSearch{})
 	if err != nil {
 		return []string{"promise 3, late: headquarters lists no alerts: " + err.Error()}

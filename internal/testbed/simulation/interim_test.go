@@ -142,7 +142,7 @@ func (a *audit) hadLateInput(p *api.Picture) bool {
 		return slices.ContainsFunc(s.in(spanOf(causes.Span)), func(x *reading) bool {
 			wasMoved := before != nil && s.gateway.isDatedByFarm() && x.isAfterAStepBack(before) && x.sent <= sample.Time(p.Alert.Saved)
 			before = x
-			return x.sent > x.at+second || wasMoved
+			return x.sent > x.at+second || wasMoved || x.wasMoved
 		})
 	})
 }

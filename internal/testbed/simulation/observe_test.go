@@ -53,7 +53,7 @@ type history struct {
 	snapshot                 string
 	revision                 int      // The highest that any machine has shown.
 	completeAt               api.Time // Its time when it was first shown complete.
-	partial                  bool
+	partial, wasWithdrawn    bool
 	vouched                  bool         // It was shown as confirmed, with no input that it was judged without.
 	confirmedWithout         [][]api.Skip // That input, for each time that it was shown as confirmed.
 }
@@ -124,6 +124,7 @@ func (f *feeds) see(on *machine, a api.Alert) {
 	}
 	h.revision = max(h.revision, a.Revision)
 	h.partial = h.partial || a.State == api.Partial
+	h.wasWithdrawn = h.wasWithdrawn || a.Standing == api.Withdrawn
 	if a.State == api.Complete && h.completeAt == 0 {
 		h.completeAt = a.Time
 	}

@@ -59,6 +59,8 @@ type reading struct {
 	sent, acked sample.Time
 	// logged is when the farm's log says that a change first arrived, if the farm has to date it. Zero is not known.
 	logged sample.Time
+	// wasMoved says that the log has had such a change at another time too.
+	wasMoved bool
 	// abandoned is when its gateway forgot it, or was refused, with no acknowledgement.
 	abandoned sample.Time
 	// lastSent is of its latest copy. readOnWaking is when edges woke that were frozen with a copy unread.

@@ -37,18 +37,18 @@ type dates struct {
 	entries []log.Entry // Those of its changes.
 }
 
-// arrivalOf returns when a reading first came, or zero.
-func (d *dates) arrivalOf(x *reading) (first sample.Time) {
+// arrivalOf returns when a reading first came, or zero, and whether the log has had it well away from its time.
+func (d *dates) arrivalOf(x *reading) (first sample.Time, wasMoved bool) {
 	for _, e := range d.entries {
 		for _, section := range e.FieldSections {
 			for r := range series.Readings(log.SectionBody(section)) {
 				if r.IsSample() && int(r.Sensor) == x.sensor.Sensor-1 && r.Time == x.stamp {
-					first = min(cmp.Or(first, never), e.Arrived)
+					first, wasMoved = min(cmp.Or(first, never), e.Arrived), wasMoved || distance(r.Farm(), x.at) > second
 				}
 			}
 		}
 	}
-	return first
+	return first, wasMoved
 }
 
 // readDates returns all that the farms' logs have of the sensors that they must date.
@@ -107,7 +107,8 @@ func (a *audit) dateReadings(s *sensor, stretch *dates) map[*reading]bool {
 		x, wrong := twins[0], "twice: the farm has it again"
 		if twins = slices.DeleteFunc(twins, func(x *reading) bool { return dated[x] }); len(twins) > 0 {
 			x = slices.MinFunc(twins, func(a, b *reading) int { return cmp.Compare(distance(a.taken, p.Time), distance(b.taken, p.Time)) })
-			dated[x], x.at, x.logged = true, p.Time, stretch.arrivalOf(x)
+			dated[x], x.at = true, p.Time
+			x.logged, x.wasMoved = stretch.arrivalOf(x)
 			x.marked = slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool {
 				return c.Timing.IsDoubtful() && c.Has(s.Sensor-1) && c.Span.Has(p.Time)
 			})
