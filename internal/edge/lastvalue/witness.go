@@ -125,15 +125,28 @@ func (s *Sensor) gateways(t sample.Time) (list []uint32) {
 	return list
 }
 
+// newestCame returns when the word with the latest date up to some time first arrived.
+func (s *Sensor) newestCame(t sample.Time) (arrived sample.Time) {
+	var newest sample.Time
+	for n := range s.words(sample.Forever) {
+		if newest <= n.Time && n.Time <= t {
+			newest, arrived = n.Time, n.Arrived
+		}
+	}
+	return arrived
+}
+
 // witnessesInForce returns what is needed of them after a time.
 func (s *Sensor) witnessesInForce(t sample.Time, lives *Lives) (inForce []Notice) {
 	if len(s.history) == 0 && !s.isShared {
 		return nil
 	}
-	same, other := s.lastWords(sample.Forever, t)
-	for _, n := range append(same, other) {
-		if n != nil {
-			inForce = append(inForce, *n)
+	for _, arrived := range [...]sample.Time{s.newestCame(t), sample.Forever} { // An old report may have come again since.
+		same, other := s.lastWords(arrived, t)
+		for _, n := range append(same, other) {
+			if n != nil {
+				inForce = append(inForce, *n)
+			}
 		}
 	}
 	if s.isShared {

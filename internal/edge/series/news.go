@@ -21,7 +21,8 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 		return sample.Span{}, false
 	}
 	window := sample.Span{From: e.Span.From - shape.memory(), To: e.Span.To + shape.memory()}
-	if shape.OnChange && e.Span.Len() > longestCompared {
+	// Signs of life that have joined up can't be taken out again, so a void of those would show no difference.
+	if shape.OnChange && (e.Span.Len() > longestCompared || e.Flags&log.Void != 0) {
 		return sample.Span{From: window.From, To: sample.Forever}, true
 	}
 	room := rooms.Get().(*room)
