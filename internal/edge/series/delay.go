@@ -78,13 +78,22 @@ func (f *Feed) noteLateChanges(e *log.Entry) {
 			continue
 		}
 		if _, isWatched := f.group.origins.Watching(last.change(), e.Arrived+1); !isWatched && late.Len() > records.OnTime+1 && late.Len() <= slowestKept {
-			f.lateChanges = f.lateChanges.Hull(late)
+			if f.lateChanges == nil {
+				f.lateChanges = map[lastvalue.Origin]sample.Span{}
+			}
+			f.lateChanges[last.origin()] = f.lateChanges[last.origin()].Hull(late)
 		}
 	}
 }
 
 // TakeLateChanges returns, once, the span from such changes' times to their arrivals.
+// It leaves out an origin whose first signs of life came just behind them.
 func (f *Feed) TakeLateChanges() (span sample.Span) {
-	span, f.lateChanges = f.lateChanges, sample.Span{}
+	for origin, late := range f.lateChanges {
+		if _, isWatched := f.group.origins.Watching(&lastvalue.Change{Origin: origin, Dated: late.To}, late.To+records.OnTime); !isWatched {
+			span = span.Hull(late)
+		}
+	}
+	f.lateChanges = nil
 	return span
 }

@@ -3,6 +3,7 @@ package series
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/column"
@@ -45,7 +46,7 @@ type Feed struct {
 	confined       sample.Span
 	firstVoided    int // How many entries had been voided when it began.
 	lagging        lagging
-	lateChanges    sample.Span
+	lateChanges    map[lastvalue.Origin]sample.Span
 	waiting
 }
 

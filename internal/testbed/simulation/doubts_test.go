@@ -62,3 +62,12 @@ func TestALimitLacksNothingForTheArrivalsThatAnEdgeTookAway(t *testing.T) {
 	s.befall(0, sim.Clock, 45*second, 0, -40) // Its samples have that time judged again.
 	play(t, s, nil, standing(1))
 }
+
+// The change is logged just before the notice that its gateway's new name has signs of life.
+func TestALateChangeUnderANewNameIsNotAmbiguous(t *testing.T) {
+	s := loneTurbine(mqttJSON, oldestFirst)
+	s.rules, s.taps = []rule{whileTapped}, []tap{{-30 * second, 1}, {21 * second, 2}}
+	g := &s.gateways[0]
+	g.components, g.every, g.renewsAt = append(g.components, tapComponent), 5*second, 22*second
+	play(t, s, nil, nil)
+}
