@@ -42,6 +42,9 @@ func (r *resending) schedule(number uint64, t *ticket) {
 	if end := t.made.Add(copyPatience); t.held != nil && end.Before(at) {
 		at = end
 	}
+	if t.waitsUntil.Before(at) && time.Now().Before(t.waitsUntil) {
+		at = t.waitsUntil
+	}
 	r.agenda.add(number, at)
 }
 
@@ -99,7 +102,6 @@ func (k *Keeper) check(number uint64, t *ticket, found *resends) bool {
 		return false
 	}
 	overdue := time.Since(t.sent) > t.wait
-	t.isOnlyHere = t.isOnlyHere || t.patience == unawaited && time.Since(t.made) >= firstResend
 	receiver, tenure := k.receiver(t)
 	if overdue {
 		t.wait = min(2*t.wait, lastResend)

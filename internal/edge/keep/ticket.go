@@ -17,6 +17,9 @@ const (
 	firstResend, lastResend = time.Second, 8 * time.Second
 	// copyPatience is how long an entry waits for a second disk. Its taker offers it again, if it still waits.
 	copyPatience = 20 * time.Second
+	// primaryPatience is how long after its arrival an entry that no gateway will send again may wait for a primary that is out of reach.
+	// It counts as taken after a second, and needs the rest of that for its disks.
+	primaryPatience = 500 * time.Millisecond
 )
 
 var le = binary.LittleEndian
@@ -36,8 +39,8 @@ type ticket struct {
 	made, sent time.Time
 	wait       time.Duration
 	reminded   bool // Its receiver has been asked after it, since it was last sent.
-	// isOnlyHere says that no gateway will send it again, and that it has waited for its primary for as long as it may.
-	isOnlyHere bool
+	// waitsUntil is zero unless no gateway will send it again. From then on, it does not wait for a primary that is out of reach.
+	waitsUntil time.Time
 	// hasGone is set when a carry is first sent.
 	hasGone atomic.Bool
 }
@@ -105,8 +108,13 @@ func laneOf(table *route.Table, e *log.Entry) route.Lane {
 
 func (k *Keeper) issue(t *ticket) {
 	t.made, t.wait = time.Now(), firstResend
-	// No lane will move for the sake of an edge that is out of the view.
-	t.isOnlyHere = t.patience == unawaited && (t.held != nil || k.table.Load().Member.Role == state.Down)
+	switch {
+	case t.patience != unawaited:
+	case t.held != nil || k.table.Load().Member.Role == state.Down: // No lane will move for the sake of an edge that is out of the view.
+		t.waitsUntil = t.made
+	default:
+		t.waitsUntil = t.made.Add(primaryPatience - max(0, t.made.Sub(t.entry.Arrived.UTC())))
+	}
 	k.mu.Lock()
 	k.lastTicket++
 	number := k.lastTicket
@@ -123,7 +131,8 @@ func (k *Keeper) receiver(t *ticket) (string, route.Tenure) {
 	if t.held != nil && lane.Primary == k.Self {
 		return lane.Standby, route.Tenure{}
 	}
-	if t.isOnlyHere && lane.Primary != k.Self && !k.Mesh.Reachable(lane.Primary) {
+	mayWait := t.waitsUntil.IsZero() || time.Now().Before(t.waitsUntil)
+	if !mayWait && lane.Primary != k.Self && !k.Mesh.Reachable(lane.Primary) {
 		return k.standIn(t), route.Tenure{}
 	}
 	return lane.Primary, lane.Tenure

@@ -76,6 +76,7 @@ func (b *batch) hasRoom() bool {
 		}
 		if b.write, b.err = field.InTurn(b.ctx, place, func() (*field.Write, error) { return in.NewWrite(b.Protocol, who) }); b.err == nil {
 			b.write.HeldSince(cmp.Or(b.came, b.write.Arrived))
+			b.write.Unawaited = true
 			if b.part = b.write.Turbine(0, nil); b.part != nil {
 				b.part.ReadBy(b.catalog)
 			}
