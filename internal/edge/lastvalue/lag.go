@@ -1,6 +1,8 @@
 package lastvalue
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -40,4 +42,12 @@ func (s *Sensor) between(doubt, end *Notice) sample.Span {
 		return sample.Span{From: span.To - away, To: span.From + away}
 	}
 	return span
+}
+
+// IsNewlyVouched reports whether a connection vouched in the second up to a farm time, with a message from before some arrival.
+func (s *Sensor) IsNewlyVouched(t, before sample.Time) bool {
+	lately := sample.Span{From: t - sample.Second, To: t}
+	return slices.ContainsFunc(s.notices.through(t+MostLag).after(lately.From-MostLag), func(n Notice) bool {
+		return n.Kind == Affirm && lately.Has(n.Time-n.Lag) && n.Arrived < before
+	})
 }

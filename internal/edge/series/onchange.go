@@ -148,12 +148,13 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 
 // isSoonBelied reports whether a change gives way to another value within a second of a time. A gateway that is just back
 // reads its switches a moment after other sensors, and may stamp a birth a moment after its arrival.
+// A change that follows its connection's birth shows no such thing.
 func (s *sensor) isSoonBelied(i int, t sample.Time) bool {
 	if i+1 == len(s.kept) {
 		return false
 	}
 	next := &s.kept[i+1]
-	return min(next.Farm(), next.arrived) <= t+column.RestateEvery && next.says() != s.kept[i].says()
+	return min(next.Farm(), next.arrived) <= t+column.RestateEvery && next.says() != s.kept[i].says() && !s.value.IsNewlyVouched(t, next.arrived)
 }
 
 // appendUnsure leaves out where a batch source speaks for the kind.

@@ -44,3 +44,19 @@ func TestAValueIsNotRestatedForAGatewayThatComesBackWithAnother(t *testing.T) {
 		s.expectServed(t, between(5*second, read), want)
 	}
 }
+
+// A gate must be open until then, though no whole second comes first.
+func TestAValueThatANewConnectionReportsIsRestatedThoughItSoonChanges(t *testing.T) {
+	const back, changed = 10*second + 200*ms, 10*second + 600*ms
+	for reported, want := range map[Reading][]sample.Time{
+		{Time: t0, Value: 1, Gateway: 7}: {back + 1, changed},
+		{Time: t0 + changed, Gateway: 7}: {changed}, // Its clock is fast.
+	} {
+		s := backAfterAPause(back)
+		s.send(back, reported, Reading{Time: t0 + back, Gateway: 7, Mode: Affirm})
+		if reported.Value == 1 {
+			s.send(changed, Reading{Time: t0 + changed, Gateway: 7})
+		}
+		s.expectServed(t, between(5*second, changed), want)
+	}
+}
