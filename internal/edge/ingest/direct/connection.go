@@ -28,6 +28,8 @@ type received struct {
 	at sample.Time
 	// sampled is just before its earliest timely reading, in a connection's first message. In any other it is at.
 	sampled sample.Time
+	// began is where the span of its connection's first message ends.
+	began sample.Time
 	// lag is how far the clock of its span is behind this edge's.
 	lag   sample.Time
 	epoch uint64 // Of the farm's view when it was read.
@@ -47,6 +49,7 @@ type connection struct {
 	mu                 sync.Mutex
 	connected, heard   sample.Time // The first is zero between connections.
 	pace, started, lag sample.Time
+	began              sample.Time
 	problem            string
 	warnings           []string
 	gaps               gaps
@@ -92,7 +95,7 @@ func (c *connection) Deliver(m Message) {
 	sampled := at
 	c.measureLag(&m, now)
 	if c.connected == 0 {
-		c.connected, at, sampled = now, now, now
+		c.connected, c.began, at, sampled = now, m.Span.To, now, now
 		for _, r := range m.Readings {
 			for _, t := range [...]sample.Time{r.Time, r.Time + c.lag} {
 				if t > now-series.Timely {
@@ -111,7 +114,7 @@ func (c *connection) Deliver(m Message) {
 		c.log.Info("connected to a turbine")
 	}
 	c.heard, c.pace, c.problem = at, m.Pace, ""
-	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected}
+	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began}
 	c.mu.Unlock()
 	c.inbox <- r
 }

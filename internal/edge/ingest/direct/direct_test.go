@@ -73,6 +73,7 @@ type edge struct {
 	// If one misses polls, each of its messages lacks some.
 	missesPolls atomic.Bool
 	missesAt    atomic.Int64
+	connectsAt  atomic.Int64 // At the earliest.
 	heldUntil   atomic.Int64 // Its writes wait for that time.
 	slowDisks   atomic.Bool  // It hears only after 5 s that a write is kept.
 }
@@ -151,7 +152,7 @@ func (f *farm) serverTime() sample.Time { return sample.Now() - sample.Time(f.sl
 func (f *farm) serve(ctx context.Context, e *edge, line Line) error {
 	f.connections.Add(1)
 	defer f.connections.Add(-1)
-	chans.Sleep(ctx, time.Duration(f.connectsIn.Load()))
+	chans.Sleep(ctx, time.Duration(max(f.connectsIn.Load(), e.connectsAt.Load()-int64(sample.Now()))))
 	m, last := Message{Span: sample.Span{From: f.serverTime()}}, [3]float64{-1, -1, -1}
 	var unread *Message // It lies in the socket of a frozen edge.
 	var queued [][]Reading

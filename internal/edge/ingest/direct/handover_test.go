@@ -187,3 +187,22 @@ func TestAConnectionThatEndsWhileTheWritersIsStalledLosesNothing(t *testing.T) {
 		f.checkWhole("a")
 	})
 }
+
+func TestAnEdgeThatIsReplacedStaysUntilTheWriterHasVouchedAgain(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.unheard.Store(f.edges["b"])
+		f.edges["b"].frozen.Store(true)
+		f.edges["a"].seemsIdle.Store(true)
+		f.place("a", "")
+		time.Sleep(time.Second)
+		f.edges["b"].frozen.Store(false)
+		time.Sleep(2 * time.Second)
+		f.edges["a"].seemsIdle.Store(false)
+		time.Sleep(5 * time.Second)
+		f.unheard.Store(nil)
+		f.checkWhole("a")
+		if left := f.edges["b"].readers.Connections(); left != nil {
+			f.t.Errorf("it still has %+v", left)
+		}
+	})
+}

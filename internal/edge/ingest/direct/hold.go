@@ -28,6 +28,8 @@ type held struct {
 	offered bool
 	// regains says that a sensor is read again from some time in it.
 	regains bool
+	// isReported says that its first values need no report of their own.
+	isReported bool
 
 	// The reader's mutex guards the rest.
 	written, kept bool

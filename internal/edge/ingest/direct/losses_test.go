@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -166,5 +167,53 @@ func TestAnEdgeThatHangsUpLosesNothingThatItsFrozenSuccessorReadsLater(t *testin
 		a.slowDisks.Store(false)
 		a.frozen.Store(false)
 		f.checkWhole("a")
+	})
+}
+
+// comeBack has nobody read the turbine for 6 s. Then the standby does, and soon the owner. It returns when the standby's first sample is due.
+func (f *farm) comeBack(ownerAfter time.Duration) (first sample.Time) {
+	a, b := f.edges["a"], f.edges["b"]
+	back := sample.Now() + 6*sample.Second
+	b.connectsAt.Store(int64(back))
+	a.connectsAt.Store(int64(back) + int64(ownerAfter))
+	for _, isDeaf := range []bool{true, false} {
+		a.deaf.Store(isDeaf)
+		b.deaf.Store(isDeaf)
+		time.Sleep(2 * time.Second)
+	}
+	return back + b.phase
+}
+
+func (f *farm) checkDoorIsKnown(span sample.Span) {
+	f.t.Helper()
+	if holes := f.Read(1, door, span).Holes; len(holes) > 0 {
+		f.t.Errorf("the door is unknown until %.3f s after the first sample", (holes[0].Span.To - span.From).Seconds())
+	}
+}
+
+func TestAValueIsKnownFromTheFirstSampleOfAnEdgeThatWaitsToWrite(t *testing.T) {
+	for _, ownerAfter := range []time.Duration{300 * time.Millisecond, time.Minute} {
+		onBothServers(t, func(f *farm) {
+			first := f.comeBack(ownerAfter)
+			f.unheard.Store(f.edges["a"])
+			time.Sleep(time.Duration(first + 4*step - sample.Now()))
+			f.unheard.Store(nil)
+			time.Sleep(10 * time.Second)
+			f.checkDoorIsKnown(sample.Span{From: first, To: first + 5*sample.Second})
+		})
+	}
+}
+
+func TestAStandbyThatWroteForAMomentLeavesNoGapWhenItDies(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		first := f.comeBack(300 * time.Millisecond)
+		f.edges["b"].seemsIdle.Store(true)
+		time.Sleep(time.Duration(first + 5*step - sample.Now()))
+		f.edges["b"].seemsIdle.Store(false)
+		time.Sleep(10 * time.Second)
+		// The farm doubts a dead edge's connection from the last that it wrote before the next one vouched.
+		f.edges["b"].readers.readers[ID{Turbine: 1, Protocol: catalog.OPCUA}].doubt(f.t.Context(), first, "", first+2*step)
+		time.Sleep(time.Second)
+		f.checkDoorIsKnown(sample.Span{From: first, To: first + 5*sample.Second})
 	})
 }

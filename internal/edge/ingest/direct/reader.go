@@ -225,11 +225,12 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 
 // leaveIfReplaced ends the connection of an edge that is no longer placed, once others do its work.
 func (r *reader) leaveIfReplaced(v *rivals, now sample.Time) {
+	vouchedLast := r.hasVouched && r.vouched >= v.vouched // The values would end with it.
 	if how := r.retired.Load(); how != nil {
 		r.leaveIfRelieved(how, now)
 	} else if v.isPlaced {
 		r.placedAt = now
-	} else if v.allSettled && v.higher.Writing && r.share == "" || !r.status().Writing && now-r.placedAt > successorPatience {
+	} else if v.allSettled && v.higher.Writing && r.share == "" && !vouchedLast || !r.status().Writing && now-r.placedAt > successorPatience {
 		r.hangUp()
 	}
 }

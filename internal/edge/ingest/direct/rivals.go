@@ -136,6 +136,18 @@ func (v *rivals) readThrough(sensor int) (through sample.Time) {
 	return through
 }
 
+// readBefore returns for how long one of them had missed nothing, of any sensor, by some time.
+func (v *rivals) readBefore(t sample.Time) (longest sample.Time) {
+	for _, s := range v.fresh {
+		for _, span := range s.Read {
+			if len(s.Unread) == 0 && span.Has(t) {
+				longest = max(longest, t-span.From)
+			}
+		}
+	}
+	return longest
+}
+
 // areBefore reports whether one that is live has yet to get the message that has some time.
 func (v *rivals) areBefore(t sample.Time) bool {
 	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Live && s.Through < t })

@@ -36,6 +36,8 @@ type batch struct {
 	opensView bool
 	// came, unless zero, is when this edge got the readings of its next write.
 	came sample.Time
+	// bornLag is the lag for its next birth.
+	bornLag sample.Time
 	// sinceTurn counts the readings since its last turn at the gate, and one more for each write.
 	sinceTurn int
 	// unsettles is for Status.Unsettled.
@@ -117,7 +119,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.lag, Status: r.Status, Session: b.session})
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
 	}
 }
 
@@ -233,6 +235,7 @@ func (b *batch) addPeriodic(messages []*held, compared []comparison) {
 			b.came = m.read
 		}
 		b.session = b.sessionIn(m.epoch)
+		b.vouchFromStart(m, compared)
 		for _, reading := range lacking[at] {
 			b.add(reading, field.Live, 0)
 		}
@@ -248,6 +251,7 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	last := r.held[len(r.held)-1]
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.share.Has)
 	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
+	last.isReported = true
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
 		if r.Sensors[i].OnChange && r.share.Has(i) && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
@@ -260,8 +264,7 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 		clear(r.owed)
 	}
 	if r.hasChanges && b.hasRoom() {
-		// Whichever connection has ended since the oldest of these messages, this one has missed nothing.
-		b.write.Unbroken(b.part, sample.Span{From: max(last.connected, r.held[0].at-2*series.AliveGap), To: last.at})
+		b.write.Unbroken(b.part, r.unbroken(v))
 	}
 	b.addPeriodic(r.held, compared)
 	r.await(r.held, r.share, b)
@@ -298,16 +301,21 @@ func (b *batch) vouch(r Reading, m *held) {
 	if b.lastChange[r.Sensor] = r.Time; r.Time == field.NoTime {
 		b.lastChange[r.Sensor] = sample.Now()
 	}
+	b.report(r, m)
+}
+
+// report adds a value that the connection had at a message.
+func (b *batch) report(r Reading, m *held) {
 	// A birth disputes any later change that came before it, and another edge may have one, above all across a partition.
 	needsBirth := r.Initial || r.Time == field.NoTime || b.opensView && r.Time <= m.Span.To-records.OnTime
 	born := m.at
 	if r.Initial {
 		born = m.sampled
 	}
-	if needsBirth && b.all.Inputs.Sink.Healthy() {
+	if b.bornLag = m.lag; needsBirth && b.all.Inputs.Sink.Healthy() {
 		b.add(r, field.Birth, born)
 	} else if b.add(r, field.InOrder, 0); b.part != nil {
-		b.write.Vouch(b.part, catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, born, b.lag)
+		b.write.Vouch(b.part, catalog.Sensor{Kind: b.Sensors[r.Sensor].Kind, Index: b.Sensors[r.Sensor].Index}, born, m.lag)
 	}
 }
 
