@@ -290,6 +290,12 @@ var plants = []plant{
 		f.drop("limit", 200, 210)
 		f.list("limit", 200, 210, "copies_lost")
 	}},
+	{"an answer is slow, and its sample is dated by its poll", "", func(f farm) { f.answerSlowly(0) }},
+	{"the answers that follow a slow one are lost", "10 polled-but-lost", func(f farm) { f.answerSlowly(1) }},
+	{"two polls in a row are lost", "10 polled-but-lost", func(f farm) {
+		f.drop("polled", 300, 302)
+		f.list("polled", 300, 302, "source_silent")
+	}},
 	{"only the standby's answers are lost", "10 polled-but-lost", func(f farm) { f.missPolls("owner") }},
 	{"samples that were never acknowledged are lost", "", func(f farm) {
 		f.drop("limit", 100, 105)

@@ -43,6 +43,14 @@ func (f farm) missPolls(connections ...string) {
 	})
 }
 
+// answerSlowly is missPolls for both connections, since the device answers their last polls late. The owner then gets some more answers.
+func (f farm) answerSlowly(more int) {
+	f.missPolls("owner", "standby")
+	d := f.Devices[0]
+	d.Answers[2*299].At, d.Answers[2*299+1].At = at(301), at(301)
+	d.Answers = slices.Insert(d.Answers, 2*300, slices.Repeat([]record.Answer{{At: at(302), Connection: "owner"}}, more)...)
+}
+
 // leaveUnread makes turbine 2 an OPC UA server, to which nobody subscribes for a second.
 func (f farm) leaveUnread() {
 	f.Gateways[1].Protocol = record.OPCUA

@@ -23,7 +23,9 @@ type answer struct {
 	record.Answer
 	// taken says that its edge polled again in time, and so had read it, and was still polling a second after that.
 	taken bool
-	dated record.Time // Its sample's time, if some download has it.
+	// earliest is the first tick in which it can have been asked for. A sample is dated by that tick, however slow its answer.
+	earliest record.Time
+	dated    record.Time // Its sample's time, if some download has it.
 }
 
 // device is one turbine's answers.
@@ -46,8 +48,19 @@ func (j *judge) indexDevices() {
 			d.byValue[api.Float(a.Value)] = own
 		}
 		slices.Reverse(d.answers)
+		d.noteEarliest()
 		j.devices[recorded.Turbine] = d
 		j.result.Polls += len(d.answers)
+	}
+}
+
+// noteEarliest goes by the order of each connection's polls: one follows the last one's answer, and is in a later tick than that poll.
+func (d *device) noteEarliest() {
+	next := map[string]record.Time{}
+	for _, a := range d.answers {
+		tick := a.At - a.At%record.Tick
+		a.earliest = max(next[a.Connection], tick-withinTrueTime)
+		next[a.Connection] = max(tick, a.earliest+record.Tick)
 	}
 }
 
@@ -86,8 +99,7 @@ func (j *judge) checkPause(r *revision, from, to record.Time) {
 		j.unlisted(r, "it has no sample between %s and %s, and no span says so", j.clock(from), j.clock(to))
 	}
 	for _, a := range j.devices[r.alert.Turbine].answers {
-		// An answer within a tick of a sample is the other edge's copy of that.
-		if r.isLast && a.taken && from+record.Tick < a.At && a.At < to-record.Tick {
+		if r.isLast && a.taken && from < a.earliest && a.At < to {
 			j.fault(10, "polled-but-lost", r, "it has no sample between %s and %s, and an edge took the answer of %s", j.clock(from), j.clock(to), j.clock(a.At))
 		}
 	}
