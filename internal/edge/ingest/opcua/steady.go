@@ -19,11 +19,12 @@ import (
 // learn takes an item's next reading, and when that was published. It dates a value that is back from a failure with the time of its last change.
 func (it *item) learn(r *direct.Reading, published sample.Span) {
 	goodAt := it.goodAt
-	if it.heard = published.To; r.Quality == 0 {
+	if it.heard, it.steadyAt = published.To, 0; r.Quality == 0 {
 		it.goodAt = r.Time
 	}
 	switch {
-	case r.Initial:
+	case r.Initial: // It may be old, so it shows only a clock that is ahead.
+		it.behind = min(0, published.To-r.Time)
 	case r.Status != it.last.Status: // Its time shows nothing of its clock.
 		if r.Time <= goodAt {
 			r.Time = published.To - it.behind
@@ -53,6 +54,23 @@ func (it *item) measure(behind sample.Time) {
 	it.wasBehind, it.isMeasured = behind, true
 }
 
+// noteLag takes a time by which the server has published the changes so far.
+func (sub *subscription) noteLag(published sample.Time) {
+	if lag := published - sub.newest; sub.newest != 0 && (sub.leastLag == nil || lag < *sub.leastLag) {
+		sub.leastLag = new(lag)
+	}
+	sub.newest = 0
+}
+
+// borrow gives an item that has yet to change the lag of the others. That is never ahead, unless its own first value was.
+func (it *item) borrow(lag sample.Time) {
+	isSafe := lag > series.Timely && it.behind >= 0 || lag < it.behind && it.behind < 0
+	wouldPause := it.steadyAt != 0 && lag-it.behind > records.OnTime // Its samples would have to wait for their times.
+	if !it.isMeasured && isSafe && !wouldPause {
+		it.behind = lag
+	}
+}
+
 // isQuiet reports whether an item is due to be asked for, at some time by the server's clock.
 func (sub *subscription) isQuiet(it *item, now sample.Time) bool {
 	if !it.MayBeSteady || it.repeats || it.last.Time == 0 || it.isRefused() {
@@ -72,6 +90,9 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 	for i := range sub.items {
 		if it := &sub.items[i]; sub.isQuiet(it, m.Span.To) {
 			it.asked, quiet = m.Span.To, append(quiet, int32(i))
+			if sub.leastLag != nil {
+				it.borrow(*sub.leastLag)
+			}
 		}
 	}
 	began := time.Now()

@@ -111,3 +111,80 @@ func TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad(t *testing.T) {
 		})
 	}
 }
+
+// plant is a server that has its controller's values some seconds after their times. Its oil last changed long ago, and does at 8 s.
+type plant struct {
+	secureChannel
+	lag      float64
+	hasPower bool // A second node, which is periodic.
+	sent     uint32
+	oil      *ua.DataValue
+}
+
+func (p *plant) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer any) error {
+	switch answer := answer.(type) {
+	case *readResponse:
+		p.oil.ServerTimestamp = time.Now()
+		answer.Results = []*dataValue{(*dataValue)(p.oil)}
+	case *ua.CreateMonitoredItemsResponse:
+		answer.Results = []*ua.MonitoredItemCreateResult{{RevisedQueueSize: 300}, {RevisedQueueSize: 300}}
+	case *publishResponse:
+		time.Sleep(200 * time.Millisecond)
+		now := time.Since(noon).Seconds()
+		var changes ua.DataChangeNotification
+		report := func(handle uint32, v *ua.DataValue) *ua.DataValue {
+			v.UpdateMask()
+			changes.MonitoredItems = append(changes.MonitoredItems, &ua.MonitoredItemNotification{ClientHandle: handle, Value: v})
+			return v
+		}
+		switch p.sent++; p.sent {
+		case 1:
+			p.oil = report(1, good(60, now-p.lag-600))
+		case 40:
+			p.oil = report(1, good(120, now-p.lag))
+		}
+		if p.hasPower {
+			report(2, good(now, now-p.lag))
+		}
+		*answer = *notified(p.sent, now, p.oil)
+		answer.Notification.Data[0].Body = must.Get(ua.Encode(&changes))
+	}
+	return ctx.Err()
+}
+
+// checkOil wants its samples to come throughout, and calls misplaced for each that is dated before an earlier one.
+func (p *plant) checkOil(t *testing.T, misplaced func(string, ...any)) {
+	line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
+		sub := &subscription{session: &session{channel: p}, line: line, next: 1, pace: keepAliveCount * publishEvery}
+		must.Do(sub.monitor(ctx, d.Sensors))
+		return sub.run(ctx)
+	}, directtest.Device("name,unit,hz,on change,node\noil,,1,,i=1\npower,,5,no,i=2", "opc.tcp://plc", ""))
+	var count int
+	var last sample.Time
+	for range 8 {
+		time.Sleep(2050 * time.Millisecond)
+		line.Look(func(g *directtest.Got) {
+			if len(g.Readings["oil"]) == count {
+				t.Errorf("with a lag of %v s, the oil is silent after %d samples", p.lag, count)
+			}
+			for _, r := range g.Readings["oil"][count:] {
+				if r.Time <= last {
+					misplaced("with a lag of %v s, a sample lies %.1f s after the next", p.lag, (last - r.Time).Seconds())
+				}
+				count, last = count+1, r.Time
+			}
+		})
+	}
+}
+
+func TestASteadyValueGoesByTheLagOfOtherNodesUntilItChanges(t *testing.T) {
+	for _, lag := range []float64{0, 1.1, 2.5, 30, -3600} {
+		synctest.Test(t, func(t *testing.T) { (&plant{lag: lag, hasPower: true}).checkOil(t, t.Errorf) })
+	}
+}
+
+func TestASteadyValueIsNotSilentWhateverItsLag(t *testing.T) {
+	for _, lag := range []float64{2.5, 30, -3600} {
+		synctest.Test(t, func(t *testing.T) { (&plant{lag: lag}).checkOil(t, t.Logf) })
+	}
+}

@@ -48,6 +48,9 @@ type subscription struct {
 	refusedFor time.Duration
 	// steadyAfter is when quiet nodes may next be asked for.
 	steadyAfter time.Time
+	// newest is the time of the latest change in the notification at hand. leastLag is the soonest after its time that any has been published.
+	newest   sample.Time
+	leastLag *sample.Time
 	// wasKeptAlive says that the last answer was a keep-alive with the number that is due, and that no other can have been lost since.
 	// countsKeepAlives says that the server uses up a number for each, against the standard.
 	wasKeptAlive, countsKeepAlives bool
@@ -243,6 +246,7 @@ func (sub *subscription) add(n *notification) error {
 			if err := sub.addChanges(data.Body, span.To); err != nil {
 				return err
 			}
+			sub.noteLag(span.To)
 		case id.StatusChangeNotification_Encoding_DefaultBinary:
 			return errors.New("the server has ended the subscription: " + nameOf(ua.StatusCode(ua.NewBuffer(data.Body).ReadUint32())))
 		default:
@@ -279,6 +283,9 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 	isOutOfOrder := it.OnChange && r.Time <= it.last.Time && (it.isUndated || r.Quality != it.last.Quality) && m.Span.To+records.OnTime >= it.last.Time
 	if it.sentTime, it.isUndated = r.Time, v.isUndated || isOutOfOrder; isOutOfOrder {
 		r.Time = max(m.Span.To, it.last.Time+sample.Millisecond)
+	}
+	if !r.Initial && !it.isUndated && r.Status == it.last.Status {
+		sub.newest = max(sub.newest, r.Time)
 	}
 	if it.MayBeSteady {
 		it.learn(&r, m.Span)
