@@ -34,9 +34,11 @@ func (f faults) add(c *plan.Condition, severity plan.Severity) {
 }
 
 func (s signal) isFault(v float64) bool {
-	return slices.ContainsFunc(s.faults, func(t plan.Test) bool {
-		return (t.Check == plan.Below || t.Check == plan.Outside) && v < t.Low || (t.Check == plan.Above || t.Check == plan.Outside) && v > t.High
-	})
+	return s.isHigh(v) || slices.ContainsFunc(s.faults, func(t plan.Test) bool { return (t.Check == plan.Below || t.Check == plan.Outside) && v < t.Low })
+}
+
+func (s signal) isHigh(v float64) bool {
+	return slices.ContainsFunc(s.faults, func(t plan.Test) bool { return (t.Check == plan.Above || t.Check == plan.Outside) && v > t.High })
 }
 
 // levelOf returns a phase's usual voltage, or zero. It is not sure if that may itself be a long dip.
@@ -46,10 +48,16 @@ func levelOf(phase signal, event sample.Time) (level float64, isSure bool) {
 		return 0, false
 	}
 	healthy := phase.without(phase.isFault)
-	start := phase.stretches[0].from
+	start, end := phase.stretches[0].from, phase.stretches[len(phase.stretches)-1].to
 	first, _ := healthy.median(start, start+levelTime)
 	later, _ := healthy.median(event, sample.Forever)
+	last, _ := phase.median(end-levelTime, end)
 	switch {
+	case phase.isHigh(level) && first == 0: // It may always stand there.
+		if last < dipsAt*level && later != 0 {
+			return later, false
+		}
+		return level, true
 	case phase.isFault(level):
 		if before, ok := healthy.median(0, event); ok {
 			return before, true
@@ -60,7 +68,7 @@ func levelOf(phase signal, event sample.Time) (level float64, isSure bool) {
 	case later > highestSwell*level, dipsAt*min(first, later) > level:
 		return later, true
 	}
-	return level, dipsAt*first <= level
+	return level, dipsAt*max(first, later, last) <= level
 }
 
 // isWaveform reports whether a voltage swings about zero, as no rms does.

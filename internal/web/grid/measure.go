@@ -42,7 +42,7 @@ func readingsOf(out *row, phases []signal, span sample.Span) (readings []reading
 			out.note("Its voltage has readings far below zero, which are left out.")
 		}
 		if !isSure {
-			out.note("Its voltage may have been in a dip since well before the event.")
+			out.note("Its usual voltage is not known, so a long dip may not show.")
 		}
 		if phase.interval > briefDip {
 			out.note("Its voltage has a sample only each %.2g s, so a shorter dip may not show.", phase.interval.Seconds())
@@ -126,26 +126,35 @@ func findTrip(out *row, power signal, span sample.Span) {
 		}
 		return
 	}
-	var down, end sample.Time
+	isSlow := power.interval > longDip
+	if isSlow {
+		out.note("Its power has a sample only each %.2g s, so a trip may show that much late.", power.interval.Seconds())
+	}
+	// up is the last sample with power. seen is how far the last value is known to have stood.
+	var down, up, end, seen sample.Time
+	var mayHideTrip bool
 	for _, s := range power.stretches {
+		if seen = s.to; isSlow {
+			seen, mayHideTrip = s.from, mayHideTrip || up != 0 && s.from >= first && s.from-up > tripTime
+		}
 		if s.value > stopsAt*level {
-			down = 0
+			down, up = 0, s.from
 		} else if down == 0 || s.from > end {
 			down = s.from
 		}
 		switch end = s.to; {
-		case down == 0 || end <= first:
+		case down == 0 || seen <= first:
 		case down < first-nearTime:
 			out.Outcome = api.NotProducing
 			return
-		case end-down >= tripTime:
+		case seen-down >= tripTime:
 			if out.Outcome, out.TrippedAt = api.Tripped, api.Time(down); !power.known.Covers(instant(down - sample.Millisecond)) {
 				out.note("It may have tripped earlier.")
 			}
 			return
 		}
 	}
-	if down == 0 && power.known.Covers(sample.Span{From: first - levelTime, To: max(span.To, last+tripTime)}) {
+	if down == 0 && !mayHideTrip && power.known.Covers(sample.Span{From: first - levelTime, To: max(span.To, last+tripTime)}) {
 		out.Outcome = api.RodeThrough
 	}
 }

@@ -62,7 +62,10 @@ func TestADipIsAFigureABoundOrNotKnown(t *testing.T) {
 		"a long sag":                 {shape{{-20, 5, 560}}, "1: 80% at -20 for 25"},
 		"a sag that lasts":           {shape{{-20, 31, 560}}, "not known"},
 		"a placeholder":              {shape{{-20, -19.95, -9999}, {0, 1, 350}}, "1 or more: 50% at 0 for 1"},
-		"a swell after":              {shape{{0, 31, 805}}, "0"},
+		"a swell after":              {shape{{0, 10, 805}}, "0"},
+		"a swell that lasts":         {shape{{0, 31, 805}}, "not known"}, // It looks just like the next.
+		"a sag from long before":     {shape{{-40, 0, 609}}, "not known"},
+		"one that ends late":         {shape{{-40, 20, 580}}, "not known"},
 		"a gap over its end":         {shape{{0, 2.1, 350}, {1.2, 7, absent}}, "1 or more: 50% at 0 for 1.1 or more"},
 		"a gap over its start":       {shape{{0, 2, 350}, {-1, 1.5, absent}}, "1 or more: 50% at 1.5 or before for 0.5 or more"},
 		"a gap within it":            {shape{{0, 3, 350}, {1, 2, absent}}, "1 or more: 50% at 0 for 0.9 or more"},
@@ -197,6 +200,54 @@ func TestATurbineThatIdlesIsNotProducing(t *testing.T) {
 		r := row{event: event}
 		if findTrip(&r, sampled(catalog.Kind{Unit: "kW"}, sample.Second, func(float64) float64 { return power }), plan.Window(event)); r.Outcome != want {
 			t.Errorf("at %v kW: got %s, want %s", power, r.Outcome, want)
+		}
+	}
+}
+
+func TestASagFromBeforeTheSnapshotIsNoAllClear(t *testing.T) {
+	r := row{event: event}
+	if findDips(&r, []signal{shape{{-40, 5, 580}}.signal(false)}, plan.Window(event)); r.HasVoltage && r.Dips == 0 {
+		t.Error("a sag to 83% is reported as no dip")
+	}
+}
+
+func TestAVoltageThatStandsOverAnAlertsLimitShowsItsDips(t *testing.T) {
+	for want, voltage := range map[string]shape{
+		"true 1":  {{0, 4, 595}},
+		"true 2":  {{-20, -16, 595}, {0, 4, 595}},
+		"true 0":  nil,
+		"false 0": {{0, 31, 595}}, // That may be the end of a swell.
+	} {
+		r, phase := row{event: event}, voltage.signal(false)
+		phase.faults = []plan.Test{{Check: plan.Above, High: 695}}
+		if findDips(&r, []signal{phase}, plan.Window(event)); fmt.Sprint(r.HasVoltage, r.Dips) != want {
+			t.Errorf("%v gives %+v, want %s", voltage, r, want)
+		}
+	}
+}
+
+func TestSlowPowerShowsOnlyWhatItsSamplesDo(t *testing.T) {
+	for _, c := range []struct {
+		step     sample.Time
+		from, to float64
+		want     string
+	}{
+		{10, 0, 1, api.NotKnown},
+		{10, 0.5, 99, api.Tripped},
+		{2, 0, 1, api.RodeThrough},
+		{5, 0, 9, api.NotKnown},
+		{10, -10, -9, api.NotKnown},
+		{12, 5, 17, api.NotKnown},
+	} {
+		r := row{event: event, GridTurbine: api.GridTurbine{Outcome: api.NotKnown}}
+		findTrip(&r, sampled(catalog.Kind{}, c.step*sample.Second, func(at float64) float64 {
+			if c.from <= at && at < c.to {
+				return 0
+			}
+			return 1500
+		}), plan.Window(event))
+		if r.Outcome != c.want || len(r.Notes) != 1 {
+			t.Errorf("%+v gives %+v", c, r)
 		}
 	}
 }
