@@ -206,3 +206,13 @@ func TestAnEdgeThatIsReplacedStaysUntilTheWriterHasVouchedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandbyWritesOnceNobodyHasKeptItsMessages(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.unheard.Store(f.edges["a"])
+		f.edges["a"].deaf.Store(true)
+		time.Sleep(20 * time.Second)
+		f.unheard.Store(nil)
+		f.checkWhole("b")
+	})
+}

@@ -39,7 +39,9 @@ type held struct {
 // look lets go of the messages that the farm has, and writes those that it may not get otherwise.
 func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
 	if due := r.due(v, now); due > 0 {
-		r.fill(ctx, r.held[:due])
+		if r.fill(ctx, r.held[:due]); r.held[due-1].Lacks == "" {
+			r.filled = now
+		}
 	}
 	if from, to := r.unattended(v, now); from < to {
 		r.copy(ctx, from, to, v)

@@ -48,6 +48,7 @@ type reader struct {
 	liveFrom sample.Time // When messages last began to come, or went on after a pause.
 	away     sample.Span // The last time of over slack in which none was read.
 	wrote    sample.Time // When a write was last handed to the farm.
+	filled   sample.Time // When it last wrote whole messages that no edge had kept in time.
 	placedAt sample.Time // When this edge was last seen to be the owner or the standby.
 	// tookOver is the time of the last takeover's newest message, and lag is that one's. epoch is the farm's view then.
 	tookOver, lag sample.Time
@@ -177,7 +178,8 @@ func (r *reader) take(ctx context.Context, m *held) {
 	goesOn := r.writing && wasLive && !v.shouldStop()
 	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
 	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor // This edge may only just have woken.
-	starts := isFresh && !mustWait && v.mayStart(r.writing || m.at-m.connected >= settlesAfter)
+	isLeftToIt := v.isUnsure && !v.haveWriter() && r.filled > m.at-patience(m.Pace) // The others are too busy to say that they have stopped.
+	starts := isFresh && !mustWait && (isLeftToIt || v.mayStart(r.writing || m.at-m.connected >= settlesAfter))
 	share := r.every
 	if r.writing = goesOn || starts; !r.writing {
 		share = v.leftOver().minus(m.Unread)
