@@ -111,7 +111,7 @@ type Derived struct {
 	Span
 }
 
-// Missing is a span in which some streams have no samples, and why.
+// Missing is a span in which some streams lack samples, and why. They have none in it, unless its detail says so.
 type Missing struct {
 	// Stream is the first of Count streams. The others are the next sensors of its kind.
 	Stream Stream `json:"stream"`

@@ -1,7 +1,15 @@
-# audit-9308: a Modbus answer has no sample near its time
+# audit-9308: OPC UA and Modbus samples are lost when edges die one after another
 
-**Found by** the audit, in one run of seed 9308, on an overloaded computer. The audit itself stalled for 1.1 s.
+**Found by** the audit, on an overloaded computer. Records had no sample near a Modbus answer that an edge had taken. Six of nine more runs on crowded cores showed it too, and the edges' logs gave two causes.
 
-**How it showed.** Three partial records had no sample in 0.4 s in which an edge had taken an answer.
+**The check was wrong** in most. A sample is dated by its request, so a slow answer's sample lay just before the gap, or was the twin of another edge's. The first run's files were gone, but no edge had died in it.
+The check now works out the ticks in which each answer can have been asked for.
 
-**Open.** It has not been diagnosed. A sample is dated by its request, so a slow answer may explain it with nothing lost.
+**Two were true losses,** in blackouts whose last edge outlived the others by over a second. A standby writes what its owner has not after 0.5 s, but that write went only to the lane's primary, which was dead.
+With no quorum the lane never moved, so it waited in memory. Overload was a wrong guess: with the last kill put off by 1.4 s, both of two audits lost OPC UA and Modbus samples on cores with room.
+
+**Fix.** Such a write goes to the edge's own log if its primary is out of reach, as one at QoS 0 did. Both go there 0.5 s after their arrival. QoS 0 waited for a whole second, which left no time for the disk.
+
+**Cost.** More of the entries that come during a failover are strays, which are judged as late input.
+
+**Test.** `TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept` in the simulation.

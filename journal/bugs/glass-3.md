@@ -6,6 +6,9 @@
 
 **Fix.** A median that is beyond the limit of one of the event's alerts is no level: the values within that limit give it. With no such rule, a voltage that is seen to fall and recover takes its level from after the event. If only the fall is seen, or every value is beyond the limit, the dips are "not known", with a note.
 
-**Tests.** `TestADipIsAFigureABoundOrNotKnown`, `TestAVoltageBeyondItsAlertsLimitIsNoLevel`.
+With no alert on the voltage, a sag of up to 20% from before the snapshot gives the same samples as a swell that follows the event and lasts. Both are now "not known".
+A voltage that is the same for the whole minute is its own level, as the page's method says.
 
-**Still open.** With no alert on the voltage, a sag of up to 20% that began over 30 s before the event still passes for the level, as does any that outlasts the snapshot on both sides. The catalogue has no nominal voltage, and the samples alone fit a swell after the event as well. The sensor's trends could tell, which was not tried. `TestKnownASagFromBeforeTheSnapshotIsNoAllClear` shows it.
+**Cost.** A swell of over 11% that lasts is no longer "Dips 0".
+
+**Tests.** `TestADipIsAFigureABoundOrNotKnown`, which plays both, `TestAVoltageBeyondItsAlertsLimitIsNoLevel` and `TestASagFromBeforeTheSnapshotIsNoAllClear`.

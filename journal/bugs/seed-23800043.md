@@ -14,6 +14,8 @@ The same holds where a kind's sensors don't share their times, up to 100 rows a 
 **Left.** Beyond that the record still has one span for each piece. If most of the window was at the right rate, that span said that the farm had nothing from the sensor.
 It now always says that the record has the samples sent, and that the losses lie between them (`TestAListedSpanThatHasSamplesSaysSo`).
 
+The API's description of a missing span says so too.
+
 **An attempt.** Without the limit, each loss is listed. Six sensors at a third of 100 Hz for 20 s then had 3,996 lines, which encode to 795 kB. The whole window's samples took 72 kB.
 At 200 bytes a line, a turbine of 1,000 sensors at 10 Hz with wrong rates in its catalogue would need 120 MB for each record, in headquarters' memory and in the API's answer. So it was undone.
 

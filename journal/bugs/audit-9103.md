@@ -1,0 +1,14 @@
+# audit-9103: OPC UA switches are unknown while an edge reads them
+
+**Found by** the audit, in seeds 9103 and 9104, on crowded cores.
+
+**How it showed.** Records listed a switch as unknown for 0.06 to 4 s, and had the turbine's periodic samples of that time. A value is known only while a connection vouches for it, and only a writer did.
+
+| Cause | Fix | Test in `edge/ingest/direct` |
+|---|---|---|
+| After a blackout, an edge held its first messages until it knew who was to write, and vouched only from then | Whoever writes a connection's first message vouches from it, unless another had read that time | `TestAValueIsKnownFromTheFirstSampleOfAnEdgeThatWaitsToWrite` |
+| A standby wrote for a moment before the owner connected. When it died, the farm doubted the time between them | The owner says that nothing was missed from up to 3 s before its own start, if the other had read that | `TestAStandbyThatWroteForAMomentLeavesNoGapWhenItDies` |
+| An edge copied samples for 15 s while no other wrote | It takes over once its messages have gone unkept for 10 s, and no writer answers | `TestAStandbyWritesOnceNobodyHasKeptItsMessages` |
+| An edge that had vouched last hung up before the writer had heard of that. This was found by reading | It stays until the writer has vouched again, for up to 30 s | `TestAnEdgeThatIsReplacedStaysUntilTheWriterHasVouchedAgain` |
+
+**What failed.** Writing a first value under its own time added a needless sample, on servers that stamp each reading. It takes the farm's time if the values agree.
