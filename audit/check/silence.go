@@ -35,7 +35,15 @@ func (j *judge) checkWasSilent(rule record.Rule, a *alert) {
 		j.blame(8, "invented-silence", a, "it counts from before its rule was added, at %s", j.clock(rule.Added))
 	}
 	heard := j.lastHeard(a.Turbine, a.time()-record.Tick)
-	if heard != nil && heard.Sends[0].At > a.time()-rule.Silent+record.Tick {
+	if heard == nil {
+		return
+	}
+	const timely = 250 * record.Millisecond // docs/stages.md has a sample that arrives so soon heard at its own time.
+	earliest := heard.Sends[0].At - record.Tick
+	if delay := heard.Sends[0].At - heard.Time; 0 <= delay && delay <= timely {
+		earliest = heard.Time
+	}
+	if earliest > a.time()-rule.Silent {
 		j.blame(8, "invented-silence", a, "%s", j.journey(heard))
 	}
 }
