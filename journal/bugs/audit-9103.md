@@ -10,5 +10,9 @@
 | A standby wrote for a moment before the owner connected. When it died, the farm doubted the time between them | The owner says that nothing was missed from up to 3 s before its own start, if the other had read that | `TestAStandbyThatWroteForAMomentLeavesNoGapWhenItDies` |
 | An edge copied samples for 15 s while no other wrote | It takes over once its messages have gone unkept for 10 s, and no writer answers | `TestAStandbyWritesOnceNobodyHasKeptItsMessages` |
 | An edge that had vouched last hung up before the writer had heard of that. This was found by reading | It stays until the writer has vouched again, for up to 30 s | `TestAnEdgeThatIsReplacedStaysUntilTheWriterHasVouchedAgain` |
+| A takeover spoke for only the last 6 s of a backlog that came as one message. A test failed of it once in 600 runs | It speaks for all of that message's span | `TestABacklogInOneMessageMakesUpForAConnectionThatEndedAtItsStart` |
+
+**Open.** A standby that dies before it has taken over leaves the switches unknown from its owner's death, though it has kept the samples of that time. That is up to 10 s, with no quorum.
+To vouch with each copy would make two writers whenever a status is half a second late. `TestKnownAValueIsKnownWhileAStandbyThatSoonDiesCopies` shows it.
 
 **What failed.** Writing a first value under its own time added a needless sample, on servers that stamp each reading. It takes the farm's time if the values agree.

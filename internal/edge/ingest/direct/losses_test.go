@@ -217,3 +217,15 @@ func TestAStandbyThatWroteForAMomentLeavesNoGapWhenItDies(t *testing.T) {
 		f.checkDoorIsKnown(sample.Span{From: first, To: first + 5*sample.Second})
 	})
 }
+
+func TestABacklogInOneMessageMakesUpForAConnectionThatEndedAtItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		f.edges["b"].starved.Store(true)
+		time.Sleep(time.Second)
+		f.edges["a"].deaf.Store(true)
+		time.Sleep(11 * time.Second)
+		f.edges["b"].starved.Store(false)
+		f.checkWhole("b")
+	})
+}

@@ -177,7 +177,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.mu.Lock()
 	goesOn := r.writing && wasLive && !v.shouldStop()
 	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
-	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor // This edge may only just have woken.
+	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor                 // This edge may only just have woken.
 	isLeftToIt := v.isUnsure && !v.haveWriter() && r.filled > m.at-patience(m.Pace) // The others are too busy to say that they have stopped.
 	starts := isFresh && !mustWait && (isLeftToIt || v.mayStart(r.writing || m.at-m.connected >= settlesAfter))
 	share := r.every

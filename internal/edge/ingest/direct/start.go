@@ -38,5 +38,6 @@ func (r *reader) unbroken(v *rivals) sample.Span {
 	if last.at > from+series.AliveGap { // The other has had the time to write what only it read.
 		from -= min(v.readBefore(last.began), series.AliveGap)
 	}
-	return sample.Span{From: max(from, r.held[0].at-2*series.AliveGap), To: last.at}
+	oldest := r.held[0].at - min(r.held[0].Span.Len(), sample.Minute) // A longer span is a step of its clock.
+	return sample.Span{From: max(from, oldest-2*series.AliveGap), To: last.at}
 }
