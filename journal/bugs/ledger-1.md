@@ -1,15 +1,13 @@
-# ledger-1: an import that added a second sensor blinded the first
+# ledger-1: an election that needed one slow disk never ended
 
-**Found by** an independent test that checked its record of clients' requests against the promises, on real processes.
+**Found by** an independent test of the core.
 
-**It showed** when a sheet raised `oil temp` from one sensor to two. Every sample that the gateways went on sending as `oil_temp` was refused, and an alert was missed. On MQTT 3.1.1 they were acknowledged all the same.
+**How it showed.** One of three machines took 1.5 s to sync, and the leader was stopped. Nobody led for as long as the disk was slow: headquarters answered 503, or a farm took no snapshots. On a farm of two edges, the slow disk alone did it.
 
-**Cause.** A name with no number stood for a sensor only in a set of one, and nothing remembered that the set had been one.
+**Cause.** A vote is sent once it is on disk. The quick candidate gave up after under a second, and its next term had the slow voter sync again. That one's own election clock rests while it syncs, so it never stood.
 
-**Fix.** The catalogue marks a set that has grown from one sensor, as `was_one`, for as long as it keeps its id. Its names with no number then stand for its first sensor on MQTT and line protocol.
+**Fix.** A candidate's clock rests while it can still win, but only with a voter that says it is slow, for up to 30 s. With a majority of quick voters nothing changes, so a hung disk delays no failover.
 
-**Not taken.** Doing so for every set. A gateway that sends several probes under one name, with a tag that we ignore, would get them mixed in place of a refusal.
+**Test.** `TestElectionEndsWhenItNeedsTheOneSlowDisk` and `TestAPairGoesOnAfterItsSlowLeaderGivesWay` in `internal/net/ledger`.
 
-**What stays.** A set that grew before 0.3.0 has no mark, so its name with no number is refused, as it has been since then. A Go gateway that starts again gets the whole set for that name, and `Add` tells it that a value is missing.
-
-**Tests.** `TestANameStaysWithItsSensorWhenASecondIsAdded` in `internal/catalog`, and `TestAGatewayGoesOnWhenAnImportAddsASecondSensor` in `internal/edge/ingest/field`.
+**Rejected on paper.** Doubling the wait after each lost election, which would also slow a split vote between two healthy machines.

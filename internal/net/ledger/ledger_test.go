@@ -103,6 +103,29 @@ func TestElectionEndsWhenEveryDiskIsSlow(t *testing.T) {
 	})
 }
 
+func TestElectionEndsWhenItNeedsTheOneSlowDisk(t *testing.T) {
+	for i, sync := range []time.Duration{time.Second, 1500 * time.Millisecond, 3 * time.Second, 3 * time.Second} {
+		running(t, 3, func(c *cluster) {
+			leader, followers := c.roles()
+			followers[i%2].disk.Slow(sync)
+			leader.commit(atOnce, "a") // So the slow one is busy, and the other stands first.
+			leader.crash(nil)
+			followers[0].commit(time.Minute, "b")
+		})
+	}
+}
+
+func TestAPairGoesOnAfterItsSlowLeaderGivesWay(t *testing.T) {
+	running(t, 2, func(c *cluster) {
+		time.Sleep(2 * slowFor)
+		leader, followers := c.roles()
+		leader.disk.Slow(3 * time.Second)
+		for i := range 5 {
+			followers[0].commit(time.Minute, fmt.Sprint(i))
+		}
+	})
+}
+
 func TestFailingDiskAcknowledgesNothing(t *testing.T) {
 	running(t, 1, func(c *cluster) {
 		n := c.nodes[0]

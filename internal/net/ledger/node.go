@@ -50,6 +50,8 @@ type life struct {
 	lead   uint64
 	roster roster
 
+	candidacy candidacy
+
 	assigned      uint64 // To the Machine. The roster has got that far.
 	applied       uint64 // By the Machine.
 	ready         bool
@@ -144,6 +146,9 @@ func (g *Group) deliver(m *pb.Message) {
 	case g.backedUp() && (t == pb.MsgApp || t == pb.MsgSnap || t == pb.MsgProp):
 	case t == pb.MsgReadIndex && !g.established():
 		// A lone voter would answer from a commit index that a crash has set back.
+	case t == pb.MsgVoteResp && m.GetReject() && m.GetTerm() == g.candidacy.term:
+		g.candidacy.refused[m.GetFrom()] = true
+		g.step(m)
 	default:
 		g.step(m)
 	}
@@ -182,6 +187,9 @@ func (g *Group) route(m *pb.Message) {
 	case g.self.ID:
 		g.step(m)
 	default:
+		if m.GetType() == pb.MsgVote {
+			g.noteCandidacy(m.GetTerm())
+		}
 		if m.GetType() != pb.MsgPreVote || !g.holdsBack() {
 			g.send(m)
 		}
@@ -250,7 +258,7 @@ func (g *Group) tick() {
 	g.syncCommit()
 	// An election needs an fsync on each side. Time spent waiting for one does not
 	// count, or slow disks would start one election after another.
-	if g.active() && (g.leads() || age(g.disk.since) < tick && g.disk.err == nil) {
+	if g.active() && (g.leads() || age(g.disk.since) < tick && g.disk.err == nil && !g.awaitsSlowVote()) {
 		g.node.Tick()
 	}
 	if g.leads() && behind >= stuckAfter && time.Since(g.yieldedAt) > stuckAfter {
