@@ -15,11 +15,22 @@ type Forerunner struct {
 }
 
 // Forerunners lists the ids that a kind's sensors have had before with the same unit, the latest first.
-func (c *Catalog) Forerunners(id sample.KindID) (list []Forerunner) {
-	k, inUse := &c.Kinds[id], sample.KindsOf(c.InUse()...)
+func (c *Catalog) Forerunners(id sample.KindID) []Forerunner {
+	inUse := sample.KindsOf(c.InUse()...)
+	return c.otherIDs(id, func(other sample.KindID) bool { return !inUse.Has(other) })
+}
+
+// Elders lists those of a kind's other ids that were given out before it. That stays so when one of them comes back into use.
+func (c *Catalog) Elders(id sample.KindID) []Forerunner {
+	inUse := sample.KindsOf(c.InUse()...)
+	return c.otherIDs(id, func(other sample.KindID) bool { return other < id && (!inUse.Has(other) || !inUse.Has(id)) })
+}
+
+func (c *Catalog) otherIDs(id sample.KindID, counts func(sample.KindID) bool) (list []Forerunner) {
+	k := &c.Kinds[id]
 	for i := len(c.Kinds) - 1; i >= 0; i-- {
 		old := &c.Kinds[i]
-		if old.ID == id || inUse.Has(old.ID) || old.Unit != k.Unit || (old.Class == Direction) != (k.Class == Direction) {
+		if old.ID == id || !counts(old.ID) || old.Unit != k.Unit || (old.Class == Direction) != (k.Class == Direction) {
 			continue
 		}
 		places := make([]int, k.Count)

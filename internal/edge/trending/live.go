@@ -53,11 +53,12 @@ func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 		for due := m.nextDue(table, id); len(due) > 0 && ctx.Err() == nil; due = m.nextDue(table, id) {
 			through := id.sliceAfter(due[0].through)
 			found := m.Keeper.Local(query(due, through))
-			if advance(due, through, found.Entries); len(found.Lost) > 0 {
-				for _, t := range due {
+			for _, t := range due {
+				if len(found.Lost) > 0 || t.through < t.sharedThrough {
 					t.spoilt |= 1 << minuteOf(id.period, through)
 				}
 			}
+			advance(due, through, found.Entries)
 		}
 		for _, t := range m.ripe(id) {
 			if t.shape.OnChange && m.sumHeld(ctx, t, m.lateAt()) != nil {

@@ -76,15 +76,17 @@ func TestLateSamplesAreAddedToARowWhoseOwnTheLogHasDropped(t *testing.T) {
 }
 
 func TestSamplesThatAreKeptUnderTwoIDsCountUnderOne(t *testing.T) {
-	old, heir, rng := testTally(1, 1), testTally(4, 1), rand.New(rand.NewPCG(1, 1))
-	heir.former = sample.KindsOf(1)
-	var entries []log.Entry
-	for i, under := range [][]*tally{{old}, {old, heir}, {old, heir}, {heir}} {
-		e := entryAt(rng, under, log.Batch, testPeriod.Start()+sample.Time(i+1)*beat, 0)
-		entries = append(entries, e.Only(query([]*tally{heir}, 0).Kinds), e.Only(sample.KindsOf(4)))
-	}
-	advance([]*tally{old, heir}, spanOf(testPeriod, 0).To, entries)
-	if a, b := old.row().Stats[0].Count, heir.row().Stats[0].Count; a != 3 || b != 1 {
-		t.Errorf("4 samples count as %d and %d", a, b)
+	for _, form := range []log.Form{log.Batch, log.Field} {
+		old, heir, rng := testTally(1, 1), testTally(4, 2), rand.New(rand.NewPCG(1, 1))
+		heir.elders = []elder{{old.shape, []int{0, -1}}}
+		var entries []log.Entry
+		for i, under := range [][]*tally{{old}, {old, heir}, {old, heir}, {heir}} {
+			e := entryAt(rng, under, form, testPeriod.Start()+sample.Time(i+1)*beat, 0)
+			entries = append(entries, e.Only(query([]*tally{heir}, 0).Kinds), e.Only(sample.KindsOf(4)))
+		}
+		advance([]*tally{old, heir}, spanOf(testPeriod, 0).To, entries)
+		if a, b, added := old.row().Stats[0].Count, heir.row().Stats[0].Count, heir.row().Stats[1].Count; a != 3 || b != 1 || added != 3 {
+			t.Errorf("in form %d, 4 samples count as %d and %d, and 3 of an added sensor as %d", form, a, b, added)
+		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
@@ -35,7 +34,7 @@ func (r *rest) take(span sample.Span, found *log.Found) {
 		}
 	}
 	var late []log.Entry
-	for _, e := range r.ownOf(found.Entries) {
+	for _, e := range found.Entries {
 		switch {
 		case !e.Kinds.Has(r.kind):
 		case e.Arrived <= r.came.From:
@@ -47,9 +46,7 @@ func (r *rest) take(span sample.Span, found *log.Found) {
 	r.through = span.From
 	r.turnToMinute()
 	for _, part := range had.Holes(span) {
-		for run := range sample.Runs(series.Read(late, r.shape, part, false).Runs) {
-			r.addRun(run)
-		}
+		r.addOwn(late, found.Entries, part)
 	}
 }
 

@@ -29,22 +29,31 @@ type tally struct {
 	mayShrink bool
 	// mayLack says that it has not read all the logs that may have some of its samples. It can give a first row, and replace none.
 	mayLack bool
-	// former is the kind's earlier ids. An entry that has its samples under one of those too counts only there.
-	former sample.Kinds
+	// elders is the kind's earlier ids. A sample that is kept under one of those too counts only there.
+	// Up to sharedThrough, that copy may be in another edge's log.
+	elders        []elder
+	sharedThrough sample.Time
 	// rest is set while a stored row is being summed again.
 	rest *rest
 }
 
+type elder struct {
+	shape  series.Shape
+	places []int // As in a catalog.Forerunner.
+}
+
 func newTally(table *route.Table, id rowID) *tally {
-	shape := table.Shape(id.group(id.kind))
-	var former []sample.KindID
-	for _, old := range table.Catalog.Forerunners(id.kind) {
-		former = append(former, old.Kind)
+	t := &tally{rowID: id, shape: table.Shape(id.group(id.kind)), scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]), through: id.period.Span().From}
+	for _, old := range table.Catalog.Elders(id.kind) {
+		if shape := table.Shape(id.group(old.Kind)); !shape.OnChange {
+			t.elders = append(t.elders, elder{shape, old.Places})
+		}
 	}
-	return &tally{
-		rowID: id, shape: shape, scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]),
-		through: id.period.Span().From, former: sample.KindsOf(former...),
+	isElsewhere := func(old elder) bool { return table.LaneOf(id.group(old.shape.Kind)).Primary != table.Self }
+	if n := len(table.Imports); n > 0 && slices.ContainsFunc(t.elders, isElsewhere) {
+		t.sharedThrough = table.Imports[n-1].At + series.Outlasts
 	}
+	return t
 }
 
 // hasPassed reports whether it has summed any time after t.
@@ -151,7 +160,9 @@ func query(tallies []*tally, through sample.Time) log.Query {
 	kinds := make([]sample.KindID, len(tallies))
 	for i, t := range tallies {
 		kinds[i] = t.kind
-		kinds = slices.AppendSeq(kinds, t.former.All())
+		for _, old := range t.elders {
+			kinds = append(kinds, old.shape.Kind)
+		}
 	}
 	return log.Query{Turbine: tallies[0].turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: tallies[0].through - series.NudgeRoom, To: through}}
 }
@@ -166,7 +177,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		t.turnToMinute()
 		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
-		passes[t.kind].tangled = t.former != "" && slices.ContainsFunc(entries, t.isInherited)
+		passes[t.kind].tangled = t.elders != nil && slices.ContainsFunc(entries, t.isOfElder)
 	}
 	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
 	for i := range entries {
@@ -185,31 +196,47 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		if p := &passes[t.kind]; p.tangled {
 			copy(t.sums, p.before)
-			for r := range sample.Runs(series.Read(t.ownOf(entries), t.shape, p.span, false).Runs) {
-				t.addRun(r)
-			}
+			t.addOwn(entries, entries, p.span)
 			t.mayShrink = t.mayShrink || len(series.Emptied(entries, t.kind)) > 0
 		}
 		t.through = through
 	}
 }
 
-func (t *tally) isInherited(e log.Entry) bool {
-	return e.Form == log.Batch && e.Kinds.Has(t.kind) && e.Kinds.Meets(t.former)
+func (t *tally) isOfElder(e log.Entry) bool {
+	return slices.ContainsFunc(t.elders, func(old elder) bool { return e.Kinds.Has(old.shape.Kind) })
 }
 
-// ownOf leaves out every copy of the entries that count under an earlier id.
-func (t *tally) ownOf(entries []log.Entry) []log.Entry {
-	inherited := map[log.ID]bool{}
-	for i := range entries {
-		if t.isInherited(entries[i]) {
-			inherited[entries[i].ID] = true
+// addOwn adds some entries' samples of a span, but for those that an elder has in any.
+func (t *tally) addOwn(entries, all []log.Entry, span sample.Span) {
+	type instant struct {
+		sensor int
+		at     sample.Time
+	}
+	shared := map[instant]bool{}
+	for _, old := range t.elders {
+		for r := range sample.Runs(series.Read(all, old.shape, span, false).Runs) {
+			for column := range r.Sensors {
+				sensor := slices.Index(old.places, r.First+column)
+				for row := range r.Count {
+					shared[instant{sensor, r.Time(row)}] = true
+				}
+			}
 		}
 	}
-	if len(inherited) == 0 {
-		return entries
+	for r := range sample.Runs(series.Read(entries, t.shape, span, false).Runs) {
+		if len(shared) == 0 {
+			t.addRun(r)
+			continue
+		}
+		for row := range r.Count {
+			for column := range min(r.Sensors, len(t.sums)-r.First) {
+				if !shared[instant{r.First + column, r.Time(row)}] {
+					t.add(r.First+column, r.Value(row, column), r.QualityAt(row, column))
+				}
+			}
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return inherited[e.ID] })
 }
 
 func (p *pass) take(e *log.Entry, section []byte) {
