@@ -26,30 +26,56 @@ func (b *Bequest) Entries(old, had []log.Entry, turbine int, shape Shape) (notic
 	}
 	gone, heirs := gather(slices.DeleteFunc(old, isItsLapse), b.Shape), gather(had, shape)
 	shared, samples := b.inForce(gone, heirs, b.At+mostAhead, func(*sensor) bool { return true })
-	// An heir that has changed just after the import still lacks its value up to that.
-	moreShared, earlier := b.inForce(gone, heirs, b.At, func(heir *sensor) bool {
-		return countThrough(heir.kept, b.At) == 0 && countThrough(heir.kept, b.At+mostAhead) > 0
+	// A sensor that has changed just after the import still needs its value up to that.
+	moreShared, earlier := b.inForce(gone, heirs, b.At, func(was *sensor) bool {
+		return countThrough(was.kept, b.At) < countThrough(was.kept, b.At+mostAhead)
 	})
-	return b.byMessage(append(shared, moreShared...), turbine, shape.Kind), b.byMessage(append(samples, earlier...), turbine, shape.Kind)
+	shared = append(shared, moreShared...)
+	notices = append(b.byMessage(shared, turbine, shape.Kind), b.signs(shared, turbine, shape.Kind)...)
+	return notices, b.byMessage(append(samples, earlier...), turbine, shape.Kind)
+}
+
+// signs returns the signs of life that some notices sum up around the import. An heir's own begin only when its taker has heard of that.
+func (b *Bequest) signs(notices []logged, turbine int, kind sample.KindID) (entries []log.Entry) {
+	for _, l := range notices {
+		span := sample.Span{From: max(l.Time, min(l.Farm(), b.At)-1), To: min(l.Farm(), b.At+AliveGap)}
+		if l.Mode != lived || l.Traits != 0 || span.Empty() || span.To < b.At-AliveGap {
+			continue
+		}
+		sign := AppendReadings(nil, []Reading{SignOfLife(l.origin(), 0, span)})
+		entries = append(entries, log.Entry{
+			Turbine: turbine, Form: log.Field, Arrived: span.To, Span: span, Kinds: sample.KindsOf(kind), Data: log.AppendSection(nil, kind, sign),
+		})
+	}
+	return entries
 }
 
 // inForce returns what gives some heirs the values of some time.
-func (b *Bequest) inForce(gone, heirs *group, at sample.Time, isDue func(heir *sensor) bool) (shared, samples []logged) {
+func (b *Bequest) inForce(gone, heirs *group, at sample.Time, isDue func(was *sensor) bool) (shared, samples []logged) {
 	own, shared := gone.inForce(at)
 	for _, l := range own {
 		to, ok := b.Heirs[int(l.Sensor)]
-		if !ok || !isDue(heirs.sensor(uint16(to.Index))) {
+		if !ok || !isDue(gone.sensor(l.Sensor)) {
 			continue
 		}
 		index := uint16(to.Index)
 		was, heir := gone.sensor(l.Sensor), heirs.sensor(index)
 		switch l.Sensor = index; {
 		case countThrough(heir.kept, at) > 0 && l.IsSample():
-			// The id is back, and imports have cast doubt on it.
-			if !heir.value.IsReportedAfter(b.At) && was.isKnownAt(b.At-AliveGap, &gone.origins) {
-				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
-				samples, shared = append(samples, l), append(shared, b.resumes(heir, &l)...)
+			// The heir has had a report. If its id is back, imports have cast doubt on that.
+			v := was.judgeLast(at, b.At-AliveGap, &gone.origins)
+			hasIt := countThrough(heir.kept, l.Farm()-1) < countThrough(heir.kept, l.Farm())
+			if hasIt && len(v.Doubted) > 0 { // It may lack the doubt.
+				samples = append(samples, l)
 			}
+			if len(v.Doubted) > 0 || hasIt && slices.ContainsFunc(heir.value.Notices(), b.isItsResume) {
+				continue
+			}
+			// If its gateway has paused, the shared notices say so.
+			if at > b.At && len(v.Unknown)+len(v.Unsure) == 0 && !heir.value.IsReportedAfter(b.At) {
+				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
+			}
+			samples, shared = append(samples, l), append(shared, b.resumes(heir, &l)...)
 		case l.IsSample():
 			samples = append(samples, l)
 		case l.Mode != Doubt || l.Time != b.At: // A carry may repeat the lapse.
@@ -77,12 +103,15 @@ func (b *Bequest) resumes(heir *sensor, change *logged) (list []logged) {
 	return list
 }
 
-// isKnownAt reports whether its last value is beyond doubt at a time, or at its own if that is later.
-func (s *sensor) isKnownAt(t sample.Time, lives *lastvalue.Lives) bool {
-	last := len(s.kept) - 1
+func (b *Bequest) isItsResume(n lastvalue.Notice) bool {
+	return n.Kind == lastvalue.Resume && n.Time == b.At+1
+}
+
+// judgeLast says how its last change up to one time stands at another, or at its own if that is later.
+func (s *sensor) judgeLast(through, t sample.Time, lives *lastvalue.Lives) lastvalue.Verdict {
+	last := countThrough(s.kept, through) - 1
 	t = max(t, s.kept[last].at())
-	v := s.judge(last, sample.Span{From: t, To: t + 1}, lives)
-	return len(v.Unknown)+len(v.Unsure) == 0
+	return s.judge(last, sample.Span{From: t, To: t + 1}, lives)
 }
 
 // byMessage makes an entry for each arrival, taker and second, since one is read for all of its span.

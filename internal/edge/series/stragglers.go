@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -20,30 +21,50 @@ func (s *Succession) Kinds() sample.Kinds {
 func (s *Succession) Owed() sample.Span {
 	owed := sample.Span{From: s.Span.To, To: s.Until}
 	for _, from := range s.From {
-		owed.From = min(owed.From, s.Span.To-2*from.Shape.Period)
+		if !from.Shape.OnChange { // Its earlier value comes as a Bequest.
+			owed.From = min(owed.From, s.Span.To-2*from.Shape.Period)
+		}
 	}
 	return owed
 }
 
-// IsMissedBy reports whether an entry has some of that time under the old ids alone.
+// IsMissedBy reports whether an entry has some of that time under the old ids alone. A change counts whatever its time, as it holds on.
 func (s *Succession) IsMissedBy(e *log.Entry) bool {
-	return !e.Kinds.Has(s.Kind) && !e.Span.Clip(s.Owed()).Empty() &&
-		slices.ContainsFunc(s.From, func(from Forerunner) bool { return e.Kinds.Has(from.Shape.Kind) })
+	return !e.Kinds.Has(s.Kind) && slices.ContainsFunc(s.From, func(from Forerunner) bool {
+		span := e.Span
+		if from.Shape.OnChange {
+			span.To = max(span.To, e.Arrived)
+		}
+		return e.Kinds.Has(from.Shape.Kind) && (!from.Shape.OnChange || e.Flags == log.Changes) && !span.Clip(s.Owed()).Empty()
+	})
 }
 
-// Inherited returns an entry that has another's periodic samples under the new ids which it misses. That may have no data.
-func Inherited(e *log.Entry, successions []Succession) log.Entry {
+// Inherited returns an entry that has another's samples under the new ids which it misses. That may have no data.
+// It leaves out what some twins have already. Otherwise two ids that have succeeded each other would hand a sample to and fro.
+func Inherited(e *log.Entry, successions []Succession, twins []log.Entry) log.Entry {
 	heir := log.Entry{
-		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & log.Recalled, Paced: e.Paced, Arrived: e.Arrived, Span: e.Span, Before: e.Before, Timing: e.Timing,
+		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & (log.Recalled | log.Changes), Paced: e.Paced,
+		Arrived: e.Arrived, Span: e.Span, Before: e.Before, Timing: e.Timing,
 	}
 	for i := range successions {
 		if s := &successions[i]; s.IsMissedBy(e) {
-			if data := s.dataOf(e); data != nil {
+			data := s.dataOf(e)
+			hasIt := func(twin log.Entry) bool { return twin.Span == e.Span && bytes.Equal(sectionsOf(&twin, s.Kind), data) }
+			if data != nil && !slices.ContainsFunc(twins, hasIt) {
 				heir.Kinds, heir.Data = heir.Kinds.Or(sample.KindsOf(s.Kind)), append(heir.Data, data...)
 			}
 		}
 	}
 	return heir
+}
+
+func sectionsOf(e *log.Entry, kind sample.KindID) (data []byte) {
+	for of, section := range e.Sections() {
+		if of == kind {
+			data = append(data, section...)
+		}
+	}
+	return data
 }
 
 // dataOf returns an entry's samples of the forerunners, as the kind's.

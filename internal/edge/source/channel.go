@@ -34,6 +34,8 @@ type channel struct {
 	roll    rollCall
 	valued  valued
 	reached sample.Time // The latest end of its gateways' entries.
+	// pastThrough is up to when it is read under earlier ids, of which a feed knows nothing. An id that comes back gets a new channel.
+	pastThrough sample.Time
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed *series.Feed
@@ -73,7 +75,7 @@ func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	c.carrying, c.repairing, c.carryFrom = make(chan struct{}, 1), make(chan struct{}, 1), sample.Forever
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
-	c.changedThrough, c.eagerFrom = takeover, takeover
+	c.changedThrough, c.eagerFrom, c.pastThrough = takeover, takeover, pastThrough(l.table, g)
 	l.waits.unread.Forget(g.Kind)
 	if stood := l.standingBy; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since

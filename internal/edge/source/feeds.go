@@ -142,7 +142,7 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 // startFeed takes a channel's history, when the read of that began, and the channel's othersNoted of then.
 func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, noted int) {
 	var feed *series.Feed
-	lost := min(max(had.lostThrough(), c.pastThrough()), began) // A feed would bring old values up to there, or none. A read knows better.
+	lost := min(max(had.lostThrough(), c.pastThrough), began) // A feed would bring old values up to there, or none. A read knows better.
 	c.Background.Do(ctx, func() {
 		feed = series.NewFeed(c.shape, had.Entries, max(lost, sample.Now()-unfedLag))
 		if feed.Lag() > unfedLag/4 { // It must not begin ahead of its source.

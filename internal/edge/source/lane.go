@@ -135,7 +135,7 @@ func (l *lane) setTable(table *route.Table) {
 		}
 		for kind := range placed.Kinds.All() {
 			g, c := sample.Group{Turbine: l.turbine, Kind: kind}, l.channel(kind)
-			if c == nil || c.tenure != placed.Tenure || c.shape != table.Shape(g) {
+			if c == nil || c.tenure != placed.Tenure || c.shape != table.Shape(g) || c.pastThrough != pastThrough(table, g) {
 				c = l.newChannel(g, placed.Tenure)
 			}
 			c.readers, byKind[kind] = table.Readers[g], c

@@ -25,8 +25,8 @@ func (c *channel) withPast(ctx context.Context, stretch series.Stretch, heard bo
 }
 
 // pastThrough returns the last time of which withPast may add something, or zero.
-func (c *channel) pastThrough() sample.Time {
-	for _, s := range c.successions() {
+func pastThrough(table *route.Table, g sample.Group) sample.Time {
+	for _, s := range table.Successions(g) {
 		if s.From != nil {
 			return s.Past().To
 		}

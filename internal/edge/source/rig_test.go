@@ -43,6 +43,7 @@ type farm struct {
 
 	mu     sync.Mutex
 	pushes []series.Stretch
+	groups []sample.Group // Of each push so far.
 	marks  []seenMark
 }
 
@@ -109,7 +110,7 @@ func (f *farm) follow(changes state.Changes) {
 func (f *farm) Push(_ string, p source.Push) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pushes = append(f.pushes, p.Stretch)
+	f.pushes, f.groups = append(f.pushes, p.Stretch), append(f.groups, p.Group)
 }
 
 func (f *farm) Marker(m source.Marker) {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -16,7 +17,7 @@ import (
 
 // stragglers is what a lane knows of those.
 type stragglers struct {
-	successions []series.Succession // The last of each periodic kind that has forerunners.
+	successions []series.Succession // The last of each kind that has forerunners.
 	due         sample.Span         // Where there may be some that have not been logged again.
 }
 
@@ -27,7 +28,7 @@ func (s *stragglers) follow(turbine int, last, next *route.Table) {
 		for kind := range placed.Kinds.All() {
 			g := sample.Group{Turbine: turbine, Kind: kind}
 			all := next.Successions(g)
-			if all == nil || all[0].From == nil || next.Shape(g).OnChange {
+			if all == nil || all[0].From == nil {
 				continue
 			}
 			if s.successions = append(s.successions, all[0]); len(last.Successions(g)) < len(all) {
@@ -57,7 +58,7 @@ func (s *Stages) passOnStragglers(ctx context.Context) {
 		now := l.stragglers
 		l.stragglers.due = sample.Span{}
 		l.unlock()
-		if now.due.Empty() || s.keepAll(ctx, l.inheritedFrom(&now)) {
+		if now.due.Empty() || s.keepAll(ctx, l.inheritedFrom(ctx, &now)) {
 			continue
 		}
 		l.lock()
@@ -67,13 +68,25 @@ func (s *Stages) passOnStragglers(ctx context.Context) {
 	}
 }
 
-func (l *lane) inheritedFrom(all *stragglers) (entries []log.Entry) {
+func (l *lane) inheritedFrom(ctx context.Context, all *stragglers) (entries []log.Entry) {
 	query := log.Query{Turbine: l.turbine, Span: all.due}
 	for _, s := range all.successions {
 		query.Kinds = query.Kinds.Or(s.Kinds())
 	}
-	for _, e := range l.Keeper.Local(query).Entries {
-		if heir := series.Inherited(&e, all.successions); heir.Data != nil {
+	missed := slices.DeleteFunc(l.Keeper.Local(query).Entries, func(e log.Entry) bool { return series.Inherited(&e, all.successions, nil).Data == nil })
+	if len(missed) == 0 {
+		return nil
+	}
+	query.Span = sample.Span{}
+	for i := range missed {
+		query.Span = query.Span.Hull(missed[i].Span)
+	}
+	byArrival := map[sample.Time][]log.Entry{}
+	for _, e := range l.Keeper.Gather(ctx, query).Entries {
+		byArrival[e.Arrived] = append(byArrival[e.Arrived], e)
+	}
+	for _, e := range missed {
+		if heir := series.Inherited(&e, all.successions, byArrival[e.Arrived]); heir.Data != nil {
 			entries = append(entries, heir)
 		}
 	}
