@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // A gateway's periodic samples stop. It reboots, which puts its clock right, and reports a switch.
@@ -45,5 +46,19 @@ func TestAChangeJustBeforeOneFromTheFutureIsMarked(t *testing.T) {
 	changes := []Sample{{Stamp: epoch + 30*second, Arrived: epoch + 30*second}, {Stamp: epoch + 39*second, Arrived: epoch + 39700*ms}, {Stamp: epoch + 43*second, Arrived: epoch + 40*second}}
 	if Changes(changes, nil, nil, Terms{}); changes[0].Unverified || !changes[1].Unverified {
 		t.Errorf("it has %+v", changes)
+	}
+}
+
+// A reboot leaves a clock 5 s fast. One sensor pauses after half a second of that, which seems on time in its flush.
+func TestARunBesideOthersOfAFastClockIsMarked(t *testing.T) {
+	samples := story(always(0), always(0), sample.Span{})[:300]
+	for stamp := 41600 * ms; stamp < 42*second; stamp += period {
+		samples = append(samples, Sample{Stamp: epoch + stamp, Arrived: epoch + 40*second, Says: uint64(stamp)})
+	}
+	for from, want := range map[sample.Time]bool{42100 * ms: true, 20 * second: false} {
+		clock := records.Clock{Sensors: []records.SensorID{7}, At: epoch + from - 2*second, From: epoch + from, Offset: -5 * second}
+		if Periodic(samples, period, nil, Terms{Clocks: []records.Clock{clock}}); samples[300].Unverified != want || samples[299].Unverified {
+			t.Errorf("beside a clock from %v s, it has %+v", from.Seconds(), samples[299:])
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Near a step, a piece that is not live may fit under two offsets. Dating chooses one, and says that it is a choice.
@@ -61,6 +62,9 @@ func (c *Course) markBetween(before *piece, loose run, after *piece) {
 	for _, p := range loose {
 		offsets = append(offsets, p.offset)
 	}
+	if after == nil && len(loose) > 0 {
+		offsets = append(offsets, leapsAt(c.terms.Clocks, loose[0])...)
+	}
 	slices.Sort(offsets)
 	offsets = slices.Compact(offsets)
 	mayHave := func(p *piece, offset sample.Time) bool {
@@ -75,6 +79,17 @@ func (c *Course) markBetween(before *piece, loose run, after *piece) {
 		p.unverified = p.unverified || slices.ContainsFunc(offsets, func(offset sample.Time) bool { return mayHave(p, offset) && hasRoom(taken, under(p, offset)) })
 	}
 	loose.markTwins()
+}
+
+// leapsAt returns the offsets of the fast clocks that other sensors have shown, from about a piece's stamps and arrival.
+// Its own sensor may have paused before it could show that too.
+func leapsAt(clocks []records.Clock, p *piece) (offsets []sample.Time) {
+	for _, c := range clocks {
+		if c.IsFast() && OnTime(c.At, p.arrived) && c.From >= p.first-Tolerance && c.From+c.Offset <= p.first {
+			offsets = append(offsets, c.Offset)
+		}
+	}
+	return offsets
 }
 
 // markTwins marks the pieces that lie on a marked one, since the two could change places.
