@@ -120,8 +120,8 @@ func (s *Sensor) Judge(c *Change, before []Change, held sample.Span, lives *Live
 	}
 	if len(v.Unknown) > 0 {
 		for next, span := range lives.successors(c, wider) {
-			as := Verdict{Unknown: lives.unseen(next, span.Clip(since(lives.began(next))), false).Union(s.doubted(next, span, lives))}
-			as.addUnsure(span, records.GatewayChanged, lives.began(next))
+			as := Verdict{Unknown: lives.unseen(next.Change, span.Clip(since(next.began)), false).Union(s.doubted(next.Change, span, lives))}
+			as.addUnsure(span, records.GatewayChanged, next.began)
 			v.improve(as, span)
 		}
 	}
@@ -164,7 +164,7 @@ func (s *Sensor) Unheard(c *Change, held sample.Span, lives *Lives) sample.Spans
 			unheard = unheard.Minus(s.ofGateway(witness.Gateway).unheardAlone(witness, span, lives).Union(s.lost(witness, span, lives)).Holes(span))
 		}
 		for next, span := range lives.successors(c, held) {
-			unheard = unheard.Minus(s.unheardAlone(next, span, lives).Holes(span))
+			unheard = unheard.Minus(s.unheardAlone(next.Change, span, lives).Holes(span))
 		}
 	}
 	return unheard

@@ -21,7 +21,9 @@ type life struct {
 	heard   signs   // By when the farm heard them.
 	// beats is sent without the changes. It is remembered for as long as a value may hold.
 	beats signs
-	words signs // A subscription's changes, of any kind.
+	// appeared is when the farm first heard one of those, or zero.
+	appeared sample.Time
+	words    signs // A subscription's changes, of any kind.
 	// These are its breaks.
 	hangUps, unread notices
 	clients         notices // Its Joined and Left notices.
@@ -71,12 +73,15 @@ func (all *Lives) AddSign(sign Sign) {
 		l.heard.add(sign.Heard[1])
 		if !sign.IsChange && !sign.IsWord {
 			l.beats.add(sign.Sent)
+			l.appear(sign.Heard[0].Hull(sign.Heard[1]).From)
 		}
 	}
 	if sign.IsWord {
 		all.of(sign.Origin).words.add(sign.Sent)
 	}
 }
+
+func (l *life) appear(at sample.Time) { l.appeared = min(cmp.Or(l.appeared, at), at) }
 
 // Add takes a notice of a kind from Follow on.
 func (all *Lives) Add(n Notice) {
@@ -101,6 +106,9 @@ func (all *Lives) Add(n Notice) {
 		l.unread.addBreak(n)
 	default:
 		l.summed(n.Traits).add(sample.Span{From: n.From, To: n.Time})
+		if n.Traits != Subscribed {
+			l.appear(cmp.Or(n.Arrived, n.From)) // The carries of release 0.4.0 don't say.
+		}
 	}
 }
 
@@ -117,7 +125,7 @@ func (l *life) lived(pick func(signs) sample.Spans) (list []Notice) {
 	for _, traits := range [...]Traits{0, Subscribed} {
 		if signs := *l.summed(traits); len(signs) > 0 {
 			for _, run := range pick(signs) {
-				list = append(list, Notice{Kind: Lived, Origin: l.Origin, Traits: traits, From: run.From, Time: run.To})
+				list = append(list, Notice{Kind: Lived, Origin: l.Origin, Traits: traits, From: run.From, Time: run.To, Arrived: l.appeared})
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package lastvalue
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,33 +23,60 @@ func SignsOf(kinds sample.Kinds, beats bool) float64 {
 	return float64(bits)
 }
 
-// successors ranges over a change as each such gateway would have it, with the part of a span from just before that began.
-func (all *Lives) successors(c *Change, held sample.Span) iter.Seq2[*Change, sample.Span] {
-	return func(yield func(*Change, sample.Span) bool) {
-		for l := all.successorOf(all.gatewayOf(c)); l != nil && !c.isWill(); l = all.successorOf(l) {
-			next, began := *c, l.beats[0].From
-			if next.Gateway = l.Gateway; began+AliveGap < c.Dated {
+// successor is a change as such a gateway would have it.
+type successor struct {
+	*Change
+	began sample.Time
+}
+
+// successors ranges over a change's, each with the part of a span from just before it began.
+func (all *Lives) successors(c *Change, held sample.Span) iter.Seq2[successor, sample.Span] {
+	return func(yield func(successor, sample.Span) bool) {
+		l := all.gatewayOf(c)
+		for range all.list {
+			var began sample.Time
+			if l, began = all.successorOf(l); l == nil || c.isWill() || began+AliveGap < c.Dated {
 				return
 			}
-			if span := held.Clip(since(began - AliveGap)); !span.Empty() && all.isFollowed(&next) && !yield(&next, span) {
+			next := successor{new(*c), began}
+			next.Gateway = l.Gateway
+			if span := held.Clip(since(next.began - AliveGap)); !span.Empty() && all.isFollowed(next.Change) && !yield(next, span) {
 				return
 			}
 		}
 	}
 }
 
-// began takes a successor's change.
-func (all *Lives) began(c *Change) sample.Time { return all.gatewayOf(c).beats[0].From }
-
 // successorOf returns nil if a gateway has none.
-func (all *Lives) successorOf(last *life) *life {
+func (all *Lives) successorOf(last *life) (_ *life, began sample.Time) {
 	for _, l := range all.list {
-		endsThen := func(run sample.Span) bool {
-			return sample.Span{From: max(run.From+AliveGap, run.To-2*AliveGap), To: run.To}.Has(l.beats[0].From)
+		if shared := l.kinds & last.kinds; shared == 0 || shared != min(l.kinds, last.kinds) || l.Source != 0 || len(l.beats) == 0 {
+			continue
 		}
-		if shared := l.kinds & last.kinds; shared != 0 && shared == min(l.kinds, last.kinds) && l.Source == 0 && len(l.beats) > 0 && slices.ContainsFunc(last.beats, endsThen) {
-			return l
+		began = l.beats[0].From
+		endsThen := func(run sample.Span) bool {
+			return sample.Span{From: max(run.From+AliveGap, run.To-2*AliveGap), To: run.To}.Has(began)
+		}
+		if slices.ContainsFunc(last.beats, endsThen) {
+			return l, began
+		}
+		if end := l.resendsEndOf(last); end != 0 {
+			return l, end
 		}
 	}
-	return nil
+	return nil, 0
+}
+
+// resendsEndOf returns where another's signs had stopped when it first appeared, if its own go on from just before there. Otherwise it returns zero.
+func (l *life) resendsEndOf(last *life) (end sample.Time) {
+	const longestResend = sample.Minute
+	n := sort.Search(len(last.beats), func(i int) bool { return last.beats[i].From >= l.appeared })
+	if n == 0 || l.appeared <= last.appeared+AliveGap {
+		return 0
+	}
+	end = last.beats[n-1].To - AliveGap
+	if end >= l.appeared || l.beats[0].From < end-longestResend || len(l.beats.alive(sample.Span{From: end, To: end + AliveGap})) == 0 {
+		return 0
+	}
+	return end
 }

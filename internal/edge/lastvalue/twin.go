@@ -79,7 +79,7 @@ func (s *Sensor) Reporters(c *Change, t sample.Time, lives *Lives) []*Change {
 		all = append(all, twin)
 	}
 	for next := range lives.successors(c, sample.Span{From: t - 1, To: t}) {
-		all = append(all, next)
+		all = append(all, next.Change)
 	}
 	for witness := range s.witnesses(c, sample.Span{From: t - 1, To: t}, lives) {
 		if lives.isFollowed(witness) {

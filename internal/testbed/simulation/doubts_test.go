@@ -71,3 +71,14 @@ func TestALateChangeUnderANewNameIsNotAmbiguous(t *testing.T) {
 	g.components, g.every, g.renewsAt = append(g.components, tapComponent), 5*second, 22*second
 	play(t, s, nil, nil)
 }
+
+// Its last flush was never acknowledged, so it sends that again under the new name.
+func TestASwitchHoldsThroughANewNameAndAResend(t *testing.T) {
+	s := loneTurbine(mqttJSON, oldestFirst)
+	s.rules, s.taps = []rule{whileTapped}, []tap{{-30 * second, 1}}
+	g := &s.gateways[0]
+	g.components, g.every, g.atMostOnce, g.renewsAt = append(g.components, tapComponent), 5*second, true, 22*second
+	s.trip(whileTapped, 1, 1, 35*second)
+	s.trip(whileTapped, 1, 1, 50*second)
+	play(t, s, nil, completeAlerts(2))
+}
