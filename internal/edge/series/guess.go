@@ -15,9 +15,11 @@ const (
 	ZeroIsGood Guess = 1 + iota
 	// AliasHolds is for a Sparkplug alias, after a gap that may hide a birth.
 	AliasHolds
+	// IsNew is for a retained value with no time that a bridge opens with, if it undoes another.
+	IsNew
 )
 
-var guessReasons = [...]records.Reason{ZeroIsGood: records.QualityUnknown, AliasHolds: records.AliasUnconfirmed}
+var guessReasons = [...]records.Reason{ZeroIsGood: records.QualityUnknown, AliasHolds: records.AliasUnconfirmed, IsNew: records.MayBeReplay}
 
 func (guess Guess) caveat(first, count int, span sample.Span) records.Caveat {
 	return records.Caveat{First: first, Count: count, Span: span, Unsure: guessReasons[guess]}
@@ -41,6 +43,14 @@ func Refutation(turbine int, kinds sample.Kinds, onChange bool, gateway uint32, 
 		e.Data = log.AppendSection(e.Data, kind, body)
 	}
 	return e
+}
+
+// isRefutation reports whether a void is one. That empties nothing: what its span lacks, the logs may only have dropped.
+func isRefutation(e *log.Entry, kind sample.KindID) bool {
+	for r := range voidsOf(e, kind) {
+		return r.Mode == Refuted
+	}
+	return false
 }
 
 // refute takes a sample.

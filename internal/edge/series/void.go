@@ -87,7 +87,9 @@ func (g *group) addVoid(e *log.Entry) {
 	if g.voided == nil {
 		g.voided = map[log.ID]bool{}
 	}
-	g.emptied = g.emptied.Add(e.Span)
+	if !isRefutation(e, g.shape.Kind) {
+		g.emptied = g.emptied.Add(e.Span)
+	}
 	had := len(g.voided)
 	for r := range readingsOf(e, g.shape.Kind) {
 		if g.voided[r.voids()] = true; r.Mode == Refuted { // That names no entry, and counts as a void all the same.

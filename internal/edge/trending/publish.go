@@ -64,11 +64,12 @@ func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]proof,
 func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uint64, err error) {
 	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
 	row, made := t.row(), sample.Now()
-	if !t.mayShrink && t.rest.complete(&row, &old) {
+	mayShrink := t.mayShrink && (t.rest == nil || !t.rest.isOverBudget)
+	if !mayShrink && t.rest.complete(&row, &old) {
 		made = t.rest.came.To
 	}
 	for sensor, stat := range row.Stats {
-		if was := old.Stat(sensor); was.Imported && stat.Count == 0 || !was.Imported && was.Count > stat.Count && !t.mayShrink {
+		if was := old.Stat(sensor); was.Imported && stat.Count == 0 || !was.Imported && was.Count > stat.Count && !mayShrink {
 			row.Stats[sensor] = was
 		}
 	}

@@ -12,7 +12,9 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/store"
 )
@@ -72,6 +74,20 @@ func TestLateSamplesAreAddedToARowWhoseOwnTheLogHasDropped(t *testing.T) {
 	got, part := row.Stat(0), late.row().Stats[0]
 	if err != nil || got.Count != 40 || got.Max != 500 || got.Min != part.Min || math.Abs(float64(got.Mean-375-part.Mean/4)) > 1e-3 {
 		t.Errorf("with %+v, the row has %+v: %v", part, got, err)
+	}
+}
+
+func TestAVoidShrinksNoRowWhoseSamplesTheLogHasDropped(t *testing.T) {
+	span, kinds := spanOf(testPeriod, 0), sample.KindsOf(1)
+	for want, lost := range map[int][]log.Loss{0: nil, 30: {{Kinds: kinds, Span: span, Reason: records.HoldFull}}} {
+		m, again := makerWith(t, 1, trend.Stat{Mean: 5, Count: 30}), testTally(1, 1)
+		again.rest = &rest{tally: testTally(1, 1), came: sample.Span{From: span.To, To: span.To + sample.Hour}}
+		found := log.Found{Entries: []log.Entry{series.Refutation(1, kinds, false, 1, again.rest.came, span.From)}, Lost: lost}
+		again.rest.take(span, &found)
+		advance([]*tally{again}, span.To, found.Entries)
+		if row, _, err := m.revise(t.Context(), again); err != nil || int(row.Stat(0).Count) != want {
+			t.Errorf("with the losses %v, the row has %+v: %v", lost, row.Stats, err)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
@@ -15,6 +16,8 @@ type rest struct {
 	*tally
 	came      sample.Span // The arrivals that count. Its end is the next row's version.
 	isDropped bool
+	// isOverBudget says that a budget has dropped some, as it does on every edge.
+	isOverBudget bool
 }
 
 // restOf returns nil unless a farm has made the stored row.
@@ -31,6 +34,7 @@ func (r *rest) take(span sample.Span, found *log.Found) {
 	for _, loss := range found.Lost {
 		if loss.Kinds.Has(r.kind) {
 			had, r.isDropped = had.Add(loss.Span), true
+			r.isOverBudget = r.isOverBudget || loss.Reason == records.HoldFull || loss.Reason == records.OutboxFull
 		}
 	}
 	var late []log.Entry

@@ -197,11 +197,13 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 		if p := &passes[t.kind]; p.tangled {
 			copy(t.sums, p.before)
 			t.addOwn(entries, entries, p.span)
-			t.mayShrink = t.mayShrink || len(series.Emptied(entries, t.kind)) > 0
+			t.mayShrink = t.mayShrink || slices.ContainsFunc(entries, t.isVoid)
 		}
 		t.through = through
 	}
 }
+
+func (t *tally) isVoid(e log.Entry) bool { return e.Flags&log.Void != 0 && e.Kinds.Has(t.kind) }
 
 func (t *tally) isOfElder(e log.Entry) bool {
 	return slices.ContainsFunc(t.elders, func(old elder) bool { return e.Kinds.Has(old.shape.Kind) })

@@ -27,10 +27,13 @@ const (
 const (
 	QualityUnknown   Reason = "quality_unknown"
 	AliasUnconfirmed Reason = "alias_unconfirmed"
+	MayBeReplay      Reason = "may_be_replay"
 )
 
 // IsGuess reports whether it is one of those.
-func (r Reason) IsGuess() bool { return r == QualityUnknown || r == AliasUnconfirmed }
+func (r Reason) IsGuess() bool {
+	return r == QualityUnknown || r == AliasUnconfirmed || r == MayBeReplay
+}
 
 // UnsureSince returns Since, or else the start of the span.
 func (c *Caveat) UnsureSince() sample.Time { return cmp.Or(c.Since, c.Span.From) }
@@ -38,6 +41,7 @@ func (c *Caveat) UnsureSince() sample.Time { return cmp.Or(c.Since, c.Span.From)
 var unsureWords = map[Reason]string{
 	QualityUnknown:   "Its quality was the number 0, which is good in OPC UA and bad in OPC Classic, and the gateway had not shown which it speaks.",
 	AliasUnconfirmed: "It came by a Sparkplug alias after a lost message, which may have been a birth that gave the alias to another sensor.",
+	MayBeReplay:      "It was retained, had no time, and came as a bridge connected, so it may be an old message that the broker sent again.",
 	GatewayPaused:    "The gateway's samples have a gap, in which a change may have been dropped.",
 	SourceQuiet:      "The OPC UA server has sent nothing, and has no heartbeat to show whether it is alive.",
 	OrderUnknown:     "The times and the arrivals of the latest changes don't show which was the last.",

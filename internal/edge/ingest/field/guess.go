@@ -15,8 +15,8 @@ import (
 // Until a gateway shows its dialect, it is a guess that its quality 0 is good. Notes say where those samples are,
 // so that any edge can make them bad once that turbine's samples turn out to be OPC Classic's.
 
-// refutedFor is how far back that reaches. The logs keep at least that much, and older samples stay unsure.
-const refutedFor = sample.Hour
+// refutedFor is how far back that reaches. Older samples stay unsure, as do those that the logs have dropped.
+const refutedFor = state.LateLimit
 
 // classicNumber is no guess, and is never logged. It marks a sample whose quality is from 1 to 255.
 const classicNumber series.Guess = 255

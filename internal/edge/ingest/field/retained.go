@@ -93,9 +93,18 @@ func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r *Reading) bool {
 	case !w.hasChanged(p, s):
 		all.changes[turbine] = append(all.changes[turbine], replay{*r, p.name, slices.Clone(sensors), 0})
 	default:
+		w.takeAsNew(p, r)
 		return false
 	}
 	return true
+}
+
+// takeAsNew marks a reading that may undo a later one of another topic. A gateway that has restarted sends just the same, so it must count.
+func (w *Write) takeAsNew(p *Part, r *Reading) {
+	if had := series.Guess(r.Status); had != series.ZeroIsGood {
+		p.isClassic = p.isClassic || had == classicNumber
+		w.Guess(r, series.IsNew)
+	}
 }
 
 // hasChanged reports whether the connection has given a report-on-change sensor a sample.
@@ -114,7 +123,7 @@ func (w *Write) latestOf(g sample.Group, back sample.Time) []sample.Point {
 	return latest[l]
 }
 
-// isNews reports whether a reading differs from the farm's last of its sensor. If it has had none of late, so does any but that of a dead kind.
+// isNews reports whether a reading differs from the farm's last of its sensor, and then marks it. If it has had none of late, so does any but that of a dead kind.
 func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 	g := sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
 	if _, isKnown := w.sender.replays.wasSent[g]; !isKnown {
@@ -124,7 +133,11 @@ func (w *Write) isNews(p *Part, s catalog.Sensor, r *Reading) bool {
 	for _, back := range lookBacks {
 		latest := w.latestOf(g, back)
 		if last := latest[s.Index]; last.Time != 0 {
-			return last.Quality != r.Quality || math.Float64bits(last.Value) != math.Float64bits(r.Value)
+			differs := last.Quality != r.Quality || math.Float64bits(last.Value) != math.Float64bits(r.Value)
+			if differs {
+				w.takeAsNew(p, r)
+			}
+			return differs
 		}
 		isAlive := slices.ContainsFunc(latest, func(p sample.Point) bool { return p.Time != 0 })
 		if w.index.cat.Kinds[s.Kind].OnChange || isAlive && back == resentWithin {

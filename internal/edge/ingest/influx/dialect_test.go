@@ -2,11 +2,14 @@ package influx
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -101,6 +104,29 @@ func TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestZerosOfHoursAgoBecomeBadToo(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		g.write(fmt.Sprintf("m,turbine=1 k%dx=1,k%dx=1,quality=0i %d", polled, still, sample.Now()))
+		then := sample.Span{From: sample.Now() - sample.Second, To: sample.Now() + sample.Minute}
+		time.Sleep(2 * time.Hour)
+		g.write(fmt.Sprintf("m,turbine=1 k%dx=5,quality=192i %d", alsoPolled, sample.Now()))
+		for _, kind := range []sample.KindID{polled, still} {
+			entries := g.farm.Gather(g.Context(), log.Query{Turbine: 1, Kinds: sample.KindsOf(kind), Span: then})
+			got, isBad := series.Read(entries, series.Shape{Kind: kind, Sensors: 1, Period: sample.Second, OnChange: kind == still}, then, false), false
+			for run := range sample.Runs(got.Runs) {
+				isBad = isBad || run.QualityAt(0, 0) == sample.Bad
+			}
+			if !isBad {
+				g.Errorf("kind %d has no bad sample", kind)
+			}
+			// Either would take the samples out of a record whose logs have since dropped them.
+			if series.Emptied(entries, kind) != nil || kind == polled && slices.ContainsFunc(got.Holes, func(h series.Hole) bool { return h.Some }) {
+				g.Errorf("kind %d counts as emptied", kind)
+			}
+		}
+	})
 }
 
 func TestOnlyATurbinesOwnSamplesMakeItsEarlierZerosBad(t *testing.T) {

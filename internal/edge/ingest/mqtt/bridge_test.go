@@ -63,11 +63,11 @@ func TestWhatABridgeHadQueuedIsKeptThoughItIsRetained(t *testing.T) {
 		b.retain("power", "1", 103)
 		b.bridgeMoves()
 		b.retain("power", "2", 101)
-		b.expectSamples("1, 1, 2; 1")
+		b.expectSamples("1, 1, 2 may_be_replay; 1")
 		b.bridgeMoves()
 		b.retain("stop_command", "1", 101)
 		b.retain("power", "2", 102, 91, 103)
-		b.expectSamples("1, 1, 2, 2, 2, 2; 1, 1")
+		b.expectSamples("1, 1, 2 may_be_replay, 2, 2, 2; 1, 1")
 	})
 }
 
@@ -86,5 +86,19 @@ func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 		}
 		checkValues(t, port.Points(1, windSpeed, 0), 5)
 		checkValues(t, port.Points(1, power, 0), 5, 5)
+	})
+}
+
+// The second start is a replay in one world, and a restart of the gateway in the other.
+func TestARetainedValueThatMayUndoALaterOneIsUnsure(t *testing.T) {
+	withWills(t, func(b *bench) {
+		for range 2 {
+			b.bridgeMoves()
+			b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"power":0,"stop_command":1}`), retain: true, qos: 1, id: 101})
+			time.Sleep(time.Second)
+			b.deliver(packet{topic: "windsnap/1/power", payload: []byte("9")})
+			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("0")})
+		}
+		b.expectSamples("0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay, 0")
 	})
 }
