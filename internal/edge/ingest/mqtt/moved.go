@@ -13,12 +13,15 @@ import (
 // the birth that the edge asks for, in the same session, its report-on-change values are known throughout.
 // The same goes for any node whose connection has outlasted its edge's absence from the farm.
 
-// resumption is data that has come before a node's first birth on a connection, with none lost or refused.
+// resumption is the messages that have come before a node's first birth on a connection, with none lost.
 type resumption struct {
 	first  uint8
 	hash   uint32
 	resent bool
 }
+
+// mostBroken bounds the devices that noteBreak remembers for a node.
+const mostBroken = 1024
 
 func (t topic) nodeName() string { return t.group + "/" + t.node }
 
@@ -38,6 +41,7 @@ func (n *edgeNode) number(seq uint8, hash uint32) uint64 {
 func (n *edgeNode) handOver(w *field.Write, t topic) *field.Handover {
 	from := n.resumed
 	if n.resumed = nil; from == nil {
+		n.broken = nil
 		return nil
 	}
 	return w.Handover(t.nodeName(), func(numbers []uint64) (place int, isSure bool) {
@@ -52,6 +56,20 @@ func (n *edgeNode) handOver(w *field.Write, t topic) *field.Handover {
 		}
 		return place, place >= 0
 	})
+}
+
+// noteBreak takes a device that has died or begun again, or has sent what may be any of its sensors.
+// The refusal of a known sensor's change is no such thing, since that is logged.
+func (n *edgeNode) noteBreak(device string) {
+	switch {
+	case n.resumed == nil && n.handover == nil && n.outlasted == nil, len(device) > maxName:
+	case len(n.broken) >= mostBroken:
+		n.resumed, n.handover, n.outlasted = nil, nil, nil
+	case n.broken == nil:
+		n.broken = map[string]bool{device: true}
+	default:
+		n.broken[device] = true
+	}
 }
 
 // outlast is for a node that is about to be born again. It notes the devices that the farm may have doubted needlessly.
@@ -85,10 +103,10 @@ func (n *edgeNode) carryOn(w *field.Write, t topic, d *device, part *field.Part,
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.byName)) {
-		if h != nil && isWhole {
+		if h != nil && isWhole && !n.broken[t.device] {
 			w.CarryOn(h, part, []byte(name))
 		}
-		if n.numbers == nil && isRelayed {
+		if n.numbers == nil && isRelayed && n.born {
 			n.numbers = w.NumbersBeside(part, []byte(name), t.nodeName())
 		}
 	}

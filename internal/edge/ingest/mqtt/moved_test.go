@@ -131,3 +131,34 @@ func TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASwitchsOwnBreaksMakeItUnknownThroughABridgesMove(t *testing.T) {
+	for name, c := range map[string]struct {
+		topic  string
+		metric []byte
+		want   string
+	}{
+		"a tag that is no sensor":     {"NDATA/T1", wholeMetric("spare", 0, 7), "1"},
+		"another device's birth":      {"DBIRTH/T1/T2", wholeMetric("stop command", 0, 0), "1"},
+		"another device's death":      {"DDEATH/T1/T2", nil, "1"},
+		"another's undeclared alias":  {"DDATA/T1/T2", appendMetric(nil, "", 9, 0, 0), "1"},
+		"its node's undeclared alias": {"NDATA/T1", appendMetric(nil, "", 9, 0, 0), "?"},
+		"a change that is refused":    {"NDATA/T1", wholeMetric("stop command", 5, 0), "?"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				b.bridgeMoves()
+				b.relay("NBIRTH", 0, false)
+				b.die(b.session)
+				b.bridgeMoves()
+				b.deliver(packet{topic: "spBv1.0/farm/" + c.topic, qos: 1, payload: append(appendNumber(nil, payloadSeq, 1), c.metric...)})
+				b.relay("NDATA", 2, false)
+				time.Sleep(2 * time.Second)
+				b.relay("NBIRTH", 0, false)
+				if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != c.want {
+					t.Errorf("during the move, the value is %q", got)
+				}
+			})
+		})
+	}
+}

@@ -69,6 +69,8 @@ type edgeNode struct {
 	resumed  *resumption
 	handover *field.Handover
 	numbers  *field.Numbers
+	// broken has the devices whose next birth can't vouch for the time since their last.
+	broken map[string]bool
 	// wasDropped says that the farm has dropped this edge since its birth. outlasted has, by device, what follows from that when it is reborn.
 	wasDropped bool
 	outlasted  map[string]*field.Handover
@@ -159,13 +161,11 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	} else {
 		node.follow(w, place, uint8(m.seq), func() bool { return isSubscribed(sp.filters, commandTopic(t.group, t.node)) })
 	}
-	if isData := strings.HasSuffix(t.typ, "DATA"); isData && node.heard == 0 && sp.isRelayed {
+	if t.typ != "NBIRTH" && node.heard == 0 && sp.isRelayed {
 		node.resumed = &resumption{uint8(m.seq), crc32.ChecksumIEEE(payload), sp.isResent}
-	} else if !isData {
-		node.resumed = nil
 	}
-	if t.typ == "DDEATH" {
-		node.handover, node.outlasted = nil, nil
+	if t.typ == "DDEATH" || t.typ == "DBIRTH" && !node.born {
+		node.noteBreak(t.device)
 	}
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
 		node.backdate(w, place, d, timeOf(m.millis))
@@ -178,8 +178,8 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	if t.typ != "DDEATH" {
 		err = sp.readMetrics(w, place, t, node, &m)
 	}
-	if _, isRefused := w.ProblemAt(place); isRefused || err != nil {
-		node.resumed = nil
+	if err != nil {
+		node.noteBreak(t.device)
 	}
 	if node.numbers != nil && sp.isRelayed {
 		w.AddNumber(node.numbers, node.number(node.seq, crc32.ChecksumIEEE(payload)))
@@ -287,6 +287,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 			node.needed, err = true, undeclared(t, node, d, m)
 		}
 		if err != nil {
+			node.noteBreak(t.device)
 			w.Malformed(place, err)
 			return
 		}
@@ -297,6 +298,7 @@ func (sp *sparkplug) readMetrics(w *field.Write, place int, t topic, node *edgeN
 			part = w.Turbine(place, d.turbine)
 		}
 		if part == nil {
+			node.noteBreak(t.device)
 			return
 		}
 		if birth { // Its values may have long been in force.
