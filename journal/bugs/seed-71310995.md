@@ -2,6 +2,12 @@
 
 **Found by** a sweep of the simulation.
 
-**How it shows.** An edge is frozen for 2.3 s. Meanwhile the catalogue is edited, and a switch on MQTT changes. Two partial records restate its old value a second after that change was acknowledged. That farm's clocks are right.
+**How it showed.** An edge was frozen for 2.3 s, and a switch on MQTT changed meanwhile. Three records restated its old value a second after that change, and stayed partial for good.
 
-**Open.** The cause has not been traced.
+**Cause.** The frozen edge was the primary. It recorded the old value before it learnt that another had taken over. Its recorder kept that, and served it once the lane was back. The other primary had had those seconds right, so nothing listed them as late.
+
+**Fix.** An edge forgets what a channel has recorded when that channel ends. The span is read from the logs if it is pulled.
+
+**Test.** `TestAPieceHasNothingThatAnEarlierTenureRecorded` in `internal/edge/source`. The seed no longer met the bug on later code, so the fix was also tried on the commit that showed it.
+
+**Wrong guess.** That the import in the same second had a part in it.

@@ -151,6 +151,8 @@ func (l *lane) setTable(table *route.Table) {
 	for _, c := range old {
 		if c.hasEnded() {
 			c.closeTape()
+			// It may have gone on after another edge took over. What that one had on time is never listed as late.
+			l.recorder.Forget(c.group, sample.Span{To: sample.Forever})
 		}
 	}
 	l.noteStandingBy()

@@ -308,7 +308,7 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 			p := c.partOf(&stretch, span) // Not under the lock, for which live entries wait.
 			p.gaps = append(p.gaps, c.skipNotes(had.Entries, span)...)
 			c.lock()
-			if ctx.Err() == nil { // Otherwise every other edge has seemed to be away.
+			if ctx.Err() == nil && !c.hasEnded() { // If ctx has ended, every other edge has seemed to be away.
 				c.record(c.open(span.From), p, edition, true)
 			}
 			c.unlock()
