@@ -3,6 +3,7 @@ package modbus
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/simonvetter/modbus"
@@ -41,6 +42,7 @@ func (p *prober) goOn(blocks []*block, usual sample.Time) {
 		}
 	}
 	if due := muteBlocks(blocks, sample.Now()); due != nil {
+		likeliestFirst(due, blocks)
 		p.probes = make(chan probe, len(due))
 		go p.ask(due, p.witness, usual, p.probes)
 	}
@@ -55,6 +57,27 @@ func muteBlocks(blocks []*block, by sample.Time) (mute []*block) {
 	}
 	slices.SortStableFunc(mute, func(a, b *block) int { return cmp.Compare(a.due, b.due) })
 	return mute
+}
+
+// likeliestFirst orders the blocks that have yet to be asked for by how far they are from any that has proved mute, since bad registers tend to be neighbours.
+func likeliestFirst(due, all []*block) {
+	var proved []*block
+	for b := range walk(all) {
+		if b.isMute && b.parts == nil && b.refusedSince != 0 {
+			proved = append(proved, b)
+		}
+	}
+	distance := map[*block]int{}
+	for _, b := range due {
+		nearest := math.MaxInt
+		for _, other := range proved {
+			if apart := b.first.Address - other.first.Address; other.first.Table == b.first.Table {
+				nearest = min(nearest, max(apart, -apart))
+			}
+		}
+		distance[b] = nearest
+	}
+	slices.SortStableFunc(due, func(a, b *block) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(distance[b], distance[a])) })
 }
 
 func (b *block) wake() { b.isMute, b.due = false, 0 }

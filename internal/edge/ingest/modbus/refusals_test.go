@@ -182,3 +182,21 @@ func TestALongBlockIsReadAgainSoonAfterOneRegisterBeginsToKeepItWaiting(t *testi
 		}
 	}
 }
+
+func TestARunOfMuteRegistersHoldsUpItsNeighboursAsOneDoes(t *testing.T) {
+	for _, first := range []uint16{0, 15, 40} {
+		synctest.Test(t, func(t *testing.T) {
+			f := &faulty{first: first, last: first + 19, refusal: modbus.ErrRequestTimedOut}
+			f.isBroken.Store(true)
+			f.watch(f.connect(t, "temp,,1,,60,holding 0,int16"), 7500*time.Millisecond, func(g *directtest.Got) {
+				sound := 0
+				for _, readings := range g.Readings {
+					sound += len(readings)
+				}
+				if sound != 400 {
+					t.Errorf("from %d on: %d of 400 samples", first, sound)
+				}
+			})
+		})
+	}
+}
