@@ -7,7 +7,7 @@
 **Cause.** The sensor is periodic, and most servers send nothing while a value stays the same.
 
 **Fix.** Such a node is read while it is quiet, at most once a second. If the server gives the same value, with a new server time, that is a sample.
-It is not read if the sheet says `no`, or if the server has sent one value twice, since its quiet is then a true silence. A catalogue that was stored earlier counts as saying `no`.
+It is not read if the sheet says `no`, since its quiet is then a true silence. A catalogue that was stored earlier counts as saying `no`.
 Asking for any cached value failed: node-opcua then gives the old server time. A default of `on change` would give such sensors new ids at the next import, and refusing the empty cell would refuse sheets that work.
 
 **Cost.** A source that freezes, while its server goes on vouching for the value, gives the same input as a steady one. It is `stuck`, and no longer `silent`, unless the sheet says `no`.

@@ -203,3 +203,58 @@ func TestARefusedNodeIsUnreadUntilTheServerHasIt(t *testing.T) {
 		})
 	})
 }
+
+// reloading is a server whose node is deleted at 5 s, and added again at 7 s. An item from before that stays dead.
+type reloading struct {
+	secureChannel
+	began               time.Time
+	sent, made, deleted uint32
+	due                 *ua.DataValue
+}
+
+func (s *reloading) Call(ctx context.Context, _ *ua.NodeID, request ua.Request, answer any) error {
+	now, age := time.Since(noon).Seconds(), time.Since(s.began).Seconds()
+	switch answer := answer.(type) {
+	case *readResponse:
+		return new(booting).Call(ctx, nil, request, answer)
+	case *ua.DeleteMonitoredItemsResponse:
+		s.deleted = request.(*ua.DeleteMonitoredItemsRequest).MonitoredItemIDs[0]
+	case *ua.CreateMonitoredItemsResponse:
+		answer.Results = []*ua.MonitoredItemCreateResult{{StatusCode: ua.StatusBadNodeIDUnknown}}
+		if age < 5 || age > 7 {
+			s.made++
+			answer.Results[0], s.due = &ua.MonitoredItemCreateResult{MonitoredItemID: s.made, RevisedQueueSize: 300}, good(float64(s.made), now)
+		}
+	case *publishResponse:
+		if time.Sleep(250 * time.Millisecond); age == 5 {
+			s.due = &ua.DataValue{Status: ua.StatusBadNodeIDInvalid, SourceTimestamp: at(now)}
+		}
+		if *answer = *notified(s.sent+1, now); s.due != nil {
+			s.sent++
+			*answer, s.due = *notified(s.sent, now, s.due), nil
+		}
+	}
+	return ctx.Err()
+}
+
+func TestANodeThatIsDeletedIsReadOnceItIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &reloading{began: time.Now()}
+		line := directtest.Connect(t, func(ctx context.Context, d *direct.Device, line direct.Line) error {
+			sub := &subscription{session: &session{channel: server}, line: line, next: 1}
+			must.Do(sub.monitor(ctx, d.Sensors))
+			return sub.run(ctx)
+		}, directtest.Device("name,unit,hz,on change,node\noil,,1,yes,i=1", "opc.tcp://plc", ""))
+		for _, want := range []struct{ last, warnings string }{{"NaN(bad)", "refuses"}, {"2", ""}} {
+			time.Sleep(6100 * time.Millisecond)
+			line.Look(func(g *directtest.Got) {
+				if g.Last("oil") != want.last || !strings.Contains(g.Warnings, want.warnings) {
+					t.Errorf("got %+v, want %v", g, want)
+				}
+			})
+		}
+		if server.deleted != 1 {
+			t.Error("the dead item is left")
+		}
+	})
+}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/gopcua/opcua/ua"
-
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 )
 
@@ -82,12 +80,10 @@ func (t *tenure) follow(ctx context.Context, line direct.Line) error {
 func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, line direct.Line, before *tenure) error {
 	items, places := itemsOf(sensors), placesAmong(before.device.Sensors, sensors)
 	var first []direct.Reading
-	var gone []uint32
+	var gone []*item
 	for i, it := range sub.items {
 		if places[i] < 0 {
-			if !it.isRefused() {
-				gone = append(gone, it.granted.MonitoredItemID)
-			}
+			gone = append(gone, &it)
 			continue
 		}
 		it.Sensor, it.last.Sensor = &sensors[places[i]], places[i]
@@ -103,9 +99,7 @@ func (sub *subscription) adopt(ctx context.Context, sensors []direct.Sensor, lin
 	}
 	sub.line = newRelay(line, before, places, len(sensors), sub.message.Unread)
 	sub.items, sub.former, sub.message.Readings = items, append(sub.former, places...), first
-	if gone != nil { // If that fails, their notifications are passed over.
-		_, _ = ask[ua.DeleteMonitoredItemsResponse](ctx, sub.session, &ua.DeleteMonitoredItemsRequest{SubscriptionID: sub.id, MonitoredItemIDs: gone})
-	}
+	sub.remove(ctx, gone)
 	return sub.askForAll(ctx)
 }
 

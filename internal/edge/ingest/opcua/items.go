@@ -30,8 +30,6 @@ type item struct {
 	isUndated bool
 	// It has had no reading since it was refused, or since a pause of the server's.
 	wasRefused, isLost bool
-	// repeats says that the server has sent one value twice, so it is not quiet for being steady.
-	repeats bool
 	// behind is how far its source's clock is behind the server's, and wasBehind how far its last change was.
 	behind, wasBehind sample.Time
 	isMeasured        bool
@@ -107,6 +105,27 @@ func (sub *subscription) askAgain(ctx context.Context) error {
 	return nil
 }
 
+// noteGone takes an item whose node has been deleted. The standard has it go on when the node is back, but node-opcua needs a new one.
+func (sub *subscription) noteGone(it *item, code ua.StatusCode) {
+	it.granted.StatusCode, sub.isNews = code, true
+	if sub.refusedAt.IsZero() {
+		sub.refusedAt = time.Now()
+	}
+}
+
+// remove deletes some items on the server. If that fails, they only take up its room.
+func (sub *subscription) remove(ctx context.Context, items []*item) {
+	var ids []uint32
+	for _, it := range items {
+		if id := it.granted.MonitoredItemID; id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	if ids != nil {
+		_, _ = ask[ua.DeleteMonitoredItemsResponse](ctx, sub.session, &ua.DeleteMonitoredItemsRequest{SubscriptionID: sub.id, MonitoredItemIDs: ids})
+	}
+}
+
 func (sub *subscription) askForRefused(ctx context.Context) error {
 	var wanted []*item
 	for i := range sub.items {
@@ -116,6 +135,7 @@ func (sub *subscription) askForRefused(ctx context.Context) error {
 			}
 		}
 	}
+	sub.remove(ctx, wanted)
 	if err := sub.create(ctx, wanted); err != nil {
 		return err
 	}
@@ -149,7 +169,9 @@ func (sub *subscription) create(ctx context.Context, items []*item) error {
 		return answer.Results, nil
 	})
 	for i, result := range results {
-		items[i].granted = *result
+		if items[i].granted = *result; items[i].isRefused() { // Its other fields mean nothing.
+			items[i].granted = ua.MonitoredItemCreateResult{StatusCode: result.StatusCode}
+		}
 	}
 	return err
 }

@@ -30,7 +30,6 @@ func (it *item) learn(r *direct.Reading, published sample.Span) {
 			r.Time = published.To - it.behind
 		}
 	default:
-		it.repeats = it.repeats || r.Value == it.last.Value && !it.last.Initial && r.Time-it.last.Time <= 2*it.step()
 		if published.Len() <= it.step()+records.OnTime { // A backlog shows nothing of it.
 			it.measure(published.To - r.Time)
 		}
@@ -73,7 +72,7 @@ func (it *item) borrow(lag sample.Time) {
 
 // isQuiet reports whether an item is due to be asked for, at some time by the server's clock.
 func (sub *subscription) isQuiet(it *item, now sample.Time) bool {
-	if !it.MayBeSteady || it.repeats || it.last.Time == 0 || it.isRefused() {
+	if !it.MayBeSteady || it.last.Time == 0 || it.isRefused() {
 		return false
 	}
 	every := max(it.step(), sample.Second)

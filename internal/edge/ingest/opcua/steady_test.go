@@ -73,10 +73,11 @@ func TestASteadyValueIsAskedForUnlessItsQuietIsASilence(t *testing.T) {
 		onChange string
 		more     int
 	}{
-		"steady":                  {settling{values: []float64{60, 61, 120}}, "", 10},
-		"said to be periodic":     {settling{values: []float64{60, 61, 120}}, "no", 0},
-		"sent again when steady":  {settling{values: []float64{60, 120, 120}}, "", 0},
-		"not known to its server": {settling{values: []float64{60, 61, 120}, isStale: true}, "", 0},
+		"steady":                   {settling{values: []float64{60, 61, 120}}, "", 10},
+		"said to be periodic":      {settling{values: []float64{60, 61, 120}}, "no", 0},
+		"after a flicker":          {settling{values: []float64{60, 120, 120}}, "", 10},
+		"periodic, and sent again": {settling{values: []float64{60, 120, 120}}, "no", 0},
+		"not known to its server":  {settling{values: []float64{60, 61, 120}, isStale: true}, "", 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c.server.read(t, c.onChange, func(g *directtest.Got) {

@@ -1,6 +1,7 @@
 package opcua
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -259,8 +260,11 @@ func (sub *subscription) add(n *notification) error {
 func (sub *subscription) addValue(sensor int32, v *value) {
 	it, m := &sub.items[sensor], &sub.message
 	r := direct.Reading{Time: v.time, Value: v.number, Sensor: sensor, Status: v.status.OfValue(), Quality: v.status.Quality, Initial: it.last.Time == 0}
-	if it.isRefused() && it.request != nil { // The answer that granted it was lost.
-		it.granted = ua.MonitoredItemCreateResult{RevisedQueueSize: it.request.RequestedParameters.QueueSize}
+	if it.isRefused() && it.request != nil { // The answer that granted it was lost, or the server has resumed it.
+		it.granted.StatusCode, it.granted.RevisedQueueSize = ua.StatusOK, cmp.Or(it.granted.RevisedQueueSize, it.request.RequestedParameters.QueueSize)
+	}
+	if code := ua.StatusCode(v.status.OfValue()); code == ua.StatusBadNodeIDUnknown || code == ua.StatusBadNodeIDInvalid {
+		sub.noteGone(it, code)
 	}
 	sent := it.last
 	sent.Time = it.sentTime
