@@ -13,7 +13,8 @@ One freeze of 4 s did the same, and holds on the switch missed their alerts.
 
 **Fix.** That next birth voids the doubts about its device's last, if it has the same `bdSeq` and no number was skipped (`mqtt/moved.go`). So it also closes the moment between a node's birth and its devices'.
 Behind a bridge, the node must have sent something since the doubt, as in [cable-7](cable-7.md).
+At first it voided only doubts that it found in the logs, and three of six audits still had gaps: a starved edge can't read those in time. With no bridge, it now voids any from 5 s before the edge saw that it was dropped.
 
-**Test.** `TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts`.
+**Tests.** `TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts`, `TestABirthVoidsADoubtThatItsEdgeHasNotSeen`.
 
 **Cost.** One look in the logs for each device with switches, when its edge returns.

@@ -75,13 +75,16 @@ func (n *edgeNode) noteBreak(device string) {
 // outlast is for a node that is about to be born again. It notes the devices that the farm may have doubted needlessly.
 // A bridge's full queue drops messages, which only a later one shows.
 func (n *edgeNode) outlast(w *field.Write, bdSeq uint64, came sample.Time, isBridged bool) {
-	isWhole := n.wasDropped && n.born && !n.skipped && bdSeq == n.bdSeq
-	if n.wasDropped, n.outlasted = false, nil; !isWhole {
+	dropped, isWhole := n.dropped, n.dropped != 0 && n.born && !n.skipped && bdSeq == n.bdSeq
+	if n.dropped, n.outlasted = 0, nil; !isWhole {
 		return
 	}
 	stood := w.Arrived - 1
 	if isBridged {
 		stood = n.heard
+	} else {
+		const doubtsPrecede = 5 * sample.Second // The logs may not show them yet.
+		came = min(came, dropped-doubtsPrecede)
 	}
 	n.outlasted, n.reborn = map[string]*field.Handover{}, w.Arrived
 	for name, d := range n.devices {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -161,4 +162,24 @@ func TestOnlyASwitchsOwnBreaksMakeItUnknownThroughABridgesMove(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A starved edge can't read the others' logs, and the farm may log its doubt before it gets the next birth.
+func TestABirthVoidsADoubtThatItsEdgeHasNotSeen(t *testing.T) {
+	onBench(t, func(b *bench) {
+		defer b.inputs.Stalls.Watch(b.Context())()
+		b.relay("NBIRTH", 0, false)
+		time.Sleep(time.Minute)
+		births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
+		dropped := sample.Now()
+		time.Sleep(2 * time.Second)
+		b.farm.Rejoins.Add(1)
+		b.relay("NDATA", 1, false)
+		time.Sleep(5 * time.Second)
+		b.relay("NBIRTH", 0, false)
+		b.farm.AddNotice(1, stopCommand, births[0].Doubt(dropped))
+		if got := b.farm.Value(stopCommand, dropped+3*sample.Second); got != "1" {
+			t.Errorf("during the absence, the value is %q", got)
+		}
+	})
 }

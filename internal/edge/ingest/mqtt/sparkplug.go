@@ -71,10 +71,10 @@ type edgeNode struct {
 	numbers  *field.Numbers
 	// broken has the devices whose next birth can't vouch for the time since their last.
 	broken map[string]bool
-	// wasDropped says that the farm has dropped this edge since its birth. outlasted has, by device, what follows from that when it is reborn.
-	wasDropped bool
-	outlasted  map[string]*field.Handover
-	reborn     sample.Time
+	// dropped, unless zero, is when this edge first saw that the farm had dropped it since its birth. outlasted has, by device, what follows from that when it is reborn.
+	dropped   sample.Time
+	outlasted map[string]*field.Handover
+	reborn    sample.Time
 }
 
 type device struct {
@@ -497,7 +497,7 @@ func (sp *sparkplug) noteStanding(standing sample.Time) {
 	}
 	sp.standing = standing
 	for _, node := range sp.nodes {
-		node.needed, node.wasDropped = true, true
+		node.needed, node.dropped = true, cmp.Or(node.dropped, sample.Now())
 	}
 }
 
