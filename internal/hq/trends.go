@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
 	"github.com/windsnap/windsnap/internal/trend/share"
@@ -35,7 +36,8 @@ type trends struct {
 
 func (h *HQ) openTrends() (err error) {
 	h.trends.importing = make(chan struct{}, 1)
-	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: store.DirIn(h.opts.Settings.Data), Log: h.log, LeaveFree: leftByTrends}); err != nil {
+	clash := func(sample.Group, trend.Period) {} // Only a farm can sum a period again.
+	if h.trends.Store, err = store.Open(store.Options{FS: h.opts.FS, Dir: store.DirIn(h.opts.Settings.Data), Log: h.log, LeaveFree: leftByTrends, Clash: clash}); err != nil {
 		return fmt.Errorf("open the trends: %w", err)
 	}
 	return nil

@@ -204,10 +204,10 @@ func (o *openBook) put(chunks []trend.Chunk) error {
 		}
 		rows, start := had[c.Cell], len(data)
 		for _, row := range given {
-			switch at, found := find(rows, row.Turbine); {
-			case !found:
+			at, found := find(rows, row.Turbine)
+			if !found {
 				rows, data = slices.Insert(rows, at, row), append(data, row.Bytes...)
-			case o.book.store.prefers(c.Cell, &row, &rows[at]):
+			} else if row = o.book.store.choose(c.Cell, row, rows[at]); row.Label() != rows[at].Label() {
 				rows[at], data = row, append(data, row.Bytes...)
 			}
 		}
@@ -216,23 +216,6 @@ func (o *openBook) put(chunks []trend.Chunk) error {
 		}
 	}
 	return o.write(&was, data, entries)
-}
-
-// prefers reports whether a row counts in place of another, and tells of a clash.
-func (s *Store) prefers(cell trend.Cell, given, had *trend.Encoded) bool {
-	replaces := given.Label().Replaces(had.Label())
-	if s.Clash == nil {
-		return replaces
-	}
-	var counts, other trend.Row
-	given.Decode(cell, &counts)
-	if had.Decode(cell, &other); !replaces {
-		counts, other = other, counts
-	}
-	if counts.Base < other.Version && !counts.SaysTheSame(&other) {
-		s.Clash(counts.Group, counts.Period)
-	}
-	return replaces
 }
 
 // write appends to both files, whose ends were those of an earlier index.

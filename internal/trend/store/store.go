@@ -45,6 +45,7 @@ type Options struct {
 	// LeaveFree is the bytes of disk that it leaves to others, or a fifth of the disk if that is less.
 	LeaveFree uint64
 	// Clash, if set, is told of two rows that differ, of which the one that counts was made in ignorance of the other. It must be quick.
+	// Each sensor then keeps the values that are of more samples. A mere copy of a store leaves it nil.
 	Clash func(sample.Group, trend.Period)
 }
 

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/trend"
+)
+
+// An edge that was away, or is from a disk image, may make a row of its part of a period, long after the whole one was made.
+
+// choose returns the row that counts in place of two, and tells of a clash.
+func (s *Store) choose(cell trend.Cell, later, earlier trend.Encoded) trend.Encoded {
+	if !later.Label().Replaces(earlier.Label()) {
+		later, earlier = earlier, later
+	}
+	if s.Clash == nil {
+		return later
+	}
+	var counts, other trend.Row
+	later.Decode(cell, &counts)
+	if earlier.Decode(cell, &other); counts.Base >= other.Version || counts.SaysTheSame(&other) {
+		return later
+	}
+	if s.Clash(counts.Group, counts.Period); !takeFuller(&counts, &other) {
+		return later
+	}
+	// Every machine makes the same of the two. It keeps its base, so that its maker sees a clash too.
+	counts.Version++
+	return must.Get(trend.Split(nil, counts.Append(nil)))[0]
+}
+
+// takeFuller gives a row another's measured values, where those are of more samples. It reports whether any are.
+func takeFuller(row, other *trend.Row) (hasChanged bool) {
+	for sensor, stat := range other.Stats {
+		if own := row.Stat(sensor); !stat.Imported && stat.Count > 0 && (own.Imported || stat.Count > own.Count) {
+			for len(row.Stats) <= sensor {
+				row.Stats = append(row.Stats, trend.Stat{})
+			}
+			row.Stats[sensor], hasChanged = stat, true
+		}
+	}
+	return hasChanged
+}
