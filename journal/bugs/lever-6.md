@@ -14,4 +14,5 @@
 
 **Cost.** Headquarters decodes a row that replaces another.
 
-**A limit, by reading.** A row names only the one that it follows. If such an edge revises its part before any other machine has seen the first, that revision seems to know the whole row.
+**What is left,** found by reading. A row names only the one that it follows. If such an edge revises its part before any other machine has seen the first, that revision seems to know the whole row.
+Telling it from a row that has rightly shrunk needs more in a stored row, which has not been tried. `TestKnownARevisedPartReplacesNoWholeRow` is the expected failure.
