@@ -124,6 +124,24 @@ func TestAChangeOfUnitIsToldAfterARenameToo(t *testing.T) {
 	})
 }
 
+func TestASensorThatIsLookedUpAgainKeepsItsNumbers(t *testing.T) {
+	withProbe(t, PublishOptions{}, func(p *probe) {
+		p.send(time.Second)
+		heir := p.replaceOil(func(k *catalog.Kind) { k.Component = "drivetrain" })
+		p.send(time.Second)
+		p.oil, _ = p.Sensors("Gear_Oil_Temp")
+		p.send(time.Second)
+		time.Sleep(tenth / 2)
+		first, points := p.site.Points(1, oilTemp, 0)[0], p.site.Points(1, heir, 0)
+		hasRestarted := func(point sample.Point) bool {
+			return point.Incarnation != first.Incarnation || float64(point.Seq) != point.Value
+		}
+		if p.oil.kind.id != heir || len(points) < 15 || slices.ContainsFunc(points, hasRestarted) {
+			p.Errorf("after %+v, its new id has %+v", first, points)
+		}
+	})
+}
+
 func TestOnlyTheLastIDOfASwitchIsRestated(t *testing.T) {
 	withProbe(t, PublishOptions{}, func(p *probe) {
 		const pump = 2

@@ -88,7 +88,9 @@ func (p *pendingSamples) kind(k *catalog.Kind, known *knownSensors) *pendingKind
 	have.onChange, have.was = k.OnChange, *k
 	if more := k.Count - len(have.sensors); more > 0 {
 		have.sensors, have.points = append(have.sensors, make([]pendingSensor, more)...), append(have.points, make([][]sample.Point, more)...)
-		p.findTwins(have, known)
+		if p.findTwins(have, known); more == k.Count {
+			have.takeIncarnation()
+		}
 	}
 	return have
 }

@@ -4,7 +4,10 @@ package client
 // Only the id that it has used last may restate the sensor's value.
 
 // twins is shared by the ids of one sensor.
-type twins struct{ last *pendingKind }
+type twins struct {
+	last  *pendingKind
+	place int // Its index in that.
+}
 
 // findTwins joins a kind's sensors to those that the program has looked up under other ids.
 func (p *pendingSamples) findTwins(k *pendingKind, known *knownSensors) {
@@ -16,18 +19,29 @@ func (p *pendingSamples) findTwins(k *pendingKind, known *knownSensors) {
 			}
 			twin := &other.sensors[place]
 			if twin.twins == nil {
-				twin.twins = &twins{last: other}
+				twin.twins = &twins{other, place}
 			}
 			k.sensors[i].twins, k.hasTwins, other.hasTwins = twin.twins, true, true
 		}
 	}
 }
 
+// takeIncarnation lets a new kind's numbers run on from its twins', if all its sensors have those in one incarnation.
+func (k *pendingKind) takeIncarnation() {
+	for _, s := range k.sensors {
+		if s.twins == nil || s.twins.last.incarnation != k.sensors[0].twins.last.incarnation {
+			return
+		}
+	}
+	k.incarnation = k.sensors[0].twins.last.incarnation
+}
+
 // use notes that the program has told of a set's sensors under that set's id.
 func (s SensorSet) use() {
 	for i := 0; i < s.Count && s.kind.hasTwins; i++ {
 		if t := s.sensor(i).twins; t != nil && t.last != s.kind {
-			t.last, s.sensor(i).unheard = s.kind, true // Its value under this id is an old one.
+			s.sensor(i).next, s.sensor(i).unheard = t.last.sensors[t.place].next, true // Its value under this id is an old one.
+			*t = twins{s.kind, s.first + i}
 		}
 	}
 }
