@@ -71,7 +71,7 @@ func (u *Uplink) Run(ctx context.Context) {
 				wait = pause.after(err)
 			}
 		}
-		if u.carryNews(ctx) != nil {
+		if u.carryNews(ctx, &last) != nil {
 			wait = messengerPause
 		}
 		if !chans.Sleep(ctx, wait) {

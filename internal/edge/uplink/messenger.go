@@ -35,15 +35,16 @@ func testsSilence(farm *state.State) bool {
 }
 
 // carryNews tells headquarters of alerts while the farm has no leader, and of that. The connection carries nothing else,
-// and replaces no other, since this edge may only be cut off from a farm that is well.
-func (u *Uplink) carryNews(ctx context.Context) error {
+// and replaces no other, since this edge may only be cut off from a farm that is well. It moves last on to the machine that it reaches.
+func (u *Uplink) carryNews(ctx context.Context, last *string) error {
 	needed := func() bool { return u.Farm.Stranded() && (u.Farm.LongUnled() || u.hasNews()) }
-	conn := u.dialSites(ctx, "", needed, func(error) { u.Farm.SetUnrouted(true) })
+	conn := u.dialSites(ctx, *last, needed, func(error) { u.Farm.SetUnrouted(true) })
 	u.Farm.SetUnrouted(false)
 	if conn == nil {
 		return nil
 	}
 	defer conn.Close()
+	*last = conn.addr
 	u.Log.Info("the farm has no leader, so this edge takes its alerts to headquarters", "machine", conn.Peer().Name)
 	if err := conn.Send(records.Pack(records.Up{Hello: &records.Hello{Messenger: true}}), satlink.Urgent, 0); err != nil {
 		return err

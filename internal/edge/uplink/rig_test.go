@@ -47,6 +47,8 @@ type rig struct {
 	givesUp atomic.Bool   // The next commit is given up, as on a busy leader.
 	noRoute atomic.Bool   // Dials fail at once.
 	owes    atomic.Bool   // As the last status had it.
+	unled   atomic.Bool   // Another edge has led, and gone.
+	parted  atomic.Bool   // The first machine is the nearest, and hangs up.
 	largest int           // The largest message that arrived, before compression.
 }
 
@@ -80,6 +82,9 @@ func newRigOver(t *testing.T, seed uint64, machines int, link memnet.Conditions,
 		work.Go(func() {
 			defer listener.Close()
 			for conn, err := listener.Accept(t.Context()); err == nil; conn, err = listener.Accept(t.Context()) {
+				if i == 0 && r.parted.Load() {
+					_ = conn.Close()
+				}
 				work.Go(func() { r.acknowledge(addr, conn) })
 			}
 		})
@@ -94,6 +99,9 @@ func newRigOver(t *testing.T, seed uint64, machines int, link memnet.Conditions,
 		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 			if r.noRoute.Load() {
 				return nil, syscall.ENETUNREACH
+			}
+			if r.parted.Load() && addr != addrs[0] {
+				time.Sleep(20 * time.Millisecond)
 			}
 			r.mu.Lock()
 			host := r.world.Host(r.sockets[r.dials%len(r.sockets)], creds.Identity())
@@ -186,7 +194,12 @@ func (r *rig) greeted() []string {
 	return r.hellos
 }
 
-func (r *rig) Leader() string { return "edge" }
+func (r *rig) Leader() string {
+	if r.unled.Load() {
+		return "gone"
+	}
+	return "edge"
+}
 
 func (r *rig) PullCopies(context.Context, int, sample.Kinds, sample.Span) ([]records.Piece, []records.Mark) {
 	return nil, nil
@@ -198,9 +211,9 @@ func (r *rig) Hearing() int { return int(r.hearing.Load()) }
 
 func (r *rig) IsFarBehind() bool { return false }
 
-func (r *rig) Stranded() bool { return false }
+func (r *rig) Stranded() bool { return r.unled.Load() }
 
-func (r *rig) LongUnled() bool { return false }
+func (r *rig) LongUnled() bool { return r.unled.Load() }
 
 func (r *rig) SetEager(bool) {}
 
