@@ -27,11 +27,19 @@ func (m *Maker) sumHeld(ctx context.Context, t *tally, lateAt uint64) error {
 	if stretch.Span.To < span.To {
 		return errNotYet
 	}
-	t.addHeld(&stretch)
+	var started sample.Time
+	var listed sample.Spans // At other times the value is that of another id, which counts it.
+	m.Read(func(farm *state.State) {
+		started = farm.Started
+		for _, then := range state.DeclaredOf(farm.Catalog(), farm.Imports, farm.Farm, t.group(t.kind)) {
+			if then.Listed {
+				listed = listed.Add(then.Span)
+			}
+		}
+	})
+	t.addHeld(&stretch, listed)
 	t.mayLack = t.mayLack || slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Reason == records.EdgesAway })
 	isLost := func(h series.Hole) bool { return series.LostByFarm(h.Reason) }
-	var started sample.Time
-	m.Read(func(farm *state.State) { started = farm.Started })
 	t.mayShrink = !slices.ContainsFunc(stretch.Holes, isLost) && span.To > max(started, sample.Now()-state.LateLimit)
 	return nil
 }

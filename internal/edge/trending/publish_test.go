@@ -1,6 +1,7 @@
 package trending
 
 import (
+	"context"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -103,6 +105,27 @@ func TestSamplesThatAreKeptUnderTwoIDsCountUnderOne(t *testing.T) {
 		advance([]*tally{old, heir}, spanOf(testPeriod, 0).To, entries)
 		if a, b, added := old.row().Stats[0].Count, heir.row().Stats[0].Count, heir.row().Stats[1].Count; a != 3 || b != 1 || added != 3 {
 			t.Errorf("in form %d, 4 samples count as %d and %d, and 3 of an added sensor as %d", form, a, b, added)
+		}
+	}
+}
+
+func TestAHeldValueCountsUnderTheIDOfItsTime(t *testing.T) {
+	cat, moved := catalog.Reference(1, 1), testPeriod.Start()+4*sample.Minute
+	const heir = 2
+	old, fitted := sample.KindID(len(cat.Kinds)), sample.KindsOf(cat.Models[0].Kinds...)
+	cat.Kinds = append(cat.Kinds, cat.Kinds[heir])
+	farm := &state.State{Farm: 1, Config: &records.Config{Catalog: cat}}
+	farm.Imports = []state.Import{{At: moved, Turbines: map[int]state.Fitting{1: {Kinds: fitted.Minus(sample.KindsOf(heir)).Or(sample.KindsOf(old))}}}}
+	m := &Maker{Options: Options{Read: func(f func(*state.State)) { f(farm) }}}
+	m.Fetch = func(_ context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
+		count := int(span.Len() / sample.Second)
+		run := sample.Run{Kind: g.Kind, Sensors: 1, Count: count, Start: span.From + sample.Second, Step: sample.Second, Values: make([]byte, 4*count)}
+		return series.Stretch{Span: span, Runs: run.Append(nil)}, nil
+	}
+	for kind, want := range map[sample.KindID]int{old: 240, heir: 360} {
+		held := testTally(kind, 1)
+		if err := m.sumHeld(t.Context(), held, 0); err != nil || int(held.row().Stats[0].Count) != want {
+			t.Errorf("id %d has %+v, want %d s: %v", kind, held.row().Stats[0], want, err)
 		}
 	}
 }

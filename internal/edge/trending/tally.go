@@ -120,14 +120,14 @@ func (t *tally) addRun(r *sample.Run) {
 }
 
 // addHeld sums a report-on-change group's whole period, from a stretch that begins plan.Stale before it.
-// Each value weighs by how long it was known to stand.
-func (t *tally) addHeld(stretch *series.Stretch) {
+// Each value weighs by how long it was known to stand within some spans.
+func (t *tally) addHeld(stretch *series.Stretch, within sample.Spans) {
 	t.turnToMinute()
-	period := sample.Span{From: t.period.Start(), To: t.period.End()}
+	within = within.Clip(sample.Span{From: t.period.Start(), To: t.period.End()})
 	last := make([]sample.Point, len(t.sums))
 	end := func(sensor int, at sample.Time) {
 		p := last[sensor]
-		if held := period.Clip(sample.Span{From: p.Time, To: min(at, p.Time+plan.Stale)}); !held.Empty() && p.Time != 0 && trend.IsGood(p.Value, p.Quality) {
+		if held := within.Clip(sample.Span{From: p.Time, To: min(at, p.Time+plan.Stale)}); len(held) > 0 && p.Time != 0 && trend.IsGood(p.Value, p.Quality) {
 			t.sums[sensor].Add(t.scale, p.Value, held.Len().Seconds())
 		}
 	}
