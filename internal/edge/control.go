@@ -137,9 +137,10 @@ func (e *Edge) proposeView() bool {
 	for _, m := range e.ledger.Members() {
 		members = append(members, m.Name)
 		if status, ok := statuses[m.Name]; ok {
+			hasWrongClock := presence.WrongClock(statuses, m.Name)
 			seen[m.Name] = state.Sighting{
 				Boot: status.Boot, Deaf: status.Deaf, Filled: status.Filled == view.Edges[m.Name].Since,
-				Unfit: status.Stalled || presence.WrongClock(statuses, m.Name),
+				Unfit: status.Stalled || hasWrongClock, OnlyDisk: !hasWrongClock,
 			}
 		}
 	}

@@ -76,13 +76,17 @@ type Sighting struct {
 	Boot   uint64
 	Deaf   []string // Edges that it has not heard for a while.
 	Filled bool     // It has caught up, as a joining edge.
-	Unfit  bool     // Its disk or its clock is bad.
+	// Unfit says that its disk or its clock is bad, and OnlyDisk that its clock is not.
+	Unfit, OnlyDisk bool
 }
 
 // Next returns the members of the view that should follow v, or nil if v is right.
 // The working edges all hear each other, and are enough for two copies. The leader hears most of the farm.
 func (v View) Next(now sample.Time, leader string, members []string, seen map[string]Sighting) map[string]Member {
 	working := v.clique(leader, seen)
+	if len(working) < min(2, len(members)) {
+		working = v.clique(leader, v.excusingRestarts(seen))
+	}
 	if 2*len(seen) <= len(members) || len(working) < min(2, len(members)) {
 		return nil
 	}
@@ -112,6 +116,22 @@ func (v View) Next(now sample.Time, leader string, members []string, seen map[st
 		return nil
 	}
 	return next
+}
+
+// excusingRestarts passes over the bad disks of live edges, if one of those has restarted.
+// A farm that can't do without an edge keeps it in its view, and so must take its next process too.
+func (v View) excusingRestarts(seen map[string]Sighting) map[string]Sighting {
+	excused, hasRestarted := maps.Clone(seen), false
+	for name, s := range seen {
+		if old := v.Edges[name]; old.Role == Live && (!s.Unfit || s.OnlyDisk) {
+			s.Unfit = false
+			excused[name], hasRestarted = s, hasRestarted || old.Boot != s.Boot
+		}
+	}
+	if !hasRestarted {
+		return seen
+	}
+	return excused
 }
 
 // clique drops the unfit edges, and then the edge with the most broken paths until none is left. Between two
