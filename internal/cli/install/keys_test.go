@@ -55,3 +55,18 @@ func TestAnEdgeThatWasRevokedWhileItWasOffStopsItsWork(t *testing.T) {
 	s.start(edge)
 	s.eventually("it remembers that without headquarters", hasStopped)
 }
+
+// Its fellows could not meet it if all their certificates had expired.
+func TestHeadquartersRenewsItsOwnCertificateWithNoQuorum(t *testing.T) {
+	s := newSite(t)
+	fellow := s.add("hq2", 0)
+	s.start(fellow)
+	s.ready(fellow)
+	fellow.stop()
+	s.hq.stop()
+	s.start(s.hq)
+	s.eventually("it renews", func() bool {
+		_, err := enrol.NewClient(s.hq.creds(), s.hq.at(0)).Renew(s.Context())
+		return err == nil
+	})
+}

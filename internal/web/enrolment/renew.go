@@ -35,9 +35,6 @@ func (r registrar) endEarlierKeys(ctx context.Context, id trust.Identity) error 
 	holder := fmt.Sprintf("renewal/%d/%q/%d/", id.Farm, id.Name, id.Serial)
 	own := fmt.Sprintf("%s%09d", holder, id.Renewals)
 	asked, err := r.Backend.Scan(holder, holder+"~", 16)
-	if err != nil {
-		return err
-	}
 	changes := []model.Record{{Key: own, Value: []byte{1}}}
 	for _, other := range asked {
 		if other.Key > own {
@@ -49,7 +46,10 @@ func (r registrar) endEarlierKeys(ctx context.Context, id trust.Identity) error 
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	if err := r.Backend.Write(ctx, changes...); err != nil {
+	if err == nil {
+		err = r.Backend.Write(ctx, changes...)
+	}
+	if err != nil {
 		if id.Role != trust.HQ { // An edge asks again. Headquarters may need its own certificates for a quorum.
 			return serve.Unavailable("%s", err)
 		}
