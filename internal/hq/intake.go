@@ -111,12 +111,17 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 	batches.SetLimit(4)
 	for ids := range slices.Chunk(ids, rowsPerBatch) {
 		batches.Go(func() error {
+			var ahead []records.Ahead
+			defer func() { s.sendAhead(ahead) }()
 			return s.changeRows(ids, func(i int, row index.Record[index.Row], _ *archive.Batch) (*index.Row, error) {
 				a := latest[ids[i]]
 				stillPending := row.Value != nil && a.Snapshot == ""
 				if row.Value.Committed() || stillPending {
 					if a.RuleSum == 0 || a.RuleSum == noRuleSum {
 						a.RuleSum = row.Value.Alert.RuleSum
+					}
+					if restore.IsAhead(row.Value, a) {
+						ahead = append(ahead, records.Ahead{Alert: ids[i], Rev: row.Value.Alert.Rev, Deeds: restore.Deeds(row.Value, true)})
 					}
 					return s.revisedRow(row.Value, a)
 				}
@@ -179,8 +184,8 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		return row, nil
 	}
 	switch _, _, err := s.hq.ruleOf(a); {
-	case isUnknown(err) && a.Resent && len(row.Revisions) == 0:
-		row.Open = false // It has had a record, and gets none in its place until its farm has been asked for the rule.
+	case isUnknown(err) && (a.Resent || s.hq.restoredLately()) && len(row.Revisions) == 0:
+		row.Open = false // It gets no record until its farm has been asked for the rule.
 	case isUnknown(err):
 		// Nobody can say what its snapshot should hold, but the alert must not vanish.
 		s.log.Error("stored an alert without a snapshot", "alert", a.ID(), "error", err)
@@ -216,7 +221,9 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	row := *old
 	row.SetAlert(have)
 	row.EndPending = old.Committed() && a.Rev == old.Alert.Rev && old.Alert.Cleared == 0
-	row.Actions = undone(row.Actions, a)
+	if row.Actions = undone(row.Actions, a); old.Committed() { // A farm that is put back from disk images loses some that it had shown.
+		row.Actions = append(undone(restore.Deeds(old, false), a), row.Actions...)
+	}
 	if row.Open || !row.Committed() || index.SameVerdict(&old.Alert, &have) {
 		return &row, nil
 	}

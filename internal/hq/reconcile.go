@@ -21,13 +21,13 @@ const (
 	doubtsAtOnce  = 2000
 )
 
-// reconcileActive asks for every alert that is active at only one end, or older here than at the farm.
+// reconcileActive asks for every alert that is active at only one end, or has another Rev there.
 func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
 	lacking := maps.Clone(atFarm)
 	var differing []records.AlertID
 	err := s.eachRow(s.hq.lists.active, func(row *index.Row) {
 		id := row.Alert.ID()
-		if rev, active := atFarm[id]; !active || row.Alert.Rev < rev {
+		if rev, active := atFarm[id]; !active || row.Alert.Rev != rev {
 			differing = append(differing, id)
 		}
 		delete(lacking, id)
@@ -37,6 +37,13 @@ func (s *session) reconcileActive(atFarm map[records.AlertID]int) error {
 		s.send(&records.Down{Unknown: differing})
 	}
 	return err
+}
+
+// sendAhead tells the farm of alerts that it has sent in an earlier state than headquarters has. Only it can tell whether that word was just overtaken.
+func (s *session) sendAhead(ahead []records.Ahead) {
+	if ahead != nil {
+		s.send(&records.Down{Ahead: ahead})
+	}
 }
 
 // reconcileEnded asks whether the farm has more to say of its provisional alerts or, once after a restore, of any.

@@ -85,23 +85,27 @@ func TestAPendingAlertThatItsFarmDeclinesGetsASnapshot(t *testing.T) {
 	})
 }
 
+// After a disk image, nothing yet says that the rule is to be had, so the alert first gets an empty record.
 func TestAFarmGivesBackTheRuleThatARestoreHasLost(t *testing.T) {
-	inBubble(t, 1, 1, func(r *rig) {
-		backup := r.backup()
-		lost := r.rule(oilRule)
-		r.restore(backup)
+	goingBack(t, func(r *rig, keep func() func()) {
+		goBack := keep()
+		lost, last := r.rule(oilRule), 1
+		goBack()
 		f, scope := r.farm(1), r.alert(lost, 1, 1, sample.Now())
 		f.connect(r.any(), records.Hello{Release: records.Release})
 		f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, 1, always)})
-		f.awaitVerdict(scope, records.Partial, 1, promptly)
+		if r.any().Config().Floor == 0 {
+			f.awaitVerdict(scope, records.Partial, 1, promptly)
+			last++
+		}
 		f.wait(9 * time.Second)
 		for _, answer := range []records.Answer{{Rule: lost}, {Catalog: r.cat}} {
 			answer.N = f.awaitDown("a question", func(d *records.Down) bool { return d.Ask != nil }).Ask.N
 			f.send(records.Up{Answer: &answer})
 		}
-		f.awaitVerdict(scope, records.Complete, 2, time.Minute)
-		if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 1); r.served(r.picture(r.any(), scope, 2)) == 0 || err == nil {
-			r.Errorf("the second revision has no samples, or the first has changed: %v", err)
+		f.awaitVerdict(scope, records.Complete, last, time.Minute)
+		if _, err := r.any().Picture(r.Context(), scope.Alert.ID(), 1); r.served(r.picture(r.any(), scope, last)) == 0 || (err == nil) != (last == 1) {
+			r.Errorf("the last revision has no samples, or an empty one has changed: %v", err)
 		}
 		if rules := r.any().Config().Rules; len(rules) > 0 {
 			r.Errorf("these are in force: %+v", rules)
@@ -120,6 +124,18 @@ func TestWhatALedgerLeftUnjudgedStaysListedUnderTheNext(t *testing.T) {
 		}
 		if got := r.any().get("admin", api.Prefix+"/rules/1").Body.String(); !strings.Contains(got, `"unjudged"`) {
 			r.Errorf("the rule is %s", got)
+		}
+	})
+}
+
+func TestAnAlertThatARestoreLostIsSaidToBeSavedThoughOnlyInPart(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		hook, scope, f := r.listen(api.HookSnapshotSaved), r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
+		scope.Alert.Resent = true
+		f.raise(scope)
+		f.awaitVerdict(scope, records.Partial, 1, 6*time.Minute)
+		if f.wait(20 * time.Second); len(hook.about(scope)) != 1 {
+			r.Errorf("a webhook heard %+v", hook.about(scope))
 		}
 	})
 }

@@ -81,10 +81,9 @@ func TestEachFarmGivesBackItsOwnPlanOfALostVersion(t *testing.T) {
 			scope.Alert.Seals = snapshottest.Seals(scope, always, scope.Window.To)
 			f.connect(r.any(), records.Hello{Release: records.Release})
 			f.send(records.Up{Alerts: []records.Alert{*scope.Alert}, Pieces: r.pieces(scope, i+1, always)})
-			f.awaitVerdict(scope, records.Partial, 1, promptly)
 			f.giveBack(ran)
-			f.awaitVerdict(scope, records.Complete, 2, time.Minute)
-			if got := r.picture(r.any(), scope, 2).Rule.Plan.Holds(); got != ran.Plan.Holds() {
+			f.awaitVerdict(scope, records.Complete, 1, time.Minute)
+			if got := r.picture(r.any(), scope, 1).Rule.Plan.Holds(); got != ran.Plan.Holds() {
 				r.Errorf("farm %d's record counts values in force: %v", i+1, got)
 			}
 		}

@@ -92,8 +92,10 @@ func TestARestoreGivesNoNumberASecondMeaning(t *testing.T) {
 
 					orphan, sound := r.alert(lost, 1, 1, sample.Now()+round), r.alert(kept, 1, 1, sample.Now()+round)
 					f.send(records.Up{Alerts: []records.Alert{*orphan.Alert, *sound.Alert}, Pieces: r.pieces(sound, 1, always)})
-					f.awaitVerdict(orphan, records.Partial, 1, promptly)
 					f.awaitVerdict(sound, records.Complete, 1, promptly)
+					f.wait(9 * time.Second)
+					f.send(records.Up{Answer: &records.Answer{N: f.awaitDown("the question for its rule", isAsk).Ask.N}})
+					f.awaitVerdict(orphan, records.Partial, 1, promptly)
 				}
 				version := r.any().Config().Version
 				r.powerOff(r.machines...)

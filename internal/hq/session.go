@@ -327,7 +327,7 @@ func (s *session) tell(f func() error) error {
 // send never blocks. A connection that can take no more is ended.
 func (s *session) send(down *records.Down) {
 	class := satlink.Urgent
-	if down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil || down.Doubted != nil {
+	if down.Welcome != nil || down.Holdings != nil || down.Relay != nil || down.Pending != nil || down.Doubted != nil || down.Ahead != nil {
 		class = satlink.Tail
 	}
 	s.sendPacked(records.Pack(down), class)

@@ -16,13 +16,31 @@ import (
 type found struct {
 	*keep.Gathered
 	// stale is where a report-on-change group may have changed in entries that could not be read.
-	stale []keep.Missing
+	stale []staleSpan
 	// unsure says that the values in force at the end may have been changed on edges that are away.
 	unsure bool
 	// isForRules says that no record is made from it.
 	isForRules bool
 	// goneAt, unless zero, is from when values are unknown for good, which no carry says yet.
 	goneAt sample.Time
+}
+
+type staleSpan struct {
+	keep.Missing
+	// overtaken is the time of the first change that has arrived only after the loss, or sample.Forever. Headquarters may have other values from then on.
+	overtaken sample.Time
+}
+
+func (f *found) overtaken(shape series.Shape) sample.Time {
+	first, lost := sample.Forever, f.LostThrough()
+	for i, e := range f.Entries {
+		if e.Flags == log.Changes && e.Span.From < lost && lost < e.Arrived {
+			for _, p := range slices.Concat(series.Samples(f.Entries[i:i+1], shape)...) {
+				first = min(first, p.Time)
+			}
+		}
+	}
+	return first
 }
 
 // restsOn returns from when entries bear on a span. For a report-on-change group, that is the last carry before it.
@@ -52,6 +70,7 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 		f.addNotice(shape, keep.Missing{Span: sample.Span{To: lost}, Reason: records.CopiesLost})
 	}
 	hasValues = hasValues && (!f.Blind() || span.To != sample.Forever)
+	overtaken := f.overtaken(shape)
 	for _, d := range doubts {
 		d.Span = d.Span.Clip(since)
 		if d.Span.Empty() {
@@ -70,7 +89,7 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 				f.addNotice(shape, d)
 			}
 		}
-		f.stale = append(f.stale, d)
+		f.stale = append(f.stale, staleSpan{d, overtaken})
 	}
 }
 
@@ -152,7 +171,7 @@ func carriesIn(entries []log.Entry, kind sample.KindID) (carries []sample.Time, 
 
 // forget makes a hole of one span of a stretch. With keepsReports, that still has the changes that are in reach.
 // They are true whatever else the edges that are away have, so their alerts needn't wait for those.
-func forget(stretch *series.Stretch, stale keep.Missing, keepsReports bool) {
+func forget(stretch *series.Stretch, stale staleSpan, keepsReports bool) {
 	gone := sample.Spans{}.Add(stale.Span.Clip(stretch.Span))
 	if len(gone) == 0 {
 		return
@@ -166,6 +185,11 @@ func forget(stretch *series.Stretch, stale keep.Missing, keepsReports bool) {
 		runs.Add(new(whole.Clip(sample.Span{From: gone[0].To, To: stretch.Span.To})))
 	}
 	holes := []series.Hole{{Span: gone[0], Reason: stale.Reason, Open: stale.Reason == records.EdgesAway}}
+	if at := max(stale.overtaken-1, gone[0].From); at < gone[0].To && stale.Reason == records.CopiesLost && !keepsReports {
+		holes[0].Span.To = at
+		holes = append(holes, series.Hole{Span: sample.Span{From: at, To: gone[0].To}, Reason: stale.Reason, Doubted: true})
+		holes = slices.DeleteFunc(holes, func(hole series.Hole) bool { return hole.Span.Empty() })
+	}
 	for _, hole := range stretch.Holes {
 		for _, hole.Span = range gone.Holes(hole.Span) {
 			holes = append(holes, hole)

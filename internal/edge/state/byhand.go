@@ -47,7 +47,7 @@ func partsByHand(h *records.ByHand) []plan.Part {
 
 // mayHaveForgotten reports whether late samples may have come for a request's time, and reopened no earlier snapshot of it.
 func (a *applier) mayHaveForgotten(h *records.ByHand) bool {
-	isOld := func(part plan.Part) bool { return part.Span.From < a.now-LateLimit }
+	isOld := func(part plan.Part) bool { return part.Span.From < max(a.now-LateLimit, a.Era.Began) }
 	return len(a.Past) >= keptAlerts || slices.ContainsFunc(h.Parts[1:], isOld)
 }
 

@@ -76,12 +76,12 @@ func (a *applier) countCopies(c *Command) {
 		a.Census = census
 		a.Changes.Routing = true
 	}
-	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && a.Census.LostThrough < a.Started {
-		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
-		a.Changes.Routing = true
+	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && max(a.Census.LostThrough, a.Era.Began) < a.Started {
+		a.succeedLedger()
 	}
 	if c.Relay != nil && c.Relay.PutBack.To > a.PutBack.To {
 		a.PutBack = c.Relay.PutBack
+		a.beginEra(min(a.PutBack.To, a.now))
 		a.Census.LostThrough = max(a.Census.LostThrough, min(a.PutBack.To, a.now))
 		a.Changes.Routing = true
 	}

@@ -58,6 +58,7 @@ type State struct {
 	Vouched sample.Time `cbor:",omitempty"`
 	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
 	PutBack sample.Span    `cbor:",omitzero"`
+	Era     Era            `cbor:",omitzero"`
 	Leaving *Leaving       `cbor:",omitempty"`
 	Lanes   map[int][]Lane // By turbine.
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
@@ -162,6 +163,7 @@ type Command struct {
 	Updated  []Updated         `cbor:",omitempty"`
 	Relay    *records.Relay    `cbor:",omitempty"`
 	Actions  []records.Action  `cbor:",omitempty"`
+	Ahead    []records.Ahead   `cbor:",omitempty"`
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
 	Trends   *TrendFindings    `cbor:",omitempty"`
@@ -322,6 +324,9 @@ func (a *applier) hearFromHQ(c *Command) {
 	}
 	for _, u := range c.Updated {
 		a.updated(u)
+	}
+	for _, ahead := range c.Ahead {
+		a.catchUp(ahead)
 	}
 	for _, action := range c.Actions {
 		a.act(action)

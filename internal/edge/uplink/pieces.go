@@ -89,6 +89,8 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	piece, mark, err := s.Farm.Pull(ctx, p.group, p.span, p.edition)
+	told := mark
+	s.Farm.Read(func(farm *state.State) { told.Edition = farm.Era.Edition(mark.Edition) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -121,7 +123,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	short, period := piece.WithoutRate()
 	short, timed := short.WithoutTimed()
 	send := func() error {
-		up := records.Up{N: s.awaited.add(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+		up := records.Up{N: s.awaited.add(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{told}, Period: period, Timed: timed}
 		return s.sendFor(p, up)
 	}
 	if !p.doubted || piece.HasGaps() {
@@ -130,7 +132,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking := meaning
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
-	up := records.Up{N: s.awaited.add(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{mark}, Period: period, Timed: timed}
+	up := records.Up{N: s.awaited.add(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{told}, Period: period, Timed: timed}
 	return s.sendFor(p, up)
 }
 

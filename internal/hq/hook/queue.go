@@ -118,7 +118,7 @@ func QueueSaved(b *archive.Batch, to Audience, rows []*index.Row) {
 	var saved []subject
 	for _, row := range rows {
 		n := len(row.Revisions)
-		first := (n == 1 || row.Revisions[n-2].Pending) && !row.Recovered
+		first := n == 1 || row.Revisions[n-2].Pending
 		if row.Committed() && row.Announced() && (first || row.Latest().State == records.Complete) {
 			saved = append(saved, subject{Row: row, turns: n - 1})
 		}

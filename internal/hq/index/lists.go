@@ -91,7 +91,7 @@ func appendTerms(out []Term, r *Row) []Term {
 	}
 	add(r.Open, Open)
 	add(r.EndPending, EndPending)
-	add(r.Recovered && !r.Open && len(r.Revisions) == 0, Ruleless)
+	add(r.Committed() && !r.Undelivered && !r.Open && len(r.Revisions) == 0, Ruleless)
 	add(a.State == records.Partial, partial)
 	add(a.Cleared == 0, Active)
 	add(a.Ack != nil, acked)

@@ -30,7 +30,7 @@ var words = map[records.Reason]string{
 	records.NotDated:       "The farm has nothing dated here. The source's times went back, and it has not shown whether those samples belong here, or whether it was silent.",
 	records.SourceDropped:  "The gateway's buffer overflowed before an edge machine took the samples.",
 	records.EdgesAway:      "Edge machines that may have the samples were down or out of reach when the farm last looked.",
-	records.CopiesLost:     "The farm has lost every copy of whatever the source sent.",
+	records.CopiesLost:     "The farm has lost every copy of whatever the source sent, or its ledger was begun again and it can't tell.",
 	records.HoldFull:       "The samples left memory while the farm's hold was at its budget.",
 	records.OutboxFull:     "The samples left memory while the farm's outbox was at its budget.",
 	records.DiskFailed:     "An edge machine could not write or read back whatever the source sent at this time, and no other is known to have a copy.",

@@ -84,6 +84,8 @@ type Hello struct {
 	Oldest sample.Time `cbor:",omitempty"`
 	// LastSaved is of the record that the farm last heard of. Release 0.3.0 sends a time under the key "LastSaved".
 	LastSaved *Receipt `cbor:"Receipt,omitempty"`
+	// Log is that of the edge itself. It is given while the farm has no configuration.
+	Log *LogHealth `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
@@ -112,6 +114,7 @@ type Status struct {
 // Health is the state of a farm's machines and backlog.
 type Health struct {
 	Epoch        uint64
+	LostThrough  sample.Time `cbor:",omitempty"` // Up to when samples may have gone with their disks. From release 0.5.0 on.
 	Edges        []EdgeHealth
 	OpenCuts     int
 	BacklogBytes int64        // An estimate of what is left to ship.
@@ -172,6 +175,9 @@ type LogHealth struct {
 	Stops sample.Spans
 }
 
+// StopsInHello is how many Hello.Log has at most. A log keeps as many.
+const StopsInHello = 64
+
 // RuleStatus is what one rule watches on one farm.
 type RuleStatus struct {
 	Rule, Version int
@@ -186,6 +192,13 @@ type RuleStatus struct {
 	Outlasted     sample.Spans     `cbor:",omitempty"` // The parts of that in which other edges judged all that was acknowledged.
 	Predated      *Predated        `cbor:",omitempty"`
 	Ambiguous     []Ambiguous      `cbor:",omitempty"`
+}
+
+// Ahead is headquarters' Rev of an alert, and what had been done to that by then.
+type Ahead struct {
+	Alert AlertID
+	Rev   int
+	Deeds []Action `cbor:",omitempty"`
 }
 
 // Down is one message from headquarters, under the same terms as Up.
@@ -212,6 +225,8 @@ type Down struct {
 	Holdings *Holdings `cbor:"21,keyasint,omitempty"`
 	// Recite asks for a Recital.
 	Recite bool `cbor:"30,keyasint,omitempty"`
+	// Ahead answers alerts that the farm has sent in an earlier state than headquarters has.
+	Ahead []Ahead `cbor:"130,keyasint,omitempty"`
 	// Doubted has the Rev of some alerts at headquarters, and asks for those that have a later one.
 	Doubted map[AlertID]int `cbor:"31,keyasint,omitempty"`
 	// Offsets hands back Up.Offsets, in case the farm's ledger has been begun again.

@@ -115,3 +115,37 @@ func TestAnEdgeThatWaitsForItsAccountsCallsNoTokenWrong(t *testing.T) {
 		})
 	}, func(*run) {})
 }
+
+// wantSwitchAfterNewLedger stops every edge from 50 s to 60 s, and drops its ledger. It wants a steady switch then to be missing for a reason, or not at all.
+func wantSwitchAfterNewLedger(t *testing.T, edges int, how faultKind, want string) {
+	s := small()
+	s.edges, s.turbines, s.taps = edges, 1, []tap{{-minute, 1}}
+	s.gateways = []habit{{protocol: line, components: []string{tapComponent, "nacelle"}}}
+	playUnchecked(t, s, func(r *run) {
+		r.at(50*second, func() {
+			for _, m := range r.groups[1].machines {
+				defer r.stop(m, kill)()
+				if how == oldDisk {
+					m.disk = m.oldDisk.Crash(nil)
+				}
+				must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+			}
+			r.sleepUntil(60 * second)
+		})
+	}, func(r *run) {
+		asked, got := r.ask(1, api.SnapshotRequest{Sensors: switchName, At: api.Time(r.origin + 2*minute)}), ""
+		r.sleepUntil(r.now() + 15*second)
+		for _, m := range r.picture(asked).Missing {
+			got += m.Reason
+		}
+		if got != want {
+			r.Errorf("the switch is missing as %q, want %q", got, want)
+		}
+	})
+}
+
+func TestAnOnlyEdgesNewLedgerBlamesItsDiskOnlyIfThatWentBack(t *testing.T) {
+	for how, want := range map[faultKind]string{kill: "", oldDisk: "copies_lost"} {
+		t.Run(string(how), func(t *testing.T) { wantSwitchAfterNewLedger(t, 1, how, want) })
+	}
+}
