@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -113,6 +114,9 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 		relay.Cuts, listed = append(relay.Cuts, *record.Value), append(listed, index.Cuts.Named(record.Value.ID, uint64(record.Value.Rev))...)
 	}
 	if state.at != 0 && bytes.Equal(listed, state.cuts) && (len(rows) == 0 || now-state.at < relayEvery) {
+		return nil
+	}
+	if state.at != 0 && s.conn.Queued(satlink.Tail, 0) > 0 { // Each says all, so more would only keep configurations off a slow link.
 		return nil
 	}
 	state.at, state.cuts = relay.At, listed

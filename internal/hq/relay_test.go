@@ -29,3 +29,19 @@ func TestARecordWaitsForAnotherFarmsAnswer(t *testing.T) {
 		own.awaitVerdict(scope, records.Complete, 1, promptly)
 	})
 }
+
+func TestRelaysLeaveASlowLinkRoomForRules(t *testing.T) {
+	inBubble(t, 1, 2, func(r *rig) {
+		rule := r.rule("read wind speed | critical if above 50 | snapshot only power from all farms")
+		asker, slow := r.connected(1), r.connected(2)
+		slow.takeConfig()
+		slow.pipe.tailTakes.Store(int64(3 * time.Second))
+		asker.raise(r.alert(rule, 1, 1, sample.Now()))
+		time.Sleep(time.Minute)
+		slow.forget()
+		r.rule(oilRule)
+		if config := slow.takeConfig(); len(config.Rules) != 2 {
+			t.Errorf("it got %d rules", len(config.Rules))
+		}
+	})
+}

@@ -274,15 +274,23 @@ type pipe struct {
 	up     chan []byte
 	closed chan struct{}
 	once   sync.Once
+	// Each message of the class Tail takes tailTakes, and those so far keep the link busy until busyUntil.
+	tailTakes, busyUntil atomic.Int64
 }
 
-func (p *pipe) Send(msg []byte, _ satlink.Class, _ int64) error {
+func (p *pipe) Send(msg []byte, class satlink.Class, _ int64) error {
 	if p.isClosed() {
 		return satlink.ErrClosed
 	}
 	var down records.Down
 	if err := records.Unmarshal(msg, &down); err != nil {
 		return err
+	}
+	if takes := p.tailTakes.Load(); takes > 0 && class == satlink.Tail {
+		now := int64(sample.Now())
+		p.busyUntil.Store(max(now, p.busyUntil.Load()) + takes)
+		time.AfterFunc(time.Duration(p.busyUntil.Load()-now), func() { p.farm.hear(&down) })
+		return nil
 	}
 	p.farm.hear(&down)
 	return nil
@@ -299,8 +307,11 @@ func (p *pipe) Receive(ctx context.Context) ([]byte, error) {
 	}
 }
 
+func (p *pipe) Queued(satlink.Class, int64) int {
+	return int(max(0, p.busyUntil.Load()-int64(sample.Now())))
+}
+
 func (p *pipe) Promote([]byte, satlink.Class, int64) {}
-func (p *pipe) Queued(satlink.Class, int64) int      { return 0 }
 func (p *pipe) Rate() float64                        { return 4e6 }
 func (p *pipe) Paths() []satlink.PathState           { return nil }
 func (p *pipe) Expect(float64)                       {}
