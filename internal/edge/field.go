@@ -33,12 +33,13 @@ func (e *Edge) startField(ctx context.Context) error {
 	e.work.Go(func() { e.readers.Run(ctx) })
 	for _, server := range []struct {
 		setting, addr string
+		listen        func(network, addr string) (net.Listener, error)
 		serve         func(context.Context, net.Listener, *tls.Config, *field.Inputs)
-	}{{"influx", set.Influx, influx.Serve}, {"mqtt", set.MQTT, mqtt.Serve}} {
+	}{{"influx", set.Influx, net.Listen, influx.Serve}, {"mqtt", set.MQTT, mqtt.Listen, mqtt.Serve}} {
 		if server.addr == "" {
 			continue
 		}
-		l, err := net.Listen("tcp", server.addr)
+		l, err := server.listen("tcp", server.addr)
 		if err != nil {
 			return fmt.Errorf("%s: %w", server.setting, err)
 		}
