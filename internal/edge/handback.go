@@ -38,8 +38,12 @@ func (e *Edge) nextShare(s *state.State, took sample.Time) *state.Share {
 	if len(astray) == 0 || member.Boot != e.boot || s.View.At <= now && now < settled {
 		return nil
 	}
+	ready := s.UpToDate(astray, now-takePatience)
+	if len(ready) > 0 {
+		astray = ready
+	}
 	share, isEnding := s.Quietest(astray, now)
-	if now < max(took, min(settled, now))+takePatience && (isEnding || !s.HasJudged(e.name, took)) {
+	if now < max(took, min(settled, now))+takePatience && (isEnding || len(ready) == 0 || !s.HasJudged(e.name, took)) {
 		return nil
 	}
 	return &share

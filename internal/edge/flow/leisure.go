@@ -34,6 +34,8 @@ type leisure struct {
 	// peeked is the late spans whose samples lie inside its limits.
 	peeked              sample.Spans
 	toCatchUp, toReview *chore // Nil unless it is put off.
+	// askAgain ends the waits of a catch-up's step that has no head start. It is nil at other times.
+	askAgain context.CancelFunc
 }
 
 // chore is a catch-up or a review that is put off.
@@ -66,17 +68,28 @@ func (t *task) seemsQuiet() bool {
 	if t.calm == nil || front == nil || !t.isReading || len(front.open)+len(front.changed) > 0 || sample.Now() < t.suspectUntil {
 		return false
 	}
-	from := max(front.since, front.done)
-	for i := range t.channels {
-		if t.uses[i].tests && !t.calm.Holds(t.channels[i].pushedValues(from)) {
-			t.suspectUntil = sample.Now() + suspectFor
-			return false
-		}
+	if t.suspectsPushes() {
+		return false
 	}
+	from := max(front.since, front.done)
 	if len(t.dirty) > 0 {
 		from = min(from, t.dirty[0].From)
 	}
 	return t.alertedAt < from
+}
+
+// suspectsPushes makes a task suspect if its channels have brought, beyond its front, samples outside its limits. The caller holds t.mu.
+func (t *task) suspectsPushes() bool {
+	if t.calm == nil || t.front == nil || !t.isReading {
+		return false
+	}
+	for i := range t.channels {
+		if t.uses[i].tests && !t.calm.Holds(t.channels[i].pushedValues(max(t.front.since, t.front.done))) {
+			t.suspectUntil = sample.Now() + suspectFor
+			return true
+		}
+	}
+	return false
 }
 
 // pushedValues returns the range of what the channel has brought since some time.
@@ -96,8 +109,11 @@ func (r *reader) tapedFrom() sample.Time {
 	return r.channel.tape.span.From
 }
 
-// nudge wakes those of a task's chores that have something to do. The caller holds t.mu.
+// nudge wakes those of a task's chores that have something to do, and a catch-up that has become urgent. The caller holds t.mu.
 func (t *task) nudge() {
+	if t.askAgain != nil && t.suspectsPushes() {
+		t.askAgain()
+	}
 	for _, c := range [...]*chore{t.toCatchUp, t.toReview} {
 		if c != nil && c.wake != nil && (!t.seemsQuiet() || !c.unseen().Empty() || c.isDue() != c.wasDue) {
 			c.wake()

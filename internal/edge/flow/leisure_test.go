@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,5 +82,24 @@ func TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing(t *testing.T) {
 		f.wantAlertWithin(4*time.Second, 52)
 		f.runner.SetUnread(nil)
 		f.list(1, 50, 60)
+	})
+}
+
+// The task has had an alert lately, so it doesn't peek, and its catch-up queues behind the others' shorter ones.
+func TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		texts := slices.Repeat([]string{"read nacelle temp | alert if silent for 5s"}, 2*quietRules)
+		f.setRules(append(texts, hot+" | clear after 40s")...)
+		f.heatUp(2, 20, 21)
+		f.heatUp(2, 103, 104)
+		f.runUntil(55)
+		f.stop()
+		f.runUntil(102)
+		f.inject(faults{lag: 200 * time.Millisecond})
+		f.start()
+		f.runUntil(104)
+		if alerts := f.alerts(); len(alerts) != 2 {
+			f.t.Errorf("there are %d alerts, want 2", len(alerts))
+		}
 	})
 }

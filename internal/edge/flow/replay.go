@@ -108,6 +108,7 @@ func (t *task) behind() bool {
 func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	t.mu.Lock()
 	front := t.front
+	t.askAgain = nil
 	t.fetching = !t.stopped && front != nil && r.ctx.Err() == nil && !r.stalls.has(t) && t.behind()
 	if !t.fetching {
 		t.mu.Unlock()
@@ -117,8 +118,13 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	for i := range spans {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
 	}
+	t.suspectsPushes()
 	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))-t.headStart()
-	ctx := turns.Hurried(t.ctx, t.headStart() > 0)
+	ctx, cancel := context.WithCancel(turns.Hurried(t.ctx, t.headStart() > 0))
+	defer cancel()
+	if t.headStart() == 0 {
+		t.askAgain = cancel
+	}
 	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
 	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
 	if step.isFirst = false; isShared {
@@ -127,8 +133,8 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	t.mu.Unlock()
 
 	isLarge := t.samplesIn(spans) > largeStep
-	if isLarge && !r.largeSteps.Take(t.ctx, rank) {
-		return true // The task has stopped, as the next step finds.
+	if isLarge && !r.largeSteps.Take(ctx, rank) {
+		return true // The task has stopped or become urgent, as the next step finds.
 	}
 	fetched := r.fetch(ctx, get, r.fetches, rank, spans)
 	step.after(fetched)

@@ -7,8 +7,12 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// fewExceptions is how many of a turbine's tasks are listed one by one in any case.
-const fewExceptions = 8
+const (
+	// fewExceptions is how many of a turbine's tasks are listed one by one in any case.
+	fewExceptions = 8
+	// sharedLag is how far a few tasks may hold back the waiver of their turbine's others. A new owner reads all that before it judges live samples.
+	sharedLag = 10 * sample.Second
+)
 
 // condense has a progress's usual waiver stand for all the tasks that keep up. Where many of a turbine's don't,
 // as when its gateway is late, one stands for those. It lists the others.
@@ -31,7 +35,7 @@ func condense(p *state.Progress, waivers map[state.Slot]state.Waiver, placed *pl
 	p.Turbines, p.Except = map[int]state.Waiver{}, map[state.Slot]state.Waiver{}
 	for turbine, list := range unusual {
 		if len(list) <= len(placed.reading[turbine])/2 { // Some that are stuck must not hold the rest back.
-			list = slices.DeleteFunc(list, func(w state.Waiver) bool { return w.Through <= usual.Through-farBehind })
+			list = slices.DeleteFunc(list, func(w state.Waiver) bool { return w.Through <= usual.Through-sharedLag })
 		}
 		if turbine != 0 && len(list) > fewExceptions {
 			p.Turbines[turbine] = sharedBy(list, *usual)
@@ -60,7 +64,7 @@ func sharedBy(list []state.Waiver, shared state.Waiver) state.Waiver {
 	}
 	slices.Sort(times)
 	for _, w := range list {
-		if w.Through > times[len(times)/2]-farBehind {
+		if w.Through > times[len(times)/2]-sharedLag {
 			shared.Through, shared.Doubts = min(shared.Through, w.Through), shared.Doubts.Union(w.Doubts)
 		}
 	}

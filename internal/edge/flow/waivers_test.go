@@ -40,3 +40,16 @@ func TestTasksThatEndedLongAgoShareALaggingTurbinesWaiver(t *testing.T) {
 		t.Errorf("%d turbines and %d tasks have waivers of their own", len(p.Turbines), len(p.Except))
 	}
 }
+
+func TestSomeSlowTasksDoNotHoldBackTheRestOfTheirTurbine(t *testing.T) {
+	now, waivers := 2*sample.Hour, map[state.Slot]state.Waiver{}
+	placed := &placement{tasks: map[state.Slot]*task{}, reading: map[int][]*task{1: make([]*task, 60)}}
+	for line := range 12 {
+		slot := state.Slot{Line: line, Turbine: 1}
+		placed.tasks[slot], waivers[slot] = &task{until: sample.Forever}, state.Waiver{Through: now - 50*second}
+	}
+	p := &state.Progress{Usual: &state.Waiver{Through: now}}
+	if condense(p, waivers, placed, now); len(p.Turbines) != 0 || len(p.Except) != 12 {
+		t.Errorf("the turbine has %+v, and %d have their own", p.Turbines, len(p.Except))
+	}
+}

@@ -65,6 +65,21 @@ func (s *State) Quietest(shares []Share, now sample.Time) (_ Share, isEnding boo
 	return share, need[share.Turbine] == ending
 }
 
+// UpToDate returns those of some shares whose turbines' tasks have all got past some time, and have nothing to judge again.
+// To move any other throws away work on the past, and its new owner must do that before it alerts.
+func (s *State) UpToDate(shares []Share, t sample.Time) []Share {
+	hasWork := map[int]bool{}
+	for slot, waiver := range s.Waivers {
+		hasWork[slot.Turbine] = hasWork[slot.Turbine] || waiver.Through < min(t, s.Tasks[slot].Span.To) || len(waiver.Doubts) > 0
+	}
+	for _, turbines := range s.Unusual {
+		for turbine, waiver := range turbines {
+			hasWork[turbine] = hasWork[turbine] || waiver.Through < t || len(waiver.Doubts) > 0
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(shares), func(share Share) bool { return hasWork[share.Turbine] })
+}
+
 // HasJudged reports whether all of an edge's running tasks have got past some time.
 func (s *State) HasJudged(edge string, t sample.Time) bool {
 	for slot, waiver := range s.Waivers {

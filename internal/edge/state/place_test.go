@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
@@ -106,5 +107,20 @@ func TestALaneWhoseWindowIsOpenIsTakenBackLast(t *testing.T) {
 	}
 	if _, isEnding := l.Quietest([]state.Share{first}, t0+32*second); !isEnding {
 		t.Error("it would move as its window ends")
+	}
+}
+
+func TestALaneWhoseTasksHaveWorkOnThePastIsNotUpToDate(t *testing.T) {
+	l := newLedger(t, hot, "a", "b", "c")
+	l.setMember(second, "a", down)
+	l.setMember(2*second, "a", edgetest.Live("a"))
+	astray := l.Astray("a")
+	for _, waiver := range []state.Waiver{{Through: t0}, {Through: t0 + 60*second, Doubts: sample.Spans{{From: t0, To: t0 + second}}}} {
+		l.Waivers, l.Unusual = map[state.Slot]state.Waiver{slot(astray[0].Turbine): waiver}, nil
+		own := l.UpToDate(astray, t0+50*second)
+		l.Waivers, l.Unusual = nil, map[string]map[int]state.Waiver{"b": {astray[0].Turbine: waiver}}
+		if shared := l.UpToDate(astray, t0+50*second); !slices.Equal(own, astray[1:]) || !slices.Equal(shared, astray[1:]) {
+			t.Errorf("with %+v, %v and %v are up to date, want %v", waiver, own, shared, astray[1:])
+		}
 	}
 }
