@@ -173,13 +173,13 @@ func (r *Runner) putsOffReview(t *task) bool {
 		defer r.awaitLeisure(t, c, int64(began+t.warmUp), func(span sample.Span) {
 			t.peeked, t.reviewAt = t.peeked.Add(span), sample.Now()+longestRest/2
 		})()
-		var review func()
-		r.withTask(t, func(farm *state.State, _ *state.Task) { review = r.beginReview(t, farm) })
+		var build func() *review
+		r.withTask(t, func(farm *state.State, _ *state.Task) { build = r.beginReview(t, farm) })
 		t.mu.Lock()
 		t.toReview = nil
 		t.mu.Unlock()
-		if review != nil {
-			review()
+		if build != nil {
+			r.review(t, build)
 		}
 	})
 	return true

@@ -33,6 +33,8 @@ type review struct {
 	believedThrough sample.Time
 	// givenThrough is how far the front had come when the review last took its alerts as given.
 	givenThrough sample.Time
+	// agreesFrom is the earliest time at which it can agree with what was believed.
+	agreesFrom sample.Time
 	// agrees says that it stopped short of the front, whose later findings it would only repeat.
 	agrees bool
 	took   sample.Time // With its waits for a turn, and without those for a source stage.
@@ -119,13 +121,13 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if t.nudge(); t.toReview != nil || sample.Now() < t.reviewAt || r.putsOffReview(t) {
 		return
 	}
-	if review := r.beginReview(t, farm); review != nil {
-		r.goOnThePast(review)
+	if build := r.beginReview(t, farm); build != nil {
+		r.goOnThePast(func() { r.review(t, build) })
 	}
 }
 
-// beginReview returns the work of one, or nil if it is too soon for that. The caller holds t.mu.
-func (r *Runner) beginReview(t *task, farm *state.State) func() {
+// beginReview returns a function that builds one, or nil if it is too soon for that. The caller holds t.mu.
+func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	if len(t.dirty) == 0 {
 		return nil
 	}
@@ -158,17 +160,62 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() {
 		}
 	}
 	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
-	return func() {
+	v.agreesFrom = max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))
+	return func() *review {
 		v.run = newRun(&t.spec, since, t.warmUp, v.believed, clears)
 		v.recall(known)
-		if !r.runReview(t, v, max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))) {
+		return v
+	}
+}
+
+// review does the work of one that has begun.
+func (r *Runner) review(t *task, build func() *review) {
+	v, turn := build(), &reviewTurn{of: r}
+	defer turn.leave()
+	t.mu.Lock()
+	rank := v.rank(min(t.judgedThrough(), v.agreesFrom)) - t.headStart()
+	t.mu.Unlock()
+	asked := sample.Now()
+	if !turn.take(t, rank) {
+		return
+	}
+	if anew, isOutdated := r.beginAnew(t); isOutdated {
+		if anew == nil {
 			return
 		}
-		t.mu.Lock()
-		t.reviewed = v
-		t.mu.Unlock()
-		r.stirred.add(t)
+		v = anew()
 	}
+	if r.farm.Steady() < asked {
+		v.took = sample.Now() - asked
+	}
+	if !r.runReview(t, v, turn) {
+		return
+	}
+	t.mu.Lock()
+	t.reviewed = v
+	t.mu.Unlock()
+	r.stirred.add(t)
+}
+
+// beginAnew has a review that has read nothing take in the spans that were listed while it waited, if that at most doubles its work.
+// Otherwise the longer the queue, the more of its reviews would be made twice.
+func (r *Runner) beginAnew(t *task) (build func() *review, isOutdated bool) {
+	fits := func() bool {
+		all := t.dirty.Add(t.reviewing)
+		return t.dirty.Meets(t.reviewing) && all[0].Hull(all[len(all)-1]).Len() <= 2*t.reviewing.Len()+t.warmUp
+	}
+	t.mu.Lock()
+	mayFit := fits()
+	if t.mu.Unlock(); !mayFit {
+		return nil, false
+	}
+	r.withTask(t, func(farm *state.State, _ *state.Task) {
+		if isOutdated = fits(); isOutdated {
+			t.dirty, t.reviewing = t.dirty.Add(t.reviewing), sample.Span{}
+			build = r.beginReview(t, farm)
+		}
+	})
+	return build, isOutdated
 }
 
 // lastWithout returns the time of the last alert that was judged without some of a span, or zero.
@@ -189,18 +236,16 @@ func (t *task) openAlerts() [][]*finding {
 	return slices.Collect(maps.Values(t.front.open))
 }
 
-// runReview works forward until it agrees with what was believed, which it can from some time on,
-// or has reached the front. It reports false if the task has stopped, or the review has failed.
-func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
+// runReview works forward until it agrees with what was believed, or has reached the front.
+// It reports false if the task has stopped, or the review has failed.
+func (r *Runner) runReview(t *task, v *review, turn *reviewTurn) bool {
 	step := strideOf(t.rate)
 	spans := make([]sample.Span, len(t.inputs))
-	turn := reviewTurn{of: r}
-	defer turn.leave()
 	for reached := false; ; {
 		t.mu.Lock()
 		target, stopped, headStart := t.judgedThrough(), t.stopped, t.headStart()
 		t.mu.Unlock()
-		v.agrees = v.done >= agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear() && !v.awaitsRepeat()
+		v.agrees = v.done >= v.agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear() && !v.awaitsRepeat()
 		switch {
 		case stopped || r.ctx.Err() != nil:
 			return false
@@ -208,15 +253,15 @@ func (r *Runner) runReview(t *task, v *review, agreesFrom sample.Time) bool {
 			return true
 		}
 		goal := target
-		if v.done < agreesFrom {
-			goal = min(goal, agreesFrom)
+		if v.done < v.agreesFrom {
+			goal = min(goal, v.agreesFrom)
 		}
 		to := min(goal, v.done+step.next)
 		for i := range spans {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
 		before := v.done
-		r.reviewStep(turns.Hurried(t.ctx, headStart > 0), t, v, spans, v.rank(goal)-headStart, &step, &turn)
+		r.reviewStep(turns.Hurried(t.ctx, headStart > 0), t, v, spans, v.rank(goal)-headStart, &step, turn)
 		if v.guard.Failure != nil {
 			t.mu.Lock()
 			t.failure = v.guard.Failure

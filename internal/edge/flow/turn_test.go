@@ -49,3 +49,29 @@ func TestARunnerSaysWhileItsReviewsAreHeldUp(t *testing.T) {
 		}
 	})
 }
+
+func TestASpanThatIsListedAgainWhileItsReviewWaitsIsJudgedOnce(t *testing.T) {
+	fetchesFor := func(listings sample.Time) (fetches int64) {
+		story(t, hot, func(f *farm) {
+			f.setRules(slices.Repeat([]string{hot}, 14)...)
+			f.cutOff(1, 5, 20)
+			f.heatUp(1, 10, 15)
+			f.runUntil(90)
+			f.runner.placed.Load().rereads.end()
+			f.inject(faults{lag: 2 * time.Second})
+			f.fetches.Store(0)
+			f.replay(1, 5, 20)
+			for s := range listings {
+				f.runUntil(91 + s)
+				f.list(1, 5, 20)
+			}
+			f.runUntil(200)
+			f.want(slices.Repeat([]life{{provisional, confirmed}}, 14)...)
+			fetches = f.fetches.Load()
+		})
+		return fetches
+	}
+	if once, again := fetchesFor(0), fetchesFor(1); again > once*5/4 {
+		t.Errorf("%d fetches became %d", once, again)
+	}
+}
