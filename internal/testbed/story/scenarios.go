@@ -34,6 +34,7 @@ var stories = map[string]func(*teller){
 	"backlog":             confined(backlog),
 	"site-failure":        confined(onCores(siteFailure)),
 	"dips":                confined(onCores(dips)),
+	"returns":             loaded(onCores(returns)),
 	"three-edges":         confined(onCores(threeEdges)),
 	"dense":               confined(onCores(dense)),
 	"last-two":            confined(onCores(lastTwo)),

@@ -54,6 +54,18 @@ func dips(t *teller) {
 	}
 }
 
+// returns has a grid fault soon after each return of an edge, while that takes back its lanes.
+func returns(t *teller) {
+	const slot, away = 25 * second, 9 * second
+	dice, types := t.dice(drawFaults), []FaultType{Kill, Pause, CutOff, Wipe}
+	for i, drawn := range dice.Perm(len(types))[:size(t, len(types), 1)] {
+		at := second + sample.Time(i)*slot
+		t.Faults = append(t.Faults, Fault{Type: types[drawn], Farm: 1, Machine: Plain, At: at, For: away})
+		t.storm(Storm, 1, at+away+between(dice, second, 7*second))
+	}
+	t.reference()
+}
+
 func threeEdges(t *teller) {
 	single(t)
 	t.loseOneOfThree()
