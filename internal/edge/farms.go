@@ -79,7 +79,7 @@ func (f uplinkFarm) Brief(ctx context.Context, fellow string, b uplink.Briefing)
 
 func (f uplinkFarm) SetEager(eager bool) { f.ledger.SetEager(eager) }
 
-func (f uplinkFarm) HandOver(fellow string) { f.ledger.HandOver(fellow) }
+func (f uplinkFarm) HandOver(fellow string, evenIfSlow bool) { f.ledger.HandOver(fellow, evenIfSlow) }
 
 func (f uplinkFarm) Leader() string { return f.ledger.Leader() }
 

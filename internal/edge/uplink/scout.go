@@ -28,8 +28,9 @@ var errNoAddress = errors.New("it has no address for headquarters")
 
 // watchRoute hands over the lead whenever that would give the farm its link, until ctx ends.
 func (u *Uplink) watchRoute(ctx context.Context) {
-	for tries := 0; chans.Sleep(ctx, chans.UntilNext(leaderEvery)); {
+	for tries, triesBefore := 0, 0; chans.Sleep(ctx, chans.UntilNext(leaderEvery)); {
 		if !u.staysCutOff(ctx, scoutAfter) {
+			triesBefore = tries
 			continue
 		}
 		fellows := u.Farm.Fellows()
@@ -40,7 +41,7 @@ func (u *Uplink) watchRoute(ctx context.Context) {
 		tries++
 		if u.Farm.Scout(ctx, fellow, round) == nil && u.staysCutOff(ctx, lastChance) {
 			u.Log.Warn("handing over the lead, as this machine can't reach headquarters and another can", "to", fellow)
-			u.Farm.HandOver(fellow)
+			u.Farm.HandOver(fellow, tries-triesBefore > len(fellows))
 		}
 	}
 }

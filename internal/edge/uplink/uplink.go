@@ -41,7 +41,7 @@ type Farm interface {
 	// SetEager says whether elections should favour this edge.
 	SetEager(bool)
 	// HandOver offers a fellow the lead.
-	HandOver(fellow string)
+	HandOver(fellow string, evenIfSlow bool)
 	// Read calls f with the ledger's state, which f must not keep.
 	Read(f func(*state.State))
 	// HasPending reports whether the farm shows an alert of which the ledger has not committed the start or the end.

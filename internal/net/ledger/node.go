@@ -51,6 +51,7 @@ type life struct {
 	roster roster
 
 	candidacy candidacy
+	handover  handover
 
 	assigned      uint64 // To the Machine. The roster has got that far.
 	applied       uint64 // By the Machine.
@@ -260,6 +261,7 @@ func (g *Group) tick() {
 	// count, or slow disks would start one election after another.
 	if g.active() && (g.leads() || age(g.disk.since) < tick && g.disk.err == nil && !g.awaitsSlowVote()) {
 		g.node.Tick()
+		g.renewOffer()
 	}
 	if g.leads() && behind >= stuckAfter && time.Since(g.yieldedAt) > stuckAfter {
 		g.yield()

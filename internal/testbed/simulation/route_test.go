@@ -50,6 +50,23 @@ func TestOnlyTheLeaderHasNoRoute(t *testing.T) {
 	}
 }
 
+func TestTheOnlyEdgeWithARouteHasASlowDisk(t *testing.T) {
+	s := small(rawLimit)
+	s.edges = 2
+	s.trip(rawLimit, 1, 1, 5*second)
+	for machine := 1; machine <= s.edges; machine++ {
+		s.add(fault{kind: slowDisk, at: milli, length: 2 * minute, farm: 1, machine: machine, value: 0.5})
+	}
+	play(t, s, func(r *run) {
+		r.at(second, func() { r.loseRoute(r.groups[1].leader.Load()) })
+		r.at(minute, func() {
+			if alerts := r.list(r.groups[0]); len(alerts) != 1 || alerts[0].State != api.Complete {
+				r.Errorf("headquarters has %+v", alerts)
+			}
+		})
+	}, completeAlerts(1))
+}
+
 func TestAnOutageOfTheLinkMovesNoLead(t *testing.T) {
 	s := small(rawLimit)
 	s.turbines = 1
