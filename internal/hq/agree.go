@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -34,6 +35,8 @@ func (s *session) agree(hello *records.Hello, before index.Farm) error {
 		if err := s.compare(before); err != nil {
 			return err
 		}
+	} else if hello.Config != 0 && hello.Unsealed {
+		s.sendPacked(v.issue.to(s.farm, hello.Release).message(), satlink.Tail)
 	}
 	return s.tell(func() error {
 		t := &s.steward

@@ -59,11 +59,18 @@ func (s *session) handBackEarlier(alerts []records.Alert) error {
 		}
 		known.Shelved, known.Earlier = false, false
 		down.Pending = append(down.Pending, known)
+		if rule, cat, err := s.hq.ruleOf(&known); err == nil && known.ByHand == nil && !isInForce(s.hq.Config(), rule) {
+			down.Former.Add(rule, cat)
+		}
 	}
 	if down.Pending != nil {
 		s.send(&down)
 	}
 	return nil
+}
+
+func isInForce(config *records.Config, rule *records.Rule) bool {
+	return config != nil && cmp.Or(findRule(config, rule.ID), &records.Rule{}).Version == rule.Version
 }
 
 // adoptDeclined ends the alerts that their farm will never commit, gives a pending one a snapshot of its own, and asks the farm for its samples.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -438,6 +439,36 @@ func TestAGatewaysTokenThatCameBackUnderAnotherNameStays(t *testing.T) {
 		})
 		if first, second := accountsIn(r.gets(1, ran)), accountsIn(r.gets(2, ran)); !strings.HasPrefix(first, "gw gw-") || second != first {
 			r.Errorf("the accounts are %q after one farm, and %q after the other", first, second)
+		}
+	})
+}
+
+func TestAnUpgradedFarmGetsTheSealThatItHadDropped(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.rule(oilRule)
+		f, ran, ledger := r.farm(1), copyOf(r.any().Config()), state.New(1)
+		f.connect(r.any(), records.Hello{Config: ran.Version, Digest: ran.Recite().Config.Digest, Unsealed: true})
+		for i, config := range []*records.Config{ran, f.awaitDown("the configuration", isConfig).Config} {
+			ledger.Apply(uint64(i+1), &state.Command{Now: sample.Now(), Config: config, Logic: state.Logic5})
+		}
+		if got := ledger.InForce(); got.Version != ran.Version || got.Seal.At == 0 {
+			r.Errorf("it has version %d, with the seal %v", got.Version, got.Seal)
+		}
+	})
+}
+
+func TestADiskImageThatLacksOnlyAHoldTurnsRetentionOff(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.editPolicy(func(p *model.Policy) { p.RetentionDays = 2 })
+		scope := r.alert(r.rule(oilRule), 1, 1, sample.Now())
+		r.connected(1).raise(scope)
+		image := r.any().disk.Crash(nil)
+		time.Sleep(time.Minute)
+		r.check(r.any().Review(r.Context(), []records.AlertID{scope.Alert.ID()}, func(model.Review) (model.Review, error) { return model.Review{Hold: true}, nil }))
+		ran := r.gets(1, nil)
+		r.startOn(image)
+		if r.farm(1).running(ran); r.any().Policy().RetentionDays != 0 {
+			r.Error("retention goes on without the hold")
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -15,13 +16,32 @@ func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(mode
 	if err := h.needUpgrade(ctx, "a verdict, note or hold"); err != nil {
 		return err
 	}
-	return updateAll(ctx, h, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
+	var addsHold bool
+	noting := func(old model.Review) (model.Review, error) {
+		review, err := change(old)
+		addsHold = addsHold || review.Hold && !old.Hold
+		return review, err
+	}
+	err := updateAll(ctx, h, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
 		for _, id := range some {
-			if err := h.reviewRow(b, id, change); err != nil {
+			if err := h.reviewRow(b, id, noting); err != nil {
 				return err
 			}
 		}
 		return nil
+	})
+	if err != nil || !addsHold || h.Policy().RetentionDays == 0 || len(h.archive.Members()) > 1 {
+		return err
+	}
+	return h.leaveTrace(ctx)
+}
+
+// leaveTrace gives the farms a new seal, by which a lone machine learns that an earlier disk image lacks something.
+func (h *HQ) leaveTrace(ctx context.Context) error {
+	return h.changeLineage(ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) error {
+		sealed, err := restore.Seal(h.archive, b, config.Access)
+		index.PutEdit(b, config, model.Edit{Access: sealed}, config.Version+1)
+		return err
 	})
 }
 

@@ -10,7 +10,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/windsnap/windsnap/internal/base/datadir"
+	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -100,6 +102,9 @@ func loss(data string) (string, error) {
 func (w *Wipe) Do() error {
 	for _, path := range w.paths {
 		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+		if err := durable.SyncDir(vfs.Default, filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

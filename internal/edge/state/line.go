@@ -123,6 +123,10 @@ func (s *State) Running() []*Line {
 }
 
 func (a *applier) configure(c *records.Config) {
+	if a.Config != nil && c.Version == a.Config.Version && a.Config.Seal.At == 0 {
+		a.Config = new(*a.Config)
+		a.Config.Seal = c.Seal
+	}
 	if a.Config != nil && c.Version <= a.Config.Version || c.Catalog == nil {
 		return
 	}

@@ -27,7 +27,7 @@ func NoticeOf(a *records.Alert) Notice {
 }
 
 // notice commits what has been shown, unless it is known, and has the alert's task judge that time again.
-func (a *applier) notice(n *Notice) {
+func (a *applier) notice(n *Notice, former records.Former) {
 	if a.Config == nil || a.Has(n) {
 		return
 	}
@@ -60,7 +60,7 @@ func (a *applier) notice(n *Notice) {
 		}
 		return
 	}
-	a.takeStray(n)
+	a.takeStray(n, former)
 }
 
 // dropTrial frees the id of a trial's hidden alert for one that has been shown. The trial finds its own again, as a twin.
@@ -81,9 +81,14 @@ func (a *applier) dropTrial(alert *Alert) {
 }
 
 // takeStray commits, as withdrawn, an alert whose edge was cut off and went on with a rule that had been changed.
-func (a *applier) takeStray(n *Notice) {
+func (a *applier) takeStray(n *Notice, former records.Former) {
 	f := n.Finding
 	rule, cat := a.Rule(n.Alert.Rule, n.Alert.Version)
+	if rule == nil && f.Time < a.Started {
+		if rule, cat = former.Rule(n.Alert.Rule, n.Alert.Version); rule != nil && cat.Version < a.Catalog().Version && a.Catalogs[cat.Version] == nil {
+			a.Catalogs[cat.Version] = cat
+		}
+	}
 	if rule == nil || !rule.Plan.Fits(cat) || a.Catalogs[rule.Catalog] == nil {
 		a.Forgotten[n.Alert.ID()] = a.Index
 		return

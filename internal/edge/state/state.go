@@ -173,6 +173,8 @@ type Command struct {
 	Ambiguous *Ambiguous `cbor:",omitempty"`
 	// HandedBack says that the notices come from headquarters, since no edge in reach has committed them.
 	HandedBack bool `cbor:",omitempty"`
+	// Former comes with those that are from before this ledger.
+	Former records.Former `cbor:",omitzero"`
 	// Release moves a share to its first choice.
 	Release *Share `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
@@ -261,7 +263,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 		if c.HandedBack {
 			a.noteApart(&c.Notices[i])
 		}
-		a.notice(&c.Notices[i])
+		a.notice(&c.Notices[i], c.Former)
 	}
 	a.outdateUnfinished()
 	a.hearFromHQ(c)

@@ -93,6 +93,7 @@ func (s *session) take(down *records.Down) {
 	}
 	learnt.Verdicts = append(learnt.Verdicts, down.Verdicts...)
 	learnt.Actions = append(learnt.Actions, down.Actions...)
+	learnt.Former = records.Former{Rules: append(learnt.Former.Rules, down.Former.Rules...), Catalogs: append(learnt.Former.Catalogs, down.Former.Catalogs...)}
 	learnt.Ahead = append(learnt.Ahead, down.Ahead...)
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
 	learnt.ByHand = append(learnt.ByHand, down.ByHand...)

@@ -111,8 +111,9 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 }
 
 func (s *session) hello() error {
-	runs := s.recital().Config
-	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Active: map[records.AlertID]int{}}
+	said := s.recital()
+	runs := said.Config
+	hello := records.Hello{Release: records.Release, Config: runs.Version, Digest: runs.Digest, Unsealed: said.Seal.At == 0, Active: map[records.AlertID]int{}}
 	s.Farm.Read(func(state *state.State) {
 		hello.Wanted = wanted(state.CutList(), sample.Now()-greetsBack)
 		var lastSaved sample.Time

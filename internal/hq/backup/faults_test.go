@@ -146,6 +146,7 @@ func TestTheBucketBelongsToTheSiteThatTheFarmsGoTo(t *testing.T) {
 		"an upgraded site":               {site{Incarnation: 1, hasBackedUp: true}, []site{{}}, true},
 		"an empty site, after 0.4.0":     {old, []site{{}}, false},
 		"a restored site":                {restored, []site{{}, old}, true},
+		"after a site with a fast clock": {restored, []site{heardAt(old, sample.Now()+24*sample.Hour)}, true},
 		"the old site":                   {heardAt(old, 11), []site{old, heardAt(restored, 20), old}, false},
 		"the old site, with no farms":    {old, []site{old, restored}, false},
 		"the working site, after a test": {heardAt(old, 11), []site{old, restored}, true},

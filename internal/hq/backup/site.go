@@ -40,6 +40,9 @@ func siteOf(a *archive.Archive) (s site, err error) {
 func (s site) mayFollow(earlier []site) error {
 	hasBeenHere := slices.ContainsFunc(earlier, func(other site) bool { return other.Incarnation == s.Incarnation })
 	for _, other := range earlier {
+		if other.Heard > sample.Now()+sample.Hour { // One of the two clocks is wrong, so the floors decide.
+			other.Heard = s.Heard
+		}
 		switch {
 		case other.Incarnation == s.Incarnation:
 		case other.Incarnation == 0 && s.hasBackedUp: // Release 0.4.0 named no site.

@@ -84,6 +84,8 @@ type Hello struct {
 	Oldest sample.Time `cbor:",omitempty"`
 	// LastSaved is of the record that the farm last heard of. Release 0.3.0 sends a time under the key "LastSaved".
 	LastSaved *Receipt `cbor:"Receipt,omitempty"`
+	// Unsealed says that its configuration has no Seal, as release 0.4.0 drops that.
+	Unsealed bool `cbor:",omitempty"`
 	// Log is that of the edge itself. It is given while the farm has no configuration.
 	Log *LogHealth `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
@@ -194,6 +196,34 @@ type RuleStatus struct {
 	Ambiguous     []Ambiguous      `cbor:",omitempty"`
 }
 
+// Former is some versions of rules, and their catalogues.
+type Former struct {
+	Rules    []*Rule
+	Catalogs []*catalog.Catalog
+}
+
+// Add adds one, unless that is there.
+func (f *Former) Add(rule *Rule, cat *catalog.Catalog) {
+	if have, _ := f.Rule(rule.ID, rule.Version); have == nil {
+		f.Rules = append(f.Rules, rule)
+	}
+	if have, _ := f.Rule(rule.ID, rule.Version); have == nil {
+		f.Catalogs = append(f.Catalogs, cat)
+	}
+}
+
+// Rule returns one of them, or nils.
+func (f Former) Rule(id, version int) (*Rule, *catalog.Catalog) {
+	for _, rule := range f.Rules {
+		for _, cat := range f.Catalogs {
+			if rule.ID == id && rule.Version == version && rule.Catalog == cat.Version {
+				return rule, cat
+			}
+		}
+	}
+	return nil, nil
+}
+
 // Ahead is headquarters' Rev of an alert, and what had been done to that by then.
 type Ahead struct {
 	Alert AlertID
@@ -225,6 +255,8 @@ type Down struct {
 	Holdings *Holdings `cbor:"21,keyasint,omitempty"`
 	// Recite asks for a Recital.
 	Recite bool `cbor:"30,keyasint,omitempty"`
+	// Former has the versions that raised those of Pending which are from before the farm's ledger.
+	Former Former `cbor:"131,keyasint,omitzero"`
 	// Ahead answers alerts that the farm has sent in an earlier state than headquarters has.
 	Ahead []Ahead `cbor:"130,keyasint,omitempty"`
 	// Doubted has the Rev of some alerts at headquarters, and asks for those that have a later one.

@@ -149,3 +149,17 @@ func TestAnOnlyEdgesNewLedgerBlamesItsDiskOnlyIfThatWentBack(t *testing.T) {
 		t.Run(string(how), func(t *testing.T) { wantSwitchAfterNewLedger(t, 1, how, want) })
 	}
 }
+
+func TestANewLedgerSealsTheStepsOfAVersionThatItHasNeverRun(t *testing.T) {
+	s := small(rolling)
+	s.trip(rolling, 1, 1, 30*second)
+	playUnchecked(t, s, func(r *run) {
+		r.at(50*second, r.addTurbine)
+		r.at(55*second, r.dropLedgers)
+	}, func(r *run) {
+		got := must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{}))
+		if first := got[len(got)-1]; first.State != api.Complete {
+			r.Errorf("the record is %s", first.State)
+		}
+	})
+}
