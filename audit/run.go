@@ -173,7 +173,7 @@ func (r *run) settle(ctx context.Context, quiet record.Time) error {
 		if len(sightings) > 0 {
 			lastNews = max(healed, sightings[len(sightings)-1].At)
 		}
-		if record.Now()-lastNews >= quiet && allEnded(sightings) {
+		if record.Now()-lastNews >= quiet && allEnded(sightings) && record.Now() > revisionsDue(sightings) {
 			break
 		}
 	}
@@ -183,6 +183,21 @@ func (r *run) settle(ctx context.Context, quiet record.Time) error {
 	var err error
 	rec.Lists, err = lists(ctx, r.cluster.HQ)
 	return err
+}
+
+// revisionsDue returns when no partial record can still be waiting out the pause that docs/snapshots.md puts before its next revision.
+func revisionsDue(sightings []record.Sighting) (due record.Time) {
+	const firstPause, toSave = 15 * record.Second, 5 * record.Second
+	isSeen := map[string]bool{}
+	for _, s := range slices.Backward(sightings) {
+		if !record.IsHQ(s.Machine) || isSeen[s.Alert.ID] {
+			continue
+		}
+		if isSeen[s.Alert.ID] = true; s.Alert.State == api.Partial {
+			due = max(due, s.At+firstPause<<min(max(s.Alert.Revision-1, 0), 7)+toSave)
+		}
+	}
+	return due
 }
 
 // allEnded reports whether headquarters now shows every alert as saved, and not provisional.
