@@ -7,6 +7,6 @@
 | `needless-partial` | [audit-9103](bugs/audit-9103.md) on OPC UA, and [starved-rebirth](bugs/starved-rebirth.md) on Sparkplug |
 | One `invented-silence`, by 0.13 s | The check allowed 100 ms where the manual has a sample heard at its own time for 250 ms. It now goes by that rule |
 | One `acknowledged-but-lost`, with `false-reason` | Seven later records had the samples. This one's fourth revision was due 60 s after its third, and the audit had ended after 44 s. It now waits out that pause |
-| Seven records listed 2 s of a Sparkplug switch as `not_arrived`, in one run of seed 9302 | Its files were not kept, and its cause is not known. It came beside starved-rebirth's gap, on the same starved edge |
+| Seven records listed 2 s of a Sparkplug switch as `not_arrived`, in one run of seed 9302 | [audit-9302](bugs/audit-9302.md) |
 | A fast OPC UA clock raises a false silence | True of a controller's clock, and mended with [pry-5](bugs/pry-5.md). Servers that were 1.5 s to an hour fast then raised none |
 | A first change on a connection may be stale | A sensor was silent after it, which is mended. The rest is under pry-5 |

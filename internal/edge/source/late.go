@@ -272,11 +272,15 @@ func news(others []log.Entry, e *log.Entry, shape series.Shape) (span sample.Spa
 		return isLater && other.Flags&log.Void == 0
 	})
 	span, replaces = series.News(earlier, e, shape)
-	if span.Empty() || replaces || len(earlier) == len(others) {
+	mayReachFurther := shape.OnChange && span.To != sample.Forever // A value is restated as far as the signs of life go.
+	if span.Empty() || replaces && !mayReachFurther || len(earlier) == len(others) {
 		return span, replaces
 	}
-	_, replaces = series.News(others, e, shape) // A later one may have been recorded first.
-	return span, replaces
+	further, replacesLater := series.News(others, e, shape) // A later one may have been recorded first.
+	if mayReachFurther {
+		span = span.Hull(further)
+	}
+	return span, replaces || replacesLater
 }
 
 // readSoFar returns the shapes of some groups, and how far each may have been read.
