@@ -10,3 +10,5 @@
 | Seven records listed 2 s of a Sparkplug switch as `not_arrived`, in one run of seed 9302 | [audit-9302](bugs/audit-9302.md) |
 | A fast OPC UA clock raises a false silence | True of a controller's clock, and mended with [pry-5](bugs/pry-5.md). Servers that were 1.5 s to an hour fast then raised none |
 | A first change on a connection may be stale | A sensor was silent after it, which is mended. The rest is under pry-5 |
+| An upgrade revises a complete Modbus record | [lever-poll](bugs/lever-poll.md) |
+| After `drop-ledger`, a pulse during the stop was once neither kept nor listed | It did not repeat: four runs on real processes each listed the whole stop as a gap. Its cause is not known |
