@@ -25,6 +25,9 @@ import (
 func shaped(t *testing.T, signal func(turbine int, name string, sensor int, at float64) float64) (*webtest.Backend, *webtest.Site) {
 	cat := catalog.Reference(2, 5)
 	cat.Farms[0].Name = "<b>Towie"
+	for i := 2; i < 5; i++ {
+		cat.Farms[0].Turbines[i].Feeder = 2
+	}
 	backend := webtest.NewBackend(cat)
 	var made sync.Map
 	backend.With(func(s *webtest.State) {
@@ -117,4 +120,25 @@ func TestAnEditIsTriedOnVerdicts(t *testing.T) {
 		}
 	}
 	refused(t, errOf(site.TryOnVerdicts(t.Context(), rule.ID, "read nothing")), api.CodeRuleRefused, "")
+}
+
+func TestAFeedersAlertIsTriedOnItsOwnFeeder(t *testing.T) {
+	backend, site := shaped(t, func(turbine int, _ string, _ int, at float64) float64 {
+		if at < 0 {
+			return 60
+		}
+		return 96 + float64(turbine)
+	})
+	const read = "read gearbox oil temp | group by feeder | take highest | "
+	rule := must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: read + "alert if above 95", Confirm: true}))
+	a := webtest.Storm(rule, "s1", 1)[0]
+	a.Key, a.Review.Verdict = plan.Key{Feeder: 1}, "real fault"
+	backend.Put(a)
+	must.Get(backend.Picture(t.Context(), a.ID(), 0))
+	for limit, want := range map[string]string{"97": "It keeps 1 of 1", "98.5": "It keeps 0 of 1", "97 | only farm 1 turbine 3": "It keeps 0 of 1"} {
+		got := must.Get(site.TryOnVerdicts(t.Context(), rule.ID, read+"alert if above "+limit))
+		if !strings.Contains(got.Summary, want) || strings.Contains(got.Summary, "can't tell") {
+			t.Errorf("above %s: %+v", limit, got)
+		}
+	}
 }

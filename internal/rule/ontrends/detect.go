@@ -61,7 +61,9 @@ func Hold(c *plan.Condition) trend.Period {
 // Judge returns the past's active alerts and then the job's, key by key, and each key's tested values.
 func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 	held, hold := j, Hold(j.Condition)
-	held.From -= hold
+	if held.From -= hold; hold > 0 && j.isSlow(0) {
+		held.From-- // The hold's first period may be a skipped one.
+	}
 	if lines, err = held.tested(); err != nil {
 		return nil, nil, err
 	}
@@ -77,7 +79,7 @@ func (j Job) Judge(past Past) (alerts []Alert, lines []Line, err error) {
 			d.roll = nil
 		}
 		for _, l := range members {
-			d.members = append(d.members, member{Line: l, beyond: make([]trend.Period, len(j.Tests))})
+			d.members = append(d.members, member{Line: l, beyond: make([]trend.Period, len(j.Tests)), isSlow: j.isSlow(l.Key.Turbine)})
 		}
 		for period := held.From; period < j.To; period++ {
 			at := int(period - held.From)
@@ -133,6 +135,7 @@ type member struct {
 	beyond []trend.Period
 	back   trend.Period
 	isAway bool // Its last value was not back.
+	isSlow bool
 }
 
 func (l *Line) isBeyond(at int, check plan.Check, low, high float64) bool {
@@ -165,7 +168,30 @@ func (d *detector) count(p trend.Period, at int) (met plan.Severity, v float64, 
 	return met, v, isBack && isKnown(v)
 }
 
+// isSlow reports whether some input's value lasts for a period, on a turbine or, if that is zero, on any.
+func (j *Job) isSlow(turbine int) bool {
+	return !j.Before5 && slices.ContainsFunc(sensorsOf(j.Condition, len(j.Steps)), func(s plan.Sensors) bool {
+		if s.Stale < trend.Step || turbine == 0 {
+			return s.Stale >= trend.Step
+		}
+		holder := holderOf(j.Catalog, j.Farm, turbine, s)
+		return holder != nil && s.StaleOn(j.Catalog, holder) >= trend.Step
+	})
+}
+
+// skips reports whether a period may have no value only because a slow sensor's samples fell on either side of it. Counts go on through that.
+func (m *member) skips(at int) bool {
+	return m.isSlow && at > 0 && !isKnown(m.Values[at]) && isKnown(m.Values[at-1]) && !m.gate[at].isFalse()
+}
+
 func (m *member) count(c *plan.Condition, at int, doubts func(*plan.Test) bool) (met plan.Severity) {
+	if m.skips(at) {
+		for i, count := range m.beyond {
+			m.beyond[i] += min(count, 1)
+		}
+		m.back += min(m.back, 1)
+		return 0
+	}
 	isBack := isKnown(m.Values[at])
 	for i, t := range c.Tests {
 		if m.beyond[i]++; !m.isBeyond(at, t.Check, t.Low, t.High) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/rule/ontrends"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
 )
 
@@ -27,6 +28,29 @@ func TestAValueAtItsLimitRaisesNoAlert(t *testing.T) {
 			if err != nil || len(alerts) != want {
 				t.Errorf("%s, at %v: %d alerts, want %d: %v", text, warm, len(alerts), want, err)
 			}
+		}
+	}
+}
+
+// Jitter leaves every tenth period of a ten-minute sensor empty.
+func TestAHoldGoesOnThroughAPeriodThatASlowSensorSkips(t *testing.T) {
+	for _, c := range []struct {
+		stale               sample.Time
+		skipped, from, want int
+	}{
+		{15 * sample.Minute, 1, 0, turbines}, {15 * sample.Minute, 1, 288, turbines}, {15 * sample.Minute, 1, 297, turbines},
+		{15 * sample.Minute, 2, 0, 0}, {0, 1, 0, 0},
+	} {
+		job := jobOf(t, "read gearbox oil temp | warn if above 70 for 2 days", c.from, 300, func(_ string, _, at int) trend.Stat {
+			if at < 0 || at%10 < c.skipped {
+				return trend.Stat{}
+			}
+			return steady(80)
+		})
+		job.Read[0].Stale = c.stale
+		alerts, _, err := job.Judge(ontrends.Past{})
+		if err != nil || len(alerts) != c.want || c.want > 0 && alerts[0].Period != zero+trend.Period(max(288, c.from)) {
+			t.Errorf("%+v: got %+v, %v", c, alerts, err)
 		}
 	}
 }

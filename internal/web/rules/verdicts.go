@@ -84,6 +84,13 @@ func tryOnPicture(out *api.VerdictTried, rule lang.Result, pic *assemble.Picture
 	key := plan.Key{Turbine: alert.Key.Turbine}
 	if isMerged(c) {
 		key = plan.Key{}
+		if !c.Uses(plan.Farm) {
+			key.Feeder = alert.Key.Feeder
+		}
+	}
+	if key.Feeder != 0 && !c.HasKey(pic.Catalog, alert.Farm, key) {
+		out.Outcome = api.Dropped
+		return nil
 	}
 	causes := c.Causes(pic.Catalog, alert.Farm, key, pic.Window, 0)
 	groups := causes.Groups(pic.Catalog)
@@ -103,7 +110,7 @@ func tryOnPicture(out *api.VerdictTried, rule lang.Result, pic *assemble.Picture
 	return err
 }
 
-// savedInput is what a picture has for a rule's alerts on one turbine or, with the zero key, anywhere.
+// savedInput is what a picture has for a rule's alerts on one turbine or feeder or, with the zero key, anywhere.
 type savedInput struct {
 	pic    *assemble.Picture
 	key    plan.Key
@@ -130,7 +137,9 @@ func (in *savedInput) run(c *plan.Condition) (events []stage.Event, err error) {
 		}
 		events = task.Advance(in.span.To, events)
 	}
-	return slices.DeleteFunc(events, func(e stage.Event) bool { return in.key.Turbine != 0 && e.Key.Turbine != in.key.Turbine }), nil
+	return slices.DeleteFunc(events, func(e stage.Event) bool {
+		return in.key.Turbine != 0 && e.Key.Turbine != in.key.Turbine || in.key.Feeder != 0 && e.Key.Feeder != in.key.Feeder
+	}), nil
 }
 
 // doubt says why a rule that raises nothing in the saved time might yet have rung for the same fault, or nothing.
