@@ -5,6 +5,8 @@
 **How it shows.** A field gateway reboots in a blackout, with its clock an hour behind, and sends its backlog newest first. `compare with farm` needs that turbine as its third peer.
 Another turbine's alert comes 11 s after the power's return, where the check allows 5.5 s.
 
-**Likely cause,** from the times alone. The step gets no first answer after 2 s, and its samples move only when it has been live for 10 s. Unlike in [clock-11](clock-11.md), nothing shows that this wait is needed.
+**Cause.** A look reads 20 s before the first sample in doubt, and the blackout lasted 150 s. So it sees no step back, only a source that is an hour late from its first sample. That is a slow clock once it has been live for 10 s.
+
+**Not built.** A first answer after 2 s, as a step back gets. After any long blackout every backlog is that late, and one that kept its lag for 2 s would be moved to the present, and raise false alerts. Six seconds of one alert are the lesser harm.
 
 **Test.** The seed is expected to fail.

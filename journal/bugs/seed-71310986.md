@@ -6,4 +6,7 @@
 
 **Cause.** One message has both runs, so its void spans the hour, and all of that counts as moved. Headquarters takes every `unverified` in such a span for a mark of dating's, also one that only says that a sample came late.
 
-**Open.** To ignore those was dropped on paper: a sample whose witness has moved away needs just such a mark. A void would have to name where its samples lay.
+**Open.** To ignore those was dropped on paper: a sample whose witness has moved away needs just such a mark.
+
+One void for each run was worked out too, and not built. A read between the two runs would then find the old entry, which spans the hour, and no void of it.
+A later look that reaches back there would take its samples for the originals of their copies, which once [missed an alert](../dating.md#what-failed). That is worse than a revision.
