@@ -56,6 +56,7 @@ func (p *Picture) addsUnverified(earlier *Picture) bool {
 		}
 	}
 	for _, c := range p.Caveats {
+		c.Span = c.Span.Clip(p.groups[p.index[c.Place]].Span) // How far it reaches back depends on other records' pieces.
 		for sensor := c.First; c.Has(sensor) && c.Timing == records.Unverified; sensor++ {
 			if !doubted[sensorID(c.Place, sensor)].Covers(c.Span) {
 				return true

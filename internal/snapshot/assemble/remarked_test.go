@@ -1,9 +1,11 @@
 package assemble_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
@@ -36,5 +38,20 @@ func TestARecordHasTheMarkThatDatingGivesToSamplesItHas(t *testing.T) {
 				t.Fatalf("after %s, a sample is %s by %d caveats, want %s", was, got, said, want)
 			}
 		}
+	}
+}
+
+// Another alert's piece brings an earlier change, which had come later still. Their marks touch.
+func TestAMarkFromBeforeItsSpanRevisesNoRecord(t *testing.T) {
+	l := newLone(t, true)
+	from := l.Parts[0].Span.From
+	sheets := func(late records.Caveat) []*assemble.Sheet {
+		late.Count, late.Timing = 1, records.Unverified
+		return slices.Repeat([]*assemble.Sheet{{Caveats: []assemble.Caveat{{Place: l.place, Caveat: late}}}}, len(l.Parts))
+	}
+	first := sheets(records.Caveat{Span: sample.Span{From: from, To: from + second}, Lag: 30 * second})
+	later := sheets(records.Caveat{Span: sample.Span{From: from - 20*second, To: from + second}, Lag: 60 * second})
+	if !assemble.SameSamples(l.Scope, store{}.source(), first, later) {
+		t.Error("the record is revised")
 	}
 }
