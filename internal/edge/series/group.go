@@ -102,7 +102,7 @@ type group struct {
 	// unverified has the end of each entry that dating has marked so.
 	unverified map[log.ID]sample.Time
 	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
-	late [][]sample.Time
+	late []lateArrivals
 
 	forgot sample.Time // When forget last went through the sensors.
 	// columns, unsure and moved are of the last span whose points were read.
@@ -385,7 +385,7 @@ func (g *group) forget(t sample.Time) {
 	needed := g.shape.batchesAround(sample.Span{From: t, To: t})
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= needed.From })
 	for i := range g.late {
-		g.late[i] = slices.DeleteFunc(g.late[i], func(arrived sample.Time) bool { return arrived <= t })
+		g.late[i].forget(t)
 	}
 	if t < g.forgot+sample.Second {
 		return

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,16 +17,47 @@ func timelyFor(arrived sample.Time) sample.Span {
 	return sample.Span{From: arrived - Timely - 1, To: sample.Forever}
 }
 
+// lateArrivals is the times at which one sensor's samples arrived that were not timely. A feed that is behind has
+// all of those beyond its frontier, and is read at every beat. So no read may go through them all.
+type lateArrivals struct {
+	times      []sample.Time
+	isShuffled bool
+}
+
+func (a *lateArrivals) add(arrived sample.Time) {
+	if n := len(a.times); n == 0 || a.times[n-1] != arrived {
+		a.isShuffled = a.isShuffled || n > 0 && arrived < a.times[n-1]
+		a.times = append(a.times, arrived)
+	}
+}
+
+// through puts them in order, and counts those up to some time.
+func (a *lateArrivals) through(t sample.Time) int {
+	if a.isShuffled {
+		slices.Sort(a.times)
+		a.isShuffled = false
+	}
+	return sort.Search(len(a.times), func(i int) bool { return a.times[i] > t })
+}
+
+func (a *lateArrivals) within(span sample.Span) []sample.Time {
+	return a.times[a.through(span.From):a.through(max(span.From, span.To))]
+}
+
+func (a *lateArrivals) forget(through sample.Time) {
+	if a.times = a.times[a.through(through):]; len(a.times) == 0 {
+		a.times = nil
+	}
+}
+
 func (g *group) hearLate(sensor int, arrived sample.Time) {
 	if sensor >= g.shape.Sensors {
 		return
 	}
 	if g.late == nil {
-		g.late = make([][]sample.Time, g.shape.Sensors)
+		g.late = make([]lateArrivals, g.shape.Sensors)
 	}
-	if times := g.late[sensor]; len(times) == 0 || times[len(times)-1] != arrived {
-		g.late[sensor] = append(times, arrived)
-	}
+	g.late[sensor].add(arrived)
 }
 
 func (g *group) hearLateBatch(b *batch) {
@@ -42,8 +74,8 @@ func (g *group) hearLateBatch(b *batch) {
 
 // anyLate reports whether a late sample arrived in a span, or a batch may have had one for it.
 func (g *group) anyLate(span sample.Span) bool {
-	for _, times := range g.late {
-		if slices.ContainsFunc(times, span.Has) {
+	for sensor := range g.late {
+		if len(g.late[sensor].within(span)) > 0 {
 			return true
 		}
 	}
@@ -78,8 +110,8 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 			heard[sensor] = append(heard[sensor], hearing(t))
 		}
 	}
-	for sensor, times := range g.late {
-		for _, t := range times {
+	for sensor := range g.late {
+		for _, t := range g.late[sensor].within(span) {
 			hear(sensor, t)
 		}
 	}
