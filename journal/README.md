@@ -97,7 +97,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [testbed](testbed.md), [signals](signals.md) | How are real clusters and their turbines simulated? |
 | [harder-scenarios](harder-scenarios.md) | How are failures on real wiring, small farms, low orbit and a large fleet measured? |
 | [checker](checker.md) | How are the promises checked from outside? |
-| [simulation](simulation.md), [replaying-seeds](replaying-seeds.md) | How does the whole system run in virtual time, the same each time? |
+| [simulation](simulation.md), [replaying-seeds](replaying-seeds.md), [leads-seeds](leads-seeds.md) | How does the whole system run in virtual time, the same each time? |
 | [independent-check](independent-check.md) | Does 0.4.0 keep each promise on real processes, as seen from outside? |
 | [strict-checks](strict-checks.md), [audit](audit.md) | What did the checks excuse, and who checked them? |
 | [standing](standing.md) | Do the manual's waits and withdrawals keep the promises? |

@@ -4,8 +4,9 @@
 
 **How it shows.** One edge of three is gone for good, and a second loses its power for 6 s. The third runs on, and hears no gateway for some of that time. A switch is then unsure as `farm_restarted` until its next change. Its value is right, and rules use it.
 
-**Cause,** from the code and the times. An edge takes any part of its own stop in which the farm was deaf for a stop of all edges (`edge/source/restart.go`).
+**Cause.** An edge takes any part of its own stop in which the farm was deaf for a stop of all edges (`edge/source/restart.go`). Headquarters ends that mark once two edges have shown their restarts, and here only one has any.
 
-**Open.** The ledger keeps when the farm was deaf, and not whether some edge ran meanwhile. To drop the mark on less than that could hide a change that a true restart had lost.
+**Open.** Headquarters could vouch as soon as another edge's log shows that it ran through the stop. That was dropped on paper. If that edge was cut off, and the other two are put back from images, its ledger knows nothing of their last changes.
+The mark is then right until both have been compared. To tell that case from this one, headquarters would have to know that a census has made up for the edge which is gone.
 
-**Test.** The seed is expected to fail.
+**Test.** `TestKnownOneEdgesRestartIsNotTheFarms` is expected to fail.

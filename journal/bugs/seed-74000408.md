@@ -13,4 +13,4 @@
 - A new leader that asks before it sends anything adds a round trip to each picture in a failover.
 - Headquarters could withhold its acknowledgement from the older connection. The same bytes would cross, so only the check would gain.
 
-**Test.** The seed is expected to fail.
+**Test.** Seed 24900064 is expected to fail. It and 260088 showed the same.
