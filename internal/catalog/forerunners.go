@@ -26,6 +26,11 @@ func (c *Catalog) Elders(id sample.KindID) []Forerunner {
 	return c.otherIDs(id, func(other sample.KindID) bool { return other < id && (!inUse.Has(other) || !inUse.Has(id)) })
 }
 
+// HeldIDs lists those of a kind's other ids that report on change.
+func (c *Catalog) HeldIDs(id sample.KindID) []Forerunner {
+	return c.otherIDs(id, func(other sample.KindID) bool { return c.Kinds[other].OnChange })
+}
+
 func (c *Catalog) otherIDs(id sample.KindID, counts func(sample.KindID) bool) (list []Forerunner) {
 	k := &c.Kinds[id]
 	for i := len(c.Kinds) - 1; i >= 0; i-- {

@@ -54,7 +54,7 @@ func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 			through := id.sliceAfter(due[0].through)
 			found := m.Keeper.Local(query(due, through))
 			for _, t := range due {
-				if len(found.Lost) > 0 || t.through < t.sharedThrough {
+				if t.cede(table); len(found.Lost) > 0 || t.through < t.sharedThrough {
 					t.spoilt |= 1 << minuteOf(id.period, through)
 				}
 			}

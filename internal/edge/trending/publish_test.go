@@ -129,3 +129,19 @@ func TestAHeldValueCountsUnderTheIDOfItsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeriodicIDCedesItsTimeToOneThatReportsOnChange(t *testing.T) {
+	cat, old, rng := catalog.Reference(1, 1), testTally(1, 1), rand.New(rand.NewPCG(1, 1))
+	imported := state.Import{At: testPeriod.Start() + 3*beat, Turbines: map[int]state.Fitting{1: {Kinds: sample.KindsOf(cat.Models[0].Kinds...)}}}
+	heir := cat.Kinds[old.kind]
+	heir.ID, heir.OnChange = sample.KindID(len(cat.Kinds)), true
+	cat.Kinds, cat.Models[0].Kinds = append(cat.Kinds, heir), []sample.KindID{heir.ID}
+	var entries []log.Entry
+	for i := range sample.Time(5) {
+		entries = append(entries, entryAt(rng, []*tally{old}, log.Field, testPeriod.Start()+(i+1)*beat, 0))
+	}
+	old.cede(&route.Table{Farm: 1, Catalog: cat, Imports: []state.Import{imported}})
+	if advance([]*tally{old}, spanOf(testPeriod, 0).To, entries); old.row().Stats[0].Count != 3 {
+		t.Errorf("it has %+v, and three samples came before the import", old.row().Stats[0])
+	}
+}

@@ -33,26 +33,16 @@ type tally struct {
 	// Up to sharedThrough, that copy may be in another edge's log.
 	elders        []elder
 	sharedThrough sample.Time
+	// ceded is the time in which its sensors had an id that reports on change, which counts that.
+	ceded sample.Spans
 	// rest is set while a stored row is being summed again.
 	rest *rest
 }
 
-type elder struct {
-	shape  series.Shape
-	places []int // As in a catalog.Forerunner.
-}
-
 func newTally(table *route.Table, id rowID) *tally {
 	t := &tally{rowID: id, shape: table.Shape(id.group(id.kind)), scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]), through: id.period.Span().From}
-	for _, old := range table.Catalog.Elders(id.kind) {
-		if shape := table.Shape(id.group(old.Kind)); !shape.OnChange {
-			t.elders = append(t.elders, elder{shape, old.Places})
-		}
-	}
-	isElsewhere := func(old elder) bool { return table.LaneOf(id.group(old.shape.Kind)).Primary != table.Self }
-	if n := len(table.Imports); n > 0 && slices.ContainsFunc(t.elders, isElsewhere) {
-		t.sharedThrough = table.Imports[n-1].At + series.Outlasts
-	}
+	t.findElders(table)
+	t.cede(table)
 	return t
 }
 
@@ -177,7 +167,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		t.turnToMinute()
 		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
-		passes[t.kind].tangled = t.elders != nil && slices.ContainsFunc(entries, t.isOfElder)
+		passes[t.kind].tangled = t.ceded != nil || t.elders != nil && slices.ContainsFunc(entries, t.isOfElder)
 	}
 	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
 	for i := range entries {
@@ -204,42 +194,6 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 }
 
 func (t *tally) isVoid(e log.Entry) bool { return e.Flags&log.Void != 0 && e.Kinds.Has(t.kind) }
-
-func (t *tally) isOfElder(e log.Entry) bool {
-	return slices.ContainsFunc(t.elders, func(old elder) bool { return e.Kinds.Has(old.shape.Kind) })
-}
-
-// addOwn adds some entries' samples of a span, but for those that an elder has in any.
-func (t *tally) addOwn(entries, all []log.Entry, span sample.Span) {
-	type instant struct {
-		sensor int
-		at     sample.Time
-	}
-	shared := map[instant]bool{}
-	for _, old := range t.elders {
-		for r := range sample.Runs(series.Read(all, old.shape, span, false).Runs) {
-			for column := range r.Sensors {
-				sensor := slices.Index(old.places, r.First+column)
-				for row := range r.Count {
-					shared[instant{sensor, r.Time(row)}] = true
-				}
-			}
-		}
-	}
-	for r := range sample.Runs(series.Read(entries, t.shape, span, false).Runs) {
-		if len(shared) == 0 {
-			t.addRun(r)
-			continue
-		}
-		for row := range r.Count {
-			for column := range min(r.Sensors, len(t.sums)-r.First) {
-				if !shared[instant{r.First + column, r.Time(row)}] {
-					t.add(r.First+column, r.Value(row, column), r.QualityAt(row, column))
-				}
-			}
-		}
-	}
-}
 
 func (p *pass) take(e *log.Entry, section []byte) {
 	switch {
