@@ -283,3 +283,13 @@ func TestAConnectionThatSaysNothingReplacesNone(t *testing.T) {
 		}
 	})
 }
+
+func TestAMachineThatHasLostItsQuorumLetsAMessengerGo(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		f := r.farm(1)
+		f.dial(r.machines[0])
+		f.send(records.Up{Hello: &records.Hello{Messenger: true}})
+		r.powerOff(r.machines[1:]...)
+		r.await("the connection's end", 10*time.Second, f.pipe.isClosed)
+	})
+}

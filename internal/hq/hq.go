@@ -63,8 +63,9 @@ type Options struct {
 
 // HQ is a running machine. It implements model.Backend and model.Headquarters.
 type HQ struct {
-	lastWords sync.Map // Each farm's lastWord.
-	coverage  sync.Map // Each farm's record of that, as last decoded.
+	lastWords  sync.Map // Each farm's lastWord.
+	messengers sync.Map // Its keys are their sessions.
+	coverage   sync.Map // Each farm's record of that, as last decoded.
 
 	opts    Options
 	log     *slog.Logger

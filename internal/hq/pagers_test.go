@@ -242,3 +242,21 @@ func (c *onCall) rings(wait time.Duration, want int) {
 		c.Fatalf("it gets %d pages, want %d", len(pages), want)
 	}
 }
+
+func TestRemindersOfALostLinkDoNotPileUpInAnOutage(t *testing.T) {
+	inBubble(t, 3, 1, func(r *rig) {
+		c := r.onCall(model.Webhook{Repeat: sample.Minute, Events: []string{api.HookLinkLost}})
+		down := c.breakDown()
+		down.isOver.Store(true)
+		time.Sleep(90 * time.Second)
+		c.hears(0, "link_lost 0")
+		down.isOver.Store(false)
+		time.Sleep(3 * time.Minute)
+		down.isOver.Store(true)
+		var got int
+		r.await("a reminder", 5*time.Minute, func() bool { got += len(c.after(0)); return got > 0 })
+		if time.Sleep(time.Second); got+len(c.after(0)) != 1 {
+			r.Error("it gets every reminder of its outage")
+		}
+	})
+}

@@ -118,7 +118,9 @@ func (h *HQ) attend(conn satlink.Conn) {
 	}
 	// A messenger speaks only for its own edge.
 	s.admit()
+	h.messengers.Store(s, true)
 	<-s.ctx.Done()
+	h.messengers.Delete(s)
 	_ = s.conn.Close()
 	s.work.Wait()
 }
@@ -147,6 +149,9 @@ func (h *HQ) allSessions() []*session {
 func (h *HQ) dropSessions(why error) {
 	for _, s := range h.allSessions() {
 		s.end(why)
+	}
+	for s := range h.messengers.Range {
+		s.(*session).end(why)
 	}
 }
 

@@ -10,3 +10,5 @@ The end of a dropped page still goes, since an attempt that timed out may have a
 **Cost.** A page that was set aside comes up to five minutes after the hours begin.
 
 **Tests.** `TestAfterAnOutageOnlyWhatNeedsSomebodyPages` and `TestAnOutageAcrossTheEndOfTheHoursPutsAPageOff` in `internal/hq`.
+
+**The same kind.** Each reminder of a lost link is a message of its own, so all those of an outage came after it. One that a later one has overtaken is now dropped (`TestRemindersOfALostLinkDoNotPileUpInAnOutage`).

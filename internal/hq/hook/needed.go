@@ -39,6 +39,8 @@ func (c *Config) isNeedless(hook model.Webhook, message *post) (bool, error) {
 		}
 	}
 	switch {
+	case !isFirst && m.Event == api.HookLinkLost && sample.Now()-message.At > max(hook.Repeat, refreshEvery): // A later one is waiting.
+		return true, nil
 	case hook.Hours.Has(sample.Now()):
 		return false, nil
 	case isFirst:

@@ -163,3 +163,17 @@ func TestANewLedgerSealsTheStepsOfAVersionThatItHasNeverRun(t *testing.T) {
 		}
 	})
 }
+
+func TestASnapshotByHandOfASilentSensorDoesNotWaitForItsCheck(t *testing.T) {
+	s := small()
+	s.edges, s.turbines, s.gateways = 1, 1, []habit{{protocol: line, components: []string{"nacelle"}}}
+	var asked api.Alert
+	playUnchecked(t, s, func(r *run) {
+		r.at(10*second, r.dropLedgers) // So it is checked against the logs.
+		r.at(50*second, func() { asked = r.ask(0, api.SnapshotRequest{Sensors: "power", At: api.Time(r.origin + 15*second)}) })
+	}, func(r *run) {
+		if got := must.Get(r.groups[0].api.Alert(r.ctx, asked.ID)).State; got != api.Partial {
+			r.Errorf("after two minutes it is %s", got)
+		}
+	})
+}
