@@ -56,7 +56,7 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
 	}}
-	out.Health.Log, out.Health.Voteless = e.logHealth(4), e.ledger.Stalled()
+	out.Health.Log, out.Health.Voteless = e.logHealth(), e.ledger.Stalled()
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
@@ -93,7 +93,8 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 	return out, nil
 }
 
-func (e *Edge) logHealth(mostStops int) *records.LogHealth {
+func (e *Edge) logHealth() *records.LogHealth {
+	const mostStops = 4
 	stops := e.log.Stops()
 	return &records.LogHealth{Born: e.log.Born(), Synced: sample.Time(e.log.Synced()), Stops: stops[max(0, len(stops)-mostStops):]}
 }
@@ -133,7 +134,6 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 	out, addresses := model.Farm{ID: e.opts.Settings.Farm}, e.addresses()
 	e.Read(func(s *state.State) {
 		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers, e.unheard(s))
-		out.Health.LostThrough = s.Census.LostThrough
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]

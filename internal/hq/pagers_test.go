@@ -248,6 +248,7 @@ func TestRemindersOfALostLinkDoNotPileUpInAnOutage(t *testing.T) {
 		c := r.onCall(model.Webhook{Repeat: sample.Minute, Events: []string{api.HookLinkLost}})
 		down := c.breakDown()
 		down.isOver.Store(true)
+		c.hears(5*time.Second, "")
 		time.Sleep(90 * time.Second)
 		c.hears(0, "link_lost 0")
 		down.isOver.Store(false)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -29,14 +28,13 @@ func (s *session) noteRefounded(config int) error {
 		return err
 	}
 	s.log.Warn("a farm has begun its ledger again", "farm", s.farm, "open records", len(open))
-	s.steward.endLedger(s.hq.restoredAt())
+	s.steward.endLedger()
 	return s.record(s.ctx, &b)
 }
 
 // endLedger notes until when headquarters has the alerts of the farm's last ledger, and what that knew to be lost.
-func (t *steward) endLedger(restored sample.Time) {
+func (t *steward) endLedger() {
 	r, isListed := &t.record, len(t.coverage) == 0
-	r.OnlyLog, r.LostThrough = restore.OnlyLog(&t.found, restored), t.found.Health.LostThrough
 	for _, rule := range t.coverage {
 		r.LostDisks, r.Outlasted = r.LostDisks.Union(rule.LostDisks), r.Outlasted.Union(rule.Outlasted)
 		isListed = isListed || r.Heard == 0 || rule.LostDisks.Meets(sample.Span{From: r.Heard - 1, To: r.Heard})

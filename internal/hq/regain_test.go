@@ -396,6 +396,21 @@ func TestGoingBackGrowsNoSetThatHadShrunkAgain(t *testing.T) {
 	}
 }
 
+func TestARewordingThatAFarmGaveBackGoesWithItsRule(t *testing.T) {
+	goingBack(t, func(r *rig, keep func() func()) {
+		r.save(1, 1, model.RuleAdded, oilRule)
+		goBack := keep()
+		r.check(r.importing("mast sway"))
+		r.save(1, 2, model.RuleChanged, "read mast sway | warn if above 5")
+		ran := r.gets(1, nil)
+		goBack()
+		r.save(1, r.gets(1, ran).Rules[0].Version+1, model.RuleRemoved, oilRule)
+		if r.check(r.importing("mast sway")); len(r.any().Config().Rules) > 0 {
+			r.Errorf("the rules are %q", textsIn(r.any().Config()))
+		}
+	})
+}
+
 func TestARuleThatAFarmGaveBackRunsOnceTheCatalogueAllows(t *testing.T) {
 	const one, both, own = "read power | only farm 1 | warn if above 1", "read power | only farms 1, 2 | warn if above 1", "read power | only farm 2 | warn if above 2"
 	goingBack(t, func(r *rig, keep func() func()) {

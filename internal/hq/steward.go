@@ -288,7 +288,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 		t.configSent = now
 		if issue := v.issue.to(s.farm, t.record.Release); t.record.Refounded && t.record.Config == 0 {
 			first := *issue.config
-			first.Refounded, first.SameLog = true, restore.SameLog(&t.record, s.hello.Log)
+			first.Refounded = true
 			s.sendPacked(newIssue(&first, issue.key).message(), satlink.Tail)
 		} else {
 			s.sendPacked(issue.message(), satlink.Tail)

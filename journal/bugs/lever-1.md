@@ -8,4 +8,9 @@
 
 **Rejected.** Raising every count once HQ has noticed the image. Alerts cross before the health that shows it.
 
+**Two faults of that fix,** which an independent test found. A clear that had only added a note to an ended alert was handed back once late input revived the alert, and cleared it (`TestANoteOnAnEndedAlertIsNoClearByHand`).
+And an alert that late samples had withdrawn was lifted in its old state, and rang again (`TestAFarmsOldJudgementIsNotLiftedOverItsLaterOne`).
+
+**Left.** So an alert that was withdrawn or got another value after the image is not put right at the farm. Its task would find it again, since the samples that overturned it are gone. `TestKnownAFarmThatIsPutBackHearsOfAWithdrawal` is expected to fail.
+
 **Test.** `TestAFarmThatIsPutBackRegainsWhatPeopleDidToItsAlerts` in the simulation.

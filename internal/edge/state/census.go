@@ -76,8 +76,10 @@ func (a *applier) countCopies(c *Command) {
 		a.Census = census
 		a.Changes.Routing = true
 	}
-	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && max(a.Census.LostThrough, a.Era.Began) < a.Started {
-		a.succeedLedger()
+	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && a.Census.LostThrough < a.Started {
+		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
+		a.beginEra(a.Started)
+		a.Changes.Routing = true
 	}
 	if c.Relay != nil && c.Relay.PutBack.To > a.PutBack.To {
 		a.PutBack = c.Relay.PutBack

@@ -48,3 +48,16 @@ func TestALaterShelfHidesNoFaultOfABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultWithinOneFlushOfASlowClockStaysShelved(t *testing.T) {
+	for lag, want := range map[sample.Time]bool{45 * second: true, 5 * second: false} { // With the second, it is of a backlog too.
+		l, f := newLedger(t, hot, "a"), ended(found(1, 2*second), 8*second)
+		f.Found, f.Timing.Timing = t0+60*second, records.Unverified
+		l.apply(40*second, state.Command{Shelves: []records.Shelf{{ID: "crew", Turbine: 1, From: t0 + 40*second, Until: t0 + sample.Hour}}})
+		l.apply(59*second, state.Command{Report: &state.Report{Edge: "a", Delays: []state.Delay{{Turbine: 1, Kinds: sample.KindsOf(f.Key.Kind), Lag: lag}}}})
+		l.tell(60*second, f)
+		if got := records.Shelves(l.Shelves).Cover(&l.alert(f).Alert, l.Now); got != want {
+			t.Errorf("with a clock %.0f s slow, shelved is %v", lag.Seconds(), got)
+		}
+	}
+}

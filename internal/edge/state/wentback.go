@@ -27,18 +27,6 @@ func (a *applier) beginEra(at sample.Time) {
 	}
 }
 
-// succeedLedger takes the word that there was another ledger. Most disks may have gone with that, unless headquarters knows better.
-func (a *applier) succeedLedger() {
-	if same := a.Config.SameLog; same != nil && len(same.Stops) > 0 {
-		a.Census.LostThrough = max(a.Census.LostThrough, same.LostThrough)
-		a.Deaf = a.Deaf.Union(same.Stops).Add(sample.Span{From: same.Stops[len(same.Stops)-1].From, To: a.Started})
-	} else {
-		a.Census.LostThrough = a.Started
-	}
-	a.beginEra(a.Started)
-	a.Changes.Routing = true
-}
-
 // catchUp gives an alert what headquarters has had of it from the farm, if the ledger has lost that.
 func (a *applier) catchUp(ahead records.Ahead) {
 	alert := a.Alerts[ahead.Alert]

@@ -131,9 +131,6 @@ func (s *session) hello() error {
 			}
 		}
 	})
-	if hello.Config == 0 && s.OwnLog != nil {
-		hello.Log = s.OwnLog()
-	}
 	s.greeted = hello.Wanted
 	if hello.ListsFollow = len(hello.Waiting)+len(hello.Active) > shortLists; hello.ListsFollow {
 		lists := records.Lists{Waiting: hello.Waiting, Active: hello.Active}

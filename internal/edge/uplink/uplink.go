@@ -90,8 +90,6 @@ type Options struct {
 	Heard func(*records.Config)
 	// Accounts, if set, returns the latest that any edge in reach has heard.
 	Accounts func(context.Context) (version int, access []byte)
-	// OwnLog, if set, describes this edge's log.
-	OwnLog func() *records.LogHealth
 	// Trends, if set, trades trends over a connection until ctx ends. It is given headquarters' messages.
 	Trends func(ctx context.Context, conn satlink.Conn, received <-chan []byte)
 }

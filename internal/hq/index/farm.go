@@ -23,9 +23,6 @@ type Farm struct {
 	Refounded bool `cbor:",omitempty"`
 	// CaughtUp is when it last owed no alert, by its own clock, and Heard when its last ledger did.
 	CaughtUp, Heard sample.Time `cbor:",omitempty"`
-	// OnlyLog is that of its last ledger's edge, if that is known to have had no other, and LostThrough is of that ledger's Health.
-	OnlyLog     *KnownLog   `cbor:",omitempty"`
-	LostThrough sample.Time `cbor:",omitempty"`
 	// LostDisks and Outlasted are for records.Relay.
 	LostDisks, Outlasted sample.Spans `cbor:",omitempty"`
 	// PutBack is the last time of which it has lost its logs to disk images, as Logs have shown.

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -10,9 +11,13 @@ import (
 
 // A farm that is put back from disk images has its alerts as they then were, and counts their changes on from there.
 
-// IsAhead reports whether headquarters has a later state of an alert than one that its farm has sent.
+// IsAhead reports whether headquarters has a later state of an alert than one that its farm has sent, and the farm may go on from that.
 func IsAhead(row *index.Row, sent *records.Alert) bool {
 	if !row.Committed() || sent.Snapshot == "" || row.Undelivered {
+		return false
+	}
+	// The farm has lost the samples that changed its judgement, so its next word would undo that.
+	if (row.Alert.Standing == records.Withdrawn) != (sent.Standing == records.Withdrawn) || math.Float64bits(row.Alert.Value) != math.Float64bits(sent.Value) {
 		return false
 	}
 	isLost := func(deed records.Action) bool { return !sent.Shows(deed) }
@@ -29,7 +34,7 @@ func Deeds(row *index.Row, anyEnd bool) []records.Action {
 	}
 	mayBeUndone := a.ClearedBy == ForgottenBy || a.ClearedBy == state.RuleGone || a.Standing == records.Withdrawn || row.EndPending
 	if a.Cleared != 0 && (anyEnd || a.ClearedBy != "") && !mayBeUndone {
-		deeds = slices.Insert(deeds, 0, records.Action{Alert: a.ID(), Clear: true, Ack: records.Ack{By: a.ClearedBy, At: a.Cleared}})
+		return slices.Insert(deeds, 0, records.Action{Alert: a.ID(), Clear: true, Ack: records.Ack{By: a.ClearedBy, At: a.Cleared}})
 	}
-	return deeds
+	return slices.DeleteFunc(deeds, func(note records.Action) bool { return note.Clear }) // Those ended nothing, but would now.
 }

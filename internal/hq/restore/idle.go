@@ -38,11 +38,15 @@ func WakeRules(from index.Reader, config *records.Config, e *model.Edit, farms m
 		if change.What != model.RuleRemoved || change.At != *latest.Value || slices.ContainsFunc(inForce, func(r records.Rule) bool { return r.Text == rule.Text }) {
 			continue
 		}
-		if i := slices.IndexFunc(inForce, func(r records.Rule) bool { return catalog.Fold(r.Name) == catalog.Fold(rule.Name) }); i >= 0 {
-			if pasts[inForce[i].ID].edited >= change.At {
+		if change.Rewords != 0 {
+			i := slices.IndexFunc(inForce, func(r records.Rule) bool { return r.ID == change.Rewords })
+			if i < 0 || pasts[change.Rewords].edited >= change.At {
 				continue
 			}
-			rule.ID, rule.Version = inForce[i].ID, inForce[i].Version // That is the backup's wording of it.
+			rule.ID, rule.Version, change.Rewords = inForce[i].ID, inForce[i].Version, 0
+		}
+		if slices.ContainsFunc(inForce, func(r records.Rule) bool { return r.ID != rule.ID && catalog.Fold(r.Name) == catalog.Fold(rule.Name) }) {
+			continue
 		}
 		if plan := words.Check(rule.Text, nil).Plan; plan != nil {
 			change.What, rule.Version, rule.Plan, rule.Catalog = model.RuleRestored, rule.Version+1, *plan, e.Catalog.Version

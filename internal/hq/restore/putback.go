@@ -49,23 +49,3 @@ func heard(l index.KnownLog, said *records.LogHealth) index.KnownLog {
 	}
 	return l
 }
-
-// OnlyLog returns the log of a farm that has had a single edge when it last told of them, since a restore. Otherwise it returns nil.
-func OnlyLog(f *index.Farm, restored sample.Time) *index.KnownLog {
-	if len(f.Health.Edges) != 1 || f.Release <= records.Release4 || f.HealthAt < restored {
-		return nil
-	}
-	return new(f.Logs[f.Health.Edges[0].Name])
-}
-
-// SameLog returns nil unless a new ledger begins on all of the only log of its forerunner.
-func SameLog(f *index.Farm, said *records.LogHealth) *records.SameLog {
-	if f.OnlyLog == nil || said == nil || said.Born != f.OnlyLog.Born {
-		return nil
-	}
-	since := said.Stops.Clip(sample.Span{From: f.OnlyLog.Synced - 1, To: sample.Forever})
-	if len(since) == 0 || len(since) == records.StopsInHello || since[0].Has(f.OnlyLog.Synced) {
-		return nil
-	}
-	return &records.SameLog{LostThrough: max(f.LostThrough, f.PutBack.To), Stops: since}
-}

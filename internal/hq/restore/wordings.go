@@ -87,7 +87,7 @@ func RegainRules(from index.Reader, b *archive.Batch, config *records.Config, fa
 		} else {
 			if isInForce { // The backup's wording goes on.
 				lastID++
-				change.Rule.ID = lastID
+				change.Rule.ID, change.Rewords = lastID, w.ID
 			}
 			idle, e.Rules = append(idle, change.Rule.ID), append(e.Rules, change)
 			change.What, change.Rule.Version = model.RuleRemoved, change.Rule.Version+1

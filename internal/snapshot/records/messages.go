@@ -86,8 +86,6 @@ type Hello struct {
 	LastSaved *Receipt `cbor:"Receipt,omitempty"`
 	// Unsealed says that its configuration has no Seal, as release 0.4.0 drops that.
 	Unsealed bool `cbor:",omitempty"`
-	// Log is that of the edge itself. It is given while the farm has no configuration.
-	Log *LogHealth `cbor:",omitempty"`
 	// Messenger opens a connection that carries only alerts and Up.Unled, and replaces no other.
 	Messenger bool `cbor:",omitempty"`
 	// Active has the Rev of each alert that headquarters has acknowledged, and that has not cleared.
@@ -116,7 +114,6 @@ type Status struct {
 // Health is the state of a farm's machines and backlog.
 type Health struct {
 	Epoch        uint64
-	LostThrough  sample.Time `cbor:",omitempty"` // Up to when samples may have gone with their disks. From release 0.5.0 on.
 	Edges        []EdgeHealth
 	OpenCuts     int
 	BacklogBytes int64        // An estimate of what is left to ship.
@@ -176,9 +173,6 @@ type LogHealth struct {
 	// Stops is the latest times in which it was closed, as far as it knows.
 	Stops sample.Spans
 }
-
-// StopsInHello is how many Hello.Log has at most. A log keeps as many.
-const StopsInHello = 64
 
 // RuleStatus is what one rule watches on one farm.
 type RuleStatus struct {

@@ -25,16 +25,8 @@ type Config struct {
 	Floor int `cbor:",omitempty"`
 	// Refounded is as in Relay, and is set in the first one that a new ledger gets. That must know it before it judges or cuts anything.
 	Refounded bool `cbor:",omitempty"`
-	// SameLog, with Refounded, says that the last ledger had only one edge, and that its log has lost nothing since.
-	SameLog *SameLog `cbor:",omitempty"`
 	// Seal is for its Wordings, and is set on the link.
 	Seal Signed `cbor:",omitzero"`
-}
-
-// SameLog is what a new ledger must know of its forerunner to go on with that one's samples.
-type SameLog struct {
-	LostThrough sample.Time  // As in its last Health.
-	Stops       sample.Spans // Since then.
 }
 
 // Rule is one version of a rule. A new catalogue makes a new version of every rule.

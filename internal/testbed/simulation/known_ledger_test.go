@@ -2,10 +2,15 @@
 
 package simulation
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // This is expected to fail: see known/README.md.
 
-func TestKnownANewLedgerOfSeveralEdgesBlamesNoDiskThatIsWhole(t *testing.T) {
-	wantSwitchAfterNewLedger(t, 3, kill, "")
+func TestKnownANewLedgerBlamesNoDiskThatIsWhole(t *testing.T) {
+	for _, edges := range []int{1, 3} {
+		t.Run(fmt.Sprint(edges), func(t *testing.T) { wantSwitchAfterNewLedger(t, edges, kill, "") })
+	}
 }

@@ -144,10 +144,8 @@ func wantSwitchAfterNewLedger(t *testing.T, edges int, how faultKind, want strin
 	})
 }
 
-func TestAnOnlyEdgesNewLedgerBlamesItsDiskOnlyIfThatWentBack(t *testing.T) {
-	for how, want := range map[faultKind]string{kill: "", oldDisk: "copies_lost"} {
-		t.Run(string(how), func(t *testing.T) { wantSwitchAfterNewLedger(t, 1, how, want) })
-	}
+func TestANewLedgerOnAnOldDiskKnowsNoSwitch(t *testing.T) {
+	wantSwitchAfterNewLedger(t, 1, oldDisk, "copies_lost")
 }
 
 func TestANewLedgerSealsTheStepsOfAVersionThatItHasNeverRun(t *testing.T) {

@@ -22,6 +22,8 @@ type RuleChange struct {
 	What string // One of the constants below.
 	By   string
 	At   sample.Time
+	// Rewords is the rule of which this is a later wording, that a farm has given back and the catalogue can't run.
+	Rewords int `cbor:",omitempty"`
 }
 
 // What can happen to a rule.
