@@ -54,6 +54,9 @@ func levelOf(phase signal, event sample.Time) (level float64, isSure bool) {
 	last, _ := phase.median(end-levelTime, end)
 	switch {
 	case phase.isHigh(level) && first == 0: // It may always stand there.
+		if v := phase.stretches[0].value; v < dipsAt*level && highestSwell*v >= level && !phase.isFault(v) {
+			return v, false
+		}
 		if last < dipsAt*level && later != 0 {
 			return later, false
 		}

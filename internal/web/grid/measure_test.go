@@ -251,3 +251,13 @@ func TestSlowPowerShowsOnlyWhatItsSamplesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatCameBeforeASwellIsNoDip(t *testing.T) {
+	for _, voltage := range []shape{{{-20, 31, 800}, {-29, -28.95, wrong}}, {{-29, 31, 800}}} {
+		r, phase := row{event: event}, voltage.signal(false)
+		phase.faults = []plan.Test{{Check: plan.Above, High: 759}}
+		if findDips(&r, []signal{phase}, plan.Window(event)); r.HasVoltage {
+			t.Errorf("%v gives %+v", voltage, r)
+		}
+	}
+}
