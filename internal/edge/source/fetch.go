@@ -94,6 +94,15 @@ func inTurn(ctx context.Context, q log.Query) log.Query {
 // entriesIn is entries, from those that meet a wider span.
 func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrived bool) *found {
 	query := inTurn(ctx, log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived})
+	had := c.ask(ctx, query, span)
+	if c.shape.OnChange {
+		c.addOldVoids(ctx, had, query)
+	}
+	return had
+}
+
+// ask puts a query for a span to this edge's log, and to the others' if they may have more.
+func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *found {
 	c.lock()
 	elsewhere, lost := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough
 	c.unlock()

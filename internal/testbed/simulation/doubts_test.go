@@ -82,3 +82,17 @@ func TestASwitchHoldsThroughANewNameAndAResend(t *testing.T) {
 	s.trip(whileTapped, 1, 1, 50*second)
 	play(t, s, nil, completeAlerts(2))
 }
+
+// The tap's first value is dated at its arrival, after the change that ended it, and then moved back. Carries have long replaced its void.
+func TestAChangeThatWasMovedDoesNotReturnAfterABlackout(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules, s.turbines, s.taps = []rule{whileTapped}, 4, []tap{{-34 * second, 1}}
+	s.gateways = []habit{
+		{protocol: line, components: []string{"nacelle", "generator", "gearbox", tapComponent}, every: 200 * milli, most: 333, roams: true},
+		{protocol: batch, components: []string{"grid", "weather"}},
+	}
+	s.mishaps = []mishap{{sim.Event{Type: sim.Clock, Farm: 1, At: -10 * minute, Value: 3600}, 1}}
+	s.add(away(blackout, 0, 46_000, 51_000))
+	s.trip(whileTapped, 1, 0, 70*second)
+	play(t, s, nil, standing(4))
+}

@@ -1,0 +1,15 @@
+# seed-72011164: a switch's change that had been moved came back after a blackout
+
+**Found by** a sweep of the simulation.
+
+**How it showed.** A gateway's clock was an hour fast. Its switch's first value, 0, was dated at its arrival, and then moved back to before the change to 1. After a blackout a minute later, records had the switch as 0.
+
+**Cause.** A change counts for all later times until a carry replaces it, and so does its void. Each log decides that by itself. A read that asked all edges got the first copy from one log, and its void from none.
+
+**Fix.** If a read gets a change or carry that is older than another log's carry, it also asks for the voids of that time (`edge/source/oldvoids.go`).
+
+**Cost.** Up to four more reads of the logs, only on a turbine that has had an offset, and only while such an entry is found.
+
+**Left.** Only the last four such times are asked about. Readers that go past the source stage, such as trends, were not changed or tested.
+
+**Test.** `TestAChangeThatWasMovedDoesNotReturnAfterABlackout`.
