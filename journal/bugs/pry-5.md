@@ -8,13 +8,14 @@
 
 **Fix.** Any lag of over 0.25 s dates those samples, and quiet counts from the change's own time, with that lag.
 
-Until a sensor first changes on a connection, it goes by the least lag of the server's other nodes. A first value whose time is ahead shows a fast clock, which had made the sensor silent.
+Until a sensor first changes on a connection, it goes by the least lag of the server's other nodes, if that is 2 s or less.
+Taking any lag failed: an independent test gave one unrelated node a lag of 300 s, and a steady gate was then dated too early to open. A first value whose time is ahead shows a fast clock, which had made the sensor silent.
 The first fix had also left it silent after its first change, for as long as its lag, since its samples waited to pass the times of the earlier ones.
 
 **Tests.** `TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad`, `TestASteadyValueGoesByTheLagOfOtherNodesUntilItChanges`, `TestASteadyValueIsNotSilentWhateverItsLag`.
 On real processes, lags of 0 to 30 s gave the right alerts and no silence. So did controllers and servers that were up to an hour fast.
 
-**No fix is possible** where no other node has shown the sensor's lag. Until the change, a server with no lag and one with any lag send the same bytes: an old source time, and word that the value is right now.
+**No fix is possible** where no other node has shown the sensor's lag, or that is too long to risk. Until the change, a server with no lag and one with any lag send the same bytes: an old source time, and word that the value is right now.
 The first must get its samples at once, or its alerts are late. In the second, those samples then lie after the change. A lag of up to 0.25 s is as long as publishing can take, and counts as none.
 Likewise, one first change with a stale time looks just like a slow clock, and dates the steady samples until the next.
 `TestKnownALoneSteadyValueLiesBeforeItsFirstChange` is an expected failure. `yes` under `on change` avoids all of it.

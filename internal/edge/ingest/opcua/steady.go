@@ -61,11 +61,16 @@ func (sub *subscription) noteLag(published sample.Time) {
 	sub.newest = 0
 }
 
-// borrow gives an item that has yet to change the lag of the others. That is never ahead, unless its own first value was.
+// borrow gives an item that has yet to change the lag of the others, unless its samples would be too old for a gate if it had none.
+// That lag is never ahead, unless its own first value was.
 func (it *item) borrow(lag sample.Time) {
-	isSafe := lag > series.Timely && it.behind >= 0 || lag < it.behind && it.behind < 0
-	wouldPause := it.steadyAt != 0 && lag-it.behind > records.OnTime // Its samples would have to wait for their times.
-	if !it.isMeasured && isSafe && !wouldPause {
+	switch {
+	case it.isMeasured:
+	case it.behind < 0:
+		it.behind = min(it.behind, lag)
+	case lag <= series.Timely:
+		it.behind = 0
+	case lag <= records.OnTime:
 		it.behind = lag
 	}
 }
@@ -103,7 +108,8 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		answer, err := ask[readResponse](ctx, sub.session, request)
 		return answer.Results, err
 	})
-	sub.steadyAfter = time.Now().Add(10 * time.Since(began)) // Notifications wait meanwhile, so a slow server is asked less often.
+	// Notifications wait meanwhile, so a slow server is asked less often. A longer pause would let the values go stale.
+	sub.steadyAfter = time.Now().Add(min(10*time.Since(began), time.Second))
 	if err != nil && isChannels(err) && !errors.Is(err, errMiscounted) {
 		return err
 	}

@@ -117,7 +117,10 @@ func TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad(t *testing.T) {
 type plant struct {
 	secureChannel
 	lag      float64
-	hasPower bool // A second node, which is periodic.
+	hasPower bool    // A second node, which is periodic.
+	powerLag float64 // Beyond the lag.
+	// slowRead is how long the first Read takes.
+	slowRead time.Duration
 	sent     uint32
 	oil      *ua.DataValue
 }
@@ -125,7 +128,8 @@ type plant struct {
 func (p *plant) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer any) error {
 	switch answer := answer.(type) {
 	case *readResponse:
-		p.oil.ServerTimestamp = time.Now()
+		time.Sleep(p.slowRead)
+		p.oil.ServerTimestamp, p.slowRead = time.Now(), 0
 		answer.Results = []*dataValue{(*dataValue)(p.oil)}
 	case *ua.CreateMonitoredItemsResponse:
 		answer.Results = []*ua.MonitoredItemCreateResult{{RevisedQueueSize: 300}, {RevisedQueueSize: 300}}
@@ -145,7 +149,7 @@ func (p *plant) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer any
 			p.oil = report(1, good(120, now-p.lag))
 		}
 		if p.hasPower {
-			report(2, good(now, now-p.lag))
+			report(2, good(now, now-p.lag-p.powerLag))
 		}
 		*answer = *notified(p.sent, now, p.oil)
 		answer.Notification.Data[0].Body = must.Get(ua.Encode(&changes))
@@ -172,14 +176,16 @@ func (p *plant) checkOil(t *testing.T, misplaced func(string, ...any)) {
 				if r.Time <= last {
 					misplaced("with a lag of %v s, a sample lies %.1f s after the next", p.lag, (last - r.Time).Seconds())
 				}
-				count, last = count+1, r.Time
+				if count, last = count+1, r.Time; p.lag == 0 && !r.Initial && sample.Now()-r.Time > 3*sample.Second {
+					t.Errorf("a sample is %.0f s old", (sample.Now() - r.Time).Seconds())
+				}
 			}
 		})
 	}
 }
 
 func TestASteadyValueGoesByTheLagOfOtherNodesUntilItChanges(t *testing.T) {
-	for _, lag := range []float64{0, 1.1, 2.5, 30, -3600} {
+	for _, lag := range []float64{0, 1.1, 1.9, -3600} {
 		synctest.Test(t, func(t *testing.T) { (&plant{lag: lag, hasPower: true}).checkOil(t, t.Errorf) })
 	}
 }
@@ -187,5 +193,11 @@ func TestASteadyValueGoesByTheLagOfOtherNodesUntilItChanges(t *testing.T) {
 func TestASteadyValueIsNotSilentWhateverItsLag(t *testing.T) {
 	for _, lag := range []float64{2.5, 30, -3600} {
 		synctest.Test(t, func(t *testing.T) { (&plant{lag: lag}).checkOil(t, t.Logf) })
+	}
+}
+
+func TestASteadyValueOutlastsASlowReadAndANodeThatIsFarBehind(t *testing.T) {
+	for name, p := range map[string]*plant{"read": {slowRead: 500 * time.Millisecond}, "node": {hasPower: true, powerLag: 300}} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { p.checkOil(t, t.Errorf) }) })
 	}
 }
