@@ -132,3 +132,17 @@ func TestAnEdgeThatIsHeldUpSaysSinceWhenItHasLoggedNothing(t *testing.T) {
 		}
 	})
 }
+
+// A look at the logs of edges that are dying may take the rest of the second.
+func TestTheStandbyWritesInTimeWhatAnOwnerHadInHandWhenItDied(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		from := sample.Now()
+		f.edges["a"].mute.Store(true)
+		time.Sleep(310 * time.Millisecond)
+		f.edges["a"].frozen.Store(true)
+		time.Sleep(time.Duration(from+f.edges["b"].phase-sample.Now()) + time.Second - gatherPatience)
+		if len(f.Read(1, ticks, sample.Span{From: from - 1, To: from + step - 1}).Runs) == 0 {
+			f.t.Error("a sample is still in memory alone")
+		}
+	})
+}

@@ -9,6 +9,9 @@ import (
 // freshFor is how long a status shows what its edge is doing now.
 const freshFor = 600 * sample.Millisecond
 
+// inHandFor is how long a writer's word stands that it has a message in hand. If it has died, the message must still be on disk within a second.
+const inHandFor = 350 * sample.Millisecond
+
 // rivals is what one edge knows of a device's other readers. The owner ranks first, then the standby, and then an edge that was lately one of those.
 type rivals struct {
 	isPlaced bool // This edge is the owner or the standby.
@@ -21,6 +24,8 @@ type rivals struct {
 	lostTouch sample.Time
 	// fresh has the statuses that have come lately, from edges that have the same sensors in their catalogues.
 	fresh []Status
+	// atWork has those of them that are a writer's, and no older than inHandFor.
+	atWork []Status
 	// older has the last of each other such edge.
 	older []Status
 	// hasStalled says that one of them has. vouched and unsettled are the latest of any.
@@ -58,7 +63,9 @@ func (r *reader) rivals(now sample.Time) rivals {
 		side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
 		v.hasStalled = v.hasStalled || isFresh && s.Stalled
 		if isFresh && (s.Digest == r.digest || s.Digest == 0 && len(s.Kept) > 0) {
-			v.fresh = append(v.fresh, s)
+			if v.fresh = append(v.fresh, s); s.Writing && now-p.asked <= inHandFor {
+				v.atWork = append(v.atWork, s)
+			}
 		}
 		if s.Unsettled <= now {
 			v.unsettled = max(v.unsettled, s.Unsettled)
@@ -112,7 +119,7 @@ func (v *rivals) haveKept(m *held) bool {
 
 // haveInHand reports whether a message's time waits only for the disks. A second write would wait for the same.
 func (v *rivals) haveInHand(m *held) bool {
-	return slices.ContainsFunc(v.fresh, func(s Status) bool { return s.Writing && s.Read.Covers(m.Span) && m.needsNoMore(&s) })
+	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.Span) && m.needsNoMore(&s) })
 }
 
 // haveRead reports whether one of them has got all of a sensor's changes in a span. That one sees to it that the farm does.
