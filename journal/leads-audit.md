@@ -12,3 +12,6 @@
 | A first change on a connection may be stale | A sensor was silent after it, which is mended. The rest is under pry-5 |
 | An upgrade revises a complete Modbus record | [lever-poll](bugs/lever-poll.md) |
 | After `drop-ledger`, a pulse during the stop was once neither kept nor listed | It did not repeat: four runs on real processes each listed the whole stop as a gap. Its cause is not known |
+| One `repeated` alert of a switch | The door had opened twice. The check lacked the manual's rule that a wait for clearing runs out between restatements, and now has it |
+| One `wrong-silence`, by 0.2 s | On crowded cores, an edge read a gateway's last batch 0.5 s after its sending, as its log showed. A sample arrives when it is read, so the alert was right. The check is unchanged |
+| `false-reason` for `farm_down` | On crowded cores, a farm took 3.1 s to start, where the check allows 3. The check is unchanged |

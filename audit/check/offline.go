@@ -61,17 +61,19 @@ func (j *judge) keptPoints(rule record.Rule, stream api.Stream) []point {
 	return points
 }
 
-// interrupt makes a report-on-change value unknown between two times. Rules last had it at
-// the whole second when it was restated, and have it again with its next change, or as the gap ends.
+// interrupt makes a report-on-change value unknown between two times. Rules have it until 1.5 s
+// after the whole second when it was last restated, and have it again with its next change, or as the gap ends.
 func interrupt(points []point, after, until record.Time) []point {
 	before := between(points, 0, after)
 	if len(before) == 0 {
 		return points
 	}
 	last := before[len(before)-1]
-	added := []point{{time: max(last.time, after-after%record.Second) + 1}}
-	if len(between(points, after, until)) == 0 {
+	added := []point{{time: min(max(last.time, after-after%record.Second)+1500*record.Millisecond, until)}}
+	if changes := between(points, after, until); len(changes) == 0 {
 		added = append(added, point{until, last.value, last.known})
+	} else {
+		added[0].time = min(added[0].time, changes[0].time)
 	}
 	return slices.Insert(points, len(before), added...)
 }

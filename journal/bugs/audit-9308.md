@@ -9,7 +9,8 @@ The check now works out the ticks in which each answer can have been asked for.
 With no quorum the lane never moved, so it waited in memory. Overload was a wrong guess: with the last kill put off by 1.4 s, both of two audits lost OPC UA and Modbus samples on cores with room.
 
 **Fix.** Such a write goes to the edge's own log if its primary is out of reach, as one at QoS 0 did. Both go there 0.5 s after their arrival. QoS 0 waited for a whole second, which left no time for the disk.
+A later audit lost 0.2 s of answers at a handover just before a blackout. A standby trusted a dead writer's last status for 0.6 s, and could then wait 0.3 s for dying edges' logs. It now trusts it for 0.35 s.
 
 **Cost.** More of the entries that come during a failover are strays, which are judged as late input.
 
-**Test.** `TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept` in the simulation.
+**Tests.** `TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept` in the simulation, and `TestTheStandbyWritesInTimeWhatAnOwnerHadInHandWhenItDied`.
