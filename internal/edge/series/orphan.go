@@ -45,6 +45,9 @@ func (c *Birth) Doubt(alive sample.Time) Reading {
 // Unbinds returns, by sensor, the notices that a function gives.
 func Unbinds(had []log.Entry, shape Shape, unbind func(*lastvalue.Sensor) *lastvalue.Notice) map[int]Reading {
 	g, notices := gather(had, shape), map[int]Reading{}
+	if len(g.sensors) == 0 { // The logs in reach have nothing of it.
+		g.sensors = make([]sensor, shape.Sensors)
+	}
 	for i := range g.sensors {
 		if n := unbind(&g.sensors[i].value); n != nil {
 			notices[i] = NoticeOf(*n)

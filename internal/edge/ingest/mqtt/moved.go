@@ -72,11 +72,17 @@ func (n *edgeNode) noteBreak(device string) {
 	}
 }
 
-// outlast is for a node that is about to be born again. It notes the devices that the farm may have doubted needlessly.
+// outlast is for a birth that is about to replace others. It notes the devices that the farm may have doubted needlessly.
 // A bridge's full queue drops messages, which only a later one shows.
-func (n *edgeNode) outlast(w *field.Write, bdSeq uint64, came sample.Time, isBridged bool) {
-	dropped, isWhole := n.dropped, n.dropped != 0 && n.born && !n.skipped && bdSeq == n.bdSeq
-	if n.dropped, n.outlasted = 0, nil; !isWhole {
+func (n *edgeNode) outlast(w *field.Write, t topic, bdSeq uint64, came sample.Time, isBridged bool) {
+	dropped := n.dropped
+	if w.Arrived-w.Came > sample.Second { // It is read on waking, so any doubt is from before the stall.
+		dropped = min(cmp.Or(dropped, w.Came), w.Came)
+	}
+	if t.device == "" {
+		n.dropped, n.outlasted = 0, nil
+	}
+	if dropped == 0 || !n.born || n.skipped || bdSeq != n.bdSeq {
 		return
 	}
 	stood := w.Arrived - 1
@@ -86,11 +92,14 @@ func (n *edgeNode) outlast(w *field.Write, bdSeq uint64, came sample.Time, isBri
 		const doubtsPrecede = 5 * sample.Second // The logs may not show them yet.
 		came = min(came, dropped-doubtsPrecede)
 	}
-	n.outlasted, n.reborn = map[string]*field.Handover{}, w.Arrived
 	for name, d := range n.devices {
-		if d.born {
-			n.outlasted[name] = w.Outlasted(d.since, stood, came)
+		if !d.born || t.device != "" && t.device != name {
+			continue
 		}
+		if n.outlasted == nil {
+			n.outlasted = map[string]*field.Handover{}
+		}
+		n.outlasted[name], n.reborn = w.Outlasted(d.since, stood, came), w.Arrived
 	}
 }
 

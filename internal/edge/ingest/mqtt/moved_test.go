@@ -183,3 +183,27 @@ func TestABirthVoidsADoubtThatItsEdgeHasNotSeen(t *testing.T) {
 		}
 	})
 }
+
+func TestABirthThatIsReadOnWakingVoidsTheDoubtsAboutTheLast(t *testing.T) {
+	for _, again := range [][]string{{"NBIRTH/T1", "DBIRTH/T1/door"}, {"DBIRTH/T1/door"}} {
+		onBench(t, func(b *bench) {
+			var seq int64
+			beBorn := func(topics ...string) {
+				for _, topic := range topics {
+					metric := wholeMetric("stop command", nowMillis(), 1)
+					if seq++; topic == "NBIRTH/T1" {
+						seq, metric = 0, nil
+					}
+					b.deliver(packet{topic: "spBv1.0/farm/" + topic, payload: appendNumber(appendNumber(metric, payloadTimestamp, nowMillis()), payloadSeq, seq)})
+				}
+			}
+			beBorn("NBIRTH/T1", "DBIRTH/T1/door")
+			b.loseEdge()
+			b.farm.Rejoins.Add(-1) // The edge has yet to hear of that.
+			beBorn(again...)
+			if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != "1" {
+				t.Errorf("before %v, the value is %q", again, got)
+			}
+		})
+	}
+}

@@ -152,7 +152,7 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 		sp.came = min(sp.came+birthsApart, w.Arrived)
 	}
 	if t.typ == "NBIRTH" {
-		node.outlast(w, m.bdSeq(), sp.came, sp.isBridged)
+		node.outlast(w, t, m.bdSeq(), sp.came, sp.isBridged)
 		node.releaseDead(w, t, m.bdSeq())
 		sp.forgetAll(w, place, node)
 		node.born, node.needed, node.skipped, node.isDeaf = true, false, false, false
@@ -169,6 +169,9 @@ func (sp *sparkplug) apply(w *field.Write, place int, t topic, payload []byte) e
 	}
 	if d := node.devices[t.device]; d != nil && t.typ == "DDEATH" {
 		node.backdate(w, place, d, timeOf(m.millis))
+	}
+	if t.typ == "DBIRTH" && node.devices[t.device] != nil {
+		node.outlast(w, t, node.bdSeq, sp.came, sp.isBridged)
 	}
 	node.heard, node.sent, node.history = w.Arrived, 0, 0
 	node.stamps.note(timeOf(m.millis), w.Arrived)
