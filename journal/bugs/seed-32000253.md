@@ -10,4 +10,10 @@
 
 **Test.** The seed, and that commit's.
 
-**Left.** In that order, three alerts of the shuffled backlog are also 1.4 s late, on disks that take 0.2 s to sync. That was not traced.
+## A lost twin
+
+On `5a0f4446` the seed lost one sample. Both runs had one value for one stamp, and the later passed for a resend, as in [K2](K2.md), though the other run had a hole for just that.
+A twin fills such a hole only within a run's stamps. Here the samples before the hole had been [unstacked](seed-71002008.md), and so were of no run. A hole beside those now counts too.
+`TestATwinFillsTheHoleBesideSamplesThatWereUnstacked` lost a sample in 37 of 1,500 drawn backlogs, and now in none.
+
+**Left.** In about half of its orders, some of the seed's alerts are 1 to 5 s late. Their episode is shown in time, at a stamp from after the step, and gets its true time when the backlog has moved: [clock-11](clock-11.md).

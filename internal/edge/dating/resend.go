@@ -177,7 +177,9 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 		s.Offset, s.Unverified = first.Offset, first.Unverified
 		message := &pieces[pieceOf[i]]
 		for _, r := range c.runs {
-			isWithin := fresh.has(s) && !agree(r.offset(), first.Offset) && r.under(0).Has(s.Stamp)
+			before, after := instant(message.first+r.offset()-c.step), instant(message.last+r.offset()+c.step)
+			isAmongUnstacked := filled.Meets(before) && filled.Meets(after) && (c.unstacked.Meets(before) || c.unstacked.Meets(after))
+			isWithin := fresh.has(s) && !agree(r.offset(), first.Offset) && (r.under(0).Has(s.Stamp) || isAmongUnstacked)
 			if isWithin && !filled.Meets(sample.Span{From: message.first + r.offset() - 1, To: message.last + r.offset()}) {
 				s.Offset, s.Unverified = r.offset(), true
 			}

@@ -134,3 +134,25 @@ func TestSettledSamplesDoNotBoundALaterStepBack(t *testing.T) {
 		}
 	}
 }
+
+// Both runs have one value for one stamp. Its neighbours in one run may get there only by being unstacked.
+func TestATwinFillsTheHoleBesideSamplesThatWereUnstacked(t *testing.T) {
+	for seed := range *gateways {
+		r := rand.New(rand.NewPCG(seed, 9))
+		samples, twin := story(after100(0, -5), always(0), sample.Span{})[:1800], 951+r.IntN(8)
+		samples[twin].Says = samples[twin+50].Says
+		copy(samples[900:], shuffle(r, samples[900:1300], 3, 130*second+10*ms))
+		fresh := Fresh{}
+		for _, s := range samples[900:1300] {
+			fresh[s.Arrived] = fresh[s.Arrived].Hull(instant(s.Stamp))
+		}
+		Periodic(samples, period, fresh, Terms{})
+		times := map[sample.Time]bool{}
+		for _, s := range samples {
+			times[s.farm()] = true
+		}
+		if len(times) != len(samples) {
+			t.Errorf("seed %d: a sample passes for a resend", seed)
+		}
+	}
+}
