@@ -15,3 +15,14 @@
 | One `repeated` alert of a switch | The door had opened twice. The check lacked the manual's rule that a wait for clearing runs out between restatements, and now has it |
 | One `wrong-silence`, by 0.2 s | On crowded cores, an edge read a gateway's last batch 0.5 s after its sending, as its log showed. A sample arrives when it is read, so the alert was right. The check is unchanged |
 | `false-reason` for `farm_down` | On crowded cores, a farm took 3.1 s to start, where the check allows 3. The check is unchanged |
+
+## Twelve audits near release 0.5.0
+
+They ran four at a time on twelve cores, which other tests used too. All had late alerts.
+
+| Seeds | Other findings |
+|---|---|
+| 9103, 9302, 9308, 9309, 9501, 9502, 9504, 9505, 9506 | None |
+| 9503 | `false-reason` for `farm_down`. The reason was true: the farm took 4.7 s to acknowledge anything after a blackout |
+| 7010 | OPC UA and Modbus samples were lost as three overloaded edges died: [audit-9308](bugs/audit-9308.md) |
+| 9104 | The same in a blackout, with a missed and a misdated alert, the `false-reason` of 9503, and [audit-vanished](bugs/audit-vanished.md) |

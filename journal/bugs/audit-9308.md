@@ -14,3 +14,7 @@ A later audit lost 0.2 s of answers at a handover just before a blackout. A stan
 **Cost.** More of the entries that come during a failover are strays, which are judged as late input.
 
 **Tests.** `TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept` in the simulation, and `TestTheStandbyWritesInTimeWhatAnOwnerHadInHandWhenItDied`.
+
+**Open.** Edges that are short of processor time or disk take over a second to keep what they have read, and nothing holds a turbine back meanwhile.
+Two audits shared their cores with the whole test suite, so that gateways waited up to 5 s for answers in the one that was traced. When three or five edges were then killed, up to 2.5 s of samples were lost, and an alert was missed. The records list those spans.
+To read no more until the last is kept would lose Modbus polls at every slow moment, and was not tried.
