@@ -39,4 +39,4 @@ Those in the table follow from the design, and were not measured.
 
 `storm` was timed as above, at 76032ac1 and ef2faae0, with no violation. Its slowest picture took 0.914, 0.887 and 0.876 s before, and 0.876, 0.878 and 0.887 after.
 The edges used 1.42 to 1.54 cores before, and 1.40 to 1.46 after. An edge's peak memory went from 329–344 MB to 347–361.
-In one of the later runs, adding the rules took 5.8 s for 3.9, and the link's figure was 117% for 27%. That was not traced.
+In one of the later runs, adding the rules took 5.8 s for 3.9, and the link's figure was 117% for 27%. [That figure is noise](leads-lateness.md) in `storm`, and the first was not traced.

@@ -34,3 +34,7 @@ In the slower, records of a rule across turbines still listed a step as `marker_
 
 So much of it is not needed, or not yet. One late alert's review worked for 0.1 s, after a wait of 10.6 s behind shorter ones.
 Three changes of order made no clear difference: repairs on demand, a head start for tasks that had lacked input, and resting snapshots' work. Not tried: reading a lane's signs once, and keeping what was judged during the outage.
+
+With [count-3](count-3.md)'s and [K64](K64.md)'s changes, on six cores, seed 310 had the same four, 10 to 22 s after the return. A log of each review showed why.
+The two edges had 136 tasks, which first caught up for 7 s. Most then reviewed the whole 330 s, at about six tasks a second between them. The three gated alerts came late since a rule with two inputs ranks behind all with one.
+No order would bring them within the limit. That needs what was judged during the outage to be kept.

@@ -42,3 +42,5 @@ Detectors had found 99% of the storm within 0.4 s of its start, so the rest is t
 | Tasks | 1.2 | The feed | 0.5 |
 
 That does not show the cores full of needed work: snapshots' share could wait, and 5 s is too coarse to say how much of it came before the last alert. Their pause is a fixed 2 s, which this storm outlasts. Nothing was changed.
+
+The [scheduler's rests](count-3.md) came later, and `flood` has not been run with them.

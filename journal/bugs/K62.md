@@ -34,3 +34,8 @@ On [separate 2-core machines](../fleet.md), field gateways that kept their sampl
 
 With [later changes](../reading-the-past.md#where-a-backlogs-seconds-went), seed 9341 was traced once at full size, on 32 cores. The 50 alerts that were due at the return were raised 2.4 to 2.8 s after the edges started.
 The run was stopped before its check, so when they were shown, and whether the storm's last alerts were in time, is not known. Those 5 s took 78 of the edges' 100 processor-seconds, and reads for other edges had the largest share, 17%. The cut on 2-core machines was not repeated.
+
+Seed 470009 ran at full size on 12 cores that a second full farm and its check shared. Alerts that were due at the return took 27 s (median) and 53 s, and the run was stopped before its check. The edges got five cores.
+In the first 10 s, starting feeds had 4.9 of their 49 processor-seconds, reads for other edges 4.1, and looks at field gateways' clocks 4.9. Those looks and their watches then took a quarter for the next 50 s, though no clock was wrong. That is the next thing to trace.
+
+With 12 turbines, side by side on a busy computer, those alerts took up to 9.9 s before [count-3](count-3.md)'s and [K64](K64.md)'s changes, and 5.9 s with them. That is one run each.

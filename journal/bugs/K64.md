@@ -43,4 +43,24 @@ The others lose theirs between the detector and the feed. The edges used 6.4 cor
 A second run had logs in the source stages and tasks, and feeds whose reads go first. Its slowest tasks found their alerts after 0.6 and 0.9 s, but for one turbine's two, at 7 and 23 s.
 Both came in catch-ups of under 0.4 s, so they may be a new owner finding known alerts again. The run was stopped before its check, so that is not proved.
 
-**Not tried.** The old owner could go on judging until the new one has caught up. And a catch-up that is under way never looks at its pushes again (`seemsQuiet`), so it gets no head start when a storm begins meanwhile.
+## The scenario `returns`
+
+That story is now a scenario. With seed 470004, one turbine's alerts took 8.1 s. Its lane had been taken back 3 s before the storm, and its plain limit then had 55 s to catch up on, though it had been up to date.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A turbine's tasks share a waiver, and a few slow ones could hold that back by a minute | Those that are 10 s behind the rest have their own | `TestSomeSlowTasksDoNotHoldBackTheRestOfTheirTurbine` |
+| An edge took back such lanes as readily as any | It takes those that are up to date first, and another only every 5 s | `TestALaneWhoseTasksHaveWorkOnThePastIsNotUpToDate` |
+| A catch-up that was waiting never looked at its pushes again | It asks again, with a head start, when one leaves its limits | `TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits` |
+
+| The four storms' slowest alerts | Found | Shown |
+|---|---|---|
+| Before, on nine cores | 0.34, 1.03, 0.91, 8.04 s | 0.88, 1.59, 1.14, 8.12 s |
+| After, on twelve | 0.28, 0.18, 0.29, 0.62 s | 0.60, 0.48, 0.67, 1.29 s |
+
+That is one run each, on unequal cores, and both were stopped before their checks. The changes were not run apart.
+
+**Cost.** More waivers cross the ledger while tasks catch up, and an edge can take five times as long to have all its lanes back.
+
+**Left.** Open. About 300 of the last storm's alerts were found in time, and shown up to 0.3 s late. A lane still starts cold, which takes 0.5 to 0.8 s. To let the old owner judge until the new one has caught up was not tried.
+In both runs, the records of a rule with a step were slow: 220 of 360 were still collecting a minute after the last window's end in the first. Reviews at leisure were then still reading the disks. That was not traced.

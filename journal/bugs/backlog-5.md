@@ -34,7 +34,18 @@ The squeezed run was not repeated.
 
 **The lateness** had [six causes](../reading-the-past.md#where-a-backlogs-seconds-went). With those mended, the full-size run had no violation on 32 cores.
 
-**Open: too few processors.** With the generators and all ten edges on 12 cores, 52 Sparkplug gateways had not caught up after three minutes. Each one's ping lay behind megabytes in its own socket, so it left after 5 s, and sent its backlog again.
+**Gateways that gave up.** With the generators and all ten edges on 12 cores, 52 Sparkplug gateways had not caught up after three minutes. Each one's ping lay behind megabytes in its own socket, so it left after 5 s, and sent its backlog again.
 Those resends made the work: of 430 processor-seconds, dating them under the lanes' locks took 73, sifting 49 and carries 37. With the first three changes, gateways still left 541 times in 75 s. That run was not repeated with all six.
 
 A wrong guess was that TCP stalled on the edge's small buffer. A plain socket with that buffer moved 6 MB/s or more.
+
+The megabytes came from the segment size. A client's kernel sizes its send buffer by that, and on the edge's own machine it is 64 kB. So 4 MB lay before a ping, and a blocked write waited for a third of that to drain.
+The MQTT listener now gives Ethernet's size (`TestLittleOfABacklogFitsInALocalClientsSocket`). A plain socket then queued at most 1.3 MB, so a gateway that allows a ping 5 s still needs 260 kB/s, a little over the least that an edge reads.
+To answer a ping before it has been read would make a gateway drop samples that the farm lacks, and to drop resends unlogged would rest on two edges' memories. Neither was built.
+
+| Full size, on 12 cores, one run each | Sparkplug gateways left | The outage's last alert came after |
+|---|--:|--:|
+| Seed 470005, before | 49 times | 28 s |
+| Seed 470006, with Ethernet's size set on the loopback device | Never | 22 s |
+
+**Open: the lateness.** The limit is 11 s. Meanwhile the cores are full: the generators took 4.5, and the edges 8. Of the edges' 158 processor-seconds in the second run's first 20 s, taking samples in had about 37, the collector 18, carries 12, reviews' reads 11, peeks 11, tasks' progress 9, snapshots 10 and trends 5.
