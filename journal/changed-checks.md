@@ -90,3 +90,20 @@ Three new durations decide an answer: that hour, the length of a bridge's openin
 That reader loosened two checks, for [seed-71310051](bugs/seed-71310051.md) and [seed-71310145](bugs/seed-71310145.md), and moved seed 213050 to [K1](bugs/K1.md).
 
 `halfAway` and the open `marker_not_arrived` were read by someone who had not changed them. Each passes more than it did, and only answers that are true: time that no diary outlasted, and a seal that late input has outdated.
+
+## From 62804fc7 to the release
+
+Each was judged by reading, by somebody who did not write it.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `install/ledger_again_test.go` | Waits 3 s while its edge is stopped | Same assertions. See [flaky-ledger-again](bugs/flaky-ledger-again.md) |
+| `mqtt/bridge_test.go` | Wants the mark `may_be_replay` on one sample | The same samples, and an exact mark |
+| `opcua/steady_test.go` | A value that was sent twice is still asked for | It had wanted [socket-7](bugs/socket-7.md)'s bug. The old expectation stays for `on change` = `no` |
+| `grid/measure_test.go` | A swell that lasts is "not known", and was "0" | **Looser** for that input, which is also that of [glass-3](bugs/glass-3.md)'s sag. A swell that ends still wants 0 |
+| `hq`: three tests of a lost rule | Want no empty first revision | Two are stricter. The third wants its partial record only once the farm has answered |
+| Simulation: `hadLateInput` | A change that the farm has moved counts as late input | **Looser** for an earlier revision's `value_mismatch`, as it was for periodic samples. The last revision has no such excuse |
+| Simulation: `gateway_changed` | Had no case, so every such mark failed | It is allowed only after new credentials |
+| Simulation: the last audit | Dates samples before it checks the feeds | The same check |
+| Audit: a polled answer, a timely sample, a wait for clearing | Follow what the manual already said | Still exact. One case of the last has another count, and three new ones lie on both sides of that limit |
+| Audit: its end | Waits out the manual's pause before a revision | The same deadline |
