@@ -1,6 +1,35 @@
 # What the fixes since 0.4.0 cost
 
 Release 0.4.0 (0e656414) and the mended code took turns, three runs each, on a 32-core AMD EPYC virtual machine that did nothing else. Each used its own bench, through [side-by-side/run](../experiments/side-by-side/run).
+
+## At the release
+
+These ran at 00b7688f, with seeds 960201 to 960203. The fixes after that commit are not in them.
+
+    experiments/side-by-side/run $PWD/windsnap $(mktemp -d) SEED 430 0-14:site/cost 15-24:peak-failure/times 25-31:single
+
+The cores together waited for the host's 41, 10 and 12 s in 0.4.0's turns, and 7, **2,723** and 26 s in 0.5.0's.
+
+| Scenario | Figure | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| `single`, no violation | Time to picture, p99, s | 0.452, 0.434, 0.429 | 0.439, 0.642, 0.421 |
+| | Alert at the farm, p99, ms | 26, 18, 22 | 20, 170, 18 |
+| | Edges' cores | 1.29, 1.19, 1.20 | 1.25, 1.64, 1.23 |
+| | Peak memory of an edge, MiB | 308, 316, 320 | 319, 320, 319 |
+| | Adding the rules, s | 4.0, 3.9, 4.0 | 5.8, 5.5, 5.3 |
+| `peak-failure`, unchecked | Lone pictures, p99, s | 1.41, 1.01, 1.02 | 1.38, 14.07, 1.14 |
+| | Lone pictures, max, s | 2.08, 1.32, 2.03 | 2.00, 14.57, 1.99 |
+| | Alert at HQ, max, s | 1.49, 1.19, 1.23 | 1.21, 1.52, 1.24 |
+| | The whole farm's picture, s | 293, 289, 291 | 295, 336, 293 |
+| | Edges' cores | 3.98, 3.81, 4.06 | 3.83, 4.13, 3.74 |
+| | Peak memory of an edge, MiB | 590, 657, 698 | 648, 643, 860 |
+| `site`, unchecked | Edges' cores | 4.07, 3.79, 3.88 | 3.95, 4.63, 3.86 |
+| | Peak memory of an edge, MiB | 717, 716, 727 | 716, 759, 696 |
+
+Adding the rules in `single` takes about 1.5 s longer, which was not traced. In the quiet turns the whole farm's picture took 2 s longer, and an edge's peak in `peak-failure` was 58 and 162 MiB higher.
+
+## After the first fixes
+
 `storm` ran at cca4f95d on 10 cores, with seeds 850101 to 850103. The others ran at b222b60a, with seeds 850201 to 850203, in the lanes `0-14:site/cost 15-24:peak-failure/times 25-31:single`. Later fixes are not measured.
 In 0.4.0's first run of those, the cores together waited 112 s for the host's. In every other run it was under 40 s.
 
