@@ -17,3 +17,5 @@ Each is one run, on a virtual machine whose other 20 cores were overloaded. `flo
 | `dips` 470010 | 12 | All 48,340 alerts came, and ended confirmed and complete. Its check was stopped. Alerts took up to 2.4 s as the leader died, and 13 s when an edge [froze](bugs/frozen-taker.md) |
 | `backlog` 470005, 470006 | 12 | [Late](bugs/backlog-5.md), and stopped before their checks ended |
 | `blackout` 470009 | 12 | [Late](bugs/K62.md), and stopped before its check |
+
+At the small size, `chaos`, `dense`, `backlog`, `last-two` and `flood` had no violation, and `dips` only 67 late alerts. Their seeds were 470020 to 470025.
