@@ -25,6 +25,8 @@ type comparison struct {
 	// restates says that the first is a connection's first value, and the one that the farm ends with, under the source time restatedAt.
 	restates   bool
 	restatedAt sample.Time
+	// isOvertaken says that the farm has a later change than the first.
+	isOvertaken bool
 	// belied says that the farm would end with another value than that, which has the source time beliedAt.
 	// Either this connection has yet to sample a change, or the one before it saw the start of a pulse and not its end.
 	belied   bool
@@ -68,6 +70,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		first := own[i][0]
 		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
+		c.isOvertaken = first.Initial && slices.ContainsFunc(farms, func(f Reading) bool { return f.Time > first.Time && !f.agrees(first) })
 		if c.restates = s.OnChange && first.Initial && len(farms) > 0 && farms[len(farms)-1].agrees(first); c.restates {
 			c.restatedAt = farms[len(farms)-1].Time
 		}

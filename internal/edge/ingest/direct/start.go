@@ -8,6 +8,7 @@ import (
 // After a time with no connection, the values are known from the first message that any edge gets, whichever then writes.
 
 // vouchFromStart reports a message's first values, if its connection goes on and no other had read them.
+// The report of one that is overtaken would dispute the later change.
 func (b *batch) vouchFromStart(m *held, compared []comparison) {
 	if m.isReported || m.at != m.connected || m.connected <= b.ended || b.retired.Load() != nil {
 		return
@@ -16,7 +17,7 @@ func (b *batch) vouchFromStart(m *held, compared []comparison) {
 	v := b.rivals(sample.Now())
 	for _, r := range m.Readings {
 		c := &compared[r.Sensor]
-		if !r.Initial || b.isPeriodic[r.Sensor] || c.belied || v.haveRead(r.Sensor, m.Span) {
+		if !r.Initial || b.isPeriodic[r.Sensor] || c.belied || c.isOvertaken || v.haveRead(r.Sensor, m.Span) {
 			continue
 		}
 		if c.restates { // It may be no change, though its server has stamped it afresh.
