@@ -9,6 +9,10 @@
 | 0ca607be | From 71,321,000 | 400 | 3 | 4 |
 | 787f369d | From 74,001,000 | 500 | 2 | 1 |
 | 2ede286e | From 72,011,000 | 300 | 2 | 4 |
+| 1360546c | From 74,002,000 | 500 | 1 | 0 |
+| 55cb7d64 | From 71,322,000 | 300 | 0 | 1 |
+| 51f04338, with all the fixes below | From 71,323,000 and 74,003,000 | 300 | 1 | 1 |
+| All | | 4,900 | 17 | 40 |
 
 Eight runs of the fourth sweep were killed when the computer ran out of memory. They passed on a later commit, and are counted so.
 Late ones were not traced, but for 74001105. Most of those that were read have a clock that steps back ([clock-11](bugs/clock-11.md)).
@@ -21,7 +25,8 @@ Late ones were not traced, but for 74001105. Most of those that were read have a
 | 72010304, 72010375 | [A resend under a new name](bugs/seed-72010304.md) | Mended |
 | Twelve from 72,010,000 | The check knew no cause for `gateway_changed` | The check is mended |
 | 71321201 | [One edge's restart passes for the farm's](bugs/seed-71321201.md) | Open |
-| [72011198](bugs/seed-72011198.md), [72011202](bugs/seed-72011202.md) | One each | Open |
+| [72011198](bugs/seed-72011198.md), [72011202](bugs/seed-72011202.md), [71323058](bugs/seed-71323058.md) | One each | Open |
+| 71322074 | A span is sent again, in a story with a frozen edge | Not traced |
 | 72010213 | A dead gateway's silence is `edges_away`. An edge that had been deaf then is gone for good, and by the code may have heard it | The check doesn't allow for that |
 | 71321117 | The story ended 0.7 s before a revision whose pause had doubled to 30 s. It passes if it goes on | The same |
 | 71321314 | The deputy sent its copy of a span that headquarters had said differs. The check remembers that only for one connection | The same |
