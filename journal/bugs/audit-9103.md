@@ -16,4 +16,4 @@
 To vouch with each copy would make two writers whenever a status is half a second late. `TestKnownAValueIsKnownWhileAStandbyThatSoonDiesCopies` shows it.
 
 **What failed.** Writing a first value under its own time added a needless sample, on servers that stamp each reading. It takes the farm's time if the values agree.
-A takeover test on a busy computer once marked 0.85 s as `order_unknown`. A first value that another edge had overtaken can cause that, so such a value is no longer reported. That it was the cause has not been shown.
+A takeover test on a busy computer once marked 0.85 s as `order_unknown`. A first value that another edge had overtaken can cause that, so such a value is no longer reported. `TestAFirstValueThatIsReadLateDisputesNoChangeThatAnotherEdgeHasWritten` gives the same mark without that.

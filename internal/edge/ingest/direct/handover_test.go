@@ -216,3 +216,28 @@ func TestAStandbyWritesOnceNobodyHasKeptItsMessages(t *testing.T) {
 		f.checkWhole("b")
 	})
 }
+
+func TestAFirstValueThatIsReadLateDisputesNoChangeThatAnotherEdgeHasWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		b := f.edges["b"]
+		b.deaf.Store(true)
+		b.connectsAt.Store(int64(sample.Now() + sample.Hour))
+		time.Sleep(3 * time.Second)
+		f.unheard.Store(f.edges["a"])
+		time.Sleep(3250 * time.Millisecond)
+		b.readers.mu.Lock()
+		line := b.readers.readers[ID{Turbine: 1, Protocol: catalog.OPCUA}].line
+		b.readers.mu.Unlock()
+		first := sample.Now() - 3*step
+		for at := first; at < first+sample.Second+3*step; at += step / 2 {
+			time.Sleep(time.Duration(max(sample.Millisecond, at-sample.Now())))
+			m := Message{Span: sample.Span{From: at - step/2, To: at}, Pace: 2 * step, Confirms: true}
+			if at == first || at%(3*step) == 0 {
+				m.Readings = []Reading{{Sensor: counter, Time: at - at%(3*step), Value: float64(at / (3 * step)), Initial: at == first}}
+			}
+			line.Deliver(m)
+		}
+		f.checkWhole("a")
+	})
+}
