@@ -203,14 +203,16 @@ func TestABacklogIsTakenByTheCatalogueOfItsTime(t *testing.T) {
 }
 
 func TestASensorIsKeptUnderTheIDBetweenTwoImports(t *testing.T) {
-	withProbe(t, PublishOptions{}, func(p *probe) {
-		middle := p.replaceOil(func(k *catalog.Kind) { k.Component = "drivetrain" })
-		p.site.Formers.Store(&[]catalog.Former{{Catalog: p.site.Catalog(), Through: sample.Now()}})
-		p.replace(middle, func(k *catalog.Kind) { k.Component = "tower" })
-		p.send(time.Second)
-		p.expectAll(0)
-		if got := p.site.Points(1, middle, 0); len(got) != 10 {
-			p.Errorf("it has %d of 10 samples", len(got))
-		}
-	})
+	for last, components := range map[string][]string{"tower": nil, "gearbox": {"gearbox"}, "nacelle": {"gearbox"}} {
+		withProbe(t, PublishOptions{Components: components}, func(p *probe) {
+			middle := p.replaceOil(func(k *catalog.Kind) { k.Component = "drivetrain" })
+			p.site.Formers.Store(&[]catalog.Former{{Catalog: p.site.Catalog(), Through: sample.Now()}})
+			p.replace(middle, func(k *catalog.Kind) { k.Component = last })
+			p.send(time.Second)
+			p.expectAll(0)
+			if got := p.site.Points(1, middle, 0); len(got) != 10 {
+				p.Errorf("it has %d of 10 samples", len(got))
+			}
+		})
+	}
 }

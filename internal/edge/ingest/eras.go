@@ -17,13 +17,15 @@ type lease struct {
 	through sample.Time
 }
 
-// leases returns those that some former catalogues give a source.
-func (s Source) leases(formers []catalog.Former, farm int) map[sample.KindID]lease {
+// leases returns those that some former catalogues give a source. It has those of kinds whose heirs are its own, whatever their component then was.
+func (s Source) leases(formers []catalog.Former, farm int, formerOf func(sample.KindID) *former) map[sample.KindID]lease {
 	leases := map[sample.KindID]lease{}
 	for _, era := range formers {
-		kinds, _ := s.Kinds(era.Catalog, farm) // It has none in a catalogue that lacks it.
-		for i := range kinds {
-			leases[kinds[i].ID] = lease{kinds[i].Count, era.Through}
+		own, _ := s.Kinds(era.Catalog, farm) // It has none in a catalogue that lacks it.
+		all, _ := Source{Turbine: s.Turbine}.Kinds(era.Catalog, farm)
+		moved := slices.DeleteFunc(all, func(k catalog.Kind) bool { return s.has(k.Component) || formerOf(k.ID) == nil })
+		for _, k := range append(own, moved...) {
+			leases[k.ID] = lease{k.Count, era.Through}
 		}
 	}
 	return leases

@@ -29,8 +29,7 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 		}
 		heirs := series.HeirsOf(cat, []sample.KindID{id}, cat.Models[turbine.Model].Kinds)[id]
 		for i, heir := range heirs {
-			was, is := &cat.Kinds[id], &cat.Kinds[heir.Kind]
-			if !s.has(was.Component) && !s.has(is.Component) {
+			if !s.has(cat.Kinds[id].Component) && !s.hasHad(cat, heir) {
 				delete(heirs, i)
 			}
 		}
@@ -53,4 +52,11 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 
 func (s Source) has(component string) bool {
 	return s.Components == nil || slices.Contains(s.Components, component)
+}
+
+// hasHad reports whether a sensor is in one of its components, under this id or an earlier one.
+func (s Source) hasHad(cat *catalog.Catalog, sensor catalog.Sensor) bool {
+	return s.has(cat.Kinds[sensor.Kind].Component) || slices.ContainsFunc(cat.Forerunners(sensor.Kind), func(old catalog.Forerunner) bool {
+		return old.Places[sensor.Index] >= 0 && s.has(cat.Kinds[old.Kind].Component)
+	})
 }

@@ -236,8 +236,8 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	}
 	g.catalog = cat
 	g.checker.setKinds(kinds)
-	g.checker.setLeases(g.source.leases(formers, g.Farm))
 	g.checker.former = g.source.formerKinds(cat, g.Farm)
+	g.checker.setLeases(g.source.leases(formers, g.Farm, g.checker.former))
 	var ids []sample.KindID
 	for i := range kinds {
 		ids = append(ids, kinds[i].ID)
