@@ -8,3 +8,4 @@
 They stay if a rule could not follow, or if a farm that had missed the second import, or runs 0.4.0, connects first. That is a lost change of the catalogue like any other, and importing the sheet again mends it.
 
 **Test.** `TestGoingBackGrowsNoSetThatHadShrunkAgain` in `internal/hq`.
+What is left is open, and `TestKnownAStaleFarmGrowsNoSetThatHadShrunkAgain` is expected to fail.

@@ -1,0 +1,5 @@
+# seed-71322074: a span crosses the link again, in a story with a frozen edge
+
+**Found by** a sweep of the simulation, on 55cb7d64.
+
+**Open.** It was not traced. It may be [seed-74000408](seed-74000408.md). The seed is expected to fail.
