@@ -6,34 +6,35 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [pry-12](pry-12.md) | a short freeze of a bridge's edge makes Sparkplug switches unknown | Open |
 | [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
-| [seed-71310995](seed-71310995.md) | a partial record restates a switch's old value | Open |
-| [seed-71310268](seed-71310268.md) | a gateway that is always behind has samples moved from before its step | Open |
-| [pry-3](pry-3.md) | a retained start-up message undoes later values at a bridge's move | Open |
-| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
-| [pry-silence](pry-silence.md) | a new id starts a sensor's silence afresh | Open |
-| [pry-back](pry-back.md) | records are partial when a third import gives sensors their first ids again | Open |
-| [audit-9104](audit-9104.md) | a gated alert is 0.3 s late in its episode after a blackout | Open |
-| [audit-9308](audit-9308.md) | a Modbus answer has no sample near its time | Open |
+| [seed-72011198](seed-72011198.md) | a backlog's alerts are confirmed just before its clock proves fast | Open |
+| [audit-9308](audit-9308.md) | OPC UA and Modbus samples are lost when edges die one after another | Open |
+| [audit-vanished](audit-vanished.md) | an alert that the last edge shows as it dies disappears | Open |
+| [seed-71323058](seed-71323058.md) | a withdrawn alert is confirmed for a moment, when a look undoes a move | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
 | [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
-| [glass-3](glass-3.md) | the grid report said "Dips 0" of the sag that raised its alert | Open |
-| [starved-rebirth](starved-rebirth.md) | a Sparkplug switch has a needless gap while its edge is starved | Open |
-| [pry-10](pry-10.md) | a switch that changes just after an import has a hole up to that | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Open |
-| [shelf-forgotten](shelf-forgotten.md) | at its farm, a cleared alert stops being `shelved` | Open |
-| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Open |
+| [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Open |
+| [audit-9103](audit-9103.md) | OPC UA switches are unknown while an edge reads them | Open |
+| [lever-6](lever-6.md) | an edge from a disk image overwrote whole trend rows with parts | Open |
+| [whole-disks](whole-disks.md) | after `drop-ledger` with no disk lost, records say `copies_lost` | Open |
+| [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
+| [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
+| [lever-1](lever-1.md) | a farm that was put back from disk images disagreed with HQ on its alerts | Open |
+| [seed-72011202](seed-72011202.md) | a record lists 45 ms of a switch as missing where its gateway's name changed | Open |
+| [regrown-set](regrown-set.md) | a restore grew a set that had since shrunk again | Open |
+| [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Open |
+| [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
@@ -53,6 +54,80 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
 | [cable-4](cable-4.md) | a bridge's retained values are taken as new samples at each move | No fix is possible |
 | [spanner-3](spanner-3.md) | a new token stops the rules that a gateway's steady switches gate | No fix is possible |
+| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | No fix is possible |
+| [pry-3](pry-3.md) | a retained start-up message undoes later values at a bridge's move | No fix is possible |
+| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | No fix is possible |
+| [audit-9302](audit-9302.md) | a record lists 2 s of a switch as `not_arrived` for good | Mended |
+| [away-silence](away-silence.md) | a silence ended with nothing heard | Mended |
+| [checked-silence](checked-silence.md) | a snapshot by hand of silent sensors waited for its deadline | Mended |
+| [chisel-1](chisel-1.md) | a steady OPC UA value keeps another node's lag | Mended |
+| [chisel-2](chisel-2.md) | one slow OPC UA Read stops steady values for 30 s | Mended |
+| [chisel-3](chisel-3.md) | an import that changed `on change` counted 31 s twice in a trend row | Mended |
+| [chisel-4](chisel-4.md) | a node's own birth during its edge's freeze left its switches unknown | Mended |
+| [early-401](early-401.md) | an edge with no configuration called good tokens wrong | Mended |
+| [empty-accounts](empty-accounts.md) | an HQ that was begun empty replaced its farms' accounts with its own | Mended |
+| [feeder-try](feeder-try.md) | a try on verdicts couldn't tell for a feeder's alert | Mended |
+| [flaky-ledger-again](flaky-ledger-again.md) | a test of a new ledger failed now and then | Mended |
+| [future-bucket](future-bucket.md) | a backup from a fast clock kept the restored HQ out of its bucket | Mended |
+| [gauge-4](gauge-4.md) | the grid report invented a dip before a swell | Mended |
+| [half-retired](half-retired.md) | a `retire` at HQ that was cut short left its machine "being retired" | Mended |
+| [held-messenger](held-messenger.md) | an edge with no quorum stayed with an HQ machine that had lost its own | Mended |
+| [idle-rules](idle-rules.md) | adding a farm again after a restore stopped its own rules | Mended |
+| [ledger-2](ledger-2.md) | a farm with no quorum kept dialling the machine that hung up on it | Mended |
+| [ledger-3](ledger-3.md) | an edge that restarted on a slow disk never came back into a view that needed it | Mended |
+| [ledger-4](ledger-4.md) | relays filled a slow link, so that no rule reached its farm | Mended |
+| [ledger-route](ledger-route.md) | a leader with no route kept the lead if the edges with one were slow | Mended |
+| [lever-10](lever-10.md) | a farm that had just been upgraded could give no rule back after a restore | Mended |
+| [lever-2](lever-2.md) | after a restore, an alert of a lost rule first got an empty partial record | Mended |
+| [lever-3](lever-3.md) | an alert that was collecting at a restore sent no `snapshot_saved` for a partial record | Mended |
+| [lever-4](lever-4.md) | after a new ledger or a disk image, a snapshot by hand was complete without late changes | Mended |
+| [lever-5](lever-5.md) | a new id made a trend row count field samples twice | Mended |
+| [lever-7](lever-7.md) | an HQ of three whose certificates had all expired never started again | Mended |
+| [lever-8](lever-8.md) | an edge that returned after hours overwrote whole trend rows with parts | Mended |
+| [lever-9](lever-9.md) | after `drop-ledger`, a step of an earlier version of its rule was never sealed | Mended |
+| [lost-hold](lost-hold.md) | a lone HQ's disk image lost a hold, and retention went on | Mended |
+| [plumb-1](plumb-1.md) | a batch gateway with components lost the id between two imports | Mended |
+| [pry-look](pry-look.md) | a Go gateway that looked a sensor up again seemed to restart | Mended |
+| [renamed-token](renamed-token.md) | a gateway's token that a farm had given back was removed on the next farm's word | Mended |
+| [second-ledger](second-ledger.md) | a new ledger forgot what the earlier ones had left unjudged | Mended |
+| [seed-71320160](seed-71320160.md) | a change in a gap of a fast clock lost its offset | Mended |
+| [seed-71320161](seed-71320161.md) | a limit's alert named input as missing, of which only the arrivals were | Mended |
+| [seed-71320198](seed-71320198.md) | a lone switch's alert named a change as missing that the farm had | Mended |
+| [seed-71320226](seed-71320226.md) | samples in doubt withdrew a confirmed alert | Mended |
+| [seed-71320281](seed-71320281.md) | a shared timing marked 1.4 s of samples that came in time | Mended |
+| [seed-71320389](seed-71320389.md) | a change had no mark, though the next proved its clock fast | Mended |
+| [seed-71321321](seed-71321321.md) | another alert's piece revised a complete record | Mended |
+| [seed-72010128](seed-72010128.md) | a flush under a gateway's new name was listed as ambiguous | Mended |
+| [seed-72010304](seed-72010304.md) | a switch was unknown if its gateway resent samples under a new name | Mended |
+| [seed-72010349](seed-72010349.md) | a sensor that paused just after a step forward was called `as_sent` | Mended |
+| [seed-72011164](seed-72011164.md) | a switch's change that had been moved came back after a blackout | Mended in part |
+| [seed-74000784](seed-74000784.md) | a span of a snapshot by hand crossed again after its acknowledgement | Mended |
+| [series-drawn](series-drawn.md) | three ways in which a switch's value depended on when it was read | Mended |
+| [slow-hold](slow-hold.md) | a ten-minute sensor with jitter never met a `for` on trends | Mended |
+| [socket-1](socket-1.md) | a shelf hid a fault that had ended before the shelf was made | Mended |
+| [socket-10](socket-10.md) | mute Modbus registers blind their neighbours for 3 s each | Mended |
+| [socket-11](socket-11.md) | a switch with a new id counted time twice in its trend row | Mended |
+| [socket-2](socket-2.md) | the grid report invents a trip, and misses a dip | Mended |
+| [socket-3](socket-3.md) | a try gave an all-clear for a dead sensor | Mended |
+| [socket-4](socket-4.md) | a try on trends dropped a gate's `for`, unsaid | Mended |
+| [socket-5](socket-5.md) | after its outage, a pager was woken for nothing, or outside its hours | Mended |
+| [socket-6](socket-6.md) | a wrong median direction, and a wrong strongest tone | Mended |
+| [socket-7](socket-7.md) | an OPC UA value that flickers is silent once it is steady | Mended |
+| [socket-8](socket-8.md) | an OPC UA node that is deleted and added again is never read | Mended |
+| [socket-9](socket-9.md) | a spare tag, or another device's birth, made switches unknown at a bridge's move | Mended |
+| [straggling-change](straggling-change.md) | a switch kept its old value if it changed just as an import gave it a new id | Mended |
+| [to-and-fro](to-and-fro.md) | an undone import could fill the log | Mended |
+| [unsynced-wipe](unsynced-wipe.md) | a power cut straight after `wipe` brought keys and data back | Mended |
+| [pry-12](pry-12.md) | a short freeze of a bridge's edge makes Sparkplug switches unknown | Mended |
+| [seed-71310995](seed-71310995.md) | a partial record restates a switch's old value | Mended |
+| [seed-71310268](seed-71310268.md) | a gateway that is always behind has samples moved from before its step | Mended |
+| [pry-silence](pry-silence.md) | a new id starts a sensor's silence afresh | Mended |
+| [pry-back](pry-back.md) | records are partial when an import gives sensors their first ids again | Mended |
+| [audit-9104](audit-9104.md) | a gated alert is late, or missed, just after a new connection | Mended |
+| [glass-3](glass-3.md) | the grid report said "Dips 0" of the sag that raised its alert | Mended |
+| [starved-rebirth](starved-rebirth.md) | a Sparkplug switch has a needless gap while its edge is starved | Mended |
+| [pry-10](pry-10.md) | a switch that changes just after an import has a hole up to that | Mended |
+| [shelf-forgotten](shelf-forgotten.md) | at its farm, a cleared alert stops being `shelved` | Mended |
 | [cable-1](cable-1.md) | a Go gateway restates a switch's old value after an import | Mended |
 | [cable-2](cable-2.md) | a steady OPC UA value that was bad for a second is never asked for again | Mended |
 | [cable-3](cable-3.md) | a batch backlog is dropped after an import | Mended |
