@@ -113,6 +113,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |
 | [release-0.4.0](release-0.4.0.md) | And that one? |
+| [release-0.5.0](release-0.5.0.md) | What did the last checks of 0.5.0 on real processes show? |
 | [costs-of-0.5.0](costs-of-0.5.0.md) | What the fixes since 0.4.0 cost |
 | [mixed-releases](mixed-releases.md), [upgrading-a-fleet](upgrading-a-fleet.md) | How do two releases work side by side, and does a fleet upgrade under load with no loss? |
 | [at-a-limit](at-a-limit.md) | When is a value at its limit, and not beyond it? |

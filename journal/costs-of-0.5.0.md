@@ -28,6 +28,20 @@ The cores together waited for the host's 41, 10 and 12 s in 0.4.0's turns, and 7
 
 Adding the rules in `single` takes about 1.5 s longer, which was not traced. In the quiet turns the whole farm's picture took 2 s longer, and an edge's peak in `peak-failure` was 58 and 162 MiB higher.
 
+`storm` ran afterwards at 51f04338, as `250 0-9:storm` with seeds 960101 to 960103, and had no violation. The cores waited 41, 1 and 2 s in 0.4.0's turns, and 7, 28 and 241 s in 0.5.0's.
+
+| Figure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Time to picture, max, s | 0.975, 0.882, 0.887 | 0.936, 0.910, 0.918 |
+| Alert at the farm, max, s | 0.26, 0.25, 0.19 | 0.25, 0.10, 0.52 |
+| Alert at HQ, max, s | 0.62, 0.62, 0.56 | 0.61, 0.43, 1.51 |
+| Edges' cores | 2.05, 1.69, 1.66 | 1.90, 1.69, 2.06 |
+| Peak memory of an edge, MiB | 347, 336, 338 | 349, 330, 350 |
+
+The third turns are not alike. To learn whether the 14 s came from the seed or the host, 0.5.0 played `peak-failure` with seed 960202 again beside its last storm, on cores 15 to 24.
+Its lone pictures then had a p99 of 0.96 s and a maximum of 1.43, and the whole farm's took 289 s. That points to the host, but the slow run was not traced.
+In that repeat, which is unchecked too, the storm's alerts took up to 1.08 s at the farm and 1.92 s to HQ, which is longer than in any other turn.
+
 ## After the first fixes
 
 `storm` ran at cca4f95d on 10 cores, with seeds 850101 to 850103. The others ran at b222b60a, with seeds 850201 to 850203, in the lanes `0-14:site/cost 15-24:peak-failure/times 25-31:single`. Later fixes are not measured.
