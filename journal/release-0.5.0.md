@@ -13,7 +13,7 @@ The light ones ran about 16 at a time on 4 cores. The heavy ones ran one at a ti
 | Bugs of 0.4.0, heavy | e921fe42 | 7 of 9 | `strain-3` and `strain-5` had late alerts with no core to spare, and gave no verdict. Both were right on 12 cores |
 | Bugs mended earlier, light | e921fe42 | 127 of 127 | |
 | Bugs mended earlier, `load` | 1612296b | 6 of 6 | |
-| `backlog-1`, two ways | 7cf4307a | No verdict yet | |
+| `backlog-1`, two ways | 7cf4307a | 2 of 2 | |
 
 The scripts of 0.1.0's bugs were not run.
 
