@@ -1,6 +1,6 @@
 # The last checks of release 0.5.0, and its figures
 
-The changelog has what a user must do, and [bugs](bugs/README.md) every fix. These runs were made while the last fixes were still landing, so each names its commit, and none is of the release's very last.
+The changelog has what a user must do, and [bugs](bugs/README.md) every fix. Most of these runs were made while the last fixes were still landing, so each names its commit. The release's code is that of 634a16a2.
 
 ## The scripts of earlier bugs
 
@@ -40,6 +40,20 @@ The five violations that it printed were of the storms that both farms have in t
 | Wide | 1 | 94.8 | 0.011 | 81.7 |
 
 One of the two farms had the blackout of 20 s, the stall of 45 s and the link that is down for 90 s. The edges used 3.86 cores in all, and the largest 776 MiB.
+
+## Seeds
+
+Of 1,000 new seeds from 74,500,000, 997 passed on 634a16a2. [seed-74500518](bugs/seed-74500518.md) has misdated samples. 74500353 sends a span twice on starved edges, as in [seed-74000408](bugs/seed-74000408.md). 74500345 is 1.2 s late after a clock's step back, as in [clock-11](bugs/clock-11.md). None was traced. [leads-seeds.md](leads-seeds.md) has the earlier sweeps.
+
+## An independent check of clients' requests
+
+Twelve runs with faults and imports, from 0e0cd368 on, had 2,077 alerts. Two short ones were of the release's code. That check found only [plumb-1](bugs/plumb-1.md), and did not judge lateness, trends or restores. Its leads were not followed up:
+
+- A complete record became partial, for 0.2 s of a switch at an edge's clean stop.
+- Alerts took 28 s to headquarters, from a leader with no route whose fellows had slow disks.
+- A cleared alert became active again, and `shelved` changed on cleared alerts.
+- Coverage once counted a cut-off turbine as watched, while its farm said that it was behind.
+- A pager got a resolution with no trigger.
 
 ## Figures
 

@@ -17,6 +17,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [audit-9308](audit-9308.md) | OPC UA and Modbus samples are lost when edges die one after another | Open |
 | [audit-vanished](audit-vanished.md) | an alert that the last edge shows as it dies disappears | Open |
 | [seed-71323058](seed-71323058.md) | a withdrawn alert is confirmed for a moment, when a look undoes a move | Open |
+| [seed-74500518](seed-74500518.md) | a rightly stamped sample of a backlog is moved 7.5 s early | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
