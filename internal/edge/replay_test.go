@@ -14,32 +14,51 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Each file has the entries that an edge of release 0.4.0 applied in one seed's story of faults. The last has the state that they gave.
+// kept is one step of an edge's ledger in a story of faults, as an earlier release took it.
+type kept struct {
+	Index uint64
+	// A step applies Entry, or else starts from the snapshot From. Then, if set, is the snapshot that this gave.
+	Entry, From, Then []byte
+}
+
 func TestEntriesOfAnEarlierReleaseGiveTheSameDecisions(t *testing.T) {
-	files := must.Get(filepath.Glob("testdata/ledgers-0.4.0/*.gz"))
-	if len(files) == 0 {
-		t.Fatal("there are no ledgers")
+	for _, release := range []string{"0.4.0", "0.5.0"} {
+		files := must.Get(filepath.Glob("testdata/ledgers-" + release + "/*.gz"))
+		if len(files) == 0 {
+			t.Fatal("there are no ledgers of", release)
+		}
+		for _, file := range files {
+			t.Run(release+"/"+filepath.Base(file), func(t *testing.T) {
+				var steps []kept
+				must.Do(records.Unmarshal(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(must.Get(os.ReadFile(file))))))), &steps))
+				replay(t, steps)
+			})
+		}
 	}
-	for _, file := range files {
-		t.Run(filepath.Base(file), func(t *testing.T) {
-			var entries []struct {
-				Index       uint64
-				Entry, Then []byte
+}
+
+func replay(t *testing.T, steps []kept) {
+	restored := func(snapshot []byte) *replica {
+		r := newReplica(1, nil, func(state.Changes) {})
+		must.Do(r.Restore(snapshot))
+		return r
+	}
+	replayed := newReplica(restored(steps[len(steps)-1].Then).State.Farm, nil, func(state.Changes) {})
+	for i, step := range steps {
+		if step.From != nil {
+			must.Do(replayed.Restore(step.From))
+		} else {
+			replayed.Apply(step.Index, step.Entry)
+		}
+		if step.Then == nil {
+			continue
+		}
+		all := reflect.ValueOf(restored(replayed.Snapshot()()).State).Elem()
+		for field, want := range reflect.ValueOf(restored(step.Then).State).Elem().Fields() {
+			got := all.FieldByIndex(field.Index)
+			if field.IsExported() && !bytes.Equal(records.Marshal(got.Interface()), records.Marshal(want.Interface())) {
+				t.Fatalf("after %d entries, %s is %+.300v, want %+.300v", i+1, field.Name, got, want)
 			}
-			must.Do(records.Unmarshal(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(must.Get(os.ReadFile(file))))))), &entries))
-			replayed, restored := newReplica(1, nil, func(state.Changes) {}), newReplica(1, nil, func(state.Changes) {})
-			must.Do(restored.Restore(entries[len(entries)-1].Then))
-			replayed.State.Farm = restored.State.Farm
-			for _, e := range entries {
-				replayed.Apply(e.Index, e.Entry)
-			}
-			must.Do(replayed.Restore(replayed.Snapshot()()))
-			for field, want := range reflect.ValueOf(restored.State).Elem().Fields() {
-				got := reflect.ValueOf(replayed.State).Elem().FieldByIndex(field.Index)
-				if field.IsExported() && !bytes.Equal(records.Marshal(got.Interface()), records.Marshal(want.Interface())) {
-					t.Errorf("after %d entries, %s is %+.300v, want %+.300v", len(entries), field.Name, got, want)
-				}
-			}
-		})
+		}
 	}
 }
