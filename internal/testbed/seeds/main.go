@@ -3,6 +3,8 @@
 //	go run ./internal/testbed/seeds 17                   prints one seed's trace
 //	go run ./internal/testbed/seeds -j 8 1-1000,2040     lists the seeds that fail
 //	go run ./internal/testbed/seeds -run TestName        prints a story's trace
+//	go run ./internal/testbed/seeds -record FILE 1-300   writes those seeds' final answers
+//	go run ./internal/testbed/seeds -compare FILE        prints the answers that have changed since
 //
 // It builds the simulation's tests on a changed copy of the installed Go's runtime,
 // and runs one process for each seed. docs/seeds.md has the flags and the limits.
@@ -28,14 +30,16 @@ import (
 )
 
 var (
-	jobs   = flag.Int("j", runtime.GOMAXPROCS(0), "how many seeds to play at a time")
-	order  = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines; from 1000 on, they are interrupted too")
-	memory = flag.String("memory", "off", "a run that needs more than this, such as 4GiB, collects its garbage at once, and then does not repeat exactly")
-	story  = flag.String("run", "", "play the test of this name, in place of a seed")
-	kinds  = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")
-	traces = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
-	warm   = flag.Bool("build", false, "only compile, so that later runs start sooner")
-	limit  = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
+	jobs    = flag.Int("j", runtime.GOMAXPROCS(0), "how many seeds to play at a time")
+	order   = flag.Uint64("order", 0, "another number plays the same faults with another order of goroutines; from 1000 on, they are interrupted too")
+	memory  = flag.String("memory", "off", "a run that needs more than this, such as 4GiB, collects its garbage at once, and then does not repeat exactly")
+	story   = flag.String("run", "", "play the test of this name, in place of a seed")
+	kinds   = flag.String("draw", "", "the kinds of story that seeds from 1,000,000 on may draw, such as batch,clocks,edits")
+	traces  = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
+	record  = flag.String("record", "", "write the seeds' final answers to this file")
+	compare = flag.String("compare", "", "print how the final answers differ from those in this file; with no list of seeds, play all of its own")
+	warm    = flag.Bool("build", false, "only compile, so that later runs start sooner")
+	limit   = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
 )
 
 // span is the seeds from first to last.
@@ -52,7 +56,8 @@ func main() {
 func run() error {
 	givenSeeds := flag.NArg() == 1 && *story == ""
 	givenStory := flag.NArg() == 0 && *story != ""
-	if !givenSeeds && !givenStory && !*warm {
+	givenRecord := flag.NArg() == 0 && *story == "" && *compare != ""
+	if !givenSeeds && !givenStory && !givenRecord && !*warm {
 		return errors.New("after the flags, give one list of seeds, such as 17,40-50, or name a test with -run")
 	}
 	if *jobs < 1 {
@@ -61,6 +66,15 @@ func run() error {
 	spans, err := parseSeeds(flag.Arg(0))
 	if givenSeeds && err != nil {
 		return err
+	}
+	var before answers
+	if *compare != "" {
+		if before, err = readAnswers(*compare); err != nil {
+			return err
+		}
+		if givenRecord {
+			spans = before.spans()
+		}
 	}
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
@@ -80,10 +94,12 @@ func run() error {
 		return nil
 	case givenStory:
 		return show(ctx, p, "-follow", "-test.run=^"+*story+"$")
+	case wantsAnswers():
+		return sweepAnswers(ctx, p, spans, before)
 	case len(spans) == 1 && spans[0].first == spans[0].last:
 		return show(ctx, p, seedArgs(spans[0].first)...)
 	}
-	return sweep(ctx, p, spans)
+	return sweep(ctx, p, spans, func(uint64, outcome) {})
 }
 
 func parseSeeds(list string) ([]span, error) {
@@ -143,8 +159,10 @@ func (t *tally) String() string {
 	return fmt.Sprintf("%d passed, %d failed\n%d late only: %v\n%d wrong or lost: %v", t.passed, t.failed(), len(t.late), t.late, len(t.wrong), t.wrong)
 }
 
-// sweep prints each seed that fails.
-func sweep(ctx context.Context, p *player, spans []span) error {
+var errSeedsFailed = errors.New("to see why a seed failed, play it alone")
+
+// sweep prints each seed that fails. It gives every run to ended, several at a time.
+func sweep(ctx context.Context, p *player, spans []span, ended func(seed uint64, played outcome)) error {
 	var ends tally
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(*jobs)
@@ -154,6 +172,7 @@ func sweep(ctx context.Context, p *player, spans []span) error {
 			return err
 		}
 		ends.add(seed, played)
+		ended(seed, played)
 		if !played.failed {
 			return nil
 		}
@@ -168,7 +187,7 @@ func sweep(ctx context.Context, p *player, spans []span) error {
 	err := cmp.Or(all.Wait(), ctx.Err())
 	fmt.Fprintln(os.Stderr, &ends)
 	if err == nil && ends.failed() > 0 {
-		return errors.New("to see why a seed failed, play it alone")
+		return errSeedsFailed
 	}
 	return err
 }

@@ -67,7 +67,7 @@ func runGo(ctx context.Context, args ...string) (string, error) {
 
 // seedArgs makes the simulation play one seed and print its logs.
 func seedArgs(seed uint64) []string {
-	return []string{"-follow", "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", seed), "-draw=" + *kinds}
+	return []string{"-follow", "-test.run=^TestSeeds$", fmt.Sprint("-seeds=", seed), "-draw=" + *kinds, fmt.Sprint("-answers=", wantsAnswers())}
 }
 
 // play runs the tests that args select. Each number for order gives another order of goroutines.

@@ -76,6 +76,7 @@ func play(t *testing.T, s *script, before, after func(*run)) {
 		if r.isRight() {
 			r.violated(r.checkCopies())
 		}
+		r.printAnswers()
 	})
 }
 
