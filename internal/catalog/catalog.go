@@ -52,7 +52,9 @@ type Kind struct {
 	Hz        float64       `json:"hz"`
 	Min       float64       `json:"min"`
 	Max       float64       `json:"max"`
-	Class     Class         `json:"class,omitempty"`
+	// NoValue has the maker's marks for a failed reading. A register's are its numbers before the scale.
+	NoValue []float64 `json:"no_value,omitempty"`
+	Class   Class     `json:"class,omitempty"`
 	// UsualMin and UsualMax, if they differ, bound a healthy turbine's values. They
 	// serve only to question a limit. Equal Min and Max mean that no range is known.
 	UsualMin float64 `json:"usual_min,omitempty"`

@@ -15,7 +15,7 @@ import (
 func (c *Catalog) SensorSheet() []byte {
 	rows := [][]string{{
 		"name", "component", "count", "unit", "hz", "min", "max", "kind", "aliases", "tags", "models", "on change", "usual min", "usual max", "states", "snapshot",
-		"node", "register", "register type", "word order", "scale", "offset", "station",
+		"node", "register", "register type", "word order", "scale", "offset", "station", "no value",
 	}}
 	inUse := c.InUse()
 	ofTurbines := slices.DeleteFunc(slices.Clone(inUse), func(id sample.KindID) bool { return c.Kinds[id].OfFarm })
@@ -34,7 +34,7 @@ func (c *Catalog) SensorSheet() []byte {
 		rows = append(rows, slices.Concat(
 			[]string{k.Name, k.Component, strconv.Itoa(k.Count), k.Unit, cell(k.Hz)}, rangeCells(k.Min, k.Max),
 			[]string{classCell(k), namesCell(k.Aliases), namesCell(k.Tags), strings.Join(models, ";"), onChangeCell(k)},
-			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k), []string{station}))
+			rangeCells(k.UsualMin, k.UsualMax), []string{statesCell(k.States), choiceCell(k.Snapshot), strings.Join(k.Nodes, ";")}, registerCells(k), []string{station, noValueCell(k.NoValue)}))
 	}
 	return sheetOf(rows)
 }

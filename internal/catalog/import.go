@@ -18,9 +18,15 @@ const defaultModel = "standard"
 // version. A sensor keeps its kind id unless its component, unit or 'on change' changes, its
 // count falls, or nothing links its new name to the old. Faults in the sheets come back together, as Faults.
 func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
+	c, _, err := ImportWithNotes(previous, sensors, layout)
+	return c, err
+}
+
+// ImportWithNotes is Import, and also says what the sheets hold that it has not used.
+func ImportWithNotes(previous *Catalog, sensors, layout io.Reader) (_ *Catalog, notes []string, _ error) {
 	if previous == nil {
 		if sensors == nil || layout == nil {
-			return nil, errors.New("a first catalogue needs both a sensor sheet and a layout sheet")
+			return nil, nil, errors.New("a first catalogue needs both a sensor sheet and a layout sheet")
 		}
 		previous = &Catalog{}
 	}
@@ -42,13 +48,19 @@ func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 		err = cmp.Or(c.checkStations(), c.movedTags(previous).err())
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return c, nil
+	for _, s := range im.sheets {
+		if note := s.ignoredNote(); note != "" {
+			notes = append(notes, note)
+		}
+	}
+	return c, notes, nil
 }
 
 type importer struct {
 	cat      *Catalog
+	sheets   []*sheet
 	rows     []sensorRow
 	stations []int // The models that are theirs.
 	faults   Faults

@@ -140,7 +140,7 @@ func (im *importer) place(s *sheet, farm, previous *Farm, named bool) (t Turbine
 func (im *importer) readLayout(in io.Reader, previous *Catalog) {
 	farms, lines, named := map[int]*Farm{}, map[[2]int]int{}, len(im.cat.Models) > len(im.stations)
 	before, neighbours := len(im.faults), map[[2]int]string{}
-	s := layoutForm.open(in, &im.faults)
+	s := im.open(&layoutForm, in)
 	for s != nil && s.next() {
 		id := s.id("farm")
 		t := im.place(s, farms[id], previous.Farm(id), named)

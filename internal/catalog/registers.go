@@ -69,6 +69,11 @@ func (s *sheet) registers(count int) (registers []Register, coding *Coding) {
 		registers = append(registers, r)
 	}
 	if registers == nil {
+		for _, column := range [...]string{"scale", "offset"} {
+			if none := map[string]float64{"scale": 1}[column]; s.number(column, none) != none {
+				s.fault(column, "only a register's number is scaled or offset, and this row has no register. Its values are kept as they come: empty this cell, and have the source send them in the row's unit")
+			}
+		}
 		return nil, nil
 	}
 	coding = s.coding(registers[0])
@@ -138,7 +143,7 @@ func (k *Kind) registerFault() string {
 			return fmt.Sprintf("%s does not lie within the addresses 0 to 65535", r)
 		case r.HasBits() && k.Coding.Type != "bool":
 			return fmt.Sprintf("%s is a single bit, so its register type is bool", r)
-		case r.Bit != nil && (!strings.Contains(k.Coding.Type, "int") || *r.Bit < 0 || *r.Bit >= 16*width):
+		case r.Bit != nil && (!k.Coding.isWhole() || *r.Bit < 0 || *r.Bit >= 16*width):
 			return fmt.Sprintf("%s is not in a whole number of that many bits: they count from 0", r)
 		}
 	}

@@ -18,7 +18,7 @@ var sensorForm = form{
 		"hz|rate|rate hz|sample rate|sampling rate", "min|minimum|range min|low", "max|maximum|range max|high", "range",
 		"kind|class", "aliases|alias", "tags|tag|site tag|scada tag", "models|model|turbine model",
 		"on change|report on change", "usual min", "usual max", "turbine|turbines",
-		"states|state names|codes", "snapshot|in snapshots", "station",
+		"states|state names|codes", "snapshot|in snapshots", "station", "no value|no values|invalid value|no data",
 		"node|nodes|node id", "register|registers", "register type", "word order|byte order", "scale|scale factor|scaling factor|multiplier", "offset",
 	},
 	required: []string{"name", "unit", "hz"},
@@ -36,7 +36,7 @@ type sensorRow struct {
 }
 
 func (im *importer) readSensors(in io.Reader) {
-	s := sensorForm.open(in, &im.faults)
+	s := im.open(&sensorForm, in)
 	for s != nil && s.next() {
 		before := len(im.faults)
 		k := Kind{
@@ -57,6 +57,7 @@ func (im *importer) readSensors(in io.Reader) {
 		k.Class, k.Nodes = s.class(&k), s.nodes(k.Count)
 		k.MayBeSteady = len(k.Nodes) > 0 && s.text("on change") == ""
 		k.Registers, k.Coding = s.registers(k.Count)
+		k.NoValue = s.noValues(k.Coding)
 		if t := Fold(s.text("turbine")); t != "" && t != "all" {
 			s.fault("turbine", "sensors belong to a model, not to one turbine: name the model here under 'models', and give each turbine its model in the layout")
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"regexp"
@@ -44,10 +45,14 @@ type sheet struct {
 	at     map[string]int
 	faults *Faults
 	rows   int
+	// unread has the columns that are not the form's, and ignored those of them that some row has filled.
+	unread  []int
+	ignored map[int]bool
 }
 
 // open returns nil, having recorded why, if the file has no usable header.
-func (f *form) open(in io.Reader, faults *Faults) *sheet {
+func (im *importer) open(f *form, in io.Reader) *sheet {
+	faults := &im.faults
 	r, err := csvfile.Open(in, csvfile.Options{IsHeader: func(cells []string) bool {
 		known := 0
 		for _, cell := range cells[:min(len(cells), 100)] {
@@ -64,13 +69,15 @@ func (f *form) open(in io.Reader, faults *Faults) *sheet {
 		faults.add("%s: %v", f.name, err)
 		return nil
 	}
-	s, before := &sheet{Reader: r, form: f, at: map[string]int{}, faults: faults}, len(*faults)
+	s, before := &sheet{Reader: r, form: f, at: map[string]int{}, ignored: map[int]bool{}, faults: faults}, len(*faults)
 	for i, c := range r.Columns {
 		name := f.column(c.Heading)
 		if other, twice := s.at[name]; twice && name != "" {
 			faults.add("%s: the columns %q and %q both give the %s: remove or rename one", f.name, r.Columns[other].Heading, c.Heading, name)
 		}
-		s.at[name] = i
+		if s.at[name] = i; name == "" {
+			s.unread = append(s.unread, i)
+		}
 	}
 	for _, name := range f.required {
 		if !s.has(name) {
@@ -87,6 +94,7 @@ func (f *form) open(in io.Reader, faults *Faults) *sheet {
 	if len(*faults) > before {
 		return nil
 	}
+	im.sheets = append(im.sheets, s)
 	return s
 }
 
@@ -100,7 +108,26 @@ func (s *sheet) next() bool {
 	} else if !more && s.rows == 1 {
 		s.faults.add("%s: there are no rows under the header", s.form.name)
 	}
+	for _, i := range s.unread {
+		s.ignored[i] = s.ignored[i] || more && s.Text(i) != ""
+	}
 	return more
+}
+
+// ignoredNote names the columns whose cells have had no effect, or is empty.
+func (s *sheet) ignoredNote() string {
+	var headings []string
+	for _, i := range s.unread {
+		if heading := s.Columns[i].Heading; s.ignored[i] && heading == "" {
+			headings = append(headings, fmt.Sprintf("column %d", i+1))
+		} else if s.ignored[i] {
+			headings = append(headings, fmt.Sprintf("%.40q", heading))
+		}
+	}
+	if headings == nil {
+		return ""
+	}
+	return fmt.Sprintf("These columns of the %s were ignored: %s. If one says something that windsnap needs, such as a register's scale, give it windsnap's heading.", s.form.name, strings.Join(headings, ", "))
 }
 
 func (s *sheet) has(column string) bool {

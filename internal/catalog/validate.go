@@ -71,7 +71,7 @@ func (k *Kind) faults() []string {
 	for _, name := range k.Former {
 		out = append(out, textFault("former name", name))
 	}
-	out = slices.Concat(out, k.stateFaults(), k.nodeFaults(), []string{k.registerFault()})
+	out = slices.Concat(out, k.stateFaults(), k.nodeFaults(), []string{k.registerFault(), k.noValueFault()})
 	if k.Count < 1 || k.Count > MaxCount {
 		out = append(out, fmt.Sprintf("the count must be from 1 to %d", MaxCount))
 	} else if len(k.Tags) > 0 && len(k.Tags) != k.Count {

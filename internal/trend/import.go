@@ -125,22 +125,20 @@ func (im *Importer) Value(r *api.TrendRow) (Value, error) {
 
 // Impossible says why no working sensor of a kind can have given a row's numbers, as with -9999 for "no data". It is nil if one can.
 func Impossible(r *api.TrendRow, kind *catalog.Kind) error {
-	const overshoot = 0.1 // Real sensors read a little beyond their range.
-	margin := overshoot * (kind.Max - kind.Min)
-	low, high := kind.Min-margin, kind.Max+margin
+	low, high := kind.Possible()
 	switch {
 	case r.Mean == nil:
 		return nil
 	case r.Deviation != nil && *r.Deviation < 0:
 		return fmt.Errorf("its deviation, %v, is below zero", *r.Deviation)
-	case kind.Class == catalog.Direction: // A nacelle's may count a few turns.
-		low, high = min(low, -900), max(high, 900)
-	case r.Min != nil && r.Max != nil && *r.Min > *r.Max:
+	case kind.Class != catalog.Direction && r.Min != nil && r.Max != nil && *r.Min > *r.Max:
 		return fmt.Errorf("its minimum, %v, is above its maximum, %v", *r.Min, *r.Max)
 	}
 	for _, v := range []*float32{r.Mean, r.Min, r.Max} {
 		if v != nil && low < high && (float64(*v) < low || float64(*v) > high) {
 			return fmt.Errorf("%v is far outside what the catalogue says that it can measure", *v)
+		} else if v != nil && kind.IsNoValue(float64(*v)) {
+			return fmt.Errorf("%v is the sensor's mark for no value", *v)
 		}
 	}
 	return nil

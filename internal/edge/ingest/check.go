@@ -39,6 +39,7 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 type checker struct {
 	through sample.Time                 // The end of the last batch; zero before the first.
 	kinds   []progress                  // By id. One that is not the source's has no sensors.
+	rows    []catalog.Kind              // The catalogue's, by id.
 	former  func(sample.KindID) *former // May be nil.
 	leases  map[sample.KindID]lease
 	gone    []sample.KindID // Those of leases that it no longer has.
@@ -126,7 +127,7 @@ func (c *checker) check(b *batchproto.Batch, now sample.Time) (stray, err *batch
 		at += size
 	}
 	inherited = append(inherited, c.outlasting(b.Runs[:kept], b.Span)...)
-	b.Runs, c.through = append(b.Runs[:kept:kept], inherited...), b.Span.To
+	b.Runs, c.through = flagNoValues(append(b.Runs[:kept:kept], inherited...), c.rows), b.Span.To
 	return stray, nil
 }
 

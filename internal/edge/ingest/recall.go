@@ -288,7 +288,7 @@ func (g *gateway) checkRecalled(body []byte) (*batchproto.Batch, *batchproto.Err
 	if err != nil {
 		return nil, malformed("%v", err)
 	}
-	alone := checker{kinds: make([]progress, len(g.checker.kinds)), former: g.checker.former, leases: g.checker.leases, gone: g.checker.gone}
+	alone := checker{kinds: make([]progress, len(g.checker.kinds)), rows: g.checker.rows, former: g.checker.former, leases: g.checker.leases, gone: g.checker.gone}
 	for kind, p := range g.checker.kinds {
 		alone.kinds[kind].each = make([]sample.Time, len(p.each))
 	}

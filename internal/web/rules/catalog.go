@@ -71,9 +71,16 @@ func (s *Server) ImportCatalog(c *serve.Call) (any, error) {
 		}
 		return bytes.NewReader(data)
 	}
-	return s.changeCatalog(c, req.DryRun, func(old *catalog.Catalog) (*catalog.Catalog, error) {
-		return catalog.Import(old, sheet(req.Sensors), sheet(req.Layout))
+	var notes []string
+	change, err := s.changeCatalog(c, req.DryRun, func(old *catalog.Catalog) (next *catalog.Catalog, err error) {
+		next, notes, err = catalog.ImportWithNotes(old, sheet(req.Sensors), sheet(req.Layout))
+		return next, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	change.Notes = append(notes, change.Notes...)
+	return change, nil
 }
 
 // CatalogSheet serves half of the catalogue as the CSV that importing reads.

@@ -26,8 +26,9 @@ type Part struct {
 	name       string
 	misnamed   bool // The name is one that the turbine no longer has.
 	entry      *catalog.Turbine
-	index      *index     // Of the newest catalogue that has the turbine.
-	spellings  *spellings // Its model's, in that.
+	rows       []catalog.Kind // The current catalogue's.
+	index      *index         // Of the newest catalogue that has the turbine.
+	spellings  *spellings     // Its model's, in that.
 	plainAfter sample.Time
 	last       *spelling
 	misses     int // How many more names have not followed the last as before, than have.
@@ -53,18 +54,18 @@ type Part struct {
 }
 
 // reset empties the part, and keeps its buffers.
-func (p *Part) reset(entry *catalog.Turbine, kinds int, gateway uint32) {
-	readings := slices.Grow(p.readings[:0], kinds)[:kinds]
+func (p *Part) reset(entry *catalog.Turbine, rows []catalog.Kind, gateway uint32) {
+	readings := slices.Grow(p.readings[:0], len(rows))[:len(rows)]
 	for kind := range readings {
 		readings[kind] = readings[kind][:0]
 	}
-	*p = Part{entry: entry, gateway: gateway, readings: readings, replayed: p.replayed[:0], body: p.body, data: p.data}
+	*p = Part{entry: entry, rows: rows, gateway: gateway, readings: readings, replayed: p.replayed[:0], body: p.body, data: p.data}
 }
 
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
 func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
-	kept := series.Reading{Time: at.time, Value: r.Value, Quality: r.Quality, Mode: at.mode, Status: r.Status, Session: r.Session}
+	kept := series.Reading{Time: at.time, Value: r.Value, Quality: p.qualityOf(s.Kind, &r), Mode: at.mode, Status: r.Status, Session: r.Session}
 	if onChange {
 		kept.Gateway = p.gateway
 	} else if r.Mode == Birth && kept.HasTime() {
@@ -80,6 +81,14 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
 			p.replayed = append(p.replayed, kept.Time)
 		}
 	}
+}
+
+// qualityOf is the reading's own, and bad for a mark that means "no value".
+func (p *Part) qualityOf(kind sample.KindID, r *Reading) sample.Quality {
+	if p.rows[kind].IsNoValue(r.Value) {
+		return sample.Bad
+	}
+	return r.Quality
 }
 
 // addNotice adds a notice that speaks of all that had arrived by a time, some time after its connection's birth.

@@ -173,7 +173,7 @@ func (w *Write) findTurbine(place int, name []byte) *Part {
 		i := slices.IndexFunc(w.parts, func(p *Part) bool { return p.entry == entry })
 		if i < 0 {
 			p := w.in.parts.Get().(*Part)
-			p.reset(entry, len(w.index.cat.Kinds), w.gateway())
+			p.reset(entry, w.index.cat.Kinds, w.gateway())
 			p.index, p.spellings = x, &x.models[entry.Model]
 			if len(w.index.eras) > 1 {
 				p.clocks = w.in.turbine(id).currentClocks()

@@ -69,7 +69,7 @@ func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Ca
 			cat.Models[0].Kinds = append(cat.Models[0].Kinds, k.ID)
 		}
 		if c.Unit != "" && c.Unit != k.Unit {
-			k.Unit, k.Min, k.Max = c.Unit, 0, 0
+			k.Unit, k.Min, k.Max, k.NoValue = c.Unit, 0, 0, nil
 		}
 		if k.Component == "recorded" && k.LooksLikeDirection() {
 			k.Class = catalog.Direction

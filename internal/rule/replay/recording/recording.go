@@ -125,10 +125,11 @@ func (r *Recording) Next() (*Batch, error) {
 	b := &Batch{Rows: r.rows}
 	isFirst := len(r.rows) > 0 && r.rows[0].Number == 1
 	for _, c := range r.columns {
+		kind := &r.Catalog.Kinds[c.sensor.Kind]
 		if run := c.run(); run.Count > 0 {
+			kind.FlagNoValues(&run)
 			b.Runs, c.seq = append(b.Runs, run), c.seq+uint64(run.Count)
 		}
-		kind := &r.Catalog.Kinds[c.sensor.Kind]
 		err = cmp.Or(err, c.fault, c.checkRate(kind, isFirst), c.checkPace(kind))
 	}
 	if err != nil {
