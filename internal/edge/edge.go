@@ -212,7 +212,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.prefixes = prefix.New(ctx, prefix.Options{Self: e.name, Mesh: e.mesh, Farm: flowFarm{e}, Tasks: e.runner})
 	e.runner.SetPrefixes(e.prefixes)
 	e.sources.SetReader(e.prefixes)
-	e.notices = newNotices(e)
+	e.notices = newNotices(ctx, e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.uplink = newUplink(e)
 	e.teller = e.newTeller()

@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// These are first bytes of a file of notices. One with neither is from release 0.2.0, or lists nothing.
+// These are first bytes of a file of notices. One with neither is only a list.
 const (
 	// summedNotices has one list, with a checksum.
 	summedNotices = 2
@@ -21,12 +23,7 @@ const (
 	frameHead = 8
 )
 
-func encodeNotices(list []state.Notice) []byte {
-	if len(list) == 0 {
-		return records.Marshal(list)
-	}
-	return appendNotices([]byte{framedNotices}, list)
-}
+func encodeNotices(list []state.Notice) []byte { return appendNotices([]byte{framedNotices}, list) }
 
 func appendNotices(dst []byte, list []state.Notice) []byte {
 	body := marshalSummed(nil, list)
@@ -53,7 +50,8 @@ func decodeNotices(file []byte) (list []state.Notice, err error) {
 
 // decodeFrames leaves out an appended frame that a crash has cut short.
 func decodeFrames(data []byte) (list []state.Notice, damage error) {
-	for len(data) >= frameHead {
+	frames := 0
+	for ; len(data) >= frameHead; frames++ {
 		size := binary.BigEndian.Uint32(data)
 		if size != ^binary.BigEndian.Uint32(data[4:]) {
 			return list, errors.New("wrong size")
@@ -67,48 +65,31 @@ func decodeFrames(data []byte) (list []state.Notice, damage error) {
 		}
 		list, data = append(list, more...), data[size:]
 	}
-	if len(list) == 0 && damage == nil {
+	if frames == 0 {
 		return nil, errors.New("cut short")
 	}
 	return list, damage
 }
 
-// noticeFile writes the file of notices. It belongs to one goroutine.
+// noticeFile writes the file of notices. That stays open, even when it lists nothing, so that a new one costs one sync.
+// Only writeAhead may be called by a second goroutine.
 type noticeFile struct {
 	disk vfs.FS
 	path string
-	open vfs.File // Nil unless more can be appended.
 	read state.NewsCursor
+
+	mu    sync.Mutex // Never held over a sync.
+	open  vfs.File
+	draft vfs.File // What is about to replace it.
+	// isWhole says that more can be appended: no write or sync has failed.
+	isWhole bool
 }
 
 // save has the file list what is pending, and some more. It writes the rest again only if some have gone.
-func (f *noticeFile) save(r *replica, more []state.Notice) error {
-	if f.open == nil {
-		f.read = state.NewsCursor{}
-	}
-	list, isAll := r.noticesSince(&f.read)
-	if isAll {
-		return f.replace(append(list, more...))
-	}
-	return f.add(append(list, more...))
-}
-
-func (f *noticeFile) replace(list []state.Notice) (err error) {
-	f.close()
-	f.open, err = durable.Replace(f.disk, f.path, encodeNotices(list))
-	if len(list) == 0 {
-		f.close()
-	}
-	return err
-}
-
-func (f *noticeFile) add(list []state.Notice) error {
-	if len(list) == 0 {
-		return nil
-	}
-	_, err := f.open.Write(appendNotices(nil, list))
+func (f *noticeFile) save(r *replica, more func() []state.Notice) error {
+	finish, err := f.write(r, more)
 	if err == nil {
-		err = f.open.Sync()
+		err = finish()
 	}
 	if err != nil {
 		f.close()
@@ -116,9 +97,70 @@ func (f *noticeFile) add(list []state.Notice) error {
 	return err
 }
 
+// write returns what makes that durable.
+func (f *noticeFile) write(r *replica, more func() []state.Notice) (finish func() error, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isWhole {
+		f.read = state.NewsCursor{}
+	}
+	unshown := more() // First, since they become pending.
+	list, isAll := r.noticesSince(&f.read)
+	switch list = append(list, unshown...); {
+	case isAll:
+		f.draft, err = durable.Draft(f.disk, f.path, encodeNotices(list))
+		f.isWhole = err == nil
+		return f.publish, err
+	case len(list) == 0:
+		return func() error { return nil }, nil
+	}
+	return f.open.Sync, f.append(list)
+}
+
+func (f *noticeFile) publish() error {
+	if err := durable.Publish(f.disk, f.path, f.draft); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	closeFile(f.open)
+	f.open, f.draft = f.draft, nil
+	return nil
+}
+
+// writeAhead puts notices where the end of this process can't take them, while a save is waiting for an earlier sync.
+func (f *noticeFile) writeAhead(list []state.Notice) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.isWhole {
+		_ = f.append(list) // Their own save then writes a new file.
+	}
+}
+
+func (f *noticeFile) append(list []state.Notice) error {
+	frame := appendNotices(nil, list)
+	for _, file := range []vfs.File{f.open, f.draft} {
+		if file == nil {
+			continue
+		}
+		if _, err := file.Write(bytes.Clone(frame)); err != nil { // A write may change its argument.
+			f.isWhole = false
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *noticeFile) close() {
-	if f.open != nil {
-		_ = f.open.Close() // All that counts has been synced.
-		f.open = nil
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	closeFile(f.open)
+	closeFile(f.draft)
+	f.open, f.draft, f.isWhole = nil, nil, false
+}
+
+func closeFile(file vfs.File) {
+	if file != nil {
+		_ = file.Close() // All that counts has been synced.
 	}
 }

@@ -39,12 +39,14 @@ func someNotices(from, to int) (list []state.Notice) {
 	return list
 }
 
+func noMore() []state.Notice { return nil }
+
 func TestTheFileOfNoticesKeepsWhatIsPending(t *testing.T) {
 	r, file := newReplica(1, nil, nil), noticeFile{disk: vfs.NewMem(), path: "/" + noticesFile}
 	defer file.close()
 	saves := func(want int) {
 		t.Helper()
-		must.Do(file.save(r, nil))
+		must.Do(file.save(r, noMore))
 		if got, err := readNotices(file.disk, file.path); len(got) != want || err != nil {
 			t.Fatalf("it has %d, want %d: %v", len(got), want, err)
 		}
@@ -58,6 +60,22 @@ func TestTheFileOfNoticesKeepsWhatIsPending(t *testing.T) {
 	saves(2)
 	r.showPending(someNotices(3, 4))
 	saves(3)
+}
+
+func TestANoticeThatIsWrittenAheadOutlastsAReplacement(t *testing.T) {
+	r, file := newReplica(1, nil, nil), noticeFile{disk: vfs.NewMem(), path: "/" + noticesFile}
+	defer file.close()
+	r.showPending(someNotices(0, 1))
+	must.Do(file.save(r, noMore))
+	r.announce(state.AlertChange{After: &state.Alert{Alert: someNotices(0, 1)[0].Alert}})
+	publish, ahead := must.Get(file.write(r, noMore)), someNotices(1, 2)
+	file.writeAhead(ahead)
+	before := must.Get(readNotices(file.disk, file.path))
+	must.Do(publish())
+	after := must.Get(readNotices(file.disk, file.path))
+	if len(before) != 2 || len(after) != 1 || after[0].Alert.Time != ahead[0].Alert.Time {
+		t.Errorf("it had %+v, and has %+v", before, after)
+	}
 }
 
 func TestACrashInAnAppendCostsNoEarlierNotice(t *testing.T) {
@@ -81,7 +99,7 @@ func TestANewNoticeCostsNoMoreAmongTenTimesAsMany(t *testing.T) {
 		var link state.NewsCursor
 		show := func(list []state.Notice) {
 			e.replica.showPending(list)
-			must.Do(file.save(e.replica, nil))
+			must.Do(file.save(e.replica, noMore))
 			e.pinNotices(&pins)
 			if alerts, _ := (uplinkFarm{Edge: e}).Pending(&link); alerts[list[0].Alert.ID()] == nil {
 				t.Error("the link is not given it")

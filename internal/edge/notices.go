@@ -19,8 +19,6 @@ import (
 
 const (
 	noticesFile = datadir.Notices
-	// diskPatience is how long a notice waits to be on this machine's disk before it is shown.
-	diskPatience = 250 * time.Millisecond
 	// adoptAfter is how long a task gets to commit its own alert, while the farm has a leader.
 	adoptAfter = 2 * time.Second
 	adoptMost  = 20_000
@@ -35,14 +33,18 @@ const (
 type notices struct {
 	*Edge
 
-	mu sync.Mutex
-	// unsaved is the notices that are yet to be shown, and saved is closed once they are on disk.
-	unsaved []state.Notice
-	saved   chan struct{}
+	file  noticeFile
+	share *mesh.Method[[]state.Notice, struct{}]
+	ctx   context.Context
+
+	mu      sync.Mutex
+	unshown []*unshown
 }
 
-func newNotices(e *Edge) *notices {
-	n := &notices{Edge: e, saved: make(chan struct{})}
+func newNotices(ctx context.Context, e *Edge) *notices {
+	n := &notices{Edge: e, ctx: ctx}
+	n.file.disk, n.file.path = e.opts.FS, n.path()
+	n.share = mesh.NewMethod(e.mesh, mesh.KeepNotices, n.keepForAnother)
 	e.mesh.Handle(mesh.Notices, n.receive)
 	return n
 }
@@ -69,24 +71,8 @@ func (n *notices) load() error {
 // raise announces what this edge's tasks have found: here, and on the other edges.
 func (n *notices) raise(list []state.Notice) {
 	list = n.replica.afterBacklog(list, n.ledger.Applying)
-	if len(list) == 0 {
-		return
-	}
-	n.mu.Lock()
-	n.unsaved = append(n.unsaved, list...)
-	saved := n.saved
-	n.mu.Unlock()
-	chans.Signal(n.replica.pendingChanged)
-	select {
-	case <-saved:
-	case <-time.After(diskPatience):
-	}
-	n.show(list)
-	n.mu.Lock()
-	n.unsaved = n.unsaved[len(list):]
-	n.mu.Unlock()
-	for _, name := range n.others() {
-		n.mesh.SendRecord(name, mesh.Notices, list)
+	if len(list) > 0 {
+		n.showOnceKept(n.ctx, list, n.others())
 	}
 }
 
@@ -120,33 +106,6 @@ func (n *notices) run(ctx context.Context) {
 	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)
-	}
-}
-
-// runSaves keeps the notices on disk. A write that fails is tried until it works.
-func (n *notices) runSaves(ctx context.Context) {
-	file := noticeFile{disk: n.opts.FS, path: n.path()}
-	defer file.close()
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-n.replica.pendingChanged:
-		}
-		n.mu.Lock()
-		list, saved := slices.Clone(n.unsaved), n.saved
-		n.saved = make(chan struct{})
-		n.mu.Unlock()
-		err := file.save(n.replica, list)
-		close(saved)
-		if err != nil && !failing {
-			n.opts.Log.Error("pending alerts could not be written to disk", "error", err)
-		}
-		failing = err != nil
-		if failing {
-			chans.Sleep(ctx, diskPatience)
-			chans.Signal(n.replica.pendingChanged)
-		}
 	}
 }
 

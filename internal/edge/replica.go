@@ -75,7 +75,7 @@ type replica struct {
 func newReplica(farmID int, samples *log.Log, changed func(state.Changes)) *replica {
 	return &replica{
 		feed: model.NewFeed(), log: samples, changed: changed, pendingChanged: make(chan struct{}, 1),
-		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{},
+		stored: stored{State: state.New(farmID)}, pending: map[records.AlertID]*pending{}, pendingNews: state.NewNews(),
 	}
 }
 

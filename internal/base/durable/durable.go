@@ -51,24 +51,45 @@ func Read(fs vfs.FS, path string) ([]byte, error) {
 // Replace writes a file so that a crash leaves the old content or the new. It
 // returns the file, open for appending.
 func Replace(fs vfs.FS, path string, content []byte) (vfs.File, error) {
-	draft := path + ".new"
-	f, err := fs.Create(draft, vfs.WriteCategoryUnspecified)
+	f, err := Draft(fs, path, content)
 	if err != nil {
 		return nil, err
 	}
-	if _, err = f.Write(content); err == nil {
-		err = f.Sync()
-	}
-	if err == nil {
-		err = fs.Rename(draft, path)
-	}
-	if err == nil {
-		err = SyncDir(fs, fs.PathDir(path))
-	}
-	if err != nil {
+	if err := Publish(fs, path, f); err != nil {
 		f.Close()
-		_ = fs.Remove(draft) // To give the space back. The next try replaces it anyway.
 		return nil, err
 	}
 	return f, nil
 }
+
+// Draft is the first half of Replace, which waits for no sync.
+func Draft(fs vfs.FS, path string, content []byte) (vfs.File, error) {
+	f, err := fs.Create(path+draftSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := f.Write(content); err != nil {
+		f.Close()
+		discard(fs, path)
+		return nil, err
+	}
+	return f, nil
+}
+
+// Publish is the second half. It leaves the draft open, also with an error.
+func Publish(fs vfs.FS, path string, draft vfs.File) error {
+	err := draft.Sync()
+	if err == nil {
+		err = fs.Rename(path+draftSuffix, path)
+	}
+	if err != nil {
+		discard(fs, path)
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(path))
+}
+
+const draftSuffix = ".new"
+
+// discard gives a draft's space back. The next try replaces it anyway.
+func discard(fs vfs.FS, path string) { _ = fs.Remove(path + draftSuffix) }

@@ -95,6 +95,7 @@ const (
 	KeepProve
 	SourcePeek
 	ShowAccounts
+	KeepNotices
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -9,6 +9,9 @@ const mostNews = 1 << 15
 // The zero one is empty.
 type News struct{ page *newsPage }
 
+// NewNews returns an empty one whose readers know what they have read, even before anything is listed.
+func NewNews() News { return News{&newsPage{}} }
+
 // newsPage is replaced when it is full.
 type newsPage struct{ ids []records.AlertID }
 
