@@ -1,29 +1,38 @@
 package catalog
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Forerunner is a kind that is out of use, and had some of another's sensors.
+// Forerunner is another id that some of a kind's sensors may have had. It is out of use, or other turbines have it.
 type Forerunner struct {
 	Kind sample.KindID
 	// Places has its index of each of the other's sensors, or -1.
 	Places []int
 }
 
-// Forerunners lists the ids that a kind's sensors have had before with the same unit, the latest first.
-func (c *Catalog) Forerunners(id sample.KindID) []Forerunner {
-	inUse := sample.KindsOf(c.InUse()...)
-	return c.otherIDs(id, func(other sample.KindID) bool { return !inUse.Has(other) })
+// OtherIDs lists the ids that a kind's sensors may have had with the same unit, on any turbine. The latest comes first.
+func (c *Catalog) OtherIDs(id sample.KindID) []Forerunner {
+	return c.otherIDs(id, func(sample.KindID) bool { return true })
 }
 
-// Elders lists those of a kind's other ids that were given out before it. That stays so when one of them comes back into use.
-func (c *Catalog) Elders(id sample.KindID) []Forerunner {
-	inUse := sample.KindsOf(c.InUse()...)
-	return c.otherIDs(id, func(other sample.KindID) bool { return other < id && (!inUse.Has(other) || !inUse.Has(id)) })
+// Replaces reports whether a turbine, which may be nil, has one kind and lacks another. Only then can the other be an earlier id of its sensors.
+func (c *Catalog) Replaces(t *Turbine, id, other sample.KindID) bool {
+	return c.Has(t, id) && !c.Has(t, other)
+}
+
+// Forerunners lists those of a kind's other ids whose place it has taken on a turbine.
+func (c *Catalog) Forerunners(t *Turbine, id sample.KindID) []Forerunner {
+	return c.otherIDs(id, func(other sample.KindID) bool { return c.Replaces(t, id, other) })
+}
+
+// Elders lists those of a kind's other ids that were given out before it, unless a turbine has both. That stays so when one of them comes back into use.
+func (c *Catalog) Elders(t *Turbine, id sample.KindID) []Forerunner {
+	return c.otherIDs(id, func(other sample.KindID) bool { return other < id && (!c.Has(t, other) || !c.Has(t, id)) })
 }
 
 // HeldIDs lists those of a kind's other ids that report on change.
@@ -58,4 +67,12 @@ func (k *Kind) PlaceIn(old *Kind, sensor int) int {
 		return sensor
 	}
 	return -1
+}
+
+// IsReadAs reports whether edges read one of its sensors from the same node or register as one of another kind's, and decode it alike.
+func (k *Kind) IsReadAs(sensor int, other *Kind, place int) bool {
+	if len(k.Nodes) > 0 {
+		return len(other.Nodes) > 0 && k.Nodes[sensor] == other.Nodes[place]
+	}
+	return len(k.Registers) > 0 && len(other.Registers) > 0 && reflect.DeepEqual(k.Registers[sensor], other.Registers[place]) && reflect.DeepEqual(k.Coding, other.Coding)
 }

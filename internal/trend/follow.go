@@ -10,19 +10,28 @@ import (
 )
 
 // Following returns a Source that also gives what each sensor has had under its earlier ids.
+// It gives no value twice: a turbine's rows under an id that it no longer has lack the sensors which go on under another.
 func (source Source) Following(cat *catalog.Catalog, farm int) Source {
 	return func(kind sample.KindID, from, to Period, visit func(*Row) error) error {
-		earlier := cat.Forerunners(kind)
+		earlier, site := cat.OtherIDs(kind), cat.Farm(farm)
 		if earlier == nil {
 			return source(kind, from, to, visit)
 		}
 		for ; from < to; from = from.Floor(Day) + Day {
 			next := min(to, from.Floor(Day)+Day)
 			day := joining{kind: &cat.Kinds[kind], rows: map[rowPlace]*Row{}}
-			err := source(kind, from, next, func(r *Row) error { day.add(r, nil); return nil })
+			err := source(kind, from, next, func(r *Row) error {
+				row := day.add(r, nil)
+				for _, later := range earlier {
+					if cat.Replaces(site.Turbine(r.Group.Turbine), later.Kind, kind) {
+						row.leaveOut(later.Places)
+					}
+				}
+				return nil
+			})
 			for _, old := range earlier {
 				err = cmp.Or(err, source(old.Kind, from, next, func(r *Row) error {
-					if cat.Has(cat.Farm(farm).Turbine(r.Group.Turbine), kind) {
+					if cat.Replaces(site.Turbine(r.Group.Turbine), kind, old.Kind) {
 						day.add(r, old.Places)
 					}
 					return nil
@@ -39,6 +48,15 @@ func (source Source) Following(cat *catalog.Catalog, farm int) Source {
 	}
 }
 
+// leaveOut empties the sensors that have a place in another kind.
+func (r *Row) leaveOut(places []int) {
+	for sensor, place := range places {
+		if place >= 0 {
+			r.Stats[sensor] = Stat{}
+		}
+	}
+}
+
 type rowPlace struct {
 	period  Period
 	turbine int
@@ -50,8 +68,8 @@ type joining struct {
 	rows map[rowPlace]*Row
 }
 
-// add takes a row of a forerunner with its places, or else of the kind itself.
-func (j *joining) add(r *Row, places []int) {
+// add takes a row of a forerunner with its places, or else of the kind itself. It returns the row so far.
+func (j *joining) add(r *Row, places []int) *Row {
 	at := rowPlace{r.Period, r.Group.Turbine}
 	row := j.rows[at]
 	if row == nil {
@@ -65,6 +83,7 @@ func (j *joining) add(r *Row, places []int) {
 			row.Stats[sensor] = j.join(row.Stats[sensor], r.Stat(places[sensor]))
 		}
 	}
+	return row
 }
 
 // join adds up the two parts of the time in which an id changed. A backlog is kept under both ids, and counts once.

@@ -49,3 +49,34 @@ func TestTrendsFollowASensorThroughAChangeOfItsID(t *testing.T) {
 		}
 	}
 }
+
+// Turbine 2 has gone from the model with three sensors to the one with two. Turbine 1 has stayed.
+func TestTrendsFollowASensorWhoseOldIDIsStillAnotherModels(t *testing.T) {
+	three := catalog.Kind{Name: "bearing temp", Count: 3, Unit: "°C", Tags: []string{"A", "B", "C"}}
+	two := catalog.Kind{ID: 1, Name: three.Name, Count: 2, Unit: three.Unit, Tags: three.Tags[:2]}
+	cat := &catalog.Catalog{
+		Kinds: []catalog.Kind{three, two}, Models: []catalog.Model{{Kinds: []sample.KindID{0}}, {Kinds: []sample.KindID{1}}},
+		Farms: []catalog.Farm{{ID: 1, Turbines: []catalog.Turbine{{ID: 1}, {ID: 2, Model: 1}}}},
+	}
+	var source Source = func(kind sample.KindID, _, _ Period, visit func(*Row) error) error {
+		for turbine := 1; turbine <= 2 && kind == 0; turbine++ {
+			base := float32(10 * turbine)
+			_ = visit(&Row{Group: sample.Group{Turbine: turbine}, Period: 1, Stats: []Stat{{Mean: base + 1, Count: 1}, {Mean: base + 2, Count: 1}, {Mean: base + 3, Count: 1}}})
+		}
+		return nil
+	}
+	for kind, want := range [][]float32{{11, 12, 13, 23}, {21, 22}} {
+		var got []float32
+		err := source.Following(cat, 1)(sample.KindID(kind), 0, Day, func(r *Row) error {
+			for _, stat := range r.Stats {
+				if stat.Count > 0 {
+					got = append(got, stat.Mean)
+				}
+			}
+			return nil
+		})
+		if err != nil || !slices.Equal(got, want) {
+			t.Errorf("kind %d has the means %v, want %v: %v", kind, got, want, err)
+		}
+	}
+}

@@ -59,7 +59,12 @@ type Importer struct {
 	cat    *catalog.Catalog
 	names  *catalog.Names
 	found  map[modelsName]catalog.Sensor
-	former map[catalog.Sensor][]catalog.Sensor
+	former map[modelsSensor][]catalog.Sensor
+}
+
+type modelsSensor struct {
+	model int
+	catalog.Sensor
 }
 
 type modelsName struct {
@@ -69,13 +74,14 @@ type modelsName struct {
 
 // NewImporter returns one that belongs to one goroutine.
 func NewImporter(cat *catalog.Catalog) *Importer {
-	return &Importer{cat, cat.Names(), map[modelsName]catalog.Sensor{}, map[catalog.Sensor][]catalog.Sensor{}}
+	return &Importer{cat, cat.Names(), map[modelsName]catalog.Sensor{}, map[modelsSensor][]catalog.Sensor{}}
 }
 
-func (im *Importer) formerOf(sensor catalog.Sensor) []catalog.Sensor {
+func (im *Importer) formerOf(turbine *catalog.Turbine, own catalog.Sensor) []catalog.Sensor {
+	sensor := modelsSensor{turbine.Model, own}
 	former, found := im.former[sensor]
 	if !found {
-		for _, old := range im.cat.Forerunners(sensor.Kind) {
+		for _, old := range im.cat.Forerunners(turbine, sensor.Kind) {
 			if place := old.Places[sensor.Index]; place >= 0 {
 				former = append(former, catalog.Sensor{Kind: old.Kind, Index: place})
 			}
@@ -99,7 +105,7 @@ func (im *Importer) Value(r *api.TrendRow) (Value, error) {
 		}
 		im.found[name] = sensor
 	}
-	v := Value{Group: sample.Group{Turbine: r.Turbine, Kind: sensor.Kind}, Sensor: sensor.Index, Period: PeriodOf(sample.Time(r.Time)), Former: im.formerOf(sensor)}
+	v := Value{Group: sample.Group{Turbine: r.Turbine, Kind: sensor.Kind}, Sensor: sensor.Index, Period: PeriodOf(sample.Time(r.Time)), Former: im.formerOf(turbine, sensor)}
 	if v.Period == 0 || v.Period.Start() != sample.Time(r.Time) {
 		return v, errors.New("its time is not a multiple of ten minutes")
 	}

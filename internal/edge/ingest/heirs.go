@@ -29,7 +29,7 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 		}
 		heirs := series.HeirsOf(cat, []sample.KindID{id}, cat.Models[turbine.Model].Kinds)[id]
 		for i, heir := range heirs {
-			if !s.has(cat.Kinds[id].Component) && !s.hasHad(cat, heir) {
+			if !s.has(cat.Kinds[id].Component) && !s.hasHad(cat, turbine, heir) {
 				delete(heirs, i)
 			}
 		}
@@ -55,8 +55,8 @@ func (s Source) has(component string) bool {
 }
 
 // hasHad reports whether a sensor is in one of its components, under this id or an earlier one.
-func (s Source) hasHad(cat *catalog.Catalog, sensor catalog.Sensor) bool {
-	return s.has(cat.Kinds[sensor.Kind].Component) || slices.ContainsFunc(cat.Forerunners(sensor.Kind), func(old catalog.Forerunner) bool {
+func (s Source) hasHad(cat *catalog.Catalog, turbine *catalog.Turbine, sensor catalog.Sensor) bool {
+	return s.has(cat.Kinds[sensor.Kind].Component) || slices.ContainsFunc(cat.Forerunners(turbine, sensor.Kind), func(old catalog.Forerunner) bool {
 		return old.Places[sensor.Index] >= 0 && s.has(cat.Kinds[old.Kind].Component)
 	})
 }

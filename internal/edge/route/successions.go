@@ -88,6 +88,9 @@ func (t *Table) forerunners(heirs map[sample.KindID]series.Heirs) map[sample.Kin
 				from[heir.Kind] = append(from[heir.Kind], series.Forerunner{Shape: shape, Heirs: shares[heir.Kind]})
 			}
 			shares[heir.Kind][i] = heir
+			if last := &from[heir.Kind][len(from[heir.Kind])-1]; t.Catalog.Kinds[gone].IsReadAs(i, &t.Catalog.Kinds[heir.Kind], heir.Index) {
+				last.ReadAlike = append(last.ReadAlike, i)
+			}
 		}
 	}
 	return from

@@ -23,6 +23,8 @@ type Succession struct {
 type Forerunner struct {
 	Shape Shape
 	Heirs Heirs
+	// ReadAlike lists the sensors that edges read just as they read the heirs.
+	ReadAlike []int
 }
 
 // Past returns the time that is read from the forerunners. An id that comes back has its values again only after the import's instant.

@@ -76,7 +76,7 @@ func (s *Succession) dataOf(e *log.Entry) (data []byte) {
 		case e.Form == log.Batch:
 			data = s.From[i].Heirs.appendRuns(data, section, e.Span)
 		default:
-			if readings := s.From[i].Heirs.readings(log.SectionBody(section), s.Span.To); readings != nil {
+			if readings := s.From[i].readings(log.SectionBody(section), s.Span.To); readings != nil {
 				data = log.AppendSection(data, s.Kind, AppendReadings(nil, readings))
 			}
 		}
@@ -84,11 +84,11 @@ func (s *Succession) dataOf(e *log.Entry) (data []byte) {
 	return data
 }
 
-// readings returns a section's samples as the heirs'. It leaves out those that an edge read by the old sheets after the import, which may be of other registers.
-func (heirs Heirs) readings(body []byte, imported sample.Time) (list []Reading) {
+// readings returns a section's samples as the heirs'. It leaves out those that an edge read by the old sheets after the import, if an heir is read otherwise.
+func (from *Forerunner) readings(body []byte, imported sample.Time) (list []Reading) {
 	for r := range Readings(body) {
-		heir, ok := heirs[int(r.Sensor)]
-		if !ok || !r.IsSample() || r.Catalog != 0 && r.Farm() > imported {
+		heir, ok := from.Heirs[int(r.Sensor)]
+		if !ok || !r.IsSample() || r.Catalog != 0 && r.Farm() > imported && !from.wasReadAlike(r) {
 			continue
 		}
 		if r.Sensor = uint16(heir.Index); r.Mode == Untimed {
@@ -98,4 +98,10 @@ func (heirs Heirs) readings(body []byte, imported sample.Time) (list []Reading) 
 	}
 	SortBySensor(list)
 	return list
+}
+
+// wasReadAlike goes by the kind's wiring of today, so it needs that to have held since the reading's catalogue.
+func (from *Forerunner) wasReadAlike(r Reading) bool {
+	r.Time, r.Offset = sample.Forever, 0
+	return slices.Contains(from.ReadAlike, int(r.Sensor)) && !from.Shape.Rewired.Outdate(&r)
 }

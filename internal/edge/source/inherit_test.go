@@ -15,14 +15,21 @@ import (
 func (f *farm) importHeir(unit string, isUsed bool) sample.KindID {
 	cat := catalog.Reference(1, 1)
 	cat.Kinds[nacelle.Kind].OnChange = f.Table("a").Shape(nacelle).OnChange
+	cat = withHeir(cat, unit, isUsed)
+	f.Import(cat)
+	f.route(edges...)
+	return cat.Kinds[len(cat.Kinds)-1].ID
+}
+
+func withHeir(old *catalog.Catalog, unit string, isUsed bool) *catalog.Catalog {
+	cat := catalog.Reference(1, 1)
+	cat.Kinds = slices.Clone(old.Kinds)
 	heir := cat.Kinds[nacelle.Kind]
 	heir.ID, heir.Component, heir.Unit = sample.KindID(len(cat.Kinds)), "tower", unit
 	if cat.Kinds = append(cat.Kinds, heir); isUsed {
 		cat.Models[0].Kinds = append(slices.DeleteFunc(cat.Models[0].Kinds, func(id sample.KindID) bool { return id == nacelle.Kind }), heir.ID)
 	}
-	f.Import(cat)
-	f.route(edges...)
-	return heir.ID
+	return cat
 }
 
 // wantOf checks the values that are restated of a kind in some second.
@@ -250,4 +257,25 @@ func TestAnHeirThatChangesAtOnceHasItsValueUpToThat(t *testing.T) {
 		f.wantWhole(heir, 98, 102)
 		f.wantOf(heir, 150, 8)
 	})
+}
+
+// An edge that has yet to hear of the import reads by the old sheet, and logs the old id alone.
+func TestANewIDHasWhatAnEdgeReadByTheOldSheetUnlessItsNodeIsAnother(t *testing.T) {
+	for node, isServed := range map[string]bool{"i=1": true, "i=2": false} {
+		story(t, func(f *farm) {
+			old := catalog.Reference(1, 1)
+			old.Kinds[nacelle.Kind].Nodes = []string{"i=1"}
+			f.Import(old)
+			f.runUntil(10)
+			next := withHeir(old, "°C", true)
+			heir := &next.Kinds[len(next.Kinds)-1]
+			heir.Nodes = []string{node}
+			f.Import(next)
+			f.route(edges...)
+			f.runUntil(11)
+			f.report(nacelle.Kind, 0, series.Reading{Time: f.at(11), Value: 7, Catalog: uint32(old.Version)})
+			f.runUntil(25)
+			f.wantOf(heir.ID, 11, map[bool][]float64{true: {7}}[isServed]...)
+		})
+	}
 }

@@ -42,7 +42,7 @@ func (h history) update(ctx context.Context, s *store.Store, farm int) {
 func (h history) of(c *plan.Condition, cat *catalog.Catalog) daySums {
 	kinds, sums := c.InputKinds(plan.Key{}, len(c.Steps)), daySums{}
 	for _, kind := range kinds {
-		for _, earlier := range cat.Forerunners(kind) {
+		for _, earlier := range cat.OtherIDs(kind) {
 			kinds = append(kinds, earlier.Kind)
 		}
 	}

@@ -19,7 +19,7 @@ type elder struct {
 }
 
 func (t *tally) findElders(table *route.Table) {
-	for _, old := range table.Catalog.Elders(t.kind) {
+	for _, old := range table.Catalog.Elders(table.Catalog.Farm(table.Farm).Turbine(t.turbine), t.kind) {
 		if shape := table.Shape(t.group(old.Kind)); !shape.OnChange {
 			t.elders = append(t.elders, elder{shape, old.Places})
 		}

@@ -13,7 +13,7 @@ type Reader func(context.Context, Query, func(*trend.Row) error) error
 
 // Follow is a Read that also gives what each sensor has had under its earlier ids.
 func Follow(ctx context.Context, read Reader, cat *catalog.Catalog, q Query, visit func(*trend.Row) error) error {
-	if cat.Forerunners(q.Kind) == nil {
+	if cat.OtherIDs(q.Kind) == nil {
 		return read(ctx, q, visit)
 	}
 	for end := q.To; q.From < end; q.From = q.To {
@@ -32,12 +32,14 @@ func Follow(ctx context.Context, read Reader, cat *catalog.Catalog, q Query, vis
 	return nil
 }
 
-// joined returns the encoded rows of all of a kind's ids at some step, and counts the ids that have any.
+// joined returns the encoded rows of all of a kind's ids at some step, and counts the ids under which its turbines have any.
 func (q *Query) joined(ctx context.Context, read Reader, cat *catalog.Catalog, step trend.Period) (map[trend.Period][]byte, int, error) {
 	rows, ids := map[trend.Period][]byte{}, map[sample.KindID]bool{}
 	var stored trend.Source = func(id sample.KindID, from, to trend.Period, visit func(*trend.Row) error) error {
 		return read(ctx, Query{Farm: q.Farm, Kind: id, Turbines: q.Turbines, From: from, To: to, Step: step}, func(r *trend.Row) error {
-			ids[id] = true
+			if cat.Has(cat.Farm(q.Farm).Turbine(r.Group.Turbine), q.Kind) {
+				ids[id] = true
+			}
 			return visit(r)
 		})
 	}

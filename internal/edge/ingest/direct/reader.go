@@ -63,6 +63,7 @@ type reader struct {
 
 	// version is that of the last catalogue to have its device as it is.
 	version atomic.Uint32
+	kinds   []catalog.Kind // That catalogue's. The lock of all guards it.
 	// retired is nil until an import has outdated it. relieved is when a later reader was first seen to write.
 	retired  atomic.Pointer[retirement]
 	relieved sample.Time
@@ -162,6 +163,9 @@ func (r *reader) tick(ctx context.Context) {
 
 // take holds a message, and writes it if that falls to this edge.
 func (r *reader) take(ctx context.Context, m *held) {
+	if uint32(r.all.Table().Catalog.Version) != r.version.Load() { // A name may now be another sensor's.
+		r.all.followImport()
+	}
 	if how := r.retired.Load(); how != nil {
 		r.takeRetired(ctx, m, how)
 		return

@@ -2,7 +2,6 @@ package direct
 
 import (
 	"context"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,6 +38,10 @@ type Readers struct {
 	// epoch is that of the last view which had this edge, once the readers have that time's catalogue. Samples rank by it.
 	epoch atomic.Uint64
 
+	importing sync.Mutex // Guards the next two, and is taken before mu.
+	catalog   *catalog.Catalog
+	devices   []*Device
+
 	mu      sync.Mutex
 	readers map[ID]*reader
 	peers   map[string]*peer
@@ -61,24 +64,17 @@ func New(options Options) *Readers {
 func (all *Readers) Run(ctx context.Context) {
 	defer all.work.Wait()
 	keepGaps := sync.OnceFunc(func() { all.work.Go(func() { all.keepGaps(ctx) }) })
-	var cat *catalog.Catalog
-	var devices []*Device
 	for chans.Sleep(ctx, lookEvery) {
-		table := all.Table()
+		table, devices := all.followImport()
 		if table == nil {
 			continue
-		}
-		if cat == nil || table.Catalog.Version != cat.Version {
-			cat, devices = table.Catalog, Devices(table)
-			all.hasDevices.Store(len(devices) > 0)
-			all.dropOutdated(devices, cat.Version)
 		}
 		if table.View.Edges[table.Self].Role != state.Down {
 			all.epoch.Store(table.View.Epoch)
 		}
 		for _, d := range devices {
 			if slices.Contains(d.placed(table), table.Self) {
-				all.start(ctx, d, cat.Version)
+				all.start(ctx, d, table.Catalog)
 			}
 		}
 		if len(devices) > 0 {
@@ -89,33 +85,18 @@ func (all *Readers) Run(ctx context.Context) {
 	}
 }
 
-// dropOutdated retires the readers whose devices an import has changed.
-func (all *Readers) dropOutdated(devices []*Device, version int) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	for id, r := range all.readers {
-		var next *Device
-		if i := slices.IndexFunc(devices, func(d *Device) bool { return d.ID == id }); i >= 0 {
-			next = devices[i]
-		}
-		if reflect.DeepEqual(next, r.Device) {
-			r.version.Store(uint32(version))
-		} else {
-			r.retire(next)
-			delete(all.readers, id)
-		}
-	}
-}
-
 // start does nothing if the device has a reader. That ends by itself once other edges have taken its place.
-func (all *Readers) start(ctx context.Context, d *Device, version int) {
+func (all *Readers) start(ctx context.Context, d *Device, cat *catalog.Catalog) {
+	all.importing.Lock()
+	defer all.importing.Unlock()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.readers[d.ID] != nil {
+	if all.readers[d.ID] != nil || cat.Version != all.catalog.Version {
 		return
 	}
 	r := newReader(ctx, all, d)
-	r.version.Store(uint32(version))
+	r.version.Store(uint32(cat.Version))
+	r.kinds = cat.Kinds
 	all.readers[d.ID] = r
 	all.work.Go(func() { r.line.run(d, all.Protocols[d.Protocol]) })
 	all.work.Go(func() {

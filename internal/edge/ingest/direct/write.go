@@ -119,7 +119,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
+		b.write.Add(0, b.part, b.nameOf(r.Sensor), field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 		}
 		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
 			usual.Time, usual.Value, usual.Quality, usual.Status = one.Time, one.Value, one.Quality, one.Status
-			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
+			b.write.AddAgain(0, b.part, r.nameOf(one.Sensor), &r.memos[one.Sensor], &usual)
 			continue
 		}
 		reading := m.Readings[i]
