@@ -45,7 +45,7 @@ func init() {
 					e, err := export.Open(args[i])
 					if err == nil {
 						defer e.Close()
-						if job.Fleet, err = e.Catalog(); err == nil {
+						if job.Fleet, err = e.Fleet(); err == nil {
 							job.Source, err = e.Source(job.Fleet, job.Notes)
 						}
 					}

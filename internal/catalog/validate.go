@@ -184,11 +184,13 @@ func rising[T ~int | ~uint16](ids []T) bool {
 
 // Validate checks a catalogue that came from outside, such as one posted as JSON.
 // Every other method may assume that it has passed.
-func (c *Catalog) Validate() error {
+func (c *Catalog) Validate() error { return c.validate(false) }
+
+func (c *Catalog) validate(isJoined bool) error {
 	switch {
 	case len(c.Kinds) == 0 || len(c.Kinds) > MaxKinds:
 		return fmt.Errorf("a catalogue has 1 to %d kinds of sensor", MaxKinds)
-	case len(c.Models) == 0 || len(c.Models) > MaxModels:
+	case len(c.Models) == 0 || len(c.Models) > MaxModels && !isJoined:
 		return fmt.Errorf("a catalogue has 1 to %d models", MaxModels)
 	case len(c.Farms) == 0 || len(c.Farms) > MaxFarms:
 		return fmt.Errorf("a catalogue has 1 to %d farms", MaxFarms)
@@ -206,7 +208,7 @@ func (c *Catalog) Validate() error {
 	for i, m := range c.Models {
 		if reason := textFault("name", m.Name); reason != "" {
 			faults.add("model %d: %s", i, reason)
-		} else if strings.ContainsAny(m.Name, listSeparators) || slices.ContainsFunc(c.Models[:i], func(o Model) bool { return Fold(o.Name) == Fold(m.Name) }) {
+		} else if strings.ContainsAny(m.Name, listSeparators) || !isJoined && slices.ContainsFunc(c.Models[:i], func(o Model) bool { return Fold(o.Name) == Fold(m.Name) }) {
 			faults.add("model %q: a model's name is used once, and holds no comma or semicolon", m.Name)
 		} else if len(m.Kinds) == 0 || !rising(m.Kinds) || int(slices.Max(m.Kinds)) >= len(c.Kinds) {
 			faults.add("model %q must list one or more of the catalogue's kinds, in rising order", m.Name)
@@ -217,7 +219,7 @@ func (c *Catalog) Validate() error {
 	for i := range c.Farms {
 		c.validateFarm(i, &faults)
 	}
-	if faults == nil {
+	if faults == nil && !isJoined {
 		c.clashes(func(kind sample.KindID, reason string) { faults.add("kind %d: %s", kind, reason) })
 	}
 	return faults.err()

@@ -218,7 +218,7 @@ func TestReplay(t *testing.T) {
 		"read oil temp | alert if silent for 5s": "0 alerts",
 	} {
 		var out, notes strings.Builder
-		job := replay.Job{Rules: replay.File{Reader: strings.NewReader(rule)}, Fleet: must.Get(e.Catalog()), Out: &out, Notes: &notes}
+		job := replay.Job{Rules: replay.File{Reader: strings.NewReader(rule)}, Fleet: must.Get(e.Fleet()), Out: &out, Notes: &notes}
 		job.Source = must.Get(e.Source(job.Fleet, &notes))
 		if err := job.Run(t.Context()); err != nil {
 			t.Fatal(err, notes.String())

@@ -201,7 +201,7 @@ func (e *Export) Catalog() (*catalog.Catalog, error) {
 	}
 	cat := &catalog.Catalog{}
 	if err = json.Unmarshal(data, cat); err == nil {
-		err = cat.Validate()
+		err = cat.ValidateJoined()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s can't be used: %w", catalogFile, err)

@@ -27,7 +27,24 @@ type source struct {
 	notes  io.Writer
 }
 
-// Source returns the export for replay, given its Catalog, and tells notes what a
+// Fleet returns the catalogue against which to check rules. In Catalog, a sensor that changed its id during the snapshot has both.
+func (e *Export) Fleet() (*catalog.Catalog, error) {
+	cat, err := e.Catalog()
+	if err != nil {
+		return nil, err
+	}
+	ends := map[assemble.Place]sample.Time{}
+	for _, table := range e.Tables {
+		for _, stream := range table.Streams {
+			if stream.ID.Step == 0 {
+				ends[idOf(stream.ID).Place()] = spanOf(stream.Span).To
+			}
+		}
+	}
+	return cat.Unjoined(func(farm int, g sample.Group) sample.Time { return ends[assemble.Place{Farm: farm, Group: g}] }), nil
+}
+
+// Source returns the export for replay, given its Fleet, and tells notes what a
 // rule will not see. Its catalogue has the whole farm, so that sensors which were not exported count as missing.
 func (e *Export) Source(fleet *catalog.Catalog, notes io.Writer) (replay.Source, error) {
 	s := &source{Export: e, farm: e.alert().Farm, notes: notes, groups: map[sample.Group]sample.Span{}}

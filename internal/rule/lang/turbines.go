@@ -136,7 +136,9 @@ func (s *step) modelList() func(*catalog.Turbine) bool {
 		s.skip(",", "and", "&")
 		if _, n := s.modelAhead(); n == 0 {
 			s.at = from
-			return func(t *catalog.Turbine) bool { return slices.Contains(models, t.Model) }
+			return func(t *catalog.Turbine) bool { // An export's catalogue may have a model twice.
+				return slices.ContainsFunc(models, func(m int) bool { return s.cat.Models[m].Name == s.cat.Models[t.Model].Name })
+			}
 		}
 	}
 }
