@@ -25,7 +25,7 @@ type simFlags struct {
 	edges, influx, mqtt                          []string
 	seed                                         uint64
 	farm, turbines                               int
-	allFast, stdin                               bool
+	allFast, stdin, twin                         bool
 	history, length                              time.Duration
 }
 
@@ -46,6 +46,7 @@ func init() {
 	flags.StringVar(&f.sensors, "sensors", "", "other sensors than the reference turbine's: dense, with 20 at 1 kHz, or few")
 	flags.StringSliceVar(&f.influx, "influx", nil, "the edges' line protocol addresses, for --wiring site")
 	flags.StringSliceVar(&f.mqtt, "mqtt", nil, "the edges' MQTT addresses, for --wiring site")
+	flags.BoolVar(&f.twin, "twin", false, "each field gateway sends everything to two edges, for --wiring site")
 	flags.Uint64Var(&f.seed, "seed", 1, "picks the signals, and which turbines are fast and slow")
 	flags.IntVar(&f.farm, "farm", 1, "the farm's number")
 	flags.IntVar(&f.turbines, "turbines", 90, "how many turbines the farm has")
@@ -79,7 +80,7 @@ func (f *simFlags) run(cmd *cobra.Command) error {
 	}
 	out := json.NewEncoder(cmd.OutOrStdout())
 	options := sim.Options{
-		Farm: f.farm, Influx: f.influx, MQTT: f.mqtt, Start: sample.At(time.Now().Add(-f.history)),
+		Farm: f.farm, Influx: f.influx, MQTT: f.mqtt, Twin: f.twin, Start: sample.At(time.Now().Add(-f.history)),
 		Publish: client.PublishOptions{Edges: f.edges, TLS: config, Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))},
 		Record: func(r sim.Record) {
 			if err := out.Encode(r); err != nil {

@@ -33,6 +33,8 @@ type Fleet struct {
 	// Wiring says which gateways each turbine has.
 	Wiring  sim.Wiring  `toml:"wiring"`
 	Sensors sim.Sensors `toml:"sensors"`
+	// Twin has each field gateway send everything to two edges.
+	Twin bool `toml:"twin" json:",omitzero"`
 	// Sites, which only scenarios set, gives each farm its own Edges, Turbines and Link.
 	Sites []Site `toml:"-" json:",omitzero"`
 	// EdgeCores, if set, keeps each edge to that many of the machine's cores.
@@ -139,6 +141,9 @@ func (f *Fleet) validate() error {
 		if c.n < c.least || c.n > c.top {
 			return fmt.Errorf("%s must be from %d to %d, and is %d", c.name, c.least, c.top, c.n)
 		}
+	}
+	if f.Twin && (f.Wiring != sim.Site || f.Edges < 2) {
+		return errors.New(`twin needs wiring = "site", and at least two edges`)
 	}
 	if f.Relays && len(f.Place) > 0 {
 		return errors.New("relays work on one machine only: leave out relays or place")

@@ -197,6 +197,9 @@ func (l *Layout) arguments(n *Node) []string {
 		if f.Wiring != sim.OneGateway {
 			args = append(args, "--wiring", string(f.Wiring))
 		}
+		if f.Twin {
+			args = append(args, "--twin")
+		}
 		if start, err := os.ReadFile(filepath.Join(l.Dir, startFile)); err == nil {
 			args = append(args, "--start", string(start))
 		}

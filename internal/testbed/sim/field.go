@@ -18,11 +18,17 @@ const (
 	retryAfter   = 100 * time.Millisecond
 )
 
+// message is the samples of a span. One from aside is older than some that were sent before it.
+type message struct {
+	sample.Span
+	isFromAside bool
+}
+
 // connection is one connection on a field protocol.
 type connection interface {
-	// send sends the samples of a span, counts them, and waits for the answer if the protocol has one.
-	send(ctx context.Context, span sample.Span) (samples int, err error)
-	// taken says how far the edge is known to have taken what was sent on this connection.
+	// send sends a message, counts its samples, and waits for the answer if the protocol has one.
+	send(ctx context.Context, m message) (samples int, err error)
+	// taken says how far the edge is known to have taken the live samples that were sent on this connection.
 	taken(delivered sample.Time) sample.Time
 	close()
 }
@@ -32,11 +38,12 @@ type connector func(ctx context.Context, g *gateway, addr string) (connection, e
 // errRejected marks an answer that says not to send the message again.
 var errRejected = errors.New("the farm refused samples")
 
-// fieldOutlet sends one message at a time, oldest first. What falls due meanwhile goes in
+// fieldOutlet sends one message at a time, oldest first but for what it sets aside. What falls due meanwhile goes in
 // the next message. After a failure it moves to the next edge, and sends again all that was not taken.
 type fieldOutlet struct {
 	gateway *gateway
-	edges   []string
+	rota    *rota
+	number  int // Among its gateway's connections. Only the first counts samples.
 	connect connector
 
 	due  chan struct{}
@@ -47,11 +54,12 @@ type fieldOutlet struct {
 	edge             string
 	backlog          sample.Spans // Not yet taken.
 	delivered, taken sample.Time
-	counted          sample.Time // Samples up to here are in the gateway's count.
+	aside            aside
+	counted          sample.Spans // Their samples are in the gateway's count.
 }
 
-func openField(ctx context.Context, g *gateway, edges []string, connect connector) *fieldOutlet {
-	o := &fieldOutlet{gateway: g, edges: edges, connect: connect, due: make(chan struct{}, 1), done: make(chan struct{})}
+func startField(ctx context.Context, g *gateway, edges *rota, number int, connect connector) *fieldOutlet {
+	o := &fieldOutlet{gateway: g, rota: edges, number: number, connect: connect, due: make(chan struct{}, 1), done: make(chan struct{})}
 	ctx, o.stop = context.WithCancel(context.WithoutCancel(ctx))
 	go o.run(ctx)
 	return o
@@ -70,13 +78,17 @@ func (o *fieldOutlet) send(span sample.Span) error {
 
 func (o *fieldOutlet) run(ctx context.Context) {
 	defer close(o.done)
-	for turn := o.gateway.firstChoice(o.edges); ; turn++ {
-		addr := o.edges[turn%len(o.edges)]
+	for ; ; o.rota.moveOn(o.number) {
+		addr, began := o.rota.edge(o.number), time.Now()
 		err := o.serve(ctx, addr)
 		o.mu.Lock()
 		wasInUse := o.edge != ""
-		o.edge, o.delivered = "", o.taken
+		o.edge, o.delivered, o.aside.sent = "", o.taken, nil
+		owedFrom := before(o.backlog, sample.Now())
 		o.mu.Unlock()
+		if g := o.gateway; ctx.Err() == nil && (wasInUse || time.Since(began) >= answerWithin) {
+			g.all.record(Record{Type: Left, Error: err.Error(), Farm: g.Farm, Turbine: g.ID, Gateway: g.number, Edge: addr, From: owedFrom.UTC()})
+		}
 		if !chans.Sleep(ctx, retryAfter) {
 			return
 		}
@@ -98,71 +110,89 @@ func (o *fieldOutlet) serve(ctx context.Context, addr string) error {
 	defer conn.close()
 	// A first message waits for a sample of every sensor, which a Sparkplug birth needs.
 	for least := BatchEvery; ; least = 1 {
-		span, err := o.await(ctx, least)
+		m, err := o.await(ctx, least)
 		if err != nil {
 			return err
 		}
 		sending, cancel := context.WithTimeout(ctx, answerWithin)
-		samples, err := conn.send(sending, span)
+		samples, err := conn.send(sending, m)
 		cancel()
 		if errors.Is(err, errRejected) {
-			g.all.record(Record{Type: Rejected, Error: err.Error(), Farm: g.Farm, Turbine: g.ID, Gateway: g.number, From: span.From.UTC(), Through: span.To.UTC()})
+			g.all.record(Record{Type: Rejected, Error: err.Error(), Farm: g.Farm, Turbine: g.ID, Gateway: g.number, From: m.From.UTC(), Through: m.To.UTC()})
 		} else if err != nil {
 			return err
 		}
-		o.noteDelivery(addr, span, samples, conn.taken(span.To))
+		o.noteDelivery(addr, m, samples, conn)
 	}
 }
 
-// await returns the next message's span, once so much time is waiting to be sent.
-func (o *fieldOutlet) await(ctx context.Context, least sample.Time) (sample.Span, error) {
+// await returns the next message, once so much time is waiting to be sent. A connection's first is never from aside.
+func (o *fieldOutlet) await(ctx context.Context, least sample.Time) (message, error) {
 	for {
-		if waiting := o.waiting(); waiting.Len() >= least {
-			span := waiting[0]
-			span.To = min(span.To, span.From+longestMessage)
-			return span, nil
+		live, old := o.waiting()
+		switch {
+		case live.Len() >= least:
+			return message{Span: firstMessage(live)}, nil
+		case len(old) > 0 && least == 1:
+			return message{firstMessage(old), true}, nil
 		}
 		select {
 		case <-o.due:
 		case <-ctx.Done():
-			return sample.Span{}, ctx.Err()
+			return message{}, ctx.Err()
 		}
 	}
 }
 
-func (o *fieldOutlet) waiting() sample.Spans {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.backlog.Clip(sample.Span{From: o.delivered, To: sample.Forever})
+func firstMessage(waiting sample.Spans) sample.Span {
+	return sample.Span{From: waiting[0].From, To: min(waiting[0].To, waiting[0].From+longestMessage)}
 }
 
-func (o *fieldOutlet) noteDelivery(addr string, span sample.Span, samples int, taken sample.Time) {
+// waiting returns what is still to be sent: in order, and from aside.
+func (o *fieldOutlet) waiting() (live, old sample.Spans) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if span.To > o.counted {
-		o.counted = span.To
+	if kept := o.backlog.Clip(sample.Span{To: o.gateway.liveFrom(sample.Now())}); len(kept) > 0 {
+		o.backlog, o.aside.owed = o.backlog.Minus(kept), o.aside.owed.Union(kept)
+	}
+	return o.backlog.Clip(sample.Span{From: o.delivered, To: sample.Forever}), o.aside.unsent()
+}
+
+func (o *fieldOutlet) noteDelivery(addr string, m message, samples int, conn connection) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.number == 0 && !o.counted.Covers(m.Span) {
+		o.counted = o.counted.Add(m.Span)
 		o.gateway.samples.Add(int64(samples))
 	}
-	o.edge, o.delivered, o.taken = addr, span.To, max(o.taken, taken)
+	if m.isFromAside {
+		o.aside.sent = append(o.aside.sent, sentAside{m.Span, o.delivered})
+		return
+	}
+	o.edge, o.delivered, o.taken = addr, m.To, max(o.taken, conn.taken(m.To))
 	o.backlog = o.backlog.Clip(sample.Span{From: o.taken, To: sample.Forever})
+	o.aside.liveTaken(o.taken)
 }
 
+// status goes only as far as nothing is owed.
 func (o *fieldOutlet) status() status {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := status{edge: o.edge}
 	if o.delivered > 0 {
-		s.delivered = o.delivered.UTC()
+		s.delivered = before(o.aside.unsent(), o.delivered).UTC()
 	}
 	if o.taken > 0 {
-		s.acknowledged = o.taken.UTC()
+		s.acknowledged = before(o.aside.owed, o.taken).UTC()
 	}
 	return s
 }
 
 func (o *fieldOutlet) close(ctx context.Context) {
-	for len(o.waiting()) > 0 && ctx.Err() == nil {
-		chans.Sleep(ctx, 10*time.Millisecond)
+	for {
+		if live, old := o.waiting(); len(live)+len(old) == 0 || !chans.Sleep(ctx, 10*time.Millisecond) {
+			break
+		}
 	}
 	o.stop()
 	<-o.done

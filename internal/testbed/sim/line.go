@@ -40,11 +40,11 @@ func AppendDecimal(dst []byte, value float64) []byte {
 	return strconv.AppendFloat(dst, value, 'f', -1, 32)
 }
 
-func (c *lineConnection) send(ctx context.Context, span sample.Span) (samples int, err error) {
+func (c *lineConnection) send(ctx context.Context, m message) (samples int, err error) {
 	body := make([]byte, 0, c.size+c.size/8)
 	for i := range c.sensors {
 		s := &c.sensors[i]
-		for p := range s.Points(span) {
+		for p := range s.Points(m.Span) {
 			body = AppendDecimal(append(body, s.name...), p.Value)
 			body = strconv.AppendInt(append(body, ' '), int64(c.gateway.stamp(p.Time)), 10)
 			body = append(body, '\n')

@@ -29,6 +29,8 @@ const (
 	Sent = "sent"
 	// Rejected is a message of which the farm refused some samples for good.
 	Rejected = "rejected"
+	// Left is a field gateway that gives up on an edge. All after From goes to the next.
+	Left = "left"
 	// Progress comes every second, and at the end.
 	Progress = "progress"
 )
@@ -44,6 +46,7 @@ type Record struct {
 	Farm    int       `json:"farm,omitempty"`
 	Turbine int       `json:"turbine,omitempty"`
 	Gateway int       `json:"gateway,omitempty"` // Among the turbine's, from 0.
+	Edge    string    `json:"edge,omitempty"`    // The address that it left.
 	From    time.Time `json:"from,omitzero"`     // The batch's span, in true time.
 	Through time.Time `json:"through,omitzero"`
 
@@ -77,6 +80,8 @@ type Options struct {
 	Publish client.PublishOptions
 	// Influx and MQTT are the edges' addresses for those protocols, in the order of Publish.Edges.
 	Influx, MQTT []string
+	// Twin has each field gateway send everything to two edges.
+	Twin bool
 	// Dawdle, if set, is called when a batch is due. The batch is made once it returns.
 	Dawdle func()
 	// Record, if set, takes the log. Calls don't overlap.
@@ -109,6 +114,9 @@ func NewGateways(options Options) (*Gateways, error) {
 	}
 	if g.Model.wiring == Site && (len(g.Influx) == 0 || len(g.MQTT) == 0) {
 		return nil, errors.New("this wiring needs the edges' addresses for line protocol and for MQTT")
+	}
+	if g.Twin && (g.Model.wiring != Site || len(g.Influx) < 2 || len(g.MQTT) < 2) {
+		return nil, errors.New("only the site wiring's field gateways can send to two edges, and they need the addresses of two")
 	}
 	for _, id := range g.Turbines {
 		t := g.Model.Turbine(g.Farm, id)

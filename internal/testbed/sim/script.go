@@ -76,6 +76,8 @@ type Event struct {
 	For     sample.Time `json:"-"`
 	Period  sample.Time `json:"-"`
 	Value   float64     `json:"value,omitempty"`
+	// LiveFirst has field gateways, after an Outage, send what they kept only while no live sample waits.
+	LiveFirst bool `json:"live_first,omitempty"`
 }
 
 // complete checks an event and fills in its defaults.
@@ -94,6 +96,8 @@ func (e Event) complete(cat *catalog.Catalog) (Event, error) {
 		return e, fmt.Errorf("there is no kind of sensor called %q", e.Kind)
 	case e.Sensor < 0 || kind >= 0 && e.Sensor > cat.Kinds[kind].Count:
 		return e, fmt.Errorf("there is no %s %d", e.Kind, e.Sensor)
+	case e.LiveFirst && e.Type != Outage:
+		return e, errors.New("only an outage has live_first")
 	case e.At < 0 || e.At > endless || e.For < 0 || e.For > endless || e.Period < 0:
 		return e, errors.New("a time is out of range")
 	}

@@ -69,13 +69,13 @@ type fakeEdge struct {
 	got   sample.Spans
 }
 
-func (e *fakeEdge) send(_ context.Context, span sample.Span) (int, error) {
+func (e *fakeEdge) send(_ context.Context, m message) (int, error) {
 	if sample.Now() > e.until {
 		return 0, errors.New("down")
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.got = e.got.Add(span)
+	e.got = e.got.Add(m.Span)
 	return 1, nil
 }
 

@@ -20,6 +20,7 @@ import (
 const (
 	payloadTimestamp, payloadMetric, payloadSeq                           = 1, 2, 3
 	metricName, metricAlias, metricTimestamp, metricDatatype, metricFloat = 1, 2, 3, 4, 12
+	metricHistorical                                                      = 5
 	typeFloat                                                             = 9
 )
 
@@ -68,16 +69,20 @@ func (c *sparkplugConnection) topic(typ string) string {
 }
 
 // send declares each sensor by its first sample, if a birth is due, and sends the rest as data.
-func (c *sparkplugConnection) send(ctx context.Context, span sample.Span) (samples int, err error) {
-	birthDue := !c.born.Swap(true)
+// A message from aside is marked as historical, and leaves the birth to the next live one.
+func (c *sparkplugConnection) send(ctx context.Context, m message) (samples int, err error) {
+	birthDue := !m.isFromAside && !c.born.Swap(true)
 	var birth, data, metric []byte
 	for alias := range c.sensors {
 		s, declare := &c.sensors[alias], birthDue
-		for p := range s.Points(span) {
+		for p := range s.Points(m.Span) {
 			metric = appendNumber(metric[:0], metricAlias, uint64(alias))
 			metric = appendNumber(metric, metricTimestamp, c.millis(p.Time))
 			metric = protowire.AppendTag(metric, metricFloat, protowire.Fixed32Type)
 			metric = protowire.AppendFixed32(metric, math.Float32bits(float32(p.Value)))
+			if m.isFromAside {
+				metric = appendNumber(metric, metricHistorical, 1)
+			}
 			if declare {
 				metric = appendNumber(metric, metricDatatype, typeFloat)
 				metric = appendBytes(metric, metricName, []byte(s.name))
@@ -98,7 +103,9 @@ func (c *sparkplugConnection) send(ctx context.Context, span sample.Span) (sampl
 	if err := c.publish(ctx, "NDATA", data); err != nil {
 		return 0, err
 	}
-	c.pinger.follow(span.To)
+	if !m.isFromAside {
+		c.pinger.follow(m.To)
+	}
 	return samples, nil
 }
 
