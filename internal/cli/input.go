@@ -132,6 +132,15 @@ func parseLength(text string) (time.Duration, bool) {
 	return d, err == nil && d > 0
 }
 
+// parseUntil reads the end of a search. A day is included.
+func parseUntil(text string) (api.Time, error) {
+	until, err := parseTime("until", text, time.Now(), -1)
+	if _, notDay := time.Parse(time.DateOnly, strings.TrimSpace(text)); err == nil && notDay == nil {
+		until += api.Time(24*time.Hour - 1)
+	}
+	return until, err
+}
+
 // parseTime reads an instant, or a length of time from now: back if direction is -1,
 // and ahead if it is 1. An instant without a zone is UTC, like all that is printed.
 func parseTime(flag, text string, now time.Time, direction time.Duration) (api.Time, error) {

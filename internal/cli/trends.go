@@ -32,7 +32,7 @@ func trendsExport() *cobra.Command {
 		if search.Since, err = parseTime("since", since, time.Now(), -1); err != nil {
 			return err
 		}
-		if search.Until, err = parseTime("until", until, time.Now(), -1); err != nil {
+		if search.Until, err = parseUntil(until); err != nil {
 			return err
 		}
 		body, err := s.ExportTrends(s.Ctx, search, format)
@@ -47,7 +47,7 @@ func trendsExport() *cobra.Command {
 	cmd.Flags().IntVar(&search.Farm, "farm", 0, "only this farm")
 	cmd.Flags().StringSliceVar(&search.Turbines, "turbine", nil, "only these turbines, by `number` or name")
 	cmd.Flags().StringVar(&since, "since", "", "a `time`, or how long ago; 30 days before --until by default")
-	cmd.Flags().StringVar(&until, "until", "", "a `time`, or how long ago; now by default")
+	cmd.Flags().StringVar(&until, "until", "", "a `time`, the last day, or how long ago; now by default")
 	cmd.Flags().StringVar(&search.Step, "step", "10m", "the `length` of a row, such as 1h or 1d")
 	cmd.Flags().StringVar(&format, "format", "csv", "csv, excel, json or parquet")
 	return cmd
@@ -182,7 +182,9 @@ func (job *trendImport) notePassedOver(path string, file *scada.File) {
 			job.note("%s has %s left out, %s.", path, api.Count(count, "value"), why)
 		}
 	}
-	note(file.Bad, "for a bad or uncertain quality")
+	for _, said := range file.Notes() {
+		job.note("%s: %s", path, said)
+	}
 	note(file.Impossible, fmt.Sprint("for being impossible. The first is in ", file.FirstImpossible))
 	note(file.Repeated, "for repeating an earlier line")
 }

@@ -22,10 +22,11 @@ func TestTrends(t *testing.T) {
 	sh.write("other.csv", "time,WTG,P\n"+day+" 00:10,2,6\n")
 	sh.run(importing+",other.csv", "error:", "other.csv: line 2", "another value")
 	sh.write("holes.csv", "time,WTG,P,quality\n"+day+" 00:20,2,-9999,good\n"+day+" 00:30,2,5,bad\n"+day+" 00:40,2,5,good\n")
-	sh.run(importing+",holes.csv,--dry-run", "1 value left out, for a bad", "1 value left out, for being impossible", "-9999")
+	sh.run(importing+",holes.csv,--dry-run", "was read as a quality", "bad or uncertain quality there: 1.", "1 value left out, for being impossible", "-9999")
 	isEmpty("a faulty file and a dry run")
 	sh.run(importing, "Imported 1 value")
 	sh.run(exporting, day+"T00:00:00.000000000Z,1,2,power,kW,5.5,,7,,,true")
+	sh.run(exporting+",--since,"+day+",--until,"+day, day+"T00:00:00.000000000Z,1,2,power")
 	sh.run(importing+",--remove", "Removed 1 value")
 	isEmpty("removing it")
 

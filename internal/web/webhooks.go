@@ -107,11 +107,14 @@ func (s *Server) addWebhook(c *serve.Call) (any, error) {
 
 func setAddress(w *model.Webhook, req *api.Webhook) error {
 	w.URL, w.Format = strings.TrimSpace(req.URL), strings.ToLower(req.Format)
-	u, err := url.Parse(w.URL)
-	if err != nil || u.Hostname() == "" || !slices.Contains([]string{"https", "http", "smtp", "smtps"}, u.Scheme) {
-		return serve.BadRequest("a webhook's address starts with https:// or http:// and a host, or for mail with smtp:// or smtps://")
+	u, err := parseAddress(w.URL)
+	if err != nil {
+		return err
 	}
 	if strings.HasPrefix(u.Scheme, "smtp") {
+		if typed, err := url.Parse(w.URL); err != nil || typed.String() != u.String() { // A farm's receiver is known by its address.
+			w.URL = u.String()
+		}
 		return setMail(w, req)
 	}
 	w.Format = cmp.Or(w.Format, api.FormatJSON)

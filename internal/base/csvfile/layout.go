@@ -30,6 +30,7 @@ type layout struct {
 	separator     rune
 	titles        []row // Those above the header.
 	header, units row
+	below         []row // All between the header and the data.
 	lastHeadLine  int
 	data          []row // The first rows, as evidence for decimal marks and dates.
 }
@@ -119,7 +120,7 @@ func layoutOf(rows []row, separator rune, isHeader func([]string) bool) (layout,
 	}
 	l.titles, l.header, l.lastHeadLine, l.data = rows[:header], rows[header], rows[data-1].line, rows[data:]
 	if data > header+1 {
-		l.units = rows[header+1]
+		l.units, l.below = rows[header+1], rows[header+1:data]
 	}
 	return l, true
 }
@@ -208,7 +209,7 @@ func (l *layout) holdsText(column int, c *Column) (text bool) {
 // repeatsHead reports whether cells are the header or its units again, as in files joined end to end.
 func (l *layout) repeatsHead(cells []string) bool {
 	same := func(a, b string) bool { return trim(a) == b }
-	return slices.EqualFunc(cells, l.header.cells, same) || slices.EqualFunc(cells, l.units.cells, same)
+	return slices.EqualFunc(cells, l.header.cells, same) || slices.ContainsFunc(l.below, func(r row) bool { return slices.EqualFunc(cells, r.cells, same) })
 }
 
 // decimalMarks judges each column by its own numbers, or else by the whole file's.

@@ -3,6 +3,7 @@ package csvfile
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -15,7 +16,7 @@ import (
 var (
 	marks = regexp.MustCompile(`[^\pL\d]+`)
 	// qualityName parts a heading with no marks into a sensor's name and a word for its quality.
-	qualityName = regexp.MustCompile(`^(.*?)(?:opc|data)?(quality|qualität|qual|status)(code|flag)?$`)
+	qualityName = regexp.MustCompile(`^(.*?)(opc|data)?(quality|qualität|qual|status)(code|flag)?$`)
 	// remarks are what an export writes of a sample that its source called good.
 	remarks = []string{"", "restated", "no value", "infinity", "minus infinity"}
 )
@@ -25,6 +26,7 @@ type Qualities struct {
 	Column       int
 	mayBeState   bool // It is headed "status", and doesn't look like OPC Classic's, so only words for a bad sample count.
 	zeroIsBad    bool // It has OPC Classic's numbers, and not OPC UA's.
+	mayBeOwn     bool // It is headed "status" alone, so its numbers may be the turbine's own.
 	beginsAtZero bool // Its first cells are all 0.
 }
 
@@ -48,10 +50,10 @@ func (r *Reader) Qualities(otherNames map[string]int) map[int][]Qualities {
 		}
 		named[""] = i - 1
 		if about, ok := named[m[1]]; ok {
-			cells, isStatus := r.FirstCells(i), m[2] == "status"
+			cells, isStatus := r.FirstCells(i), m[3] == "status"
 			q := Qualities{Column: i, beginsAtZero: cells != nil && !slices.ContainsFunc(cells, func(cell string) bool { return codeOf(cell) != 0 })}
 			q.zeroIsBad = q.beginsAtZero && hasClassic || areClassic(cells) || !isStatus && slices.ContainsFunc(cells, isClassicGood)
-			q.mayBeState = isStatus && !q.zeroIsBad
+			q.mayBeState, q.mayBeOwn = isStatus && !q.zeroIsBad, isStatus && m[1]+m[2] == ""
 			found[about] = append(found[about], q)
 		}
 	}
@@ -105,9 +107,23 @@ func (r *Reader) IsGood(columns []Qualities) (bool, error) {
 	for _, q := range columns {
 		if isGood, err := q.isGood(r.Text(q.Column)); err != nil {
 			return false, r.Errorf(q.Column, "%s", err)
+		} else if cell := r.Text(q.Column); !isGood && q.mayBeOwn && strings.ContainsAny(cell[:1], "-0123456789") {
+			return false, r.Errorf(q.Column, `%.40q could be a turbine's own status, or say that the sample before it is bad: head the column "quality" if it does, or else give it another heading`, cell)
 		} else if !isGood {
+			if r.marked == nil {
+				r.marked = map[int]int{}
+			}
+			r.marked[q.Column]++
 			return false, nil
 		}
 	}
 	return true, nil
+}
+
+// QualityNotes says how many samples each column of qualities has made IsGood turn down.
+func (r *Reader) QualityNotes() (notes []string) {
+	for _, column := range slices.Sorted(maps.Keys(r.marked)) {
+		notes = append(notes, fmt.Sprintf("Column %d, %q, was read as a quality. Values that are left out for a bad or uncertain quality there: %d.", column+1, r.Columns[column].Heading, r.marked[column]))
+	}
+	return notes
 }

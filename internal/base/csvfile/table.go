@@ -64,7 +64,8 @@ type Reader struct {
 	guard   *rowGuard
 	csv     *csv.Reader
 	layout  layout
-	marks   []byte // Each column's decimal mark, or 0 if nothing tells.
+	marks   []byte      // Each column's decimal mark, or 0 if nothing tells.
+	marked  map[int]int // By column of qualities, how many samples it has called bad.
 	cells   []string
 	line    int
 	err     error

@@ -14,13 +14,16 @@ func namesZone(clock string) bool { return strings.ContainsAny(clock, "zZtT+-") 
 
 var (
 	offsetInHeading = regexp.MustCompile(`(?i)(?:^|[^a-z]|time|stamp)(?:utc|gmt)(?: ?([-+−]) ?(\d\d?)(?::?(\d\d))?)?(?:$|[^a-z0-9.]|h\b)`)
-	placeInHeading  = regexp.MustCompile(`[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]+)+`)
+	placeInHeading  = regexp.MustCompile(`[A-Z][A-Za-z]+(/[A-Z][A-Za-z_-]*[A-Za-z]([-+]?\d+)?)+`)
 	// A short name may be that of several zones, and loggers write it both with and without summer time.
 	vagueInHeading = regexp.MustCompile(`(?:^|[^A-Z])([CEW]ES?T|MES?Z|[BIJK]ST|(?:[ECMP]|A[ECW]|NZ)[SD]T|(?:Standard|Daylight|Summer) Time|(?:UTC|GMT) ?[-+][\d.]+|[-+]\d\d:?\d\d)(?:$|[^A-Za-z])`)
-	zoneInTitle    = regexp.MustCompile(`(?i)^[# ]*time[ _]?zone[ :=]+(.*\S)`)
+	zoneInTitle    = regexp.MustCompile(`(?i)(?:^|\PL)(?:time[ _-]?zone|zeitzone|tz|utc[ _]offset|time(?:stamp)?s (?:are(?: in)?|in))[ :=]+(.*\S)`)
+	// speaksOfZone finds a heading's words for some clock other than UTC.
+	speaksOfZone = regexp.MustCompile(`(?i:local|lokal|ortszeit|zone|\b(?:africa|america|asia|atlantic|australia|etc|europe|indian|pacific)/)|[(\[][A-Z][\w. ]+ Time[)\]]|[(\[][-+−]\d`)
 	// Beside other words, as in "CET (UTC+01:00)" or "(UTC) Dublin", an offset may be only that of winter.
-	onlyOffset = regexp.MustCompile(`(?i)^(utc|gmt|[-+−\d:() ])+$`)
-	allYear    = regexp.MustCompile(`(?i)universal|fixed|(no|without) (daylight|dst|summer)`)
+	onlyOffset  = regexp.MustCompile(`(?i)^(utc|gmt|[-+−\d:() ])+$`)
+	besidePlace = regexp.MustCompile(`^([A-Z]{3,4}\b|\PL)*$`)
+	allYear     = regexp.MustCompile(`(?i)universal|fixed|(no|without) (daylight|dst|summer)`)
 	// A heading always has other words, so there it takes a zone's short name, or a place's after the offset.
 	offsetAndPlace = regexp.MustCompile(`\((UTC|GMT)[-+\d:]*\) ([A-Z][a-z]+)`)
 )
@@ -35,10 +38,27 @@ func (l *layout) titleZone() string {
 	return ""
 }
 
+// placeIn returns the first zone that a text names as the IANA database does, or nil.
+func placeIn(text string) *time.Location {
+	for _, place := range placeInHeading.FindAllString(text, -1) {
+		if zone, err := time.LoadLocation(place); err == nil {
+			return zone
+		}
+	}
+	return nil
+}
+
+// settles reports whether a title is understood in full: it is a place, perhaps with short names and offsets, or else one offset.
+func settles(title string) bool {
+	if place := placeIn(title); place != nil {
+		return besidePlace.MatchString(strings.Replace(title, place.String(), "", 1))
+	}
+	return onlyOffset.MatchString(title) || allYear.MatchString(title)
+}
+
 // zoneIn returns the zone that a text settles, or nil.
 func zoneIn(text string) *time.Location {
-	place := placeInHeading.FindString(text)
-	if zone, err := time.LoadLocation(place); err == nil && place != "" {
+	if zone := placeIn(text); zone != nil {
 		return zone
 	}
 	m := offsetInHeading.FindStringSubmatch(text)
@@ -65,17 +85,24 @@ func (c *Clock) findZone() {
 	for _, i := range c.Columns {
 		heading += c.r.Columns[i].Heading + " " + c.r.Columns[i].Unit + " "
 	}
-	title := c.r.layout.titleZone()
-	text, isSeasonal := heading, namesRegion(heading)
-	if zoneIn(heading) == nil {
-		text, isSeasonal = title, !onlyOffset.MatchString(title)
+	text, isSettled := heading, placeIn(heading) != nil || !namesRegion(heading) || allYear.MatchString(heading)
+	if title := c.r.layout.titleZone(); zoneIn(heading) == nil && title != "" {
+		text, isSettled = title, settles(title)
+	} else if zoneIn(heading) == nil && !vagueInHeading.MatchString(heading) && !speaksOfZone.MatchString(heading) {
+		text = ""
 	}
-	if zone := zoneIn(text); zone != nil && (zone.String() != "" || !isSeasonal || allYear.MatchString(text)) {
+	switch zone := zoneIn(text); {
+	case zone != nil && isSettled:
 		c.zone = zone
-	} else if c.r.options.Zone != "" {
-		c.zone, c.seasonal = c.r.zone, zone
-	} else if m := vagueInHeading.FindStringSubmatch(heading + title); m != nil {
-		c.vagueZone = m[1]
+	case c.r.options.Zone != "":
+		if c.zone = c.r.zone; zone != nil && zone.String() == "" {
+			c.seasonal = zone
+		}
+	case text != "": // What speaks of a zone, and is not understood, never passes for UTC.
+		c.vagueZone = strings.TrimSpace(text)
+		if m := vagueInHeading.FindStringSubmatch(text); m != nil {
+			c.vagueZone = m[1]
+		}
 	}
 }
 
@@ -94,7 +121,7 @@ func (c *Clock) checkSeason(year int) error {
 func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 	cell := c.r.Text(c.Columns[0])
 	if c.vagueZone != "" {
-		return 0, c.r.Errorf(c.Columns[0], "the heading's %q doesn't say which clock these times follow: give the file's time zone, such as --zone Europe/Berlin, or write UTC+1 there", c.vagueZone)
+		return 0, c.r.Errorf(c.Columns[0], "the file's %.60q doesn't say which clock these times follow: give the file's time zone, such as --zone Europe/Berlin, or write UTC+1 there", c.vagueZone)
 	}
 	if c.zone == nil {
 		if clocksWentBack(c.last, wall) {

@@ -23,6 +23,8 @@ func (s *csvSource) Describe() Description {
 	return Description{Catalog: s.file.Catalog, Farm: recording.Farm, Start: s.file.Start, Absolute: s.file.Absolute}
 }
 
+func (s *csvSource) Notes() []string { return s.file.Notes() }
+
 func (s *csvSource) Select(groups []sample.Group) {
 	s.file.Select(func(kind sample.KindID) bool {
 		return slices.Contains(groups, sample.Group{Turbine: recording.Turbine, Kind: kind})

@@ -100,7 +100,13 @@ func (j *Job) Run(ctx context.Context) error {
 	case err != nil:
 		return fmt.Errorf("%s: %w", j.Samples.Name, err)
 	}
-	return errors.Join(printer.Summary(sum), out.Flush())
+	err = errors.Join(printer.Summary(sum), out.Flush())
+	if file, ok := source.(interface{ Notes() []string }); ok {
+		for _, note := range file.Notes() {
+			fmt.Fprintln(j.Notes, note)
+		}
+	}
+	return err
 }
 
 func (j *Job) open(in io.Reader) (Source, error) {
@@ -117,6 +123,9 @@ func (j *Job) open(in io.Reader) (Source, error) {
 	}
 	if len(r.Text) > 0 {
 		fmt.Fprintf(j.Notes, "These columns hold text, and are left out: %s.\n", strings.Join(r.Text, ", "))
+	}
+	if len(r.Unnamed) > 0 {
+		fmt.Fprintf(j.Notes, "Left out: %s.\n", strings.Join(r.Unnamed, "; "))
 	}
 	return FromRecording(r), nil
 }

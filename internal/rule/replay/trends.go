@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -138,6 +139,18 @@ func (s *scadaSource) Describe() Description              { return s.Description
 func (s *scadaSource) Select([]sample.Group)              {}
 func (s *scadaSource) Next() (*Stretch, error)            { return nil, io.EOF }
 func (s *scadaSource) Locate(sample.Time) (row, line int) { return 0, 0 }
+
+// Notes says what the file has that was not used.
+func (s *scadaSource) Notes() []string {
+	notes := s.file.Notes()
+	if s.file.Impossible > 0 {
+		notes = append(notes, fmt.Sprintf("Left out as impossible: %s. The first is in %v.", api.Count(s.file.Impossible, "value"), s.file.FirstImpossible))
+	}
+	if len(s.file.LeftOut) > 0 {
+		notes = append(notes, fmt.Sprintf("These columns name no sensor, and are left out: %s.", catalog.SomeOf(s.file.LeftOut)))
+	}
+	return notes
+}
 
 // fill reads all of the file.
 func (s *scadaSource) fill(t *trends) (Summary, error) {

@@ -81,6 +81,7 @@ func (f *File) rename(name string) string {
 }
 
 func (f *File) readHeadings() error {
+	f.readHeadRows()
 	f.layout = layout{farm: f.column(named("farm")), turbine: f.column(ofTurbines.MatchString), sensor: f.column(named("sensor")), unit: absent}
 	if f.turbine == absent {
 		f.turbine = f.column(ofAssets.MatchString)
@@ -105,8 +106,8 @@ func (f *File) readHeadings() error {
 	}
 	heeded := f.findQualities()
 	for _, i := range unread {
-		if heading := f.table.Columns[i].Heading; heading != "" && !heeded[i] && (f.sensor == absent || !ofExports.MatchString(heading)) {
-			f.LeftOut = append(f.LeftOut, heading)
+		if heading := f.table.Label(i); heading != "" && !heeded[i] && (f.sensor == absent || !ofExports.MatchString(heading)) {
+			f.LeftOut = append(f.LeftOut, strings.TrimSpace(heading+" "+f.figures[i]))
 		}
 	}
 	for _, s := range f.sensors {
@@ -161,7 +162,7 @@ func (f *File) readHeading(column int) (bool, error) {
 			}
 		}
 	}
-	if stat == absent {
+	if stat = f.figureOf(column, stat); stat == absent {
 		return false, nil
 	}
 	at := slices.IndexFunc(f.sensors, func(s sensor) bool { return s.name == name || slices.Equal(f.single(s.name), f.single(name)) })

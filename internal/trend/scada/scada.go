@@ -38,18 +38,20 @@ type File struct {
 	LeftOut []string
 	// Renamed has the keys of Options.Columns that it has come upon.
 	Renamed map[string]bool
-	// Bad, Impossible and Repeated count the values that Each has passed over.
-	Bad, Impossible, Repeated int
-	FirstImpossible           error
+	// Impossible and Repeated count the values that Each has passed over.
+	Impossible, Repeated int
+	FirstImpossible      error
 
 	layout
-	options  Options
-	table    *csvfile.Reader
-	clock    *csvfile.Clock
-	clocks   map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
-	cat      *catalog.Catalog
-	names    *catalog.Names
-	importer *trend.Importer
+	figures     []string // What a row beside the header says that each column has, such as "Max".
+	unreadLines []int
+	options     Options
+	table       *csvfile.Reader
+	clock       *csvfile.Clock
+	clocks      map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
+	cat         *catalog.Catalog
+	names       *catalog.Names
+	importer    *trend.Importer
 }
 
 // Open reads the headings.
@@ -194,13 +196,12 @@ func (f *File) checkUnits(s *sensor, name string, kind *catalog.Kind) error {
 	return nil
 }
 
-// isUsable counts a value that is not.
+// isUsable counts a value that is not, or has the table count it.
 func (f *File) isUsable(s *sensor, row *api.TrendRow, kind *catalog.Kind) (bool, error) {
 	if f.options.Unchecked {
 		return true, nil
 	}
 	if isGood, err := f.table.IsGood(s.qualities); !isGood {
-		f.Bad++
 		return false, err
 	}
 	why := trend.Impossible(row, kind)

@@ -38,8 +38,8 @@ type Recording struct {
 	Start sample.Time
 	// Absolute says that times count from the Unix epoch, not from the file's own zero.
 	Absolute bool
-	// Text names the columns that hold no numbers, and so are not sensors.
-	Text []string
+	// Text names the columns that hold no numbers, and so are not sensors. Unnamed has those with values and no heading.
+	Text, Unnamed []string
 
 	table   *csvfile.Reader
 	clock   *csvfile.Clock
@@ -86,9 +86,17 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 	}
 	r := &Recording{table: t, clock: t.Clock(), ready: make(chan error, 1)}
 	qualities := t.Qualities(nil)
+	isQuality := map[int]bool{}
+	for _, columns := range qualities {
+		for _, q := range columns {
+			isQuality[q.Column] = true
+		}
+	}
 	for i, c := range t.Columns {
 		switch {
-		case c.Name == "" || r.clock.Has(i):
+		case r.clock.Has(i) || t.Label(i) == "" || c.Text && isQuality[i]:
+		case c.Name == "":
+			r.Unnamed = append(r.Unnamed, t.Label(i))
 		case c.Text:
 			r.Text = append(r.Text, c.Heading)
 		default:
@@ -114,6 +122,9 @@ func Open(in io.Reader, fleet *catalog.Catalog, o csvfile.Options) (*Recording, 
 func (r *Recording) Select(wanted func(sample.KindID) bool) {
 	r.columns = slices.DeleteFunc(r.columns, func(c *column) bool { return !wanted(c.sensor.Kind) })
 }
+
+// Notes says which samples were left out for their quality. Call it once Next has returned io.EOF.
+func (r *Recording) Notes() []string { return r.table.QualityNotes() }
 
 // Next returns the next rows, or io.EOF. It then reads one batch ahead in the
 // background.

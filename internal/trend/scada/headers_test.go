@@ -1,0 +1,62 @@
+package scada
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+func TestAZoneIsUnderstoodInFullOrAskedFor(t *testing.T) {
+	const asks = "give the file's time zone"
+	for _, c := range []struct{ title, heading, zone, want string }{
+		{"Time zone: Etc/GMT+5", "time", "", "17:00"},
+		{"Time zone: Etc/GMT+5", "time", "Etc/GMT+5", "17:00"},
+		{"Time zone: Etc/GMT-14", "time", "", "30 Jun 22:00"},
+		{"Site 4; timezone = Europe/Berlin (CET)", "time", "", "10:00"},
+		{"Time zone: Europe/Berlin, winter time all year", "time", "", asks},
+		{"Time zone: Central European Time", "time", "", asks},
+		{"Time zone: Central European Time", "time", "Europe/Berlin", "10:00"},
+		{"Time zone: (UTC) Dublin Edinburgh Lisbon London", "time", "", asks},
+		{"Time zone: (UTC) Dublin Edinburgh Lisbon London", "time", "Europe/London", "11:00"},
+		{"Time zone: -5", "time", "", asks},
+		{"Zeitzone: Ortszeit", "time", "", asks},
+		{"All times are in UTC+2", "time", "", "10:00"},
+		{"Report", "time (Etc/GMT+5)", "", "17:00"},
+		{"Report", "Date/Time (Europe/Berlin)", "", "10:00"},
+		{"Report", "time (America/New York)", "", asks},
+		{"Report", "time (Central European Time)", "", asks},
+		{"Report", "time (UTC) Dublin", "", asks},
+		{"Report", "local time", "", asks},
+		{"Report", "Date/Time", "", "12:00"},
+	} {
+		var o Options
+		o.Zone = c.zone
+		if got := read("# "+c.title+"\n"+c.heading+",turbine,power\n2024-07-01 12:00,1,5\n", o); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: %s", c, got)
+		}
+	}
+}
+
+func TestOnlyAMeanIsStoredAsOne(t *testing.T) {
+	const all, row = "1 Mar 00:10 T1 power 5 4 6 NaN", "\n2024-03-01 00:10,6,4,5\n"
+	for text, want := range map[string]string{
+		"time,power,,\n,kW,kW,kW\n,Max,Min,Avg" + row:                      all,
+		"time,power,,\n,Max,Min,Avg" + row:                                 all,
+		"time,power,,\n,Max,Min,Avg\n,kW,," + row:                          all,
+		"time,power,,\n,Max,Min,Avg\n,MW,MW,MW" + row:                      `the column "power" is in "MW"`,
+		"time,power,,\n,kW,kW,kW\n,Tot,Min,Avg" + row:                      "power Tot; 1 Mar 00:10 T1 power 5 4 NaN NaN",
+		"time,power,,\n,kW,kW,kW" + row:                                    "column 3, which has no heading; column 4, which has no heading; 1 Mar",
+		",Max,Avg,Avg\ntime,power,wind speed,pitch" + row:                  "no column has the mean of the sensor power",
+		"TOA5,mast\nTIMESTAMP,RECORD,x,power\nTS,RN,m,kW\n,,Smp,Max" + row: "no column has the mean of the sensor power",
+	} {
+		if got := read(text, Options{Turbine: "1"}); !strings.Contains(got, want) {
+			t.Errorf("%q:\ngot  %s\nwant %s", text, got, want)
+		}
+	}
+	f := must.Get(Open(strings.NewReader("time,power\n,kW\n,Höchstwert\n2024-03-01 00:10,6\n"), catalog.Reference(1, 1), Options{Turbine: "1"}))
+	if notes := f.Notes(); len(notes) != 1 || !strings.HasPrefix(notes[0], "Line 3, below the headings, was not read") {
+		t.Errorf("%q", notes)
+	}
+}
