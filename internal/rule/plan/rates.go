@@ -11,6 +11,9 @@ import (
 // longestInterval bounds what a recording's sparsest column can ask of a rule.
 const longestInterval = 7 * 24 * sample.Hour
 
+// manySamples is how many a window needs for one more or less to be lost in a sensor's noise.
+const manySamples = 500
+
 // Interval is the declared time between a kind's samples on a turbine: zero if it reports on change.
 func Interval(cat *catalog.Catalog, t *catalog.Turbine, kind sample.KindID) sample.Time {
 	hz := cat.Hz(t, kind)
@@ -69,6 +72,25 @@ func (c *Condition) AllowForRates(cat *catalog.Catalog) {
 	if len(c.Steps) > 0 {
 		c.Steps[0].Holds = c.needsHolding(cat, turbines)
 	}
+	for i := range c.Steps {
+		if s := &c.Steps[i]; s.Curves != nil {
+			s.SlowWind = slices.ContainsFunc(turbines, func(t *catalog.Turbine) bool { return s.HasSlowWind(cat, t) })
+			// The wind weighs by how long it stands. Power must too, unless its samples are so many that it comes to the same.
+			c.Steps[0].Holds = c.Steps[0].Holds || s.SlowWind || slices.ContainsFunc(turbines, func(t *catalog.Turbine) bool {
+				return hasInterval(cat, t, c.Read, max(Tick, s.OtherWindow/manySamples))
+			})
+		}
+	}
+}
+
+// HasSlowWind reports whether a power curve's window holds fewer than two of a turbine's or station's wind samples.
+func (s *Step) HasSlowWind(cat *catalog.Catalog, t *catalog.Turbine) bool {
+	return hasInterval(cat, t, s.Other, s.OtherWindow/2)
+}
+
+// hasInterval reports whether a turbine has some of the sensors, with over some time between their samples.
+func hasInterval(cat *catalog.Catalog, t *catalog.Turbine, sensors []Sensors, over sample.Time) bool {
+	return slices.ContainsFunc(sensors, func(s Sensors) bool { return cat.Has(t, s.Kind) && Interval(cat, t, s.Kind) > over })
 }
 
 func (s *Sensors) allowForRates(cat *catalog.Catalog, turbines []*catalog.Turbine) {

@@ -16,10 +16,11 @@ type curve struct {
 	wind    *reader
 	mean    *rolling               // Of the wind, by key.
 	points  [][]catalog.CurvePoint // By key.
+	slow    []*slowWind            // By key. Nil where the wind is fast.
 }
 
 func newCurve(l *layout, s *plan.Step, in, out *stream) *curve {
-	c := &curve{plan: s, in: in, out: out}
+	c := &curve{plan: s, in: in, out: out, slow: make([]*slowWind, len(in.keys))}
 	var sensors []plan.Key
 	columns, inputs := map[int][]int{}, make([][]int, len(in.keys))
 	for i, key := range in.keys {
@@ -29,6 +30,9 @@ func newCurve(l *layout, s *plan.Step, in, out *stream) *curve {
 			}
 		}
 		inputs[i], c.points = columns[key.Turbine], append(c.points, s.CurveOf(l.farm.ID, key.Turbine))
+		if own := inputs[i]; s.SlowWind && len(own) > 0 && s.HasSlowWind(l.cat, l.farm.Turbine(sensors[own[0]].Turbine)) {
+			c.slow[i] = new(slowWind)
+		}
 	}
 	c.wind = l.newReader(sensors, s.Other)
 	means := &stream{keys: in.keys, value: filled(len(in.keys), unknown)}
@@ -39,11 +43,31 @@ func newCurve(l *layout, s *plan.Step, in, out *stream) *curve {
 func (c *curve) calculate(t sample.Time) {
 	c.mean.calculate(t)
 	for key, wind := range c.mean.out.value {
-		c.out.value[key] = contrast(c.plan, c.in.latest(key, t), powerAt(c.points[key], wind))
+		power := powerAt(c.points[key], wind)
+		if c.slow[key] != nil {
+			if power = c.followSlowWind(key, t); !known(wind) {
+				power = unknown
+			}
+		}
+		c.out.value[key] = contrast(c.plan, c.in.latest(key, t), power)
 	}
 }
 
-func (c *curve) idle(span sample.Span) { c.mean.idle(span) }
+// followSlowWind takes in a tick, and returns the reference.
+func (c *curve) followSlowWind(key int, t sample.Time) float64 {
+	wind := c.mean.held(c.mean.inputs[key], t)
+	c.slow[key].add(t, wind, powerAt(c.points[key], wind))
+	return c.slow[key].mean(t, c.plan.OtherWindow)
+}
+
+func (c *curve) idle(span sample.Span) {
+	c.mean.idle(span)
+	for key, slow := range c.slow {
+		for t := max(span.From, span.To-c.plan.OtherWindow) + plan.Tick; slow != nil && t <= span.To; t += plan.Tick {
+			c.followSlowWind(key, t)
+		}
+	}
+}
 
 // powerAt goes in a straight line between two points. Beyond the table, the power is unknown.
 func powerAt(points []catalog.CurvePoint, wind float64) float64 {
@@ -65,7 +89,7 @@ func (c *curve) whyUnknown(key int) string {
 		return "its model has no power curve"
 	case !known(wind):
 		return "the power curve is waiting for a full window of wind speed"
-	case !known(powerAt(c.points[key], wind)):
+	case !known(powerAt(c.points[key], wind)) || c.slow[key] != nil && slices.ContainsFunc(c.slow[key].spells, windSpell.isOutside):
 		return "the wind is outside the power curve"
 	}
 	return "the power curve gives no power at this wind"

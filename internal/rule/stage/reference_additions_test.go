@@ -40,7 +40,7 @@ func randomBandOrCurve(rng *rand.Rand) *plan.Condition {
 		[]plan.Step{{Op: plan.Band, Low: 1, High: 4, Window: 2 * second}},
 		[]plan.Step{
 			{Op: plan.Rolling, Func: plan.Mean, Window: 2 * second},
-			{Op: plan.Compare, Curves: curves, Other: []plan.Sensors{wind}, OtherWindow: 2 * second, Percent: rng.IntN(2) == 0},
+			{Op: plan.Compare, Curves: curves, Other: []plan.Sensors{wind}, OtherWindow: 2 * second, Percent: rng.IntN(2) == 0, SlowWind: rng.IntN(4) > 0},
 		},
 	), c.Steps...)
 	return c
@@ -144,11 +144,24 @@ func (r *reference) againstCurve(s *plan.Step, o *operands, key plan.Key, t samp
 			}
 		}
 	}
-	wind, expected, points := apply(&plan.Step{Func: plan.Mean}, knownOnly(winds)), nan, s.CurveOf(1, key.Turbine)
-	for i := 1; i < len(points); i++ {
-		if a, b := points[i-1], points[i]; a.Wind <= wind && wind <= b.Wind {
-			expected = (a.Power*(b.Wind-wind) + b.Power*(wind-a.Wind)) / (b.Wind - a.Wind)
+	onCurve := func(wind float64) float64 {
+		power, points := nan, s.CurveOf(1, key.Turbine)
+		for i := 1; i < len(points); i++ {
+			if a, b := points[i-1], points[i]; a.Wind <= wind && wind <= b.Wind {
+				power = (a.Power*(b.Wind-wind) + b.Power*(wind-a.Wind)) / (b.Wind - a.Wind)
+			}
 		}
+		return power
+	}
+	expected := onCurve(apply(&plan.Step{Func: plan.Mean}, knownOnly(winds)))
+	if sensors := r.sensors(key.Turbine, s.Other); s.SlowWind && len(sensors) > 0 && sensors[0].Kind == slow {
+		var sum, ticks float64
+		for tick := t; tick > t-s.OtherWindow; tick -= plan.Tick {
+			if wind := latest(o.raw[sensors[0]], slowStale, tick); !math.IsNaN(wind) {
+				sum, ticks = sum+onCurve(wind), ticks+1
+			}
+		}
+		expected = sum / ticks
 	}
 	switch v := r.gated(o, key, t) - expected; {
 	case !s.Percent:
