@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,13 +11,21 @@ import (
 
 // Commands says what Do takes.
 const Commands = "kill, power-off, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
-	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number and a turbine's"
+	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number and a turbine's;\n" +
+	"or an event of a script, as JSON"
 
 // Do carries out a command that a person typed.
 func (c *Cluster) Do(line string) error {
 	words := strings.Fields(line)
 	if len(words) == 0 {
 		return nil
+	}
+	if strings.HasPrefix(words[0], "{") {
+		var e sim.Event
+		if err := json.Unmarshal([]byte(line), &e); err != nil {
+			return err
+		}
+		return c.Inject(e)
 	}
 	onNode := map[string]func(string) error{
 		"kill": c.Kill, "power-off": c.CutPower, "restart": c.Restart, "pause": c.Pause, "resume": c.Resume,
