@@ -41,7 +41,7 @@ func (h *HQ) SetPolicy(ctx context.Context, p model.Policy) error {
 			}
 			old := *have
 			*have = p
-			return restore.Deposit(h.archive, b, config, &old, have)
+			return errors.Join(hook.HandOver(h.archive, b, old, p), restore.Deposit(h.archive, b, config, &old, have))
 		})
 	})
 }

@@ -32,8 +32,10 @@ func (p place) key(hookID, subject string) []byte {
 	return binary.BigEndian.AppendUint64(listOf(hookID, subject), p.Number)
 }
 
+func postsAside(hookID string) []byte { return append(asideOf(hookID), "post/"...) }
+
 func (p place) postKey(hookID string) []byte {
-	return binary.BigEndian.AppendUint64(append(asideOf(hookID), "post/"...), p.Number)
+	return binary.BigEndian.AppendUint64(postsAside(hookID), p.Number)
 }
 
 // subjects names the incident or the link that a message tells of, and the alerts that it lists.

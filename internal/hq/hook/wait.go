@@ -76,7 +76,13 @@ func (c *Config) takeDue(b *archive.Batch, hookID string, now sample.Time) (due 
 // openIncidents makes one of each farm's alerts that are due, and one of each link.
 func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 	now := sample.Now()
-	if !hook.Hours.Has(now) {
+	switch isNew, err := index.Get[event](c.Archive, takeoverKey(hook.ID)); {
+	case err != nil || isNew.Value != nil && now < isNew.Value.At+spreadsIn:
+		return err
+	case isNew.Value != nil:
+		b.If, b.Delete = append(b.If, isNew.Unchanged()), append(b.Delete, isNew.Key)
+		return c.takeOver(b, hook, isNew.Value.At)
+	case !hook.Hours.Has(now):
 		return nil
 	}
 	due, err := c.takeDue(b, hook.ID, now)
