@@ -4,6 +4,7 @@ package api
 const (
 	Tripped      = "tripped"
 	RodeThrough  = "kept producing"
+	Resumed      = "lost power, then resumed"
 	NotProducing = "was not producing"
 	NotKnown     = "not known"
 )
@@ -39,8 +40,18 @@ type GridTurbine struct {
 	Deepest   *GridDip `json:"deepest,omitempty"`
 	Outcome   string   `json:"outcome"`
 	TrippedAt Time     `json:"tripped_at,omitempty"`
+	// Stop is its longest time with no power, of those that ended too soon to be a trip.
+	Stop *GridStop `json:"stop,omitempty"`
 	// Notes say what is missing, and which times or values can't be taken as they stand.
 	Notes []string `json:"notes,omitempty"`
+}
+
+// GridStop is a time in which a turbine's power was at or under 5% of its earlier level.
+type GridStop struct {
+	From    Time    `json:"from"`
+	Seconds float64 `json:"seconds"`
+	// AtLeast says that it may have been longer, since samples are slow, bad or missing.
+	AtLeast bool `json:"at_least,omitempty"`
 }
 
 // GridDip lasts from when any phase is under 90% of its earlier level until all are back at 92%.

@@ -77,8 +77,8 @@ func TestAGridReportHasEachDipAndTripAndWhatIsMissing(t *testing.T) {
 	raise(t, backend, site, "read grid voltages | group by turbine | alert if below 600", make([]string, 5)...)
 	report := must.Get(get[api.GridReport](t, site, fmt.Sprint("/grid-report?format=json&at=", api.Time(webtest.Epoch))))
 	for i, want := range []string{
-		"2 dips, 0.15 s to 40% false, kept producing, 0 notes", "2 dips, 0.15 s to 40% false, tripped, 0 notes", "0 dips, was not producing, 0 notes",
-		"1 dips, 29.99 s to 0% true, kept producing, 0 notes", "0 dips, not known, 2 notes",
+		"2 dips, 0.15 s to 40% false, lost power, then resumed, 0 notes", "2 dips, 0.15 s to 40% false, tripped, 0 notes", "0 dips, was not producing, 0 notes",
+		"1 dips, 29.99 s to 0% true, lost power, then resumed, 0 notes", "0 dips, not known, 2 notes",
 	} {
 		row, dip := report.Farms[0].Turbines[i], ""
 		if d := row.Deepest; d != nil {

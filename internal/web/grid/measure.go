@@ -2,6 +2,7 @@ package grid
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -49,7 +50,7 @@ func readingsOf(out *row, phases []signal, span sample.Span) (readings []reading
 		}
 		isWhole = isWhole && isSure && phase.interval <= longDip && phase.known.Covers(span)
 		for n, s := range phase.stretches {
-			readings = append(readings, reading{s.from, i, s.value, s.value / level})
+			readings = append(readings, reading{s.from, i, s.value, max(0, s.value/level)})
 			if n+1 == len(phase.stretches) || phase.stretches[n+1].from > s.to {
 				readings = append(readings, reading{s.to, i, 0, math.NaN()})
 			}
@@ -82,7 +83,7 @@ func dipsOf(readings []reading, phases []signal) (dips []api.GridDip, count int)
 		}
 		if low || wasLow {
 			d := &dips[len(dips)-1]
-			d.Seconds = float64(time.Duration(now-sample.Time(d.From)).Round(time.Microsecond)) / float64(time.Second)
+			d.Seconds = secondsIn(now - sample.Time(d.From))
 			if d.Unfinished = d.Unfinished || d.BeganUnseen || !known; 100*lowest.share < d.Percent {
 				d.Lowest, d.Unit, d.Percent = lowest.value, phases[lowest.phase].unit, 100*lowest.share
 			}
@@ -109,7 +110,7 @@ func findDips(out *row, phases []signal, span sample.Span) {
 	}
 }
 
-// findTrip calls nothing a ride through unless the power is known from the event to the end of a span, and for long enough to have shown a trip.
+// findTrip calls nothing a ride through, or a stop that ended, unless the power is known from the event to the end of a span, and for long enough to have shown a trip.
 func findTrip(out *row, power signal, span sample.Span) {
 	first, last := out.event, out.event
 	if d := out.Deepest; d != nil {
@@ -128,16 +129,25 @@ func findTrip(out *row, power signal, span sample.Span) {
 	}
 	isSlow := power.interval > longDip
 	if isSlow {
-		out.note("Its power has a sample only each %.2g s, so a trip may show that much late.", power.interval.Seconds())
+		out.note("Its power has a sample only each %.2g s, so a trip may show that much late, and a shorter stop not at all.", power.interval.Seconds())
 	}
 	// up is the last sample with power. seen is how far the last value is known to have stood.
 	var down, up, end, seen sample.Time
 	var mayHideTrip bool
+	var stops int
+	defer func() { noteStops(out, stops) }()
 	for _, s := range power.stretches {
+		isUp := s.value > stopsAt*level
+		if down != 0 && end > first && (isUp || s.from > end) {
+			if stops++; out.Stop == nil || secondsIn(seen-down) > out.Stop.Seconds {
+				isWhole := !isSlow && s.from == end && power.known.Covers(instant(down-sample.Millisecond))
+				out.Stop = &api.GridStop{From: api.Time(down), Seconds: secondsIn(seen - down), AtLeast: !isWhole}
+			}
+		}
 		if seen = s.to; isSlow {
 			seen, mayHideTrip = s.from, mayHideTrip || up != 0 && s.from >= first && s.from-up > tripTime
 		}
-		if s.value > stopsAt*level {
+		if isUp {
 			down, up = 0, s.from
 		} else if down == 0 || s.from > end {
 			down = s.from
@@ -155,6 +165,37 @@ func findTrip(out *row, power signal, span sample.Span) {
 		}
 	}
 	if down == 0 && !mayHideTrip && power.known.Covers(sample.Span{From: first - levelTime, To: max(span.To, last+tripTime)}) {
-		out.Outcome = api.RodeThrough
+		if out.Outcome = api.RodeThrough; stops > 0 {
+			out.Outcome = api.Resumed
+		}
 	}
+}
+
+// noteStops tells of the stops that a row's outcome doesn't.
+func noteStops(out *row, stops int) {
+	switch stop := out.Stop; {
+	case stops == 0:
+	case out.Outcome != api.Resumed:
+		out.note("It had no power for %s from %+.2f s.", lengthOf(stop), (sample.Time(stop.From) - out.event).Seconds())
+	case stops > 1:
+		out.note("It lost power %d times, and that is the longest.", stops)
+	}
+}
+
+func lengthOf(stop *api.GridStop) string {
+	length := fmt.Sprintf("%.1f s", stop.Seconds)
+	switch {
+	case stop.Seconds == 0:
+		return "one sample"
+	case stop.Seconds < 1:
+		length = fmt.Sprintf("%.2g s", stop.Seconds)
+	}
+	if stop.AtLeast {
+		return "at least " + length
+	}
+	return length
+}
+
+func secondsIn(t sample.Time) float64 {
+	return float64(time.Duration(t).Round(time.Microsecond)) / float64(time.Second)
 }

@@ -94,14 +94,16 @@ func TestATripTakesTenKnownSecondsAtTheEvent(t *testing.T) {
 		power shape
 		want  string
 	}{
-		"steady":                  {nil, api.RodeThrough},
-		"down for good":           {shape{{0, 31, 0}}, api.Tripped},
-		"down for a moment":       {shape{{0, 2, 0}}, api.RodeThrough},
-		"down around a gap":       {shape{{0, 13.5, 0}, {1, 13, absent}}, api.NotKnown},
-		"down and back before it": {shape{{-20, -8, 0}}, api.RodeThrough},
-		"started just before it":  {shape{{-40, -8, 0}, {0, 31, 0}}, api.Tripped},
-		"stopped well before it":  {shape{{-12, 31, 0}}, api.NotProducing},
-		"bad samples":             {shape{{0, 20, wrong}}, api.NotKnown},
+		"steady":                       {nil, api.RodeThrough},
+		"down for good":                {shape{{0, 31, 0}}, api.Tripped},
+		"down for a moment":            {shape{{0, 2, 0}}, api.Resumed},
+		"low for a while":              {shape{{0, 20, 70}}, api.RodeThrough},
+		"down for a moment, and a gap": {shape{{0, 2, 0}, {5, 20, absent}}, api.NotKnown},
+		"down around a gap":            {shape{{0, 13.5, 0}, {1, 13, absent}}, api.NotKnown},
+		"down and back before it":      {shape{{-20, -8, 0}}, api.RodeThrough},
+		"started just before it":       {shape{{-40, -8, 0}, {0, 31, 0}}, api.Tripped},
+		"stopped well before it":       {shape{{-12, 31, 0}}, api.NotProducing},
+		"bad samples":                  {shape{{0, 20, wrong}}, api.NotKnown},
 	} {
 		for _, onChange := range []bool{false, true} {
 			r := row{event: event, GridTurbine: api.GridTurbine{Outcome: api.NotKnown}}
@@ -164,7 +166,8 @@ func TestADipThatOnePhaseLackedForAWhileMayHaveBeenLower(t *testing.T) {
 	r := row{event: event}
 	findDips(&r, []signal{shape{{0, 1, 560}}.signal(false), shape{{0, 1, 560}, {0, 0.8, wrong}}.signal(false)}, plan.Window(event))
 	station := api.GridTurbine{Station: true, Outcome: api.NotKnown}
-	if got, want := sumOf(api.GridFarm{Turbines: []api.GridTurbine{r.GridTurbine, station}}), (sum{Turbines: 1, Dipped: 1, Deepest: r.Deepest, OrLower: true}); got != want {
+	want := sum{Turbines: 1, Dipped: tally{known: 1}, Lowest: "80% or lower"}
+	if got := sumOf(api.GridFarm{Turbines: []api.GridTurbine{r.GridTurbine, station}}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
@@ -234,7 +237,8 @@ func TestSlowPowerShowsOnlyWhatItsSamplesDo(t *testing.T) {
 	}{
 		{10, 0, 1, api.NotKnown},
 		{10, 0.5, 99, api.Tripped},
-		{2, 0, 1, api.RodeThrough},
+		{2, 0, 1, api.Resumed},
+		{2, 0.5, 1, api.RodeThrough},
 		{5, 0, 9, api.NotKnown},
 		{10, -10, -9, api.NotKnown},
 		{12, 5, 17, api.NotKnown},
@@ -246,7 +250,7 @@ func TestSlowPowerShowsOnlyWhatItsSamplesDo(t *testing.T) {
 			}
 			return 1500
 		}), plan.Window(event))
-		if r.Outcome != c.want || len(r.Notes) != 1 {
+		if r.Outcome != c.want || len(r.Notes) == 0 || r.Stop != nil && (!r.Stop.AtLeast || r.Stop.Seconds > c.to-c.from) {
 			t.Errorf("%+v gives %+v", c, r)
 		}
 	}
