@@ -57,6 +57,10 @@ type Farm struct {
 	SensorsDue  int      `json:"sensors_due"` // All that the catalogue gives the farm.
 	// NoRule says that no rule covers the farm, but for any on trial. Then nothing alerts there, whatever Alerting says.
 	NoRule bool `json:"no_rule,omitempty"`
+	// UncoveredTurbines are those that no rule covers, but for any on trial. Nothing rings for them, whatever Alerting says.
+	UncoveredTurbines []int `json:"uncovered_turbines,omitempty"`
+	// ShelvedTurbines are those whose rules are all shelved there now. Nothing rings for them either.
+	ShelvedTurbines []int `json:"shelved_turbines,omitempty"`
 	// SilentTurbines have periodic sensors, and none of those has been heard lately.
 	SilentTurbines []int `json:"silent_turbines,omitempty"`
 	// Troubles is of the connections to the turbines that the farm reads itself.
@@ -74,6 +78,9 @@ type Farm struct {
 	Edges        []Machine `json:"edges"`
 	// Links has each link that the farm's settings name. It is empty while none is up.
 	Links []FarmLink `json:"links,omitempty"`
+	// Counted says that OpenCuts, BacklogBytes, Oldest and the rules' lag are as they are now. Otherwise they may be too low,
+	// since the farm has no leader to count them, or its reports are not reaching headquarters.
+	Counted bool `json:"counted"`
 	// ReceivedBytes is the payload that the answering headquarters machine has had from
 	// the farm since it started.
 	ReceivedBytes int64 `json:"received_bytes,omitempty"`

@@ -41,6 +41,8 @@ type LimitRequest struct {
 type NewLimit struct {
 	Text string `json:"text"`
 	Unit string `json:"unit"` // That in which its old limit is the one asked for. Several have commas between.
+	// Sorts says what kind of limit each changed one is, such as "below, in °C" or "compare with farm, above, in °C".
+	Sorts []string `json:"sorts,omitempty"`
 }
 
 // Starter is a rule to begin from, which suits the site's catalogue.
@@ -110,11 +112,13 @@ type Rule struct {
 
 // Coverage is what a rule is watching now.
 type Coverage struct {
-	Summary   string         `json:"summary"` // "watching 1,251 of 1,260 turbines"
-	Turbines  int            `json:"turbines"`
-	Watched   int            `json:"watched"`
-	Partly    int            `json:"partly,omitempty"`     // How many of those have some sensors with no value.
-	WouldFire int            `json:"would_fire,omitempty"` // Alerts counted in trial.
+	Summary   string `json:"summary"` // "watching 1,251 of 1,260 turbines"
+	Turbines  int    `json:"turbines"`
+	Watched   int    `json:"watched"`
+	Partly    int    `json:"partly,omitempty"`     // How many of those have some sensors with no value.
+	WouldFire int    `json:"would_fire,omitempty"` // Alerts counted in trial.
+	// Uncounted lists the farms whose count of a trial is missing or old. With any, WouldFire is only a lower bound.
+	Uncounted []int          `json:"uncounted_farms,omitempty"`
 	Farms     []FarmCoverage `json:"farms"`
 }
 
@@ -129,6 +133,8 @@ type FarmCoverage struct {
 	Blind     []Blind `json:"blind,omitempty"`
 	// Partly lists those of the watched turbines on which some of the rule's sensors have no value.
 	Partly []Blind `json:"partly,omitempty"`
+	// Shelved lists the turbines on which a shelf keeps the rule from ringing now.
+	Shelved []int `json:"shelved,omitempty"`
 	// Unsure lists those of the watched turbines for which a value may be out of date or misread.
 	Unsure []UnsureInput `json:"unsure,omitempty"`
 	// Unjudged is when the rule may lack alerts, because a budget or a limit was reached, or an upgrade from 0.1.0 began its wait again.
@@ -139,7 +145,7 @@ type FarmCoverage struct {
 	Predated *Predated `json:"predated,omitempty"`
 	// Ambiguous lists samples that fit both sides of a clock's step, or that a slow clock may have put out of step with the rule's other inputs. The rule may lack alerts that depend on them.
 	Ambiguous []Ambiguous `json:"ambiguous,omitempty"`
-	// Stale says that the link is down, so this is what the farm last reported.
+	// Stale says that the link is down or behind, so this is what the farm last reported.
 	Stale bool `json:"stale,omitempty"`
 }
 

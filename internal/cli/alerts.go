@@ -235,6 +235,9 @@ func alertsList() *cobra.Command {
 			return err
 		}
 		defer s.noteUnlinked(search.Farm, notHere)
+		if len(alerts) == 0 && !s.asJSON {
+			defer s.noteUnwatched(search.Farm)
+		}
 		rows := fold(alerts)
 		if each || s.asJSON {
 			rows = rows[:0]

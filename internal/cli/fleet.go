@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -106,10 +105,9 @@ func (s *Session) fleet(fleet *api.Fleet) {
 				link += ", " + l.Name + " DOWN"
 			}
 		}
-		isLed := slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader })
-		isCurrent := f.LinkUp || isLed && len(fleet.HQ) == 0
-		if !isCurrent && f.BacklogBytes == 0 {
-			upload = "not known"
+		ruleLag := fmt.Sprintf("%.1f s", lag)
+		if !f.Counted {
+			upload, ruleLag = atLeast(upload, f.BacklogBytes > 0), atLeast(ruleLag, lag >= 0.1)
 		}
 		if atFarm := len(fleet.HQ) == 0; atFarm && !f.LinkUp {
 			rules = "not known"
@@ -124,7 +122,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if f.SilentTurbines != nil {
 			sensors += ", " + api.Numbered("turbine", f.SilentTurbines) + " silent"
 		}
-		return []any{name, alertingOf(f), link, rules, outOf(live, len(f.Edges)), sensors, upload, fmt.Sprintf("%.1f s", lag)}
+		return []any{name, alertingOf(f), link, rules, outOf(live, len(f.Edges)), sensors, upload, ruleLag}
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
@@ -136,6 +134,14 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if problems != nil {
 		s.say("\nProblems:\n%s", indent(strings.Join(problems, "\n")))
 	}
+}
+
+// atLeast is for a figure that may be too low.
+func atLeast(figure string, isAboveZero bool) string {
+	if isAboveZero {
+		return "at least " + figure
+	}
+	return "not known"
 }
 
 const (
@@ -182,11 +188,4 @@ func openCommand() *cobra.Command {
 		link, err := s.SignInLink(s.Ctx, cmp.Or(strings.Join(s.Args, ""), "/"))
 		return s.show(map[string]string{"url": link}, err, func() { s.say("%s", link) })
 	})
-}
-
-func alertingOf(f *api.Farm) string {
-	if f.NoRule && f.Alerting == api.AlertingYes {
-		return "NO RULE covers it"
-	}
-	return f.Alerting
 }

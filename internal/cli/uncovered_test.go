@@ -10,7 +10,8 @@ func TestAFarmThatNoRuleCoversIsNotShownAsAlerting(t *testing.T) {
 	for want, farm := range map[string]api.Farm{
 		"yes":               {Alerting: api.AlertingYes},
 		"NO RULE covers it": {Alerting: api.AlertingYes, NoRule: true},
-		"unknown":           {Alerting: api.AlertingUnknown, NoRule: true},
+		"NO RULE covers turbines 2-3; every rule is SHELVED on turbine 1": {Alerting: api.AlertingYes, UncoveredTurbines: []int{2, 3}, ShelvedTurbines: []int{1}},
+		"unknown": {Alerting: api.AlertingUnknown, NoRule: true},
 	} {
 		if got := alertingOf(&farm); got != want {
 			t.Errorf("got %q, want %q", got, want)

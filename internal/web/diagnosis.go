@@ -62,7 +62,7 @@ func (s *Server) diagnose(f *api.Farm, health *records.Health, isBehind bool) {
 	switch {
 	case s.HQ != nil || f.LinkUp:
 	case len(f.Edges) > 0 && !slices.ContainsFunc(f.Edges, func(m api.Machine) bool { return m.Leader }):
-		problem("With no leader the farm can't use its link to headquarters, or tell whether that is up. Snapshots wait here.")
+		problem("With no leader, snapshots and changes of rules wait. The link to headquarters may be up, and carry alerts.")
 	default:
 		problem("There is no link to headquarters. Snapshots wait here.")
 	}

@@ -43,13 +43,13 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 	if err := s.Backend.Ready(); err != nil {
 		out.Problem = err.Error()
 	}
-	var farms []catalog.Farm
-	var rules []records.Rule
-	cat := &catalog.Catalog{}
-	if config, err := s.Config(); err == nil {
-		cat, rules = config.Catalog, config.Rules
-		out.Config, farms = config.Version, slices.Clone(s.Farms(config.Catalog))
+	config, err := s.Config()
+	if err != nil {
+		config = &records.Config{Catalog: &catalog.Catalog{}}
 	}
+	cat, shelves := config.Catalog, records.Shelves(s.Backend.Shelves()).InForce(sample.Now())
+	out.Config = config.Version
+	farms := slices.Clone(s.Farms(cat))
 	// A farm that the catalogue doesn't have yet is shown too: that is when it is being installed.
 	for _, f := range fleet.Farms {
 		if !slices.ContainsFunc(farms, func(known catalog.Farm) bool { return known.ID == f.ID }) {
@@ -64,26 +64,19 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			Epoch: f.Health.Epoch, OpenCuts: f.Health.OpenCuts, BacklogBytes: f.Health.BacklogBytes,
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
-			SilentTurbines: f.Health.Silent, Troubles: troublesOf(f.Health.Troubles),
+			SilentTurbines: f.Health.Silent, Troubles: troublesOf(f.Health.Troubles), Counted: f.IsCounted(s.HQ != nil),
 		}
 		if f.LinkUp {
 			one.Links = linksOf(f.Health.Links)
 		}
-		one.NoRule = out.Config > 0 && !isCovered(rules, cat, farm.ID)
+		if out.Config > 0 {
+			found := s.unwatched.of(config, shelves, &farm)
+			one.NoRule, one.UncoveredTurbines, one.ShelvedTurbines = found.noRule, found.uncovered, found.shelved
+		}
 		s.diagnose(&one, &f.Health, f.Behind)
 		out.Farms = append(out.Farms, one)
 	}
 	return out
-}
-
-// isCovered reports whether any rule could raise an alert on a farm.
-func isCovered(rules []records.Rule, cat *catalog.Catalog, farm int) bool {
-	for i := range rules {
-		if r := &rules[i]; !r.Trial && !r.Test && cat.Farm(farm) != nil && len(r.Plan.Watched(cat, farm)) > 0 {
-			return true
-		}
-	}
-	return false
 }
 
 func linksOf(all []records.LinkHealth) (out []api.FarmLink) {

@@ -34,6 +34,8 @@ type Server struct {
 	http    *http.Server
 	views   views
 
+	unwatched unwatchedCache
+
 	signin    *signin.Server
 	enrolment *enrolment.Server
 	rules     *rules.Server

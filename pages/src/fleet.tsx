@@ -5,6 +5,7 @@ import { Card, Meter, Tag, Twisty } from "./lib/parts";
 import { useTitle } from "./lib/router";
 import { useSite } from "./lib/site";
 import type { Farm, Fleet, Machine } from "./lib/types";
+import { isWatchedWhole, unwatched } from "./lib/unwatched";
 import { between, bytes, capital, count, duration, number, sentence, when } from "./lib/words";
 import { SilentTurbines } from "./sensors";
 
@@ -39,9 +40,16 @@ export function troubles(fleet: Fleet, atHQ: boolean): string[] {
   return [...own, ...of("no"), ...of("unknown"), ...machineTroubles(fleet.hq ?? []), ...of("yes")];
 }
 
-const urgency = (farm: Farm, atHQ: boolean): number => ({ no: 3, unknown: 2, yes: Math.min(1, farmTroubles(farm, atHQ).length) })[farm.alerting];
+const urgency = (farm: Farm, atHQ: boolean): number => ({ no: 3, unknown: 2, yes: Math.min(1, farmTroubles(farm, atHQ).length + unwatched([farm]).length) })[farm.alerting];
 
 const alertingTags = { yes: <Tag tone="good">Yes</Tag>, no: <Tag tone="bad">No</Tag>, unknown: <Tag tone="warn">Not known</Tag> };
+
+function Watching({ farm }: { farm: Farm }): VNode {
+  if (farm.alerting !== "yes" || isWatchedWhole(farm)) return alertingTags[farm.alerting];
+  if (farm.no_rule) return <Tag tone="warn">No rule covers it</Tag>;
+  const left = farm.turbines - (farm.uncovered_turbines?.length ?? 0) - (farm.shelved_turbines?.length ?? 0);
+  return <Tag tone="warn">{left ? `Only ${count(left)} of ${count(farm.turbines, "turbine")}` : "No turbine"}</Tag>;
+}
 
 const MachineState = ({ machine: m }: { machine: Machine }) => (
   <><Tag tone={({ live: "good", joining: "busy", down: "bad" } as const)[m.state]}>{capital(m.state)}</Tag> {m.leader && <Tag>Leader</Tag>} <span class="quiet" title={m.release}>{m.release?.split("-")[0]}</span></>
@@ -81,11 +89,8 @@ function Edges({ edges }: { edges: Machine[] }) {
   );
 }
 
-/** Only a farm's leader holds its link, and counts what waits for it. */
+/** Only a farm's leader can tell how its link is. */
 const isLed = (farm: Farm): boolean => farm.edges.some((m) => m.leader && m.state !== "down");
-
-/** Whether this machine has a farm's figures as they are now. */
-const isCurrent = (farm: Farm, atHQ: boolean): boolean => (atHQ ? farm.link_up : isLed(farm));
 
 /** Headquarters can't tell a link that is down from a farm that has no leader to use it, and nor can such a farm. */
 function LinkState({ farm, fleet }: { farm: Farm; fleet: Fleet }): VNode {
@@ -114,15 +119,14 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const open = chosen ?? (fleet.farms.length <= 2 || machineTroubles(farm.edges).length > 0);
   const live = farm.edges.filter((m) => m.state === "live").length;
   const old = atHQ && !farm.link_up ? "old" : "";
-  const current = isCurrent(farm, atHQ);
-  const figure = (value: ComponentChildren, zero: string): VNode => <td class={`num ${current ? "" : "old"}`}>{value || (current ? zero : "Not known")}</td>;
+  const figure = (value: ComponentChildren, zero: string): VNode => <td class={`num ${farm.counted ? "" : "old"}`}>{value || (farm.counted ? zero : "Not known")}</td>;
   // Without its link, a farm can't know what has been changed at headquarters.
   const upToDate = atHQ || farm.link_up ? "Current" : <Tag tone="warn">{isLed(farm) ? "As last heard" : "Not known"}</Tag>;
   return (
     <tbody>
       <tr>
         <td class="nowrap"><Twisty open={open} label={`Machines of farm ${farm.id}`} toggle={() => choose(!open)} /> <b>Farm {farm.id}</b> {farm.name} <span class="quiet">{count(farm.turbines, "turbine")}</span></td>
-        <td>{farm.no_rule && farm.alerting === "yes" ? <Tag tone="warn">No rule covers it</Tag> : alertingTags[farm.alerting]}</td>
+        <td><Watching farm={farm} /></td>
         <td><LinkState farm={farm} fleet={fleet} /><EachLink farm={farm} /></td>
         <td class={old}>{live < farm.edges.length ? <Tag tone="bad">{live} of {farm.edges.length} live</Tag> : `${live} live`}</td>
         <td class={`num ${old}`}><a href={`/sensors?farm=${farm.id}`} title="See each sensor">{count(farm.sensors_seen)}</a> <span class="quiet">of {count(farm.sensors_due)}</span></td>
@@ -133,6 +137,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
         <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
+      {unwatched([farm]).map((reason) => <tr class="sub"><td colSpan={10}><Tag tone="warn">Nothing can ring</Tag> {sentence(reason)}</td></tr>)}
       {farm.silent_turbines && <tr class="sub"><td colSpan={10} class={old}><SilentTurbines farm={farm} /></td></tr>}
       {open && farm.edges.length > 0 && (
         <tr class="detail">
@@ -154,9 +159,8 @@ export function FleetPage() {
   // The figures of a farm without its link are old, and would pass for good news.
   const heard = fleet.farms.filter((f) => f.link_up || !atHQ);
   const live = heard.flatMap((f) => f.edges).filter((m) => m.state === "live");
-  const current = fleet.farms.filter((f) => isCurrent(f, atHQ));
   const overAll = (value: number, words: (n: number) => string): string => {
-    if (current.length === fleet.farms.length) return words(value);
+    if (fleet.farms.every((f) => f.counted)) return words(value);
     return value ? `At least ${words(value)}` : "Not known";
   };
   const figure = (label: string, value: string) => <div><dt>{label}</dt><dd>{value}</dd></div>;
@@ -164,10 +168,10 @@ export function FleetPage() {
     <>
       <div class="title"><h1>Fleet</h1></div>
       <dl class="card figures">
-        {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes" && !f.no_rule).length} of ${fleet.farms.length}`)}
+        {figure("Farms known to be watching", `${fleet.farms.filter((f) => f.alerting === "yes" && isWatchedWhole(f)).length} of ${fleet.farms.length}`)}
         {figure("Links known up", `${fleet.farms.filter((f) => f.link_up).length} of ${fleet.farms.length}`)}
         {figure("Edge machines known live", `${live.length} of ${edges.length}`)}
-        {figure("Waiting to be sent", overAll(current.reduce((sum, f) => sum + f.backlog_bytes, 0), bytes))}
+        {figure("Waiting to be sent", overAll(heard.reduce((sum, f) => sum + f.backlog_bytes, 0), bytes))}
         {figure("Longest rule lag", overAll(Math.max(0, ...heard.map(lagOf)), duration))}
       </dl>
       <Card title="Farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">

@@ -119,12 +119,14 @@ test("a receiver shows its id, and no success from before a failure", async () =
   await ida.unroute("**/webhooks");
 });
 
-test("a stale form changes only what was edited in it", async () => {
+test("a stale form undoes nobody's change", async () => {
   await site.api("POST", "/users", { name: "dee", role: "admin", password });
   await page.reload();
   await press("Change…", page.locator("#users tr", { hasText: "dee" }));
   await site.api("PATCH", "/users/dee", { role: "viewer", farms: [1] });
   await fill(page, { "New password, if any": "another password" });
+  await press("Save", dialog(page));
+  await press("Take theirs", dialog(page));
   await press("Save", dialog(page));
   await dialog(page).waitFor({ state: "hidden" });
   assert.deepEqual(await site.api("POST", "/session", { name: "dee", password: "another password" }), { name: "dee", role: "viewer", farms: [1] });

@@ -315,7 +315,7 @@ test("Fleet shows no empty backlog, and no broken link, that it can't know", asy
   const rowOfFarm = (on) => on.locator("tr", { hasText: "Farm 1" }).first();
   await shows(rowOfFarm(page), /No contact/);
   await shows(rowOfFarm(farm), /Not known with no leader/);
-  await see("or tell whether that is up", farm);
+  await see("The link to headquarters may be up", farm);
   assert.equal(await farm.getByText("The last contact was").count(), 0);
   for (const on of [page, farm]) {
     await shows(on.locator(".figures"), /Waiting to be sent\s+(Not known|At least [1-9])/);

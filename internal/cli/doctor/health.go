@@ -79,6 +79,8 @@ func (d *doctor) link(f *api.Farm) {
 	case f.BacklogBytes > 0 && f.Oldest != 0 && d.since(f.Oldest) > 10*time.Minute:
 		d.found(Warning, "link", "After an outage or a storm, wait. If it lasts, raise link_mbps, or find the rule that saves too much.",
 			"farm %d has %.0f MB to send, the oldest from %s ago", f.ID, float64(f.BacklogBytes)/1e6, d.since(f.Oldest))
+	case !f.Counted:
+		d.good("link", "farm %d is connected, and what it has to send is not known", f.ID)
 	default:
 		d.good("link", "farm %d is connected, with %.1f MB to send", f.ID, float64(f.BacklogBytes)/1e6)
 	}

@@ -33,7 +33,7 @@ func (r *Runner) Coverage(brief bool) (out []records.RuleStatus, plain Watched) 
 	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
 	unsure := map[int]records.UnsureInputs{}
 	eachRunning(r.placed.Load().list, func(t *task) {
-		list, unsureNow := t.coverage(now), t.front.unsureNow()
+		list, unsureNow := r.coverage(t, now), t.front.unsureNow()
 		if brief && len(unsureNow) == 0 && !slices.ContainsFunc(list, func(w watch) bool { return w.reason != "" || w.sensors.Unknown > 0 }) {
 			for _, w := range list {
 				plain = plain.with(Watching{t.rule.ID, t.version, w.turbine, w.sensors.All})
@@ -63,8 +63,8 @@ func (r *Runner) Coverage(brief bool) (out []records.RuleStatus, plain Watched) 
 	return out, plain
 }
 
-// coverage says of each of the task's turbines whether it is watched.
-func (t *task) coverage(now sample.Time) (list []watch) {
+// coverage says of each of a task's turbines whether it is watched.
+func (r *Runner) coverage(t *task, now sample.Time) (list []watch) {
 	const behindAfter = 35 * sample.Second
 	if failure := cmp.Or(t.front.guard.Failure, t.failure); failure != nil {
 		for _, g := range t.raw {

@@ -39,7 +39,7 @@ type checker struct {
 	shortened  []string // Each converted limit that is too long to read, and then its short form.
 	// bare has the limits with no unit that are not yet questioned, and converted those in another unit than their sensor's.
 	bare, converted []typedLimit
-	alertLimits     []limit
+	alertLimits     []testLimit
 }
 
 type typedTime struct {

@@ -175,7 +175,7 @@ func (s *step) limit(v *value) (float64, span) {
 
 func (s *step) convert(l limit, v *value) float64 {
 	if isTest(s) {
-		s.alertLimits = append(s.alertLimits, l)
+		s.alertLimits = append(s.alertLimits, testLimit{l, severities[s.head]})
 	}
 	own := v.measure
 	switch {

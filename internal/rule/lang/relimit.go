@@ -1,50 +1,116 @@
 package lang
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/windsnap/windsnap/internal/rule/plan"
 )
 
-// WithLimit returns a rule's text with another number wherever an alert's limit is from, and the units that from was taken in, with commas between.
+// Relimited is a rule's text with another limit.
+type Relimited struct {
+	Text string
+	// Units are those that the old limit was taken in, and Sorts tell limits apart that share only their number.
+	Units, Sorts []string
+}
+
+// WithLimit returns a rule's text with another number wherever an alert's limit is from.
 // Both are typed as in a rule. With no unit, from is in the limit's own or else the sensor's, and to is in that of from.
-// Each limit keeps the unit that it is written in.
-func (v *Vocabulary) WithLimit(text, from, to string) (changed, unit string, err error) {
+// Each limit keeps the unit that it is written in, and a range that is even about zero stays so.
+func (v *Vocabulary) WithLimit(text, from, to string) (Relimited, error) {
 	names := v.newIndex()
 	c := &checker{text: text, names: names, cat: names.cat}
 	_ = refusalOf(c.compile) // Saving such a rule says what is wrong with it.
-	slices.SortFunc(c.alertLimits, func(a, b limit) int { return b.digits.start - a.digits.start })
-	var units []string
+	slices.SortFunc(c.alertLimits, func(a, b testLimit) int { return b.digits.start - a.digits.start })
+	out, changed := Relimited{Text: text}, map[span]float64{}
 	for _, l := range c.alertLimits {
 		old, err := c.readLimit(from)
 		if err != nil {
-			return "", "", err
+			return out, err
 		}
 		if !old.hasUnit && (old.x == l.x || c.value.per != 0) {
-			old.borrowUnit(l)
+			old.borrowUnit(l.limit)
 		}
-		was, _ := c.inOwnUnit(l)
+		was, _ := c.inOwnUnit(l.limit)
 		if x, err := c.inOwnUnit(old); err != nil || x != was {
 			continue
 		}
 		wanted, err := c.readLimit(to)
 		if err != nil {
-			return "", "", err
+			return out, err
 		}
 		wanted.borrowUnit(old)
-		x, err := c.inUnitOf(l, wanted)
-		if err != nil {
-			return "", "", err
+		if changed[l.digits], err = c.inUnitOf(l.limit, wanted); err != nil {
+			return out, err
 		}
-		if unit = c.value.String(); old.hasUnit && (old.x != was || old.per != 0) {
+		if end := c.mirrorOf(l); end != nil {
+			changed[end.digits] = 0 - changed[l.digits]
+		}
+		unit := c.value.String()
+		if old.hasUnit && (old.x != was || old.per != 0) {
 			unit = measure{unit: old.unit, per: old.per}.String()
 		}
-		units = append(units, unit)
-		text = text[:l.digits.start] + c.dashBefore(l, x) + decimal(x) + text[l.digits.end:]
+		out.Units, out.Sorts = append(out.Units, unit), append(out.Sorts, c.sortOf(l, was, unit))
 	}
-	slices.Sort(units)
-	return text, strings.Join(slices.Compact(units), ", "), nil
+	for _, l := range c.alertLimits {
+		if x, ok := changed[l.digits]; ok {
+			out.Text = out.Text[:l.digits.start] + c.dashBefore(l.limit, x) + decimal(x) + out.Text[l.digits.end:]
+		}
+	}
+	out.Units, out.Sorts = slices.Compact(slices.Sorted(slices.Values(out.Units))), slices.Compact(slices.Sorted(slices.Values(out.Sorts)))
+	return out, nil
+}
+
+// testLimit is a limit of an alert's test. A rule has one test of each severity.
+type testLimit struct {
+	limit
+	severity plan.Severity
+}
+
+// mirrorOf returns the other end of a range such as "-25 to 25", or nil.
+func (c *checker) mirrorOf(l testLimit) *testLimit {
+	x, _ := c.inOwnUnit(l.limit)
+	for i, end := range c.alertLimits {
+		other, _ := c.inOwnUnit(end.limit)
+		if end.severity == l.severity && end.x == -l.x && end.x != 0 && (other == -x || end.unit == l.unit && end.per == l.per) {
+			return &c.alertLimits[i]
+		}
+	}
+	return nil
+}
+
+// sortOf says what a limit of x is tested against, and from which side. Steps that leave the value a reading are left out.
+func (c *checker) sortOf(l testLimit, x float64, unit string) string {
+	var words []string
+	for _, s := range c.plan.Steps {
+		switch {
+		case s.Op == plan.Compare || s.Op == plan.Minus || s.Op == plan.Difference || s.Op == plan.Change || s.Op == plan.Rate || s.Op == plan.Band:
+			words = append(words, s.Text)
+		case s.Adds() || s.Func == plan.Spread || s.Func == plan.StdDev:
+			words = append(words, string(s.Func))
+		}
+	}
+	if i := slices.IndexFunc(c.plan.Tests, func(t plan.Test) bool { return t.Severity == l.severity }); i >= 0 {
+		words = append(words, sideCrossed(c.plan.Tests[i], x))
+	}
+	return strings.Join(append(words, "in "+cmp.Or(unit, "no unit")), ", ")
+}
+
+// sideCrossed says which way a value crosses one of a test's limits to raise its alert.
+func sideCrossed(t plan.Test, x float64) string {
+	isRange := t.Check == plan.Outside || t.Check == plan.Between
+	switch {
+	case isRange && t.Low == -t.High:
+		return string(t.Check) + " ±"
+	case t.Check == plan.Outside && x == t.Low:
+		return string(plan.Below)
+	case t.Check == plan.Outside:
+		return string(plan.Above)
+	}
+	return string(t.Check)
 }
 
 // dashBefore returns what must stay of the dash in "1.5-6", which is scanned as part of the second number, if that becomes x.

@@ -22,6 +22,13 @@ func TestALimitIsChangedHoweverItIsWritten(t *testing.T) {
 		{"alert if above 95", "95 bar", "92", "alert if above 95 in "},
 		{"alert if above 95", "203 F", "212", "alert if above 100 in °F"},
 		{"alert if outside 1.5-6", "6", "7", "alert if outside 1.5-7 in °C"},
+		{"alert if outside -25 to 25", "25", "30", "alert if outside -30 to 30 in °C"},
+		{"alert if outside -25-25°F", "-25", "-7.5", "alert if outside -7.5-7.5°F in °F"},
+		{"alert if between -25 and +25", "25", "30", "alert if between -30 and 30 in °C"},
+		{"alert if above 25 °C or below -25", "25", "30", "alert if above 30 °C or below -30 in °C"},
+		{"alert if outside ±25", "25", "30", "alert if outside ±30 in °C"},
+		{"alert if outside -20 to 25", "25", "30", "alert if outside -20 to 30 in °C"},
+		{"warn if below -25 | critical if above 25", "25", "30", "warn if below -25 | critical if above 30 in °C"},
 		{"alert if outside -9-6", "6", "-2", "alert if outside -9 to -2 in °C"},
 		{"warn if above 95 | critical if above 95 for 1 min", "95", "100", "warn if above 100 | critical if above 100 for 1 min in °C"},
 		{"rate of change over 10s | alert if above 2 °C/min", "2", "3", "rate of change over 10s | alert if above 3 °C/min in °C/min"},
@@ -30,9 +37,27 @@ func TestALimitIsChangedHoweverItIsWritten(t *testing.T) {
 		{"alert if above 95", "95", "9 bar", "error: Gearbox oil temp is measured in"},
 		{"alert if above 95", "hot", "92", "error: Write a limit in digits"},
 	} {
-		text, unit, err := names.WithLimit(read+c[0], c[1], c[2])
-		if got := strings.TrimPrefix(text, read) + " in " + unit; err == nil && got != c[3] || err != nil && !strings.HasPrefix("error: "+err.Error(), c[3]) {
+		rule, err := names.WithLimit(read+c[0], c[1], c[2])
+		if got := strings.TrimPrefix(rule.Text, read) + " in " + strings.Join(rule.Units, ", "); err == nil && got != c[3] || err != nil && !strings.HasPrefix("error: "+err.Error(), c[3]) {
 			t.Errorf("%q: got %s, %v", c, got, err)
+		}
+	}
+}
+
+func TestLimitsThatShareOnlyTheirNumberAreToldApart(t *testing.T) {
+	names := NewVocabulary(catalog.Reference(1, 5))
+	for text, want := range map[string]string{
+		"alert if below 10":                        "below, in °C",
+		"alert if outside 10 to 90":                "below, in °C",
+		"rolling mean 10s | alert if above 10":     "above, in °C",
+		"compare with farm | alert if above 10":    "compare with farm, above, in °C",
+		"change over 5 min | alert if above 10":    "change over 5 min, above, in °C",
+		"alert if outside -10 to 10":               "outside ±, in °C",
+		"warn if below 10 | critical if above 10 ": "above, in °C; below, in °C",
+	} {
+		rule, err := names.WithLimit("read gearbox oil temp | "+text, "10", "12")
+		if got := strings.Join(rule.Sorts, "; "); err != nil || got != want {
+			t.Errorf("%q: got %q, %v, want %q", text, got, err, want)
 		}
 	}
 }

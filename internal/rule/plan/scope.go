@@ -163,8 +163,13 @@ func (c *Condition) CodeRecall() sample.Time {
 
 // AcrossTurbines reports whether any key's value depends on several turbines.
 func (c *Condition) AcrossTurbines() bool {
+	return c.MergesTurbines() || slices.ContainsFunc(c.Steps, func(s Step) bool { return s.Peers != "" })
+}
+
+// MergesTurbines reports whether its alerts are about a feeder or a farm.
+func (c *Condition) MergesTurbines() bool {
 	across := func(l Level) bool { return l == Feeder || l == Farm }
-	return slices.ContainsFunc(c.Steps, func(s Step) bool { return across(s.Group) || s.Peers != "" }) ||
+	return slices.ContainsFunc(c.Steps, func(s Step) bool { return across(s.Group) }) ||
 		slices.ContainsFunc(c.Tests, func(t Test) bool { return across(t.Group) })
 }
 

@@ -34,6 +34,23 @@ type Farm struct {
 	ReceivedBytes int64
 }
 
+// IsHeard reports whether headquarters has the farm's reports as they are made.
+func (f *Farm) IsHeard() bool { return f.LinkUp && !f.Behind }
+
+// IsCounted reports whether the figures that come from the farm's ledger are as they are now. That takes a leader with a quorum.
+// One that has lost its quorum may keep its link, and goes on reporting what the ledger last had.
+func (f *Farm) IsCounted(atHQ bool) bool {
+	voters, isLed := 0, false
+	for i := range f.Health.Edges {
+		if edge := &f.Health.Edges[i]; edge.State != "down" {
+			if isLed = isLed || edge.Leader; !edge.Voteless {
+				voters++
+			}
+		}
+	}
+	return isLed && 2*voters > len(f.Health.Edges) && (!atHQ || f.IsHeard())
+}
+
 // ShelfCopy is what matters of the version of a shelf that a farm has.
 type ShelfCopy struct{ Changed, Until sample.Time }
 

@@ -20,11 +20,12 @@ type coverage struct {
 	cat      *catalog.Catalog
 	farms    []model.Farm
 	statuses []map[int]*records.RuleStatus // By rule, for each of farms.
+	shelves  records.Shelves               // Those in force.
 	atHQ     bool
 }
 
 func (s *Server) coverage(fleet model.Fleet, config *records.Config) *coverage {
-	cov := &coverage{cat: config.Catalog, atHQ: s.HQ != nil}
+	cov := &coverage{cat: config.Catalog, atHQ: s.HQ != nil, shelves: records.Shelves(s.Backend.Shelves()).InForce(sample.Now())}
 	for _, known := range s.Farms(config.Catalog) {
 		farm, statuses := fleet.Farm(known.ID), map[int]*records.RuleStatus{}
 		for i := range farm.Rules {
@@ -58,7 +59,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var tooOld, unheard, unsure, unjudged, lostDisk, predated, ambiguous []int
+	var tooOld, unheard, behindLink, shelved, unsure, unjudged, lostDisk, predated, ambiguous []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -72,7 +73,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		} else if status == nil {
 			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
 		} else {
-			one.Version, one.Since, one.WouldFire = status.Version, api.Time(status.Since), status.WouldFire
+			if one.Version, one.Since = status.Version, api.Time(status.Since); one.Version == rule.Version {
+				one.WouldFire = status.WouldFire
+			}
 			one.Watched = min(status.Watched, len(turbines)) // An older version may watch more.
 			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
 				one.Blind = append(one.Blind, api.Blind{Reason: reason, Turbines: status.Blind[reason]})
@@ -109,8 +112,16 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 				}
 			}
 		}
-		if one.Stale = cov.atHQ && !farm.LinkUp; one.Stale {
+		if one.Stale = cov.atHQ && !farm.IsHeard(); one.Stale && farm.LinkUp {
+			behindLink = append(behindLink, farm.ID)
+		} else if one.Stale {
 			unheard = append(unheard, farm.ID)
+		}
+		if rule.Trial && (one.Version != rule.Version || !farm.IsCounted(cov.atHQ)) {
+			out.Uncounted = append(out.Uncounted, farm.ID)
+		}
+		if one.Shelved = cov.shelves.Quieted(rule, farm.ID, turbines); one.Shelved != nil {
+			shelved = append(shelved, farm.ID)
 		}
 		out.Turbines, out.Watched, out.WouldFire = out.Turbines+one.Turbines, out.Watched+one.Watched, out.WouldFire+one.WouldFire
 		out.Farms = append(out.Farms, one)
@@ -132,6 +143,12 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	if unheard != nil {
 		out.Summary += "; no link to " + api.Numbered("farm", unheard)
 	}
+	if behindLink != nil {
+		out.Summary += "; as last reported by " + api.Numbered("farm", behindLink) + ", whose link is behind"
+	}
+	if shelved != nil {
+		out.Summary += "; a shelf keeps it from ringing on " + api.Count(countShelved(out.Farms), noun) + " of " + api.Numbered("farm", shelved)
+	}
 	if unsure != nil {
 		out.Summary += "; some values may be out of date or misread on " + api.Numbered("farm", unsure)
 	}
@@ -148,9 +165,26 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 		out.Summary += "; it may lack alerts because of a wrong clock in the last day on " + api.Numbered("farm", ambiguous)
 	}
 	if rule.Trial {
-		out.Summary += "; on trial, would have raised " + api.Count(out.WouldFire, "alert")
+		out.Summary += "; on trial, " + trialWords(out)
 	}
 	return out
+}
+
+func countShelved(farms []api.FarmCoverage) (count int) {
+	for i := range farms {
+		count += len(farms[i].Shelved)
+	}
+	return count
+}
+
+func trialWords(c *api.Coverage) string {
+	switch {
+	case c.Uncounted == nil:
+		return "would have raised " + api.Count(c.WouldFire, "alert")
+	case c.WouldFire > 0:
+		return "would have raised at least " + api.Count(c.WouldFire, "alert")
+	}
+	return "and what it would have raised on " + api.Numbered("farm", c.Uncounted) + " is not known"
 }
 
 func (cov *coverage) unsureInputs(status *records.RuleStatus) (list []api.UnsureInput) {

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/rule/lang"
@@ -25,10 +26,12 @@ func (s *Server) WithLimit(c *serve.Call) (any, error) {
 	}
 	out, names := make([]api.NewLimit, len(req.Texts)), s.Names.Of(config.Catalog)
 	for i, text := range req.Texts {
-		err := s.Compute(c, func() (err error) {
-			if out[i].Text, out[i].Unit, err = names.WithLimit(text, req.From, req.To); err != nil {
+		err := s.Compute(c, func() error {
+			rule, err := names.WithLimit(text, req.From, req.To)
+			if err != nil {
 				return serve.BadRequest("%s", err)
 			}
+			out[i] = api.NewLimit{Text: rule.Text, Unit: strings.Join(rule.Units, ", "), Sorts: rule.Sorts}
 			return nil
 		})
 		if err != nil {

@@ -1,8 +1,8 @@
 // People and tokens.
-import type { VNode } from "preact";
+import { Fragment, type VNode } from "preact";
 import { useState } from "preact/hooks";
-import { call } from "../lib/api";
-import { Field, FormDialog, Tag } from "../lib/parts";
+import { call, callChecked } from "../lib/api";
+import { Conflict, Field, FormDialog, Tag } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Token, User } from "../lib/types";
 import { numbered, when } from "../lib/words";
@@ -12,24 +12,51 @@ import { Managed } from "./list";
 const warning = "It stops working here at once. A farm whose link is down accepts it until the link is back.";
 const unconfirmed = <Tag tone="warn">From a backup, and not confirmed</Tag>;
 
-function PersonDialog({ user, done }: { user?: User; done(): void }): VNode {
-  const save = async ({ name, role, farms, password }: Record<string, string>): Promise<void> => {
-    const chosen = farmsIn(farms);
-    if (user) {
-      // Only what was edited is sent, since somebody else may have changed the rest.
-      const edits = { role: role === user.role ? undefined : role, farms: `${chosen}` === `${user.farms ?? []}` ? undefined : chosen, password: password || undefined };
-      if (Object.values(edits).some(Boolean)) await call("PATCH", `/users/${encodeURIComponent(user.name!)}`, edits);
-    } else {
-      await call("POST", "/users", { name, role, password, farms: chosen });
-    }
-    done();
+function AddPerson({ done }: { done(): void }): VNode {
+  const save = ({ farms, ...rest }: Record<string, string>): Promise<void> => call("POST", "/users", { ...rest, farms: farmsIn(farms) }).then(done);
+  return (
+    <FormDialog title="Add a person" verb="Save" act={save}>
+      <Field label="Name"><input name="name" autocomplete="off" required /></Field>
+      <Choose label="Role" name="role" among={roles} />
+      <FarmsField />
+      <Field label="Password"><input name="password" type="password" autocomplete="new-password" minLength={10} required /></Field>
+    </FormDialog>
+  );
+}
+
+const grantOf = (user: User): string => grantWords(user.role, user.farms);
+
+/** Saves what it shows, unless somebody else has changed the person since that was filled in. */
+function ChangePerson({ user, done }: { user: User; done(): void }): VNode {
+  const [filled, fill] = useState({ from: user, times: 0 }), [seen, setSeen] = useState(user), [theirs, setTheirs] = useState<User>();
+  const check = async (): Promise<void> => {
+    const now = (await call<User[]>("GET", "/users")).find(({ name }) => name === user.name);
+    if (!now) throw new Error(`somebody else has removed ${user.name}`);
+    if (grantOf(now) === grantOf(seen)) return;
+    setTheirs(now);
+    throw new Error("nothing has been saved yet");
+  };
+  const save = async ({ role, farms: text, password }: Record<string, string>): Promise<void> => {
+    const farms = farmsIn(text);
+    const edits = { role: role === seen.role ? undefined : role, farms: `${farms}` === `${seen.farms ?? []}` ? undefined : farms, password: password || undefined };
+    await (Object.values(edits).some(Boolean) ? callChecked("PATCH", `/users/${encodeURIComponent(user.name!)}`, edits, check) : check()).finally(done);
+  };
+  const keep = (): void => {
+    setSeen(theirs!);
+    setTheirs(undefined);
+  };
+  const takeTheirs = (): void => {
+    fill({ from: theirs!, times: filled.times + 1 });
+    keep();
   };
   return (
-    <FormDialog title={user ? `Change ${user.name}` : "Add a person"} verb="Save" act={save}>
-      {!user && <Field label="Name"><input name="name" autocomplete="off" required /></Field>}
-      <Choose label="Role" name="role" among={roles} value={user?.role} />
-      <FarmsField farms={user?.farms} />
-      <Field label={user ? "New password, if any" : "Password"}><input name="password" type="password" autocomplete="new-password" minLength={10} required={!user} /></Field>
+    <FormDialog title={`Change ${user.name}`} verb="Save" act={save} disabled={!!theirs}>
+      <Fragment key={filled.times}>
+        <Choose label="Role" name="role" among={roles} value={filled.from.role} />
+        <FarmsField farms={filled.from.farms} />
+      </Fragment>
+      <Field label="New password, if any"><input name="password" type="password" autocomplete="new-password" minLength={10} /></Field>
+      {theirs && <Conflict what={`Somebody else made ${user.name} ${grantOf(theirs)}`} keep={keep} discard={takeTheirs} />}
     </FormDialog>
   );
 }
@@ -40,10 +67,10 @@ export function People(): VNode {
     <>
       <td>{user.name}</td>
       <td class="wide">{grantWords(user.role, user.farms)} {user.unconfirmed && unconfirmed}</td>
-      <td class="num"><button class="small" onClick={() => showDialog(<PersonDialog user={user} done={changed} />)}>Change…</button></td>
+      <td class="num"><button class="small" onClick={() => showDialog(<ChangePerson user={user} done={changed} />)}>Change…</button></td>
     </>
   );
-  return <Managed<User> title="People" path="/users" adding="Add a person…" warning={warning} add={(done) => <PersonDialog done={done} />} nameOf={(user) => user.name!} cells={cells} />;
+  return <Managed<User> title="People" path="/users" adding="Add a person…" warning={warning} add={(done) => <AddPerson done={done} />} nameOf={(user) => user.name!} cells={cells} />;
 }
 
 function TokenDialog({ made }: { made(token: Token): void }): VNode {

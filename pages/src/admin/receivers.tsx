@@ -13,6 +13,8 @@ const examples: Record<string, string> = {
   pagerduty: "https://events.pagerduty.com/v2/enqueue", alertmanager: "https://alertmanager.example.com", json: "https://…",
 };
 
+const warning = "Messages that wait for it are dropped. If it pages, one that you add within a day pages for what still needs somebody.";
+
 function ReceiverDialog({ made }: { made(hook: Webhook): void }): VNode {
   const [format, setFormat] = useState("mail");
   const save = async ({ to, farms, wait, repeat, hours, zone, ...rest }: Record<string, string>): Promise<void> => {
@@ -75,7 +77,7 @@ export function Receivers(): VNode {
   return (
     <>
       {secret && <p class="verdict ask" role="status">Its messages are signed with this secret, which is not shown again: <code>{secret}</code></p>}
-      <Managed<Webhook> title="Receivers" path="/webhooks" adding="Add a receiver…" warning="Messages that wait for it are dropped." add={add} nameOf={(h) => h.id!} cells={cells} />
+      <Managed<Webhook> title="Receivers" path="/webhooks" adding="Add a receiver…" warning={warning} add={add} nameOf={(h) => h.id!} cells={cells} />
     </>
   );
 }

@@ -5,7 +5,8 @@ import { Card, Problem, useMore } from "../lib/parts";
 import { useTitle } from "../lib/router";
 import { useSite, type Site } from "../lib/site";
 import type { Alert, Rule, Shelf } from "../lib/types";
-import { clock, count, instant, numbered, sentence } from "../lib/words";
+import { unwatched } from "../lib/unwatched";
+import { capital, clock, count, instant, numbered, sentence } from "../lib/words";
 import { Filters } from "./filters";
 import { isNews, type Row } from "./fold";
 import { searchOf, useLive, type Search } from "./live";
@@ -38,14 +39,21 @@ function List({ title, rows, counts = () => true, empty, older, ...options }: Li
   );
 }
 
-/** An empty list is an all-clear only if every farm in the search is known to be watching. */
-function calmWords(search: Search, { fleet, dead, node }: Site, doubted: boolean): string {
+/** Where nothing can ring, of what the search is about. */
+function unwatchedIn(search: Search, { fleet }: Site): string[] {
+  const farm = Number(search.farm);
+  return unwatched(fleet?.farms.filter((f) => !farm || f.id === farm) ?? [], Number(search.turbine) || 0);
+}
+
+/** An empty list is an all-clear only if every turbine in the search is known to be watched. */
+function calmWords(search: Search, site: Site, doubted: boolean): string {
+  const { fleet, dead, node } = site;
   const searching = !!query(search), farm = Number(search.farm);
   if (farm && node.farm && farm !== node.farm) return `This is farm ${node.farm}, which knows nothing of farm ${farm}'s alerts. Ask headquarters.`;
   if (farm && fleet && !fleet.farms.some((f) => f.id === farm)) return `There is no farm ${farm}.`;
   const doubtful = fleet?.farms.filter((f) => f.alerting !== "yes" && (!farm || f.id === farm)) ?? [];
-  const bare = fleet?.farms.filter((f) => f.no_rule && (!farm || f.id === farm)).map((f) => f.id) ?? [];
-  const but = bare.length ? ` That is no all-clear: no rule covers ${numbered("farm", bare)}.` : "";
+  const bare = unwatchedIn(search, site);
+  const but = bare.length ? ` That is no all-clear: ${bare.join(", and ")}.` : "";
   if (fleet && !dead && !doubted && !doubtful.length) return (searching ? "No active alert matches." : "No active alerts.") + but;
   const why = doubtful.length ? ` That is no all-clear for ${numbered("farm", doubtful.map((f) => f.id))}: see the warning above.` : "";
   return `This machine knows of no active alert${searching ? " that matches" : ""}.${why}`;
@@ -76,6 +84,7 @@ export function AlertsPage({ search: params }: { search: URLSearchParams }) {
       <div class="title">
         <h1>Alerts</h1>
         {rules?.length === 0 && <a class="tag warn" href="/rules/new">Nothing is being watched: write the first rule</a>}
+        {!!rules?.length && unwatchedIn(search, site).map((reason) => <a class="tag warn long" href="/fleet">{capital(reason)}</a>)}
         {blind > 0 && <a class="tag warn" href="/rules">{count(blind, "rule")} not watching every turbine</a>}
         {partly > 0 && <a class="tag warn" href="/rules">{count(partly, "rule")} lacking some sensors</a>}
         {onTrial > 0 && <a class="tag warn" href="/rules">{count(onTrial, "rule")} on trial, and not ringing</a>}

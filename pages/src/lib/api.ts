@@ -1,5 +1,6 @@
 // Calls to the API of the machine that served the page.
 import { useEffect, useState } from "preact/hooks";
+import type { Node } from "./types";
 
 export const prefix = "/api/v1";
 
@@ -27,10 +28,10 @@ function deadline(): Record<string, string> {
   return { "Windsnap-Before": new Date(heard.machine + passed + beginWithin).toISOString() };
 }
 
-export async function call<T>(method: string, path: string, body?: unknown, signal = AbortSignal.timeout(answerWithin)): Promise<T> {
+export async function call<T>(method: string, path: string, body?: unknown, signal = AbortSignal.timeout(answerWithin), headers: Record<string, string> = {}): Promise<T> {
   let response, answer;
   try {
-    response = await fetch(prefix + path, { method, signal, headers: method === "GET" ? {} : deadline(), body: JSON.stringify(body) });
+    response = await fetch(prefix + path, { method, signal, headers: method === "GET" ? headers : { ...headers, ...deadline() }, body: JSON.stringify(body) });
     answer = response.status === 204 ? undefined : await response.json();
   } catch {
     throw new ApiError(method === "GET" ? "this machine did not answer" : "this machine did not answer, so that may or may not have been done");
@@ -42,6 +43,16 @@ export async function call<T>(method: string, path: string, body?: unknown, sign
   if (!response.ok) throw new ApiError(answer.message, response.status);
   if (path === "/node" || path === "/fleet") heard = { machine: Date.parse(answer.now), steady: performance.now(), wall: Date.now() };
   return answer;
+}
+
+/** Makes a change only if no other of rules, catalogue or access has come since check began. Otherwise it checks again. */
+export async function callChecked(method: string, path: string, body: unknown, check: () => Promise<void>): Promise<void> {
+  const { config, policy = 0 } = await call<Node>("GET", "/node");
+  await check();
+  await call(method, path, body, undefined, { "Windsnap-Seen": `${config}.${policy}` }).catch((error: ApiError) => {
+    if (error.status !== 412) throw error;
+    return callChecked(method, path, body, check);
+  });
 }
 
 /** Tells a request from all but its own repeats. */

@@ -49,8 +49,8 @@ export const Unsaved = ({ discard }: { discard(): void }): VNode => (
   <p class="buttons quiet"><Tag tone="warn">Not saved</Tag> This browser keeps your draft. <button type="button" class="small" onClick={discard}>Discard it</button></p>
 );
 
-/** Shows what somebody else saved while a draft was being written, and asks which stands. */
-export function Conflict({ what, keep, discard, children }: Children & { what: string; keep(): void; discard(): void }): VNode {
+/** Shows what somebody else saved while a draft was being written, and asks which stands. mine names the parts that the draft changes. */
+export function Conflict({ what, mine, keep, discard, children }: Children & { what: string; mine?: string; keep(): void; discard(): void }): VNode {
   return (
     <div class="verdict ask stack" role="alert">
       <p><b>{what}, after you began your draft.</b></p>
@@ -58,7 +58,7 @@ export function Conflict({ what, keep, discard, children }: Children & { what: s
       <div class="buttons">
         <button type="button" onClick={keep}>Keep mine</button>
         <button type="button" onClick={discard}>Take theirs</button>
-        <span class="quiet wide">If you keep yours, saving it replaces theirs.</span>
+        <span class="quiet wide">{mine ? `If you keep yours, saving replaces their ${mine}, and the rest stays as they left it.` : "If you keep yours, saving it replaces theirs."}</span>
       </div>
     </div>
   );

@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { call, query } from "../lib/api";
 import { useDraft } from "../lib/drafts";
 import { Conflict, Field, FormDialog, Problem, Unsaved, useAction } from "../lib/parts";
-import { go } from "../lib/router";
+import { go, useRemembered } from "../lib/router";
 import { useSite } from "../lib/site";
 import type { Rule, RuleChange } from "../lib/types";
 import { count, when } from "../lib/words";
@@ -32,10 +32,10 @@ function Remove({ rule }: { rule: Rule }): VNode {
   );
 }
 
-function TheirVersion({ rule, change, keep, discard }: { rule: Rule; change?: RuleChange; keep(): void; discard(): void }): VNode {
+function TheirVersion({ rule, change, mine, keep, discard }: { rule: Rule; change?: RuleChange; mine: string[]; keep(): void; discard(): void }): VNode {
   const what = change?.version === rule.version ? `${change.by} saved version ${rule.version} at ${when(change.at)} UTC` : `Version ${rule.version} was saved`;
   return (
-    <Conflict what={what} keep={keep} discard={discard}>
+    <Conflict what={what} mine={mine.join(" and ")} keep={keep} discard={discard}>
       <p>It is named “{rule.name}”, {rule.trial ? "is on trial" : "is running"}, and reads:</p>
       <pre>{rule.text}</pre>
     </Conflict>
@@ -56,7 +56,8 @@ interface Props {
 export function RuleForm({ address, rule, lastChange, copied = "", saved }: Props): VNode {
   const { writesRules, atHQ, showDialog } = useSite();
   const editable = writesRules && atHQ;
-  const [kept, setDraft] = useDraft<RuleDraft>(address);
+  const [kept, setDraft, draftName] = useDraft<RuleDraft>(address, !rule);
+  useRemembered({ draft: draftName });
   const draft = editable ? kept : undefined;
   const now = wordingOf(rule ?? { text: copied, name: "" });
   const { text, name, base } = draft ?? { ...now, base: now };
@@ -94,7 +95,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
   });
   const keepMine = (): void => {
     forget();
-    edit({ base: now, name: newName ? name : now.name });
+    edit({ base: now, name: newName ? name : now.name, text: text === base.text ? now.text : text });
   };
   const discard = (): void => {
     forget();
@@ -103,7 +104,7 @@ export function RuleForm({ address, rule, lastChange, copied = "", saved }: Prop
   return (
     <section class="card stack body" inert={busy}>
       <Editor text={text} check={current} readOnly={!editable} changed={(typed) => edit({ text: typed })} />
-      {conflict && <TheirVersion rule={rule} change={lastChange} keep={keepMine} discard={discard} />}
+      {conflict && <TheirVersion rule={rule} change={lastChange} mine={[...(text !== base.text ? ["text"] : []), ...(newName ? ["name"] : [])]} keep={keepMine} discard={discard} />}
       <Problem error={checkError} />
       {check && <div class={`stack ${current ? "" : "old"}`}><ReadBack check={check} fix={editable && current ? (fixed) => edit({ text: fixed }) : undefined} /></div>}
       {!text && editable && <Starters start={(starter) => edit({ text: starter })} />}

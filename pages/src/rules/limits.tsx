@@ -31,8 +31,8 @@ export function ChangeLimit({ rules }: { rules: Rule[] }): VNode {
   const [ticks, setTicks] = useState<Record<number, boolean>>({});
   const { found, error } = useNewLimits(rules, from, to);
   const changed = (found ?? []).map((one, i) => ({ ...one, rule: rules[i] })).filter(({ rule, text }) => text !== rule.text);
-  const units = [...new Set(changed.flatMap(({ unit }) => (unit || "no unit").split(", ")))];
-  const isTicked = (id: number): boolean => ticks[id] ?? units.length === 1, chosen = changed.filter(({ rule }) => isTicked(rule.id));
+  const sorts = new Set(changed.flatMap((one) => one.sorts ?? []));
+  const isTicked = (id: number): boolean => ticks[id] ?? sorts.size === 1, chosen = changed.filter(({ rule }) => isTicked(rule.id));
   const [shown, more] = useMore(changed, 20);
   const act = ({ confirm }: Record<string, string>): Promise<unknown> =>
     call("POST", "/rules/apply", { confirm: Boolean(confirm), rules: chosen.map(({ rule: { name, trial, version }, text }) => ({ name, text, trial, version, source: name })) });
@@ -43,10 +43,10 @@ export function ChangeLimit({ rules }: { rules: Rule[] }): VNode {
       <Field label="To"><input value={to} onInput={(e) => setTo(e.currentTarget.value)} required /></Field>
       <Problem error={error} />
       {found && !changed.length && <p class="quiet">That changes none of these rules.</p>}
-      {units.length > 1 && <p class="verdict ask">These limits are in different units: {units.join(", ")}. Write the unit after the number in From, or tick the rules that you mean.</p>}
-      {shown.map(({ rule: { id, name }, text }) => (
+      {sorts.size > 1 && <p class="verdict ask">These limits test different things, or are in different units. Tick the rules that you mean, or write the unit after the number in From.</p>}
+      {shown.map(({ rule: { id, name }, text, sorts: own }) => (
         <div key={id}>
-          <label><input type="checkbox" checked={isTicked(id)} onInput={(e) => setTicks({ ...ticks, [id]: e.currentTarget.checked })} /> {name}</label>
+          <label><input type="checkbox" checked={isTicked(id)} onInput={(e) => setTicks({ ...ticks, [id]: e.currentTarget.checked })} /> {name} {sorts.size > 1 && <span class="quiet">({own?.join("; ")})</span>}</label>
           <pre>{text}</pre>
         </div>
       ))}

@@ -20,9 +20,9 @@ const unwatched = (rule: Rule): number => (rule.trial ? 3 : blind(rule) ? 2 : ru
 const OneLine = ({ text }: { text: string }): VNode => <p><code class="quiet">{text.trim().replaceAll(/\s*\n\s*\|?\s*/g, " | ")}</code></p>;
 
 function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; counts: VNode }) {
-  const { watched, turbines, would_fire = 0, partly = 0, farms } = rule.coverage!;
+  const { watched, turbines, would_fire = 0, uncounted_farms, partly = 0, farms } = rule.coverage!;
   const unheard = farms.filter((f) => f.stale).map((f) => f.farm);
-  const isPartCount = farms.some((f) => f.stale || f.version !== rule.version);
+  const isPartCount = !!uncounted_farms;
   return (
     <tr>
       <td class="what wide"><a href={`/rules/${rule.id}`}>{rule.name}</a><OneLine text={rule.text} /></td>
@@ -34,7 +34,7 @@ function RuleRow({ rule, shelves, counts }: { rule: Rule; shelves: Shelf[]; coun
       <td class="nowrap">
         <Meter share={watched / (turbines || 1)} tone={blind(rule) || partly || unheard.length ? "warn" : "good"} /> {count(watched)} of {count(turbines, "turbine")}
         {partly > 0 && <p><Tag tone="warn">{count(partly)} only in part</Tag></p>}
-        {unheard.length > 0 && <p class="quiet">as last heard: no link to {numbered("farm", unheard)}</p>}
+        {unheard.length > 0 && <p class="quiet">as last heard from {numbered("farm", unheard)}</p>}
       </td>
       <td class="num version">{rule.version}</td>
       <td class="nowrap">{counts}</td>
@@ -69,7 +69,7 @@ function Drafts({ rules }: { rules: Rule[] }): VNode | null {
     <Card title="Not saved" id="drafts" aside="Your drafts in this browser. No farm runs them.">
       <table>
         <tbody>
-          {drafts.map(({ key, address, draft, choose }) => <tr key={key}><td class="what wide"><a href={address} onClick={choose}>{title(address, draft)}</a><OneLine text={draft.text} /></td></tr>)}
+          {drafts.map(({ key, address, link, draft }) => <tr key={key}><td class="what wide"><a href={link}>{title(address, draft)}</a><OneLine text={draft.text} /></td></tr>)}
         </tbody>
       </table>
     </Card>

@@ -3,12 +3,18 @@ import { useState } from "preact/hooks";
 import { query, useLoad } from "../lib/api";
 import { Card, fieldsOf, Problem, Tag, useMore } from "../lib/parts";
 import { placeFrom, TurbineSelect, type Place } from "../lib/turbines";
-import type { Probe, Rule } from "../lib/types";
+import type { FarmCoverage, Probe, Rule } from "../lib/types";
 import { capital, count, number, sentence, turbinesOf, within, when } from "../lib/words";
 import { ShelvedLines, useShelves } from "./shelved";
 
+function trialWords({ would_fire = 0 }: FarmCoverage, hasReported: boolean, isUncounted: boolean): string {
+  if (!hasReported) return " It has not reported on this trial.";
+  if (isUncounted && !would_fire) return ", and what it would have raised is not known";
+  return `, would have raised ${isUncounted ? "at least " : ""}${count(would_fire, "alert")}`;
+}
+
 export function Coverage({ rule }: { rule: Rule }) {
-  const { summary, farms } = rule.coverage!;
+  const { summary, farms, uncounted_farms } = rule.coverage!;
   const shelves = useShelves();
   return (
     <Card title="Coverage" aside={<a href={`/alerts?rule=${rule.id}`}>Its alerts</a>}>
@@ -21,9 +27,9 @@ export function Coverage({ rule }: { rule: Rule }) {
               <td class="nowrap">Farm {f.farm}</td>
               <td class="nowrap">{f.watched < f.turbines ? <Tag tone="warn">{f.watched} of {f.turbines}</Tag> : `${f.watched} of ${f.turbines}`}</td>
               <td class="wide">
-                {f.stale && <Tag tone="bad">No link: as last reported</Tag>}{" "}
+                {f.stale && <Tag tone="bad">As last reported</Tag>}{" "}
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
-                {rule.trial && (f.version === rule.version ? `, would have raised ${count(f.would_fire ?? 0, "alert")}` : " It has not reported on this trial.")}
+                {rule.trial && trialWords(f, f.version === rule.version, !!uncounted_farms?.includes(f.farm))}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
                 {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} is in doubt since {when(u.since)} UTC. {u.detail}</p>)}
