@@ -162,9 +162,11 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
 	}
 	row.SetAlert(*a)
-	row.Alert.Resent, row.Alert.Earlier = false, false
+	row.Alert.Resent, row.Alert.Earlier, row.Alert.EndPending, row.Alert.NotesReopened = false, false, false, false
+	row.EndPending = a.EndPending
 	if pending != nil {
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
+		keepPendingEnd(row, pending, a)
 	}
 	returned := s.opened
 	if s.isDetour.Load() {
@@ -220,7 +222,8 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	}
 	row := *old
 	row.SetAlert(have)
-	row.EndPending = old.Committed() && a.Rev == old.Alert.Rev && old.Alert.Cleared == 0
+	row.EndPending = old.Committed() && (a.EndPending || a.Rev == old.Alert.Rev && old.Alert.Cleared == 0)
+	keepPendingEnd(&row, old, a)
 	if row.Actions = undone(row.Actions, a); old.Committed() { // A farm that is put back from disk images loses some that it had shown.
 		row.Actions = append(undone(restore.Deeds(old, false), a), row.Actions...)
 	}
@@ -233,6 +236,20 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	}
 	row.Open = true
 	return &row, err
+}
+
+// keepPendingEnd gives a row the end that it had from an edge, if the ledger has only yet to hear of that. It is handed back meanwhile.
+func keepPendingEnd(row, old *index.Row, sent *records.Alert) {
+	was := &old.Alert
+	isPending := was.Cleared != 0 && (old.EndPending || !old.Committed()) && was.ClearedBy == ""
+	firstToUndo := was.Rev + 2 // One change commits the end, and the next takes it back.
+	if !old.Committed() {
+		firstToUndo = 1
+	}
+	mayBeUndone := sent.Reopened >= was.Cleared || !sent.NotesReopened && sent.Rev >= firstToUndo
+	if isPending && sent.Cleared == 0 && !mayBeUndone {
+		row.Alert.Cleared, row.Alert.Backlogged, row.Alert.Unchecked, row.EndPending = was.Cleared, was.Backlogged, false, row.Committed()
+	}
 }
 
 // undone returns the actions that the farm's record of an alert does not show yet.

@@ -142,6 +142,9 @@ func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 	a.update(id, func(alert *Alert) {
 		before := a.Alerts[id]
 		change(alert)
+		if a.notesReopened && before.Cleared != 0 && alert.Cleared == 0 {
+			alert.Reopened = max(a.now, before.Cleared)
+		}
 		a.handOn(before, alert)
 		alert.Rev++
 		if !alert.Trial {

@@ -271,6 +271,8 @@ func label(alerts []records.Alert, farm *state.State) {
 		a := &alerts[i]
 		known := farm.Alerts[a.ID()]
 		a.Resent, a.Earlier = known != nil && known.AtHQ, farm.Predates(a)
+		a.EndPending = a.Snapshot != "" && a.Cleared != 0 && known != nil && known.Cleared == 0
+		a.NotesReopened = a.Cleared == 0 && a.Rev > 0
 		rule, _ := farm.Rule(a.Rule, a.Version)
 		if rule == nil {
 			continue

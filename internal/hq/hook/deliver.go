@@ -179,6 +179,9 @@ func (c *Config) gather(b *archive.Batch, hookID string) (pause time.Duration, d
 	if wait := min(last.At+quiet, first.At+gatherLimit) - sample.Now(); wait > 0 {
 		return time.Duration(min(wait, quiet)), false, nil
 	}
+	if isDropped, err := c.dropUntried(b, hookID, first); isDropped || err != nil {
+		return 0, false, err
+	}
 	last.Alerts, last.Turns = ids, turns
 	message, err := c.compose(hookID, last)
 	if message != nil {

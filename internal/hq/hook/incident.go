@@ -143,6 +143,7 @@ func (in *incident) tell(b *archive.Batch, hook model.Webhook, kind string, ids 
 	e := event{Type: kind, At: in.Told, Alerts: ids, Turns: int(in.Told / sample.Second), Repeat: in.Repeat && in.Told == in.Opened}
 	if hook.IsPager() {
 		e.Incident = api.Incident{ID: in.ID, Farm: in.Farm, Severity: in.Severity.String()}
+		e.Opens = in.Told == in.Opened && (kind == api.HookAlertRaised || kind == api.HookLinkLost)
 	} else {
 		e.IsReminder = in.Told != in.Opened && (kind == api.HookAlertRaised || kind == api.HookLinkLost)
 	}

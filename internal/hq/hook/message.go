@@ -34,7 +34,10 @@ func (c *Config) compose(hookID string, e event) (*post, error) {
 	}
 	var worst []*index.Row
 	slices.Sort(e.Alerts)
-	e.Alerts = slices.Compact(e.Alerts)
+	if distinct := slices.Compact(slices.Clone(e.Alerts)); len(distinct) < len(e.Alerts) { // Two turns of one alert may add up to its next.
+		fmt.Fprintln(identity, e.Alerts)
+		e.Alerts = distinct
+	}
 	for _, id := range e.Alerts {
 		row, err := index.GetRow(c.Archive, id)
 		if err != nil {

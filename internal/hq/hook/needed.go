@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -47,4 +48,24 @@ func (c *Config) isNeedless(hook model.Webhook, message *post) (bool, error) {
 		return false, errOffDuty
 	}
 	return hook.Format != api.FormatAlertmanager, nil // Another reminder is due as the hours begin.
+}
+
+// dropUntried removes a pager's incident, with all its events, if it has been answered before any attempt to tell of it.
+// That is known while its first is still an event, unless a restore has lost the attempt.
+func (c *Config) dropUntried(b *archive.Batch, hookID string, first event) (bool, error) {
+	if !first.Opens || first.At < c.Restored() {
+		return false, nil
+	}
+	in, err := index.Get[incident](c.Archive, append(incidentsOf(hookID), first.Incident.ID...))
+	if err != nil || in.Value != nil && !in.Value.IsAcked {
+		return false, err
+	}
+	events, err := index.All[event](c.Archive, archive.Prefix(eventsOf(hookID)))
+	b.If, b.Delete = append(b.If, in.Unchanged()), [][]byte{in.Key}
+	for _, e := range events {
+		if e.Value.Incident.ID == first.Incident.ID {
+			b.Delete = append(b.Delete, e.Key)
+		}
+	}
+	return true, err
 }

@@ -29,6 +29,8 @@ type event struct {
 	Repeat     bool         `cbor:",omitempty"`
 	IsReminder bool         `cbor:",omitempty"`
 	Incident   api.Incident `cbor:",omitzero"`
+	// Opens says that it is the first of a pager's incident.
+	Opens bool `cbor:",omitempty"`
 	// WasPaged says of alerts that wait under a shelf that the webhook has heard of them, and is owed their end.
 	WasPaged bool `cbor:",omitempty"`
 }
@@ -64,16 +66,16 @@ type subject struct {
 	repeat bool // For event.Repeat.
 }
 
-// Note works out what a change of a row is news of. Before is nil for a new alert.
+// Note works out what a change of a row is news of, and sets its Retold. Before is nil for a new alert.
 func (n News) Note(before, after *index.Row) {
+	if before != nil {
+		after.Retold = before.Retold
+	}
 	// Nobody hears the end of an alert whose start they have not heard.
 	if !after.Announced() {
 		return
 	}
 	about := subject{Row: after}
-	if before.Announced() {
-		about.turns = 1 + after.Alert.Rev
-	}
 	add := func(happened bool, kind string) {
 		if happened {
 			n[kind] = append(n[kind], about)
@@ -88,6 +90,12 @@ func (n News) Note(before, after *index.Row) {
 	// Late input can take back an end or a withdrawal. The alert's story is then told again from its start.
 	revived := was.Standing == records.Withdrawn && is.Standing != records.Withdrawn
 	reopened := was.Cleared != 0 && is.Cleared == 0
+	if revived || reopened {
+		after.Retold += max(0, was.Rev+1-is.Rev)
+	}
+	if before.Announced() {
+		about.turns = 1 + is.Rev + after.Retold
+	}
 	isNew := !before.Announced() && !justRecovered
 	// Its message may have been lost too. A repeat is worth it unless somebody has seen the alert, however short that was.
 	if justRecovered && !before.Announced() && is.Standing != records.Withdrawn && is.Ack == nil {

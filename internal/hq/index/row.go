@@ -40,6 +40,8 @@ type Row struct {
 	Undelivered bool `cbor:"40,keyasint,omitempty"`
 	// EndPending says that an edge with no quorum has told of its end, and that the farm's ledger has not yet.
 	EndPending bool `cbor:"55,keyasint,omitempty"`
+	// Retold is what webhooks add to the alert's Rev, so that this rises each time that the alert is raised again.
+	Retold int `cbor:"66,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
