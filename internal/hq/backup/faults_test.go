@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -68,6 +69,37 @@ func TestABackupCountsOnceItHasBeenReadBack(t *testing.T) {
 			}
 			r.bucket.Store = store
 			r.restores(time.Time{}, "first")
+		}
+	})
+}
+
+// lagging is a Store whose lists lack what is newer than some age.
+type lagging struct {
+	Store
+	lag time.Duration
+}
+
+func (l lagging) List(ctx context.Context, folder string) (map[string]Listed, error) {
+	list, err := l.Store.List(ctx, folder)
+	maps.DeleteFunc(list, func(_ string, object Listed) bool { return time.Since(object.Stored) < l.lag })
+	return list, err
+}
+
+func TestABackupCountsOnceARestoreWouldFindIt(t *testing.T) {
+	inMemory(t, 1, func(r *rig, store *memory) {
+		for _, step := range []struct {
+			lists  string
+			lag    time.Duration
+			counts bool
+		}{{"nothing", day, false}, {"it a little later", 2 * time.Second, true}, {"only the earlier ones", time.Minute, false}} {
+			time.Sleep(time.Hour)
+			r.set(step.lists)
+			r.bucket.Store = lagging{store, step.lag}
+			if err := r.trySave(); (err == nil) != step.counts {
+				r.Errorf("with a bucket that lists %s, a backup gives %v", step.lists, err)
+			} else if step.counts {
+				r.restores(time.Time{}, step.lists)
+			}
 		}
 	})
 }

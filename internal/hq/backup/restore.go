@@ -48,20 +48,28 @@ func Restore(ctx context.Context, disk vfs.FS, from string, before time.Time, di
 	return r, err
 }
 
-// Restore is the function of that name, for one bucket.
-func (b *Bucket) Restore(ctx context.Context, disk vfs.FS, before time.Time, dir string) (r Restored, err error) {
+// latest returns the last backup that the bucket lists, or the last before some time.
+func (b *Bucket) latest(ctx context.Context, before time.Time) (label, error) {
 	labels, err := b.labels(ctx)
 	if err != nil {
-		return r, err
+		return label{}, err
 	}
 	if len(labels) == 0 {
-		return r, errors.New("there is no backup at that url")
+		return label{}, errors.New("there is no backup at that url")
 	}
 	first := labels[0].at
 	if labels = slices.DeleteFunc(labels, func(l label) bool { return !before.IsZero() && !l.at.Before(before) }); len(labels) == 0 {
-		return r, fmt.Errorf("the earliest backup is of %s", first.Format(time.RFC3339))
+		return label{}, fmt.Errorf("the earliest backup is of %s", first.Format(time.RFC3339))
 	}
-	last := labels[len(labels)-1]
+	return labels[len(labels)-1], nil
+}
+
+// Restore is the function of that name, for one bucket.
+func (b *Bucket) Restore(ctx context.Context, disk vfs.FS, before time.Time, dir string) (r Restored, err error) {
+	last, err := b.latest(ctx, before)
+	if err != nil {
+		return r, err
+	}
 	s := b.safeOf(last.fleet)
 	if s.key != last.key {
 		return r, fmt.Errorf("the backup of %s was made with another passphrase", last.at.Format(time.RFC3339))

@@ -6,12 +6,14 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -55,8 +57,25 @@ func (b *Bucket) Save(ctx context.Context, from *archive.Archive, trends *store.
 	if _, err := s.put(ctx, named.name(), records.Marshal(c)); err != nil {
 		return time.Time{}, err
 	}
+	if err := b.find(ctx, named); err != nil {
+		return time.Time{}, err
+	}
 	clear(u.sound)
 	return made.at, damage
+}
+
+// find looks for a new backup as a restore would. Some stores' lists lag a little.
+func (b *Bucket) find(ctx context.Context, stored label) error {
+	const looks = 5
+	for look := 1; ; look++ {
+		found, err := b.latest(ctx, stored.at.Add(time.Millisecond).Truncate(time.Millisecond))
+		if err == nil && found.name() == stored.name() {
+			return nil
+		}
+		if look == looks || !chans.Sleep(ctx, time.Second) {
+			return fmt.Errorf("a restore would not find the backup that was just stored: %w", cmp.Or(err, errors.New("the bucket lists only earlier ones")))
+		}
+	}
 }
 
 func fleetOf(authority *trust.Authority) string {
