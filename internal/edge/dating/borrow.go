@@ -217,10 +217,8 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 	if after != nil {
 		offsets = append(offsets, after.offset)
 	}
-	// What was live before a pause may have been left out. A delay that matches an error by chance is less likely, if that is large or it holds.
-	prior := l.offsetBy(l.Settled)
-	if before == nil && after != nil && OnTime(r.leastLag(), prior) && (prior-after.offset > longestGap || r.repeatsLeastLag()) {
-		offsets = append(offsets, prior)
+	if before == nil && after != nil { // What was live before a pause may have been left out, and the ledger has its offset.
+		offsets = append(offsets, l.offsetBy(l.Settled))
 	}
 	slices.Sort(offsets)
 	slices.Reverse(offsets)
@@ -242,18 +240,6 @@ func (l *lender) offers(r run) (offsets []sample.Time, floor sample.Time) {
 
 // followsAtOnce reports whether an offset has it begin at about some farm time.
 func (r run) followsAtOnce(end, offset sample.Time) bool { return OnTime(r.under(offset).From, end) }
-
-// repeatsLeastLag reports whether it had that at arrivals which are some way apart.
-func (r run) repeatsLeastLag() bool {
-	var met sample.Span
-	least := r.leastLag()
-	for _, p := range r {
-		if p.lag() <= least+steadyWithin {
-			met = met.Hull(instant(p.arrived))
-		}
-	}
-	return met.Len() > likelyAfter
-}
 
 func hasRoom(filled sample.Spans, span sample.Span) bool {
 	var overlap sample.Time

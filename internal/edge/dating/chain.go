@@ -35,7 +35,6 @@ type joint struct {
 	from, to int
 	missing  sample.Time // How many samples would lie between them.
 	bridges  bool        // It passes over one sample, for which several pieces contend.
-	rivalled bool        // The first also leads up to a settled piece that came at about its time.
 	against  int         // How many of the two have a step on that side of them, in their own message.
 }
 
@@ -68,8 +67,8 @@ func joints(pieces []piece, step sample.Time) []joint {
 			}
 			all = append(all, joint{from: from, to: to, missing: missing, against: steps[from+1] + steps[to]})
 		}
-		for i := own; leadsUp && i < len(all); i++ {
-			all[i].rivalled = true
+		if leadsUp { // It is of a flush that is partly settled. Whatever else would fit is of another run.
+			all = all[:own]
 		}
 		bridge(all[own:], pieces)
 	}
@@ -120,7 +119,7 @@ func link(pieces []piece, step sample.Time) (chains []*chain) {
 	for i := range all {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
-			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0 || j.rivalled
+			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
 			pieces[j.to].afterGap, pieces[j.to].bridged = j.missing > 0 || j.bridges, j.bridges
 		}
 	}

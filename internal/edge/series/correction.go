@@ -46,16 +46,12 @@ type copyOf struct {
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := &corrector{
-		terms: terms, now: now, lineages: lineages, senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
+		terms: terms, now: now, lineages: lineages, entries: asTheyCame(entries), senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
 		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{}, dated: map[sample.KindID]*stamped{},
 	}
-	for i := range entries {
-		if entries[i].Form == log.Field {
-			e := &entries[i]
-			c.entries, c.senders[e.ID] = append(c.entries, e), cmp.Or(c.senders[e.ID], senderOf(e))
-		}
+	for _, e := range c.entries {
+		c.senders[e.ID] = cmp.Or(c.senders[e.ID], senderOf(e))
 	}
-	slices.SortFunc(c.entries, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
 	shapes, moves = lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
@@ -94,10 +90,27 @@ func byID(a, b log.ID) int {
 	return cmp.Or(cmp.Compare(a.Taker, b.Taker), cmp.Compare(a.Number, b.Number))
 }
 
-// standing returns a kind's entries that have not been voided, and what carries repeat of others.
-func (c *corrector) standing(id sample.KindID) (entries []*log.Entry, repeated []logged) {
+// asTheyCame returns the field entries among some, in the order in which they came.
+func asTheyCame(entries []log.Entry) (sorted []*log.Entry) {
+	for i := range entries {
+		if entries[i].Form == log.Field {
+			sorted = append(sorted, &entries[i])
+		}
+	}
+	slices.SortFunc(sorted, func(a, b *log.Entry) int { return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), byID(a.ID, b.ID)) })
+	return sorted
+}
+
+// Standing returns a kind's field entries that have not been voided, each once, in the order in which they came.
+func Standing(entries []log.Entry, kind sample.KindID) []*log.Entry {
+	own, _ := standing(asTheyCame(entries), kind)
+	return own
+}
+
+// standing is Standing for entries that are in order. It also returns what carries repeat of others.
+func standing(all []*log.Entry, id sample.KindID) (entries []*log.Entry, repeated []logged) {
 	voided, had := map[log.ID]bool{}, map[log.ID]bool{}
-	for _, e := range c.entries {
+	for _, e := range all {
 		switch {
 		case !e.Kinds.Has(id), had[e.ID]:
 		case e.Flags&log.Void != 0:

@@ -45,7 +45,7 @@ func (c *corrector) withFormer(kind sample.KindID, own []*log.Entry) (merged []*
 	f = &filing{&c.lineages, kind, map[sampleKey]*filed{}}
 	samples, halves := map[log.ID][]Reading{}, map[half]*filed{}
 	for id := range family.All() {
-		entries, _ := c.standing(id)
+		entries, _ := standing(c.entries, id)
 		for _, e := range entries {
 			for logged := range readingsOf(e, id) {
 				r, isOwn := *logged, false

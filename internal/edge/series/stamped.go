@@ -32,7 +32,7 @@ type dateRun struct {
 }
 
 func (c *corrector) read(shape Shape) *stamped {
-	own, repeated := c.standing(shape.Kind)
+	own, repeated := standing(c.entries, shape.Kind)
 	for i := range repeated {
 		repeated[i].arrived = min(repeated[i].arrived, c.terms.Settled)
 	}

@@ -65,16 +65,22 @@ type gatewayWatch struct {
 	sendsChanges bool
 }
 
+// NewWatch returns one that has seen nothing.
+func (f *Feed) NewWatch() *Watch {
+	shape := f.group.shape
+	w := &Watch{shape: shape, chain: &f.steady}
+	if !shape.OnChange {
+		for i := range shape.Sensors {
+			w.sensors = append(w.sensors, dating.Watch{Sensor: records.SensorOf(shape.Kind, uint16(i)), Period: shape.Period})
+		}
+	}
+	return w
+}
+
 // Watch starts one from what a feed has had.
 func (f *Feed) Watch() *Watch {
 	f.readUnread()
-	g := &f.group
-	w := &Watch{shape: g.shape, chain: &f.steady}
-	if !g.shape.OnChange {
-		for i := range g.shape.Sensors {
-			w.sensors = append(w.sensors, dating.Watch{Sensor: records.SensorOf(g.shape.Kind, uint16(i)), Period: g.shape.Period})
-		}
-	}
+	g, w := &f.group, f.NewWatch()
 	for i := range g.sensors {
 		kept := g.sensors[i].kept
 		for _, l := range kept[max(0, len(kept)-3):] {

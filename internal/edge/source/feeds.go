@@ -172,7 +172,7 @@ func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, 
 		}
 	}
 	c.feed = feed
-	c.watchLast(had.Entries, latest)
+	c.watchLogged(had.Entries, latest)
 	c.blind, c.blindThrough = had.unsure, min(had.staleThrough(), began)
 	c.fed = append(c.fed, c)
 	// The frontier has jumped, and may not move again for long. An empty push tells readers how far they can now fetch.

@@ -48,6 +48,8 @@ type misdated struct {
 	called, next, rest sample.Time
 	// agreed is the start of the last look that found nothing to change.
 	agreed sample.Time
+	// moved has the arrivals that recent looks have dated, if they changed anything.
+	moved sample.Spans
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
 	copies       map[copyKey]bool // Those that are being logged.
@@ -67,6 +69,16 @@ func (m *misdated) callForLook(since, now sample.Time) {
 	}
 	m.open, m.recent, m.called, m.due = earlier(m.open, since), earlier(m.recent, since), now, true
 	m.next, m.rest = min(m.next, m.next-m.rest+leastRest), leastRest
+}
+
+// whole returns where a look is to begin, that has been called for from some arrival on.
+// It must see all that an earlier one saw of the samples which that moved, or it might move them back.
+func (m *misdated) whole(since, now sample.Time) sample.Time {
+	m.moved = slices.DeleteFunc(m.moved, func(dated sample.Span) bool { return now-dated.From > records.LongestDoubt })
+	if i := slices.IndexFunc(m.moved, func(dated sample.Span) bool { return dated.Has(since) }); i >= 0 {
+		return m.moved[i].From
+	}
+	return since
 }
 
 func (m *misdated) lookAgain(now sample.Time) {
@@ -165,15 +177,16 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 	m := &l.dates
 	open := m.open
 	m.open, m.due, m.looking = 0, false, m.due
-	l.unlock()
 	for _, u := range undated {
 		if u.Group.Turbine == l.turbine {
 			open = earlier(open, u.Settled)
 		}
 	}
+	began := sample.Now()
+	open = m.whole(open, began)
+	l.unlock()
 
 	one := look{lane: l, stages: s, table: table, since: open}
-	began := sample.Now()
 	done := one.take(ctx)
 
 	l.lock()
@@ -182,6 +195,9 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 	m.looking, m.due, m.copies = false, m.due || !done, nil
 	if done && !one.changed {
 		m.agreed = began
+	}
+	if one.changed {
+		m.moved = m.moved.Add(sample.Span{From: open, To: now})
 	}
 	m.rest = min(2*m.rest, mostRest)
 	if m.due || one.changed {

@@ -46,22 +46,26 @@ func (c *channel) watchJump(e *log.Entry, now sample.Time) {
 	c.noteEntrysWait(c.group, was, c.watch.Wait, now)
 }
 
-// watchLast takes the entries with which a channel's feed begins. No watch here has seen them, and rules are about to.
-// If the last to arrive was late, their times are in doubt until more come.
-func (c *channel) watchLast(had ...[]log.Entry) {
-	var last *log.Entry
-	for _, entries := range had {
-		for i := range entries {
-			e := &entries[i]
-			isNews := e.Form == log.Field && e.Flags&(log.Carry|log.Void) == 0 && e.Kinds.Has(c.group.Kind)
-			if isNews && (last == nil || cmp.Or(cmp.Compare(e.Arrived, last.Arrived), cmp.Compare(e.Span.To, last.Span.To)) > 0) {
-				last = e
-			}
-		}
+// watchLogged takes the entries with which a channel's feed begins. No watch here has seen them, and rules are about to.
+// If any was late, it watches them all: a fast clock's backlog ends with samples that seem on time.
+func (c *channel) watchLogged(had, latest []log.Entry) {
+	if len(c.readers) == 0 {
+		return
 	}
-	if last != nil && !dating.OnTime(last.Arrived-last.Span.To, 0) && c.dates.note(last) && c.beginWatch() {
-		c.watchJump(last, sample.Now())
+	news := series.Standing(slices.Concat(had, latest), c.group.Kind)
+	if len(news) > 0 {
+		since := news[len(news)-1].Arrived - habitFrom // A change may be far older.
+		news = slices.DeleteFunc(news, func(e *log.Entry) bool { return e.Arrived < since || !c.dates.note(e) })
 	}
+	if !slices.ContainsFunc(news, func(e *log.Entry) bool { return !dating.OnTime(e.Arrived-e.Span.To, 0) }) {
+		return
+	}
+	now := sample.Now()
+	c.watch = c.feed.NewWatch()
+	for _, e := range news {
+		c.watch.Add(e, c.dates.clocks, now)
+	}
+	c.noteEntrysWait(c.group, series.Wait{}, c.watch.Wait, now)
 }
 
 // watchUnread is watchJump for the rest of a turbine's channels.
