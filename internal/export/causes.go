@@ -88,9 +88,7 @@ func (c *causeCheck) check(r *Report) (err error) {
 		}
 	}
 	if c.lacking > 0 {
-		if len(c.derived) > 0 {
-			r.note("The derived samples were NOT recomputed: %s that the rule reads could not be had from this export.", api.Count(c.lacking, "stream"))
-		}
+		r.note("The alert's value and the derived samples were NOT recomputed: %s that the rule reads could not be had from this export.", api.Count(c.lacking, "stream"))
 		return nil
 	}
 	var skips []records.Skip
@@ -98,7 +96,11 @@ func (c *causeCheck) check(r *Report) (err error) {
 		skips = append(skips, records.Skip{Group: sample.Group{Turbine: s.Turbine, Kind: sample.KindID(s.Kind)}, Span: spanOf(s.Span), Lost: s.Lost})
 	}
 	a, read := c.Alert, func(g sample.Group) []byte { return c.runs[g] }
-	for step, streams := range stage.Recompute(&c.Rule.Plan.Condition, c.Catalog, a.Farm, a.Key, c.Window, a.DataFrom, read, skips) {
+	steps := stage.Recompute(&c.Rule.Plan.Condition, c.Catalog, a.Farm, a.Key, c.Window, a.DataFrom, read, skips)
+	if !c.Rule.Plan.OnTrends {
+		c.checkValue(r, stage.Tested(&c.Rule.Plan.Condition, c.Catalog, a.Farm, a.Key, a.Time, a.DataFrom, read, steps))
+	}
+	for step, streams := range steps {
 		for _, s := range streams {
 			id := publicID(assemble.StreamID{Farm: a.Farm, Step: step + 1, Key: s.Key})
 			if t, ok := c.derived[id]; ok {
@@ -114,6 +116,23 @@ func (c *causeCheck) check(r *Report) (err error) {
 		r.problem("the export has %s that the rule does not calculate", api.Count(len(c.derived), "derived stream"))
 	}
 	return nil
+}
+
+// checkValue holds what the rule tested at the alert's time against the value in its record.
+func (c *causeCheck) checkValue(r *Report, tested []stage.Reading) {
+	p := c.export.Picture
+	said, isVouchedFor := float64(p.Alert.Value), false
+	if recomputed := p.Provenance.RecomputedValue; recomputed != nil {
+		said, isVouchedFor = float64(*recomputed), true
+	}
+	gives := func(t stage.Reading) bool { return t.Value == said || math.IsNaN(t.Value) && math.IsNaN(said) }
+	switch {
+	case len(tested) == 0 || slices.ContainsFunc(tested, gives) || stage.IsSilence(&c.Rule.Plan.Condition, c.Alert.Severity, float64(p.Alert.Value)):
+	case isVouchedFor:
+		r.problem("the record gives the alert the value %v, but at its time these samples give %v", said, tested[0].Value)
+	default: // Causes are missing, or its release did not check this.
+		r.note("The alert's value is %v, but at its time these samples give %v. Its record does not say that they agree.", said, tested[0].Value)
+	}
 }
 
 // compare reports the first way in which a derived stream is not the recomputed one,

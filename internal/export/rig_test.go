@@ -103,7 +103,9 @@ func scene(t testing.TB, lacking ...sample.KindID) *Job {
 		}
 		return data
 	}
-	for _, streams := range stage.Recompute(&rule.Plan.Condition, cat, 1, alert.Key, scope.Window, 0, read, nil) {
+	steps := stage.Recompute(&rule.Plan.Condition, cat, 1, alert.Key, scope.Window, 0, read, nil)
+	alert.Value = stage.Tested(&rule.Plan.Condition, cat, 1, alert.Key, alertTime, 0, read, steps)[0].Value
+	for _, streams := range steps {
 		alert.Seals = append(alert.Seals, records.Seal{Through: scope.Window.To, Sum: stage.Sum(streams)})
 	}
 	pieces := map[sample.KindID][]records.Piece{}
@@ -122,7 +124,7 @@ func jobOf(scope *assemble.Scope, source assemble.PieceFunc) *Job {
 	pic, a := must.Get(assemble.Assemble(scope, source, nil)), scope.Alert
 	status := &api.Picture{Headline: "A test", Provenance: api.Provenance{Rule: api.Rule{Text: scope.Rule.Text}}, Alert: api.Alert{
 		ID: a.ID().String(), Farm: a.Farm, Key: publicID(assemble.StreamID{Key: a.Key}).Key, Rule: a.Rule,
-		Severity: a.Severity.String(), Time: api.Time(a.Time), State: api.Complete,
+		Severity: a.Severity.String(), Time: api.Time(a.Time), Value: api.Float(a.Value), State: api.Complete,
 	}}
 	for i, seal := range a.Seals {
 		status.Provenance.Seals = append(status.Provenance.Seals, api.Seal{Step: i + 1, Through: api.Time(seal.Through), Sum: sealText(seal.Sum)})
