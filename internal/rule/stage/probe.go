@@ -277,7 +277,7 @@ func (t *Task) probeTest(out []records.Probe, i, turbine int) []records.Probe {
 		case test.Check == plan.Silent:
 			if p.Note = t.whyClosed(key); p.Note == "" {
 				quiet := t.now - max(t.from, d.silence.keys[d.keyOf[column]].since)
-				p.Value, p.Note = quiet.Seconds(), "silent for "+spell(quiet)
+				p.Value, p.Note = quiet.Seconds(), "silent for "+t.lasted(t.now-quiet, t.now)
 			}
 		case d.current(column, t.now) == 0:
 			p.Note = t.whyUnknown(len(t.steps), column)
@@ -288,17 +288,25 @@ func (t *Task) probeTest(out []records.Probe, i, turbine int) []records.Probe {
 			old, _ := slices.BinarySearch(starts, max(t.now-test.Within, d.in.openSince(column, t.now)))
 			p.Value, p.Note = m.value, fmt.Sprintf("%d of %d times", len(starts)-old, test.Times)
 		case test.Check == plan.Stuck:
-			p.Value, p.Note = m.value, "unchanged for "+spell(m.at-m.changed)
+			p.Value, p.Note = m.value, "unchanged for "+t.lasted(m.changed, m.at)
 		case d.holds[timer].on && test.Match != nil:
-			p.Value, p.Note = m.value, "met for "+spell(m.at-d.holds[timer].since)
+			p.Value, p.Note = m.value, "met for "+t.lasted(d.holds[timer].since, m.at)
 		case d.holds[timer].on:
-			p.Value, p.Note = m.value, "beyond the limit for "+spell(m.at-d.holds[timer].since)
+			p.Value, p.Note = m.value, "beyond the limit for "+t.lasted(d.holds[timer].since, m.at)
 		default:
 			p.Value, p.Note = m.value, "not met"
 		}
 		out = append(out, p)
 	}
 	return out
+}
+
+// lasted spells how long something has been so. The task may have begun in the middle of that, as after a restart.
+func (t *Task) lasted(since, now sample.Time) string {
+	if since <= t.from+t.cond.LookBack()+plan.StaleAfter(t.cond.Read) {
+		return "at least " + spell(now-since)
+	}
+	return spell(now - since)
 }
 
 func describe(test *plan.Test, unit string) string {
