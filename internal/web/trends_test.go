@@ -140,7 +140,8 @@ func TestTryingOnTrendsCountsOnlyWhatTheyShow(t *testing.T) {
 		"gearbox bearing temp 1 | warn if below 10 | critical if above 95": "2 true",
 		"gearbox bearing temps | group by turbine | alert if above 95":     "1 true",
 		"power | alert if above 95":                                        "0 true",
-		"power | rolling max 10s | alert if above 95":                      "0 false",
+		"gearbox bearing temp 1 | rolling max 10s | alert if above 95":     "1 true",
+		"power | rolling max 10s | alert if outside 10 to 95":              "0 false",
 		"power | alert if above 50 for 3 hours":                            "0 false",
 	} {
 		equal(t, text, try(text, 2), want)

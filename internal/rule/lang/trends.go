@@ -15,6 +15,7 @@ const readsTrends = "A rule that looks back over 1 hour, or waits over 24 hours,
 func (c *checker) putOnTrends(windows sample.Time) {
 	p := &c.plan.Condition
 	p.OnTrends = true
+	ontrends.AllowForHoles(p)
 	if back := windows + ontrends.Hold(p).Start(); back > MaxTrendLookBack {
 		c.stop(c.longestAt, noFix, "A rule looks back %s at most, and this one's windows and waits add up to more. Shorten one of them.", lasting(MaxTrendLookBack))
 	}

@@ -260,15 +260,27 @@ func (d *detector) whyHeld(p trend.Period, v float64) string {
 	return ""
 }
 
-// Possible counts, by turbine, the periods in which one of the job's Extremes takes some key beyond a limit.
+// Possible counts, by turbine, the periods in which one of the job's Extremes takes some key beyond a limit, as they have for as long as its "for".
 func (j Job) Possible() (map[int]int, error) {
+	hold := Hold(j.Condition)
+	j.From -= hold
 	lines, err := j.tested()
 	counts, placeOf := map[int]int{}, func(k plan.Key) int { return j.widen(k, j.Tests[0].Group).Turbine }
 	for _, own := range groups(lines, placeOf) {
-		for at := range own[0].Values {
-			if slices.ContainsFunc(own, func(l Line) bool {
-				return slices.ContainsFunc(j.Tests, func(t plan.Test) bool { return l.isBeyond(at, t.Check, t.Low, t.High) })
-			}) {
+		isPossible := make([]bool, len(own[0].Values))
+		for _, sides := range groups(own, func(k plan.Key) plan.Key { return k }) {
+			for _, t := range j.Tests {
+				var run trend.Period
+				for at := range isPossible {
+					if run++; !slices.ContainsFunc(sides, func(l Line) bool { return l.isBeyond(at, t.Check, t.Low, t.High) }) {
+						run = 0
+					}
+					isPossible[at] = isPossible[at] || run >= max(1, Periods(t.For))
+				}
+			}
+		}
+		for _, is := range isPossible[hold:] {
+			if is {
 				counts[placeOf(own[0].Key)]++
 			}
 		}

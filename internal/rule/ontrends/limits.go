@@ -102,7 +102,9 @@ func Bound(c *plan.Condition, cat *catalog.Catalog) (extremes []plan.Func, exact
 	if tests(plan.Below, plan.Outside) {
 		extremes = append(extremes, plan.Min)
 	}
-	return extremes, len(c.Steps) == 0 && !slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For > 0 })
+	// The highest of some highest values is a sample too.
+	keepsExtreme := !slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return !slices.Equal(extremes, []plan.Func{s.Func}) })
+	return extremes, keepsExtreme && !slices.ContainsFunc(c.Tests, func(t plan.Test) bool { return t.For > 0 })
 }
 
 // Caveats says in plain words how a rule on samples differs when it is judged by their means or, if exact, by the extremes of its Bound.
@@ -127,6 +129,9 @@ func Causes(c *plan.Condition, cat *catalog.Catalog, farm int, key plan.Key, at 
 	live, last := *c, JudgedAt(at)
 	live.OnTrends = false
 	part := live.Causes(cat, farm, key, sample.Span{}, 0)
+	if slices.ContainsFunc(c.Steps, func(s plan.Step) bool { return s.AllowsForHoles && s.Op == plan.Rolling }) {
+		part.Turbines = c.WithStations(cat, farm, c.Watched(cat, farm))
+	}
 	part.Span = sample.Span{From: (last - LookBack(c)).Start(), To: last.End()}
 	return part
 }

@@ -145,12 +145,16 @@ func (in *input) step(i int, lines []Line) (_ []Line, err error) {
 		in.takeRolls(lines)
 	}
 	if s.Op == plan.Rolling || s.Op == plan.Take {
-		return in.merge(lines, s.Group, func(members []Line) Line {
+		outputs := in.merge(lines, s.Group, func(members []Line) Line {
 			lapsed := in.dropLapsed(i, members)
 			l := merged(s, members, func() []float64 { return in.take(i, members) })
 			l.lapsed = lapsed
 			return l
-		}), nil
+		})
+		if s.AllowsForHoles {
+			in.allowForHoles(i, in.periodsOf(i, lines), outputs)
+		}
+		return outputs, nil
 	}
 	switch keepSizes(lines); {
 	case s.Op == plan.Change || s.Op == plan.Rate:

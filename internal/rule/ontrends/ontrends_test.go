@@ -70,15 +70,23 @@ func byHand(name string, turbine, at int) float64 {
 	apart := func(at int) (own float64) {
 		var others []float64
 		for id := 1; id <= turbines; id++ {
-			var sum, count float64
-			for p := at - 143; p <= at; p++ {
-				s := bearings(name, id, p)
-				sum, count = sum+float64(s.Mean), count+float64(s.Count)
+			value := func(id, p int) float64 {
+				if s := bearings(name, id, p); s.Count > 0 {
+					return float64(s.Mean)
+				}
+				return nan
 			}
+			day := func(of func(p int) float64) float64 {
+				return sumUp("mean", known(144, func(i int) float64 { return of(at - i) }), 1)
+			}
+			median := func(p int) float64 {
+				return sumUp("median", known(turbines-1, func(i int) float64 { return value(1+(id+i)%turbines, p) }), 3)
+			}
+			mean := day(func(p int) float64 { return value(id, p) }) - day(func(p int) float64 { return median(p) + 0*value(id, p) }) + day(median)
 			if id == turbine {
-				own = sum / count
+				own = mean
 			} else {
-				others = append(others, sum/count)
+				others = append(others, mean)
 			}
 		}
 		slices.Sort(others)

@@ -57,6 +57,7 @@ type plain struct {
 	isOpen            func(at int) bool
 	share             float64
 	turbines, sensors int
+	areCompared       []*bool // For each window so far, whether a later step has peers.
 }
 
 func known(n int, value func(i int) float64) (values []float64) {
@@ -112,6 +113,39 @@ func (p plain) window(fn string, turbine, sensor, at int) float64 {
 	return sumUp(fn, known(7, func(i int) float64 { return read(fn, i) }), 7*p.share)
 }
 
+// bias is how far a window's holes would move that of the other turbines' median.
+func (p plain) bias(fn string, turbine, sensor, at int) float64 {
+	read := func(turbine, i int) float64 {
+		before := p.before(turbine, sensor, at)
+		if fn == "std dev" {
+			return before("mean", i) + 0*before("rms", i)
+		}
+		return sumUp(fn, known(1, func(int) float64 { return before(fn, i) }), 1)
+	}
+	median := func(i int) float64 {
+		return sumUp("median", known(turbines-1, func(n int) float64 { return read(1+(turbine+n)%turbines, i) }), 3)
+	}
+	of := func(values []float64) float64 {
+		if rms, mean := sumUp("rms", values, 1), sumUp("mean", values, 1); fn == "std dev" {
+			return math.Sqrt(max(0, rms*rms-mean*mean))
+		}
+		return sumUp(fn, values, 1)
+	}
+	whole := known(7, func(i int) float64 {
+		if math.IsNaN(read(turbine, i)) && p.isFalse(at-i) {
+			return nan
+		}
+		return median(i)
+	})
+	if bias := of(known(7, func(i int) float64 { return median(i) + 0*read(turbine, i) })) - of(whole); !math.IsNaN(bias) {
+		return bias
+	}
+	return 0
+}
+
+// isFalse reports whether "only while" is known not to hold.
+func (p plain) isFalse(at int) bool { return !p.isOpen(at) && drawn("air temp", 0, 1, at).Count > 0 }
+
 func pick(rng *rand.Rand, choices ...string) string { return choices[rng.IntN(len(choices))] }
 
 func (p plain) then(rng *rand.Rand, step int) plain {
@@ -119,7 +153,14 @@ func (p plain) then(rng *rand.Rand, step int) plain {
 	switch next.stat = nil; {
 	case step == 0:
 		fn := pick(rng, "mean", "max", "min", "peak", "rms", "std dev")
-		text, next.value = "rolling "+fn+" 70 min", func(t, s, at int) float64 { return p.window(fn, t, s, at) }
+		isCompared := new(false)
+		next.areCompared = append(next.areCompared, isCompared)
+		text, next.value = "rolling "+fn+" 70 min", func(t, s, at int) float64 {
+			if *isCompared {
+				return p.window(fn, t, s, at) - p.bias(fn, t, s, at)
+			}
+			return p.window(fn, t, s, at)
+		}
 		next.isLive = func(t, s, at int) bool {
 			return !math.IsNaN(p.before(t, s, at)(strings.Replace(fn, "std dev", "rms", 1), 0))
 		}
@@ -133,6 +174,9 @@ func (p plain) then(rng *rand.Rand, step int) plain {
 			return p.value(t, s, at) - float64(drawn("air temp", 0, 1, at).Mean)
 		}
 	case step == 3:
+		for _, isCompared := range p.areCompared {
+			*isCompared = true
+		}
 		text, next.value = "compare with farm", func(t, s, at int) float64 {
 			return p.value(t, s, at) - sumUp("median", known(turbines-1, func(i int) float64 { return p.value(1+(t+i)%turbines, s, at) }), 3)
 		}
@@ -182,7 +226,7 @@ func randomRule(rng *rand.Rand) plain {
 	if name == "power" && rng.IntN(3) == 0 {
 		rule.text, rule.stat, rule.value = p.text+" | rolling mean 70 min | compare with power curve in %", nil, func(t, s, at int) float64 {
 			wind := func(i int) float64 {
-				if !p.isOpen(at - i/2) {
+				if p.stat(t, s, at-i/2).Count == 0 {
 					return nan
 				}
 				return float64(drawn("wind speed", t, 1+i%2, at-i/2).Mean)

@@ -36,10 +36,10 @@ func LeastShare(c *plan.Condition) float64 {
 	return 0.5
 }
 
-func (j *Job) rolling(step int, members []Line, length trend.Period) []float64 {
+func (j *Job) windowOf(step int, length trend.Period) window {
 	s := &j.Steps[step]
 	isRound := s.Wraps && (s.Func == plan.Mean || s.Func == plan.StdDev)
-	return window{s.Func, int(length), LeastShare(j.Condition), isRound, stage.IsSigned(j.Condition, j.Catalog, step)}.over(members, j.From)
+	return window{s.Func, int(length), LeastShare(j.Condition), isRound, stage.IsSigned(j.Condition, j.Catalog, step)}
 }
 
 // over cuts time into blocks as long as the window, counted from the epoch. Each window is then the end of one and the start of the next.

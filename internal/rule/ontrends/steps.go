@@ -63,7 +63,7 @@ func knownAt(values []float64, lines []Line, at, but int) []float64 {
 func (in *input) take(step int, members []Line) []float64 {
 	s := &in.Steps[step]
 	if !s.Adds() && s.Func != plan.Spread {
-		return in.rolling(step, members, max(1, Periods(s.Window)))
+		return in.windowOf(step, max(1, Periods(s.Window))).over(members, in.From)
 	}
 	out := unknowns(len(members[0].Values))
 	var values []float64
@@ -151,6 +151,20 @@ func medianWithout(sorted []float64, index int) float64 {
 }
 
 func (j *Job) compare(s *plan.Step, lines []Line) {
+	for i, medians := range j.medians(s, lines) {
+		for at, median := range medians {
+			lines[i].Values[at] = against(s, lines[i].Values[at], median)
+		}
+	}
+}
+
+// medians returns for each line those of its peers, by period.
+func (j *Job) medians(s *plan.Step, lines []Line) [][]float64 {
+	all, byKey := make([][]float64, len(lines)), map[plan.Key][]float64{}
+	for i, l := range lines {
+		all[i] = make([]float64, len(l.Values))
+		byKey[l.Key] = all[i]
+	}
 	nameOf := func(k plan.Key) string {
 		if k.Sensor == 0 {
 			return ""
@@ -164,33 +178,45 @@ func (j *Job) compare(s *plan.Step, lines []Line) {
 			peers[i] = slices.DeleteFunc(slices.Clone(alike), func(o Line) bool { return s.Peers == plan.Neighbours && !slices.Contains(neighbours, o.Key.Turbine) })
 		}
 		var sorted []float64
-		medians := make([]float64, len(alike))
+		medians := make([][]float64, len(alike))
+		for i, l := range alike {
+			medians[i] = byKey[l.Key]
+		}
 		for at := range alike[0].Values {
 			sorted = knownAt(sorted[:0], alike, at, -1)
 			slices.Sort(sorted)
 			for i, l := range alike {
 				own, _ := slices.BinarySearch(sorted, l.Values[at])
+				if !isKnown(l.Values[at]) {
+					own = len(sorted)
+				}
 				if s.Wraps || s.Peers == plan.Neighbours { // Each then has an order of its own.
 					sorted = knownAt(sorted[:0], peers[i], at, l.Key.Turbine)
 					stage.Sort(sorted, s.Wraps)
 					own = len(sorted)
 				}
-				medians[i] = medianWithout(sorted, own)
-			}
-			for i, l := range alike {
-				l.Values[at] = against(s, l.Values[at], medians[i])
+				medians[i][at] = medianWithout(sorted, own)
 			}
 		}
 	}
+	return all
 }
 
 // references returns, by turbine, what a step sets its values against: its second sensors, or the power curve at their mean.
 func (in *input) references(s *plan.Step) (map[int][]Line, error) {
 	loaded, err := in.load(s.Other, "")
+	var powers []Line
+	if s.Curves != nil && s.AllowsForHoles && err == nil {
+		powers, err = in.load(in.Read, "")
+	}
 	if s.Curves != nil {
 		mean := window{fn: plan.Mean, length: int(max(1, Periods(s.OtherWindow))), share: LeastShare(in.Condition)}
 		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) Line {
-			return Line{Values: mean.over(winds, in.From), lapsed: in.lapses(winds, s.Other)}
+			lapsed := in.lapses(winds, s.Other)
+			if s.AllowsForHoles {
+				keepWindOfPower(winds, powers)
+			}
+			return Line{Values: mean.over(winds, in.From), lapsed: lapsed}
 		})
 	}
 	others := map[int][]Line{}
