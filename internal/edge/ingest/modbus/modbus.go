@@ -45,14 +45,14 @@ var (
 	errLate     = errors.New("the answer came too late to be dated")
 )
 
-// isRefusal reports whether the connection can go on after an error. The library has only words for a maker's own exceptions.
+// isRefusal reports whether an error is an exception, or no answer. The library has only words for a maker's own exceptions.
 func isRefusal(err error) bool {
 	return slices.Contains(ofARegister, err) || slices.Contains(ofTheDevice, err) || strings.HasPrefix(err.Error(), "unknown exception code")
 }
 
 // isMute takes how a request ended, how long that took, and how long an answer does. A gateway refuses only once its own wait for a device is over.
 func isMute(err error, took, usual sample.Time) bool {
-	return errors.Is(err, modbus.ErrRequestTimedOut) || err != nil && isRefusal(err) && !slices.Contains(ofTheDevice, err) && took > longestPace+2*usual
+	return errors.Is(err, modbus.ErrRequestTimedOut) || isBreak(err) || err != nil && isRefusal(err) && !slices.Contains(ofTheDevice, err) && took > longestPace+2*usual
 }
 
 // Client is all that is used of the library's, so nothing here can write to a turbine.
@@ -74,20 +74,20 @@ func Poll(ctx context.Context, d *direct.Device, line direct.Line) error {
 	}, d.Sensors, line)
 }
 
-// poller is one connection.
+// poller reads a device for as long as that gives anything.
 type poller struct {
-	client  Client
+	link    *link
 	prober  prober
 	line    direct.Line
 	sensors []direct.Sensor
 	states  []state
 	blocks  []*block
-	asked   sample.Time // When the last request was sent.
 	message direct.Message
 	isNews  bool // Some sensor's refusal has changed.
-	// answeredIn is how long the last answer took. waits counts the requests that were mute.
+	// answeredIn is how long the last answer took. waits counts the requests that were mute, and lastMute says how the last one was.
 	answeredIn sample.Time
 	waits      int
+	lastMute   error
 }
 
 // state is how one sensor's polls have gone.
@@ -100,17 +100,20 @@ type state struct {
 
 // PollOver is Poll for connections that a function makes.
 func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct.Sensor, line direct.Line) error {
-	c, err := dial()
+	l, err := openLink(dial)
 	if err != nil {
 		return err
 	}
-	defer c.Close()
-	p := &poller{client: c, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
+	defer l.close()
+	p := &poller{link: l, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
 	p.message.Span.From, p.answeredIn = sample.Now(), slowAnswer
+	defer p.deliverLast()
+	return p.run(ctx)
+}
+
+func (p *poller) run(ctx context.Context) error {
 	for began := sample.Now(); ; {
-		if err := p.pollDue(ctx); errors.Is(err, io.EOF) {
-			return errors.New("the device hung up: it may allow fewer connections than two")
-		} else if err != nil {
+		if err := p.pollDue(ctx); err != nil {
 			return err
 		}
 		now := sample.Now()
@@ -121,10 +124,11 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 		isDelivered := now-from >= shortestPace && end > from || now < from
 		if next == sample.Forever {
 			if p.prober.witness != nil || now-from > tryAgain {
-				return modbus.ErrRequestTimedOut
+				return p.lastMute
 			}
 			p.wakeOne()
 			next = now
+			chans.Sleep(ctx, time.Duration(min(p.link.asked-now, 0)+askAgain)) // A device that is full hangs up at once.
 		} else if isDelivered {
 			p.deliver(end, min(longestPace+now-began, records.OnTime))
 		}
@@ -167,19 +171,34 @@ func (p *poller) deliver(end, pace sample.Time) {
 	p.message = direct.Message{Span: sample.Span{From: end}, Readings: p.line.Room(), Unread: m.Unread}
 }
 
+// deliverLast gives the readings that came before a failure, if any.
+func (p *poller) deliverLast() {
+	m := &p.message
+	if !slices.ContainsFunc(m.Readings, func(r direct.Reading) bool { return !r.Lost }) {
+		return
+	}
+	m.Span.To = m.Span.From + 1
+	for i := range p.states {
+		m.Span.To = max(m.Span.To, p.states[i].polled)
+		p.miss(i)
+	}
+	m.Pace, m.Lacks = longestPace, direct.NotConnected
+	p.line.Deliver(*m)
+}
+
 // pollDue reads the blocks whose time has come, the fastest first. Once a faster one is due again, it reads only one of each rate, and any that has missed a slot.
 func (p *poller) pollDue(ctx context.Context) error {
 	if p.prober.witness != nil {
-		p.prober.goOn(p.blocks, p.answeredIn)
+		p.prober.goOn(ctx, p.blocks, p.answeredIn)
 	}
-	hasSteppedBack := sample.Now() < p.asked
+	hasSteppedBack := sample.Now() < p.link.asked
 	var interval, fasterDue sample.Time // Of the last request.
 	for b := range walk(p.blocks) {
 		if hasSteppedBack {
 			b.due = 0
 		}
 		now := sample.Now()
-		if ctx.Err() != nil || b.isMute || !b.isWorthAsking() || now < b.due && now-p.asked < longestIdle {
+		if ctx.Err() != nil || b.isMute || !b.isWorthAsking() || now < b.due && now-p.link.asked < longestIdle {
 			continue
 		}
 		if b.interval != interval {
@@ -187,13 +206,14 @@ func (p *poller) pollDue(ctx context.Context) error {
 		} else if now >= fasterDue && (b.due == 0 || now < b.due+b.interval) {
 			continue
 		}
-		p.asked = now
-		switch err := p.pollOne(b, now); {
+		switch err := p.pollOne(ctx, b); {
 		case err == nil:
 			p.noteAnswer(b)
-			b.due, b.refusedSince, b.parts, b.hasAnswered = b.slotAt(now)+b.interval, 0, nil, true
-		case !isRefusal(err), errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
+			b.due, b.refusedSince, b.parts, b.hasAnswered = b.slotAt(p.link.asked)+b.interval, 0, nil, true
+		case !isRefusal(err) && !isBreak(err):
 			return err
+		case errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
+			return unanswered(b, err)
 		default:
 			p.refuse(b, err)
 		}
@@ -215,14 +235,16 @@ func (p *poller) noteAnswer(b *block) {
 			}
 		}
 	}
-	p.prober.witness, p.answeredIn = b, sample.Now()-p.asked
+	p.prober.witness, p.answeredIn = b, sample.Now()-p.link.asked
 }
 
 func (p *poller) refuse(b *block, err error) {
 	isDevices := slices.Contains(ofTheDevice, err)
-	if b.isMute = isMute(err, sample.Now()-p.asked, p.answeredIn); b.isMute {
-		p.waits++
-		p.line.Interrupted(err)
+	if b.isMute = isMute(err, sample.Now()-p.link.asked, p.answeredIn); b.isMute {
+		p.waits, p.lastMute = p.waits+1, unanswered(b, err)
+	}
+	if b.isMute && (!isBreak(err) || p.prober.witness == nil) {
+		p.line.Interrupted(p.lastMute)
 	}
 	if !isDevices {
 		b.split(p.sensors)
@@ -250,11 +272,12 @@ func (p *poller) setRefusal(sensor int, err error) {
 	p.isNews, s.refusal = p.isNews || !errors.Is(err, s.refusal), err
 }
 
-func (p *poller) pollOne(b *block, now sample.Time) error {
-	words, err := b.read(p.client)
+func (p *poller) pollOne(ctx context.Context, b *block) error {
+	words, err := p.link.read(ctx, b)
 	if err != nil {
 		return err
 	}
+	now := p.link.asked
 	slot := b.slotAt(now)
 	dated := now - (now-slot)%sample.Second // A slow sensor's first poll is far into its slot.
 	if sample.Now()-dated > records.OnTime {

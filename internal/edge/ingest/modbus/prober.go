@@ -2,16 +2,14 @@ package modbus
 
 import (
 	"cmp"
-	"errors"
+	"context"
 	"math"
 	"slices"
-
-	"github.com/simonvetter/modbus"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// prober asks for mute blocks on a connection of its own. So no other register waits for their answers.
+// prober asks for mute blocks on a connection of its own. So no other register waits for their answers, or loses its connection to them.
 type prober struct {
 	dial    func() (Client, error)
 	probes  chan probe // Of the round that is under way, if any. It is closed at that round's end.
@@ -25,7 +23,7 @@ type probe struct {
 }
 
 // goOn takes how long an answer usually takes. It never waits.
-func (p *prober) goOn(blocks []*block, usual sample.Time) {
+func (p *prober) goOn(ctx context.Context, blocks []*block, usual sample.Time) {
 	for p.probes != nil {
 		select {
 		case got, isOpen := <-p.probes:
@@ -44,7 +42,7 @@ func (p *prober) goOn(blocks []*block, usual sample.Time) {
 	if due := muteBlocks(blocks, sample.Now()); due != nil {
 		likeliestFirst(due, blocks)
 		p.probes = make(chan probe, len(due))
-		go p.ask(due, p.witness, usual, p.probes)
+		go p.ask(ctx, due, p.witness, usual, p.probes)
 	}
 }
 
@@ -83,20 +81,21 @@ func likeliestFirst(due, all []*block) {
 func (b *block) wake() { b.isMute, b.due = false, 0 }
 
 // ask ends its round at the first block that is still mute, since the connection may hang on that.
-func (p *prober) ask(blocks []*block, witness *block, usual sample.Time, probes chan<- probe) {
+func (p *prober) ask(ctx context.Context, blocks []*block, witness *block, usual sample.Time, probes chan<- probe) {
 	defer close(probes)
-	c, err := p.dial()
+	l, err := openLink(p.dial)
 	isServed := err == nil
 	if isServed {
-		defer c.Close()
-		_, err = witness.read(c)
-		isServed = !errors.Is(err, modbus.ErrRequestTimedOut)
+		defer l.close()
+		_, err = l.read(ctx, witness)
+		isServed = l.client != nil
 	}
 	for _, b := range blocks {
 		got := probe{block: b}
 		if asked := sample.Now(); isServed {
-			_, err = b.read(c)
+			_, err = l.read(ctx, b)
 			got.isMute, got.hasAnswered = isMute(err, sample.Now()-asked, usual), err == nil
+			isServed = l.client != nil
 		}
 		if probes <- got; got.isMute {
 			return

@@ -23,10 +23,14 @@ type faulty struct {
 	refusal     error
 	refusesIn   time.Duration
 	isBroken    atomic.Bool
+	isTaken     atomic.Bool // Its only connection is, where a test gives it just one.
 	requests    atomic.Int32
 }
 
-func (*faulty) Close() error { return nil }
+func (f *faulty) Close() error {
+	f.isTaken.Store(false)
+	return nil
+}
 
 func (f *faulty) ReadRegisters(first, count uint16, _ modbus.RegType) ([]uint16, error) {
 	f.requests.Add(1)
@@ -135,9 +139,8 @@ func TestASilentDeviceIsReadAsSoonAsItAnswersThoughItServesNoOtherConnection(t *
 		f, unserved := &faulty{last: 200, refusal: modbus.ErrRequestTimedOut}, &faulty{last: 200, refusal: modbus.ErrRequestTimedOut}
 		f.isBroken.Store(true)
 		unserved.isBroken.Store(true)
-		var isTaken atomic.Bool
 		dial := func() (Client, error) {
-			if isTaken.Swap(true) {
+			if f.isTaken.Swap(true) {
 				return unserved, nil
 			}
 			return f, nil

@@ -1,0 +1,102 @@
+package modbus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/simonvetter/modbus"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A device that has hung up has redialPatience to take a connection again.
+const redialEvery, redialPatience = 20 * time.Millisecond, 500 * time.Millisecond
+
+// These end a connection. Each is a request's own fault only if that was the first on its connection.
+var (
+	errHungUp    = errors.New("it hangs up")
+	errOddAnswer = errors.New("its answer does not fit the request")
+	errOtherUnit = errors.New("its answer is from another unit")
+)
+
+func isBreak(err error) bool {
+	return errors.Is(err, errHungUp) || errors.Is(err, errOddAnswer) || errors.Is(err, errOtherUnit)
+}
+
+// link is a way to a device, over one connection at a time. It leaves a connection whose next answer it could not trust.
+type link struct {
+	dial   func() (Client, error)
+	client Client      // Nil between connections.
+	isUsed bool        // The connection has had a request.
+	asked  sample.Time // When the last was sent.
+}
+
+func openLink(dial func() (Client, error)) (*link, error) {
+	c, err := dial()
+	if err != nil {
+		return nil, err
+	}
+	return &link{dial: dial, client: c}, nil
+}
+
+func (l *link) close() {
+	if l.client != nil {
+		_ = l.client.Close() // Nothing has been written to it but requests.
+		l.client, l.isUsed = nil, false
+	}
+}
+
+// read fails with a refusal, a break, or why there is no connection.
+func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
+	if err := l.connect(ctx); err != nil {
+		return nil, fmt.Errorf("the device has gone, before it gave %s: %w", b, err)
+	}
+	wasUsed := l.isUsed
+	l.asked = sample.Now()
+	words, err := b.read(l.client)
+	if l.isUsed = true; errors.Is(err, modbus.ErrRequestTimedOut) {
+		l.close() // The device may never answer on it again.
+	}
+	if err == nil || isRefusal(err) {
+		return words, err
+	}
+	switch l.close(); {
+	case wasUsed:
+		return l.read(ctx, b)
+	case errors.Is(err, modbus.ErrProtocolError):
+		return nil, errOddAnswer
+	case errors.Is(err, modbus.ErrBadUnitId):
+		return nil, errOtherUnit
+	}
+	return nil, errHungUp
+}
+
+func (l *link) connect(ctx context.Context) error {
+	for began := time.Now(); l.client == nil; {
+		c, err := l.dial()
+		if err == nil {
+			l.client = c
+		} else if time.Since(began) >= redialPatience || !chans.Sleep(ctx, redialEvery) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *block) String() string {
+	if b.length == 1 {
+		return b.first.String()
+	}
+	return fmt.Sprintf("%s to %d", b.first, b.first.Address+b.length-1)
+}
+
+// unanswered says why a device gives nothing, by the last request that it has failed.
+func unanswered(b *block, err error) error {
+	if errors.Is(err, errHungUp) {
+		return fmt.Errorf("the device hung up when it was asked for %s: it may allow fewer connections than two", b)
+	}
+	return fmt.Errorf("the device does not give %s: %w", b, err)
+}
