@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/modbus"
@@ -37,6 +38,8 @@ func (e *Edge) newReaders() *direct.Readers {
 	}
 	return direct.New(direct.Options{
 		Ledger:    e,
+		FS:        e.opts.FS,
+		Spool:     e.opts.FS.PathJoin(e.opts.Settings.Data, datadir.Spool),
 		Table:     e.table.Load,
 		Protocols: protocols,
 		Ask: func(ctx context.Context, edge string) (map[direct.ID]direct.Status, error) {

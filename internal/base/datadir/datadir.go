@@ -9,6 +9,7 @@ const (
 	Archive     = "archive"
 	Ledger      = "ledger"
 	Log         = "log"
+	Spool       = "spool" // What has been read from turbines, until the farm has it.
 	Notices     = "notices"
 	Diary       = "diary"
 	Shelves     = "shelves"  // Of a ledger that has been dropped, until the next one has them.
@@ -24,7 +25,7 @@ const (
 
 // All lists every name.
 func All() []string {
-	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Diary, Shelves, Accounts, HandedOver, OldSamples)
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Diary, Shelves, Accounts, HandedOver, OldSamples)
 }
 
 // Alerts lists the files with alerts that the farm's ledger lacks.

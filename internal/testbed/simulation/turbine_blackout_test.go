@@ -10,10 +10,16 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
+func TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept(t *testing.T) { failInTurn(t, second) }
+
+// It has written that to nothing but its spool.
+func TestWhatTheLastEdgeReadJustBeforeItsEndIsKept(t *testing.T) { failInTurn(t, 250*milli) }
+
 // Edges on batteries fail one after another. The last has no quorum, so no lane moves to it.
-func TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept(t *testing.T) {
+func failInTurn(t *testing.T, mayLose sample.Time) {
 	const othersEnd, lastEnds = 15 * second, 16_500 * milli
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -37,7 +43,7 @@ func TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept(t *testing.T) {
 		r.perform()
 		r.sleepUntil(40 * second)
 		asked := r.ask(0, api.SnapshotRequest{
-			Turbines: []int{1, 2, 3}, Sensors: "meter", At: api.Time(run.origin + lastEnds - second), BeforeSeconds: new(5.0), AfterSeconds: new(0.0),
+			Turbines: []int{1, 2, 3}, Sensors: "meter", At: api.Time(run.origin + lastEnds - mayLose), BeforeSeconds: new(5.0), AfterSeconds: new(0.0),
 		})
 		time.Sleep(20 * time.Second)
 		picture, err := r.groups[0].api.Picture(r.ctx, asked.ID, 0)

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -37,7 +39,7 @@ func TestAServersUnsetClockIsFoundByWhenItPublishes(t *testing.T) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 			defer cancel()
-			New(Options{Inputs: log.OwnField(), Ledger: new(ledger), Table: func() *route.Table { return table }, Protocols: map[string]Protocol{catalog.OPCUA: count}}).Run(ctx)
+			New(Options{FS: vfs.NewMem(), Spool: "/spool", Inputs: log.OwnField(), Ledger: new(ledger), Table: func() *route.Table { return table }, Protocols: map[string]Protocol{catalog.OPCUA: count}}).Run(ctx)
 			if got := log.Value(0, began+8*sample.Second) + ", " + log.Value(0, began+26*sample.Second); got != "7, 25" {
 				t.Errorf("with a clock %v s behind, the values are %s", behind.Seconds(), got)
 			}

@@ -115,13 +115,17 @@ func (r *reader) gather(ctx context.Context, since sample.Time, isWanted func(se
 			slow, slowest = append(slow, s.Kind), max(slowest, s.Period)
 		}
 	}
+	patience, until := gatherPatience, sample.Now()
+	if r.isPast {
+		patience, until = recoveryPatience, r.held[len(r.held)-1].read
+	}
 	read := func(kinds []sample.KindID, period sample.Time) []log.Entry {
 		if kinds == nil {
 			return nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		span := sample.Span{From: since - 3*period, To: sample.Now() + sample.Minute}
+		span := sample.Span{From: since - 3*period, To: until + sample.Minute}
 		return r.all.Inputs.Sink.Gather(ctx, log.Query{Turbine: r.Turbine, Kinds: sample.KindsOf(kinds...), Span: span, Arrived: true})
 	}
 	return append(read(fast, sample.Second), read(slow, slowest)...)

@@ -33,7 +33,10 @@ type received struct {
 	// lag is how far the clock of its span is behind this edge's.
 	lag   sample.Time
 	epoch uint64 // Of the farm's view when it was read.
-	isEnd bool
+	// catalog is the version by which it was read, and number is its own in the spool.
+	catalog uint32
+	number  uint64
+	isEnd   bool
 }
 
 // connection keeps a device connected, and is the Line of its Protocol.
@@ -41,8 +44,10 @@ type connection struct {
 	ctx   context.Context
 	log   *slog.Logger
 	epoch func() uint64
-	inbox chan *received
-	rooms chan []Reading // Of messages that have been let go.
+	// record puts a message in the spool.
+	record func(*received)
+	inbox  chan *received
+	rooms  chan []Reading // Of messages that have been let go.
 	// hasClock says that the device dates its messages itself.
 	hasClock bool
 
@@ -116,6 +121,7 @@ func (c *connection) Deliver(m Message) {
 	c.heard, c.pace, c.problem = at, m.Pace, ""
 	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began}
 	c.mu.Unlock()
+	c.record(r)
 	c.inbox <- r
 }
 

@@ -4,6 +4,8 @@
 // Both are connected, and each holds what it gets until some edge has that time on two disks. One of them writes: the first that hears
 // the turbine. The other writes only the sensors that it alone reads. When it takes over, it reads the farm's logs, and writes what those lack of all that it holds.
 //
+// Each puts a message in its spool before it does anything else with it. After a crash it writes what the farm lacks of those.
+//
 // Edges go by each other's Status, which may be out of date. That costs only time or work: what nobody has written is still held,
 // and a sample that two have written is read once.
 package direct
@@ -12,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -52,6 +55,8 @@ type Message struct {
 	Pauses []sample.Span
 	// Unread has the sensors that the connection was not reading at the span's end. One that reports on change has a reading when it is read again.
 	Unread Set
+	// Logged, unless nil, is set once the message is on this edge's disk, or the farm has it. The device may be told so only then.
+	Logged *atomic.Bool
 }
 
 // Reading is one sample.

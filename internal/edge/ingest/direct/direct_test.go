@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -55,9 +57,11 @@ type farm struct {
 type edge struct {
 	field.Sink
 	readers *Readers
-	table   atomic.Pointer[route.Table]
-	stop    func()
-	phase   sample.Time
+	// answering has those too, for the other edges.
+	answering atomic.Pointer[Readers]
+	table     atomic.Pointer[route.Table]
+	stop      func()
+	phase     sample.Time
 	// A frozen edge gets its messages later. One that is deaf can't reach the turbine. What a mute one writes is lost.
 	frozen, deaf, mute, seesPulse atomic.Bool
 	// The server holds back the messages of one that is starved, and sends them all with the next.
@@ -108,7 +112,7 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 		subscribe := func(ctx context.Context, _ *Device, line Line) error {
 			return f.serve(ctx, e, missesOnce{line, &e.missesAt})
 		}
-		e.readers = New(Options{Inputs: inputs, Ledger: &f.ledger, Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
+		e.readers = New(Options{Inputs: inputs, Ledger: &f.ledger, FS: vfs.NewCrashableMem(), Spool: "/spool", Protocols: map[string]Protocol{catalog.OPCUA: subscribe}})
 		e.readers.Table = func() *route.Table {
 			if !e.frozen.Load() {
 				e.table.Store(f.table.Load())
@@ -124,20 +128,26 @@ func newFarm(t *testing.T, stampsEachReading bool) *farm {
 			if f.edges[other].seemsIdle.Load() {
 				return map[ID]Status{}, nil
 			}
-			return f.edges[other].readers.Statuses(), nil
+			return f.edges[other].answering.Load().Statuses(), nil
 		}
 	}
 	for _, e := range f.edges {
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		running.Go(func() { e.readers.Run(ctx) })
-		e.stop = func() { cancel(); running.Wait() }
-		t.Cleanup(e.stop)
+		f.start(e)
 	}
 	time.Sleep(2 * time.Second)
 	f.began = sample.Now()
 	time.Sleep(10 * time.Second)
 	return f
+}
+
+func (f *farm) start(e *edge) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var running sync.WaitGroup
+	readers := e.readers
+	e.answering.Store(readers)
+	running.Go(func() { readers.Run(ctx) })
+	e.stop = func() { cancel(); running.Wait() }
+	f.t.Cleanup(e.stop)
 }
 
 func (f *farm) place(owner, standby string) {

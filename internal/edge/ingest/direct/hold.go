@@ -103,6 +103,12 @@ func (r *reader) release(now sample.Time) {
 	}
 	noteLatest(r.latest, r.held[:n])
 	for _, m := range r.held[:n] {
+		if m.number != 0 {
+			r.spooled.Release(m.number)
+		}
+		if m.Logged != nil {
+			m.Logged.Store(true)
+		}
 		r.line.giveBack(m.Readings)
 	}
 	r.held = slices.Delete(r.held, 0, n)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -40,6 +41,9 @@ type reader struct {
 	line       *connection
 	hangUp     context.CancelFunc
 	place      *ingest.Place
+	spooled    *spool.Stream
+	// isPast says that it holds only an earlier process's messages, and has no connection.
+	isPast bool
 
 	held     []*held
 	latest   []latest    // Among the messages that are no longer held.
@@ -87,6 +91,11 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
 	r.line.hasClock = d.Protocol == catalog.OPCUA
+	r.spooled = spool.NewStream(d.spooled())
+	r.line.record = func(m *received) {
+		m.catalog = r.version.Load()
+		m.number = all.spool.Add(r.spooled, m.spooled(), m.Logged)
+	}
 	var known uint64
 	r.line.epoch = func() uint64 {
 		if epoch := all.epoch.Load(); r.retired.Load() == nil && r.line.ctx.Err() == nil {

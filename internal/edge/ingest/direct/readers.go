@@ -7,8 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -23,6 +26,9 @@ const lookEvery = 150 * time.Millisecond
 type Options struct {
 	Inputs *field.Inputs
 	Ledger Ledger
+	// Spool is that folder's path on FS.
+	FS    vfs.FS
+	Spool string
 	// Table gives the routing, or nil before there is any.
 	Table     func() *route.Table
 	Protocols map[string]Protocol
@@ -33,6 +39,7 @@ type Options struct {
 // Readers are one edge's connections to turbines. They are safe for concurrent use.
 type Readers struct {
 	Options
+	spool      *spool.Spool
 	work       sync.WaitGroup
 	hasDevices atomic.Bool
 	// epoch is that of the last view which had this edge, once the readers have that time's catalogue. Samples rank by it.
@@ -46,6 +53,8 @@ type Readers struct {
 	readers map[ID]*reader
 	peers   map[string]*peer
 	gaps    map[ID]gaps // Of all edges' connections.
+	// unsettled is Status.Unsettled for what has been written of an earlier process's messages.
+	unsettled map[ID]sample.Time
 }
 
 // peer is what another edge last said.
@@ -57,11 +66,13 @@ type peer struct {
 
 // New returns readers that do nothing until they are run.
 func New(options Options) *Readers {
-	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}, gaps: map[ID]gaps{}}
+	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}, gaps: map[ID]gaps{}, unsettled: map[ID]sample.Time{}}
 }
 
 // Run reads the devices that are placed on this edge, until ctx ends.
 func (all *Readers) Run(ctx context.Context) {
+	left, closeSpool := all.openSpool(ctx)
+	defer closeSpool()
 	defer all.work.Wait()
 	keepGaps := sync.OnceFunc(func() { all.work.Go(func() { all.keepGaps(ctx) }) })
 	for chans.Sleep(ctx, lookEvery) {
@@ -81,6 +92,10 @@ func (all *Readers) Run(ctx context.Context) {
 			keepGaps()
 			all.learnGaps(all.Statuses())
 			all.askPeers(ctx, table)
+		}
+		for ; len(left) > 0; left = left[1:] {
+			stream := left[0]
+			all.work.Go(func() { all.recover(ctx, stream) })
 		}
 	}
 }
@@ -159,6 +174,11 @@ func (all *Readers) Statuses() map[ID]Status {
 	statuses := map[ID]Status{}
 	for id, r := range all.readers {
 		statuses[id] = r.status()
+	}
+	for id, at := range all.unsettled {
+		s := statuses[id]
+		s.Unsettled = max(s.Unsettled, at)
+		statuses[id] = s
 	}
 	return statuses
 }

@@ -42,6 +42,7 @@ func (r *reader) rivals(now sample.Time) rivals {
 	v := rivals{isPlaced: own >= 0, allSettled: true, pendingFrom: sample.Forever}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	v.unsettled = all.unsettled[r.ID]
 	for edge, p := range all.peers {
 		rank, s, isFresh := slices.Index(placed, edge), p.statuses[r.ID], now-p.asked <= freshFor
 		if !isFresh {

@@ -146,7 +146,7 @@ func newRelay(line direct.Line, before *tenure, places []int32, sensors int, unr
 func (r *relay) Deliver(m direct.Message) {
 	if r.before != nil {
 		passed := m
-		passed.Readings, passed.Unread = nil, r.unread
+		passed.Readings, passed.Unread, passed.Logged = nil, r.unread, nil
 		for _, reading := range m.Readings {
 			if reading.Sensor = r.places[reading.Sensor]; reading.Sensor >= 0 && !reading.Initial {
 				passed.Readings = append(passed.Readings, reading)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gopcua/opcua/id"
@@ -36,7 +37,7 @@ type subscription struct {
 	interval, pace sample.Time
 	items          []item
 	next           uint32 // The sequence number that is due.
-	unacknowledged []*ua.SubscriptionAcknowledgement
+	unacknowledged []receipt
 	message        direct.Message
 	isNews         bool // The warnings may have changed, or which items are read.
 
@@ -118,9 +119,10 @@ func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) err
 // run outlasts a broken connection, for as long as the server may have kept the session.
 func (sub *subscription) run(ctx context.Context) error {
 	for heard := time.Now(); ; {
-		answer, err := ask[publishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: sub.unacknowledged})
+		logged := sub.acknowledgements()
+		answer, err := ask[publishResponse](ctx, sub.session, &ua.PublishRequest{SubscriptionAcknowledgements: logged})
 		if err == nil {
-			sub.unacknowledged = nil
+			sub.unacknowledged = sub.unacknowledged[len(logged):]
 			err = sub.take(ctx, answer)
 			if broken, ok := errors.AsType[brokenRepublish](err); ok {
 				err = broken.by // This answer is not acknowledged either, so both can still be had.
@@ -147,6 +149,23 @@ func (sub *subscription) run(ctx context.Context) error {
 			cancel()
 		}
 	}
+}
+
+// receipt is a notification's. It is due once the message with its readings has been logged.
+type receipt struct {
+	sequence uint32
+	isDue    *atomic.Bool
+}
+
+// acknowledgements returns the oldest receipts, as far as they are due.
+func (sub *subscription) acknowledgements() (list []*ua.SubscriptionAcknowledgement) {
+	for _, r := range sub.unacknowledged {
+		if !r.isDue.Load() || len(list) == perRequest {
+			break
+		}
+		list = append(list, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: r.sequence})
+	}
+	return list
 }
 
 // ofAChannel has the codes with which a server ends or refuses a connection, and keeps its sessions.
@@ -239,7 +258,10 @@ func (sub *subscription) add(n *notification) error {
 	if sub.sampled = append(sub.sampled, span.To); len(n.Data) == 0 {
 		return nil
 	}
-	sub.unacknowledged = append(sub.unacknowledged, &ua.SubscriptionAcknowledgement{SubscriptionID: sub.id, SequenceNumber: sub.next})
+	if sub.message.Logged == nil {
+		sub.message.Logged = new(atomic.Bool)
+	}
+	sub.unacknowledged = append(sub.unacknowledged, receipt{sub.next, sub.message.Logged})
 	sub.next = following(sub.next)
 	for _, data := range n.Data {
 		switch data.Type.IntID() {

@@ -91,6 +91,9 @@ func (l *Line) Await(what string, isSo func(*Got) bool) {
 
 // Deliver implements direct.Line.
 func (l *Line) Deliver(m direct.Message) {
+	if m.Logged != nil {
+		m.Logged.Store(true)
+	}
 	l.Look(func(g *Got) {
 		for _, r := range m.Readings {
 			name := l.device.Sensors[r.Sensor].Name
