@@ -114,6 +114,9 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 			ranks = append(ranks, withNeighbours(table, withForerunners(table, pins)))
 		}
 	})
+	if parked := e.parked.Load().ParkedPins(); len(parked) > 0 {
+		ranks = append(ranks, parked)
+	}
 	e.log.Pin(ranks...)
 }
 

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,6 +89,7 @@ type Edge struct {
 	accounts accounts
 	web      *web.Server
 	inputs   *field.Inputs
+	parked   atomic.Pointer[field.Inputs] // The same, for what runs before those are made.
 	readers  *direct.Readers
 	counters ingest.Counters
 	stalls   ingest.Stalls
@@ -197,7 +199,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.presence = presence.New(e.name, e.boot, time.Now(), &e.stalls.Freezes, e.loadDiary())
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
-		Self: e.name, Boot: e.boot, Mesh: e.mesh, Cores: e.opts.Cores, Arrived: func(entry *log.Entry) { e.sources.Arrived(entry) },
+		Self: e.name, Boot: e.boot, Mesh: e.mesh, Cores: e.opts.Cores, Arrived: e.arrived,
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
 		Read:   e.Read, Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)
@@ -214,6 +216,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.sources.SetReader(e.prefixes)
 	e.notices = newNotices(ctx, e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
+	e.mesh.Handle(mesh.Parked, e.receiveParked)
 	e.uplink = newUplink(e)
 	e.teller = e.newTeller()
 	e.serveAccounts()

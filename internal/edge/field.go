@@ -29,6 +29,7 @@ func (e *Edge) startField(ctx context.Context) error {
 		Former:   sink{e}.Former,
 	})
 	e.inputs, e.readers.Inputs = inputs, inputs
+	e.parked.Store(inputs)
 	e.work.Go(func() { e.runNotes(ctx) })
 	e.work.Go(func() { e.readers.Run(ctx) })
 	for _, server := range []struct {

@@ -122,7 +122,7 @@ func (k *Keeper) straysBeforeRestart(reported log.Stamp) (strays []state.Late) {
 
 // AddLate adds to a list, and joins what is alike and close together.
 func AddLate(list []state.Late, late state.Late) []state.Late {
-	if late.Span.Empty() {
+	if late.Span.Empty() || log.AreParked(late.Kinds) {
 		return list
 	}
 	near := sample.Span{From: late.Span.From - sample.Second, To: late.Span.To + sample.Second}

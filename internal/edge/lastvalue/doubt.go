@@ -102,6 +102,7 @@ func (n *Notice) isLike(other *Notice) bool {
 func (s *Sensor) doubtsInForce(t sample.Time, lives *Lives) (inForce notices) {
 	type said struct{ resumed, doubt, unreplayed bool }
 	var hasLost bool
+	var findable int
 	byGateway := map[uint32]said{}
 	for _, n := range slices.Backward(s.notices.through(t)) {
 		if n.Kind == Affirm {
@@ -115,7 +116,11 @@ func (s *Sensor) doubtsInForce(t sample.Time, lives *Lives) (inForce notices) {
 		case n.Kind == Resume:
 			counts, has.resumed = !has.resumed, true
 		case s.isOutdated(&n):
+		case n.isFindable() && findable < mostFindable:
+			counts = true
+			findable++
 		case n.Kind == Lost:
+			n.Traits &^= Numbered // It stands for all before it, so it can no longer be taken back.
 			counts, hasLost = !hasLost, true
 		case s.isFreed(&n, t):
 		case !has.resumed && !has.unreplayed:

@@ -26,6 +26,8 @@ const (
 	Unbind
 	// Lost says that a change was lost or refused. It is about the value in force at its time, whenever that arrived.
 	Lost
+	// Found takes back a Lost whose message has come after all.
+	Found
 	// Suspect says that the source may have been dead from its Time until From, when the farm heard of that.
 	// With the trait Subscribed, it is a server that may have hung.
 	Suspect

@@ -12,6 +12,7 @@ type Sensor struct {
 	notices  notices
 	affirms  instants
 	suspects notices
+	found    notices
 	reports  []Notice // By arrival, one for each entry.
 	history  []Notice // The same, for those that are Replayed. They say nothing of what their source has now.
 	// first is the origin of some report, and isShared says that there has been another.
@@ -31,13 +32,20 @@ func (s *Sensor) Add(n Notice) {
 		s.suspects.add(n)
 		return
 	}
+	if n.Kind == Found {
+		s.addFound(n)
+		return
+	}
+	if s.isFound(&n) {
+		return
+	}
 	s.notices.add(n)
 	if n.Kind == Affirm {
 		s.affirms.add(n.Time)
 	}
 }
 
-// Notices returns all but the reports and Suspects, by time. The caller must not change them.
+// Notices returns all but the reports, Suspects and Founds, by time. The caller must not change them.
 func (s *Sensor) Notices() []Notice { return s.notices }
 
 // AffirmedAt returns the time of the last Affirm up to a time, or zero.
@@ -64,7 +72,7 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 		}
 	}
 	suspects := slices.DeleteFunc(slices.Clone(s.suspects.through(t)), func(n Notice) bool { return n.From <= t })
-	all := slices.Concat(inForce, suspects, s.reportsInForce(t))
+	all := slices.Concat(inForce, suspects, s.foundInForce(t), s.reportsInForce(t))
 	for _, n := range s.witnessesInForce(t, lives) {
 		if !slices.ContainsFunc(all, func(had Notice) bool { return had.Kind == n.Kind && byTime(had, n) == 0 }) {
 			all = append(all, n)
@@ -75,10 +83,10 @@ func (s *Sensor) InForce(t sample.Time, wills []Change, lives *Lives) []Notice {
 
 // Forget drops the others.
 func (s *Sensor) Forget(t sample.Time, wills []Change, lives *Lives) {
-	if len(s.notices)+len(s.reports)+len(s.history) < 2 {
+	if len(s.notices)+len(s.reports)+len(s.history)+len(s.found) < 2 {
 		return
 	}
-	kept := slices.Concat(s.InForce(t, wills, lives), s.notices.after(t), s.suspects.after(t))
+	kept := slices.Concat(s.InForce(t, wills, lives), s.notices.after(t), s.suspects.after(t), s.found.after(t))
 	kept = append(kept, slices.DeleteFunc(append(s.reports, s.history...), func(r Notice) bool { return r.Time <= t })...)
 	*s = Sensor{}
 	for _, n := range kept {

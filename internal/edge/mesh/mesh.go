@@ -96,6 +96,7 @@ const (
 	SourcePeek
 	ShowAccounts
 	KeepNotices
+	Parked
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -25,10 +25,14 @@ const (
 	lived         // From its Time to its farm time.
 )
 
+// foundAgain is for one sensor. Package lastvalue explains it.
+const foundAgain Mode = 70
+
 var modes = [...]Mode{
 	lastvalue.Affirm: Affirm, lastvalue.Resume: Affirm, lastvalue.Doubt: Doubt, lastvalue.Unbind: Unbind, lastvalue.Lost: Lost,
 	lastvalue.Report: reported, lastvalue.Follow: Follow, lastvalue.Unfollow: Unfollow, lastvalue.Replay: Replay, lastvalue.Lived: lived,
 	lastvalue.HungUp: HungUp, lastvalue.Unread: Unread, lastvalue.Suspect: Suspect, lastvalue.Joined: Joined, lastvalue.Left: Left,
+	lastvalue.Found: foundAgain,
 }
 
 func (r *Reading) origin() lastvalue.Origin {

@@ -102,7 +102,7 @@ func (m *Maker) enterNew(ctx context.Context, table *route.Table) {
 		if ctx.Err() != nil {
 			return
 		}
-		isDue := e.Flags&log.Unsent == 0 && (!e.Copied || !m.hasRowSince(ctx, &e, made))
+		isDue := e.Flags&log.Unsent == 0 && !e.IsParked() && (!e.Copied || !m.hasRowSince(ctx, &e, made))
 		m.mu.Lock()
 		if isDue {
 			m.enter(table, stamp, &e, now)

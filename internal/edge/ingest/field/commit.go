@@ -50,13 +50,15 @@ func (w *Write) ProblemAt(place int) (Problem, bool) {
 func (w *Write) Start(ctx context.Context) (wait func() error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, commitPatience, errNotKept)
 	entries, afterwards := w.prepare(ctx)
+	sampled := len(entries)
+	entries, afterwards = append(entries, w.parking.entries...), append(afterwards, w.parking.kept...)
 	kept, paced := make(chan struct{}, len(entries)), w.Paced || w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
 		entries[i].Paced, entries[i].Unawaited = paced, w.Unawaited
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
-	w.place.Leave(entries...)
+	w.place.Leave(entries[:sampled]...)
 	if err == nil && w.in.Counters != nil {
 		w.in.Counters.FieldSamples.Add(int64(w.samples))
 	}

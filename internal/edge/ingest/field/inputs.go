@@ -20,6 +20,7 @@ import (
 // Sink is the farm, as an edge's field protocols see it.
 type Sink interface {
 	ingest.Notes
+	Lots
 	// Catalog is nil until headquarters has sent one.
 	Catalog() *catalog.Catalog
 	// Healthy is false while this machine is out of touch with most of its farm.
@@ -71,6 +72,7 @@ type Inputs struct {
 	index     atomic.Pointer[index]
 	warned    atomic.Int64
 	parts     sync.Pool
+	lots      lots
 
 	mu       sync.Mutex
 	turbines map[int]*turbine

@@ -43,6 +43,7 @@ type parkedAt struct {
 
 // parking is what a write parks, and the keys of the devices whose parked samples it has.
 type parking struct {
+	parked
 	lots     []*Lot
 	unparked []uint64
 }

@@ -35,16 +35,20 @@ func (t taker) Add(ctx context.Context, gateway string, e log.Entry, kept func()
 }
 
 // Field returns the field inputs of one more edge.
-func (l *Log) Field() *field.Inputs { return inputsOf(l) }
+func (l *Log) Field() *field.Inputs { return l.inputsOf(l) }
 
 // OwnField is Field, for an edge whose entries have a taker of their own.
-func (l *Log) OwnField() *field.Inputs { return inputsOf(taker{l, takers.Add(1)}) }
+func (l *Log) OwnField() *field.Inputs { return l.inputsOf(taker{l, takers.Add(1)}) }
 
-func inputsOf(sink field.Sink) *field.Inputs {
-	return field.New(field.Options{
+func (l *Log) inputsOf(sink field.Sink) *field.Inputs {
+	in := field.New(field.Options{
 		Farm: 1, Sink: sink, Counters: new(ingest.Counters), Log: slog.New(slog.DiscardHandler),
 		Token: func(token string) (trust.Identity, bool) { return Gateway, token == Token },
 	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.edges = append(l.edges, in)
+	return in
 }
 
 // Port is a field protocol's server.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
@@ -30,6 +31,10 @@ type Log struct {
 	Slow sample.Time
 	// NoQuorum makes SetClock fail, and NoDisk makes Add fail.
 	NoQuorum, NoDisk atomic.Bool
+	// Away, if set, hides the entries that pass it, as if their edges were away.
+	Away atomic.Pointer[func(*log.Entry) bool]
+	// NoNotes drops the notes that are made, as when their edge restarts before it has a quorum.
+	NoNotes atomic.Bool
 	// Rejoins counts the times that the farm has dropped an edge, and taken it back.
 	Rejoins atomic.Int64
 
@@ -39,6 +44,7 @@ type Log struct {
 	clocks  map[int][]records.Clock
 	births  state.Births
 	notes   state.Notes
+	edges   []*field.Inputs
 	holding bool
 	held    []func() // Acknowledgements.
 }
@@ -91,7 +97,9 @@ func (l *Log) Noted(key uint64) []byte {
 func (l *Log) Note(n state.Note) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.notes = l.notes.With(&n, 0)
+	if !l.NoNotes.Load() {
+		l.notes = l.notes.With(&n, 0)
+	}
 }
 
 // Declare keeps a birth's digest, as release 0.4.0 did.
@@ -138,10 +146,32 @@ func (l *Log) acknowledge() {
 
 // Gather implements field.Sink. As an edge's log does, it also gives the changes from before the span.
 func (l *Log) Gather(_ context.Context, q log.Query) []log.Entry {
+	away := l.Away.Load()
 	return slices.DeleteFunc(l.Entries(q.Turbine), func(e log.Entry) bool {
 		mayHold := e.Flags&log.Changes != 0 && e.Span.To <= q.Span.From
-		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold
+		return !e.Kinds.Meets(q.Kinds) || e.Span.Clip(q.Span).Empty() && !mayHold || away != nil && (*away)(&e)
 	})
+}
+
+// GatherWhole implements field.Sink.
+func (l *Log) GatherWhole(ctx context.Context, q log.Query) ([]log.Entry, bool) {
+	return l.Gather(ctx, q), l.Away.Load() == nil
+}
+
+// Local implements field.Sink.
+func (l *Log) Local(q log.Query) []log.Entry { return l.Gather(l.t.Context(), q) }
+
+// Epoch implements field.Sink.
+func (l *Log) Epoch() uint64 { return uint64(l.Rejoins.Load()) }
+
+// TellParked implements field.Sink. It tells every edge.
+func (l *Log) TellParked(node uint64, since sample.Time) {
+	l.mu.Lock()
+	edges := l.edges
+	l.mu.Unlock()
+	for _, in := range edges {
+		in.Parked(node, since)
+	}
 }
 
 // Lane implements field.Sink. Each component is a lane.
