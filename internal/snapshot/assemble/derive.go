@@ -109,8 +109,13 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 		}
 		streams[i].Points = within(streams[i].Points, sample.Spans{sealed})
 		sum = stage.SumOn(sum, streams[i:i+1])
-		lacks[i] = d.lacking(step, consumed[i], sealed)
-		checkable = checkable && len(lacks[i]) == 0
+	}
+	hadNoMore := checkable && !seal.Open && sum == seal.Sum
+	for i := range streams {
+		if !slices.Contains(seal.Unmarked, streams[i].Key.Turbine) {
+			lacks[i] = d.lacking(step, consumed[i], sealed, hadNoMore)
+			checkable = checkable && len(lacks[i]) == 0
+		}
 	}
 	mismatch := checkable && (sum != seal.Sum || seal.Open)
 
@@ -192,7 +197,8 @@ func (d *deriver) isUnlisted(span sample.Span) bool {
 }
 
 // lacking lists the parts of a span in which a stream's samples need something that is missing.
-func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []Missing {
+// What a source lost is no missing cause, if the seal shows that the step had no more than the picture has.
+func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span, hadNoMore bool) []Missing {
 	var out []Missing
 	var listed sample.Spans
 	for i := range consumed {
@@ -204,6 +210,9 @@ func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span) []
 			reach += d.cond.Steps[step].OtherWindow
 		}
 		for _, m := range d.input(&consumed[i]).lacks {
+			if hadNoMore && (m.Reason == SequenceGap || m.Reason == records.SourceDropped) {
+				continue
+			}
 			m.Span.To += reach
 			if m.Reason != CauseMissing {
 				m.Reason, m.Detail = CauseMissing, causeWords+m.Detail
