@@ -199,11 +199,8 @@ func (f *searchFlags) search(s *Session) (search client.AlertSearch, err error) 
 	if search.Since, err = parseTime("since", f.since, time.Now(), -1); err != nil {
 		return search, err
 	}
-	if search.Until, err = parseTime("until", f.until, time.Now(), -1); err != nil {
+	if search.Until, err = parseUntil(f.until); err != nil {
 		return search, err
-	}
-	if _, err := time.Parse(time.DateOnly, strings.TrimSpace(f.until)); err == nil {
-		search.Until += api.Time(24*time.Hour - 1) // The day is included.
 	}
 	if s.cmd.Flags().Changed("active") {
 		search.Active = &f.active

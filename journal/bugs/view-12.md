@@ -1,0 +1,9 @@
+# view-12: a peer's gap takes the tested value out of the record
+
+**Found by** an independent trial in a browser.
+
+**Cause.** A jump in sequence numbers counted as a missing cause, though the rule had gone without those samples too.
+
+**Fix.** It doesn't, nor does `source_dropped`, if the step matches its seal. If the rule had more than the record, the seal differs, and the causes are missing as before.
+
+**Test.** `TestAPeersGapTakesNoDerivedSampleThatTheRuleMadeWithoutIt`.

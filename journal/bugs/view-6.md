@@ -1,0 +1,9 @@
+# view-6: a hole in the trends raises an alert two weeks later
+
+**Found by** an independent trial in a browser.
+
+**Cause.** Half a day's mean was held against the peers' whole days.
+
+**Fix.** The window is first moved by what its hole would do to the other turbines' median. See [like-with-like.md](../like-with-like.md).
+
+**Test.** `TestAHoleInADailySwingIsNoFaultAndHidesNone`.
