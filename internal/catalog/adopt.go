@@ -22,7 +22,7 @@ func (c *Catalog) Adopt(farms, shared []Kind) (kinds []Kind, clashes []sample.Ki
 		if faults := theirs.faults(); int(theirs.ID) != i || i >= len(kinds) && len(faults) > 0 {
 			return nil, nil, fmt.Errorf("kind %d is not valid: %s", i, strings.Join(faults, "; "))
 		}
-		grewApart := i < min(len(kinds), len(shared)) && kinds[i].differsBeyond(&theirs, shared[i].Count)
+		grewApart := i < min(len(kinds), len(shared)) && kinds[i].differsBeyond(&theirs, shared[i].Places())
 		switch {
 		case i >= len(kinds):
 			kinds = append(kinds, theirs)
@@ -30,53 +30,44 @@ func (c *Catalog) Adopt(farms, shared []Kind) (kinds []Kind, clashes []sample.Ki
 		case slices.Contains(inUse, theirs.ID):
 			clashes = append(clashes, theirs.ID)
 		default:
-			kinds[i] = kinds[i].spoilt(theirs.Count)
+			kinds[i] = kinds[i].spoilt(theirs.Places())
 		}
 	}
 	return kinds, clashes, nil
 }
 
-// Regrow gives each set the further members that a farm has had, since samples are read by the count in force, which
-// so may never fall under one id. It changes c.Kinds, and adds to Adopt's clashes each set for which that would not be valid.
-func (c *Catalog) Regrow(farms []Kind, clashes []sample.KindID) []sample.KindID {
-	for i, theirs := range farms {
-		was, kind := c.Kinds[i], &c.Kinds[i]
-		if theirs.Count <= was.Count || slices.Contains(clashes, was.ID) {
-			continue
-		}
-		kind.Count, kind.WasOne, kind.Coding = theirs.Count, theirs.WasOne, cmp.Or(was.Coding, theirs.Coding)
-		kind.Tags, kind.Nodes, kind.Registers = extended(was.Tags, theirs.Tags), extended(was.Nodes, theirs.Nodes), extended(was.Registers, theirs.Registers)
-		if c.Validate() != nil {
-			*kind, clashes = was, append(clashes, was.ID)
-		}
+// Refit gives a set some count, and a place for each sensor that it has had here or at a farm, whose kind it takes.
+// It changes c.Kinds, unless the result would not be valid, and reports whether it is.
+func (c *Catalog) Refit(theirs *Kind, count int) bool {
+	kind := &c.Kinds[theirs.ID]
+	was := *kind
+	if count == was.Count && theirs.Places() <= was.Places() {
+		return true
 	}
-	return clashes
+	kind.Count, kind.Retired = count, nil
+	if count > was.Count {
+		kind.WasOne, kind.Coding = theirs.WasOne, cmp.Or(was.Coding, theirs.Coding)
+		kind.Tags, kind.Nodes, kind.Registers = extended(was.Tags, theirs.Tags), extended(was.Nodes, theirs.Nodes), extended(was.Registers, theirs.Registers)
+	}
+	kind.Tags, kind.Nodes, kind.Registers = upTo(kind.Tags, count), upTo(kind.Nodes, count), upTo(kind.Registers, count)
+	for place := count; place < max(was.Places(), theirs.Places()); place++ {
+		kind.Retired = append(kind.Retired, cmp.Or(was.TagAt(place), theirs.TagAt(place)))
+	}
+	if c.Validate() != nil {
+		*kind = was
+		return false
+	}
+	return true
 }
 
-// Reshrink follows Regrow, and takes the kinds from before that. Where a farm had since given a grown set fewer members, and so
-// another id, it returns a catalogue whose models have that id. It returns nil if there is no such set.
-func (c *Catalog) Reshrink(before []Kind, farmUses []sample.KindID) *Catalog {
-	out, isChanged := *c, false
-	out.Models = slices.Clone(c.Models)
-	for i := range before {
-		was := &before[i]
-		if c.Kinds[i].Count == was.Count || slices.Contains(farmUses, was.ID) {
-			continue
-		}
-		heir := slices.IndexFunc(c.Kinds, func(k Kind) bool { return slices.Contains(farmUses, k.ID) && k.continues(was) })
-		for m := range out.Models {
-			kinds := slices.Clone(out.Models[m].Kinds)
-			if at := slices.Index(kinds, was.ID); at >= 0 && heir >= 0 {
-				kinds[at] = c.Kinds[heir].ID
-				slices.Sort(kinds)
-				out.Models[m].Kinds, isChanged = kinds, true
-			}
+// AdoptComponents lets the gateways that a farm has had for a set go on sending it. It changes c.Kinds.
+func (c *Catalog) AdoptComponents(theirs *Kind) {
+	kind := &c.Kinds[theirs.ID]
+	for _, name := range append(slices.Clip(theirs.FormerComponents), theirs.Component) {
+		if !slices.Contains(kind.FormerComponents, name) && textFault("", name) == "" {
+			kind.FormerComponents = formerOf(kind.FormerComponents, name, kind.Component)
 		}
 	}
-	if !isChanged || out.Validate() != nil {
-		return nil
-	}
-	return &out
 }
 
 // extended returns a list with the later members of a longer one. If that is empty, so is the result.
@@ -85,16 +76,22 @@ func extended[T any](list, longer []T) []T {
 	return slices.Concat(list[:n], longer[n:])
 }
 
+func upTo[T any](list []T, count int) []T { return list[:min(len(list), count)] }
+
 // differsBeyond reports whether two sets have different tags in a place after their first few.
 func (k *Kind) differsBeyond(other *Kind, first int) bool {
-	both := min(len(k.Tags), len(other.Tags))
-	return first < both && !slices.EqualFunc(k.Tags[first:both], other.Tags[first:both], strings.EqualFold)
+	for place := first; place < k.Places(); place++ {
+		if own, others := k.TagAt(place), other.TagAt(place); own != "" && others != "" && !strings.EqualFold(own, others) {
+			return true
+		}
+	}
+	return false
 }
 
 // spoilt returns a kind that no row of a sheet continues. It has room for the samples of both meanings.
 func (k *Kind) spoilt(otherCount int) Kind {
 	out := *k
 	out.Name, out.Aliases, out.Tags, out.Former = fmt.Sprintf("id %d, which had two meanings", k.ID), nil, nil, nil
-	out.Count = min(max(k.Count, otherCount), MaxCount)
+	out.Count, out.Retired = min(max(k.Places(), otherCount), MaxCount), nil
 	return out
 }

@@ -14,7 +14,7 @@ import (
 type Catalog struct {
 	Version int `json:"version"`
 	// Kinds is indexed by sample.KindID. Later versions only append to it: a kind
-	// that is dropped or changes component stays here, in no model.
+	// that is dropped or changes its unit stays here, in no model.
 	Kinds  []Kind  `json:"kinds"`
 	Models []Model `json:"models"`
 	Farms  []Farm  `json:"farms"` // By rising ID.
@@ -70,6 +70,10 @@ type Kind struct {
 	Former []string `json:"former,omitempty"`
 	// WasOne says that the kind has grown from one sensor. A gateway's sample with no number is still that one's.
 	WasOne bool `json:"was_one,omitempty"`
+	// Retired has an entry for each place after Count that a sensor once had: its tag, or "". Its samples are still kept there.
+	Retired []string `json:"retired,omitempty"`
+	// FormerComponents holds those that the kind has left. A batch gateway for one of them may go on sending it.
+	FormerComponents []string `json:"former_components,omitempty"`
 	// States gives words to a maker's numbers, by rising number.
 	States []StateName `json:"states,omitempty"`
 	// Snapshot says whether alerts save the kind by default. If it is nil, the name decides.

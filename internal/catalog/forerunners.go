@@ -3,7 +3,6 @@ package catalog
 import (
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -61,9 +60,9 @@ func (c *Catalog) otherIDs(id sample.KindID, counts func(sample.KindID) bool) (l
 // PlaceIn returns a sensor's index in another kind, or -1. Tags decide where both have them, and else names do.
 func (k *Kind) PlaceIn(old *Kind, sensor int) int {
 	if len(k.Tags) > 0 && len(old.Tags) > 0 {
-		return slices.IndexFunc(old.Tags, func(tag string) bool { return strings.EqualFold(tag, k.Tags[sensor]) })
+		return old.placeOf(k.Tags[sensor])
 	}
-	if sensor < old.Count && (Fold(k.Name) == Fold(old.Name) || k.renames(old)) {
+	if sensor < old.Places() && (Fold(k.Name) == Fold(old.Name) || k.renames(old)) {
 		return sensor
 	}
 	return -1
@@ -71,8 +70,8 @@ func (k *Kind) PlaceIn(old *Kind, sensor int) int {
 
 // IsReadAs reports whether edges read one of its sensors from the same node or register as one of another kind's, and decode it alike.
 func (k *Kind) IsReadAs(sensor int, other *Kind, place int) bool {
-	if len(k.Nodes) > 0 {
+	if sensor < len(k.Nodes) {
 		return len(other.Nodes) > 0 && k.Nodes[sensor] == other.Nodes[place]
 	}
-	return len(k.Registers) > 0 && len(other.Registers) > 0 && reflect.DeepEqual(k.Registers[sensor], other.Registers[place]) && reflect.DeepEqual(k.Coding, other.Coding)
+	return sensor < len(k.Registers) && len(other.Registers) > 0 && reflect.DeepEqual(k.Registers[sensor], other.Registers[place]) && reflect.DeepEqual(k.Coding, other.Coding)
 }

@@ -15,8 +15,8 @@ const defaultModel = "standard"
 
 // Import builds the version after previous from a sensor sheet and a layout sheet,
 // saved as CSV. A nil sheet leaves that half as it is; previous is nil for a first
-// version. A sensor keeps its kind id unless its component, unit or 'on change' changes, its
-// count falls, or nothing links its new name to the old. Faults in the sheets come back together, as Faults.
+// version. A row keeps the id of the kind that it continues, and
+// only one row can. Faults in the sheets come back together, as Faults.
 func Import(previous *Catalog, sensors, layout io.Reader) (*Catalog, error) {
 	c, _, err := ImportWithNotes(previous, sensors, layout)
 	return c, err
@@ -123,7 +123,7 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 		if old == nil {
 			r.ID, c.Kinds = sample.KindID(len(c.Kinds)), append(c.Kinds, Kind{})
 		} else {
-			r.ID, r.Former = old.ID, formerNames(old, r.Name)
+			r.ID, r.Former = old.ID, formerOf(old.Former, old.Name, r.Name)
 		}
 		c.Kinds[r.ID], lines[r.ID] = r.Kind, r.line
 		for m := range c.Models {
@@ -135,47 +135,12 @@ func (im *importer) finish(previous *Catalog) (*Catalog, error) {
 	for _, m := range c.Models {
 		slices.Sort(m.Kinds)
 	}
-	c.NoteGrowth(previous)
+	c.NoteChanges(previous)
 	c.clashes(func(kind sample.KindID, reason string) { im.faultAt(&sensorForm, lines[kind], reason) })
 	if im.faults != nil {
 		return nil, im.faults
 	}
 	return c, nil
-}
-
-// match finds for each row the earlier kind that it continues, or nil. Kinds in use, which
-// gateways may be sending, are given out before dropped ones, and by their own names first.
-func (im *importer) match(previous *Catalog) []*Kind {
-	byName := map[string][]*Kind{}
-	for i := range previous.Kinds {
-		k := &previous.Kinds[i]
-		for _, name := range append(k.wholeNames(), k.Tags...) {
-			byName[Fold(name)] = append(byName[Fold(name)], k)
-		}
-	}
-	matches, taken := make([]*Kind, len(im.rows)), map[*Kind]bool{}
-	inUse := previous.InUse()
-	for _, round := range []struct{ dropped, renamed bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
-		for i := range im.rows {
-			r := &im.rows[i]
-			if matches[i] != nil {
-				continue
-			}
-			for _, name := range append(r.wholeNames(), r.Tags...) {
-				for _, old := range byName[Fold(name)] {
-					_, used := slices.BinarySearch(inUse, old.ID)
-					due := (used || round.dropped) && (round.renamed || Fold(old.Name) == Fold(r.Name))
-					fits := due && !taken[old] && r.continues(old)
-					// Of several that fit, the one that the same model had wins.
-					if fits && (matches[i] == nil || previous.modelHas(im.firstModel(r), old.ID)) {
-						matches[i] = old
-					}
-				}
-			}
-			taken[matches[i]] = true
-		}
-	}
-	return matches
 }
 
 func (im *importer) firstModel(r *sensorRow) string {
@@ -190,19 +155,4 @@ func (im *importer) firstModel(r *sensorRow) string {
 // isOf reports whether a model has a row's sensor.
 func (im *importer) isOf(r *sensorRow, model int) bool {
 	return r.models == nil && !slices.Contains(im.stations, model) || slices.Contains(r.models, model)
-}
-
-// formerNames lists the last few names that a kind had, once it is given a name.
-func formerNames(old *Kind, name string) (former []string) {
-	const most = 16
-	for _, earlier := range append(slices.Clone(old.Former), old.Name) {
-		if Fold(earlier) != Fold(name) {
-			former = append(former, earlier)
-		}
-	}
-	return former[max(0, len(former)-most):]
-}
-
-func (c *Catalog) modelHas(name string, kind sample.KindID) bool {
-	return slices.ContainsFunc(c.Models, func(m Model) bool { return Fold(m.Name) == Fold(name) && slices.Contains(m.Kinds, kind) })
 }

@@ -39,6 +39,9 @@ func (c *Catalog) With(earlier *Catalog) *Catalog {
 	}
 	inUse := c.InUse()
 	for _, id := range earlier.InUse() {
+		if earlier.Kinds[id].Count > out.Kinds[id].Count {
+			out.Kinds[id] = earlier.Kinds[id]
+		}
 		if k := &out.Kinds[id]; !slices.Contains(inUse, id) { // Another may have taken its names.
 			k.Name, k.Aliases, k.Tags, k.Former = fmt.Sprintf("%s (v%d)", k.Name, earlier.Version), nil, nil, nil
 		}

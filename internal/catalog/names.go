@@ -116,17 +116,6 @@ func (k *Kind) all() Sensor {
 	return Sensor{k.ID, Whole}
 }
 
-// NoteGrowth sets WasOne in the kinds that have grown from one sensor, since an earlier version or before. That may be nil.
-func (c *Catalog) NoteGrowth(previous *Catalog) {
-	if previous == nil {
-		return
-	}
-	for i := range min(len(c.Kinds), len(previous.Kinds)) {
-		k, old := &c.Kinds[i], &previous.Kinds[i]
-		k.WasOne = k.WasOne || old.WasOne || old.Count == 1 && k.Count > 1
-	}
-}
-
 // isTaken reports whether a name already stands for a sensor of another name than a kind's.
 func (n *Names) isTaken(name string, kind sample.KindID) bool {
 	return slices.ContainsFunc(n.byName[Fold(name)], func(e named) bool { return n.cat.Kinds[e.Kind].Name != n.cat.Kinds[kind].Name })
@@ -198,7 +187,7 @@ func (n *Names) Find(name string) []Sensor {
 	}
 	var out []Sensor
 	for _, s := range n.spelled(strings.TrimRight(stem, " _")) {
-		if s.Index == Whole && number >= 1 && number <= n.cat.Kinds[s.Kind].Count {
+		if k := &n.cat.Kinds[s.Kind]; s == k.all() && k.Places() > 1 && number >= 1 && number <= k.Count {
 			out = append(out, Sensor{s.Kind, number - 1})
 		}
 	}

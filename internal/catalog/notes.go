@@ -31,20 +31,28 @@ func (c *Catalog) Notes(previous *Catalog) []string {
 	return append(notes, c.changeNotes(previous)...)
 }
 
-// changeNotes says which sensors have a new name, and which have lost their id.
+// changeNotes says which sensors have a new name, which are retired, and which have lost their id.
 func (c *Catalog) changeNotes(previous *Catalog) (notes []string) {
-	var dropped []string
+	var dropped, retired []string
 	inUse := c.InUse()
 	for _, id := range previous.InUse() {
-		old := &previous.Kinds[id]
+		old, k := &previous.Kinds[id], &c.Kinds[id]
 		if !slices.Contains(inUse, id) {
 			dropped = append(dropped, old.Name)
-		} else if name := c.Kinds[id].Name; Fold(name) != Fold(old.Name) {
-			notes = append(notes, fmt.Sprintf("%q is now %q. Its old name still works in rules and gateways.", old.Name, name))
+			continue
+		}
+		if Fold(k.Name) != Fold(old.Name) {
+			notes = append(notes, fmt.Sprintf("%q is now %q. Its old name still works in rules and gateways.", old.Name, k.Name))
+		}
+		for place := k.Count; place < min(old.Count, k.Places()); place++ {
+			retired = append(retired, old.SensorName(place))
 		}
 	}
+	if retired != nil {
+		notes = append(notes, fmt.Sprintf("These are retired, since their set has a smaller count: %s.", SomeOf(retired)))
+	}
 	if dropped != nil {
-		notes = append(notes, fmt.Sprintf("These are gone, or have a new id because their component, unit, count or 'on change' changed: %s. Restart any batch gateway that sends them. To rename a sensor, keep its tag, or put its old name under 'aliases'.", SomeOf(dropped)))
+		notes = append(notes, fmt.Sprintf("These are gone, or have a new id because their unit, 'on change' or places in their set changed: %s. Restart any batch gateway that sends them. To rename a sensor, keep its tag, or put its old name under 'aliases'.", SomeOf(dropped)))
 	}
 	return notes
 }

@@ -71,8 +71,13 @@ func (k *Kind) faults() []string {
 	for _, name := range k.Former {
 		out = append(out, textFault("former name", name))
 	}
+	for _, text := range slices.Concat(k.FormerComponents, k.Retired) {
+		if text != "" {
+			out = append(out, textFault("former component or tag", text))
+		}
+	}
 	out = slices.Concat(out, k.stateFaults(), k.nodeFaults(), []string{k.registerFault(), k.noValueFault()})
-	if k.Count < 1 || k.Count > MaxCount {
+	if k.Count < 1 || k.Places() > MaxCount {
 		out = append(out, fmt.Sprintf("the count must be from 1 to %d", MaxCount))
 	} else if len(k.Tags) > 0 && len(k.Tags) != k.Count {
 		out = append(out, fmt.Sprintf("there are %d tags for %d sensors: give one for each, or put a tag for the whole set under 'aliases'", len(k.Tags), k.Count))
@@ -249,52 +254,18 @@ func (c *Catalog) validateFarm(i int, faults *Faults) {
 	}
 }
 
-// continues reports whether a kind may take over an earlier one's id: what is stored
-// under that id, and what a gateway sends under it, must keep its meaning.
-func (k *Kind) continues(old *Kind) bool {
-	sameSensors := Fold(k.Name) == Fold(old.Name) || k.renames(old)
-	return sameSensors && k.Component == old.Component && k.Unit == old.Unit && k.OnChange == old.OnChange && k.Count >= old.Count
-}
-
-// renames reports whether a kind shows, by a tag or another name, that it is an earlier one.
-func (k *Kind) renames(old *Kind) bool {
-	if len(old.Tags) > 0 && len(k.Tags) > 0 {
-		return len(k.Tags) >= len(old.Tags) && slices.EqualFunc(k.Tags[:len(old.Tags)], old.Tags, strings.EqualFold) || k.wasCalled(old.Name)
-	}
-	return slices.ContainsFunc(old.wholeNames(), func(name string) bool { return containsFold(k.wholeNames(), name) })
-}
-
-func (k *Kind) wasCalled(name string) bool {
-	return containsFold(k.Aliases, name) || containsFold(k.Former, name)
-}
-
-// wholeNames lists all that stands, or stood, for the whole of a kind.
-func (k *Kind) wholeNames() []string {
-	names := slices.Concat([]string{k.Name}, k.Aliases, k.Former)
-	if k.Count == 1 {
-		return append(names, k.Tags...)
-	}
-	return names
-}
-
-func containsFold(names []string, name string) bool {
-	return slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(other, name) })
-}
-
 // Follows checks that a catalogue is valid, and keeps the meaning of every id of the one before.
 func (c *Catalog) Follows(previous *Catalog) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	// Nothing was ever sent or stored under the catalogue that headquarters starts with, since it has no farm.
-	unused := previous.Version <= 1 && len(previous.Farms) == 0
 	for i, old := range previous.Kinds {
-		if unused && i < len(c.Kinds) {
+		if previous.isUnused() && i < len(c.Kinds) {
 			old.OnChange = c.Kinds[i].OnChange
 		}
 		if i >= len(c.Kinds) || !c.Kinds[i].continues(&old) {
-			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same component, unit and \"on_change\" and at least %d sensors: take it out of its models and append a new kind instead",
-				i, old.Name, old.Count)
+			return fmt.Errorf("kind %d must stay %q, or list that under \"former\", with the same unit and \"on_change\", and each sensor in its place: take it out of its models and append a new kind instead",
+				i, old.Name)
 		}
 	}
 	return cmp.Or(c.checkStations(), c.movedTags(previous).err())

@@ -49,7 +49,7 @@ func (e *Edge) reception(ctx context.Context, turbine int) (*records.Reception, 
 		had := e.keeper.Gather(ctx, log.Query{Turbine: turbine, Kinds: sample.KindsOf(kinds...), Span: sample.Span{From: now - back, To: now + sample.Minute}, Arrived: true})
 		out.Away = append(out.Away, had.Away...)
 		for _, kind := range kinds {
-			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}), now)...)
+			out.Sensors = append(out.Sensors, hear(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}).Present(), now)...)
 		}
 	}
 	if len(out.Away) == 0 { // One that is away may have later samples.

@@ -37,7 +37,7 @@ func (e *Edge) stopped(ctx context.Context, table *route.Table, turbine int, hea
 		return nil
 	}
 	for _, kind := range kinds {
-		for sensor, p := range series.Latest(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind})) {
+		for sensor, p := range series.Latest(had.Entries, table.Shape(sample.Group{Turbine: turbine, Kind: kind}).Present()) {
 			if p.Time != 0 && !isHeard[catalog.Sensor{Kind: kind, Index: sensor}] {
 				last = append(last, records.Heard{Kind: kind, Sensor: sensor, Time: p.Time, Value: p.Value, Quality: p.Quality})
 			}

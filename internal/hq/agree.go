@@ -66,10 +66,14 @@ func (s *session) compare(before index.Farm) error {
 		if err != nil {
 			return err
 		}
+		earlier, err := s.hq.beforeRelease6()
+		if err != nil {
+			return err
+		}
 		var m restore.Mending
 		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
-			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, &before)
+			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, &before, len(earlier) == 0 && s.hello.Release >= records.Release6)
 			return err
 		}); err != nil {
 			return err

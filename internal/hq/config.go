@@ -184,7 +184,7 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 		}
 	}
 	if e.Catalog != nil {
-		if err := cmp.Or(v.lineage.MayAddSensors(config.Catalog, e.Catalog, v.farms), restore.KeepsLostMembers(h.archive, config.Catalog, e.Catalog)); err != nil {
+		if err := cmp.Or(h.mayChangeCatalog(config.Catalog, e.Catalog), v.lineage.MayAddSensors(config.Catalog, e.Catalog, v.farms), restore.KeepsLostMembers(h.archive, config.Catalog, e.Catalog)); err != nil {
 			return err
 		}
 	}

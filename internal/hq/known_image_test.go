@@ -24,19 +24,3 @@ func TestKnownAFarmThatIsPutBackHearsOfAWithdrawal(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAStaleFarmGrowsNoSetThatHadShrunkAgain(t *testing.T) {
-	goingBack(t, func(r *rig, keep func() func()) {
-		r.check(r.importingDoors("A", "B"))
-		goBack := keep()
-		r.check(r.importingDoors("A", "B", "C", "D"))
-		stale := r.gets(2, nil)
-		r.check(r.importingDoors("A", "B"))
-		ran := r.gets(1, nil)
-		goBack()
-		r.gets(2, stale)
-		if got := r.gets(1, ran).Catalog; got.Kinds[got.InUse()[0]].Count != 2 {
-			r.Errorf("the set has %d sensors again", got.Kinds[got.InUse()[0]].Count)
-		}
-	})
-}

@@ -378,22 +378,61 @@ func TestGoingBackShrinksNoSet(t *testing.T) {
 	})
 }
 
+// Farm 2 has missed the last import, and may connect first.
 func TestGoingBackGrowsNoSetThatHadShrunkAgain(t *testing.T) {
-	for _, last := range [][]string{{"A", "B"}, {"A", "B", "C"}} {
-		goingBack(t, func(r *rig, keep func() func()) {
-			r.check(r.importingDoors("A", "B"))
-			r.save(1, 1, model.RuleAdded, "read door | warn if above 5")
-			first, goBack := idOf(r.any().Config(), "door"), keep()
-			r.check(r.importingDoors("A", "B", "C", "D"))
-			r.check(r.importingDoors(last...))
-			ran := r.gets(1, nil)
-			goBack()
-			got := r.gets(1, ran)
-			if doors := got.Catalog.InUse(); !slices.Equal(doors, ran.Catalog.InUse()) || got.Rules[0].Plan.Read[0].Kind != doors[0] || got.Catalog.Kinds[first].Count != 4 {
-				r.Errorf("the farm gets %v of %+v, and a rule on %v", doors, got.Catalog.Kinds[first:], got.Rules[0].Plan.Read)
-			}
-		})
+	for last, want := range map[string]string{"A B": "A B", "A B C": "A B C", "A": "A", "A D": "A B"} { // The last has another id, which is lost.
+		for _, order := range [][]int{{1}, {1, 2}, {2, 1}} {
+			goingBack(t, func(r *rig, keep func() func()) {
+				r.check(r.importingDoors("A", "B"))
+				r.save(1, 1, model.RuleAdded, "read door | warn if above 5")
+				id, goBack := idOf(r.any().Config(), "door"), keep()
+				r.check(r.importingDoors("A", "B", "C", "D"))
+				ran := map[int]*records.Config{2: r.gets(2, nil)}
+				r.check(r.importingDoors(strings.Fields(last)...))
+				ran[1] = r.gets(1, nil)
+				goBack()
+				for _, farm := range order {
+					r.gets(farm, ran[farm])
+				}
+				got := r.any().Config()
+				doors := got.Catalog.Kinds[id]
+				if strings.Join(doors.Tags, " ") != want || doors.TagAt(3) != "D" || int(got.Catalog.InUse()[0]) != id || int(got.Rules[0].Plan.Read[0].Kind) != id {
+					r.Errorf("after %q and farms %v, it has %v, with %+v, and a rule on %v", last, order, got.Catalog.InUse(), doors, got.Rules[0].Plan.Read)
+				}
+			})
+		}
 	}
+}
+
+func TestAFarmsLostCountUndoesNoLaterImport(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.check(r.importingDoors("A", "B"))
+		r.farm(1).running(copyOf(r.any().Config()))
+		backup := r.backup()
+		r.check(r.importingDoors("A", "B", "C", "D"))
+		ran := r.gets(1, nil)
+		time.Sleep(time.Minute)
+		r.restore(backup)
+		r.check(r.importingDoors("A"))
+		if doors := r.gets(1, ran).Catalog.Kinds[idOf(ran, "door")]; doors.Count != 1 || !slices.Equal(doors.Retired, []string{"B", "C", "D"}) {
+			r.Errorf("the farm gets %+v", doors)
+		}
+	})
+}
+
+func TestNoSensorIsRetiredBesideAFarmOfAnEarlierRelease(t *testing.T) {
+	inBubble(t, 1, 1, func(r *rig) {
+		r.check(r.importingDoors("A", "B"))
+		for _, release := range []int{5, records.Release} {
+			f := r.farm(1)
+			f.connect(r.any(), records.Hello{Release: release})
+			if f.wait(time.Minute); release < records.Release6 {
+				r.refused(r.importingDoors("A"), "a smaller count for door needs release 0.6.0 everywhere. Upgrade farm 1")
+				r.check(r.importingDoors("A", "B", "C"))
+			}
+		}
+		r.check(r.importingDoors("A"))
+	})
 }
 
 func TestARewordingThatAFarmGaveBackGoesWithItsRule(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -85,6 +86,34 @@ func (h *HQ) needUpgrade(ctx context.Context, change string) error {
 	if len(waitingFor) > 0 {
 		return fmt.Errorf("%w: headquarters is being upgraded, and an earlier release could lose %s. Upgrade or retire %s, and try again",
 			model.ErrRefused, change, strings.Join(waitingFor, " and "))
+	}
+	return err
+}
+
+// beforeRelease6 names the machines and farms that may run an earlier release. A farm that has never connected has no past to misread.
+func (h *HQ) beforeRelease6() ([]string, error) {
+	v := h.view()
+	if v == nil {
+		return nil, errCatchingUp
+	}
+	names, err := h.machinesBefore(records.Release6)
+	for _, farm := range v.config.Catalog.Farms {
+		if known := v.farms[farm.ID]; known != nil && known.Release != 0 && known.Release < records.Release6 {
+			names = append(names, fmt.Sprint("farm ", farm.ID))
+		}
+	}
+	return names, err
+}
+
+// mayChangeCatalog refuses what a machine or farm of an earlier release would drop or misread.
+func (h *HQ) mayChangeCatalog(old, next *catalog.Catalog) error {
+	change := next.NeedsRelease6(old)
+	if change == "" {
+		return nil
+	}
+	earlier, err := h.beforeRelease6()
+	if len(earlier) > 0 {
+		return fmt.Errorf("%w: %s needs release 0.6.0 everywhere. Upgrade %s, and try again", model.ErrRefused, change, catalog.SomeOf(earlier))
 	}
 	return err
 }

@@ -25,14 +25,27 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 		}
 	}
 	for _, name := range s.Components {
-		isOf := func(k catalog.Kind) bool { return k.Component == name }
+		isOf := func(k catalog.Kind) bool { return k.Component == name || slices.Contains(k.FormerComponents, name) }
 		// An import may have emptied the component. The source goes on, if it has anything left to send.
-		hasGone := func(k catalog.Kind) bool { return isOf(k) && (len(kinds) > 0 || s.formerKinds(cat, farm)(k.ID) != nil) }
+		hasGone := func(k catalog.Kind) bool {
+			return isOf(k) && (len(kinds) > 0 || s.moved(cat, farm) != nil || s.formerKinds(cat, farm)(k.ID) != nil)
+		}
 		if !slices.ContainsFunc(kinds, isOf) && !slices.ContainsFunc(cat.Kinds, hasGone) {
 			return nil, batchproto.Errorf(batchproto.CodeUnknownSource, "turbine %d has no component called %q", s.Turbine, name)
 		}
 	}
 	return kinds, nil
+}
+
+// moved returns the turbine's kinds that have left the source's components. It may go on sending them, but they are another's to speak for until it does.
+func (s Source) moved(cat *catalog.Catalog, farm int) (kinds []catalog.Kind) {
+	all, _ := Source{Turbine: s.Turbine}.Kinds(cat, farm) // It has none in a catalogue that lacks it.
+	for _, k := range all {
+		if !s.has(k.Component) && s.hasHad(&k) {
+			kinds = append(kinds, k)
+		}
+	}
+	return kinds
 }
 
 // checker holds one connection's batches to the rules of Batch.
@@ -74,8 +87,8 @@ func (p *progress) advance(r *sample.Run, end sample.Time) bool {
 func (c *checker) setKinds(kinds []catalog.Kind) {
 	c.kinds = nil
 	for _, k := range kinds {
-		c.kinds = append(c.kinds, make([]progress, int(k.ID)+1-len(c.kinds))...)
-		c.kinds[k.ID].each = make([]sample.Time, k.Count)
+		c.kinds = append(c.kinds, make([]progress, max(0, int(k.ID)+1-len(c.kinds)))...)
+		c.kinds[k.ID].each = make([]sample.Time, k.Places())
 	}
 }
 

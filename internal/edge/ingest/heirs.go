@@ -29,12 +29,12 @@ func (s Source) formerKinds(cat *catalog.Catalog, farm int) func(sample.KindID) 
 		}
 		heirs := series.HeirsOf(cat, []sample.KindID{id}, cat.Models[turbine.Model].Kinds)[id]
 		for i, heir := range heirs {
-			if !s.has(cat.Kinds[id].Component) && !s.hasHad(cat, turbine, heir) {
+			if !s.hasHad(&cat.Kinds[id]) && !s.hasSensor(cat, turbine, heir) {
 				delete(heirs, i)
 			}
 		}
 		if len(heirs) > 0 {
-			f = &former{cat.Kinds[id].Count, heirs, map[sample.KindID]series.Heirs{}}
+			f = &former{cat.Kinds[id].Places(), heirs, map[sample.KindID]series.Heirs{}}
 		}
 		for i, heir := range heirs {
 			if cat.Kinds[id].OnChange != cat.Kinds[heir.Kind].OnChange {
@@ -54,9 +54,14 @@ func (s Source) has(component string) bool {
 	return s.Components == nil || slices.Contains(s.Components, component)
 }
 
-// hasHad reports whether a sensor is in one of its components, under this id or an earlier one.
-func (s Source) hasHad(cat *catalog.Catalog, turbine *catalog.Turbine, sensor catalog.Sensor) bool {
-	return s.has(cat.Kinds[sensor.Kind].Component) || slices.ContainsFunc(cat.Forerunners(turbine, sensor.Kind), func(old catalog.Forerunner) bool {
-		return old.Places[sensor.Index] >= 0 && s.has(cat.Kinds[old.Kind].Component)
+// hasHad reports whether a kind is in one of its components, or has been.
+func (s Source) hasHad(k *catalog.Kind) bool {
+	return s.has(k.Component) || slices.ContainsFunc(k.FormerComponents, s.has)
+}
+
+// hasSensor is hasHad for a sensor, under this id or an earlier one.
+func (s Source) hasSensor(cat *catalog.Catalog, turbine *catalog.Turbine, sensor catalog.Sensor) bool {
+	return s.hasHad(&cat.Kinds[sensor.Kind]) || slices.ContainsFunc(cat.Forerunners(turbine, sensor.Kind), func(old catalog.Forerunner) bool {
+		return old.Places[sensor.Index] >= 0 && s.hasHad(&cat.Kinds[old.Kind])
 	})
 }

@@ -235,7 +235,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 		}
 	}
 	g.catalog = cat
-	g.checker.setKinds(kinds)
+	g.checker.setKinds(slices.Concat(kinds, g.source.moved(cat, g.Farm)))
 	g.checker.rows = cat.Kinds
 	g.checker.former = g.source.formerKinds(cat, g.Farm)
 	g.checker.setLeases(g.source.leases(formers, g.Farm, g.checker.former))

@@ -239,7 +239,23 @@ func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Fa
 func (t *Table) Shape(g sample.Group) series.Shape {
 	kind := &t.Catalog.Kinds[g.Kind]
 	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-	return series.Shape{Kind: g.Kind, Sensors: kind.Count, Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange, Rewired: t.rewirings(g)}
+	return series.Shape{
+		Kind: g.Kind, Sensors: kind.Places(), Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange,
+		Rewired: t.rewirings(g), Members: t.memberships(kind),
+	}
+}
+
+func (t *Table) memberships(kind *catalog.Kind) (list series.Memberships) {
+	count := kind.Count
+	for i := range slices.Backward(t.Imports) {
+		if earlier, changed := t.Imports[i].Members[kind.ID]; changed {
+			list, count = list.AndBefore(count, t.Imports[i].At), min(earlier, kind.Places())
+		}
+	}
+	if list == "" && count == kind.Places() {
+		return ""
+	}
+	return list.AndBefore(count, -sample.Forever)
 }
 
 func (t *Table) rewirings(g sample.Group) series.Rewirings {
@@ -249,7 +265,7 @@ func (t *Table) rewirings(g sample.Group) series.Rewirings {
 		switch {
 		case r == nil || r.Version > t.Catalog.Version:
 		case r.Turbines[g.Turbine].Has(g.Kind):
-			for sensor := range t.Catalog.Kinds[g.Kind].Count {
+			for sensor := range t.Catalog.Kinds[g.Kind].Places() {
 				list = series.AppendRewiring(list, r.Version, sensor, at)
 			}
 		default:

@@ -14,7 +14,7 @@ func HeirsOf(cat *catalog.Catalog, gone, fitted []sample.KindID) map[sample.Kind
 	all, heirs := Lineages{lines: map[records.SensorID]lineage{}, kinds: map[sample.KindID]*catalog.Kind{}}, map[sample.KindID]Heirs{}
 	for _, kind := range gone {
 		heirs[kind] = Heirs{}
-		for i := range cat.Kinds[kind].Count {
+		for i := range cat.Kinds[kind].Places() {
 			was := tenure{Kind: &cat.Kinds[kind], index: uint16(i)}
 			all.lines[was.sensor()] = lineage{was}
 		}

@@ -28,8 +28,8 @@ func (t tenure) sensor() records.SensorID { return records.SensorOf(t.ID, t.inde
 
 // names lists what a gateway may call it. A tag stays with its sensor when the others are numbered anew.
 func (t tenure) names() (tags, numbered []string) {
-	if int(t.index) < len(t.Tags) {
-		tags = append(tags, catalog.Fold(t.Tags[t.index]))
+	if tag := t.TagAt(int(t.index)); tag != "" {
+		tags = append(tags, catalog.Fold(tag))
 	}
 	for _, name := range slices.Concat([]string{t.Name}, t.Aliases, t.Former) {
 		if numbered = append(numbered, catalog.Fold(name+" "+strconv.Itoa(int(t.index)+1))); t.Count == 1 || t.WasOne && t.index == 0 {
@@ -138,7 +138,7 @@ func (all *Lineages) widen(shapes []Shape, moves sample.Kinds) ([]Shape, sample.
 		family := all.familyOf(shape.Kind)
 		for id := range family.All() {
 			if !slices.ContainsFunc(shapes, func(s Shape) bool { return s.Kind == id }) {
-				shapes = append(shapes, Shape{Kind: id, Sensors: all.kinds[id].Count, Period: shape.Period, OnChange: all.kinds[id].OnChange})
+				shapes = append(shapes, Shape{Kind: id, Sensors: all.kinds[id].Places(), Period: shape.Period, OnChange: all.kinds[id].OnChange})
 			}
 		}
 		if moves.Has(shape.Kind) {

@@ -33,7 +33,7 @@ func (s *Succession) Past() sample.Span { return sample.Span{From: s.Span.From +
 
 // Newcomers returns a kind's sensors that have no forerunner, as their own heirs.
 func (s *Succession) Newcomers(shape Shape) Heirs {
-	newcomers := selves(shape)
+	newcomers := selves(shape.Present())
 	for _, from := range s.From {
 		for _, heir := range from.Heirs {
 			delete(newcomers, heir.Index)

@@ -1,6 +1,8 @@
 package series
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,9 +24,17 @@ func (rates Rates) Slowest(shape Shape) Shape {
 	return shape
 }
 
-// Read is the package's Read, with each time's holes found by the rate of that time.
+// Read is the package's Read, with each time's holes found by the rate and the members of that time.
 func (rates Rates) Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
 	var parts []Stretch
+	for then, count := range shape.Members.All() {
+		if part := span.Clip(then); !part.Empty() {
+			parts = slices.Insert(parts, 0, rates.Read(entries, shape.of(count), part, heard))
+		}
+	}
+	if parts != nil {
+		return joined(parts)
+	}
 	for _, r := range rates {
 		if part := span.Clip(r.Span); !part.Empty() {
 			shape.Period = r.Period

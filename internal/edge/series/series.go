@@ -17,10 +17,11 @@ import (
 // Shape is what the catalogue says of a group.
 type Shape struct {
 	Kind     sample.KindID
-	Sensors  int
+	Sensors  int         // With those that are retired.
 	Period   sample.Time // Between a sensor's samples, at the turbine's declared rate.
 	OnChange bool
 	Rewired  Rewirings
+	Members  Memberships
 }
 
 // Stretch is all that the farm has of a group in a span.

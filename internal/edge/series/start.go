@@ -9,6 +9,7 @@ import (
 
 // NewFeed returns a feed whose frontier is at a time. It takes what the log has from Around that time on.
 func NewFeed(shape Shape, had []log.Entry, from sample.Time) *Feed {
+	shape = shape.Present()
 	entries := voidsFirst(distinct(had, shape.Kind, func(*log.Entry) bool { return true }))
 	if old := countOld(shape, entries, from); old > 0 {
 		if f, isChained := startFeed(shape, entries, old, from); isChained {

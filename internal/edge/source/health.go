@@ -42,7 +42,7 @@ func (s *Stages) Sensors() (seen, due int) {
 			if !c.isInCatalog() {
 				continue
 			}
-			due += c.shape.Sensors
+			due += c.shape.Present().Sensors
 			hasPeriodic = hasPeriodic || !c.shape.OnChange
 			switch reach := reachOf(c.shape); {
 			case c.shape.OnChange && sample.At(now) < c.valued.until:
@@ -54,7 +54,7 @@ func (s *Stages) Sensors() (seen, due int) {
 				seen += c.roll.present
 			default: // Only the log has what came before its lane did.
 				key := alike{c.group.Turbine, reach}
-				shapes[key], overdue[c.group] = append(shapes[key], c.shape), c.roll.overdue
+				shapes[key], overdue[c.group] = append(shapes[key], c.shape.Present()), c.roll.overdue
 			}
 		}
 	}
@@ -80,10 +80,10 @@ func (s *Stages) holding(channels []*channel) (total int) {
 	span := sample.Span{From: now - lately, To: now}
 	for _, c := range channels {
 		entries := s.Keeper.Local(log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}).Entries
-		held, since := series.Held(entries, c.shape, span)
+		held, since := series.Held(entries, c.shape.Present(), span)
 		count := len(slices.DeleteFunc(held, func(has bool) bool { return !has }))
 		until := since + lately
-		if count < c.shape.Sensors {
+		if count < len(held) {
 			until = min(until, now+recountAfter)
 		}
 		c.lock()

@@ -73,7 +73,7 @@ func (l *lane) noteHeard(now time.Time, e *log.Entry) {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
-		if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Sensors {
+		if e.Flags&log.Changes != 0 && c.valued.count < c.shape.Present().Sensors {
 			c.valued.until = 0
 		}
 		c.hearing.heard(now)
@@ -90,7 +90,7 @@ func (s *Stages) Hearing() (sensors int) {
 	for l := range s.each {
 		for _, c := range l.all {
 			if !c.shape.OnChange && !c.hasStopped(now) {
-				sensors += c.shape.Sensors - len(c.roll.overdue)
+				sensors += c.shape.Present().Sensors - len(c.roll.overdue)
 			}
 		}
 	}

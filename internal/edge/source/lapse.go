@@ -55,8 +55,20 @@ func (c *channel) logLapses(ctx context.Context) {
 	if isOver {
 		c.logLapse(ctx, series.Reading{Time: over}, func(n series.Reading) bool { return !hasHeir(n) })
 	}
+	c.logRetirements(ctx)
 	for _, lapse := range lapses[1:] {
 		c.logLapse(ctx, lapse, func(series.Reading) bool { return false })
+	}
+}
+
+// logRetirements ends the values of the sensors that an import has retired or brought back. In between, the farm refuses their changes.
+func (c *channel) logRetirements(ctx context.Context) {
+	later := 0
+	for then, count := range c.shape.Members.All() {
+		if stayed := min(count, later); stayed > 0 {
+			c.logLapse(ctx, series.Reading{Time: then.To}, func(n series.Reading) bool { return int(n.Sensor) < stayed })
+		}
+		later = count
 	}
 }
 

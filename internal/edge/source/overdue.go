@@ -20,7 +20,8 @@ type rollCall struct {
 func (l *lane) callRoll(now time.Time) {
 	for _, c := range l.all {
 		if !c.shape.OnChange && c.roll.census == nil {
-			c.roll = rollCall{census: series.NewCensus(c.shape), sensors: make([]hearing, c.shape.Sensors)}
+			present := c.shape.Present()
+			c.roll = rollCall{census: series.NewCensus(present), sensors: make([]hearing, present.Sensors)}
 		}
 	}
 	for _, e := range slices.Backward(l.uncalled) {

@@ -24,14 +24,15 @@ func (c *channel) withPast(ctx context.Context, stretch series.Stretch, heard bo
 	return stretch
 }
 
-// pastThrough returns the last time of which withPast may add something, or zero.
+// pastThrough returns the last time that is read under earlier ids or with other members, or zero.
 func pastThrough(table *route.Table, g sample.Group) sample.Time {
+	through := table.Shape(g).Members.Since()
 	for _, s := range table.Successions(g) {
 		if s.From != nil {
-			return s.Past().To
+			return max(through, s.Past().To)
 		}
 	}
-	return 0
+	return through
 }
 
 func (c *channel) successions() []series.Succession {

@@ -70,7 +70,9 @@ func sameKinds(x, y *catalog.Catalog, kinds []sample.KindID) bool {
 			return false
 		}
 		lastX[was.Name], lastY[is.Name] = id, id
-		if was.Count != is.Count || was.Hz != is.Hz || was.OnChange != is.OnChange || was.Min != is.Min || was.Max != is.Max {
+		// Tasks may be shared out by component. Only a kind that says so has changed its own, and not been taken for another.
+		hasMoved := was.Component != is.Component && len(was.FormerComponents)+len(is.FormerComponents) > 0
+		if hasMoved || was.Count != is.Count || was.Hz != is.Hz || was.OnChange != is.OnChange || was.Min != is.Min || was.Max != is.Max {
 			return false
 		}
 	}

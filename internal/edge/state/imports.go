@@ -16,8 +16,10 @@ type Import struct {
 	// Rates has the earlier rate of each kind that it changed, and Turbines each turbine that it changed, as that was.
 	Rates    map[sample.KindID]float64 `cbor:",omitempty"`
 	Turbines map[int]Fitting           `cbor:",omitempty"`
-	// Counts has the earlier count of each kind that it gave more sensors.
-	Counts  map[sample.KindID]int `cbor:",omitempty"`
+	// Counts has the earlier number of places of each kind that it gave more.
+	Counts map[sample.KindID]int `cbor:",omitempty"`
+	// Members has the earlier count of each kind of which it retired some sensors, or brought some back.
+	Members map[sample.KindID]int `cbor:",omitempty"`
 	Rewired *Rewiring             `cbor:",omitempty"`
 }
 
@@ -42,13 +44,16 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 	if old == nil || old == next || a.Started == 0 {
 		return
 	}
-	was := Import{At: a.now, Rates: map[sample.KindID]float64{}, Turbines: map[int]Fitting{}, Counts: map[sample.KindID]int{}}
+	was := Import{At: a.now, Rates: map[sample.KindID]float64{}, Turbines: map[int]Fitting{}, Counts: map[sample.KindID]int{}, Members: map[sample.KindID]int{}}
 	for i := range min(len(old.Kinds), len(next.Kinds)) {
 		if old.Kinds[i].Hz != next.Kinds[i].Hz {
 			was.Rates[sample.KindID(i)] = old.Kinds[i].Hz
 		}
-		if old.Kinds[i].Count < next.Kinds[i].Count {
-			was.Counts[sample.KindID(i)] = old.Kinds[i].Count
+		if old.Kinds[i].Places() < next.Kinds[i].Count {
+			was.Counts[sample.KindID(i)] = old.Kinds[i].Places()
+		}
+		if old.Kinds[i].Count != next.Kinds[i].Count && len(old.Kinds[i].Retired)+len(next.Kinds[i].Retired) > 0 {
+			was.Members[sample.KindID(i)] = old.Kinds[i].Count
 		}
 	}
 	for _, farm := range []*catalog.Farm{old.Farm(a.Farm), next.Farm(a.Farm)} {
@@ -62,7 +67,7 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 	if a.logic >= Logic5 {
 		was.Rewired = rewiringOf(old, next, a.Farm)
 	}
-	if len(was.Rates)+len(was.Turbines)+len(was.Counts) > 0 || was.Rewired != nil {
+	if len(was.Rates)+len(was.Turbines)+len(was.Counts)+len(was.Members) > 0 || was.Rewired != nil {
 		a.Imports = slices.Concat(a.Imports[max(0, len(a.Imports)-mostImports+1):], []Import{was})
 	}
 }

@@ -89,7 +89,7 @@ func (m *Maker) nextDue(table *route.Table, id pageID) (due []*tally) {
 		case t == nil && trend.PeriodOf(now+sample.Minute) == id.period: // It may have just taken the lane over.
 			m.beginTally(table, id, a, minuteOf(id.period, now+sample.Minute))
 		case t == nil:
-		case table.LaneOf(id.group(a.Kind)).Primary != m.Self, table.Catalog.Kinds[a.Kind].Count != t.shape.Sensors:
+		case table.LaneOf(id.group(a.Kind)).Primary != m.Self, table.Catalog.Kinds[a.Kind].Places() != t.shape.Sensors:
 			a.tally = nil
 		case t.shape.OnChange || t.isDone():
 		case id.sliceAfter(t.through)+slack > a.reached && !a.isRipe(id, now, quiet):

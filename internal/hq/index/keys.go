@@ -39,6 +39,7 @@ const (
 	Rules         Table = 'r' // id, version: model.RuleChange.
 	Catalogs      Table = 'k' // version: catalog.Catalog.
 	LostMembers   Table = 't' // kind id: the tags of a set that a farm has had with more members than headquarters.
+	LostCounts    Table = 'N' // The counts that sets have taken from farms after a restore, and the time of the latest such word.
 	LostRules     Table = 'R' // id, version, farm: a records.Rule that a restore had lost, and a farm has given back.
 	LostCatalogs  Table = 'K' // version, farm: the catalog.Catalog of such rules.
 	Regained      Table = 'G' // The time of the latest list of rules that a farm has given back.

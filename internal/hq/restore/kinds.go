@@ -31,7 +31,7 @@ func lostKinds(from index.Reader, said *records.Recital) ([]catalog.Kind, error)
 func noteLostMembers(from index.Reader, b *archive.Batch, ours, theirs []catalog.Kind) error {
 	for i := range theirs {
 		tags := theirs[i].Tags
-		if len(tags) <= ours[i].Count {
+		if len(tags) <= ours[i].Places() {
 			continue
 		}
 		old, err := index.Get[[]string](from, index.LostMembers.Key(uint64(i)))
@@ -71,7 +71,7 @@ func (l Lineage) MayAddSensors(old, next *catalog.Catalog, known map[int]*index.
 	if !l.Lately(sample.Now()) {
 		return nil
 	}
-	if slices.EqualFunc(old.Kinds, next.Kinds, func(was, is catalog.Kind) bool { return was.Count == is.Count }) {
+	if slices.EqualFunc(old.Kinds, next.Kinds, func(was, is catalog.Kind) bool { return was.Places() == is.Places() }) {
 		return nil
 	}
 	var farms []int

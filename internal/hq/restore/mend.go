@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/rule/lang"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
@@ -24,8 +22,8 @@ type Mending struct {
 }
 
 // Mend adds to a batch the versions that will replace all that the farm has wrong.
-// known is the farm's record from before this connection.
-func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, known *index.Farm) (Mending, error) {
+// known is the farm's record from before this connection. mayRetire says that every machine knows of retired sensors.
+func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, known *index.Farm, mayRetire bool) (Mending, error) {
 	lost, err := lostKinds(from, said)
 	if err != nil {
 		return Mending{}, err
@@ -34,7 +32,8 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if err != nil {
 		return Mending{}, err
 	}
-	kinds, clashes, err := config.Catalog.Adopt(lost, cmp.Or(shared.Value, &catalog.Catalog{}).Kinds)
+	sharedKinds := cmp.Or(shared.Value, &catalog.Catalog{}).Kinds
+	kinds, clashes, err := config.Catalog.Adopt(lost, sharedKinds)
 	if err != nil {
 		return Mending{}, fmt.Errorf("the farm's catalogue: %w", err)
 	}
@@ -46,11 +45,12 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if err != nil {
 		return Mending{}, err
 	}
-	if isSealed || known.Release != 0 && known.Release <= records.Release4 {
-		clashes = next.Catalog.Regrow(lost, clashes)
-		if shrunk := next.Catalog.Reshrink(config.Catalog.Kinds, said.InUse); shrunk != nil {
-			next = replanned(next, shrunk)
+	if lost != nil && (isSealed || known.Release != 0 && known.Release <= records.Release4) {
+		sets := refitting{said: said, shared: sharedKinds, clashes: clashes, mayRetire: mayRetire}
+		if next, clashes, err = sets.mend(from, b, next); err != nil {
+			return Mending{}, err
 		}
+		kinds = next.Catalog.Kinds
 	}
 	if err := noteLostMembers(from, b, kinds, lost); err != nil {
 		return Mending{}, err
@@ -71,20 +71,6 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 		reissue(b, &next)
 	}
 	return m, nil
-}
-
-// replanned returns a configuration with another catalogue, unless one of its rules can't run on that.
-func replanned(config records.Config, cat *catalog.Catalog) records.Config {
-	rules, words := slices.Clone(config.Rules), lang.NewVocabulary(cat)
-	for i := range rules {
-		plan := words.Check(rules[i].Text, nil).Plan
-		if plan == nil {
-			return config
-		}
-		rules[i].Plan, rules[i].StandIns = *plan, nil
-	}
-	config.Catalog, config.Rules = cat, rules
-	return config
 }
 
 // overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.

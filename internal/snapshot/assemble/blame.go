@@ -28,18 +28,18 @@ func blame(holes []Hole, notes []records.Gap) []Hole {
 	return holes
 }
 
-// yetToBeAdded returns a note of the time before an import added a sensor by raising its kind's count, if one did.
-func (t *Track) yetToBeAdded(sensor int) []records.Gap {
-	var before sample.Span
-	for count, span := range t.counts {
+// outOfSet returns notes of the times before an import added a sensor by raising its kind's count, and of those in which it was retired.
+func (t *Track) outOfSet(sensor int) (notes []records.Gap) {
+	var out sample.Spans
+	for count, spans := range t.counts {
 		if count <= sensor {
-			before = before.Hull(span)
+			out = out.Union(spans)
 		}
 	}
-	if before.Empty() {
-		return nil
+	for _, span := range out {
+		notes = append(notes, records.Note(span, records.NotInCatalogue))
 	}
-	return []records.Gap{records.Note(before, records.NotInCatalogue)}
+	return notes
 }
 
 // within returns the part of a hole that lies in a span.

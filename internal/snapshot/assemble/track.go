@@ -30,8 +30,8 @@ type Track struct {
 	paused sample.Spans
 	// periods has the times of each declared period, if an import has changed the group's.
 	periods map[sample.Time]sample.Spans
-	// counts has, for each count that an import has raised, the time before that.
-	counts map[int]sample.Span
+	// counts has, for each count that an import has raised or set by retiring sensors, the times at which the set had no more.
+	counts map[int]sample.Spans
 	// doubted is where a piece has taken back what was restated, and inDoubt where one has for only some sensors.
 	doubted, inDoubt sample.Spans
 	caveats          caveats
@@ -198,9 +198,9 @@ func (t *Track) addNote(note records.Gap) {
 	}
 	if count, ok := note.Count(); ok {
 		if t.counts == nil {
-			t.counts = map[int]sample.Span{}
+			t.counts = map[int]sample.Spans{}
 		}
-		t.counts[count] = t.counts[count].Hull(note.Unknown.Span)
+		t.counts[count] = t.counts[count].Add(note.Unknown.Span)
 		return
 	}
 	switch note.Reason {
@@ -290,7 +290,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		for _, end := range append(slices.Sorted(maps.Keys(t.counts)), want.sensors) {
 			if end = min(end, want.sensors); first < end {
 				missing := Missing{sensorID(place, first), end - first, g.Span, g.Reason, wordsOf(g), g.Open}
-				sheet.Holes = append(sheet.Holes, blame([]Hole{{missing, meets(g.Span), true}}, t.yetToBeAdded(first))...)
+				sheet.Holes = append(sheet.Holes, blame([]Hole{{missing, meets(g.Span), true}}, t.outOfSet(first))...)
 			}
 			first = end
 		}

@@ -26,8 +26,8 @@ func TestASnapshotAcrossAnImportHasEachAlertsOwnStreams(t *testing.T) {
 		want = append(want, placesOf(scopes[len(scopes)-1])...)
 	}
 	union := assemble.Union(scopes)
-	if got := placesOf(union); !slices.Equal(got, want) || union.Catalog.Validate() != nil {
-		t.Errorf("it has %v, want %v; its catalogue: %v", got, want, union.Catalog.Validate())
+	if got := placesOf(union); !slices.Equal(got, want) || union.Catalog.ValidateJoined() != nil {
+		t.Errorf("it has %v, want %v; its catalogue: %v", got, want, union.Catalog.ValidateJoined())
 	}
 	for _, place := range want {
 		if !union.Catalog.Has(union.Catalog.Farm(1).Turbine(place.Turbine), place.Kind) {

@@ -40,7 +40,10 @@ func TestEdgesReadTurbinesThroughFaults(t *testing.T) {
 	}
 }
 
-func playReading(t *testing.T, seed uint64) {
+func playReading(t *testing.T, seed uint64) { playReadingWith(t, seed, func(*readRun) {}) }
+
+// playReadingWith lets a story add steps of its own.
+func playReadingWith(t *testing.T, seed uint64, before func(*readRun)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		run, finish := newRun(t, &script{seed: seed, hq: 1, farms: 1, turbines: 3})
@@ -50,6 +53,7 @@ func playReading(t *testing.T, seed uint64) {
 		run.protocols = r.protocols
 		r.build()
 		r.commission()
+		before(r)
 		r.perform()
 		r.checkAll()
 		if !r.isRight() {

@@ -66,8 +66,8 @@ type fieldbus struct {
 
 func (c *controllers) protocols(edge string, p *process) map[string]direct.Protocol {
 	return map[string]direct.Protocol{
-		catalog.OPCUA: func(ctx context.Context, _ *direct.Device, line direct.Line) error {
-			return (&fieldbus{controllers: c, ctx: ctx, edge: edge, process: p}).publish(line)
+		catalog.OPCUA: func(ctx context.Context, d *direct.Device, line direct.Line) error {
+			return (&fieldbus{controllers: c, ctx: ctx, edge: edge, process: p}).publish(d, line)
 		},
 		catalog.Modbus: func(ctx context.Context, d *direct.Device, line direct.Line) error {
 			w := &fieldbus{controllers: c, ctx: ctx, edge: edge, process: p}
@@ -117,21 +117,25 @@ func (w *fieldbus) ReadRegisters(first, count uint16, _ library.RegType) (words 
 }
 
 // publish is a subscription whose queues never overflow.
-func (w *fieldbus) publish(line direct.Line) error {
+func (w *fieldbus) publish(d *direct.Device, line direct.Line) error {
+	sensorAt := func(place int) int { return slices.Index(controllerSensors, d.Sensors[place].Name) }
 	sent, last := sample.Now(), [3]float64{-1, -1, -1}
 	for chans.Sleep(w.ctx, time.Duration(scanEvery)) {
 		if err := w.await(); err != nil {
 			return err
 		}
 		m := direct.Message{Span: sample.Span{From: sent, To: sample.Now()}, Pace: 2 * scanEvery, Confirms: true}
-		m.Unread = direct.SetOf(len(last), func(sensor int) bool { return sensor >= doorSensor && last[sensor] < 0 && w.has(refusesDoor) })
+		m.Unread = direct.SetOf(len(last), func(place int) bool {
+			return sensorAt(place) >= doorSensor && last[sensorAt(place)] < 0 && w.has(refusesDoor)
+		})
 		for t := sent - sent%scanEvery + scanEvery; t <= m.Span.To; t += scanEvery {
-			for sensor := range last {
-				r := direct.Reading{Sensor: int32(sensor), Time: t, Value: w.value(sensor, t), Initial: last[sensor] < 0}
+			for place := range last {
+				sensor := sensorAt(place)
+				r := direct.Reading{Sensor: int32(place), Time: t, Value: w.value(sensor, t), Initial: last[sensor] < 0}
 				for r.Initial && r.Time > w.origin-minute && w.value(sensor, r.Time-scanEvery) == r.Value {
 					r.Time -= scanEvery
 				}
-				if r.Value != last[sensor] && !m.Unread.Has(sensor) {
+				if r.Value != last[sensor] && !m.Unread.Has(place) {
 					m.Readings, last[sensor] = append(m.Readings, r), r.Value
 				}
 			}

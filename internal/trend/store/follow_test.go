@@ -18,8 +18,9 @@ import (
 func TestAnImportIsCorrectedAndRemovedAfterItsSensorHasMoved(t *testing.T) {
 	s, cat := must.Get(Open(Options{FS: vfs.NewMem(), Dir: "/trends", Log: slog.Default()})), catalog.Reference(1, 1)
 	day := trend.PeriodOf(sample.Now()).Floor(trend.Day) - trend.Day
-	moveTo := func(component string) {
-		cat = must.Get(catalog.Import(cat, strings.NewReader("name,component,unit,hz\noil heat,"+component+",°C,10"), nil))
+	moveTo := func(model string) {
+		const sheet = "name,unit,hz,models\noil heat,°C,10,A\noil heat,°C,10,B"
+		cat = must.Get(catalog.Import(cat, strings.NewReader(sheet), strings.NewReader("farm,turbine,model\n1,1,"+model+"\n1,2,A\n1,3,B")))
 	}
 	put := func(p trend.Period, mean *float32, change func(*trend.Value)) (measured int) {
 		v := must.Get(trend.NewImporter(cat).Value(&api.TrendRow{Time: api.Time(p.Start()), Farm: 1, Turbine: 1, Sensor: "oil heat", Mean: mean}))
@@ -33,7 +34,7 @@ func TestAnImportIsCorrectedAndRemovedAfterItsSensorHasMoved(t *testing.T) {
 	want := func(when string, means ...float32) {
 		for _, step := range []trend.Period{1, trend.Hour, trend.Day} {
 			var got []float32
-			must.Do(Follow(t.Context(), s.Read, cat, Query{Farm: 1, Kind: cat.InUse()[0], From: day, To: day + trend.Day, Step: step}, func(r *trend.Row) error {
+			must.Do(Follow(t.Context(), s.Read, cat, Query{Farm: 1, Kind: cat.Models[cat.Farm(1).Turbine(1).Model].Kinds[0], From: day, To: day + trend.Day, Step: step}, func(r *trend.Row) error {
 				if !r.IsEmpty() {
 					got = append(got, r.Stat(0).Mean)
 				}
@@ -44,9 +45,9 @@ func TestAnImportIsCorrectedAndRemovedAfterItsSensorHasMoved(t *testing.T) {
 			}
 		}
 	}
-	moveTo("gearbox")
+	moveTo("A")
 	put(day, new(float32(600)), nil)
-	moveTo("drive train")
+	moveTo("B")
 	put(day, new(float32(60)), func(v *trend.Value) { v.Former = nil })
 	want("after a correction by release 0.4.0", 60)
 	put(day, nil, nil)

@@ -47,7 +47,7 @@ func (s *Server) PutCatalog(c *serve.Call) (any, error) {
 		if err := next.Follows(old); err != nil {
 			return nil, err
 		}
-		next.NoteGrowth(old)
+		next.NoteChanges(old)
 		return &next, nil
 	})
 }

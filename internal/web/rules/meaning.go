@@ -29,14 +29,19 @@ func shiftOf(rule *records.Rule, old, next *lang.Vocabulary, now lang.Result) (s
 			return s
 		}
 	}
-	var dropped, gone, added []string
+	var dropped, gone, left, added []string
 	before, after := rolesOf(&rule.Plan, was), rolesOf(now.Plan, is)
 	for role := range before {
 		for _, sensor := range lacking(before[role], after[role]) {
-			if slices.Contains(next.InUse(), sensor.Kind) {
-				dropped = append(dropped, is.Kinds[sensor.Kind].SensorName(sensor.Index))
-			} else if role != saved {
-				gone = append(gone, was.Kinds[sensor.Kind].Name)
+			switch then, now := &was.Kinds[sensor.Kind], &is.Kinds[sensor.Kind]; {
+			case !slices.Contains(next.InUse(), sensor.Kind):
+				if role != saved {
+					gone = append(gone, then.Name)
+				}
+			case sensor.Index < now.Count && then.Component == now.Component:
+				dropped = append(dropped, now.SensorName(sensor.Index))
+			case role != saved:
+				left = append(left, then.SensorName(sensor.Index))
 			}
 		}
 		for _, sensor := range lacking(after[role], before[role]) {
@@ -50,6 +55,9 @@ func shiftOf(rule *records.Rule, old, next *lang.Vocabulary, now lang.Result) (s
 	}
 	if gone != nil {
 		s.notes = append(s.notes, fmt.Sprintf("these are gone or have a new id, so their own active alerts end: %s.", catalog.SomeOf(distinct(gone))))
+	}
+	if left != nil {
+		s.notes = append(s.notes, fmt.Sprintf("it no longer reads these, which are retired or in another component, so their own active alerts end: %s.", catalog.SomeOf(distinct(left))))
 	}
 	if added != nil {
 		s.notes = append(s.notes, fmt.Sprintf("from now on it reads %s.", catalog.SomeOf(distinct(added))))

@@ -28,20 +28,22 @@ func TestAnOldConnectionGoesOnWithASensorThatIsReadAsBefore(t *testing.T) {
 		"ticks,,10,no,i=9,":      false,
 		"ticks,s,10,no,i=9,":     false,
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFarm(t, false)
-			f.connectsIn.Store(int64(5 * time.Second))
-			f.importSheet(head + row + others)
-			after := sample.Span{From: sample.Now(), To: sample.Now() + 2*sample.Second}
-			time.Sleep(3 * time.Second)
-			got, cat := 0, f.Catalog()
-			sensor, _ := cat.Names().Lookup(cat.Farm(1).Turbine(1), "ticks")
-			for r := range sample.Runs(f.Read(1, sensor.Kind, after).Runs) {
-				got += r.Count
-			}
-			if want := map[bool]int{true: 20}[goesOn]; got != want {
-				t.Errorf("after the import of %q it has %d samples, want %d", row, got, want)
-			}
+		t.Run(row, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFarm(t, false)
+				f.connectsIn.Store(int64(5 * time.Second))
+				f.importSheet(head + row + others)
+				after := sample.Span{From: sample.Now(), To: sample.Now() + 2*sample.Second}
+				time.Sleep(3 * time.Second)
+				got, cat := 0, f.Catalog()
+				sensor, _ := cat.Names().Lookup(cat.Farm(1).Turbine(1), "ticks")
+				for r := range sample.Runs(f.Read(1, sensor.Kind, after).Runs) {
+					got += r.Count
+				}
+				if want := map[bool]int{true: 20}[goesOn]; got != want {
+					t.Errorf("after the import of %q it has %d samples, want %d", row, got, want)
+				}
+			})
 		})
 	}
 }

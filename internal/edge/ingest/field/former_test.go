@@ -178,7 +178,7 @@ func TestAGatewayGoesOnWhenAnImportAddsASecondSensor(t *testing.T) {
 		s.steady(10*time.Second, 0)
 		s.reimport(func(cat *catalog.Catalog) {
 			cat.Kinds[oil].Count, cat.Kinds[inlet].Count = 2, 2
-			cat.NoteGrowth(s.farm.Catalog())
+			cat.NoteChanges(s.farm.Catalog())
 		})
 		s.steady(time.Minute, 0)
 		s.keep(at(inlet, sample.Now(), 2))

@@ -104,7 +104,7 @@ func (w *Write) CarryOn(h *Handover, p *Part, name []byte) {
 		entries := w.look(turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
 		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s, p.gateway) }
 		for _, kind := range kinds {
-			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Count, OnChange: true}
+			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Places(), OnChange: true}
 			h.unbinds[sample.Group{Turbine: turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
 		}
 	}

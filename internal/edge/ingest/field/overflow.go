@@ -39,7 +39,7 @@ func (w *Write) loseOverflows(ctx context.Context, p *Part, onChange []sample.Ki
 	own, _ := p.entries(kinds, log.Changes, w.Arrived)
 	entries := append(w.in.Sink.Gather(ctx, query), own...)
 	for _, kind := range kinds {
-		times := series.ChangeTimes(entries, series.Shape{Kind: kind, Sensors: w.index.cat.Kinds[kind].Count, OnChange: true})
+		times := series.ChangeTimes(entries, series.Shape{Kind: kind, Sensors: w.index.cat.Kinds[kind].Places(), OnChange: true})
 		for _, r := range p.readings[kind] {
 			if overflowed(r) && int(r.Sensor) < len(times) {
 				p.loseBefore(catalog.Sensor{Kind: kind, Index: int(r.Sensor)}, r.Farm(), times[r.Sensor], w.Came)
