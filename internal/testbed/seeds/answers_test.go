@@ -48,3 +48,29 @@ func TestAComparisonNamesThePartThatChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatTheOrderDecidesIsNoChange(t *testing.T) {
+	played := func(old, now string) []answer {
+		return answersOf(outcome{trace: []byte(strings.Replace(tracedAnswers, old, now, 1))})
+	}
+	before := answers{}
+	before.add(7, played("", ""))
+	before.add(7, played("c5ab73d4", "11111111"))
+	before.add(7, played("at 30.000", "at 30.100"))
+	for _, try := range []struct {
+		old, now string
+		want     int
+	}{
+		{"", "", 0},
+		{"c5ab73d4", "22222222", 0},
+		{"at 30.000", "at 30.100", 0},
+		{"at 30.000", "at 30.200", 1},
+		{"alert 276", "alert 277", 1},
+		{"answer: rule 1", "rule 1", 1},
+	} {
+		var report strings.Builder
+		if (answers{7: played(try.old, try.now)}).report(&report, before) != try.want {
+			t.Errorf("with %q for %q:\n%s\nagainst:\n%s", try.now, try.old, &report, before.text())
+		}
+	}
+}

@@ -38,6 +38,7 @@ var (
 	traces  = flag.String("traces", "", "keep the traces of a sweep's failing seeds in this folder")
 	record  = flag.String("record", "", "write the seeds' final answers to this file")
 	compare = flag.String("compare", "", "print how the final answers differ from those in this file; with no list of seeds, play all of its own")
+	orders  = flag.Uint64("orders", 1, "with -record or -compare, play each seed in so many orders, and keep what they agree on")
 	warm    = flag.Bool("build", false, "only compile, so that later runs start sooner")
 	limit   = flag.Duration("limit", 10*time.Minute, "fail a run that takes longer than this in real time")
 )
@@ -60,8 +61,8 @@ func run() error {
 	if !givenSeeds && !givenStory && !givenRecord && !*warm {
 		return errors.New("after the flags, give one list of seeds, such as 17,40-50, or name a test with -run")
 	}
-	if *jobs < 1 {
-		return errors.New("-j must be at least 1")
+	if *jobs < 1 || *orders < 1 {
+		return errors.New("-j and -orders must be at least 1")
 	}
 	spans, err := parseSeeds(flag.Arg(0))
 	if givenSeeds && err != nil {
@@ -99,7 +100,7 @@ func run() error {
 	case len(spans) == 1 && spans[0].first == spans[0].last:
 		return show(ctx, p, seedArgs(spans[0].first)...)
 	}
-	return sweep(ctx, p, spans, func(uint64, outcome) {})
+	return sweep(ctx, p, spans, *order, func(uint64, outcome) {})
 }
 
 func parseSeeds(list string) ([]span, error) {
@@ -162,12 +163,12 @@ func (t *tally) String() string {
 var errSeedsFailed = errors.New("to see why a seed failed, play it alone")
 
 // sweep prints each seed that fails. It gives every run to ended, several at a time.
-func sweep(ctx context.Context, p *player, spans []span, ended func(seed uint64, played outcome)) error {
+func sweep(ctx context.Context, p *player, spans []span, order uint64, ended func(seed uint64, played outcome)) error {
 	var ends tally
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(*jobs)
 	try := func(seed uint64) error {
-		played, err := p.play(running, *order, seedArgs(seed)...)
+		played, err := p.play(running, order, seedArgs(seed)...)
 		if err != nil {
 			return err
 		}
