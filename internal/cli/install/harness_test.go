@@ -18,6 +18,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/base/quick"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/cli/doctor"
 	"github.com/windsnap/windsnap/internal/cli/install"
@@ -29,6 +30,7 @@ import (
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+	quick.Only("TestACodeAdmitsOnlyWhatItWasMadeFor", "TestABackupIsRestoredOnAMachineThatJoined", "TestTheAuthorityOutlivesTheFirstMachine")
 	os.Exit(m.Run())
 }
 

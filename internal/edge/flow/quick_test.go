@@ -1,0 +1,18 @@
+package flow
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits",
+		"TestWhateverGoesWrongAtRestTheAlertsEndAsInACalmRun",
+		"TestWhateverGoesWrongTheAlertsEndAsInACalmRun",
+		"TestWhateverIsImportedTheAlertsEndAsInACalmRunOfEachVersion",
+		"TestWhateverIsLostEachAlertIsDecidedAndEnds",
+	)
+	m.Run()
+}

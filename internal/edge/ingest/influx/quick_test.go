@@ -1,0 +1,16 @@
+package influx
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestAFarmsGatewaysWriteAtOnce",
+		"TestAnswers",
+		"TestBacklogsWaitTheirTurnAndAreServedWhateverTheirGatewaysPatience",
+	)
+	m.Run()
+}

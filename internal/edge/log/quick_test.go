@@ -1,0 +1,14 @@
+package log
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestAgainstModel",
+	)
+	m.Run()
+}

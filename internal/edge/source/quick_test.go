@@ -1,0 +1,23 @@
+package source_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestABacklogThatIsBrokenOffHoldsNothingBack",
+		"TestABirthEndsWithTheEdgeThatTookIt",
+		"TestAChangeJustBeforeItsLaneMovesStaysInForce",
+		"TestANewPrimaryGoesOnWithAStepBack",
+		"TestASourceWhoseTimesWentBackIsNotCalledSilent",
+		"TestASteadyValueGoesToItsSensorsNewIDAndBack",
+		"TestAnIDThatComesBackDuringAnOutageHasItsValue",
+		"TestNoCarryHidesAChangeWheneverItLands",
+		"TestSnapshotsWaitForAMoveThatStopsHalfWay",
+		"TestStampsGoBackOnlyInTheOrderOfTheirArrival",
+	)
+	m.Run()
+}

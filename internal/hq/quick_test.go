@@ -1,0 +1,39 @@
+package hq_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestADamagedCauseMakesATruePartialRecord",
+		"TestAHundredFarmsReturnAtOnce",
+		"TestALinkPagesOnlyIfItStaysLost",
+		"TestANewMachineServesNoPartOfTheTrendsAsTheWhole",
+		"TestAPagedAlertIsFollowedUnderAShelf",
+		"TestAPartialRecordIsOnTimeAndLaterCompleted",
+		"TestAReceiversLastWordIsTheLists",
+		"TestARefusedMessageHoldsUpOnlyItsOwnAlerts",
+		"TestARestoreGivesNoNumberASecondMeaning",
+		"TestAShortFaultRingsForTenMinutesFromItsDelivery",
+		"TestAfterAnOutageOnlyWhatNeedsSomebodyPages",
+		"TestAlertsWithManyNotesAreStored",
+		"TestAnAlertWaitsForTheHoursAndForItsShelfToEnd",
+		"TestAnOldTimeByHandIsPartialUntilTheFarmHasCheckedIt",
+		"TestAnOutageAcrossTheEndOfTheHoursPutsAPageOff",
+		"TestAnUpgradedMachineIsReadyOnlyOnceTheOthersKnow",
+		"TestCutsCrossFarms",
+		"TestManyRecordsThatFallDueTogetherAreOnTime",
+		"TestNoMachineLeavesWhileAnotherCopiesItsTrends",
+		"TestOnlyUnacknowledgedAlertsPageThoughTheLeaderDies",
+		"TestPagerDutyHasOneIncidentForAFlood",
+		"TestRecordsAgreeWithCheckingFromNothing",
+		"TestRemindersOfALostLinkDoNotPileUpInAnOutage",
+		"TestStepsThatLookBackAnHourAreSaved",
+		"TestTheFarmsLastWordOnAGapCounts",
+		"TestTheLeaderDiesAtAnyMoment",
+	)
+	m.Run()
+}

@@ -1,0 +1,15 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestFaults",
+		"TestFaultsWhileSnapshotsAreEncoded",
+	)
+	m.Run()
+}

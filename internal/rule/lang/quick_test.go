@@ -1,0 +1,15 @@
+package lang
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"FuzzCheck",
+		"TestEveryCombination",
+	)
+	m.Run()
+}

@@ -1,0 +1,15 @@
+package oracle_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestTheStagesAgreeOnMergesWhoseMembersComeAndGo",
+		"TestTheStagesAgreeOnSensorsThatFlicker",
+	)
+	m.Run()
+}

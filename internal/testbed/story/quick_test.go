@@ -1,0 +1,19 @@
+package story
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/base/quick"
+)
+
+func TestMain(m *testing.M) {
+	quick.Without(
+		"TestFullSizeMeetsTheStatedConditions",
+		"TestHalfOfManyFarmsHaveStormsWhileTheyAreAway",
+		"TestRulesRaiseExactlyTheStorysAlerts",
+		"TestSizedStoriesConfineTheirEdgesAndHaveCloseRules",
+		"TestTheHarsherStoriesMeetTheStatedConditions",
+		"TestTheLoadOfOtherSensorsIsFrozen",
+	)
+	m.Run()
+}
