@@ -28,10 +28,10 @@ var bench = &cobra.Command{
 
 type benchFlags struct {
 	story.Options
-	dir, prepare     string
-	profiles, engine string
-	length, startIn  time.Duration
-	json             bool
+	dir, prepare              string
+	profiles, engine          string
+	length, startIn, overtime time.Duration
+	json, untilLone           bool
 }
 
 func init() {
@@ -43,6 +43,8 @@ func init() {
 	flags.IntVar(&f.Farms, "farms", 0, "how many farms there are in fleet (14) or many-farms (200)")
 	flags.IntVar(&f.Turbines, "turbines", 0, "how many turbines a farm has (90), for a machine that can't carry them all")
 	flags.BoolVar(&f.AsSite, "as-site", false, "give each turbine the three gateways that it has in site")
+	flags.BoolVar(&f.Twin, "twin", false, "on site's farm, each field gateway sends everything to two edges")
+	flags.BoolVar(&f.untilLone, "until-lone", false, "stop and check once the story is over and the lone alerts' pictures are in")
 	flags.StringVar((*string)(&f.Read), "read", "", "have the edges read the turbines by this `protocol`, opcua or modbus, in place of gateways")
 	flags.DurationVar(&f.length, "length", 0, "how long the soak scenario lasts (1h)")
 	flags.StringVar(&f.engine, "engine", "", "run the edges and headquarters from this `program`, such as an earlier release")
@@ -68,6 +70,7 @@ func init() {
 	}
 	for _, cmd := range []*cobra.Command{bench, attach} {
 		cmd.Flags().StringVar(&f.profiles, "profiles", "", "keep each machine's processor and heap profiles in this `folder`")
+		cmd.Flags().DurationVar(&f.overtime, "overtime", scenario.UsualOvertime, "how long after the story's end to wait for records")
 	}
 	bench.AddCommand(attach, check, figures)
 	root.AddCommand(bench)
@@ -79,6 +82,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
+	rec.UntilLone = f.untilLone
 	if f.prepare != "" {
 		return f.prepareHosts(cmd, rec)
 	}
@@ -96,7 +100,7 @@ func (f *benchFlags) run(cmd *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		run.Profiles = f.profiles
+		run.Profiles, run.Overtime = f.profiles, f.overtime
 		err = run.Bench(cmd.Context(), cmd.ErrOrStderr())
 		if run.Stop(); err != nil {
 			return err
@@ -136,7 +140,7 @@ func (f *benchFlags) play(cmd *cobra.Command, run *scenario.Run) error {
 	if !run.Record.Ended.IsZero() {
 		return fmt.Errorf("%s has been played already: prepare a new folder", run.Layout.Dir)
 	}
-	run.Profiles = f.profiles
+	run.Profiles, run.Overtime = f.profiles, f.overtime
 	return run.Bench(cmd.Context(), cmd.ErrOrStderr())
 }
 

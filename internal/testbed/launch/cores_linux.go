@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os/exec"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,4 +31,12 @@ func startOnCores(cmd *exec.Cmd, first, count int) error {
 		return err
 	}
 	return errors.Join(cmd.Start(), unix.SchedSetaffinity(0, &ours))
+}
+
+// processorTime reads all that a process has used, to the nanosecond, from the clock that clock_getcpuclockid(3) names.
+func processorTime(pid int) (time.Duration, error) {
+	const bySchedulersCount = 2
+	var used unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|bySchedulersCount), &used)
+	return time.Duration(used.Nano()), err
 }

@@ -2,7 +2,15 @@
 
 package launch
 
-import "os/exec"
+import (
+	"errors"
+	"os/exec"
+	"time"
+)
 
 // startOnCores can't choose cores here, so only its number of threads holds the process back.
 func startOnCores(cmd *exec.Cmd, _, _ int) error { return cmd.Start() }
+
+func processorTime(int) (time.Duration, error) {
+	return 0, errors.New("rationing processor time needs Linux")
+}

@@ -33,6 +33,8 @@ type process struct {
 	stdin io.Writer
 	meant atomic.Bool   // The launcher ended it.
 	done  chan struct{} // Closed once cmd.ProcessState is set.
+	// endRation, if set, returns once the process runs freely again. The cluster's lock guards it.
+	endRation func()
 }
 
 func (p *process) running() bool {

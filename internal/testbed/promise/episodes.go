@@ -45,6 +45,7 @@ func (c *checker) checkStory() {
 				c.broken(AlertsAreRight, a, "is not in the story")
 			}
 			continue
+		case c.lacksOnlyTime(a):
 		case !saved(&a.Alert.Alert):
 			c.broken(EveryAlertEnds, a, "was still %s when the run ended", a.State)
 		case !allows(here[i].Outcome, a.State):

@@ -48,6 +48,9 @@ func stopsMachine(f record.Fault) bool {
 	return losesMemory(f) || f.Type == story.Pause || f.Type == story.CutOff
 }
 
+// costsAsMuchAsADeath reports whether a fault may delay alerts as a dead machine does. One that crawls excuses nothing else.
+func costsAsMuchAsADeath(f record.Fault) bool { return stopsMachine(f) || f.Type == story.Crawl }
+
 // disconnects reports whether a fault parts its farm from headquarters.
 func disconnects(f record.Fault) bool {
 	return f.Type == story.LinkDown || f.Type == story.LinkOneWay || f.Type == story.Blackout

@@ -89,7 +89,7 @@ func (c *checker) mayBeLost(a *alert, m *api.Missing) bool {
 	sinceTaken := sample.Span{From: sample.Time(m.After), To: sample.Forever}
 	tooSoon := m.Open && sample.At(c.rec.Ended) < a.window().To+lastMoments
 	gatewayGaveUp := m.Reason == "source_dropped" && c.droppedBatches()
-	return c.rec.Story.HoldMB != nil || c.twoDown(m.Stream.Farm, losesDisk).Meets(sinceTaken) || tooSoon || gatewayGaveUp
+	return c.rec.Story.HoldMB != nil || c.twoDown(m.Stream.Farm, losesDisk).Meets(sinceTaken) || tooSoon || c.isStillCrossing(a, m) || gatewayGaveUp
 }
 
 // lostSamples counts what checkKept has found.

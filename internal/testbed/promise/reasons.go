@@ -107,7 +107,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 			return (f.Farm == farm || f.Farm == a.Farm) && held.From < span.To+history && span.To+history < held.To+reconnect
 		})
 	case "not_arrived":
-		return onItsWay
+		return onItsWay || c.isStillCrossing(a, m)
 	case "no_quorum":
 		return onItsWay && c.downAtOnce(farm, (c.rec.Story.Edges+1)/2, stopsMachine).Meets(sofar)
 	case "farm_unreachable":

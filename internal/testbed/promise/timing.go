@@ -85,6 +85,9 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 			}
 		}
 	}
+	if within := c.rec.Story.BacklogWithin; within > 0 {
+		due = max(due, c.awaitedReturn(a)+within)
+	}
 	for _, f := range c.rec.Faults {
 		span := lasted(f)
 		if f.Farm != a.Farm || span.From > due+alertWithin {
@@ -93,7 +96,9 @@ func (c *checker) raisable(a *alert) (sent, due sample.Time) {
 		switch {
 		case f.Type == story.Blackout:
 			due = max(due, span.To+restart)
-		case stopsMachine(f):
+		case f.Type == story.Starve:
+			due = max(due, fedAgain(f, a, sent))
+		case costsAsMuchAsADeath(f):
 			due = max(due, begun(f)+failover-alertWithin)
 		case f.Type == story.StallRule && f.Rule == a.rule.Name,
 			f.Type == story.StallChannels && slices.ContainsFunc(inputKinds(r, api.Key{}), func(kind int) bool { return c.cat.Kinds[kind].Component == f.Component }):
@@ -125,14 +130,16 @@ func (c *checker) checkLatency(a *alert) {
 			leaves = max(leaves, span.To+restart)
 		case disconnects(f):
 			leaves = max(leaves, span.To+reconnect)
-		case stopsMachine(f) && f.Machine == story.Plain:
+		case f.Type == story.Starve:
+			leaves = max(leaves, fedAgain(f, a, sent))
+		case costsAsMuchAsADeath(f) && f.Machine == story.Plain:
 			// It has no part in the link, but may have been the only one to show the alert.
 			if a.sightings[0].Node == f.Nodes[0] {
 				leaves = max(leaves, begun(f)+failover)
 			}
-		case stopsMachine(f) && c.isOnlyTrouble(f, a.Farm):
+		case costsAsMuchAsADeath(f) && c.isOnlyTrouble(f, a.Farm):
 			leaves = max(leaves, begun(f)+linkTakeover)
-		case stopsMachine(f):
+		case costsAsMuchAsADeath(f):
 			leaves = max(leaves, begun(f)+reconnect)
 		case f.Type == story.LinkFade:
 			// The queue fills for a round trip or so before the sender can know, and then drains.

@@ -34,6 +34,9 @@ type Run struct {
 	// Engine is the path of the build that ran the edges and headquarters, if not the one that played the story.
 	Engine string `json:"engine,omitempty"`
 
+	// UntilLone says that the run waits for no picture but those of lone alerts.
+	UntilLone bool `json:"until_lone,omitempty"`
+
 	// The generators send every sample after Start. The story's times count from Origin.
 	Start  time.Time   `json:"start"`
 	Origin time.Time   `json:"origin"`
@@ -96,6 +99,8 @@ type Fault struct {
 	Hosts []string  `json:"hosts,omitempty"`
 	From  time.Time `json:"from"`
 	To    time.Time `json:"to,omitzero"` // Zero if it never ended.
+	// Rations has the cores that each node was left, if the fault took processor time.
+	Rations map[string]float64 `json:"rations,omitempty"`
 	// Outside says that somebody else injects it, so that its times are only the schedule's.
 	Outside bool `json:"outside,omitempty"`
 }
@@ -120,7 +125,8 @@ type Sighting struct {
 type Health struct {
 	Node      string    `json:"node"`
 	At        time.Time `json:"at"`
-	HoldBytes int64     `json:"hold_bytes"` // Of all edges.
+	HoldBytes int64     `json:"hold_bytes"`     // Of all edges.
+	Away      []string  `json:"away,omitempty"` // The edges that are not live.
 	// Received is, by farm, the payload that this machine has had over the link since it started.
 	Received map[int]int64 `json:"received"`
 }
@@ -136,6 +142,9 @@ func (r *Run) Schedule(start, origin time.Time) {
 	r.Start, r.Origin = start.UTC(), origin.UTC()
 	r.Script = r.Story.Script(sample.At(origin))
 }
+
+// Awaits reports whether the run waits for an alert's picture.
+func (r *Run) Awaits(a *Alert) bool { return !r.UntilLone || a.Class == story.Single }
 
 // Time returns the instant of one of the story's times.
 func (r *Run) Time(t sample.Time) time.Time { return r.Origin.Add(time.Duration(t)) }

@@ -131,16 +131,10 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "seconds\talerts\tpicture p50\tp99\tmax\tfloor\talert p50\tp99\tmax\tat HQ p50\tp99\tmax\t")
 	for _, class := range slices.Sorted(maps.Keys(f.Classes)) {
-		c := f.Classes[class]
-		fmt.Fprintf(table, "%s\t%d\t", class, c.Alerts)
-		for _, s := range []float64{c.PictureP50, c.PictureP99, c.PictureMax, c.Floor, c.LatencyP50, c.LatencyP99, c.LatencyMax, c.AtHQP50, c.AtHQP99, c.AtHQMax} {
-			if s == Never {
-				fmt.Fprint(table, "never\t")
-			} else {
-				fmt.Fprintf(table, "%.3f\t", s)
-			}
-		}
-		fmt.Fprintln(table)
+		writeRow(table, string(class), f.Classes[class])
+	}
+	if f.AllLone != nil {
+		writeRow(table, "all-lone", f.AllLone)
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -153,6 +147,15 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 	fmt.Fprintf(out, "Edges: %.0f samples/s, %.0f a CPU-second; %.0f MB at most; hold %d bytes; gateways %.2f s behind at worst.\n",
 		f.SamplesPerS, f.EdgeSamplesPerCPU, f.EdgePeakRSS, f.HoldBytes, f.GatewayLag)
 	fmt.Fprintf(out, "They used %.2f cores, and wrote %.1f bytes for each copy of a sample. Adding the rules took %.1f s.\n", f.EdgeCores, f.DiskBytesPerCopy, f.AddRules)
+	if f.CaughtUp > 0 {
+		fmt.Fprintf(out, "Seconds to recover: %s until the last alert from before, and %s until the gateways had caught up.\n", inSeconds(f.OutageAlerts), inSeconds(f.CaughtUp))
+	}
+	if f.RationUsed > 0 {
+		fmt.Fprintf(out, "Rationed edges used %.2f of their ration, and %d edges were dropped.\n", f.RationUsed, f.EdgesDropped)
+	}
+	if f.TakenShare != nil {
+		fmt.Fprintf(out, "While starved, the farm took %.2f of the samples.\n", *f.TakenShare)
+	}
 	for _, name := range []launch.Role{launch.Edge, launch.HQ} {
 		role := f.Roles[name]
 		fmt.Fprintf(out, "Largest %s, by quarter: memory %.0f MB, disk %.0f MB, ledger %.1f MB, goroutines %d.\n",
@@ -162,4 +165,19 @@ func (f *Figures) writeMeasures(out io.Writer) error {
 		fmt.Fprintln(out, "This is the small size: its figures are not results.")
 	}
 	return nil
+}
+
+func writeRow(table io.Writer, class string, c *ClassFigures) {
+	fmt.Fprintf(table, "%s\t%d\t", class, c.Alerts)
+	for _, s := range []float64{c.PictureP50, c.PictureP99, c.PictureMax, c.Floor, c.LatencyP50, c.LatencyP99, c.LatencyMax, c.AtHQP50, c.AtHQP99, c.AtHQMax} {
+		fmt.Fprint(table, inSeconds(s), "\t")
+	}
+	fmt.Fprintln(table)
+}
+
+func inSeconds(s float64) string {
+	if s == Never {
+		return "never"
+	}
+	return fmt.Sprintf("%.3f", s)
 }

@@ -62,6 +62,10 @@ func (r *Run) strike(ctx context.Context, f story.Fault) error {
 	entry := scheduled(r.Record, f, nodes)
 	entry.Outside = r.cluster == nil && !throughAPI(f.Type)
 	if !entry.Outside {
+		var err error
+		if entry.Rations, err = r.rations(f, nodes); err != nil {
+			return err
+		}
 		entry.From, entry.To = time.Now(), time.Time{}
 	}
 	var at int
@@ -71,7 +75,7 @@ func (r *Run) strike(ctx context.Context, f story.Fault) error {
 		return nil
 	}
 
-	begin, end := r.actions(ctx, f)
+	begin, end := r.actions(ctx, f, entry.Rations)
 	if err := onEach(nodes, begin); err != nil || f.For == 0 {
 		return err
 	}
@@ -97,7 +101,7 @@ func onEach(nodes []*launch.Node, do func(name string) error) error {
 }
 
 // actions returns what begins a fault on one node, and what ends it.
-func (r *Run) actions(ctx context.Context, f story.Fault) (begin, end func(name string) error) {
+func (r *Run) actions(ctx context.Context, f story.Fault, rations map[string]float64) (begin, end func(name string) error) {
 	c := r.cluster
 	if f.Unsynced {
 		return c.CutPower, c.Restart
@@ -111,6 +115,8 @@ func (r *Run) actions(ctx context.Context, f story.Fault) (begin, end func(name 
 		return c.Pause, c.Resume
 	case story.CutOff:
 		return c.CutOff, c.Reconnect
+	case story.Starve, story.Crawl:
+		return func(name string) error { return c.Ration(name, rations[name]) }, c.EndRation
 	case story.StallRule, story.StallChannels, story.SlowDisk:
 		return func(name string) error { return r.askFor(ctx, f, name) }, func(string) error { return nil }
 	}

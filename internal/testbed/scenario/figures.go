@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/launch"
 	"github.com/windsnap/windsnap/internal/testbed/promise"
 	"github.com/windsnap/windsnap/internal/testbed/record"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -38,6 +40,8 @@ type Figures struct {
 	Headline story.Class `json:"headline_class"`
 	Times
 	Classes map[story.Class]*ClassFigures `json:"classes"`
+	// AllLone has the lone alerts together, if some are set apart as live or held.
+	AllLone *ClassFigures `json:"all_lone,omitempty"`
 	// These two are over all classes.
 	SlowestPicture float64    `json:"slowest_picture_s"`
 	SlowestAtHQ    float64    `json:"slowest_hq_alert_s"`
@@ -47,7 +51,7 @@ type Figures struct {
 	SamplesSaved int64 `json:"samples_saved"`
 	LinkFigures
 	MachineFigures
-	OutageFigures
+	RecoveryFigures
 	ReturnFigures
 
 	// These are of a story's readers, and of all their loads of the alert list.
@@ -86,16 +90,20 @@ type ClassFigures struct {
 // Figures works out the results from the record, and from the files of generators and
 // hosts that are in the cluster's folder.
 func (r *Run) Figures() (*Figures, error) {
-	rec, s := r.Record, r.Record.Story
-	model, err := rec.Model()
-	if err != nil {
-		return nil, err
-	}
 	readings, err := r.Layout.Readings()
 	if err != nil {
 		return nil, err
 	}
-	if err := readGeneratorLogs(rec, r.Layout); err != nil {
+	if err := readGeneratorLogs(r.Record, r.Layout); err != nil {
+		return nil, err
+	}
+	return r.figuresOf(readings)
+}
+
+func (r *Run) figuresOf(readings []launch.Reading) (*Figures, error) {
+	rec, s := r.Record, r.Record.Story
+	model, err := rec.Model()
+	if err != nil {
 		return nil, err
 	}
 	alerts := rec.Alerts()
@@ -119,35 +127,50 @@ func (r *Run) Figures() (*Figures, error) {
 	}
 	f.LinkFigures = linkFigures(rec, r.Layout, readings, alerts, f.SamplesSaved)
 	f.MachineFigures = machineFigures(rec, r.Layout, readings)
-	f.OutageFigures = outageFigures(rec, alerts)
+	f.RecoveryFigures = recoveryFigures(rec, model, alerts)
+	f.RationUsed = rationUsed(rec, readings)
 	f.ReturnFigures = returnFigures(rec, r.Layout, alerts)
 	if len(rec.Rules) > 0 {
 		f.AddRules = round(rec.Rules[0].InForce.Sub(rec.Rules[0].Added).Seconds()) // All that come before the story come into force together.
 	}
 	f.ClockSpread = clockSpread(rec.HostClocks)
 
-	sent := sendTimes(rec, model)
-	all := classFigures(alerts, sent)
+	apart, err := promise.SetApart(rec, edgesByFieldAddress(r.Layout))
+	if err != nil {
+		return nil, err
+	}
+	usual := starts{sent: sendTimes(rec, model)}
+	all := classFigures(alerts, usual)
 	f.Alerts, f.Snapshots, f.CompleteShare = all.Alerts, all.Snapshots, all.CompleteShare
 	f.SlowestPicture, f.SlowestAtHQ = all.PictureMax, all.AtHQMax
 	byClass := map[story.Class][]*record.Alert{}
 	for _, a := range alerts {
-		byClass[a.Class] = append(byClass[a.Class], a)
+		class := cmp.Or(apart[a.ID].Class, a.Class)
+		byClass[class] = append(byClass[class], a)
+	}
+	if len(apart) > 0 {
+		f.AllLone = r.withFloors(f, model, slices.Concat(byClass[story.Single], byClass[story.Live], byClass[story.Held]), usual)
 	}
 	for class, members := range byClass {
-		c := classFigures(members, sent)
-		c.PictureBytes = math.Round(medianSamples(rec, model.Catalog(), members) * f.BitsPerSample / 8)
-		for farm := 1; farm <= s.Farms; farm++ { // Where links differ, the floors are those of the worst.
-			sending, delay := 8*c.PictureBytes/lineRate(rec, r.Layout, farm, storySpan(rec)), oneWay(r.Layout, farm).Seconds()
-			c.Floor, c.CopyFloor = max(c.Floor, round(max(0, sending-plan.After.Seconds())+delay)), max(c.CopyFloor, round(sending+delay))
-		}
-		f.Classes[class] = c
+		f.Classes[class] = r.withFloors(f, model, members, starts{usual.sent, apart})
 	}
 	if byClass[story.Single] != nil {
 		f.Headline = story.Single
 	}
-	f.Times = classFigures(byClass[f.Headline], sent).Times
+	f.Times = classFigures(byClass[f.Headline], usual).Times
 	return f, nil
+}
+
+// withFloors gives a class's figures, once f has the link's.
+func (r *Run) withFloors(f *Figures, model *sim.Model, members []*record.Alert, from starts) *ClassFigures {
+	rec := r.Record
+	c := classFigures(members, from)
+	c.PictureBytes = math.Round(medianSamples(rec, model.Catalog(), members) * f.BitsPerSample / 8)
+	for farm := 1; farm <= rec.Story.Farms; farm++ { // Where links differ, the floors are those of the worst.
+		sending, delay := 8*c.PictureBytes/lineRate(rec, r.Layout, farm, storySpan(rec)), oneWay(r.Layout, farm).Seconds()
+		c.Floor, c.CopyFloor = max(c.Floor, round(max(0, sending-plan.After.Seconds())+delay)), max(c.CopyFloor, round(sending+delay))
+	}
+	return c
 }
 
 func (f *Figures) addListLoads(loads []record.ListLoad) {
@@ -165,13 +188,35 @@ func (f *Figures) addListLoads(loads []record.ListLoad) {
 	_, f.ListP99, _ = spread(seconds)
 }
 
-func classFigures(alerts []*record.Alert, sent func(*record.Alert) time.Time) *ClassFigures {
+func edgesByFieldAddress(l *launch.Layout) map[string]string {
+	names := map[string]string{}
+	for _, n := range l.Find(launch.Edge, 0) {
+		names[n.Influx.Dial], names[n.MQTT.Dial] = n.Name, n.Name
+	}
+	return names
+}
+
+// starts says from when the times of alerts count. A held one's count from its gateway's leaving.
+type starts struct {
+	sent  func(*record.Alert) time.Time
+	apart map[string]promise.Apart
+}
+
+func (s starts) ofAlert(a *record.Alert) time.Time {
+	return cmp.Or(s.apart[a.ID].AlertFreed, s.sent(a))
+}
+
+func (s starts) ofPicture(a *record.Alert) time.Time {
+	return cmp.Or(s.apart[a.ID].PictureFreed, windowEnd(a))
+}
+
+func classFigures(alerts []*record.Alert, from starts) *ClassFigures {
 	c := &ClassFigures{Alerts: len(alerts)}
 	var pictures, atFarm, atHQ []float64
 	snapshots, complete := map[string]bool{}, 0
 	for _, a := range alerts {
-		pictures = append(pictures, since(windowEnd(a), a.Complete))
-		atFarm, atHQ = append(atFarm, since(sent(a), a.AtFarm)), append(atHQ, since(sent(a), a.AtHQ))
+		pictures = append(pictures, since(from.ofPicture(a), a.Complete))
+		atFarm, atHQ = append(atFarm, since(from.ofAlert(a), a.AtFarm)), append(atHQ, since(from.ofAlert(a), a.AtHQ))
 		if a.Snapshot != "" {
 			snapshots[a.Snapshot] = true
 		}

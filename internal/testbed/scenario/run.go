@@ -37,6 +37,8 @@ type Run struct {
 	Observe func(ctx context.Context, alerts []*record.Alert)
 	// Profiles, if set, is a folder for the processor and heap profiles of the edges and headquarters.
 	Profiles string
+	// Overtime is how long after its story's end the run waits for records.
+	Overtime time.Duration
 
 	cluster *launch.Cluster // Nil if the nodes were started by hand, on their hosts.
 	mu      sync.Mutex      // Guards Record and heard during Play.
@@ -48,7 +50,7 @@ type Run struct {
 // fleetOf gives a fleet the shape that a story needs.
 func fleetOf(s *story.Story, f launch.Fleet) launch.Fleet {
 	f.Seed, f.HQ, f.Farms, f.Edges, f.Turbines, f.AllFast, f.HoldMB = s.Seed, s.HQ, s.Farms, s.Edges, s.Turbines, s.AllFast, s.HoldMB
-	f.Wiring, f.Sensors, f.EdgeCores = s.Wiring, s.Sensors, s.EdgeCores
+	f.Wiring, f.Sensors, f.Twin, f.EdgeCores = s.Wiring, s.Sensors, s.Twin, s.EdgeCores
 	for _, site := range s.Sites {
 		f.Sites = append(f.Sites, launch.Site(site))
 	}
@@ -81,7 +83,7 @@ func Start(ctx context.Context, rec *record.Run, dir, program string) (*Run, err
 
 func newRun(rec *record.Run, layout *launch.Layout) (*Run, error) {
 	hq, err := layout.API(layout.Find(launch.HQ, 0)...)
-	return &Run{Record: rec, Layout: layout, HQ: hq}, err
+	return &Run{Record: rec, Layout: layout, HQ: hq, Overtime: UsualOvertime}, err
 }
 
 // Context returns a context that also ends if one of the run's own nodes stops by itself.

@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// overtime is how long after its story's end a run waits for records: the five minutes
-	// that are promised, and as long again for a partial record to fill.
-	overtime = 10 * time.Minute
+	// UsualOvertime is the five minutes that are promised, and as long again for a partial record to fill.
+	UsualOvertime = 10 * time.Minute
 	// afterword is how long it waits for the farm's feed to show what headquarters has saved.
 	afterword = 2 * time.Second
 	// picturesKept is how many pictures of a class go into the record.
@@ -32,7 +31,7 @@ func (r *Run) watched() []*launch.Node {
 	for farm := 1; farm <= r.Record.Story.Farms; farm++ {
 		edges := r.Layout.Find(launch.Edge, farm)
 		if !slices.ContainsFunc(r.Record.Story.Faults, func(f story.Fault) bool {
-			return f.Farm == farm && (f.Machine != 0 || f.Type == story.Blackout)
+			return f.Farm == farm && (f.Machine != 0 || f.Type == story.Blackout || f.Type == story.Starve)
 		}) {
 			edges = edges[r.Record.Story.Seed%uint64(len(edges)):][:1]
 		}
@@ -78,6 +77,9 @@ func (r *Run) pollHealth(ctx context.Context, n *launch.Node) error {
 			h.Received[farm.ID] = farm.ReceivedBytes
 			for _, edge := range farm.Edges {
 				h.HoldBytes += edge.HoldBytes
+				if edge.State != "live" {
+					h.Away = append(h.Away, edge.Name)
+				}
 			}
 		}
 		r.note(func(rec *record.Run) { rec.Health = append(rec.Health, h) })
@@ -118,7 +120,7 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 		}
 	}
 	var tally record.Tally
-	for read := 0; time.Since(end) < overtime; {
+	for read := 0; time.Since(end) < r.Overtime; {
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return err
 		}
@@ -133,7 +135,7 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 			return sleepUntil(ctx, time.Now().Add(afterword))
 		}
 	}
-	r.say("Some alerts have not ended %v after the story did.", overtime)
+	r.say("Some alerts have not ended %v after the story did.", r.Overtime)
 	return nil
 }
 
@@ -141,11 +143,14 @@ func (r *Run) awaitEnd(ctx context.Context) error {
 func (r *Run) allEnded(ctx context.Context, alerts []*record.Alert) bool {
 	partial := map[string]string{} // One alert of each snapshot.
 	for _, a := range alerts {
-		if a.AtHQ.IsZero() || a.Standing == api.Provisional || a.State != api.Complete && a.State != api.Partial {
+		switch {
+		case a.AtHQ.IsZero() || a.Standing == api.Provisional:
 			return false
-		}
-		if a.State == api.Partial {
+		case a.State == api.Complete, !r.Record.Awaits(a):
+		case a.State == api.Partial:
 			partial[a.Snapshot] = a.ID
+		default:
+			return false
 		}
 	}
 	// Data that only an edge which is gone for good could have had stays open for ever.

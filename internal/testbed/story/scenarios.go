@@ -41,6 +41,9 @@ var stories = map[string]func(*teller){
 	"low-orbit":           confined(onCores(lowOrbit)),
 	"two-links":           confined(onCores(twoLinks)),
 	"many-farms":          onCores(manyFarms),
+	"starved":             recovering(starved),
+	"slow-edge":           recovering(slowEdge),
+	"long-backlog":        recovering(longBacklog),
 }
 
 // loaded tells a story among the quiet rules of a working farm.

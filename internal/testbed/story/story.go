@@ -41,6 +41,8 @@ type Options struct {
 	Read sim.Wiring `json:"read,omitempty"`
 	// AsSite wires any story's turbines as those of "site" are.
 	AsSite bool `json:"as_site,omitempty"`
+	// Twin has each field gateway send everything to two edges.
+	Twin bool `json:"twin,omitempty"`
 }
 
 // Story is one scenario for one seed.
@@ -57,6 +59,7 @@ type Story struct {
 	HoldMB   *int64
 	Wiring   sim.Wiring  `json:",omitzero"`
 	Sensors  sim.Sensors `json:",omitzero"`
+	Twin     bool        `json:",omitzero"` // Each field gateway sends everything to two edges.
 	// Sites, if set, describes each farm. Edges and Turbines are then those of the largest.
 	Sites []Site `json:",omitzero"`
 	// EdgeMB, if set, is the most memory that an edge may take, and EdgeCores how many cores it may run on.
@@ -65,6 +68,8 @@ type Story struct {
 	// Readers is how many people load the alert list, again and again, from the origin until ReadFor.
 	Readers int         `json:",omitzero"`
 	ReadFor sample.Time `json:",omitzero"`
+	// BacklogWithin, if set, is how long the farm may take over the backlogs of a long outage.
+	BacklogWithin sample.Time `json:",omitzero"`
 
 	// Length runs from the origin to the end of the last window or fault.
 	Length sample.Time
@@ -104,6 +109,10 @@ const (
 	// Failover alerts are due just after an edge stops, all over the farm.
 	Failover Class = "failover"
 	Other    Class = "other"
+	// No rule has the next two. The figures set a lone alert apart as Live if it needs none of a long outage's
+	// backlogs, and as Held if it or its picture needs a field gateway that waited for a frozen edge.
+	Live Class = "live"
+	Held Class = "held"
 )
 
 // Rule is a rule to put in force before the origin.
@@ -167,6 +176,9 @@ const (
 	StallRule     FaultType = "stall-rule"     // Rule's tasks, on every edge of the farm.
 	StallChannels FaultType = "stall-channels" // Those out of Component's shards, on every edge.
 	SlowDisk      FaultType = "slow-disk"      // Each sync of one edge takes Value seconds longer.
+
+	Starve FaultType = "starve" // Each edge gets Value times the processor time that it used in as long before.
+	Crawl  FaultType = "crawl"  // One edge gets Value cores.
 )
 
 // As a Fault's Machine, these stand for whichever machine has that job when the fault strikes.
@@ -220,6 +232,9 @@ func New(name string, o Options) (*Story, error) {
 	tell(t)
 	if err := t.readBy(o.Read); err != nil {
 		return nil, err
+	}
+	if t.Twin = o.Twin; t.Twin && (t.Wiring != sim.Site || slices.ContainsFunc(t.Sites, func(s Site) bool { return s.Edges < 2 })) {
+		return nil, fmt.Errorf("only field gateways send to two edges: %s needs site's wiring, and two edges in each farm", name)
 	}
 	if t.Wiring.OwnTimes() {
 		for i := range t.Alerts {
