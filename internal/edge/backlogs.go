@@ -22,13 +22,6 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 	}
 }
 
-// farBehind counts the turbines whose samples the farm is reading so late that people must be told, and returns the worst delay.
 func (e *Edge) farBehind() (turbines int, worst sample.Time) {
-	const far = 5 * sample.Second
-	for _, backlog := range e.backlogs.Unread() {
-		if delay := sample.Now() - backlog.From; delay >= far {
-			turbines, worst = turbines+1, max(worst, delay)
-		}
-	}
-	return turbines, worst
+	return e.backlogs.Unread().FarBehind(sample.Now())
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -32,8 +33,9 @@ func (r *Runner) Coverage(brief bool) (out []records.RuleStatus, plain Watched) 
 	now := sample.Now()
 	versions, reasons, sensors := map[int]int{}, map[int]map[int]string{}, map[int]records.SensorCounts{}
 	unsure := map[int]records.UnsureInputs{}
+	unread, _ := r.unread.Load().FarBehind(now)
 	eachRunning(r.placed.Load().list, func(t *task) {
-		list, unsureNow := r.coverage(t, now), t.front.unsureNow()
+		list, unsureNow := t.coverage(now, unread > 0), t.front.unsureNow()
 		if brief && len(unsureNow) == 0 && !slices.ContainsFunc(list, func(w watch) bool { return w.reason != "" || w.sensors.Unknown > 0 }) {
 			for _, w := range list {
 				plain = plain.with(Watching{t.rule.ID, t.version, w.turbine, w.sensors.All})
@@ -63,8 +65,9 @@ func (r *Runner) Coverage(brief bool) (out []records.RuleStatus, plain Watched) 
 	return out, plain
 }
 
-// coverage says of each of a task's turbines whether it is watched.
-func (r *Runner) coverage(t *task, now sample.Time) (list []watch) {
+// coverage says of each of the task's turbines whether it is watched. What it knows of them is as old as the task is behind.
+// That is as it should be for a gateway that sends seldom, and not while the farm is far behind.
+func (t *task) coverage(now sample.Time, isFarmBehind bool) (list []watch) {
 	const behindAfter = 35 * sample.Second
 	if failure := cmp.Or(t.front.guard.Failure, t.failure); failure != nil {
 		for _, g := range t.raw {
@@ -72,9 +75,18 @@ func (r *Runner) coverage(t *task, now sample.Time) (list []watch) {
 		}
 		return list
 	}
-	list = t.watching()
-	for i := 0; now-t.front.done > behindAfter && !t.isAsleep() && i < len(list); i++ {
-		list[i].reason = "the rule is more than 30 s behind its data"
+	var reason string
+	switch {
+	case now-t.front.done > behindAfter && !t.isAsleep():
+		reason = "the rule is more than 30 s behind its data"
+	case isFarmBehind && t.lag(now) >= mesh.Far:
+		reason = "the farm is behind, and the rule has yet to reach the present"
+	default:
+		return t.watching()
+	}
+	list = slices.Clone(t.watching())
+	for i := range list {
+		list[i].reason = reason
 	}
 	return list
 }
@@ -112,9 +124,11 @@ func (r *Runner) Lag() (lag sample.Time) {
 		lag = asleep.lag
 	}
 	listed, _, _ := r.roster.call()
-	eachRunning(listed, func(t *task) { lag = max(lag, now-max(t.calmThrough(), t.front.since)) })
+	eachRunning(listed, func(t *task) { lag = max(lag, t.lag(now)) })
 	return lag
 }
+
+func (t *task) lag(now sample.Time) sample.Time { return now - max(t.calmThrough(), t.front.since) }
 
 // calmThrough returns how far the task has come, with the input that it would have been scheduled for.
 func (t *task) calmThrough() sample.Time {

@@ -54,6 +54,19 @@ func (u Unread) From(g sample.Group) sample.Time {
 	return sample.Forever
 }
 
+// Far is how late the farm is reading some samples when people must be told.
+const Far = 5 * sample.Second
+
+// FarBehind counts the turbines whose samples are being read that late, and returns the worst delay.
+func (u Unread) FarBehind(now sample.Time) (turbines int, worst sample.Time) {
+	for _, backlog := range u {
+		if delay := now - backlog.From; delay >= Far {
+			turbines, worst = turbines+1, max(worst, delay)
+		}
+	}
+	return turbines, worst
+}
+
 // NewBacklogs registers with a mesh. workOff returns when this edge has done the work that its messages have so far queued.
 func NewBacklogs(m *Mesh, workOff func(context.Context)) *Backlogs {
 	b := &Backlogs{mesh: m, told: map[string]told{}, brokenOff: map[int][]BrokenOff{}}
