@@ -70,7 +70,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			one.Links = linksOf(f.Health.Links)
 		}
 		if out.Config > 0 {
-			found := s.unwatched.of(config, shelves, &farm)
+			found := s.unwatched.of(config, shelves, &farm, &f)
 			one.NoRule, one.UncoveredTurbines, one.ShelvedTurbines = found.noRule, found.uncovered, found.shelved
 		}
 		s.diagnose(&one, &f.Health, f.Behind)

@@ -8,7 +8,9 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -56,4 +58,16 @@ func TestTheFleetSaysOnWhichTurbinesNothingCanRing(t *testing.T) {
 	want("with that one shelved everywhere", "[] [3]")
 	must.Do(site.Unshelve(t.Context(), crew))
 	want("once the turbine's shelf has ended", "[] []")
+}
+
+func TestARuleThatAFarmHasNotTakenCoversNothingThere(t *testing.T) {
+	backend := webtest.NewBackend(catalog.Reference(1, 2))
+	site := webtest.Serve(t, backend, web.Options{})
+	for _, text := range []string{"alert if above 95 | only turbine 1", "alert if above 96"} {
+		must.Get(site.AddRule(t.Context(), api.RuleRequest{Text: "read gearbox oil temp | " + text, Confirm: true}))
+	}
+	backend.With(func(s *webtest.State) {
+		s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Config: 1, Rules: []records.RuleStatus{{Rule: 1, Version: 1}}}}
+	})
+	equal(t, "the uncovered turbines", fmt.Sprint(must.Get(site.Fleet(t.Context())).Farms[0].UncoveredTurbines), "[2]")
 }

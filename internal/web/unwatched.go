@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // unwatched is where nothing can ring on one farm, however well that works.
@@ -22,8 +23,15 @@ type unwatchedCache struct {
 	byFarm  map[int]unwatched
 }
 
-// of takes the shelves that are in force.
-func (c *unwatchedCache) of(config *records.Config, shelves records.Shelves, farm *catalog.Farm) unwatched {
+// of takes the shelves that are in force. A rule counts only once it has reached a farm that is in touch.
+func (c *unwatchedCache) of(config *records.Config, shelves records.Shelves, farm *catalog.Farm, heard *model.Farm) unwatched {
+	if heard.LinkUp && heard.Config < config.Version {
+		runs := map[int]bool{}
+		for i := range heard.Rules {
+			runs[heard.Rules[i].Rule] = true
+		}
+		return findUnwatched(config, shelves, farm, func(rule int) bool { return runs[rule] })
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.config != config || !slices.Equal(c.shelves, shelves) {
@@ -31,18 +39,18 @@ func (c *unwatchedCache) of(config *records.Config, shelves records.Shelves, far
 	}
 	found, ok := c.byFarm[farm.ID]
 	if !ok {
-		found = findUnwatched(config, shelves, farm)
+		found = findUnwatched(config, shelves, farm, func(int) bool { return true })
 		c.byFarm[farm.ID] = found
 	}
 	return found
 }
 
 // findUnwatched lists no station, since many are there only for the turbines' rules to go by.
-func findUnwatched(config *records.Config, shelves records.Shelves, farm *catalog.Farm) unwatched {
+func findUnwatched(config *records.Config, shelves records.Shelves, farm *catalog.Farm, runs func(rule int) bool) unwatched {
 	covered, rings := map[int]bool{}, map[int]bool{}
 	for i := 0; i < len(config.Rules) && len(rings) < len(farm.Turbines); i++ {
 		rule := &config.Rules[i]
-		if rule.Trial || rule.Test {
+		if rule.Trial || rule.Test || !runs(rule.ID) {
 			continue
 		}
 		turbines := rule.Plan.Watched(config.Catalog, farm.ID)

@@ -137,7 +137,7 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
         <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
-      {unwatched([farm]).map((reason) => <tr class="sub"><td colSpan={10}><Tag tone="warn">Nothing can ring</Tag> {sentence(reason)}</td></tr>)}
+      {unwatched([farm]).map((reason) => <tr class="sub"><td colSpan={10}><Tag tone="warn">Not watched</Tag> {sentence(reason)}</td></tr>)}
       {farm.silent_turbines && <tr class="sub"><td colSpan={10} class={old}><SilentTurbines farm={farm} /></td></tr>}
       {open && farm.edges.length > 0 && (
         <tr class="detail">
@@ -184,7 +184,7 @@ export function FleetPage() {
       </Card>
       {fleet.hq && (
         <Card title="Headquarters">
-          <p>{fleet.backed_up ? `The last backup is ${duration(between(fleet.backed_up, fleet.now))} old.` : "There has been no scheduled backup."}</p>
+          <p class="body">{fleet.backed_up ? `The last backup is ${duration(between(fleet.backed_up, fleet.now))} old.` : "There has been no scheduled backup."}</p>
           <table>
             <tbody>
               {fleet.hq.map((m) => (

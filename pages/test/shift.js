@@ -75,7 +75,7 @@ export async function amend(pattern, change, on = page) {
   });
 }
 export const drawn = (on = page) => on.waitForFunction(() => document.querySelector(".plot canvas") && !document.querySelector(".plot[aria-busy=true]"));
-export const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary.match(/^watching (\d+) of \1 (turbine|station)s?$/));
+export const watching = (id) => until("the farm to run the rule", async () => (await site.api("GET", `/rules/${id}`)).coverage.summary.match(/^watching (\d+) of \1 (turbine|station)s?(; a shelf [^;]*)?$/));
 
 /** Gives the file's tests a cluster with the operators ann and bob and the viewer vic, and a tab. */
 export function setUp(fleet) {

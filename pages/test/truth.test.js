@@ -253,7 +253,7 @@ test("two tabs keep a draft each", async () => {
   await write(texts[0]);
   await see("Not saved");
   const second = await newTab(page.context());
-  await second.goto(`${site.hq}/rules/new`);
+  await second.goto(page.url());
   await shows(editor(second), texts[0]);
   await write(texts[1], second);
   const kept = () => second.evaluate(() => Object.values(localStorage).map((draft) => JSON.parse(draft).text).sort());

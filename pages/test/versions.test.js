@@ -63,7 +63,7 @@ test("a limit is typed as in a rule, and one number in two units ticks nothing",
 test("the list claims no shelf and no trial for a farm that has not had them", async () => {
   const [rule] = await site.api("GET", "/rules");
   await page.route("**/api/v1/shelves", (route) => route.fulfill({ json: [{ id: "s", rule: rule.id, waiting_farms: [1] }] }));
-  await page.route(/api\/v1\/rules(\?|$)/, (route) => route.fulfill({ json: [{ ...rule, trial: true, version: 99 }] }));
+  await page.route(/api\/v1\/rules(\?|$)/, (route) => route.fulfill({ json: [{ ...rule, trial: true, version: 99, coverage: { ...rule.coverage, uncounted_farms: [1] } }] }));
   await page.goto(`${site.hq}/rules`);
   await see("Shelved on every farm (still rings on farm 1)");
   await see("not every farm has reported");
