@@ -47,7 +47,7 @@ func TimingWords(timing string, lagNS int64) string {
 	case Measured:
 		return "have an offset that their gateway measured, or that an admin set"
 	case Estimated:
-		return "are dated by their arrival, since their clock was wrong. Any delay of their gateway makes them late"
+		return "are dated by their arrival, since their clock was wrong, or a change of quality kept the time of its value. Any delay of their gateway makes them late"
 	case Unverified:
 		lag := time.Duration(math.Ceil(time.Duration(lagNS).Seconds())) * time.Second
 		return fmt.Sprintf("came up to %s after the times shown. They were held up, or their clock is wrong", lag)

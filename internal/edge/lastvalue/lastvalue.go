@@ -62,6 +62,8 @@ const (
 	Overflowed
 	// Unguided has an old time, and no periodic samples that would show a step of its clock.
 	Unguided
+	// Delayed was held up on its way, and says when its source gave it out.
+	Delayed
 )
 
 // Change is one sample of a report-on-change sensor.

@@ -32,7 +32,7 @@ func (g *group) inForce(at sample.Time) (own, shared []logged) {
 		for _, n := range s.value.InForce(at, wills, &g.origins) {
 			own, notices = append(own, loggedOf(&n, i)), append(notices, n)
 		}
-		own = append(own, s.lastSaid(at)...)
+		own = append(own, s.withFailures(s.lastSaid(at), at)...)
 	}
 	g.origins.DropSources(at, g.hasValueOf)
 	for _, n := range g.origins.InForce(at, notices) {

@@ -79,8 +79,8 @@ func TestGoodBadGoodWithOneValueAndTime(t *testing.T) {
 	for i, quality := range []sample.Quality{0, 0, sample.Bad, sample.Bad, 0} {
 		s.send(sample.Time(i)*ms, Reading{Time: t0, Value: 200, Quality: quality})
 	}
-	expect(t, describe(s.read(between(-1, second))), "0s=200 1ns=200! 2ns=200 1s=200r")
-	expect(t, Latest(s.entries, s.shape)[0].Time, t0+2)
+	expect(t, describe(s.read(between(-1, second))), "0s=200 2ms=200! 4ms=200 1s=200r")
+	expect(t, Latest(s.entries, s.shape)[0].Time, t0+4*ms)
 }
 
 func TestAStepBackKeepsBothRuns(t *testing.T) {

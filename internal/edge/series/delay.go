@@ -68,7 +68,8 @@ func (f *Feed) noteLateChanges(e *log.Entry) {
 		return
 	}
 	for i := range f.group.sensors {
-		kept := f.group.sensors[i].kept
+		s, _ := f.group.sensors[i].retimed()
+		kept := s.kept
 		if len(kept) < 2 || e.Arrived-kept[0].arrived <= records.OnTime { // A gateway's first values may have long been in force.
 			continue
 		}

@@ -222,8 +222,9 @@ func (g *group) addReading(l logged) {
 		s := g.sensor(l.Sensor)
 		g.refute(&l)
 		s.add(l)
-		g.hasStatuses = g.hasStatuses || l.Status != 0 || l.Guess != 0
+		g.hasStatuses = g.hasStatuses || l.status() != 0 || l.Guess != 0
 		if g.shape.OnChange {
+			s.hasFailures = s.hasFailures || l.isFailure()
 			s.addReport(&l)
 		}
 	}

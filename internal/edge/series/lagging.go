@@ -64,8 +64,9 @@ func (l *lagging) noteChanges(e *log.Entry, sensors []sensor) {
 		return
 	}
 	for i := range sensors {
-		lo, hi := sensors[i].within(e.Span)
-		for n, kept := max(1, lo), sensors[i].kept; n <= hi && n < len(kept); n++ {
+		s, _ := sensors[i].retimed()
+		lo, hi := s.within(e.Span)
+		for n, kept := max(1, lo), s.kept; n <= hi && n < len(kept); n++ {
 			if ended, came := kept[n].Farm(), kept[n-1].arrived; came-ended > records.OnTime {
 				from := kept[n-1].Farm()
 				if kept[n].arrived >= came { // Otherwise a change that the feed has forgotten may have ended it sooner.

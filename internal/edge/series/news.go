@@ -38,7 +38,11 @@ func News(had []log.Entry, e *log.Entry, shape Shape) (span sample.Span, replace
 		}
 	}
 	oldStates, oldFollowed, oldBeats := g.states(window.To), g.origins.Followed(window.To), g.origins.Beats(sample.Forever)
+	oldRetimed := g.countRetimed()
 	span, replaces = g.difference(e, window)
+	if retimed := g.retimedBy(e, window, oldRetimed); !retimed.Empty() {
+		span, replaces = span.Hull(retimed), true
+	}
 	movesPause := !slices.Equal(oldBeats, g.origins.Beats(sample.Forever))
 	if movesPause || !slices.Equal(oldStates, g.states(window.To)) || oldFollowed != g.origins.Followed(window.To) {
 		lasting := sample.Span{From: e.Span.From, To: sample.Forever}

@@ -35,7 +35,7 @@ func ChangeTimes(had []log.Entry, shape Shape) [][]sample.Time {
 	return times
 }
 
-// served returns the sensor, to be read only, with its changes placed against its wills.
+// served returns the sensor, to be read only, with its changes of quality retimed, and all placed against its wills.
 func (s *sensor) served() *sensor {
 	served, _ := s.placed()
 	return served
@@ -43,10 +43,11 @@ func (s *sensor) served() *sensor {
 
 // placed is served, and also returns the spans in which fewer entries may have given other samples.
 func (s *sensor) placed() (*sensor, sample.Spans) {
+	s, retimed := s.retimed()
 	if s = s.withoutSpares(); !s.hasWill {
-		return s, nil
+		return s, retimed
 	}
-	served := &sensor{value: s.value}
+	served := &sensor{value: s.value, vague: s.vague}
 	placed, moved := s.value.Place(changesOf(s.kept))
 	for _, p := range placed {
 		l := s.kept[p.Index]
@@ -56,7 +57,7 @@ func (s *sensor) placed() (*sensor, sample.Spans) {
 		l.Offset, l.nudge, l.arrived = p.Dated-l.Time, int32(p.At-p.Dated), p.Arrived
 		served.kept = append(served.kept, l)
 	}
-	return served, moved
+	return served, moved.Union(retimed)
 }
 
 // dropOldWills drops the wills up to a time that don't bear on later times, and returns the rest.
@@ -139,6 +140,11 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 			}
 		}
 		all.Unknown, all.Doubted = append(all.Unknown, v.Unknown...), append(all.Doubted, v.Doubted...)
+		for _, vague := range s.vague {
+			for _, part := range v.Unknown.Holes(vague.Clip(held)) {
+				v.Unsure = append(v.Unsure, records.Caveat{Span: part, Unsure: records.OrderUnknown, Since: vague.From})
+			}
+		}
 		for _, c := range v.Unsure {
 			all.Unsure = g.appendUnsure(all.Unsure, sensor, c)
 		}

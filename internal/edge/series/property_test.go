@@ -24,6 +24,11 @@ func forStories(t *testing.T, check func(*testing.T, *drawer)) {
 			return
 		}
 	}
+	for seed := range *stories {
+		if !t.Run(fmt.Sprint("failures-", seed), func(t *testing.T) { check(t, drawFailures(seed)) }) {
+			return
+		}
+	}
 }
 
 func forGatewaysStories(t *testing.T, check func(*testing.T, *drawer)) {

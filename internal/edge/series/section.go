@@ -19,7 +19,7 @@ type Reading struct {
 	Gateway uint32
 	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
 	Source uint32
-	// Status is a sample's OPC UA status code. Zero is plainly good, or none.
+	// Status is a sample's OPC UA status code. Zero is plainly good, or none. A gateway's change has none: see SetSent.
 	Status uint32
 	// Catalog is the version by which an edge read the turbine itself, or zero.
 	Catalog uint32

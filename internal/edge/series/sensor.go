@@ -80,9 +80,11 @@ type sensor struct {
 	hasRivals bool
 	// sampledWithin is how far apart those see one change.
 	sampledWithin sample.Time
-	// value and hasWill are for one that reports on change.
-	value   lastvalue.Sensor
-	hasWill bool
+	// The rest are for one that reports on change.
+	value                lastvalue.Sensor
+	hasWill, hasFailures bool
+	// vague is where a value that is served as good may have failed already.
+	vague sample.Spans
 }
 
 // settle sorts in the samples that were appended, and puts the resends aside.
@@ -229,7 +231,9 @@ func (s *sensor) hasNone(t, remembered sample.Time) bool {
 
 // forget drops the samples that are older than a time, except for what is still in force then.
 func (s *sensor) forget(t sample.Time) {
-	if old := countThrough(s.kept, t); old > 1 {
+	if s.hasFailures {
+		s.forgetFailures(t)
+	} else if old := countThrough(s.kept, t); old > 1 {
 		// The sample before the last shows the sensor's pace.
 		t = s.kept[min(old-2, s.bearingOn(old-1))].Farm() - 1
 		s.kept = s.kept[countThrough(s.kept, t):]
@@ -240,6 +244,6 @@ func (s *sensor) forget(t sample.Time) {
 	// A gateway that polls may repeat one sample without end.
 	const mostResends = 1024
 	if len(s.resends) > mostResends {
-		s.resends = nil
+		s.resends = slices.Clone(s.resends[len(s.resends)-1:])
 	}
 }

@@ -28,7 +28,7 @@ func (r *Reading) polledIn() int {
 
 // agrees reports whether two samples differ only in their times.
 func (r *Reading) agrees(other *Reading) bool {
-	return r.says() == other.says() && r.Status == other.Status
+	return r.says() == other.says() && r.status() == other.status()
 }
 
 // add appends a sample that has yet to be settled.
@@ -138,7 +138,7 @@ func (s *sensor) withoutSpares() *sensor {
 	if !s.hasRivals {
 		return s
 	}
-	rest := &sensor{value: s.value, hasWill: s.hasWill, kept: make([]logged, 0, len(s.kept))}
+	rest := &sensor{value: s.value, hasWill: s.hasWill, vague: s.vague, kept: make([]logged, 0, len(s.kept))}
 	for i := range s.kept {
 		if !s.isSpare(i) {
 			rest.kept = append(rest.kept, s.kept[i])

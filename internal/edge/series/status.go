@@ -11,7 +11,7 @@ func (g *group) statuses(span sample.Span) (list records.Caveats) {
 		s := g.sensors[sensor].served()
 		lo, hi := s.within(span)
 		for i := max(0, lo-1); i < hi; i++ {
-			if status := s.kept[i].Status; status != 0 {
+			if status := s.kept[i].status(); status != 0 {
 				list = list.Append(records.Caveat{First: sensor, Count: 1, Span: s.heldBy(i, g.shape).Clip(span), Status: status})
 			}
 			if guess := s.kept[i].Guess; guess != 0 {

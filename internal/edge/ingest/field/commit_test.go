@@ -52,8 +52,8 @@ func TestASampleIsNoRepeatOfOneThatWasOvertaken(t *testing.T) {
 		if errGood != nil || waitBad() != nil || waitAgain() != nil {
 			s.Fatal("a commit failed")
 		}
-		if points := s.samples(inlet); len(points) != 3 || points[2].Quality != 0 {
-			s.Errorf("got %+v", points)
+		if got := s.farm.Changes(inlet, s.start-sample.Hour, 2*sample.Hour); got != "0=7 3600=7! 3600=7" {
+			s.Error(got)
 		}
 	})
 }

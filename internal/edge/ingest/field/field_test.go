@@ -268,9 +268,8 @@ func TestAPolledValueIsNotLoggedAtEveryPoll(t *testing.T) {
 		if n := len(s.farm.Entries(1)); n > 12 {
 			s.Errorf("%d entries for 600 polls", n)
 		}
-		points := s.samples(inlet)
-		if len(points) != 3 || points[1].Quality != sample.Bad || points[2].Quality != 0 {
-			s.Errorf("got %+v", points)
+		if got := s.farm.Changes(inlet, s.start-sample.Hour, 2*sample.Hour); got != "0=7 3620.1=7! 3640.1=7" {
+			s.Error(got)
 		}
 	})
 }

@@ -27,8 +27,9 @@ type origin struct {
 	signs sample.Kinds
 	beats bool
 	// live is the arrivals of its latest periodic samples that all came on time, with no pause.
-	live  sample.Span
-	pulse pulse
+	live    sample.Span
+	pulse   pulse
+	sending sending
 }
 
 // noteSigns takes what it has sent at one go, and reports whether that shows it to be alive.

@@ -28,8 +28,8 @@ type zeros struct {
 	Since, From sample.Time
 }
 
-// Guess marks a reading that is yet to be added. Its Status has that until the write has been read to its end.
-func (w *Write) Guess(r *Reading, guess series.Guess) { r.Status, w.hasGuesses = uint32(guess), true }
+// Guess marks a reading that is yet to be added.
+func (w *Write) Guess(r *Reading, guess series.Guess) { r.Guess, w.hasGuesses = guess, true }
 
 // zerosKey takes a turbine, or -1 for the gateway's own.
 func (w *Write) zerosKey(turbine int) uint64 {
@@ -63,7 +63,7 @@ func (w *Write) settleGuesses(p *Part) {
 	for kind, readings := range p.readings {
 		for i := range readings {
 			r := &readings[i]
-			switch r.Guess, r.Status = series.Guess(r.Status), 0; {
+			switch {
 			case r.Guess == classicNumber:
 				r.Guess, p.isClassic = 0, true
 			case r.Guess != series.ZeroIsGood:

@@ -65,7 +65,7 @@ func (p *Part) reset(entry *catalog.Turbine, rows []catalog.Kind, gateway uint32
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
 func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
-	kept := series.Reading{Time: at.time, Value: r.Value, Quality: p.qualityOf(s.Kind, &r), Mode: at.mode, Status: r.Status, Session: r.Session}
+	kept := series.Reading{Time: at.time, Value: r.Value, Quality: p.qualityOf(s.Kind, &r), Mode: at.mode, Status: r.Status, Session: r.Session, Guess: r.Guess}
 	if onChange {
 		kept.Gateway = p.gateway
 	} else if r.Mode == Birth && kept.HasTime() {

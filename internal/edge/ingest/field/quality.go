@@ -43,7 +43,7 @@ type classic struct {
 // ReadQuality sets a reading's, as line protocol and JSON write it.
 func (w *Write) ReadQuality(r *Reading, text []byte) error {
 	s, err := w.status.parse(text)
-	r.Status = 0
+	r.Guess = 0
 	switch isClassic := s.IsDecimal && s.Code <= math.MaxUint8; {
 	case !isClassic:
 		w.spokeUA = w.spokeUA || s.IsDecimal && s.Code > math.MaxUint16

@@ -9,6 +9,7 @@ import (
 	"math"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -24,6 +25,7 @@ type Reading struct {
 	Source  Source
 	Status  uint32 // Its OPC UA status code, if it has one.
 	Session uint16 // As a series.Reading has it.
+	Guess   series.Guess
 	// Overflowed says that its source has dropped changes just before it.
 	Overflowed bool
 	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.

@@ -66,7 +66,7 @@ func (w *Write) isOverdue(r replay) bool {
 func (w *Write) addHeld(held []replay) {
 	for _, r := range held {
 		if p := w.Turbine(noPlace, []byte(r.turbine)); p != nil {
-			w.hasGuesses = w.hasGuesses || r.Status != 0
+			w.hasGuesses = w.hasGuesses || r.Guess != 0
 			w.addStamped(p, r.sensors, r.Reading, stamp{cmp.Or(r.came, w.untimedCame()), series.Untimed})
 		}
 	}
@@ -101,7 +101,7 @@ func (w *Write) holdsBack(p *Part, sensors []catalog.Sensor, r *Reading) bool {
 
 // takeAsNew marks a reading that may undo a later one of another topic. A gateway that has restarted sends just the same, so it must count.
 func (w *Write) takeAsNew(p *Part, r *Reading) {
-	if had := series.Guess(r.Status); had != series.ZeroIsGood {
+	if had := r.Guess; had != series.ZeroIsGood {
 		p.isClassic = p.isClassic || had == classicNumber
 		w.Guess(r, series.IsNew)
 	}

@@ -72,5 +72,6 @@ func (w *Write) attribute(p *Part, kind sample.KindID, r *Reading) {
 		fallthrough
 	default:
 		kept.Traits = r.traits()
+		w.noteSent(p, kept)
 	}
 }

@@ -15,8 +15,9 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// keepRepeatEvery is how often a sample is logged again while a gateway does nothing but repeat it.
-const keepRepeatEvery = 10 * sample.Second
+// keepRepeatEvery is how often a sample is logged again while a gateway does nothing but repeat it, at least once in pollsWithin.
+// One that comes less often may have been taken back at another edge in between, by a failure or a return with the same time.
+const keepRepeatEvery, pollsWithin = 10 * sample.Second, 1500 * sample.Millisecond
 
 // turbine is what this edge remembers of a turbine's earlier messages. It may all be lost at any time.
 type turbine struct {
@@ -44,6 +45,7 @@ type repeat struct {
 	since sample.Time // When the first of them in a row arrived.
 	times int         // How many of those have been kept.
 	kept  sample.Time // The last of them.
+	heard sample.Time // The last of all.
 }
 
 func (r *repeat) is(other series.Reading) bool {
@@ -54,6 +56,7 @@ func (r *repeat) is(other series.Reading) bool {
 func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log.Entry, kept func()) {
 	cat, arrived := w.index.cat, w.Arrived
 	losses := p.datedLosses()
+	t.dateRest(w, p)
 	t.dateBeats(w, p)
 	t.correctTimes(ctx, p, arrived)
 	w.sender.vouch(w, p, losses)
@@ -78,6 +81,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 		}
 	}
 
+	t.keepDelays(p, onChange, arrived)
 	w.sender.noteChanges(w, p, onChange)
 	w.loseOverflows(ctx, p, onChange)
 	isStale := w.isStale()
@@ -135,7 +139,7 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[reporter]repeat 
 	for id, readings := range p.sensors() {
 		sensor := reporter{p.gateway, id}
 		last, first := t.repeats[sensor], readings[0]
-		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived}
+		same := repeat{Reading: first, since: arrived, times: 1, kept: arrived, heard: arrived}
 		differs := func(r series.Reading) bool { return !r.HasTime() || !same.is(r) }
 		switch {
 		case first.Time >= old || slices.ContainsFunc(readings, differs):
@@ -143,8 +147,9 @@ func (t *turbine) dropRepeats(p *Part, arrived sample.Time) map[reporter]repeat 
 		case !last.is(first):
 			t.repeats[sensor] = repeat{Reading: first, since: arrived}
 			remember[sensor] = same
-		case last.times >= 2 && arrived-last.kept < keepRepeatEvery:
-			dropped[id] = true
+		case last.times >= 2 && arrived-last.kept < keepRepeatEvery && arrived-last.heard <= pollsWithin:
+			last.heard = arrived
+			t.repeats[sensor], dropped[id] = last, true
 		default:
 			same.since, same.times = last.since, last.times+1
 			remember[sensor] = same

@@ -54,6 +54,7 @@ type Write struct {
 	hungUp     <-chan struct{} // Closed once its gateway has ended the connection.
 	untimed    sample.Time     // The time for samples that have none.
 	heard      sample.Time     // When its last heartbeat came, if the edge has held that since.
+	sent       sample.Time     // The source time of the message at hand, if it has one beside its samples'.
 	message    *Message        // The one at hand, if it has a name.
 	sender     *Sender         // Its connection, if that outlasts it.
 	place      *ingest.Place   // Its connection's at the gate, if it has entered that.

@@ -78,7 +78,7 @@ func (p *point) read(w *field.Write, d *lineprotocol.Decoder, unit sample.Time) 
 		return err
 	}
 	p.measurement = append(p.measurement, measurement...)
-	p.reading.Quality, p.reading.Status, p.reading.Overflowed = 0, 0, false
+	p.reading.Quality, p.reading.Guess, p.reading.Overflowed = 0, 0, false
 	if err := p.readTags(w, d); err != nil {
 		return err
 	}

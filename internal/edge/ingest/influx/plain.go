@@ -24,7 +24,7 @@ var endsName = func() (ends [256]bool) {
 
 // readPlain reads the first line of a text, and returns its length, or zero if it is not plain.
 func (p *point) readPlain(w *field.Write, text []byte, unit sample.Time) int {
-	p.reading.Quality, p.reading.Status, p.reading.Overflowed, p.badQuality, p.at.node = 0, 0, false, nil, 0
+	p.reading.Quality, p.reading.Guess, p.reading.Overflowed, p.badQuality, p.at.node = 0, 0, false, nil, 0
 	rest, isAsBefore := bytes.CutPrefix(text, p.head)
 	if !isAsBefore || p.head == nil {
 		rest = p.readHead(w, text)

@@ -2,6 +2,7 @@ package ingesttest
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -55,4 +56,27 @@ func (l *Log) Marked(kind sample.KindID) string {
 		all = append(all, text)
 	}
 	return strings.Join(all, ", ")
+}
+
+// Changes describes the samples of a kind's first sensor on turbine 1 for a while, as seconds=value, with ! unless it is good.
+// A time in which it is unsure follows, with the reason.
+func (l *Log) Changes(kind sample.KindID, since, length sample.Time) string {
+	stretch := l.Read(1, kind, sample.Span{From: since - 1, To: since + length})
+	seconds := func(t sample.Time) string { return fmt.Sprint(math.Round((t-since).Seconds()*10) / 10) }
+	var all []string
+	for r := range sample.Runs(stretch.Runs) {
+		for _, p := range r.AppendPoints(nil, 0) {
+			if text := fmt.Sprint(seconds(p.Time), "=", p.Value); p.Quality == 0 {
+				all = append(all, text)
+			} else if p.Quality&sample.Restated == 0 {
+				all = append(all, text+"!")
+			}
+		}
+	}
+	for _, c := range stretch.Caveats {
+		if c.Unsure != "" && c.Has(0) {
+			all = append(all, fmt.Sprintf("%s(%s-%s)", c.Unsure, seconds(c.Span.From), seconds(c.Span.To)))
+		}
+	}
+	return strings.Join(all, " ")
 }

@@ -131,7 +131,7 @@ func (m *jsonMessage) element(in *scanner, outer *record) error {
 	start, problem := *in, errNoObject
 	r := record{Reading: field.Reading{Time: field.NoTime}, values: m.values[:0]}
 	if outer != nil {
-		r.Quality, r.Status, r.Mode = outer.Quality, outer.Status, outer.Mode
+		r.Quality, r.Guess, r.Mode = outer.Quality, outer.Guess, outer.Mode
 	}
 	if in.peek() == '{' {
 		problem = r.read(in, m.write)

@@ -55,6 +55,8 @@ var errNoItem = errors.New(`each of an array of "values" needs an "id" and a "v"
 func (m *jsonMessage) addItems(r *record) error {
 	it := &m.lastItem
 	it.text = nil
+	m.write.SentAt(r.Time)
+	defer m.write.SentAt(field.NoTime)
 	return r.items.each(']', func() error {
 		if start := r.items; !it.readAlike(&r.items, m.write) {
 			it.item, it.text = item{Reading: r.Reading, turbine: r.turbine}, nil
