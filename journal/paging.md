@@ -11,6 +11,21 @@ A critical alert was announced once, and woke nobody. The options were weighed o
 
 An incident names one alert as its witness, so an unchanged one costs one read a look. The first draft skipped alerts that had ended by their due time. A two-second overspeed at night would then have woken nobody.
 
+## Replacing an escalation
+
+A webhook can't be edited, and what waited for one went with it ([view-10](bugs/view-10.md)). These were weighed on paper.
+
+| Option | Outcome |
+|---|---|
+| Let a webhook be edited | Worth having, but to remove one and add another would still lose alerts |
+| A new one pages for the active, unacknowledged alerts | Loses a short fault that waited for the old one's hours, or whose page the old address never took |
+| It pages for all the unacknowledged ones of the last day | A site's first pager would wake somebody for yesterday |
+| Search in the batch that changes the policy | Misses what other machines queue by the old policy meanwhile |
+| **A removal leaves a list of what was owed. A new webhook begins with a mark, and the leader fills its waits from that list, from other webhooks' waits, and from the active and recent alerts** | Chosen. The mark survives a failover, and nothing is paged until it has gone, so its waits show what it has already |
+
+A new webhook's first page comes 2 s later than it could. An active alert that the old one had paged for is paged again, which the new receiver needs.
+A leader of 0.5.0 passes over the mark, so the taking over then waits for a leader that is upgraded.
+
 ## A farm that is cut off
 
 | Option | Outcome |
