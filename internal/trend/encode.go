@@ -1,6 +1,7 @@
 package trend
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -14,11 +15,15 @@ import (
 // An encoded row leaves out its kind and period, which its Cell gives. It is the uvarints of its size, turbine, version,
 // base and scale, and then each sensor's Stat: a uvarint of 4 × count + flags, the mean unless the count is zero,
 // and the minimum, maximum and deviation unless it is steady. Those are little-endian float32s.
+// If it has Earlier, then earlierMark follows, and the uvarint of how far each is below the version before it.
 const (
 	isSteady = 1 << iota
 	isImported
 	countShift = iota
 )
+
+// earlierMark is too great for a uvarint, so a reader that doesn't know it takes the row to end there.
+var earlierMark = []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02")
 
 var le = binary.LittleEndian
 
@@ -84,6 +89,13 @@ func (r *Row) Append(dst []byte) []byte {
 	for _, s := range r.Stats {
 		body = s.append(body)
 	}
+	if len(r.Earlier) > 0 {
+		body = append(body, earlierMark...)
+	}
+	above := r.Version
+	for _, version := range r.Earlier {
+		body, above = binary.AppendUvarint(body, above-version), version
+	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
 }
 
@@ -123,15 +135,18 @@ func (e *Encoded) Decode(cell Cell, r *Row) {
 		Group: sample.Group{Turbine: e.Turbine, Kind: cell.Kind}, Period: cell.Period,
 		Version: e.version, Base: e.base, Scale: e.scale, Stats: r.Stats[:0],
 	}
-	for rest := e.stats; len(rest) > 0 && len(r.Stats) < catalog.MaxCount; {
+	for rest := e.stats; len(rest) > 0; {
 		head, n := binary.Uvarint(rest)
+		if n < 0 && bytes.HasPrefix(rest, earlierMark) {
+			r.decodeEarlier(rest[len(earlierMark):])
+		}
 		s, size := Stat{Count: uint32(head >> countShift), Imported: head&isImported != 0}, 16
 		if s.Count == 0 {
 			size = 0
 		} else if head&isSteady != 0 {
 			size = 4
 		}
-		if n <= 0 || n+size > len(rest) {
+		if n <= 0 || n+size > len(rest) || len(r.Stats) == catalog.MaxCount {
 			return
 		}
 		value := func(i int) float32 { return math.Float32frombits(le.Uint32(rest[n+4*i:])) }
@@ -142,6 +157,17 @@ func (e *Encoded) Decode(cell Cell, r *Row) {
 			s.Mean, s.Min, s.Max, s.Deviation = value(0), value(1), value(2), value(3)
 		}
 		r.Stats, rest = append(r.Stats, s), rest[n+size:]
+	}
+}
+
+func (r *Row) decodeEarlier(data []byte) {
+	for version := r.Version; len(r.Earlier) < mostEarlier; {
+		below, n := binary.Uvarint(data)
+		if n <= 0 {
+			return
+		}
+		version -= below
+		r.Earlier, data = append(r.Earlier, version), data[n:]
 	}
 }
 

@@ -98,8 +98,10 @@ type Row struct {
 	Period Period
 	// Version orders the rows of one group and period, of which the highest counts. Base is that of the row which its maker had.
 	Version, Base uint64
-	Scale         Scale
-	Stats         []Stat // By sensor.
+	// Earlier has, highest first, the versions of the other rows that it takes account of.
+	Earlier []uint64
+	Scale   Scale
+	Stats   []Stat // By sensor.
 }
 
 // Source gives one farm's rows of a kind, from one period up to but not including another. A row is good only during its visit.

@@ -67,7 +67,7 @@ func (m *Maker) publish(ctx context.Context, tallies []*tally) (map[rowID]proof,
 func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uint64, err error) {
 	old, err := m.Store.Row(ctx, m.Farm, t.group(t.kind), t.period)
 	row, made := t.row(), sample.Now()
-	mayShrink := t.mayShrink && (t.rest == nil || !t.rest.isOverBudget)
+	mayShrink := t.mayShrink && (t.rest == nil || !t.rest.isLostEverywhere)
 	if !mayShrink && t.rest.complete(&row, &old) {
 		made = t.rest.came.To
 	}
@@ -79,6 +79,7 @@ func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uin
 	if row.SaysTheSame(&old) {
 		return old, old.Version, err
 	}
-	row.Version, row.Base = max(uint64(made/sample.Millisecond), old.Version+1), old.Version
+	row.Version = max(uint64(made/sample.Millisecond), old.Version+1)
+	row.Follow(&old)
 	return row, old.Version, err
 }

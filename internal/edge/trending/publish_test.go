@@ -145,3 +145,15 @@ func TestAPeriodicIDCedesItsTimeToOneThatReportsOnChange(t *testing.T) {
 		t.Errorf("it has %+v, and three samples came before the import", old.row().Stats[0])
 	}
 }
+
+func TestAVoidShrinksNoRowWhoseSamplesADiskImageLacks(t *testing.T) {
+	for want, putBack := range map[int]sample.Span{0: {}, 30: spanOf(testPeriod, 3)} {
+		m := makerWith(t, 1, trend.Stat{Mean: 5, Count: 30})
+		m.Read = func(f func(*state.State)) { f(&state.State{PutBack: putBack}) }
+		_, again := m.resume(t.Context(), &route.Table{Farm: 1, Catalog: catalog.Reference(1, 1)}, testTally(1, 1).rowID, allMinutes)
+		again.mayShrink = true
+		if row, _, err := m.revise(t.Context(), again); err != nil || int(row.Stat(0).Count) != want {
+			t.Errorf("put back over %v, the row has %+v: %v", putBack, row.Stats, err)
+		}
+	}
+}

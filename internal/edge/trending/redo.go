@@ -75,7 +75,9 @@ func (m *Maker) resume(ctx context.Context, table *route.Table, id rowID, asked 
 	m.mu.Lock()
 	p, t := m.made[id], newTally(table, id)
 	m.mu.Unlock()
-	t.rest = restOf(table, id, &stored, sample.Now())
+	if t.rest = restOf(table, id, &stored, sample.Now()); t.rest != nil {
+		m.Read(func(farm *state.State) { t.rest.isLostEverywhere = !farm.PutBack.Clip(id.period.Span()).Empty() })
+	}
 	if err != nil || p.tally == nil || p.stored != stored.Version || p.tally.shape != t.shape || t.shape.OnChange {
 		t.spoilt = allMinutes
 		return proof{}, t

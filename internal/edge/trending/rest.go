@@ -16,8 +16,8 @@ type rest struct {
 	*tally
 	came      sample.Span // The arrivals that count. Its end is the next row's version.
 	isDropped bool
-	// isOverBudget says that a budget has dropped some, as it does on every edge.
-	isOverBudget bool
+	// isLostEverywhere says that no edge may have some, since a budget has dropped them or disk images lack them.
+	isLostEverywhere bool
 }
 
 // restOf returns nil unless a farm has made the stored row.
@@ -34,7 +34,7 @@ func (r *rest) take(span sample.Span, found *log.Found) {
 	for _, loss := range found.Lost {
 		if loss.Kinds.Has(r.kind) {
 			had, r.isDropped = had.Add(loss.Span), true
-			r.isOverBudget = r.isOverBudget || loss.Reason == records.HoldFull || loss.Reason == records.OutboxFull
+			r.isLostEverywhere = r.isLostEverywhere || loss.Reason == records.HoldFull || loss.Reason == records.OutboxFull
 		}
 	}
 	var late []log.Entry

@@ -17,14 +17,18 @@ func (s *Store) choose(cell trend.Cell, later, earlier trend.Encoded) trend.Enco
 	}
 	var counts, other trend.Row
 	later.Decode(cell, &counts)
-	if earlier.Decode(cell, &other); counts.Base >= other.Version || counts.SaysTheSame(&other) {
+	if earlier.Decode(cell, &other); counts.Base == other.Version || counts.SaysTheSame(&other) {
 		return later
 	}
-	if s.Clash(counts.Group, counts.Period); !takeFuller(&counts, &other) {
+	hasChanged := !counts.Knows(other.Version) && takeFuller(&counts, &other)
+	if hasChanged || counts.Base < other.Version {
+		s.Clash(counts.Group, counts.Period)
+	}
+	if !hasChanged {
 		return later
 	}
 	// Every machine makes the same of the two. It keeps its base, so that its maker sees a clash too.
-	counts.Version++
+	counts.Join(&other)
 	return must.Get(trend.Split(nil, counts.Append(nil)))[0]
 }
 

@@ -58,7 +58,7 @@ func (im *importing) row(at rowPlace, scale trend.Scale) *trend.Row {
 		if i, found := find(im.stored[at.cell], at.turbine); found {
 			im.stored[at.cell][i].Decode(at.cell, &row)
 		}
-		row.Base = row.Version
+		row.Follow(new(row))
 		im.places[at], im.rows = len(im.rows), append(im.rows, row)
 	}
 	return &im.rows[im.places[at]]
