@@ -123,6 +123,11 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 					if restore.IsAhead(row.Value, a) {
 						ahead = append(ahead, records.Ahead{Alert: ids[i], Rev: row.Value.Alert.Rev, Deeds: restore.Deeds(row.Value, true)})
 					}
+					if dispute, isOverruled := restore.Dispute(row.Value, a); dispute != nil {
+						if ahead = append(ahead, *dispute); isOverruled {
+							return nil, nil
+						}
+					}
 					return s.revisedRow(row.Value, a)
 				}
 				if expired, err := s.hq.hasExpired(a); row.Value == nil && expired || err != nil {
@@ -162,7 +167,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 		row.Received, row.Actions = pending.Received, undone(pending.Actions, a)
 	}
 	row.SetAlert(*a)
-	row.Alert.Resent, row.Alert.Earlier, row.Alert.EndPending, row.Alert.NotesReopened = false, false, false, false
+	row.Alert.Resent, row.Alert.Earlier, row.Alert.EndPending, row.Alert.DatesReversals = false, false, false, false
 	row.EndPending = a.EndPending
 	if pending != nil {
 		row.Alert.Raised = min(a.Raised, pending.Alert.Raised)
@@ -213,7 +218,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	have.Ack, have.Remarks, have.EndUnsure, have.Backlogged = a.Ack, a.Remarks, a.EndUnsure, a.Backlogged
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
 	have.Value, have.Without, have.Timing, have.Checking = a.Value, a.Without, a.Timing, a.Checking
-	have.Undated = a.Undated
+	have.Undated, have.Reopened, have.Rejudged = a.Undated, a.Reopened, a.Rejudged
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition
@@ -246,7 +251,7 @@ func keepPendingEnd(row, old *index.Row, sent *records.Alert) {
 	if !old.Committed() {
 		firstToUndo = 1
 	}
-	mayBeUndone := sent.Reopened >= was.Cleared || !sent.NotesReopened && sent.Rev >= firstToUndo
+	mayBeUndone := sent.Reopened >= was.Cleared || !sent.DatesReversals && sent.Rev >= firstToUndo
 	if isPending && sent.Cleared == 0 && !mayBeUndone {
 		row.Alert.Cleared, row.Alert.Backlogged, row.Alert.Unchecked, row.EndPending = was.Cleared, was.Backlogged, false, row.Committed()
 	}

@@ -18,8 +18,8 @@ func uncommitted(a *records.Alert) { a.Snapshot, a.Standing = "", records.Provis
 func hasEnded(a *records.Alert)    { a.Cleared = a.Time + sample.Second }
 func endsAhead(a *records.Alert)   { hasEnded(a); a.EndPending = true }
 func isReopened(a *records.Alert)  { a.Reopened = sample.Now() }
-func atRev(rev int) word           { return func(a *records.Alert) { a.Rev, a.NotesReopened = rev, true } }
-func notNoted(a *records.Alert)    { a.NotesReopened = false }
+func atRev(rev int) word           { return func(a *records.Alert) { a.Rev, a.DatesReversals = rev, true } }
+func notNoted(a *records.Alert)    { a.DatesReversals = false }
 
 // One edge has told of an end that the ledger lacks. Then another leads, and sends what the ledger has.
 func TestOnlyALedgerThatHasHadAnEndTakesItBack(t *testing.T) {

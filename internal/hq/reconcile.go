@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -59,6 +60,24 @@ func (s *session) reconcileEnded(restored bool) error {
 			revs[some[i].ID()] = some[i].Rev
 		}
 		s.send(&records.Down{Doubted: revs})
+	}
+	return err
+}
+
+// reconcilePutBack asks for the ended alerts that have changed since the farm's disk images were taken. It has no other cause to send those.
+func (s *session) reconcilePutBack(lost sample.Span) error {
+	if lost.Empty() {
+		return nil
+	}
+	alerts, err := index.Search(s.ctx, s.hq.archive, model.Query{Farm: s.farm, Active: new(false), Until: lost.To, Limit: farmRemembers})
+	var changed []records.AlertID
+	for i := range alerts {
+		if restore.HasChangedSince(&alerts[i].Alert, lost.From-sample.Minute) { // Edges' images are of about the same time.
+			changed = append(changed, alerts[i].ID())
+		}
+	}
+	for some := range slices.Chunk(changed, doubtsAtOnce) {
+		s.send(&records.Down{Unknown: some})
 	}
 	return err
 }

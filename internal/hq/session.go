@@ -396,7 +396,7 @@ func (s *session) welcome(hello *records.Hello) error {
 	}
 	v := s.hq.view()
 	restored := v != nil && s.hq.restoredLately() && before.LastContact < v.lineage.At
-	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.handBackOffsets(), s.askForEndedCuts()); err != nil {
+	if err := errors.Join(s.reconcileActive(hello.Active), s.reconcileEnded(restored), s.reconcilePutBack(before.PutBack), s.handBackOffsets(), s.askForEndedCuts()); err != nil {
 		return err
 	}
 	if err := s.repeatRevised(before.Release != hello.Release); err != nil {

@@ -203,6 +203,12 @@ func (s *session) status(status *records.Status, durable bool) error {
 		}
 		if restore.NotePutBack(&t.record, status.Health) {
 			s.log.Warn("a farm has been put back from disk images", "farm", s.farm, "from", t.record.PutBack.From.UTC())
+			lost := t.record.PutBack
+			s.work.Go(func() {
+				if err := s.reconcilePutBack(lost); err != nil {
+					s.end(err)
+				}
+			})
 			chans.Signal(s.wake)
 		}
 	}

@@ -33,6 +33,8 @@ type Alert struct {
 	StoppedBy string      `cbor:",omitempty"`
 	// StoppedLag is how much later than Stopped the person acted, if its samples came steadily late.
 	StoppedLag sample.Time `cbor:",omitempty"`
+	// Overruled is set if headquarters has handed back a later judgement than the ledger's.
+	Overruled *Overruled `cbor:",omitempty"`
 
 	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
 	State    records.State `cbor:",omitempty"`
@@ -58,6 +60,9 @@ func (a *Alert) Finding() Finding {
 
 // Differs reports whether a finding would change the alert.
 func (a *Alert) Differs(f *Finding) bool {
+	if a.isBeyondItsTask() {
+		return false
+	}
 	if f.Standing == records.Withdrawn {
 		return a.Standing != records.Withdrawn
 	}
@@ -66,7 +71,7 @@ func (a *Alert) Differs(f *Finding) bool {
 	}
 	active := a.Cleared == 0
 	return a.Standing != f.Standing || a.Ended != f.Ended || active && a.Unchecked != f.Unchecked || !slices.Equal(a.Waited, f.Waited) ||
-		math.Float64bits(a.Value) != math.Float64bits(f.Value) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without) ||
+		math.Float64bits(a.Value) != math.Float64bits(a.valueOf(f)) || !bytes.Equal(a.Missing, f.Missing) || !slices.Equal(a.Without, f.Without) ||
 		!slices.Equal(a.Losses, f.Losses) || a.Timing != f.Timing
 }
 
@@ -92,7 +97,7 @@ func (a *Alert) take(f *Finding, now sample.Time) {
 		}
 		return
 	}
-	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = f.Value, f.Missing, f.Without, f.Losses, f.Unproven
+	a.Value, a.Missing, a.Without, a.Losses, a.Unproven = a.valueOf(f), f.Missing, f.Without, f.Losses, f.Unproven
 	a.Timing, a.Givers = f.Timing, f.Givers
 	a.Heard = max(a.Heard, f.Heard)
 	a.Ended, a.EndUnsure, a.Unchecked, a.Waited = f.Ended, f.EndUnsure, f.Unchecked, f.Waited
@@ -137,13 +142,22 @@ func (a *applier) update(id records.AlertID, change func(*Alert)) {
 	}
 }
 
+func (a *Alert) dateReversal(before *Alert, now sample.Time) {
+	if before.Cleared != 0 && a.Cleared == 0 {
+		a.Reopened = max(now, before.Cleared)
+	}
+	if a.Judgement().Differs(before.Judgement()) {
+		a.Rejudged = max(now, before.Rejudged+1)
+	}
+}
+
 // revise is update for a change that headquarters must hear of.
 func (a *applier) revise(id records.AlertID, change func(*Alert)) {
 	a.update(id, func(alert *Alert) {
 		before := a.Alerts[id]
 		change(alert)
-		if a.notesReopened && before.Cleared != 0 && alert.Cleared == 0 {
-			alert.Reopened = max(a.now, before.Cleared)
+		if a.datesReversals {
+			alert.dateReversal(before, a.now)
 		}
 		a.handOn(before, alert)
 		alert.Rev++

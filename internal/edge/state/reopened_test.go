@@ -13,7 +13,7 @@ func TestAnAlertSaysWhenItsEndWasTakenBack(t *testing.T) {
 		l.tell(20*sample.Second, ended(f, 15*sample.Second))
 		owner := l.Tasks[f.Slot].Owner
 		progress := &state.Progress{Edge: owner, As: l.View.Edges[owner], RoutingAt: l.RoutingAt, Findings: []state.Finding{f}}
-		l.apply(30*sample.Second, state.Command{Progress: progress, NotesReopened: notes})
+		l.apply(30*sample.Second, state.Command{Progress: progress, DatesReversals: notes})
 		if got := l.alert(f); got.Cleared != 0 || got.Reopened != want {
 			t.Errorf("it is %+v, want it reopened at %d", got, want)
 		}

@@ -272,7 +272,7 @@ func label(alerts []records.Alert, farm *state.State) {
 		known := farm.Alerts[a.ID()]
 		a.Resent, a.Earlier = known != nil && known.AtHQ, farm.Predates(a)
 		a.EndPending = a.Snapshot != "" && a.Cleared != 0 && known != nil && known.Cleared == 0
-		a.NotesReopened = a.Cleared == 0 && a.Rev > 0
+		a.DatesReversals = a.Rev > 0
 		rule, _ := farm.Rule(a.Rule, a.Version)
 		if rule == nil {
 			continue

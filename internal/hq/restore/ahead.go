@@ -1,11 +1,11 @@
 package restore
 
 import (
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/hq/index"
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -16,12 +16,33 @@ func IsAhead(row *index.Row, sent *records.Alert) bool {
 	if !row.Committed() || sent.Snapshot == "" || row.Undelivered {
 		return false
 	}
-	// The farm has lost the samples that changed its judgement, so its next word would undo that.
-	if (row.Alert.Standing == records.Withdrawn) != (sent.Standing == records.Withdrawn) || math.Float64bits(row.Alert.Value) != math.Float64bits(sent.Value) {
+	if row.Alert.Judgement().Differs(sent.Judgement()) { // Its next word would undo the later one.
 		return false
 	}
 	isLost := func(deed records.Action) bool { return !sent.Shows(deed) }
 	return sent.Rev < row.Alert.Rev || sent.Rev == row.Alert.Rev && slices.ContainsFunc(Deeds(row, false), isLost)
+}
+
+// Dispute returns what to tell a farm that has sent another judgement of an alert than headquarters has, unless that is simply its next.
+// It reports whether headquarters' is the later, so that nothing of what was sent counts.
+func Dispute(row *index.Row, sent *records.Alert) (ahead *records.Ahead, isOverruled bool) {
+	own, theirs := row.Alert.Judgement(), sent.Judgement()
+	if !row.Committed() || sent.Snapshot == "" || sent.OnTrends || !own.Differs(theirs) { // A farm takes its trends back, and judges those again.
+		return nil, false
+	}
+	if !sent.DatesReversals {
+		theirs.Rejudged = own.Rejudged
+	}
+	if isOverruled = own.Overrules(theirs); !isOverruled && theirs.Rev > own.Rev {
+		return nil, false
+	}
+	return &records.Ahead{Alert: sent.ID(), Rev: -1, Deeds: Deeds(row, true), Judged: &own}, isOverruled
+}
+
+// HasChangedSince reports whether an alert has been judged again after some time, or anybody has acted on it.
+func HasChangedSince(a *records.Alert, since sample.Time) bool {
+	isLater := func(deed records.Action) bool { return deed.At > since }
+	return a.Rejudged > since || slices.ContainsFunc(Deeds(&index.Row{Alert: *a}, false), isLater)
 }
 
 // Deeds returns what a farm has shown of an alert, and would never take back: its acknowledgement, its notes, and a clear by hand.

@@ -223,6 +223,8 @@ type Ahead struct {
 	Alert AlertID
 	Rev   int
 	Deeds []Action `cbor:",omitempty"`
+	// Judged is set if headquarters has another judgement of it than was sent. Rev is then -1, so that a farm which doesn't know the field does nothing.
+	Judged *Judgement `cbor:",omitempty"`
 }
 
 // Down is one message from headquarters, under the same terms as Up.

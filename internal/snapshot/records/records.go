@@ -76,8 +76,8 @@ type Alert struct {
 	Earlier bool `cbor:",omitempty"`
 	// EndPending is set only on the link. It says that an edge has shown the end, which the farm's ledger lacks.
 	EndPending bool `cbor:",omitempty"`
-	// NotesReopened is set only on the link, for an active alert that has changed. It says that its farm's release sets Reopened.
-	NotesReopened bool `cbor:",omitempty"`
+	// DatesReversals is set only on the link, for an alert that has changed. It says that its farm's release sets Reopened and Rejudged.
+	DatesReversals bool `cbor:",omitempty"`
 	// RuleSum is Rule.Sum of what its farm ran. It is set on the link, from release 0.4.0 on, and headquarters keeps it.
 	RuleSum uint32 `cbor:",omitempty"`
 
@@ -90,6 +90,8 @@ type Alert struct {
 	Remarks   []Action    `cbor:",omitempty"` // The clears and other acknowledgements that have notes, oldest first.
 	// Reopened is when the ledger last took back an end or a withdrawal, and no earlier than that end.
 	Reopened sample.Time `cbor:",omitempty"`
+	// Rejudged is when the ledger last withdrew it, took that back, or changed its value. It only rises.
+	Rejudged sample.Time `cbor:",omitempty"`
 	// Backlogged says that it had truly ended before it was raised. Otherwise a slow clock may have made it seem so.
 	Backlogged bool `cbor:",omitempty"`
 	// EndUnsure says that it has cleared while input that could take that back was missing, and may yet come.

@@ -95,3 +95,50 @@ func TestASnapshotByHandHasALateChangeFromBeforeItsFarmWentBack(t *testing.T) {
 		})
 	}
 }
+
+// A gateway is cut off as the image is taken, and its backlog then overturns an alert. The farm goes back to before that.
+func TestAFarmThatIsPutBackRegainsItsLaterJudgement(t *testing.T) {
+	const hot, latched = "read nacelle temp | alert if above 70 | only while " + switchName + " is above 0.5", " | clear manually"
+	for name, c := range map[string]struct {
+		text  string
+		notes int // With enough, the farm's count of changes overtakes headquarters'.
+	}{
+		"active":           {hot + latched, 0},
+		"active and noted": {hot + latched, 12},
+		"ended":            {hot, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			gated := rawLimit
+			gated.text = c.text
+			s := lateChangeAt15()
+			s.edges, s.rules, s.events, s.taps = 1, []rule{gated}, nil, append(s.taps, tap{130 * second, 1})
+			s.trip(gated, 1, 1, 20*second)
+			s.trip(gated, 1, 1, 140*second)
+			s.add(away(linkDown, 0, 99_000, 120_000))
+			var first api.Alert
+			playUnchecked(t, s, func(r *run) {
+				r.putFarmBack(70*second, 100*second)
+				r.at(98*second, func() {
+					if first = r.list(r.groups[0])[0]; first.Standing != api.Withdrawn {
+						r.Errorf("the backlog leaves it %s", first.Standing)
+					}
+				})
+				r.at(115*second, func() {
+					for i := range c.notes {
+						must.Get(r.groups[1].api.Acknowledge(r.ctx, api.Action{Alerts: []string{first.ID}, Note: fmt.Sprint("note ", i)}))
+					}
+				})
+			}, func(r *run) {
+				for _, g := range r.groups {
+					all := r.list(g)
+					for _, a := range all {
+						isFirst := a.ID == first.ID
+						if len(all) != 2 || isFirst != (a.Standing == api.Withdrawn) || isFirst && (a.Active || len(a.Notes) != c.notes) {
+							r.Errorf("of %d in group %d, that of %s is %s, active: %v, with %d notes", len(all), g.farm, r.when(sample.Time(a.Time)), a.Standing, a.Active, len(a.Notes))
+						}
+					}
+				}
+			})
+		})
+	}
+}
