@@ -55,8 +55,8 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 		if len(rest) <= numberSize {
 			return errUnreadable
 		}
-		handle := le.Uint32(rest) - 1
-		if handle >= uint32(len(sub.former)+len(sub.items)) {
+		handle, isClock := le.Uint32(rest)-1, le.Uint32(rest) == clockHandle
+		if !isClock && handle >= uint32(len(sub.former)+len(sub.items)) {
 			return errors.New("the server reports a node that it was not asked for")
 		}
 		size := v.readUsual(rest[numberSize:])
@@ -68,6 +68,9 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 			}
 			v = valueOf((*ua.DataValue)(&data), published)
 		}
+		if rest = rest[numberSize+size:]; isClock {
+			continue
+		}
 		sensor := int32(handle) - int32(len(sub.former))
 		if sensor < 0 {
 			sensor = sub.former[handle]
@@ -75,7 +78,6 @@ func (sub *subscription) addChanges(body []byte, published sample.Time) error {
 		if sensor >= 0 {
 			sub.addValue(sensor, &v)
 		}
-		rest = rest[numberSize+size:]
 	}
 	return nil
 }

@@ -3,8 +3,10 @@ package opcua
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
+	"github.com/gopcua/opcua/id"
 	"github.com/gopcua/opcua/ua"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
@@ -14,7 +16,13 @@ import (
 )
 
 // Most servers send nothing while a value stays the same, since its source time is that of its last change.
-// So a periodic sensor that is quiet is asked for. The answer's server time says when the server last knew that value to be right.
+// So a periodic sensor that is quiet is asked for. An answer with the same value is a sample of about that moment.
+
+const (
+	// tickEvery is how often a slow server is asked to report its clock, under the client handle clockHandle.
+	tickEvery   = sample.Second / 2
+	clockHandle = math.MaxInt32 // node-opcua takes the highest for none.
+)
 
 // learn takes an item's next reading, and when that was published. It dates a value that is back from a failure with the time of its last change.
 func (it *item) learn(r *direct.Reading, published sample.Span) {
@@ -75,16 +83,18 @@ func (it *item) borrow(lag sample.Time) {
 	}
 }
 
+// every is how often it gets a sample while it is quiet.
+func (it *item) every() sample.Time { return max(it.step(), sample.Second) }
+
 // isQuiet reports whether an item is due to be asked for, at some time by the server's clock.
 func (sub *subscription) isQuiet(it *item, now sample.Time) bool {
 	if !it.MayBeSteady || it.last.Time == 0 || it.isRefused() {
 		return false
 	}
-	every := max(it.step(), sample.Second)
-	return now-it.heard > every+every/4+sub.pace && now-it.asked > every-sub.pace/2
+	return now-it.heard > it.every()*5/4+usualPace && now-it.asked > it.every()-min(sub.pace, tickEvery)/2
 }
 
-// askForSteady adds to the next message a sample of each quiet sensor whose value the server vouches for. Its error is one of the channel's.
+// askForSteady gives a sample of each quiet sensor whose value the server still has. Its error is one of the channel's.
 func (sub *subscription) askForSteady(ctx context.Context) error {
 	m := &sub.message
 	if !m.Span.Empty() || time.Now().Before(sub.steadyAfter) { // A backlog may have their changes.
@@ -109,17 +119,61 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		return answer.Results, err
 	})
 	// Notifications wait meanwhile, so a slow server is asked less often. A longer pause would let the values go stale.
-	sub.steadyAfter = time.Now().Add(min(10*time.Since(began), time.Second))
+	took := time.Since(began)
+	sub.steadyAfter = time.Now().Add(min(10*took, time.Second))
 	if err != nil && isChannels(err) && !errors.Is(err, errMiscounted) {
 		return err
 	}
 	for at, result := range results {
 		it, v := &sub.items[quiet[at]], valueOf((*ua.DataValue)(result), 0)
+		// Many servers give the time of the last change here too, or none.
+		known := min(max(timeOf(result.ServerTimestamp, 0), it.asked-series.Timely), it.asked+sample.Time(took)) - it.behind
 		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
-		if known := timeOf(result.ServerTimestamp, 0); r.Is(it.last) && known > max(it.steadyAt+it.behind, it.asked-it.step()-sample.Second, it.last.Time+it.behind+it.step()/2) {
-			r.Time, it.steadyAt = known-it.behind, known-it.behind
-			m.Readings = append(m.Readings, r)
+		if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
+			sub.fillQuiet(it, known)
+			sub.addSteady(it, known)
 		}
 	}
+	if sub.isSlow() && len(m.Readings) > 0 {
+		m.Span.To++
+		sub.deliver(true)
+	}
 	return nil
+}
+
+func (sub *subscription) addSteady(it *item, at sample.Time) {
+	r := it.last
+	r.Time, r.Initial, it.steadyAt = at, false, at
+	sub.message.Readings = append(sub.message.Readings, r)
+}
+
+// A server may answer a Publish only seconds later if nothing changes, and take no other request meanwhile.
+
+func (sub *subscription) isSlow() bool { return sub.pace > tickEvery }
+
+// monitorClock has a slow server report its own clock, so that it always has something to publish. It need not be able to.
+func (sub *subscription) monitorClock(ctx context.Context) error {
+	if !sub.isSlow() {
+		return nil
+	}
+	clock := &direct.Sensor{Shape: series.Shape{Period: tickEvery, OnChange: true}}
+	request := requestFor(clock, ua.NewNumericNodeID(0, id.Server_ServerStatus_CurrentTime), 0)
+	request.RequestedParameters.ClientHandle, request.RequestedParameters.QueueSize = clockHandle, 1
+	if err := sub.create(ctx, []*item{{request: request}}); err != nil && isChannels(err) {
+		return err
+	}
+	return nil
+}
+
+// fillQuiet gives an item the samples that it could not be asked for before a time of its own clock. The server has published no change of those times.
+func (sub *subscription) fillQuiet(it *item, until sample.Time) {
+	m := &sub.message
+	if !sub.isSlow() || it.last.Time == 0 || m.Lacks != "" || m.Span.Len() > sub.longestPause() {
+		return
+	}
+	published := max(it.heard, sub.brokenAt, m.Span.To-sub.longestPause()-2*it.every())
+	end := min(until, m.Span.To-it.behind) - it.every()/2
+	for t := max(it.steadyAt, it.last.Time, published-it.behind) + it.every(); t < end; t += it.every() {
+		sub.addSteady(it, t)
+	}
 }

@@ -18,7 +18,7 @@ import (
 type settling struct {
 	secureChannel
 	values []float64
-	// isStale says that it has not known the value since then.
+	// isStale says that it answers with the server time of the last change.
 	isStale bool
 	// behind is how far each value's time is behind its publishing. The one at failsAt, unless that is zero, is bad.
 	behind  []float64
@@ -77,7 +77,7 @@ func TestASteadyValueIsAskedForUnlessItsQuietIsASilence(t *testing.T) {
 		"said to be periodic":      {settling{values: []float64{60, 61, 120}}, "no", 0},
 		"after a flicker":          {settling{values: []float64{60, 120, 120}}, "", 10},
 		"periodic, and sent again": {settling{values: []float64{60, 120, 120}}, "no", 0},
-		"not known to its server":  {settling{values: []float64{60, 61, 120}, isStale: true}, "", 0},
+		"with an old server time":  {settling{values: []float64{60, 61, 120}, isStale: true}, "", 10},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c.server.read(t, c.onChange, func(g *directtest.Got) {

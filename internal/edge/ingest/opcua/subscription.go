@@ -23,6 +23,7 @@ const (
 	publishEvery = 100 * sample.Millisecond
 	// keepAliveCount is after how many of those a server with nothing to report says so.
 	keepAliveCount = 2
+	usualPace      = keepAliveCount * publishEvery
 	// perNotification keeps a server's answer small enough for the library. perMessage bounds what is gathered of a backlog at once.
 	perNotification, perMessage = 20_000, 1 << 20
 	// mostRepublished is how many notifications in a row are asked for again. With one request at a time, only one can be on its way.
@@ -50,6 +51,8 @@ type subscription struct {
 	refusedFor time.Duration
 	// steadyAfter is when quiet nodes may next be asked for.
 	steadyAfter time.Time
+	// brokenAt is the end of the last message that lacked something.
+	brokenAt sample.Time
 	// newest is the time of the latest change in the notification at hand. leastLag is the soonest after its time that any has been published.
 	newest   sample.Time
 	leastLag *sample.Time
@@ -112,8 +115,11 @@ func (sub *subscription) begin(ctx context.Context, sensors []direct.Sensor) err
 		return errors.New("the server would be silent for 10 s or more at a time: let it publish, and send keep-alives, more often")
 	}
 	sub.id, sub.interval = answer.SubscriptionID, sample.Time(answer.RevisedPublishingInterval)*sample.Millisecond
-	sub.pace = max(sample.Time(pace)*sample.Millisecond, keepAliveCount*publishEvery)
-	return sub.monitor(ctx, sensors)
+	sub.pace = max(sample.Time(pace)*sample.Millisecond, usualPace)
+	if err := sub.monitor(ctx, sensors); err != nil {
+		return err
+	}
+	return sub.monitorClock(ctx)
 }
 
 // run outlasts a broken connection, for as long as the server may have kept the session.
@@ -237,6 +243,9 @@ func (sub *subscription) deliver(isWhole bool) {
 	if sub.noteSampling(&m, isWhole); isWhole {
 		sub.restate(&m)
 	}
+	if m.Lacks != "" {
+		sub.brokenAt = m.Span.To
+	}
 	if sub.isNews {
 		sub.line.Warn(sub.warnings())
 		m.Unread = direct.SetOf(len(sub.items), func(i int) bool { return sub.items[i].wasRefused || sub.items[i].isLost })
@@ -314,7 +323,11 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 		sub.newest = max(sub.newest, r.Time)
 	}
 	if it.MayBeSteady {
-		it.learn(&r, m.Span)
+		sub.fillQuiet(it, r.Time)
+		steadyAt := it.steadyAt
+		if it.learn(&r, m.Span); r.Time < steadyAt && !it.wasOvertaken {
+			it.wasOvertaken, sub.isNews = true, true
+		}
 	}
 	it.last, m.Readings = r, append(m.Readings, r)
 }
