@@ -8,7 +8,7 @@ import (
 
 // Notes tells whoever imports a catalogue what they may not expect of it, a sentence or two each.
 func (c *Catalog) Notes(previous *Catalog) []string {
-	var notes, directions []string
+	var notes, directions, undeclared []string
 	for i := range c.Models {
 		if missing := c.missingRoles(&c.Models[i]); missing != nil && !c.isStations(&c.Models[i]) {
 			notes = append(notes, fmt.Sprintf("Found no sensor of the model %q for: %s. Snapshots save those by default. If the sheet has one under another name, give it that alias, or put yes under 'snapshot'.",
@@ -21,12 +21,18 @@ func (c *Catalog) Notes(previous *Catalog) []string {
 		if k.Class == Direction && !wasDirection {
 			directions = append(directions, k.Name)
 		}
+		if k.MayBeSteady && !k.OnChange {
+			undeclared = append(undeclared, k.Name)
+		}
 		if k.Class == State && len(k.States) == 0 && (k.Min != StateStopped || k.Max != StateFault) {
 			notes = append(notes, fmt.Sprintf("%q has no 'states', so rules take 0 as stopped, 1 as producing, 2 as curtailed, 3 as in service mode and 4 as faulted. If its maker's numbers differ, list them: 0=stopped; 7=producing.", k.Name))
 		}
 	}
 	if directions != nil {
 		notes = append(notes, fmt.Sprintf("These are directions, so 359 and 1 average to 0: %s. If one isn't, put analog under 'kind'.", SomeOf(directions)))
+	}
+	if undeclared != nil {
+		notes = append(notes, fmt.Sprintf("Does the server send these nodes only when they change: %s? Most do: then put yes under 'on change'. Put no if it gives every sample a new source time. While the cell is empty, edges ask for a steady value each second, and may date it after a change that comes late.", SomeOf(undeclared)))
 	}
 	return append(notes, c.changeNotes(previous)...)
 }
