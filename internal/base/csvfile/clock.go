@@ -173,15 +173,16 @@ func (c *Clock) allWhole() bool {
 	return true
 }
 
-// firstStep is the second row's time less the first's, or zero.
+// firstStep is how far the first time that differs lies from the first row's, or zero.
 func (c *Clock) firstStep() float64 {
-	data, column := c.r.layout.data, c.Columns[0]
-	if len(data) < 2 {
+	column := c.Columns[0]
+	cells := slices.Compact(c.r.FirstCells(column))
+	if len(cells) < 2 {
 		return 0
 	}
-	first, _ := parseNumber(cellAt(data[0].cells, column), pointOnlyOr(c.r.marks[column]))
-	second, _ := parseNumber(cellAt(data[1].cells, column), pointOnlyOr(c.r.marks[column]))
-	return second - first
+	first, _ := parseNumber(cells[0], pointOnlyOr(c.r.marks[column]))
+	second, _ := parseNumber(cells[1], pointOnlyOr(c.r.marks[column]))
+	return math.Abs(second - first)
 }
 
 // onlyDays tells a spreadsheet's dates from seconds since midnight, which are of

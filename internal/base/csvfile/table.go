@@ -31,6 +31,8 @@ type Options struct {
 	Decimal  string // "point", "comma", or "" to judge from the file.
 	Dates    string // "day-first", "month-first", or "" to judge from the file.
 	Zone     string // Of times that name none, such as "Europe/Berlin". "" is UTC.
+	// AnyOrder says that rows need not rise in time, so a step back is no sign that the clocks went back.
+	AnyOrder bool
 }
 
 // Column is one heading. Name is empty for a column without one.

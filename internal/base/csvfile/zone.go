@@ -124,7 +124,7 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 		return 0, c.r.Errorf(c.Columns[0], "the file's %.60q doesn't say which clock these times follow: give the file's time zone, such as --zone Europe/Berlin, or write UTC+1 there", c.vagueZone)
 	}
 	if c.zone == nil {
-		if clocksWentBack(c.last, wall) {
+		if !c.r.options.AnyOrder && clocksWentBack(c.last, wall) {
 			return 0, c.r.Errorf(c.Columns[0], "%.40q is not after the row before: if the clocks went back that night, give the file's time zone, such as --zone Europe/Berlin, and don't sort the rows", cell)
 		}
 		c.last = wall
@@ -157,10 +157,15 @@ func (c *Clock) place(wall sample.Time) (sample.Time, error) {
 // clocksWentBack reports whether a step from one row's time to the next looks like the
 // end of summer time: back to the start of the same hour, on a weekend's night.
 func clocksWentBack(last, next sample.Time) bool {
-	at := next.UTC()
-	weekend := at.Weekday() == time.Saturday || at.Weekday() == time.Sunday
-	night := at.Hour() <= 4 || at.Hour() == 23
 	back := last - next
 	hourly := back == 0 && next%sample.Hour == 0
-	return weekend && night && (hourly || back >= sample.Hour/2 && back <= sample.Hour)
+	return isWeekendNight(next) && (hourly || back >= sample.Hour/2 && back <= sample.Hour)
 }
+
+func isWeekendNight(wall sample.Time) bool {
+	at := wall.UTC()
+	return (at.Weekday() == time.Saturday || at.Weekday() == time.Sunday) && (at.Hour() <= 4 || at.Hour() == 23)
+}
+
+// MayComeTwice reports whether the last row's time has no zone, and is at an hour that summer time's end may repeat.
+func (c *Clock) MayComeTwice() bool { return c.zone == nil && isWeekendNight(c.last) }

@@ -19,18 +19,21 @@ func (c *checker) putOnTrends(windows sample.Time) {
 	if back := windows + ontrends.Hold(p).Start(); back > MaxTrendLookBack {
 		c.stop(c.longestAt, noFix, "A rule looks back %s at most, and this one's windows and waits add up to more. Shorten one of them.", lasting(MaxTrendLookBack))
 	}
-	for _, t := range c.times {
-		if near := lasting(ontrends.Periods(t.length).Start()); t.length%trend.Step != 0 {
-			c.stop(t.at, near, "%s, so its times are multiples of 10 min. Did you mean %s?", readsTrends, near)
-		}
-	}
 	for _, g := range p.While {
 		if g.For > 0 {
 			c.stop(c.whileAt, noFix, "%s. It takes those in which 'only while' held throughout, so leave out its 'for'.", readsTrends)
 		}
 	}
-	if part := ontrends.NeedsSamples(p); part != "" {
+	// No other time would help these, so they come before any advice on times.
+	whole := *p
+	whole.Steps = mapped(p.Steps, func(s plan.Step) plan.Step { s.Window = trend.Step; return s })
+	if part := ontrends.NeedsSamples(&whole); part != "" {
 		c.stop(c.longestAt, noFix, "%s, and '%s' needs the samples themselves. Shorten this time.", readsTrends, part)
+	}
+	for _, t := range c.times {
+		if near := lasting(ontrends.Periods(t.length).Start()); t.length%trend.Step != 0 {
+			c.stop(t.at, near, "%s, so its times are multiples of 10 min. Did you mean %s?", readsTrends, near)
+		}
 	}
 	if c.group != "" {
 		c.stop(c.longestAt, noFix, "%s, and tests one value at a time. Put 'take highest' or another 'take' after 'group by %s'.", readsTrends, c.group)

@@ -47,7 +47,7 @@ var units = func() map[string]unit {
 			add(list[i+1].(float64), 0, list[i].(string))
 		}
 	}
-	scaled(temperature, "°C|C|degC|degree C|degrees C|celsius|centigrade|degrees celsius|deg celsius|oC", 1.0)
+	scaled(temperature, "°C|C|degC|degree C|degrees C|celsius|centigrade|degrees celsius|deg celsius|oC|Grad C|Grad Celsius", 1.0)
 	add(5.0/9, -160.0/9, "°F|F|degF|degree F|degrees F|fahrenheit|degrees fahrenheit")
 	add(1, -273.15, "K|kelvin")
 	scaled("an angle", "degrees|degree|deg|degs|°", 1.0, "rad|radians", 180/math.Pi)
@@ -59,10 +59,10 @@ var units = func() map[string]unit {
 	scaled("a voltage", "V|volt|volts", 1.0, "mV", 1e-3, "kV", 1e3)
 	scaled("a current", "A|amp|amps|ampere|amperes", 1.0, "mA", 1e-3, "kA", 1e3)
 	scaled("a frequency", "Hz|hertz", 1.0, "kHz", 1e3)
-	scaled("a speed of rotation", "rpm|r/min|rev/min|1/min", 1.0, "rad/s", 30/math.Pi)
-	scaled(speed, "m/s|m/sec|mps|metres/second|meters/second", 1.0, "mm/s|mm/sec", 1e-3, "km/h|kph|kmh", 1/3.6,
+	scaled("a speed of rotation", "rpm|r/min|rev/min|1/min|U/min|min-1|min^-1", 1.0, "rad/s", 30/math.Pi)
+	scaled(speed, "m/s|m/sec|mps|metres/second|meters/second|m s-1|m s^-1", 1.0, "mm/s|mm/sec", 1e-3, "km/h|kph|kmh", 1/3.6,
 		"mph", 0.44704, "knots|knot|kt|kts", 1852.0/3600, "in/s|ips", 0.0254)
-	scaled(acceleration, "m/s²|m/s2|m/s^2", 1.0, "g", 9.80665, "mg", 9.80665e-3)
+	scaled(acceleration, "m/s²|m/s2|m/s^2|m s-2|m s^-2", 1.0, "g", 9.80665, "mg", 9.80665e-3)
 	scaled("a torque", "Nm|N·m|N-m", 1.0, "kNm|kN·m|kN-m", 1e3, "MNm", 1e6)
 	scaled("a force", "N", 1.0, "kN", 1e3, "MN", 1e6)
 	scaled("a strain", "µm/m|um/m|microstrain|µε", 1.0, "mm/m", 1e3)
@@ -96,9 +96,12 @@ func foldUnit(s string) string {
 	return strings.ReplaceAll(strings.ReplaceAll(" "+lookAlikes.Replace(strings.ToLower(s)), " per ", "/"), " ", "")
 }
 
+// unitMarks are what headings have in place of a space, or after a short word, as in deg_C and Deg. C.
+var unitMarks = strings.NewReplacer("_", " ", ".", " ")
+
 // unitOf looks up a catalogue's unit. One that is not known converts only to itself.
 func unitOf(symbol string) unit {
-	u, ok := units[foldUnit(symbol)]
+	u, ok := units[foldUnit(unitMarks.Replace(symbol))]
 	// Rules ignore capitals, but a catalogue that says mW does not mean MW.
 	if !ok || symbol[0] != u.symbol[0] && strings.EqualFold(symbol, u.symbol) && len(symbol) > 1 &&
 		strings.ContainsRune("mM", rune(symbol[0])) && symbol != strings.ToLower(symbol) && symbol != strings.ToUpper(symbol) {

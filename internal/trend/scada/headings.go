@@ -158,7 +158,7 @@ func (f *File) readHeading(column int) (bool, error) {
 		name, stat, kinds = f.sensorIn(&c)
 		for _, kind := range kinds {
 			if c.Unit != "" && !lang.SameUnit(c.Unit, kind.Unit) {
-				return false, fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
+				return false, fmt.Errorf("the column %q is in %q, and the catalogue has %s in %q: write that if it is another spelling, or else convert it, or leave it out with --column", c.Heading, c.Unit, name, kind.Unit)
 			}
 		}
 	}

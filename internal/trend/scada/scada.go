@@ -32,6 +32,9 @@ type Options struct {
 	Unchecked bool
 }
 
+// stampSlack is how far from its ten minutes a logger's stamp, or a spreadsheet's rounded one, may lie.
+const stampSlack = 5 * sample.Second
+
 // File is an open one.
 type File struct {
 	// LeftOut has the headings that name no sensor.
@@ -48,6 +51,7 @@ type File struct {
 	options     Options
 	table       *csvfile.Reader
 	clock       *csvfile.Clock
+	lineClock   *csvfile.Clock               // The current line's.
 	clocks      map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
 	cat         *catalog.Catalog
 	names       *catalog.Names
@@ -56,6 +60,7 @@ type File struct {
 
 // Open reads the headings.
 func Open(in io.Reader, cat *catalog.Catalog, o Options) (*File, error) {
+	o.AnyOrder = true // An hour that comes twice shows as two values for one time.
 	table, err := csvfile.Open(in, o.Options)
 	if err != nil {
 		return nil, err
@@ -105,13 +110,15 @@ func (f *File) place() (row api.TrendRow, err error) {
 	if f.clocks[key] == nil {
 		f.clocks[key] = new(*f.clock)
 	}
-	at, err := f.clocks[key].Time()
+	f.lineClock = f.clocks[key]
+	exact, err := f.lineClock.Time()
+	at := trend.PeriodOf(exact + trend.Step/2).Start()
 	switch {
 	case err != nil:
 		return row, err
 	case !f.clock.Absolute:
 		return row, errors.New("the file's times have no dates")
-	case at%trend.Step != 0:
+	case max(exact-at, at-exact) > stampSlack:
 		return row, f.table.Errorf(f.clock.Columns[0], "that is not a multiple of ten minutes, and trends are ten-minute values")
 	case f.options.StampedAtEnd:
 		at -= trend.Step
@@ -145,6 +152,9 @@ func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value
 		}
 		number, err := f.table.Number(s.columns[stat])
 		if err != nil {
+			if isGood, unknown := f.table.IsGood(s.qualities); !isGood && unknown == nil { // A historian writes why in its place.
+				return api.TrendRow{}, v, nil
+			}
 			return row, v, err
 		}
 		if math.Abs(number) <= math.MaxFloat32 {
@@ -171,7 +181,11 @@ func (f *File) value(row api.TrendRow, s *sensor) (_ api.TrendRow, v trend.Value
 		return api.TrendRow{}, v, err
 	}
 	if isRepeat, differs := f.options.Seen.add(row.Farm, v); differs && !f.options.Unchecked {
-		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d has another value for these ten minutes in an earlier line or file: keep one of them", row.Sensor, row.Turbine)
+		advice := "keep one of them"
+		if f.lineClock.MayComeTwice() {
+			advice += " or, if the clocks went back that night, give the file's time zone, such as --zone Europe/Berlin, and don't sort the rows"
+		}
+		return row, v, f.table.Errorf(s.columns[mean], "%q of turbine %d has another value for these ten minutes in an earlier line or file: %s", row.Sensor, row.Turbine, advice)
 	} else if isRepeat {
 		f.Repeated++
 		return api.TrendRow{}, v, nil
