@@ -30,9 +30,10 @@ type Options = serve.Options
 // Server is one node's API.
 type Server struct {
 	*serve.Core
-	handler http.Handler
-	http    *http.Server
-	views   views
+	handler  http.Handler
+	http     *http.Server
+	views    views
+	siteCert *siteCertificate // Nil unless the settings name one.
 
 	unwatched unwatchedCache
 
@@ -103,11 +104,12 @@ func (s *Server) listen() (err error) {
 // was bound, and not by the setting, which may be a name for anything.
 func (s *Server) tlsConfig() (*tls.Config, error) {
 	if s.Node.WebCert != "" || s.Node.WebKey != "" {
-		cert, err := tls.LoadX509KeyPair(s.Node.WebCert, s.Node.WebKey)
-		if err != nil {
-			return nil, fmt.Errorf("load web_cert and web_key: %w", err)
+		var err error
+		if s.siteCert, err = loadSiteCertificate(s.Node.WebCert, s.Node.WebKey, s.Log); err != nil {
+			return nil, err
 		}
-		return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{cert}}, nil
+		get := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.siteCert.get(), nil }
+		return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: get}, nil
 	}
 	if addr, ok := s.Listener.Addr().(*net.TCPAddr); ok && addr.IP.IsLoopback() {
 		return nil, nil

@@ -25,6 +25,8 @@ type Person struct {
 	Groups        []string // Only those that have a grant.
 	RefreshToken  string
 	Style         oauth2.AuthStyle // How the provider took the client's secret.
+	// NeedsIDToken says that the groups came in one, so that an answer with none is no word on them.
+	NeedsIDToken bool
 }
 
 // Client talks to one provider.
@@ -148,7 +150,8 @@ func (c *Client) verified(ctx context.Context, token *oauth2.Token) (map[string]
 }
 
 func (c *Client) describe(ctx context.Context, token *oauth2.Token, was Person, claims map[string]any) (Person, error) {
-	if claims[c.settings.GroupsClaim] == nil && c.provider.UserInfoEndpoint() != "" {
+	hasIDToken, hasGroups := len(claims) > 0, claims[c.settings.GroupsClaim] != nil
+	if !hasGroups && c.provider.UserInfoEndpoint() != "" {
 		info, err := c.provider.UserInfo(ctx, oauth2.StaticTokenSource(token))
 		if err != nil {
 			return Person{}, err
@@ -166,7 +169,11 @@ func (c *Client) describe(ctx context.Context, token *oauth2.Token, was Person, 
 	if elsewhere, _ := claims["_claim_names"].(map[string]any); claims[c.settings.GroupsClaim] == nil && elsewhere[c.settings.GroupsClaim] != nil {
 		return Person{}, errors.New("it has left out your groups, as it may if you have very many. Its admin can have it send only those that are assigned to windsnap")
 	}
+	if was.NeedsIDToken && !hasIDToken && claims[c.settings.GroupsClaim] == nil {
+		return Person{}, errors.New("its answer has no ID token, and so says nothing of the person's groups")
+	}
 	p := Person{Subject: was.Subject, Name: cmp.Or(text("preferred_username"), text("email"), was.Subject), RefreshToken: token.RefreshToken, Style: was.Style}
+	p.NeedsIDToken = hasGroups
 	list, _ := claims[c.settings.GroupsClaim].([]any)
 	for _, grant := range c.settings.Grants {
 		if grant.Group == text(c.settings.GroupsClaim) || slices.Contains(list, any(grant.Group)) {

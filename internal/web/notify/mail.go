@@ -61,6 +61,9 @@ func mailClient(address *url.URL, conn net.Conn) (*mail.Client, error) {
 		// A server that keeps hashed passwords may offer challenges that it can't check.
 		options = append(options, mail.WithTLSPolicy(mail.TLSMandatory), mail.WithOpportunisticSMTPAuth(mail.SMTPAuthPlain, mail.SMTPAuthLogin),
 			mail.WithUsername(address.User.Username()), mail.WithPassword(password))
+	} else if address.Scheme == "smtp" {
+		// This mail would go in plain text if the server offered nothing, so any certificate is better than that (RFC 7435).
+		options = append(options, mail.WithTLSConfig(&tls.Config{ServerName: address.Hostname(), InsecureSkipVerify: true})) //nolint:gosec // See above.
 	}
 	if address.Scheme == "smtps" {
 		options = append(options, mail.WithSSL())

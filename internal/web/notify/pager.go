@@ -3,6 +3,7 @@ package notify
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,8 +45,14 @@ func alertmanagerBody(m *api.Delivery, lines []string) []byte {
 		"annotations":  object{"summary": lines[0], "description": strings.Join(lines, "\n")},
 		"generatorURL": m.Link,
 	}
-	if pagerActions[m.Event] != "" {
-		alert["endsAt"], alert["annotations"] = time.Now(), object{"summary": "It has ended, or has been acknowledged or shelved."}
+	if pagerActions[m.Event] != "" { // Its receivers are told with the latest annotations alone, so those must still say what it was.
+		ended := fmt.Sprintf("An incident of farm %d has ended, or has been acknowledged or shelved.", m.Incident.Farm)
+		if m.Count > 0 || m.Farm != 0 {
+			lines = append(slices.Clip(lines), ended)
+		} else {
+			lines = []string{ended}
+		}
+		alert["endsAt"], alert["annotations"] = time.Now(), object{"summary": lines[0], "description": strings.Join(lines, "\n")}
 	}
 	return must.Get(json.Marshal([]object{alert}))
 }

@@ -39,7 +39,7 @@ type provider struct {
 
 	mu                                                   sync.Mutex
 	inForm, refusesConsent, needsConsent, refusesOffline bool
-	removed                                              bool
+	removed, refreshesBare                               bool
 	delay                                                time.Duration
 	claims                                               object
 	asked                                                url.Values
@@ -59,10 +59,15 @@ func (p *provider) RoundTrip(r *http.Request) (*http.Response, error) {
 		"issuer": issuer, "authorization_endpoint": issuer + "/auth", "token_endpoint": issuer + "/token", "jwks_uri": issuer + "/keys",
 		"id_token_signing_alg_values_supported": []string{oidc.ES256}, "scopes_supported": []string{"openid", "offline_access"},
 	}
+	if p.refreshesBare {
+		answer["userinfo_endpoint"] = issuer + "/userinfo"
+	}
 	switch r.URL.Path {
 	case "/keys":
 		(&oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: p.key.Public(), KeyID: "k", Algorithm: oidc.ES256}}}).ServeHTTP(w, r)
 		return w.Result(), nil
+	case "/userinfo":
+		answer = object{"sub": "ida"}
 	case "/token":
 		var delay time.Duration
 		if p.change(func() { answer, delay = p.token(r), p.delay }); !chans.Sleep(r.Context(), delay) {
@@ -87,6 +92,9 @@ func (p *provider) token(r *http.Request) object {
 	}
 	if !p.needsConsent || p.asked.Get("prompt") == "consent" {
 		p.refresh = rand.Text()
+	}
+	if p.refreshesBare && r.FormValue("code") == "" {
+		return object{"access_token": "a", "refresh_token": p.refresh}
 	}
 	claims := object{"iss": issuer, "aud": "windsnap", "sub": "ida", "exp": time.Now().Add(time.Hour).Unix(), "nonce": p.asked.Get("nonce")}
 	maps.Copy(claims, p.claims)
@@ -219,6 +227,20 @@ func TestGroupsThatAreLeftOutAreNotTakenForNone(t *testing.T) {
 	inOffice(t, &provider{claims: object{"_claim_names": object{"groups": "src1"}, "_claim_sources": object{"src1": object{"endpoint": issuer + "/groups"}}}}, func(o *office) {
 		if why := o.signIn(); !strings.Contains(why, "left out your groups") {
 			o.Errorf("it says %q", why)
+		}
+	})
+}
+
+func TestARefreshWithNoIDTokenIsNoWordOnGroups(t *testing.T) {
+	inOffice(t, &provider{refreshesBare: true}, func(o *office) {
+		o.signIn()
+		for passed := 20 * time.Second; passed < 17*time.Minute; passed += 20 * time.Second {
+			time.Sleep(20 * time.Second)
+			w := httptest.NewRecorder()
+			o.machines[0].ServeHTTP(w, o.request("/api/v1/alerts"))
+			if isIn := w.Code == http.StatusOK; !isIn && passed < 15*time.Minute || isIn && passed > 16*time.Minute {
+				o.Fatalf("after %v, the status is %d", passed, w.Code)
+			}
 		}
 	})
 }
