@@ -67,12 +67,14 @@ type Token struct {
 	// Farms limits a viewer or a responder.
 	Farms []int `json:"farms,omitempty"`
 	// Farm and Turbines limit a Gateway. With no Turbines, it may send for the whole farm.
-	Farm     int    `json:"farm,omitempty"`
-	Turbines []int  `json:"turbines,omitempty"`
-	Expires  Time   `json:"expires,omitempty"`
-	Created  Time   `json:"created,omitempty"`
-	By       string `json:"by,omitempty"`
-	Secret   string `json:"secret,omitempty"` // Shown once, when the token is made.
+	Farm     int   `json:"farm,omitempty"`
+	Turbines []int `json:"turbines,omitempty"`
+	// Gateway names a Gateway's GatewayRecord. By default that has the token's name.
+	Gateway string `json:"gateway,omitempty"`
+	Expires Time   `json:"expires,omitempty"`
+	Created Time   `json:"created,omitempty"`
+	By      string `json:"by,omitempty"`
+	Secret  string `json:"secret,omitempty"` // Shown once, when the token is made.
 	// Unconfirmed says that a restore brought the token back, and headquarters does not accept it yet.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -18,6 +18,7 @@ type Certificate struct {
 	Farm     int    `json:"farm,omitempty"`
 	Name     string `json:"name"`
 	Turbines []int  `json:"turbines,omitempty"`
+	Gateway  string `json:"gateway,omitempty"` // The name of its GatewayRecord.
 	Address  string `json:"address,omitempty"`
 	Issued   Time   `json:"issued,omitempty"`
 	By       string `json:"by,omitempty"`
@@ -36,6 +37,8 @@ type GatewayRequest struct {
 	Turbines []int  `json:"turbines,omitempty"` // None means the whole farm.
 	Request  []byte `json:"request"`            // PKCS #10, as DER.
 	Replace  bool   `json:"replace,omitempty"`  // Revoke the name's earlier certificate.
+	// Gateway names its GatewayRecord. By default that is the one of the name's earlier certificate, or else has that name.
+	Gateway string `json:"gateway,omitempty"`
 }
 
 // BrowserAuthority is the certificate for browsers to trust. It vouches for no site but Hosts.

@@ -93,6 +93,9 @@ func tokensCommand() *cobra.Command {
 		token, err := s.AddToken(s.Ctx, req)
 		return s.show(token, err, func() {
 			s.note("Made the %s token %s. Keep it safe: it is not shown again.", token.Role, token.Name)
+			if token.Role == api.Gateway {
+				s.noteGateway(token.Farm, token.Gateway)
+			}
 			s.say("%s", token.Secret)
 		})
 	})
@@ -100,6 +103,7 @@ func tokensCommand() *cobra.Command {
 	add.Flags().StringVar((*string)(&req.Role), "role", string(api.Viewer), "viewer, responder, operator, admin, or gateway to send samples")
 	add.Flags().IntSliceVar(&req.Farms, "farm", nil, "a gateway's farm, or the `farms` that a viewer or responder is limited to")
 	add.Flags().IntSliceVar(&req.Turbines, "turbines", nil, "a gateway's `turbines`, if not the whole farm")
+	add.Flags().StringVar(&req.Gateway, "gateway", "", gatewayUsage)
 	acceptNames(add, "turbines")
 	return group("tokens", "Manage the tokens that scripts and gateways use", add, tokensSetup(),
 		Command("list", "List them", cobra.NoArgs, func(s *Session) error {
@@ -107,6 +111,9 @@ func tokensCommand() *cobra.Command {
 			return s.show(tokens, err, func() {
 				columns(s, tokens, "There is no token.", "NAME|ROLE|EXPIRES|MADE|BY", func(t *api.Token) []any {
 					role := t.Role.Of(t.Farms)
+					if t.Gateway != "" && t.Gateway != t.Name {
+						role += " " + t.Gateway
+					}
 					if t.Farm != 0 {
 						role += fmt.Sprint(" of farm ", t.Farm)
 					}

@@ -124,12 +124,14 @@ func gatewayCommand() *cobra.Command {
 		return s.show(cert, err, func() {
 			s.say("Gateway %s of farm %d has a certificate until %s.\n  %s  %s\n  %s  the fleet's authority",
 				cert.Name, cert.Farm, when(cert.Expires), file, what, trust.AuthorityFile(out))
+			s.noteGateway(cert.Farm, cert.Gateway)
 		})
 	})
 	flags := cmd.Flags()
 	flags.IntVar(&req.Farm, "farm", 0, "the gateway's farm")
 	flags.IntSliceVar(&req.Turbines, "turbines", nil, "its `turbines`, if not the whole farm")
 	acceptNames(cmd, "turbines")
+	flags.StringVar(&req.Gateway, "gateway", "", gatewayUsage)
 	flags.StringVar(&out, "out", "", "`folder` to write to")
 	flags.StringVar(&requestFile, "request", "", "sign this PEM certificate request, so that the key stays on the gateway")
 	flags.BoolVar(&req.Replace, "replace", false, "revoke the earlier certificate of that name")

@@ -21,7 +21,7 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), catalogCommand(), fleetCommand(), openCommand(),
-		usersCommand(), tokensCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
+		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}
 }

@@ -199,7 +199,7 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 	}
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	if e.Access != nil {
-		if err := h.mayLimitAccounts(ctx, config.Access, e.Access); err != nil {
+		if err := cmp.Or(h.mayLimitAccounts(ctx, config.Access, e.Access), h.mayChangeGateways(v, e.Access)); err != nil {
 			return err
 		}
 		sealed, err := restore.Seal(h.archive, &b, e.Access)

@@ -94,9 +94,10 @@ func (s *State) endGateway(token []byte) {
 	}
 }
 
-// Regain takes back, from a farm's later state, the tokens of that farm's gateways and the holders of its certificates.
+// Regain takes back, from a farm's later state, the records and tokens of that farm's gateways, and the holders of its certificates.
 // Neither opens anything beyond that farm, so its word is enough.
 func (s *State) Regain(farm int, later *State) {
+	s.regainGateways(farm, later)
 	for _, a := range later.Accounts {
 		if a.Role != api.Gateway || a.Farm != farm || a.Password != nil || s.hasEnded(a.Token) || slices.ContainsFunc(s.Accounts, a.hasTokenOf) {
 			continue
@@ -108,7 +109,7 @@ func (s *State) Regain(farm int, later *State) {
 		_ = s.Add(a) // One that headquarters would not make stays lost.
 	}
 	for _, h := range later.Holders {
-		if h.Farm == farm && h.Role != trust.HQ && CheckHolder(h.Name, nil) == nil && h.Serial <= (sample.Now()+24*sample.Hour).UTC().Unix() {
+		if h.Farm == farm && h.Role != trust.HQ && CheckHolder(h.Name, nil) == nil && len(h.Gateway) <= 64 && h.Serial <= (sample.Now()+24*sample.Hour).UTC().Unix() {
 			s.regainHolder(h)
 		}
 	}

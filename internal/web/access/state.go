@@ -5,6 +5,7 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,8 +38,9 @@ type State struct {
 	// Witnesses are the farms that have shown a lost change since then. A negative one stands for a lone edge of that farm.
 	Witnesses []int `cbor:",omitempty"`
 	// EndedGateways has the hashes of the gateways' tokens that were last revoked, so that no farm brings one back.
-	EndedGateways [][]byte `cbor:",omitempty"`
-	Deposit       Deposit  `cbor:",omitzero"`
+	EndedGateways [][]byte  `cbor:",omitempty"`
+	Deposit       Deposit   `cbor:",omitzero"`
+	Gateways      []Gateway `cbor:",omitempty"`
 }
 
 // Deposit is headquarters' own settings, encrypted, and the time of their Seal. Farms only keep it, and give it back after a restore.
@@ -66,6 +68,8 @@ type Account struct {
 	// Farm and Turbines limit an api.Gateway. No Turbines means the whole farm.
 	Farm     int   `cbor:",omitempty"`
 	Turbines []int `cbor:",omitempty"`
+	// Gateway is the one whose token it is.
+	Gateway string `cbor:",omitempty"`
 	// Unconfirmed says that it is from a backup, and may have been revoked since. Headquarters then refuses it.
 	Unconfirmed bool `cbor:",omitempty"`
 	// Restored says the same of one that an admin has confirmed. A farm that connects later can still show that it has ended.
@@ -124,16 +128,22 @@ func (s *State) FindToken(token string) *Account {
 	return nil
 }
 
-// Add adds an account, or says in plain words why not.
-func (s *State) Add(a Account) error {
+func checkName(name string) error {
 	odd := func(r rune) bool {
 		isVowelSign := unicode.IsMark(r) && !unicode.In(r, unicode.Inherited, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !isVowelSign && !strings.ContainsRune(" .-_@'", r)
 	}
-	first, _ := utf8.DecodeRuneInString(a.Name)
-	switch {
-	case !unicode.IsLetter(first) && !unicode.IsDigit(first) || len(a.Name) > 64 || strings.ContainsFunc(a.Name, odd):
+	if first, _ := utf8.DecodeRuneInString(name); !unicode.IsLetter(first) && !unicode.IsDigit(first) || len(name) > 64 || strings.ContainsFunc(name, odd) {
 		return errors.New("a name starts with a letter or digit, and has up to 64 letters, digits, spaces and . - _ @ '")
+	}
+	return nil
+}
+
+// Add adds an account, or says in plain words why not.
+func (s *State) Add(a Account) error {
+	switch err := cmp.Or(checkName(a.Name), checkName(cmp.Or(a.Gateway, a.Name))); {
+	case err != nil:
+		return err
 	case s.Find(a.Name) != nil || strings.EqualFold(a.Name, SetupName):
 		return fmt.Errorf("the name %q is taken", a.Name)
 	case len(s.Accounts) >= MaxAccounts:
@@ -154,6 +164,8 @@ func (a *Account) checkRole() error {
 		return errors.New("a gateway's token is for one farm")
 	case gateway:
 		return nil
+	case a.Gateway != "":
+		return errors.New("only a token with the role gateway is for a gateway")
 	case a.Farm != 0 || len(a.Turbines) > 0:
 		return errors.New("only a gateway's token can be limited to a farm or to turbines: any other takes a list of farms")
 	}

@@ -112,7 +112,7 @@ func (s *Server) RevokeCode(c *serve.Call) (any, error) {
 }
 
 func certificateOf(h *access.Holder) api.Certificate {
-	out := api.Certificate{Role: string(h.Role), Farm: h.Farm, Name: h.Name, Turbines: h.Turbines, Address: h.Address, Issued: api.Time(h.Joined), By: h.By}
+	out := api.Certificate{Role: string(h.Role), Farm: h.Farm, Name: h.Name, Turbines: h.Turbines, Gateway: h.GatewayName(), Address: h.Address, Issued: api.Time(h.Joined), By: h.By}
 	if h.Role == trust.Gateway {
 		out.Expires = api.Time(h.Joined + sample.Time(gatewayLife))
 	}
@@ -160,6 +160,13 @@ func (s *Server) AddGatewayCertificate(c *serve.Call) (any, error) {
 	holder := &access.Holder{Identity: trust.Identity{Role: trust.Gateway, Farm: req.Farm, Name: req.Name, Turbines: turbines}, Joined: sample.Now(), By: c.Who.Name}
 	var issued enrol.Issued
 	if err := s.signin.EditAccess(c, func(state *access.State) (err error) {
+		own := req.Name
+		if old := state.FindHolder(req.Farm, req.Name); old != nil {
+			own = cmp.Or(old.Gateway, own)
+		}
+		if holder.Gateway, err = state.NameGateway(req.Farm, req.Gateway, own); err != nil && req.Gateway != "" { // Admit says what is wrong with its own name.
+			return serve.BadRequest("%s", err)
+		}
 		if err := state.Admit(holder, req.Replace); err != nil {
 			return serve.Conflict("%s", err)
 		}

@@ -39,8 +39,16 @@ func (s *Server) addAccount(c *serve.Call, account *access.Account) (err error) 
 	}
 	account.Name, account.Role = strings.TrimSpace(account.Name), cmp.Or(account.Role, api.Viewer)
 	account.Created, account.By = sample.Now(), c.Who.Name
+	gateway := account.Gateway
 	return s.EditAccess(c, func(state *access.State) error {
-		if err := state.Add(*account); err != nil {
+		var err error
+		if account.Role == api.Gateway {
+			account.Gateway, err = state.NameGateway(account.Farm, gateway, account.Name)
+		}
+		if err == nil {
+			err = state.Add(*account)
+		}
+		if err != nil {
 			return serve.BadRequest("%s", err)
 		}
 		return nil
@@ -77,7 +85,7 @@ func userOf(a *access.Account) api.User {
 
 func tokenOf(a *access.Account) api.Token {
 	return api.Token{
-		Name: a.Name, Role: a.Role, Farms: a.Farms, Farm: a.Farm, Turbines: a.Turbines,
+		Name: a.Name, Role: a.Role, Farms: a.Farms, Farm: a.Farm, Turbines: a.Turbines, Gateway: a.GatewayName(),
 		Expires: api.Time(a.Expires), Created: api.Time(a.Created), By: a.By, Unconfirmed: a.Unconfirmed,
 	}
 }
@@ -230,7 +238,7 @@ func (s *Server) AddToken(c *serve.Call) (any, error) {
 	}
 	secret := access.NewToken()
 	account := &access.Account{Name: req.Name, Role: req.Role, Farms: req.Farms, Token: access.Digest(secret), Expires: sample.Time(req.Expires)}
-	account.Farm, account.Turbines = req.Farm, slices.Compact(slices.Sorted(slices.Values(req.Turbines)))
+	account.Gateway, account.Farm, account.Turbines = req.Gateway, req.Farm, slices.Compact(slices.Sorted(slices.Values(req.Turbines)))
 	if err := s.CheckGateway(account); err != nil {
 		return nil, err
 	}

@@ -74,15 +74,16 @@ export function People(): VNode {
 }
 
 function TokenDialog({ made }: { made(token: Token): void }): VNode {
-  const save = async ({ name, role, farms: text, day }: Record<string, string>): Promise<void> => {
+  const save = async ({ name, role, farms: text, gateway, day }: Record<string, string>): Promise<void> => {
     const farms = farmsIn(text), farm = role === "gateway" ? farms.shift() : undefined;
-    made(await call<Token>("POST", "/tokens", { name, role, farm, farms, expires: day ? `${day}T23:59:59Z` : undefined }));
+    made(await call<Token>("POST", "/tokens", { name, role, farm, farms, gateway: gateway.trim() || undefined, expires: day ? `${day}T23:59:59Z` : undefined }));
   };
   return (
     <FormDialog title="Make a token" verb="Make it" act={save}>
       <Field label="Name"><input name="name" autocomplete="off" required /></Field>
       <Choose label="Role" name="role" among={[...roles, "gateway"]} />
       <FarmsField />
+      <Field label="Gateway that it is for"><input name="gateway" autocomplete="off" placeholder="One with the token's name" /></Field>
       <Field label="Last day (UTC), if any"><input name="day" type="date" max="2199-12-31" /></Field>
     </FormDialog>
   );
@@ -95,7 +96,7 @@ export function Tokens(): VNode {
   const cells = (t: Token): VNode => (
     <>
       <td>{t.name}</td>
-      <td class="wide">{grantWords(t.role, t.farm ? [t.farm] : t.farms)}{t.turbines && `, ${numbered("turbine", t.turbines)}`} {t.unconfirmed && unconfirmed}</td>
+      <td class="wide">{grantWords(t.role, t.farm ? [t.farm] : t.farms)}{t.gateway && t.gateway !== t.name && `, for ${t.gateway}`}{t.turbines && `, ${numbered("turbine", t.turbines)}`} {t.unconfirmed && unconfirmed}</td>
       <td class="nowrap quiet">{t.expires && (t.expires < (fleet ?? node).now ? <Tag tone="warn">Expired {when(t.expires)} UTC</Tag> : `Until ${when(t.expires)} UTC`)}</td>
     </>
   );

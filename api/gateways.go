@@ -1,0 +1,24 @@
+package api
+
+// GatewayRecord is what lasts of a gateway, whichever token or certificate it uses. It says what its messages can't show.
+// In a change, what is left out stays.
+type GatewayRecord struct {
+	Farm int    `json:"farm,omitempty"`
+	Name string `json:"name,omitempty"`
+	// Quality is "opc-ua" if its quality 0 is good, "opc-classic" if that is bad, or "undeclared".
+	Quality string `json:"quality,omitempty"`
+	// Retained is for the retained values with no time that its bridge sends on connecting: "new" if they count, "old" if they don't, or "undeclared".
+	Retained string `json:"retained,omitempty"`
+	// Tokens and Certificates name its credentials.
+	Tokens       []string `json:"tokens,omitempty"`
+	Certificates []string `json:"certificates,omitempty"`
+}
+
+// The values of a GatewayRecord's settings.
+const (
+	Undeclared        = "undeclared"
+	QualityOPCUA      = "opc-ua"
+	QualityOPCClassic = "opc-classic"
+	RetainedNew       = "new"
+	RetainedOld       = "old"
+)
