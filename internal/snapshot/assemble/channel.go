@@ -51,11 +51,15 @@ func (p *Picture) Channel(g Group) (Channel, error) {
 		return Channel{}, err
 	}
 	var used []*Summary
-	c := Channel{Group: g, Holes: choice.Unfilled}
+	c, rest := Channel{Group: g, Holes: choice.Unfilled}, choice.Unfilled.Holes(g.Span)
 	for i, s := range summaries {
 		if len(shares[i]) > 0 {
-			used, c.Digest = append(used, s), c.Digest+s.Mark.Digest
+			used, rest = append(used, s), rest.Minus(sample.Spans{s.Span})
 		}
+	}
+	used = append(used, aroundSlivers(summaries, rest)...)
+	for _, s := range used {
+		c.Digest += s.Mark.Digest
 	}
 	c.Passes, c.Positions = passesOf(used), positionsOf(used, g.Kind)
 	return c, nil

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/snapshot/snapshottest"
 )
 
 // A farm has sent some samples, and lost them. It then takes the moment before them for the start of a silence.
@@ -38,6 +39,22 @@ func TestAGapBetweenConsecutiveSamplesIsNotListed(t *testing.T) {
 		if isListed != c.isListed || !c.isListed && len(missing) > 0 {
 			t.Errorf("%s: it lacks %q", name, describe(missing))
 		}
+	}
+}
+
+func TestMarkersAreListedAroundAPieceThatIsOnlyASliver(t *testing.T) {
+	l := newLone(t, false)
+	rows, sliver := regular(100*ms, l.Window), rel(0, ms)
+	before := snapshottest.Marked(l.piece(sample.Span{From: l.Window.From, To: sliver.From}, rows), 1)
+	after := snapshottest.Marked(l.piece(sample.Span{From: sliver.To, To: l.Window.To}, rows), 1)
+	p := assembled(t, l.Scope, store{l.place: {before, gapPiece(l, sliver, records.SourceSilent, true, 1), after}})
+	channel, err := p.Channel(p.Groups()[0])
+	var marked sample.Spans
+	for _, pass := range channel.Passes {
+		marked = marked.Add(pass.Span)
+	}
+	if err != nil || !p.Complete() || !marked.Covers(l.Window) {
+		t.Errorf("it lacks %q, and its markers enclose %v: %v", describe(p.Missing), marked, err)
 	}
 }
 
