@@ -3,6 +3,7 @@ package field
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/must"
@@ -87,29 +88,33 @@ func (w *Write) Outlasted(born, stood, ended sample.Time) *Handover {
 	}}
 }
 
-// CarryOn voids the doubts that have been cast on a sensor's last birth.
+// CarryOn voids the doubts that have been cast on a sensor's last birth, under each id that it has had since.
 func (w *Write) CarryOn(h *Handover, p *Part, name []byte) {
-	cat, turbine := w.index.cat, p.entry.ID
-	s, ok := p.index.find(p, name)
-	if !ok || !cat.Kinds[s.Kind].OnChange {
+	cat := w.index.cat
+	ids := slices.DeleteFunc(w.sensorsFor(nil, p, name, Reading{Time: h.at, Mode: Doubt}), func(s catalog.Sensor) bool { return !cat.Kinds[s.Kind].OnChange })
+	if len(ids) == 0 {
 		return
 	}
-	g := sample.Group{Turbine: turbine, Kind: s.Kind}
+	oldest := ids[min(1, len(ids)-1)] // A later one may not yet have had the birth.
+	g := sample.Group{Turbine: p.entry.ID, Kind: oldest.Kind}
 	if h.unbinds == nil {
 		h.unbinds = map[sample.Group]map[int]series.Reading{}
 	}
 	if h.unbinds[g] == nil {
 		h.unbinds[g] = map[int]series.Reading{}
-		kinds := slices.DeleteFunc(slices.Clone(p.index.cat.Models[p.entry.Model].Kinds), func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
-		entries := w.look(turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
+		all := slices.Concat(p.index.cat.Models[p.entry.Model].Kinds, slices.Sorted(maps.Keys(w.goneKinds(p))))
+		kinds := slices.DeleteFunc(all, func(kind sample.KindID) bool { return !cat.Kinds[kind].OnChange })
+		entries := w.look(g.Turbine, sample.KindsOf(kinds...), sample.Span{From: h.at - 1, To: h.at + 1})
 		unbind := func(s *lastvalue.Sensor) *lastvalue.Notice { return h.unbind(s, p.gateway) }
 		for _, kind := range kinds {
 			shape := series.Shape{Kind: kind, Sensors: cat.Kinds[kind].Places(), OnChange: true}
-			h.unbinds[sample.Group{Turbine: turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
+			h.unbinds[sample.Group{Turbine: g.Turbine, Kind: kind}] = series.Unbinds(entries, shape, unbind)
 		}
 	}
-	if notice, ok := h.unbinds[g][s.Index]; ok {
-		p.add(s, notice)
+	if notice, ok := h.unbinds[g][oldest.Index]; ok {
+		for _, s := range ids {
+			p.add(s, notice)
+		}
 	}
 }
 

@@ -116,9 +116,9 @@ func (w *Write) hasChanged(p *Part, s catalog.Sensor) bool {
 // latestOf returns the last sample of each of a kind's sensors. It looks only once for each connection.
 func (w *Write) latestOf(g sample.Group, back sample.Time) []sample.Point {
 	l, latest := look{g, back}, w.sender.replays.latest
-	if kind := &w.index.cat.Kinds[g.Kind]; len(latest[l]) < kind.Count {
+	if kind := &w.index.cat.Kinds[g.Kind]; len(latest[l]) < kind.Places() {
 		entries := w.look(g.Turbine, sample.KindsOf(g.Kind), sample.Span{From: w.Arrived - back, To: w.Arrived})
-		latest[l] = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Count, OnChange: kind.OnChange})
+		latest[l] = series.Latest(entries, series.Shape{Kind: g.Kind, Sensors: kind.Places(), OnChange: kind.OnChange})
 	}
 	return latest[l]
 }
