@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -215,4 +216,39 @@ func TestASensorIsKeptUnderTheIDBetweenTwoImports(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The generator's gateway goes on too, and has no samples of the sensor.
+func TestASensorThatMovesToAnotherSourcesComponentStaysWithItsSender(t *testing.T) {
+	withProbe(t, PublishOptions{Components: []string{"gearbox"}}, func(p *probe) {
+		other, err := Publish(p.Context(), PublishOptions{Edges: p.site.Addrs, Turbine: 1, Components: []string{"generator"}, Dial: p.site.Dial, Log: slog.New(slog.DiscardHandler)})
+		must(p.T, err)
+		defer other.Close(p.Context())
+		p.send(time.Second)
+		cat := catalog.Reference(1, 3)
+		cat.Version, cat.Kinds = cat.Version+1, slices.Clone(p.site.Catalog().Kinds)
+		cat.Kinds[oilTemp].Component = "generator"
+		cat.NoteChanges(p.site.Catalog())
+		p.site.SetCatalog(cat)
+		p.send(time.Second)
+		p.oil, err = p.Sensors("Gear_Oil_Temp")
+		must(p.T, err)
+		since := sample.Now()
+		for range 10 {
+			must(p.T, other.Flush(time.Now()))
+			p.send(tenth)
+		}
+		p.expectAll(0)
+		others := 0
+		for _, e := range p.site.Entries(1) {
+			if isOthers := !e.Kinds.Has(0) && e.Span.From > since; isOthers && e.Kinds.Has(oilTemp) {
+				p.Errorf("the generator's gateway speaks for the sensor in %v", e.Span)
+			} else if isOthers {
+				others++
+			}
+		}
+		if others == 0 {
+			p.Error("the generator's gateway has sent nothing")
+		}
+	})
 }

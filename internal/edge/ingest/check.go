@@ -8,7 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Kinds returns the kinds of sensor that a source may send, with its turbine's rates.
+// Kinds returns the kinds of sensor that a source may send, with its turbine's rates. Some may have left its components.
 func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 	if cat == nil || len(cat.Farms) == 0 { // Headquarters begins with an empty one.
 		return nil, ErrNotReady
@@ -19,7 +19,7 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 	}
 	var kinds []catalog.Kind
 	for _, id := range cat.Models[turbine.Model].Kinds {
-		if k := cat.Kinds[id]; s.has(k.Component) {
+		if k := cat.Kinds[id]; s.hasHad(&k) {
 			k.Hz = cat.Hz(turbine, id)
 			kinds = append(kinds, k)
 		}
@@ -28,24 +28,13 @@ func (s Source) Kinds(cat *catalog.Catalog, farm int) ([]catalog.Kind, error) {
 		isOf := func(k catalog.Kind) bool { return k.Component == name || slices.Contains(k.FormerComponents, name) }
 		// An import may have emptied the component. The source goes on, if it has anything left to send.
 		hasGone := func(k catalog.Kind) bool {
-			return isOf(k) && (len(kinds) > 0 || s.moved(cat, farm) != nil || s.formerKinds(cat, farm)(k.ID) != nil)
+			return isOf(k) && (len(kinds) > 0 || s.formerKinds(cat, farm)(k.ID) != nil)
 		}
 		if !slices.ContainsFunc(kinds, isOf) && !slices.ContainsFunc(cat.Kinds, hasGone) {
 			return nil, batchproto.Errorf(batchproto.CodeUnknownSource, "turbine %d has no component called %q", s.Turbine, name)
 		}
 	}
 	return kinds, nil
-}
-
-// moved returns the turbine's kinds that have left the source's components. It may go on sending them, but they are another's to speak for until it does.
-func (s Source) moved(cat *catalog.Catalog, farm int) (kinds []catalog.Kind) {
-	all, _ := Source{Turbine: s.Turbine}.Kinds(cat, farm) // It has none in a catalogue that lacks it.
-	for _, k := range all {
-		if !s.has(k.Component) && s.hasHad(&k) {
-			kinds = append(kinds, k)
-		}
-	}
-	return kinds
 }
 
 // checker holds one connection's batches to the rules of Batch.
@@ -87,7 +76,7 @@ func (p *progress) advance(r *sample.Run, end sample.Time) bool {
 func (c *checker) setKinds(kinds []catalog.Kind) {
 	c.kinds = nil
 	for _, k := range kinds {
-		c.kinds = append(c.kinds, make([]progress, max(0, int(k.ID)+1-len(c.kinds)))...)
+		c.kinds = append(c.kinds, make([]progress, int(k.ID)+1-len(c.kinds))...)
 		c.kinds[k.ID].each = make([]sample.Time, k.Places())
 	}
 }

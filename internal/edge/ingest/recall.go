@@ -74,7 +74,7 @@ func (r *refill) run(ctx context.Context, group sample.Group) {
 	g := r.gateway
 	r.toldThrough.CompareAndSwap(0, int64(sample.Now()))
 	for {
-		r.kinds = r.known.Load().Minus(g.fields.all())
+		r.kinds = r.known.Load().Minus(g.others())
 		acked := g.window.ackedThrough()
 		r.look(ctx, group)
 		for _, hole := range newestFirst(r.lacking) {

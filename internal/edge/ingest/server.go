@@ -96,8 +96,11 @@ type gateway struct {
 	source     Source
 	catalog    *catalog.Catalog
 	checker    checker
-	kinds      sample.Kinds // Of the source, and any other that it has had samples of.
+	listed     sample.Kinds // In its last welcome.
+	kinds      sample.Kinds // Of its components, and any other that it has had samples of.
 	fields     FieldKinds
+	strays     FieldKinds
+	share      atomic.Pointer[share]
 	name       string // Under which its kinds are placed together.
 	window     window
 	refill     *refill // Nil unless it answers recalls.
@@ -189,7 +192,7 @@ func (g *gateway) serve(ctx context.Context) error {
 
 // anyGroup returns one of the groups that every batch speaks for, so that it shows what the farm has.
 func (g *gateway) anyGroup() sample.Group {
-	for kind := range g.kinds.Minus(g.fields.all()).All() {
+	for kind := range g.listed.Minus(g.others()).All() {
 		return sample.Group{Turbine: g.source.Turbine, Kind: kind}
 	}
 	return sample.Group{}
@@ -209,7 +212,7 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine, g.fields = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine)
+	g.source.Turbine, g.fields, g.strays = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine), newStrays(g.sink, hello.Turbine)
 	g.name = "batch " + strings.Join(hello.Components, ",")
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
@@ -235,7 +238,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 		}
 	}
 	g.catalog = cat
-	g.checker.setKinds(slices.Concat(kinds, g.source.moved(cat, g.Farm)))
+	g.checker.setKinds(kinds)
 	g.checker.rows = cat.Kinds
 	g.checker.former = g.source.formerKinds(cat, g.Farm)
 	g.checker.setLeases(g.source.leases(formers, g.Farm, g.checker.former))
@@ -243,7 +246,15 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	for i := range kinds {
 		ids = append(ids, kinds[i].ID)
 	}
-	g.kinds = sample.KindsOf(ids...)
+	var spokeFor sample.Kinds
+	if g.kinds != "" {
+		spokeFor = g.kinds.Minus(g.others())
+	}
+	share := g.source.shareOf(cat, g.Farm)
+	g.share.Store(share)
+	g.takeOver(spokeFor.And(share.foreign))
+	g.listed = sample.KindsOf(ids...)
+	g.kinds = g.listed.Minus(share.foreign).Or(spokeFor.And(share.foreign))
 	if g.refill != nil {
 		g.refill.learn(g.kinds)
 	}
@@ -322,11 +333,11 @@ func (g *gateway) spokenFor(sent sample.Kinds) sample.Kinds {
 			g.refill.learn(sent)
 		}
 	}
-	others := g.fields.all()
-	if !others.Meets(g.kinds) {
+	if g.fields.all() == "" && g.strays.all() == "" && !g.kinds.Meets(g.share.Load().foreign) {
 		return g.kinds
 	}
-	g.fields.remove(sent.And(others), sample.Now())
+	others := g.others()
+	g.takeOver(sent.And(others))
 	return g.kinds.Minus(others).Or(sent)
 }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -25,7 +26,7 @@ func TestSensorsGoOnThroughImportsAndFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{0, 2, 3, 4, 6} {
+	for _, seed := range []uint64{0, 2, 3, 4, 5, 6} {
 		t.Run(fmt.Sprint(firstOfImports+seed), func(t *testing.T) { playImports(t, firstOfImports+seed, allowed) })
 	}
 }
@@ -252,14 +253,23 @@ func (r *run) auditRefits() []string {
 			}
 		}
 	}
+	for _, s := range a.sent.sensors {
+		for _, x := range s.readings {
+			if mayLeave(s.kind, s.Sensor) { // MQTT acknowledges what the farm refuses.
+				x.acked = 0
+			}
+		}
+	}
 	a.checkAlerts()
 	for _, refusal := range a.sent.refusals {
-		if !strings.Contains(refusal, bearings) {
+		if !ofALeaver.MatchString(refusal) || strings.Contains(ofALeaver.ReplaceAllString(refusal, ""), "name or tag \\\"") {
 			a.fail("promise 10, refused: %s", refusal)
 		}
 	}
 	return a.violations
 }
+
+var ofALeaver = regexp.MustCompile(`name or tag \\"gearbox_bearing_temp_[3-6]`)
 
 func mayLeave(k *catalog.Kind, sensor int) bool { return k.Name == bearings && sensor > fewestBearings }
 
