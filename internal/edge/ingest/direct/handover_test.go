@@ -241,3 +241,38 @@ func TestAFirstValueThatIsReadLateDisputesNoChangeThatAnotherEdgeHasWritten(t *t
 		f.checkWhole("a")
 	})
 }
+
+func TestAValueIsKnownWhileAStandbyThatSoonDiesCopies(t *testing.T) {
+	for _, isKilled := range []bool{false, true} {
+		for _, outlives := range []sample.Time{15 * step, 80 * step} {
+			onBothServers(t, func(f *farm) {
+				first := sample.Now()
+				f.unheard.Store(f.edges["a"])
+				if f.edges["a"].deaf.Store(true); isKilled {
+					f.kill("a")
+				}
+				time.Sleep(time.Duration(first + outlives - sample.Now()))
+				f.kill("b")
+				f.place("c", "")
+				time.Sleep(10 * time.Second)
+				f.checkDoorIsKnown(sample.Span{From: first - sample.Second, To: first + outlives - sample.Second})
+				if len(f.Read(1, door, sample.Span{From: first + outlives, To: first + outlives + 4*step}).Holes) == 0 {
+					f.t.Error("the door is known while nobody read it")
+				}
+			})
+		}
+	}
+}
+
+func TestAStandbyThatOnlyFailedToHearTheWriterLeavesNoMark(t *testing.T) {
+	for _, wait := range []time.Duration{0, 5 * time.Second} {
+		onBothServers(t, func(f *farm) {
+			f.unheard.Store(f.edges["a"])
+			time.Sleep(3 * time.Second)
+			f.unheard.Store(nil)
+			time.Sleep(wait)
+			f.edges["b"].deaf.Store(true)
+			f.checkWhole("a")
+		})
+	}
+}

@@ -45,6 +45,7 @@ func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
 	}
 	if from, to := r.unattended(v, now); from < to {
 		r.copy(ctx, from, to, v)
+		r.standsIn = r.standsIn || r.share == ""
 	}
 	r.release(now)
 }

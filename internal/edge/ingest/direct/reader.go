@@ -58,6 +58,7 @@ type reader struct {
 	tookOver, lag sample.Time
 	epoch         uint64
 	hasVouched    bool // On this connection.
+	standsIn      bool // It has had to copy, and has heard no writer since.
 	// lastChange has the latest time among each sensor's changes since it was vouched for, or zero until it is.
 	lastChange []sample.Time
 	disputes   []dispute   // By sensor.
@@ -188,6 +189,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	}
 
 	r.mu.Lock()
+	r.standsIn = r.standsIn && wasLive && !r.writing && !v.haveWriter()
 	goesOn := r.writing && wasLive && !v.shouldStop()
 	mustWait := !r.writing && v.hasStalled && m.at-r.liveFrom < stalledPatience
 	mustWait = mustWait || v.isUnsure && m.at-r.liveFrom < freshFor                 // This edge may only just have woken.
@@ -195,7 +197,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	starts := isFresh && !mustWait && (isLeftToIt || v.mayStart(r.writing || m.at-m.connected >= settlesAfter))
 	share := r.every
 	if r.writing = goesOn || starts; !r.writing {
-		share = v.leftOver().minus(m.Unread)
+		share = r.standbyShare(&v, isFresh && !mustWait).minus(m.Unread)
 	}
 	r.share, r.whole = share, r.whole && wasLive && r.writing == goesOn && share == r.share && !r.mustVouch(m, &v)
 	whole := r.whole
@@ -211,6 +213,15 @@ func (r *reader) take(ctx context.Context, m *held) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.read, r.through = r.with(r.read, m), m.Span.To
+}
+
+// standbyShare is for one that is not writing. If it has had to copy while it hears no writer, that may have ended, and the values with it.
+// So they go by this connection, which may end too before it knows.
+func (r *reader) standbyShare(v *rivals, isUpToDate bool) Set {
+	if r.standsIn && (isUpToDate || r.share != "") {
+		return SetOf(len(r.Sensors), func(i int) bool { return !r.isPeriodic[i] })
+	}
+	return v.leftOver()
 }
 
 // mustVouch is for one that has a share. The values go by the connection that vouched last, and are in doubt from its end, so that must be this one.
@@ -235,7 +246,7 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 	if r.hasVouched {
 		r.doubt(ctx, r.vouched, r.unread, heard, max(heard, r.wrote)) // The last message's changes came to the farm after they were heard.
 	}
-	r.hasVouched, r.ended = false, heard
+	r.hasVouched, r.standsIn, r.ended = false, false, heard
 }
 
 // leaveIfReplaced ends the connection of an edge that is no longer placed, once others do its work.
