@@ -37,12 +37,13 @@ type spooledMessage struct {
 	Catalog   uint32        `cbor:"10,keyasint"`
 }
 
-// A reading is a byte of these flags, and then what they leave to say, in their order. Its sensor, time and value go by the reading before it.
+// A reading is a byte of these flags, and then what they leave to say, in their order. With no flag, it is of the last reading's sensor.
 const (
-	otherSensor = 1 << iota // A varint gives the difference.
-	otherStep               // A varint gives how much longer the step in time is than the last.
-	narrowValue             // It is a float32. Any other is a float64.
-	hasStatus               // A byte of quality and four of status follow.
+	nextSensor  = 1 << iota
+	otherSensor // A varint gives the difference.
+	otherTime   // A varint gives how much later it is than was guessed.
+	narrowValue // It is a float32. Any other is a float64.
+	hasStatus   // A byte of quality and four of status follow.
 	isLost
 	isInitial
 )
@@ -52,20 +53,43 @@ var (
 	errMalformed = errors.New("malformed message in the spool")
 )
 
+// guess expects a sensor's first reading at the time of the last sensor's first, and each other a step later. That saves half of the bytes.
+type guess struct {
+	sensor            int32
+	first, last, step sample.Time
+}
+
+func (g *guess) timeOf(sensor int32) sample.Time {
+	if sensor != g.sensor {
+		return g.first
+	}
+	return g.last + g.step
+}
+
+func (g *guess) learn(r *Reading) {
+	if r.Sensor != g.sensor {
+		g.sensor, g.first = r.Sensor, r.Time
+	} else {
+		g.step = r.Time - g.last
+	}
+	g.last = r.Time
+}
+
 func (m *received) spooled() []byte {
 	head := records.Marshal(spooledMessage{m.Span, m.Confirms, m.Lacks, m.Pauses, []byte(m.Unread), m.read, m.at, m.connected, m.epoch, m.catalog})
 	data := append(binary.AppendUvarint(make([]byte, 0, 16+len(head)+12*len(m.Readings)), uint64(len(head))), head...)
-	var sensor int32
-	last, step := m.Span.To, sample.Time(0)
+	g := guess{sensor: -1, first: m.Span.To}
 	for i := range m.Readings {
 		r, at, flags := &m.Readings[i], len(data), byte(0)
-		if data = append(data, 0); r.Sensor != sensor {
-			data, flags, sensor = binary.AppendVarint(data, int64(r.Sensor-sensor)), otherSensor, r.Sensor
+		if data = append(data, 0); r.Sensor == g.sensor+1 {
+			flags = nextSensor
+		} else if r.Sensor != g.sensor {
+			data, flags = binary.AppendVarint(data, int64(r.Sensor-g.sensor)), otherSensor
 		}
-		if r.Time-last != step {
-			data, flags, step = binary.AppendVarint(data, int64(r.Time-last-step)), flags|otherStep, r.Time-last
+		if later := r.Time - g.timeOf(r.Sensor); later != 0 {
+			data, flags = binary.AppendVarint(data, int64(later)), flags|otherTime
 		}
-		if last = r.Time; float64(float32(r.Value)) == r.Value {
+		if g.learn(r); float64(float32(r.Value)) == r.Value {
 			data, flags = be.AppendUint32(data, math.Float32bits(float32(r.Value))), flags|narrowValue
 		} else {
 			data = be.AppendUint64(data, math.Float64bits(r.Value))
@@ -95,27 +119,28 @@ func unspool(data []byte, sensors int) (*received, error) {
 		Message: Message{Span: head.Span, Confirms: head.Confirms, Lacks: head.Lacks, Pauses: head.Pauses, Unread: Set(head.Unread)},
 		read:    head.Read, at: head.At, connected: head.Connected, epoch: head.Epoch, catalog: head.Catalog,
 	}
-	last, step := Reading{Time: m.Span.To}, sample.Time(0)
-	for rest := (cursor{data: data[n+int(size):]}); len(rest.data) > 0; m.Readings = append(m.Readings, last) {
+	g := guess{sensor: -1, first: m.Span.To}
+	for rest := (cursor{data: data[n+int(size):]}); len(rest.data) > 0; {
 		flags := rest.take(1)[0]
-		last = Reading{Sensor: last.Sensor, Time: last.Time, Lost: flags&isLost != 0, Initial: flags&isInitial != 0}
+		r := Reading{Sensor: g.sensor + int32(flags&nextSensor), Lost: flags&isLost != 0, Initial: flags&isInitial != 0}
 		if flags&otherSensor != 0 {
-			last.Sensor += int32(rest.varint())
+			r.Sensor += int32(rest.varint())
 		}
-		if flags&otherStep != 0 {
-			step += sample.Time(rest.varint())
+		if r.Time = g.timeOf(r.Sensor); flags&otherTime != 0 {
+			r.Time += sample.Time(rest.varint())
 		}
-		if last.Time += step; flags&narrowValue != 0 {
-			last.Value = float64(math.Float32frombits(be.Uint32(rest.take(4))))
+		if g.learn(&r); flags&narrowValue != 0 {
+			r.Value = float64(math.Float32frombits(be.Uint32(rest.take(4))))
 		} else {
-			last.Value = math.Float64frombits(be.Uint64(rest.take(8)))
+			r.Value = math.Float64frombits(be.Uint64(rest.take(8)))
 		}
 		if flags&hasStatus != 0 {
-			last.Quality, last.Status = sample.Quality(rest.take(1)[0]), be.Uint32(rest.take(4))
+			r.Quality, r.Status = sample.Quality(rest.take(1)[0]), be.Uint32(rest.take(4))
 		}
-		if rest.isShort || last.Sensor < 0 || int(last.Sensor) >= sensors {
+		if rest.isShort || r.Sensor < 0 || int(r.Sensor) >= sensors {
 			return nil, errMalformed
 		}
+		m.Readings = append(m.Readings, r)
 	}
 	return m, nil
 }
