@@ -28,18 +28,19 @@ func (s *Succession) Owed() sample.Span {
 	return owed
 }
 
-// IsMissedBy reports whether an entry has some of that time under the old ids alone. A change counts whatever its time, as it holds on.
+// IsMissedBy reports whether an entry has some of that time under the old ids alone. A field gateway's change counts whatever its time, as it holds on.
 func (s *Succession) IsMissedBy(e *log.Entry) bool {
 	return !e.Kinds.Has(s.Kind) && slices.ContainsFunc(s.From, func(from Forerunner) bool {
-		span := e.Span
-		if from.Shape.OnChange {
+		span, isHeld := e.Span, from.Shape.OnChange && e.Form == log.Field
+		if isHeld {
 			span.To = max(span.To, e.Arrived)
 		}
-		return e.Kinds.Has(from.Shape.Kind) && (!from.Shape.OnChange || e.Flags == log.Changes) && !span.Clip(s.Owed()).Empty()
+		return e.Kinds.Has(from.Shape.Kind) && (!isHeld || e.Flags == log.Changes) && !span.Clip(s.Owed()).Empty()
 	})
 }
 
-// Inherited returns an entry that has another's samples under the new ids which it misses. That may have no data.
+// Inherited returns an entry that has another's samples under the new ids which it misses. That may have no kinds.
+// A batch with no samples counts too, since it says that there were none.
 // It leaves out what some twins have already. Otherwise two ids that have succeeded each other would hand a sample to and fro.
 func Inherited(e *log.Entry, successions []Succession, twins []log.Entry) log.Entry {
 	heir := log.Entry{
@@ -49,8 +50,10 @@ func Inherited(e *log.Entry, successions []Succession, twins []log.Entry) log.En
 	for i := range successions {
 		if s := &successions[i]; s.IsMissedBy(e) {
 			data := s.dataOf(e)
-			hasIt := func(twin log.Entry) bool { return twin.Span == e.Span && bytes.Equal(sectionsOf(&twin, s.Kind), data) }
-			if data != nil && !slices.ContainsFunc(twins, hasIt) {
+			hasIt := func(twin log.Entry) bool {
+				return twin.Span == e.Span && twin.Kinds.Has(s.Kind) && bytes.Equal(sectionsOf(&twin, s.Kind), data)
+			}
+			if (data != nil || e.Form == log.Batch) && !slices.ContainsFunc(twins, hasIt) {
 				heir.Kinds, heir.Data = heir.Kinds.Or(sample.KindsOf(s.Kind)), append(heir.Data, data...)
 			}
 		}

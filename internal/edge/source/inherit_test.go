@@ -1,6 +1,8 @@
 package source_test
 
 import (
+	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -278,4 +280,22 @@ func TestANewIDHasWhatAnEdgeReadByTheOldSheetUnlessItsNodeIsAnother(t *testing.T
 			f.wantOf(heir.ID, 11, map[bool][]float64{true: {7}}[isServed]...)
 		})
 	}
+}
+
+// The taker has yet to hear of the import. One batch has a change, and the next says that there was none.
+func TestANewIDHasTheBatchesOfASwitchThatCameUnderTheOldOne(t *testing.T) {
+	story(t, func(f *farm) {
+		f.reportOnChange()
+		f.runUntil(10)
+		heir := f.importHeir("°C", true)
+		change := sample.Run{Kind: nacelle.Kind, Sensors: 1, Count: 1, Incarnation: 1, Start: f.at(11), Values: binary.LittleEndian.AppendUint32(nil, math.Float32bits(7))}
+		for s, data := range [][]byte{change.Append(nil), nil} {
+			span := f.span(10+sample.Time(s), 11+sample.Time(s))
+			f.runUntil(11 + sample.Time(s))
+			f.keep("c", log.Entry{Turbine: 1, Form: log.Batch, Arrived: span.To, Span: span, Kinds: sample.KindsOf(nacelle.Kind), Data: data})
+		}
+		f.runUntil(25)
+		f.wantOf(heir, 11, 7)
+		f.wantWhole(heir, 11, 12)
+	})
 }

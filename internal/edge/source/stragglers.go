@@ -73,7 +73,7 @@ func (l *lane) inheritedFrom(ctx context.Context, all *stragglers) (entries []lo
 	for _, s := range all.successions {
 		query.Kinds = query.Kinds.Or(s.Kinds())
 	}
-	missed := slices.DeleteFunc(l.Keeper.Local(query).Entries, func(e log.Entry) bool { return series.Inherited(&e, all.successions, nil).Data == nil })
+	missed := slices.DeleteFunc(l.Keeper.Local(query).Entries, func(e log.Entry) bool { return series.Inherited(&e, all.successions, nil).Kinds == "" })
 	if len(missed) == 0 {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (l *lane) inheritedFrom(ctx context.Context, all *stragglers) (entries []lo
 		byArrival[e.Arrived] = append(byArrival[e.Arrived], e)
 	}
 	for _, e := range missed {
-		if heir := series.Inherited(&e, all.successions, byArrival[e.Arrived]); heir.Data != nil {
+		if heir := series.Inherited(&e, all.successions, byArrival[e.Arrived]); heir.Kinds != "" {
 			entries = append(entries, heir)
 		}
 	}
