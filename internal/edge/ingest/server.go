@@ -100,6 +100,7 @@ type gateway struct {
 	kinds      sample.Kinds // Of its components, and any other that it has had samples of.
 	fields     FieldKinds
 	strays     FieldKinds
+	ownStrays  FieldKinds
 	share      atomic.Pointer[share]
 	name       string // Under which its kinds are placed together.
 	window     window
@@ -212,8 +213,9 @@ func (g *gateway) greet(reader *batchproto.Reader) error {
 	case !g.peer.MayPublish(g.Farm, hello.Turbine):
 		return batchproto.Errorf(batchproto.CodeForbidden, "%s may not send for turbine %d of farm %d", g.peer, hello.Turbine, g.Farm)
 	}
-	g.source.Turbine, g.fields, g.strays = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine), newStrays(g.sink, hello.Turbine)
+	g.source.Turbine, g.fields = hello.Turbine, NewFieldKinds(g.sink, hello.Turbine)
 	g.name = "batch " + strings.Join(hello.Components, ",")
+	g.strays, g.ownStrays = newStrays(g.sink, hello.Turbine, ""), newStrays(g.sink, hello.Turbine, g.name)
 	if len(hello.Components) > 0 {
 		g.source.Components = hello.Components
 	}
@@ -254,7 +256,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 	g.share.Store(share)
 	g.takeOver(spokeFor.And(share.foreign))
 	g.listed = sample.KindsOf(ids...)
-	g.kinds = g.listed.Minus(share.foreign).Or(spokeFor.And(share.foreign))
+	g.kinds = g.listed.Minus(share.foreign).Or(g.ownStrays.all().And(share.foreign))
 	if g.refill != nil {
 		g.refill.learn(g.kinds)
 	}
@@ -336,9 +338,8 @@ func (g *gateway) spokenFor(sent sample.Kinds) sample.Kinds {
 	if g.fields.all() == "" && g.strays.all() == "" && !g.kinds.Meets(g.share.Load().foreign) {
 		return g.kinds
 	}
-	others := g.others()
-	g.takeOver(sent.And(others))
-	return g.kinds.Minus(others).Or(sent)
+	g.takeOver(sent)
+	return g.kinds.Minus(g.others()).Or(sent)
 }
 
 func sinkError(err error) error {

@@ -27,8 +27,9 @@ func (s Source) shareOf(cat *catalog.Catalog, farm int) *share {
 	return &share{sample.KindsOf(own...), sample.KindsOf(foreign...)}
 }
 
-func newStrays(notes Notes, turbine int) FieldKinds {
-	return FieldKinds{notes: notes, key: NoteKey("stray kinds " + strconv.Itoa(turbine))}
+// newStrays returns those of a turbine or, given a source's name, those that this has sent.
+func newStrays(notes Notes, turbine int, source string) FieldKinds {
+	return FieldKinds{notes: notes, key: NoteKey("stray kinds " + strconv.Itoa(turbine) + " " + source)}
 }
 
 // others returns the kinds that another gateway has been the last to send. It is safe for concurrent use.
@@ -43,4 +44,5 @@ func (g *gateway) takeOver(kinds sample.Kinds) {
 	g.fields.remove(kinds.And(g.fields.all()), now)
 	g.strays.remove(kinds.And(share.own).And(strays), now)
 	g.strays.Add(kinds.And(share.foreign).Minus(strays), now)
+	g.ownStrays.Add(kinds.And(share.foreign).Minus(g.ownStrays.all()), now)
 }

@@ -262,14 +262,14 @@ func (r *run) auditRefits() []string {
 	}
 	a.checkAlerts()
 	for _, refusal := range a.sent.refusals {
-		if !ofALeaver.MatchString(refusal) || strings.Contains(ofALeaver.ReplaceAllString(refusal, ""), "name or tag \\\"") {
+		if !ofALeaver.MatchString(refusal) || strings.Contains(ofALeaver.ReplaceAllString(refusal, ""), `name or tag \"`) {
 			a.fail("promise 10, refused: %s", refusal)
 		}
 	}
 	return a.violations
 }
 
-var ofALeaver = regexp.MustCompile(`name or tag \\"gearbox_bearing_temp_[3-6]`)
+var ofALeaver = regexp.MustCompile(`name or tag \\?"gearbox.bearing.temp.[3-6]`)
 
 func mayLeave(k *catalog.Kind, sensor int) bool { return k.Name == bearings && sensor > fewestBearings }
 
