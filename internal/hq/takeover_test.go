@@ -34,7 +34,7 @@ func TestAnEscalationThatIsReplacedLosesNoAlert(t *testing.T) {
 		"added first": func(c *onCall) {
 			c.change(c.raise(1), recovery)
 			c.hears(3*time.Minute, "")
-			c.setHooks(raised, 30, 1)
+			c.setHooks(raised, 11, 1)
 			c.f.wait(5 * time.Second)
 			c.setHooks(raised, 1)
 		},
@@ -50,8 +50,8 @@ func TestAnEscalationThatIsReplacedLosesNoAlert(t *testing.T) {
 			inBubble(t, 3, 1, func(r *rig) {
 				c := r.onCall(model.Webhook{IfUnacked: sample.Minute})
 				c.change(c.raise(1), recovery)
-				c.hears(35*time.Minute, "alert_raised 1, alert_cleared 1")
-				c.setHooks(raised, 30)
+				c.hears(12*time.Minute, "alert_raised 1, alert_cleared 1")
+				c.setHooks(raised, 11)
 				alerts := c.raise(6)
 				c.change(alerts[:1], acknowledge)
 				c.change(alerts[1:3], recovery)
@@ -59,7 +59,7 @@ func TestAnEscalationThatIsReplacedLosesNoAlert(t *testing.T) {
 				replace(c)
 				c.hears(time.Minute, "alert_raised 6")
 				c.change(alerts[3:], recovery)
-				c.hears(40*time.Minute, "alert_cleared 6")
+				c.hears(5*time.Minute, "alert_cleared 6")
 			})
 		})
 	}
