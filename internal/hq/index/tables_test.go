@@ -17,7 +17,7 @@ import (
 var afterARestore = map[string][]Table{
 	"farms send it again":            {Alerts, Shelves, Rules, Catalogs, Access, Policy, Offsets, Farms, Coverage},
 	"it is worked out again":         {NewShelves, Lists, Listed, Sheets, Deriveds, Cuts, LastByHand, Expired, Machines, Backups, Trends, HookLinks},
-	"it is the restore's own":        {ConfigVersion, Lineage, Seals, LostMembers, LostRules, LostCatalogs, Regained, HookLost},
+	"it is the restore's own":        {ConfigVersion, Lineage, Seals, LostMembers, LostCounts, LostRules, LostCatalogs, Regained, HookLost},
 	"unanswered alerts go again":     {HookEvents, HookWaits, HookIncidents, HookPosts, HookAside},
 	"it is lost, as the manual says": {Reviews, Remains, Web},
 	"it was of the old machines":     {Leaving},
