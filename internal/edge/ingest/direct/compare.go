@@ -92,10 +92,13 @@ func withoutLosses(own []Reading, messages []*held, v *rivals) (rest []Reading) 
 		if i+1 < len(own) && own[i+1].Time > r.Time {
 			lost.To = own[i+1].Time
 		}
-		if r.message >= 0 {
-			lost.To = max(lost.To, messages[r.message].Span.To)
+		isExcused := r.Lost && r.message < 0 && v.haveRead(r.Sensor, lost)
+		if r.Lost && r.message >= 0 {
+			m := messages[r.message]
+			lost.To = max(lost.To, m.Span.To)
+			isExcused = m.isLossExcused(v, r, lost)
 		}
-		if !r.Lost || !v.haveRead(r.Sensor, lost) {
+		if !isExcused {
 			rest = append(rest, r)
 		}
 	}

@@ -30,10 +30,12 @@ type held struct {
 	regains bool
 	// isReported says that its first values need no report of their own.
 	isReported bool
+	excuses    map[miss]*excuse
 
 	// The reader's mutex guards the rest.
 	written, kept bool
-	keptShare     Set // The sensors that are on two disks, where this edge has written only some.
+	isSecured     bool // Its samples are on two disks, though it may not be kept yet.
+	keptShare     Set  // The sensors that are on two disks, where this edge has written only some.
 }
 
 // look lets go of the messages that the farm has, and writes those that it may not get otherwise.
@@ -47,6 +49,8 @@ func (r *reader) look(ctx context.Context, v *rivals, now sample.Time) {
 		r.copy(ctx, from, to, v)
 		r.standsIn = r.standsIn || r.share == ""
 	}
+	r.checkExcuses(ctx, v, now)
+	r.noteSecured(v)
 	r.release(now)
 }
 
@@ -97,7 +101,9 @@ func (r *reader) owes(m *held) bool {
 
 func (r *reader) release(now sample.Time) {
 	r.mu.Lock()
-	n := slices.IndexFunc(r.held, func(m *held) bool { return !m.kept && (!m.written || now-m.at < writtenHold) || r.owes(m) })
+	n := slices.IndexFunc(r.held, func(m *held) bool {
+		return !m.kept && (!m.written || now-m.at < writtenHold) || r.owes(m) || len(m.excuses) > 0
+	})
 	r.mu.Unlock()
 	if n < 0 {
 		n = len(r.held)
@@ -135,9 +141,9 @@ func noteLatest(bySensor []latest, messages []*held) {
 	}
 }
 
-// await starts a batch that has a share of some messages, and notes how it ends.
+// await starts a batch that has a share of some messages, and notes how it ends. With no share, it is a copy of what the farm lacked of them.
 func (r *reader) await(messages []*held, share Set, b *batch) {
-	wait, isAll := b.start(), share == r.every
+	wait, isAll, isCopy := b.start(), share == r.every, share == ""
 	messages, r.wrote = slices.Clone(messages), sample.Now()
 	r.mu.Lock()
 	takeovers := r.takeovers
@@ -156,8 +162,11 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 			switch {
 			case err == nil && isAll:
 				m.kept, r.kept = true, r.with(r.kept, m)
+			case err == nil && isCopy:
+				m.isSecured = true
 			case err == nil:
 				m.keptShare = share
+			case isCopy:
 			case takeovers == r.takeovers: // Else it has been written again since.
 				m.written, r.whole = false, false
 			}

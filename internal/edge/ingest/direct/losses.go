@@ -47,19 +47,22 @@ func (b *batch) addPauses(m *held) {
 	v := b.rivals(sample.Now())
 	for i := range b.Sensors {
 		s := &b.Sensors[i]
-		if !s.OnChange || v.haveRead(int32(i), m.Span) || !b.hasRoom() {
-			continue
+		mark := func(b *batch) {
+			for _, pause := range m.Pauses {
+				if pause.To += s.Interval(); b.hasRoom() {
+					b.write.MayHaveHung(b.part, catalog.Sensor{Kind: s.Kind, Index: s.Index}, pause)
+				}
+			}
 		}
-		for _, pause := range m.Pauses {
-			pause.To += s.Interval()
-			b.write.MayHaveHung(b.part, catalog.Sensor{Kind: s.Kind, Index: s.Index}, pause)
+		if s.OnChange && !m.isExcused(&v, miss{int32(i), m.Span}, mark) {
+			mark(b)
 		}
 	}
 }
 
 // elsewhere is what an edge knows of a sensor that its own connection does not read.
 type elsewhere struct {
-	readThrough sample.Time // By any connection, on the clock of the messages' spans. It is zero if that is not known.
+	readThrough sample.Time // And kept, by any connection, on the clock of the messages' spans. It is zero if that is not known.
 	isLost      bool        // This edge has told the farm that none reads it.
 }
 

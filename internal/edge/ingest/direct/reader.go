@@ -82,9 +82,9 @@ type reader struct {
 	writing, whole bool
 	takeovers      int
 	// These are as in a Status. Only run changes vouched and unread.
-	read, kept                  sample.Spans
-	unread                      Set
-	vouched, unsettled, through sample.Time
+	read, kept                           sample.Spans
+	unread                               Set
+	vouched, unsettled, through, secured sample.Time
 }
 
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
@@ -121,6 +121,7 @@ func (r *reader) status() Status {
 	defer r.mu.Unlock()
 	s.Writing, s.Vouched, s.Unsettled, s.Digest = r.writing && s.Live, r.vouched, r.unsettled, r.digest
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
+	s.Secured = r.secured
 	return s
 }
 

@@ -134,11 +134,15 @@ func (v *rivals) haveRead(sensor int32, span sample.Span) bool {
 	return slices.ContainsFunc(v.fresh, hasRead(0)) || slices.ContainsFunc(v.older, hasRead(2*copyAfter))
 }
 
-// readThrough returns how far they have read a sensor, or zero if none is reading it.
+// readThrough returns how far they have read a sensor and kept that, or zero if none is reading it.
 func (v *rivals) readThrough(sensor int) (through sample.Time) {
 	for _, s := range v.fresh {
 		if s.Live && !Set(s.Unread).Has(sensor) {
-			through = max(through, s.Through)
+			from := s.Through
+			if n := len(s.Read); n > 0 {
+				from = s.Read[n-1].From
+			}
+			through = max(through, min(s.Through, max(s.Secured, from)))
 		}
 	}
 	return through

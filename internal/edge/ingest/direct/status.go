@@ -24,10 +24,16 @@ type Status struct {
 	Unread     []byte       `cbor:",omitempty"`
 	// Through is the end of its last message's span.
 	Through sample.Time `cbor:",omitempty"`
+	// Secured is how far all that it has read is on two disks, whoever has written it.
+	Secured sample.Time `cbor:",omitempty"`
 	// Digest is that of the device's sensors, as its catalogue has them. Release 0.4.0 gives none.
 	Digest uint32 `cbor:",omitempty"`
 	// Gaps has its latest, so that any edge can name them in a record.
 	Gaps []records.Gap `cbor:",omitempty"`
+}
+
+func (s *Status) hasRead(sensor int32, span sample.Span) bool {
+	return !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(span) || s.Kept.Covers(span))
 }
 
 // Cause says in a sentence why a device's samples are missing.

@@ -152,7 +152,7 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 		reading := m.Readings[i]
 		switch last := &r.lastChange[reading.Sensor]; {
 		case reading.Lost:
-			if *last = 0; !v.haveRead(reading.Sensor, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
+			if *last = 0; !m.isLossExcused(v, reading, m.Span.Hull(sample.Span{From: reading.Time, To: m.Span.To})) {
 				b.add(reading, field.Live, 0)
 			}
 		case !r.Sensors[reading.Sensor].OnChange:
@@ -200,7 +200,7 @@ func (r *reader) copy(ctx context.Context, from, to int, v *rivals) {
 	for _, m := range messages {
 		m.offered = true
 	}
-	r.await(nil, "", b)
+	r.await(messages, "", b)
 }
 
 // addUnvouched adds the changes that the farm lacks of some messages.
