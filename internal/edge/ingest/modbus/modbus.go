@@ -107,8 +107,10 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 	defer l.close()
 	p := &poller{link: l, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
 	p.message.Span.From, p.answeredIn = sample.Now(), slowAnswer
-	defer p.deliverLast()
-	return p.run(ctx)
+	if err = p.run(ctx); ctx.Err() == nil {
+		p.deliverLast()
+	}
+	return err
 }
 
 func (p *poller) run(ctx context.Context) error {
