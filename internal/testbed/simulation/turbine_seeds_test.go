@@ -31,6 +31,8 @@ type readRun struct {
 	controllers
 	end     sample.Time
 	outages sample.Spans // With the time that edges may take to connect again.
+	// lastReads has the parts of those in which an edge still read the meter.
+	lastReads sample.Spans
 }
 
 func TestEdgesReadTurbinesThroughFaults(t *testing.T) {
@@ -49,7 +51,11 @@ func playReadingWith(t *testing.T, seed uint64, before func(*readRun)) {
 		run, finish := newRun(t, &script{seed: seed, hq: 1, farms: 1, turbines: 3})
 		defer finish()
 		r := &readRun{run: run, controllers: controllers{origin: run.origin}}
-		r.draw()
+		if seed/1_000_000 == firstOfLastReads/1_000_000 {
+			r.drawLastReads()
+		} else {
+			r.draw()
+		}
 		run.protocols = r.protocols
 		r.build()
 		r.commission()
@@ -151,12 +157,16 @@ func (r *readRun) checkRecord(sensor int) {
 	picture, err := hq.Picture(r.ctx, asked.ID, 0)
 	r.check(err)
 	for _, m := range picture.Missing {
-		if span := spanOf(m.Span); !r.outages.Covers(sample.Span{From: span.From - origin, To: span.To - origin}) {
+		span := spanOf(m.Span)
+		if since := (sample.Span{From: span.From - origin, To: span.To - origin}); !r.outages.Covers(since) || sensor == meterSensor && r.lastReads.Meets(since) {
 			r.Errorf("%v (%s) is missing from %.3f to %.3f s: %s", m.Stream, name, (span.From - origin).Seconds(), (span.To - origin).Seconds(), m.Detail)
 		}
 	}
-	if len(picture.Unsure) > 0 {
-		r.Errorf("the %s is unsure: %+v", name, picture.Unsure)
+	for _, u := range picture.Unsure {
+		span := spanOf(u.Span)
+		if r.lastReads == nil || u.Reason != "farm_restarted" || !r.outages.Covers(sample.Span{From: span.From - origin, To: span.To - origin}) {
+			r.Errorf("the %s is unsure: %+v", name, u)
+		}
 	}
 	download, err := hq.Download(r.ctx, client.SampleRequest{Alert: asked.ID})
 	r.check(err)

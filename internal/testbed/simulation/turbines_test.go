@@ -26,6 +26,7 @@ const (
 	unreachable troubleKind = "out of reach"
 	slowAnswers troubleKind = "slow answers"
 	refusesDoor troubleKind = "the door and the fan are refused"
+	oddDoor     troubleKind = "a request for the door or the fan ends its connection"
 	hangs       troubleKind = "no answers until its end"
 )
 
@@ -112,6 +113,8 @@ func (w *fieldbus) ReadRegisters(first, count uint16, _ library.RegType) (words 
 		return nil, err
 	} else if w.has(refusesDoor) && first+count > doorSensor {
 		return nil, library.ErrServerDeviceFailure
+	} else if w.has(oddDoor) && first+count > doorSensor {
+		return nil, library.ErrProtocolError
 	}
 	return words, nil
 }
