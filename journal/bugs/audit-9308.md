@@ -15,6 +15,7 @@ A later audit lost 0.2 s of answers at a handover just before a blackout. A stan
 
 **Tests.** `TestWhatTheLastEdgeReadASecondBeforeItsEndIsKept` in the simulation, and `TestTheStandbyWritesInTimeWhatAnOwnerHadInHandWhenItDied`.
 
-**Open.** Edges that are short of processor time or disk take over a second to keep what they have read, and nothing holds a turbine back meanwhile.
-Two audits shared their cores with the whole test suite, so that gateways waited up to 5 s for answers in the one that was traced. When three or five edges were then killed, up to 2.5 s of samples were lost, and an alert was missed. The records list those spans.
-To read no more until the last is kept would lose Modbus polls at every slow moment, and was not tried.
+**Later.** Edges that were short of processor time still took seconds to keep what they had read. When three or five were then killed, up to 2.5 s of samples were lost, and an alert was missed.
+Each message now goes to a [spool](../spool.md) on the edge's own disk before anything else, an OPC UA notification is acknowledged once that has synced, and the next process writes what the farm lacks.
+
+**Tests.** `TestWhatWasReadOutlastsEdgesThatAreFarBehindAndDieTogether`, `TestANotificationIsAcknowledgedOnceItIsLogged`, `TestWhatTheLastEdgeReadJustBeforeItsEndIsKept`, and the seeds from 926,000,000.

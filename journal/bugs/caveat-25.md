@@ -6,7 +6,7 @@
 
 **Cause.** The sensor is periodic, and most servers send nothing while a value stays the same.
 
-**Fix.** Such a node is read while it is quiet, at most once a second. If the server gives the same value, with a new server time, that is a sample.
+**Fix.** Such a node is read while it is quiet, at most once a second. If the server gives the same value, that is a sample. At first it also needed a new server time: see [field-3](field-3.md).
 It is not read if the sheet says `no`, since its quiet is then a true silence. A catalogue that was stored earlier counts as saying `no`.
 Asking for any cached value failed: node-opcua then gives the old server time. A default of `on change` would give such sensors new ids at the next import, and refusing the empty cell would refuse sheets that work.
 

@@ -15,9 +15,13 @@ The first fix had also left it silent after its first change, for as long as its
 **Tests.** `TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad`, `TestASteadyValueGoesByTheLagOfOtherNodesUntilItChanges`, `TestASteadyValueIsNotSilentWhateverItsLag`.
 On real processes, lags of 0 to 30 s gave the right alerts and no silence. So did controllers and servers that were up to an hour fast.
 
-**No fix is possible** where no other node has shown the sensor's lag, or that is too long to risk. Until the change, a server with no lag and one with any lag send the same bytes: an old source time, and word that the value is right now.
+**The farm can't tell** where no other node has shown the sensor's lag, or that is too long to risk. Until the change, a server with no lag and one with any lag send the same bytes: an old source time, and word that the value is right now.
 The first must get its samples at once, or its alerts are late. In the second, those samples then lie after the change. A lag of up to 0.25 s is as long as publishing can take, and counts as none.
 Likewise, one first change with a stale time looks just like a slow clock, and dates the steady samples until the next.
-`TestKnownALoneSteadyValueLiesBeforeItsFirstChange` is an expected failure. `yes` under `on change` avoids all of it.
+
+**So the site declares.** With `yes` or `no` under `on change`, the farm makes no sample and guesses no lag. `catalog browse` drafts `yes`. Every import asks about each node whose cell is empty, and a connection names a sensor once a change of its has been overtaken.
+`TestANodeWhoseTimesLagIsRightOnceItIsDeclared` has both worlds, and `TestAnImportAsksHowEachUndeclaredNodeReports` the question.
+
+**What stays.** An empty cell keeps its meaning, so `TestKnownALoneSteadyValueLiesBeforeItsFirstChange` still fails. To refuse the cell would break sheets and programs that work, the catalogue's own export among them. To read it as `yes` would give the sensor a new id and no past.
 
 **Not built.** Moving the change to after those samples would alter a source time, and those of all changes within the lag.
