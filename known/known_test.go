@@ -51,21 +51,25 @@ func readIndex(t *testing.T) (bugs []bug) {
 	return bugs
 }
 
-func TestTheReadmeListsJustTheKnownBugs(t *testing.T) {
-	_, issues, _ := strings.Cut(string(must.Get(os.ReadFile("../README.md"))), "\n## Known issues\n")
-	bugs := readIndex(t)
-	for _, b := range bugs {
-		if !strings.Contains(issues, "\n- `"+b.id+"`: ") {
-			t.Errorf("the README's known issues lack %s", b.id)
+func TestTheManualListsJustTheKnownBugs(t *testing.T) {
+	var listed, tested []string
+	page := string(must.Get(os.ReadFile("../docs/known-issues.md")))
+	for _, item := range regexp.MustCompile(`(?m)^- .*$`).FindAllString(page, -1) {
+		link := regexp.MustCompile(`\(\[(.+)\]\((\.\./journal/bugs/(.+)\.md)\)\)$`).FindStringSubmatch(item)
+		if link == nil || link[1] != link[3] {
+			t.Fatalf("this known issue does not end in a link to its journal entry: %s", item)
 		}
-		if _, err := os.Stat("../journal/bugs/" + b.id + ".md"); err != nil {
+		if _, err := os.Stat(link[2]); err != nil {
 			t.Error(err)
 		}
+		listed = append(listed, link[1])
 	}
-	for _, line := range regexp.MustCompile("(?m)^- `(.+?)`: ").FindAllStringSubmatch(issues, -1) {
-		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.id == line[1] }) {
-			t.Errorf("INDEX.txt lacks %s", line[1])
-		}
+	for _, b := range readIndex(t) {
+		tested = append(tested, b.id)
+	}
+	slices.Sort(listed)
+	if tested = slices.Compact(slices.Sorted(slices.Values(tested))); !slices.Equal(listed, tested) {
+		t.Errorf("the known issues are\n%v\nand INDEX.txt has\n%v", listed, tested)
 	}
 }
 

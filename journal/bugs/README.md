@@ -2,7 +2,7 @@
 
 One file for each: who found it, how it showed, its cause, its fix and its test. "Mended in part" means that the file names something that is left.
 "Two worlds" give the same input, and the product says what is true in both.
-With "No wrong answer", what is left concerns only tests, cost or reach. Open ones come first. [Known issues](../../README.md#known-issues) says what users would see of those.
+With "No wrong answer", what is left concerns only tests, cost or reach. Open ones come first. [Known issues](../../docs/known-issues.md) says what users would see of those.
 
 | Bug | What goes wrong | State |
 |---|---|---|
