@@ -21,6 +21,11 @@ import (
 // headquarters awaits word of become notices first, and it returns how many there were. Shelves are kept too.
 // If it can't read them all, it goes on only with loseData.
 func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, err error) {
+	return DropOnlyLedger(disk, data, farm, loseData, 0)
+}
+
+// DropOnlyLedger is DropLedger with the site's word that none of so many edges has had its disk replaced or put back. Zero says no such thing.
+func DropOnlyLedger(disk vfs.FS, data string, farm int, loseData bool, edges int) (kept int, err error) {
 	r, path := newReplica(farm, nil, func(state.Changes) {}), disk.PathJoin(data, noticesFile)
 	err = ledger.Drop(disk, disk.PathJoin(data, datadir.Ledger), r, func(ledgerErr error) error {
 		pending, noticesErr := readNotices(disk, path)
@@ -44,7 +49,13 @@ func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, er
 		kept = len(unsent)
 		return file.Close()
 	})
-	return kept, err
+	if err != nil {
+		return kept, err
+	}
+	if edges > 0 {
+		edges = max(edges, len(r.State.View.Edges))
+	}
+	return kept, declareWholeLog(disk, data, edges)
 }
 
 // shelvesFile has the shelves of a ledger that has been dropped, until the next one has them.

@@ -103,6 +103,7 @@ func (n *notices) run(ctx context.Context) {
 	work.Go(func() { n.runSaves(ctx) })
 	work.Go(func() { n.runAdoptions(ctx) })
 	work.Go(func() { n.commitKeptShelves(ctx) })
+	work.Go(func() { n.commitWholeLog(ctx) })
 	var told map[string]listener
 	for chans.Sleep(ctx, chans.UntilNext(time.Second)) {
 		told = n.tellNewcomers(told)

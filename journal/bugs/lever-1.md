@@ -11,6 +11,9 @@
 **Two faults of that fix,** which an independent test found. A clear that had only added a note to an ended alert was handed back once late input revived the alert, and cleared it (`TestANoteOnAnEndedAlertIsNoClearByHand`).
 And an alert that late samples had withdrawn was lifted in its old state, and rang again (`TestAFarmsOldJudgementIsNotLiftedOverItsLaterOne`).
 
-**Left.** So an alert that was withdrawn or got another value after the image is not put right at the farm. Its task would find it again, since the samples that overturned it are gone. `TestKnownAFarmThatIsPutBackHearsOfAWithdrawal` is expected to fail.
+**The judgement.** An alert that was withdrawn or got another value after the image was not put right at the farm. In a story of that, headquarters then took the farm's next word, and a latched alert hid its next fault.
+The ledger now dates each such change (`Rejudged`), since a Rev can be counted twice. Headquarters passes over a word with an earlier judgement, and hands back its own (`records.Judgement`). After a put-back it also asks for the ended alerts that have changed since.
+The task would find the old judgement again, so the alert keeps that as `Overruled`, and a finding of it changes nothing. If only one of the two is a withdrawal, the episode is ended as by hand, so that a fault that lasts rings again.
+Alerts on trends are left alone: the farm takes its rows back, and judges those.
 
-**Test.** `TestAFarmThatIsPutBackRegainsWhatPeopleDidToItsAlerts` in the simulation.
+**Tests.** `TestAFarmThatIsPutBackRegainsWhatPeopleDidToItsAlerts` and `TestAFarmThatIsPutBackRegainsItsLaterJudgement` in the simulation, `TestALedgerThatHasGoneBackKeepsTheJudgementThatItIsHanded` and `TestAFarmThatIsPutBackHearsOfAWithdrawal`.

@@ -14,5 +14,9 @@
 
 **Cost.** Headquarters decodes a row that replaces another.
 
-**What is left,** found by reading. A row names only the one that it follows. If such an edge revises its part before any other machine has seen the first, that revision seems to know the whole row.
-Telling it from a row that has rightly shrunk needs more in a stored row, which has not been tried. `TestKnownARevisedPartReplacesNoWholeRow` is the expected failure.
+**A revised part.** A row named only the one that it followed, and a higher base passed for knowing all lower versions. So a part that was revised before any other machine had seen it replaced the whole row.
+A row now lists the last 64 versions that it comes from (`trend/lineage.go`), and may have fewer samples only than those. The list follows a number that is too great to read, at which earlier releases take the row to end. A row's first two versions have none.
+To trust only an equal base needed no list, but would have undone a rightful shrinking on any machine that had missed a revision, for good once the logs had dropped that time.
+A void also shrinks no row of a period that disk images have lost part of.
+
+**Tests.** `TestARowThatHasRightlyShrunkStaysSoAndARevisedPartReplacesNoWhole` and `TestAVoidShrinksNoRowWhoseSamplesADiskImageLacks`.

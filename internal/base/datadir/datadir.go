@@ -14,6 +14,8 @@ const (
 	Diary       = "diary"
 	Shelves     = "shelves"  // Of a ledger that has been dropped, until the next one has them.
 	Accounts    = "accounts" // That headquarters sent while the ledger could not take them.
+	// WholeLog says that nothing but its ledger is lost, until the next one has started.
+	WholeLog = "whole-log"
 	// HandedOver says that a machine was retired after the others had been shown to have its data.
 	HandedOver = "handed-over"
 
@@ -25,7 +27,7 @@ const (
 
 // All lists every name.
 func All() []string {
-	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Diary, Shelves, Accounts, HandedOver, OldSamples)
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Diary, Shelves, Accounts, WholeLog, HandedOver, OldSamples)
 }
 
 // Alerts lists the files with alerts that the farm's ledger lacks.

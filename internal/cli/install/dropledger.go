@@ -7,14 +7,23 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/net/enrol"
 )
 
-// DropLedger is edge.DropLedger for the machine that has a settings file.
-func DropLedger(settingsFile string, loseData bool) (kept int, err error) {
+// DropLedger is edge.DropOnlyLedger for the machine that has a settings file.
+func DropLedger(settingsFile string, loseData, sameDisk bool) (kept int, err error) {
 	set, err := settings.Load[settings.Edge](settingsFile)
 	if err != nil {
 		return 0, err
 	}
-	kept, err = edge.DropLedger(vfs.Default, set.Data, set.Farm, loseData)
+	var edges int
+	if sameDisk {
+		fellows, err := enrol.Fellows(set.Data)
+		if err != nil {
+			return 0, err
+		}
+		edges = max(1, len(fellows), len(set.Peers))
+	}
+	kept, err = edge.DropOnlyLedger(vfs.Default, set.Data, set.Farm, loseData, edges)
 	return kept, errors.Join(err, handOver(set.Data))
 }

@@ -48,8 +48,8 @@ type doubt struct {
 	begun []sample.Time
 	// left is when each of the uncovered ones went down, or sample.Forever if the ledger has not seen that.
 	left []sample.Time
-	// lostThrough is the census's.
-	lostThrough sample.Time
+	// lostThrough and wholeAt are the census's.
+	lostThrough, wholeAt sample.Time
 	// unpaired is up to when a log's loss may be of the last copy: the other's disk has gone since, or there was none.
 	unpaired sample.Time
 	// unpairedDamage is the same for a loss by damage, which a census may have ruled out.
@@ -59,7 +59,7 @@ type doubt struct {
 // doubtOf takes the disks of the edges that have answered.
 func doubtOf(table *route.Table, disks map[string]disk) doubt {
 	census := &table.Census
-	d := doubt{begun: retiredSince(table), lostThrough: census.LostThrough}
+	d := doubt{begun: retiredSince(table), lostThrough: census.LostThrough, wholeAt: census.WholeAt}
 	for _, at := range table.Retired {
 		d.unpaired = max(d.unpaired, at)
 	}
@@ -128,6 +128,12 @@ func (d *doubt) LostThrough() sample.Time { return d.lostThrough }
 
 // NoteLost takes a census's LostThrough from a source stage, which is given its routing before the keeper is.
 func (d *doubt) NoteLost(through sample.Time) { d.lostThrough = max(d.lostThrough, through) }
+
+// NoteWhole does the same for its WholeAt.
+func (d *doubt) NoteWhole(at sample.Time) { d.wholeAt = max(d.wholeAt, at) }
+
+// EndsValues reports whether a loss up to some time may have taken a change that is still in force.
+func (d *doubt) EndsValues(through sample.Time) bool { return through != d.wholeAt }
 
 // MayHaveLostThrough returns the time up to which every copy of an entry may be away, or gone with its disk.
 func (d *doubt) MayHaveLostThrough() sample.Time {

@@ -85,7 +85,7 @@ func (g *Gathered) Doubts(kind sample.KindID) (doubts []Missing) {
 		}
 		doubts = appendMissing(doubts, spans.Minus(sound), m)
 	}
-	return appendMissing(doubts, sound.Holes(sample.Span{From: -sample.Forever, To: through}), Missing{Reason: g.WhyNoCopy(), Lasts: true})
+	return appendMissing(doubts, sound.Holes(sample.Span{From: -sample.Forever, To: through}), Missing{Reason: g.WhyNoCopy(), Lasts: g.EndsValues(through)})
 }
 
 var allTime = sample.Span{From: -sample.Forever, To: sample.Forever}

@@ -104,7 +104,7 @@ func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrive
 // ask puts a query for a span to this edge's log, and to the others' if they may have more.
 func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *found {
 	c.lock()
-	elsewhere, lost := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough
+	elsewhere, lost, whole := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough, c.table.Census.WholeAt
 	c.unlock()
 	if !elsewhere {
 		if local := c.Keeper.Local(query); len(local.Lost) == 0 {
@@ -114,6 +114,7 @@ func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *f
 	gather := func() *found {
 		had := &found{Gathered: c.Keeper.Gather(ctx, query)}
 		had.NoteLost(lost)
+		had.NoteWhole(whole)
 		if had.restsOn(c.shape, span) >= c.heldFrom {
 			had.Vouch()
 		}

@@ -18,7 +18,7 @@ import (
 // and the last import that took a group out or put it back.
 func lapsesOf(farm *state.State, g sample.Group) []series.Reading {
 	lapses := []series.Reading{{Time: farm.Lapses[g.Turbine][g.Kind]}}
-	if farm.Census.LostThrough == farm.Started {
+	if farm.Census.LostThrough == farm.Started && farm.Census.WholeAt != farm.Started {
 		lapses = append(lapses, series.GoneNotice(farm.Started, records.CopiesLost))
 	}
 	if !farm.PutBack.Empty() {

@@ -66,7 +66,7 @@ func (f *found) doubt(shape series.Shape, span sample.Span) {
 	since := sample.Span{From: f.restsOn(shape, span), To: sample.Forever}
 	f.unsure = f.MayLackChangesThrough() == sample.Forever
 	// While both copies are away, a feed goes on by the last values that it has, so that alerting does. Those from before a loss don't count.
-	if lost := f.LostThrough(); f.Blind() && hasValues && lost != 0 && (len(carries) == 0 || carries[len(carries)-1] < lost) {
+	if lost := f.LostThrough(); f.Blind() && hasValues && lost != 0 && f.EndsValues(lost) && (len(carries) == 0 || carries[len(carries)-1] < lost) {
 		f.addNotice(shape, keep.Missing{Span: sample.Span{To: lost}, Reason: records.CopiesLost})
 	}
 	hasValues = hasValues && (!f.Blind() || span.To != sample.Forever)

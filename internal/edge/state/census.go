@@ -27,6 +27,8 @@ type Census struct {
 	LoneCrashes sample.Spans `cbor:",omitempty"`
 	// LostThrough is up to when entries may have been lost for good: two disks went with no census between, or were put back, or the ledger went.
 	LostThrough sample.Time `cbor:",omitempty"`
+	// WholeAt is the start of a ledger whose forerunner was lost, if all of that one's edges then had their whole logs.
+	WholeAt sample.Time `cbor:",omitempty"`
 	// MadeUp is the last time at which a disk came or went, and a census then met no new damage.
 	// That one found two copies of every entry after LoneThrough, so damage to one log since costs none of those.
 	MadeUp      sample.Time `cbor:",omitempty"`
@@ -70,14 +72,20 @@ func (s *State) Leaver(now sample.Time) string {
 }
 
 func (a *applier) countCopies(c *Command) {
+	if c.WholeLog != nil {
+		a.noteWholeLog(*c.WholeLog)
+	}
 	if c.Census != nil && c.Census.Epoch == a.View.Epoch {
 		census := *c.Census
-		census.LostThrough = max(census.LostThrough, a.Census.LostThrough)
+		census.LostThrough, census.WholeAt = max(census.LostThrough, a.Census.LostThrough), a.Census.WholeAt
 		a.Census = census
 		a.Changes.Routing = true
 	}
 	if (a.Config != nil && a.Config.Refounded || c.Relay != nil && c.Relay.Refounded) && a.Census.LostThrough < a.Started {
 		a.Census.LostThrough = a.Started // A ledger is lost only with most of its disks.
+		if a.HasWholeLogs() {
+			a.Census.WholeAt = a.Started
+		}
 		a.beginEra(a.Started)
 		a.Changes.Routing = true
 	}

@@ -54,6 +54,8 @@ type State struct {
 	LostDisks sample.Spans    `cbor:",omitempty"`
 	Disks     map[string]Disk `cbor:",omitempty"`
 	Census    Census
+	// WholeLogs has what edges have said of their disks before this ledger started.
+	WholeLogs []WholeLog `cbor:",omitempty"`
 	// Vouched is the last restart of the edges of which headquarters says that it was no more than that.
 	Vouched sample.Time `cbor:",omitempty"`
 	// PutBack is the last time of which headquarters says that the farm has lost its logs to disk images.
@@ -177,6 +179,8 @@ type Command struct {
 	Former records.Former `cbor:",omitzero"`
 	// Release moves a share to its first choice.
 	Release *Share `cbor:",omitempty"`
+	// WholeLog comes from an edge whose last ledger was dropped.
+	WholeLog *WholeLog `cbor:",omitempty"`
 	// Woken says that the proposer has just woken from a long freeze.
 	Woken bool `cbor:",omitempty"`
 	// DatesReversals has alerts say when they were Reopened and Rejudged.

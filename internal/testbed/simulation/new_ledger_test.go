@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,28 +119,80 @@ func TestAnEdgeThatWaitsForItsAccountsCallsNoTokenWrong(t *testing.T) {
 
 // wantSwitchAfterNewLedger stops every edge from 50 s to 60 s, and drops its ledger. It wants a steady switch then to be missing for a reason, or not at all.
 func wantSwitchAfterNewLedger(t *testing.T, edges int, how faultKind, want string) {
+	wantSwitchAfter(t, edges, want, func(_ *run, m *machine) {
+		if how == oldDisk {
+			m.disk = m.oldDisk.Crash(nil)
+		}
+		must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+	})
+}
+
+// The switch has changed at 30 s, and the first edge was away for that.
+func TestSwitchesOutlastALedgerIfTheSiteSaysThatEveryDiskIsWhole(t *testing.T) {
+	declare := func(_ *run, m *machine) { must.Get(edge.DropOnlyLedger(m.disk, dataDir, 1, false, 1)) }
+	joining := func(lateBy sample.Time) func(*run, *machine) {
+		return func(r *run, m *machine) {
+			declare(r, m)
+			if first := m.machines[0]; m == first {
+				m.founders = map[string]string{m.name: m.addr()}
+			} else {
+				m.joins = true
+				r.at(60*second+lateBy, r.stop(m, kill))
+			}
+		}
+	}
+	butOne := func(r *run, m *machine) {
+		if declare(r, m); m == m.machines[1] {
+			must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+		}
+	}
+	for name, c := range map[string]struct {
+		edges int
+		drop  func(*run, *machine)
+		want  string
+	}{
+		"one edge":                 {1, declare, ""},
+		"three that begin at once": {3, declare, ""},
+		"two join the first":       {3, joining(20 * second), ""},
+		"they come too late":       {3, joining(70 * second), "copies_lost"},
+		"one has not said so":      {3, butOne, "copies_lost"},
+	} {
+		t.Run(name, func(t *testing.T) { wantSwitchAfter(t, c.edges, c.want, c.drop) })
+	}
+}
+
+// Without that word, a whole log and an image that was taken with the link down give the same input.
+func TestANewLedgerTrustsNoLogThatMayBeAnImage(t *testing.T) {
+	wantSwitchAfterNewLedger(t, 1, kill, "copies_lost")
+}
+
+func wantSwitchAfter(t *testing.T, edges int, want string, drop func(*run, *machine)) {
 	s := small()
-	s.edges, s.turbines, s.taps = edges, 1, []tap{{-minute, 1}}
+	s.edges, s.turbines, s.taps = edges, 1, []tap{{-minute, 0}, {30 * second, 1}}
 	s.gateways = []habit{{protocol: line, components: []string{tapComponent, "nacelle"}}}
+	if edges > 1 {
+		s.add(away(kill, 1, 20_000, 55_000))
+	}
 	playUnchecked(t, s, func(r *run) {
 		r.at(50*second, func() {
 			for _, m := range r.groups[1].machines {
-				defer r.stop(m, kill)()
-				if how == oldDisk {
-					m.disk = m.oldDisk.Crash(nil)
-				}
-				must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+				r.at(60*second, r.stop(m, kill))
+				drop(r, m)
 			}
-			r.sleepUntil(60 * second)
 		})
 	}, func(r *run) {
-		asked, got := r.ask(1, api.SnapshotRequest{Sensors: switchName, At: api.Time(r.origin + 2*minute)}), ""
-		r.sleepUntil(r.now() + 15*second)
+		asked, got := r.ask(1, api.SnapshotRequest{Sensors: switchName, At: api.Time(r.origin + 170*second)}), ""
+		r.sleepUntil(r.now() + 35*second)
 		for _, m := range r.picture(asked).Missing {
 			got += m.Reason
 		}
 		if got != want {
 			r.Errorf("the switch is missing as %q, want %q", got, want)
+		}
+		for _, samples := range must.Get(r.fetchAll(must.Get(r.groups[0].api.Alert(r.ctx, asked.ID)))).samples {
+			if slices.ContainsFunc(samples, func(x api.Sample) bool { return x.Value == 0 }) {
+				r.Errorf("it has its old value: %+v", samples)
+			}
 		}
 	})
 }

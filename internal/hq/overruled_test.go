@@ -1,5 +1,3 @@
-//go:build known
-
 package hq_test
 
 import (
@@ -10,9 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// This is expected to fail: see known/README.md.
-
-func TestKnownAFarmThatIsPutBackHearsOfAWithdrawal(t *testing.T) {
+func TestAFarmThatIsPutBackHearsOfAWithdrawal(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		scope, f := r.alert(r.rule(oilRule), 1, 1, sample.Now()), r.connected(1)
 		withdrawn := *scope.Alert
