@@ -48,6 +48,12 @@ func decodeNotices(file []byte) (list []state.Notice, err error) {
 	return list, nil
 }
 
+// ListsNoNotice reports whether a file of pending alerts, of any release, is sound and empty.
+func ListsNoNotice(file []byte) bool {
+	list, err := decodeNotices(file)
+	return err == nil && len(list) == 0
+}
+
 // decodeFrames leaves out an appended frame that a crash has cut short.
 func decodeFrames(data []byte) (list []state.Notice, damage error) {
 	frames := 0

@@ -13,8 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/durable"
+	"github.com/windsnap/windsnap/internal/edge"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Wipe is the deletion of all that a machine holds.
@@ -66,8 +66,7 @@ var sampleFiles = []string{datadir.Log + "/*.tail", datadir.Log + "/*.block", da
 
 func loss(data string) (string, error) {
 	for _, name := range datadir.Alerts() {
-		var pending []any
-		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && (records.Unmarshal(text, &pending) != nil || len(pending) > 0) {
+		if text, err := os.ReadFile(filepath.Join(data, name)); err == nil && !edge.ListsNoNotice(text) {
 			return "This machine holds alerts that its farm has not recorded. To keep them, start it and most of the farm's other edges.", nil
 		}
 	}
