@@ -311,9 +311,13 @@ func (t *Table) Unlisted(g sample.Group) sample.Spans {
 // unlistedIn goes on to ever earlier spans, so it ends though an id may be its forerunner's forerunner.
 func (t *Table) unlistedIn(g sample.Group, span sample.Span) (spans sample.Spans) {
 	for _, then := range state.DeclaredOf(t.Catalog, t.Imports, t.Farm, g) {
-		if !then.Listed {
-			spans = spans.Add(then.Span)
+		if then.Listed {
+			continue
 		}
+		if then.Span.From > 0 && len(t.Heirs(g, then.Span.From)) >= t.Catalog.Kinds[g.Kind].Count { // They are kept under this id for a while yet.
+			then.Span.From += series.Outlasts
+		}
+		spans = spans.Add(then.Span)
 	}
 	for _, s := range t.Successions(g) {
 		past := span.Clip(s.Span)

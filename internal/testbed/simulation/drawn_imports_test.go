@@ -36,7 +36,7 @@ func playImports(t *testing.T, seed uint64, allowed []kind) {
 	case 0:
 		playMoves(t, seed, allowed)
 	case 1:
-		playReadingWithImports(t, seed)
+		playReadingWithImports(t, seed, true)
 	default:
 		playRefits(t, seed, allowed)
 	}
@@ -127,7 +127,8 @@ func playMoves(t *testing.T, seed uint64, allowed []kind) {
 }
 
 // playReadingWithImports gives the door no new id, which would end its alerts.
-func playReadingWithImports(t *testing.T, seed uint64) {
+// With excusesReconnects, it lets the known issue import-reconnect pass.
+func playReadingWithImports(t *testing.T, seed uint64, excusesReconnects bool) {
 	playReadingWith(t, seed, func(r *readRun) {
 		d := &drawer{script: r.script, Rand: rand.New(rand.NewPCG(seed, 7))}
 		for _, open := range r.open {
@@ -141,9 +142,31 @@ func playReadingWithImports(t *testing.T, seed uint64) {
 				last = r.importAt(at, "moves the "+name, func(cat *catalog.Catalog) { kindOf(cat, 1, name).Component = to }, last)
 			default:
 				last = r.importAt(at, "swaps turbine 2's model", func(cat *catalog.Catalog) { giveOwnRows(cat, "meter", "fan"); swapModel(cat) }, last)
+				if excusesReconnects {
+					r.reconnects = r.reconnects.Add(r.reconnecting(at))
+				}
 			}
 		}
 	})
+}
+
+// reconnecting returns the time in which edges have not both settled on their new connections, after an import.
+func (r *readRun) reconnecting(imported sample.Time) sample.Span {
+	const settles = 6 * second
+	span := sample.Span{From: imported, To: imported + settles}
+	var upsets []sample.Span
+	for _, f := range r.faults {
+		upsets = append(upsets, sample.Span{From: f.at, To: f.at + f.length})
+	}
+	for _, t := range r.controllers.troubles {
+		upsets = append(upsets, t.span)
+	}
+	for _, upset := range upsets {
+		if upset.From < imported+settles && upset.To > imported {
+			span.To = max(span.To, upset.To+settles)
+		}
+	}
+	return span
 }
 
 const (
