@@ -11,13 +11,12 @@ A record listed 50 s as one span of "fewer samples than its declared rate gives"
 
 The same holds where a kind's sensors don't share their times, up to 100 rows a second for the kind.
 
-**Left.** Beyond that the record still has one span for each piece. If most of the window was at the right rate, that span said that the farm had nothing from the sensor.
-It now always says that the record has the samples sent, and that the losses lie between them (`TestAListedSpanThatHasSamplesSaysSo`).
-
-The API's description of a missing span says so too.
+**Beyond that** a record had one `source_silent` span for each piece, with samples in it. Its numbers skipped one at every sample there, even between neighbours, so nothing showed where the losses were.
+Such a span now has a reason of its own, `below_rate`, which says that the record has all that was sent in it. Its samples' numbers jump at each loss, by the declared rate of that time, and nowhere else.
+So the record says exactly what is missing, at no cost in size. `source_silent` no longer covers such samples. Saved revisions keep their reasons and numbers.
 
 **An attempt.** Without the limit, each loss is listed. Six sensors at a third of 100 Hz for 20 s then had 3,996 lines, which encode to 795 kB. The whole window's samples took 72 kB.
 At 200 bytes a line, a turbine of 1,000 sensors at 10 Hz with wrong rates in its catalogue would need 120 MB for each record, in headquarters' memory and in the API's answer. So it was undone.
 
 **Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples`, `TestTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`.
-`TestKnownTricklesOfManyRowsAreListedOnlyBetweenSamples` is an expected failure, since promise 4 says "exactly".
+`TestTricklesOfManyRowsAreNoSilence` was the expected failure, and `TestATrickleOfManyRowsIsNumberedByWhatItLost` holds the numbers to the losses.

@@ -23,7 +23,7 @@ const (
 	silentWords  = "The farm had nothing from this sensor when it recorded this time. Any samples that come later make a new revision."
 	leapWords    = "The sensor's times leap here, but its sequence numbers run on. It paused, or its clock stepped forward."
 	slowWords    = "The sensor sent fewer samples than its declared rate gives. If it is really slower, put its true rate in the catalogue."
-	trickleWords = "The record has all the samples that the sensor sent in this time. Between them, it sent fewer than its declared rate gives. If it is really slower, put its true rate in the catalogue."
+	trickleWords = "The record has all the samples that the sensor sent in this time. Their numbers jump wherever it sent fewer than its declared rate gives. If it is really slower, put its true rate in the catalogue."
 	redatedWords = "The source's times go back here. Its clock has stepped, or the farm is still moving its samples to their right times."
 	restartWords = "The source restarted and began its sequence numbers again."
 )
@@ -68,7 +68,11 @@ func (t *Track) check(place Place, want shape) {
 			holes = append(holes, outdatedHoles(l.Stretches, t.filled)...)
 		}
 		for i := range holes {
-			if h := &holes[i]; h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
+			h := &holes[i]
+			if isSilence(*h) && h.Period != 0 {
+				h.Reason = records.BelowRate
+			}
+			if h.Reason != records.CopiesLost && t.lost[l.First].Meets(h.Span) {
 				h.Reason, h.Detail = records.CopiesLost, "The sensor's last value was lost with the edge machines that held it, and it had not reported since."
 			}
 		}
@@ -238,7 +242,7 @@ func (c *checker) between(last, next *stretch, span sample.Span) (Hole, bool) {
 		h.Detail = seamWords
 	}
 	if next != nil && next.endsTrickle {
-		h.Detail = trickleWords
+		h.Detail, h.Period = trickleWords, c.period
 	}
 	switch {
 	case last != nil && next != nil && !last.followedBy(next):

@@ -79,6 +79,8 @@ type Missing struct {
 	Reason records.Reason
 	Detail string // The reason in plain words.
 	Open   bool   `cbor:",omitempty"` // The samples may yet come.
+	// Period is the declared one of that time, if the span has samples and the losses lie between them.
+	Period sample.Time `cbor:",omitempty"`
 }
 
 // Covers reports whether a stream is among the missing ones.

@@ -15,14 +15,15 @@ func unnumbered(incarnation uint32) bool { return incarnation >= sample.Stepped 
 type counter struct {
 	shape
 	lost          sample.Spans
-	sure          sample.Spans // The part of lost that takes a number however short it is.
-	last          sample.Point // The latest that was not Stepped, or a zero one.
+	sure          sample.Spans                 // The part of lost that takes a number however short it is.
+	trickles      map[sample.Time]sample.Spans // The parts that have samples, by their own period.
+	last          sample.Point                 // The latest that was not Stepped, or a zero one.
 	next, stepped uint64
 }
 
 // newCounter takes all that a stream's group lacks, and its sheet's ByRate.
 func newCounter(id StreamID, want shape, missing []Missing, byRate bool) *counter {
-	c := &counter{shape: want}
+	c := &counter{shape: want, trickles: map[sample.Time]sample.Spans{}}
 	for i := range missing {
 		m := &missing[i]
 		if !m.Covers(id) || m.Reason == SourceRestarted {
@@ -30,7 +31,9 @@ func newCounter(id StreamID, want shape, missing []Missing, byRate bool) *counte
 		}
 		c.lost = c.lost.Add(m.Span)
 		// A silence is found by the sensor's real spacing, so a sample was due in it.
-		if !byRate || m.Reason.IsSilence() {
+		if m.Period != 0 {
+			c.trickles[m.Period] = c.trickles[m.Period].Add(m.Span)
+		} else if !byRate || m.Reason.IsSilence() {
 			c.sure = c.sure.Add(m.Span)
 		}
 	}
@@ -58,8 +61,14 @@ func (c *counter) number(p sample.Point) uint64 {
 
 // passedOver returns how many samples are missing between the last and one at some time.
 func (c *counter) passedOver(t sample.Time) uint64 {
-	steps := (t - c.last.Time + c.period/2) / c.period
-	if c.sure.Meets(sample.Span{From: c.last.Time, To: t - 1}) {
+	pause, period := sample.Span{From: c.last.Time, To: t - 1}, c.period
+	for own, spans := range c.trickles {
+		if spans.Covers(pause) {
+			period = own
+		}
+	}
+	steps := (t - c.last.Time + period/2) / period
+	if c.sure.Meets(pause) {
 		return uint64(max(1, steps-1))
 	}
 	return uint64(max(0, steps-1))

@@ -289,7 +289,7 @@ func (t *Track) Survey(sheet *Sheet, cat *catalog.Catalog, place Place, span sam
 		first := 0
 		for _, end := range append(slices.Sorted(maps.Keys(t.counts)), want.sensors) {
 			if end = min(end, want.sensors); first < end {
-				missing := Missing{sensorID(place, first), end - first, g.Span, g.Reason, wordsOf(g), g.Open}
+				missing := Missing{sensorID(place, first), end - first, g.Span, g.Reason, wordsOf(g), g.Open, 0}
 				sheet.Holes = append(sheet.Holes, blame([]Hole{{missing, meets(g.Span), true}}, t.outOfSet(first))...)
 			}
 			first = end

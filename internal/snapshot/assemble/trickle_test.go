@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -69,6 +70,52 @@ func TestTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples(t *testing.T) {
 }
 
 // Each sensor has its own irregular times, and sends every third sample.
+func TestTricklesOfManyRowsAreNoSilence(t *testing.T) { ownTimesTrickle(t, 10*ms) }
+
+// Each sensor loses three samples in five, at random. A line for each loss would be ten times the size of the samples.
+func TestATrickleOfManyRowsIsNumberedByWhatItLost(t *testing.T) {
+	t.Run("at the catalogue's rate", func(t *testing.T) { numberedTrickle(t, 100) })
+	t.Run("at that of another import", func(t *testing.T) { numberedTrickle(t, 10) })
+}
+
+func numberedTrickle(t *testing.T, hz float64) {
+	const period = 10 * ms
+	l, rng := newLone(t, false), rand.New(rand.NewPCG(1, 2))
+	l.Catalog.Farms[0].Turbines[0].Hz = hz
+	sensors := make([][]sample.Point, 6)
+	for i := range sensors {
+		for at := l.Window.From - second + sample.Time(i)*ms; at < l.Window.To+second; at += period {
+			if rng.IntN(5) < 2 {
+				sensors[i] = append(sensors[i], sample.Point{Time: at + sample.Time(rng.Int64N(int64(period/10))), Incarnation: sample.Unnumbered})
+			}
+		}
+	}
+	stored := packed(rng, l.place, l.Window, sensors)
+	for i := range stored[l.place] {
+		piece := &stored[l.place][i]
+		piece.Gaps = append(piece.Gaps, records.RateNote(piece.Span, period))
+	}
+	p := assembled(t, l.Scope, stored)
+	runs := must.Get(p.Runs(l.place))
+	for sensor, sent := range sensors {
+		var got []sample.Point
+		for r := range sample.Runs(runs) {
+			if r.First <= sensor && sensor < r.First+r.Sensors {
+				got = r.AppendPoints(got, sensor)
+			}
+		}
+		if len(got) < len(sent)*9/10 {
+			t.Fatalf("sensor %d has %d samples of %d", sensor, len(got), len(sent))
+		}
+		for i := 1; i < len(got); i++ {
+			steps, jump := uint64((got[i].Time-got[i-1].Time+period/2)/period), got[i].Seq-got[i-1].Seq
+			if (jump > 1) != (steps > 1) || hz == 100 && jump != steps {
+				t.Fatalf("sensor %d goes from number %d to %d in %d steps", sensor, got[i-1].Seq, got[i].Seq, steps)
+			}
+		}
+	}
+}
+
 func ownTimesTrickle(t *testing.T, period sample.Time) {
 	l, rng := newLone(t, false), rand.New(rand.NewPCG(1, 2))
 	sensors := make([][]sample.Point, 6)

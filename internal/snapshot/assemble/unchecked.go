@@ -35,7 +35,7 @@ func (p *Picture) uncompared() (list []Missing) {
 	for _, g := range p.groups {
 		if !p.choices[g.Place].Unfilled.Covers(g.Span) {
 			span := sample.Span{From: g.Span.To, To: g.Span.To}
-			list = append(list, Missing{sensorID(g.Place, 0), p.Catalog.Kinds[g.Kind].Count, span, NotChecked, uncomparedWords, true})
+			list = append(list, Missing{sensorID(g.Place, 0), p.Catalog.Kinds[g.Kind].Count, span, NotChecked, uncomparedWords, true, 0})
 		}
 	}
 	return list

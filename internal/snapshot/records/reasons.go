@@ -12,9 +12,12 @@ const ReasonUnknown Reason = "reason_unknown"
 // NotDated is for a silence to which samples may belong whose times went back.
 const NotDated Reason = "not_dated"
 
-// IsSilence reports whether a reason says only that the farm has nothing from the source. Its rules then had nothing either.
+// BelowRate is for a span with too many losses to list. It has all that the source sent, and its numbers jump at each loss.
+const BelowRate Reason = "below_rate"
+
+// IsSilence reports whether a reason says only that the farm has nothing more from the source. Its rules then had nothing either.
 func (r Reason) IsSilence() bool {
-	return r == SourceSilent || r == FarmDown || r == NotInCatalogue || r == ReasonUnknown || r == NotDated
+	return r == SourceSilent || r == FarmDown || r == NotInCatalogue || r == ReasonUnknown || r == NotDated || r == BelowRate
 }
 
 // WithoutRate takes from a piece the note of a rate that holds throughout, and returns that period or zero. It crosses the link as Up.Period.
