@@ -20,3 +20,5 @@ Beginning the heir anew from the ledger needs nothing new, and costs a review of
 - An heir that no longer reads a turbine must still name that turbine's earlier hole, or its confirmed alert is later withdrawn without warning.
 
 After those, 1,500 seeds passed.
+
+[Which imports keep a sensor's id](keeping-ids.md) has a file of its own.

@@ -4,8 +4,9 @@
 
 **Cause.** The fix of [spanner-5](spanner-5.md) went by the farm's kinds, and could not see which were in use. A smaller set has another id.
 
-**Fix.** A farm says which it uses, under HQ's seal. The grown id still gets its members, for the records of that time. The models and rules then move to the farm's id (`Catalog.Reshrink`).
-They stay if a rule could not follow, or if a farm that had missed the second import, or runs 0.4.0, connects first. That is a lost change of the catalogue like any other, and importing the sheet again mends it.
+**First fix.** A farm said which ids it used, and the models moved to those. That failed if a farm that had missed the second import connected first.
 
-**Test.** `TestGoingBackGrowsNoSetThatHadShrunkAgain` in `internal/hq`.
-What is left is open, and `TestKnownAStaleFarmGrowsNoSetThatHadShrunkAgain` is expected to fail.
+**Fix.** A smaller count [keeps the id](../keeping-ids.md), and retires members. A set gets a place for every sensor that any farm has had, and the count of the farm whose sealed configuration is the latest, unless somebody has imported another since.
+If that farm had given the set a new id, it keeps the backup's count. While any farm runs 0.5.0, a count still only grows.
+
+**Tests.** `TestGoingBackGrowsNoSetThatHadShrunkAgain`, with farms in either order, and `TestAFarmsLostCountUndoesNoLaterImport`.
