@@ -5,24 +5,19 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync/atomic"
 
-	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/influx"
 	"github.com/windsnap/windsnap/internal/edge/ingest/mqtt"
-	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/sample"
-	"github.com/windsnap/windsnap/internal/snapshot/records"
-	"github.com/windsnap/windsnap/internal/web/access"
 )
 
 // startField starts the readers of turbines, and the servers for line protocol and MQTT that the settings name.
 func (e *Edge) startField(ctx context.Context) error {
 	set := e.opts.Settings
+	gateways := &gateways{farm: set.Farm, config: e.configInForce}
 	inputs := field.New(field.Options{
-		Farm: set.Farm, Sink: sink{e}, Token: e.gatewayTokens(), Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log, Gate: e.gate,
+		Farm: set.Farm, Sink: sink{e}, Token: gateways.ofToken, Gateway: gateways.record, Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log, Gate: e.gate,
 		Outdated: e.hasMissedAnImport,
 		Stalls:   &e.stalls,
 		Dropped:  func() catalog.Dropped { return e.table.Load().Dropped },
@@ -51,31 +46,3 @@ func (e *Edge) startField(ctx context.Context) error {
 
 // Inputs returns what a field protocol's server writes to.
 func (e *Edge) Inputs() *field.Inputs { return e.inputs }
-
-// gatewayTokens returns a look-up in the accounts that headquarters last sent.
-func (e *Edge) gatewayTokens() func(token string) (trust.Identity, bool) {
-	type decoded struct {
-		from  *records.Config
-		state *access.State
-	}
-	var latest atomic.Pointer[decoded]
-	return func(token string) (trust.Identity, bool) {
-		config, d := e.configInForce(), latest.Load()
-		if config == nil {
-			return trust.Identity{}, false
-		}
-		if d == nil || d.from != config {
-			state, err := access.Decode(config.Access)
-			if err != nil {
-				return trust.Identity{}, false
-			}
-			d = &decoded{config, state}
-			latest.Store(d)
-		}
-		a := d.state.FindToken(token)
-		if a == nil || a.Role != api.Gateway || a.Expired(sample.Now()) {
-			return trust.Identity{}, false
-		}
-		return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines, Serial: int64(a.Created)}, true
-	}
-}

@@ -75,6 +75,7 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 	}
 	out.Health.Problems = append(out.Health.Problems, e.aloneProblems()...)
 	out.Health.Problems = append(out.Health.Problems, e.parkedProblems()...)
+	out.Health.Problems = append(out.Health.Problems, e.parked.Load().Questions()...)
 	out.Health.Problems = append(out.Health.Problems, e.trends.Store.Problems()...)
 	out.Health.Problems = append(out.Health.Problems, e.teller.Problems()...)
 	out.Health.Problems = append(out.Health.Problems, enrol.Problems(e.opts.Creds)...)

@@ -6,10 +6,8 @@
 
 **Cause.** The fix of [caveat-2](caveat-2.md) kept the dialect by the gateway's name, and nothing removed it.
 
-**Fix.** The note has the serial of the credentials, which a renewal keeps. New ones inherit the dialect for 10 s from their first 0, and keep it only by sending a number from 1 to 255 (`field/quality.go`).
+**Fix.** The note has the serial of the credentials, which a renewal keeps, and counts only for those. The [gateway's record](../a-gateway-has-a-record.md) outranks it.
 
-**Test.** `TestNewCredentialsLoseTheirNamesDialectUnlessTheyShowIt`.
+**Test.** `TestUndeclaredCredentialsThatHaveSpokenOPCClassicHaveABadZero`.
 
-**Cost.** After such a move, 10 s of good samples are kept as bad.
-
-**Not chosen.** Starting afresh at once: a routine change of token would let a failed probe's first message pass for good. Ending the dialect at an OPC UA status: one Telegraf can relay both sorts.
+**Not chosen.** Ending the dialect at an OPC UA status: one Telegraf can relay both sorts.

@@ -6,16 +6,12 @@
 
 **Cause.** Mosquitto opens each connection with its retained messages, and they were stamped on arrival.
 
-**Fix.** In a bridge's opening, such a value counts at once if it is the sensor's first, or differs from its last. Otherwise it waits for a message that can't be a replay (`field/retained.go`, `mqtt/bridge.go`).
+**First fix.** Such a value counted if it differed from the sensor's last, and else waited in memory for a message that was no replay. A gateway that repeated its value during the move, and then died, had that acknowledged and dropped.
 
-**A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart.
+**Fix.** The gateway's record says whether such values count. With no word, they are refused, and health names the setting (`field/retained.go`). See [a gateway has a record](../a-gateway-has-a-record.md).
 
-A retained start-up message still undoes a later change on another topic: see [pry-3](pry-3.md).
+**A wrong guess.** We first took a topic's second message for proof of life. Mosquitto 2.0.11 sends one copy for each attempt to connect and one more, and that last one overtakes its queue. Its packet ids tell them apart (`mqtt/bridge.go`).
 
-**Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample`, `TestWhatABridgeHadQueuedIsKeptThoughItIsRetained` and `TestARetainedValueIsNewOnceItsBridgeHasPaused`.
-
-**Cost.** A look in the logs for each kind and turbine with such values, as a bridge connects. A live gateway's replays still count, as any resend with no time does ([K22](K22.md)).
-
-**No fix is possible for what is left.** A gateway that repeats its last value while the bridge moves, and then dies, gives the same input as a replay. So does the only message of a periodic kind that has been silent for over an hour. Both are taken for replays, and so are acknowledged and dropped. Such a sample waits in memory, so an edge's death drops it too. `TestKnownARepeatThatABridgeHadQueuedIsKept` is the expected failure.
+**Tests.** `TestABridgesReplayOfADeadGatewaysValuesIsNoSample` and `TestARepeatThatABridgeHadQueuedIsKept` are the two worlds.
 
 **Not chosen.** Going by the RETAIN flag alone: a bridge sets it on new messages too.

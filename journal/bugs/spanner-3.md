@@ -8,9 +8,8 @@
 
 **Two worlds.** One gateway with a new token gives the same input as a second that takes over only the periodic sensors.
 
-**Fix.** If a new name's first sign of life comes within 3 s of another's last, on the same kinds, that one's values go by the new name's signs. Rules use them, and they are unsure as `gateway_changed` until they are reported (`lastvalue/successor.go`).
-After a longer pause they are unknown, as after any gateway's death.
+**First fix.** If a new name's signs of life began within 3 s of another's last, that one's values went by them, as unsure. In the second world a dead gateway's switch was then not `silent`.
 
-**Test.** `TestAValueIsUnsureWhileAnotherNameCarriesOnItsGatewaysSigns`.
+**Fix.** A token or certificate names its gateway, and values go by that. See [a gateway has a record](../a-gateway-has-a-record.md).
 
-**No fix is possible for what is left.** In the second world such a switch is not `silent`, though its rule's coverage has the mark. `TestKnownADeadGatewaysSwitchIsSilentThoughAnotherTakesOverItsSigns` is the expected failure.
+**Tests.** `TestAValueGoesOnUnderNewCredentialsOnlyIfTheyAreItsGateways` plays both worlds. `TestAValueThatStoredLogsHaveHandedToAnotherNameStillHolds` is for the upgrade.

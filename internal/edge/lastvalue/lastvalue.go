@@ -14,7 +14,6 @@
 //	The farm could not take or keep changes      unknown                it is confirmed
 //	Its source's signs of life stop              unknown                they go on, or a backlog fills the pause
 //	They go on, and the pause stays unfilled     unsure, GatewayPaused  it is confirmed
-//	They stop just as a new gateway's begin      unsure, GatewayChanged it is repeated
 //	A subscription with no such signs is quiet   unsure, SourceQuiet    the subscription sends anything
 //	With no such signs, a connection breaks      unsure, ConnectionLost it is repeated
 //	A server that an edge reads may have hung    unsure, ServerPaused   it samples again

@@ -15,7 +15,7 @@ import (
 type life struct {
 	Origin
 	following
-	kinds   uint64  // As SignsOf has them.
+	kinds   uint64  // As stored Follow notices have them.
 	replays notices // Each with its latest arrival.
 	sent    signs   // By the times of samples, changes too.
 	heard   signs   // By when the farm heard them.

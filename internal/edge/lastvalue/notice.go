@@ -58,7 +58,7 @@ type Notice struct {
 	Kind       Kind
 	Traits     Traits
 	From, Time sample.Time
-	Value      float64 // Of a Report. A Follow has SignsOf.
+	Value      float64 // Of a Report. For a stored Follow, see renamed.go.
 	// Lag is how far the farm times of an Affirm's connection are behind the edges' clocks. It is zero, or from 2 ms to MostLag either way.
 	Lag sample.Time
 	// These place it in the order of arrival.

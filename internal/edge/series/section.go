@@ -15,7 +15,7 @@ type Reading struct {
 	Time   sample.Time // Source time.
 	Offset sample.Time // Farm time minus source time.
 	Value  float64
-	// Gateway tells apart those that send for one turbine. Periodic samples need none, unless they are ZeroIsGood. A change with none counts as from any.
+	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
 	Gateway uint32
 	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
 	Source uint32
@@ -101,7 +101,7 @@ const (
 	// Joined and Left are as HungUp.
 	Joined
 	Left
-	// Refuted is only in entries that are flagged as voids. See Refutation.
+	// Refuted is only in entries that are flagged as voids. See refutation.
 	Refuted
 )
 

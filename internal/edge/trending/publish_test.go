@@ -84,7 +84,10 @@ func TestAVoidShrinksNoRowWhoseSamplesTheLogHasDropped(t *testing.T) {
 	for want, lost := range map[int][]log.Loss{0: nil, 30: {{Kinds: kinds, Span: span, Reason: records.HoldFull}}} {
 		m, again := makerWith(t, 1, trend.Stat{Mean: 5, Count: 30}), testTally(1, 1)
 		again.rest = &rest{tally: testTally(1, 1), came: sample.Span{From: span.To, To: span.To + sample.Hour}}
-		found := log.Found{Entries: []log.Entry{series.Refutation(1, kinds, false, 1, again.rest.came, span.From)}, Lost: lost}
+		came := again.rest.came
+		void := log.Entry{Turbine: 1, Form: log.Field, Flags: log.Void, Arrived: came.To, Span: span.Hull(came), Kinds: kinds}
+		void.Data = log.AppendSection(nil, 1, series.AppendReadings(nil, []series.Reading{{Offset: came.From, Gateway: 1, Mode: series.Refuted}}))
+		found := log.Found{Entries: []log.Entry{void}, Lost: lost}
 		again.rest.take(span, &found)
 		advance([]*tally{again}, span.To, found.Entries)
 		if row, _, err := m.revise(t.Context(), again); err != nil || int(row.Stat(0).Count) != want {

@@ -88,14 +88,11 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 
 // prepare turns the parts into entries, and gives what to call once they are kept.
 func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []func()) {
-	w.noteUA()
 	for _, p := range w.parts {
-		w.settleGuesses(p)
-		refutations, noteRefuted := w.refuteZeros(p)
 		more, noteKept := w.in.turbine(p.entry.ID).prepare(ctx, w, p)
 		w.arriveByFarmTime(more)
-		entries = append(append(entries, more...), refutations...)
-		afterwards = append(afterwards, noteKept, noteRefuted)
+		entries = append(entries, more...)
+		afterwards = append(afterwards, noteKept)
 		w.in.parts.Put(p)
 	}
 	w.parts = nil

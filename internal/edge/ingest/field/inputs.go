@@ -55,6 +55,8 @@ type Options struct {
 	Outdated func() bool
 	// Token returns the gateway that a token belongs to.
 	Token func(token string) (trust.Identity, bool)
+	// Gateway, if set, returns the record of some credentials. It takes them under their own name, or their gateway's.
+	Gateway func(trust.Identity) Gateway
 	// Credentials, if set, know which gateways' certificates are revoked.
 	Credentials *trust.Credentials
 	Counters    *ingest.Counters
@@ -72,6 +74,7 @@ type Inputs struct {
 	index     atomic.Pointer[index]
 	warned    atomic.Int64
 	parts     sync.Pool
+	questions questions
 	lots      lots
 
 	mu       sync.Mutex
@@ -138,6 +141,7 @@ func (in *Inputs) Identify(state *tls.ConnectionState, certified *trust.Identity
 		return trust.Identity{}, ingest.ErrNotReady
 	case token != "":
 		if id, ok := in.Token(token); ok {
+			id.Name = in.gatewayOf(id).Name
 			return id, nil
 		}
 		return trust.Identity{}, errors.New("that is not a gateway's token: it is mistyped, expired or revoked, or has not reached this farm yet")
@@ -146,7 +150,9 @@ func (in *Inputs) Identify(state *tls.ConnectionState, certified *trust.Identity
 		if certified.Name == "" {
 			*certified, err = trust.Peer(*state)
 		}
-		return *certified, errors.Join(err, in.Credentials.Revoked(*certified))
+		id := *certified
+		id.Name = in.gatewayOf(id).Name
+		return id, errors.Join(err, in.Credentials.Revoked(*certified))
 	}
 	return trust.Identity{}, errors.New("send a gateway's token or certificate")
 }

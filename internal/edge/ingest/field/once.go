@@ -28,6 +28,9 @@ const (
 	lookPatience = 500 * time.Millisecond
 )
 
+// lookBacks are how far the logs are searched, in turn, for a connection's last word.
+var lookBacks = [...]sample.Time{30 * sample.Second, 5 * sample.Minute, resentWithin}
+
 // Sender is one connection of a client that names its messages. It belongs to one goroutine.
 type Sender struct {
 	client    uint32
@@ -40,9 +43,10 @@ type Sender struct {
 	latest   map[turbineSensor]sample.Time
 	turbines []string // The names of those sensors' turbines, in order.
 	joined   []int    // The turbines of which it has itself sent a change.
-	replays  replays
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
+	// lacksRetained says that retained changes have been refused.
+	lacksRetained bool
 }
 
 type turbineSensor struct {

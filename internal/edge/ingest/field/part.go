@@ -50,7 +50,6 @@ type Part struct {
 	clocks []records.Clock // The turbine's, if there are former catalogues.
 	// reachesBack says that some readings may be of the time of one.
 	reachesBack bool
-	isClassic   bool // Some sample has one of OPC Classic's qualities from 1 on.
 }
 
 // reset empties the part, and keeps its buffers.

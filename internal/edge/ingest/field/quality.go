@@ -1,8 +1,10 @@
 package field
 
 import (
+	"fmt"
 	"math"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -28,65 +30,83 @@ func (l *lastStatus) parse(text []byte) (sample.Status, error) {
 	return l.Status, nil
 }
 
-// The number 0 is OPC UA's good, and OPC Classic's bad. It is taken for that once the gateway has sent any edge another of those numbers.
+// The number 0 is OPC UA's good, and OPC Classic's bad. The gateway's record says which it speaks.
 
-// probation is how long new credentials have to show that their name's gateway still speaks OPC Classic. Its 0 is bad meanwhile.
-const probation = 10 * sample.Second
-
-// classic is the note of a gateway that has spoken OPC Classic.
-type classic struct {
-	Serial int64 // Of its latest credentials.
-	// Since is when those first sent a 0, if they have sent no other such number.
-	Since sample.Time
+var qualityQuestion = &question{
+	about:   "the quality 0, which is good in OPC UA and bad in OPC Classic",
+	flag:    "--quality opc-ua or --quality opc-classic",
+	unused:  "Those samples are kept as uncertain, and no rule uses them,",
+	marked:  "Rules use those samples",
+	setting: func(g Gateway) string { return g.Quality },
 }
 
-// ReadQuality sets a reading's, as line protocol and JSON write it.
-func (w *Write) ReadQuality(r *Reading, text []byte) error {
-	s, err := w.status.parse(text)
-	r.Guess = 0
-	switch isClassic := s.IsDecimal && s.Code <= math.MaxUint8; {
-	case !isClassic:
-		w.spokeUA = w.spokeUA || s.IsDecimal && s.Code > math.MaxUint16
-	case s.Code != 0:
-		if w.Guess(r, classicNumber); !w.spokeClassic {
-			w.isClassic, w.knowsDialect, w.spokeClassic = true, true, true
-			w.noteClassic(0)
-		}
-	default:
-		if !w.knowsDialect {
-			w.isClassic, w.knowsDialect = w.wasClassic(), true
-		}
-		if !w.isClassic {
-			s.Quality = 0
-			w.Guess(r, series.ZeroIsGood)
-		}
-	}
-	r.Quality, r.Overflowed = s.Quality, s.Overflowed()
-	return err
+// undeclaredZero is no guess, and is never logged. It marks a reading that is to be refused as well as kept.
+const undeclaredZero series.Guess = 255
+
+// zero is what a write's gateway means by that.
+type zero struct {
+	quality sample.Quality
+	guess   series.Guess
 }
 
 // dialect is what a write knows of its gateway's.
 type dialect struct {
-	isClassic             bool
-	knowsDialect          bool // The farm has been asked.
-	spokeClassic, spokeUA bool // In this write.
+	zero         *zero // Nil until it is needed.
+	spokeClassic bool
 }
 
-func (w *Write) wasClassic() bool {
+// classic is the note of a gateway that has sent a quality from 1 to 255.
+type classic struct {
+	Serial int64 // Of the credentials that did.
+	// Since, unless zero, says that those are later ones, which have not.
+	Since sample.Time
+}
+
+// zeros is the note of inherited credentials that have sent an OPC UA status as a number. Nothing writes it any more.
+type zeros struct{ IsUA bool }
+
+// ReadQuality sets a reading's, as line protocol and JSON write it.
+func (w *Write) ReadQuality(r *Reading, text []byte) error {
+	s, err := w.status.parse(text)
+	r.Quality, r.Overflowed, r.Guess = s.Quality, s.Overflowed(), 0
+	switch {
+	case !s.IsDecimal || s.Code > math.MaxUint8:
+	case s.Code == 0:
+		if w.zero == nil {
+			w.zero = new(w.readZero())
+		}
+		r.Quality, r.Guess = w.zero.quality, w.zero.guess
+	case !w.spokeClassic && w.declared.Quality == "":
+		w.spokeClassic, w.zero = true, &zero{quality: sample.Bad}
+		w.in.Sink.Note(state.Note{Key: w.classicKey(), Value: records.Marshal(classic{Serial: w.who.Serial})})
+	}
+	return err
+}
+
+// readZero goes by the record. With none, credentials that have sent OPC Classic's other numbers have shown what theirs is.
+func (w *Write) readZero() zero {
+	var shown classic
 	note := w.in.Sink.Noted(w.classicKey())
-	if note == nil {
-		return false
+	if note != nil {
+		must.Do(records.Unmarshal(note, &shown))
 	}
-	var was classic
-	if must.Do(records.Unmarshal(note, &was)); was.Serial != w.who.Serial {
-		w.noteClassic(w.Arrived)
-		return true
+	switch wasClassic := note != nil && shown.Since == 0; {
+	case w.declared.Quality == api.QualityOPCUA:
+		return zero{}
+	case w.declared.Quality == api.QualityOPCClassic, wasClassic && (shown.Serial == w.who.Serial || w.declared.IsInherited):
+		return zero{quality: sample.Bad}
+	case !w.declared.IsInherited:
+		return zero{sample.Uncertain, undeclaredZero}
 	}
-	return was.Since == 0 || w.Arrived-was.Since < probation
-}
-
-func (w *Write) noteClassic(since sample.Time) {
-	w.in.Sink.Note(state.Note{Key: w.classicKey(), Value: records.Marshal(classic{w.who.Serial, since})})
+	w.raise(qualityQuestion)
+	var learnt zeros
+	if note := w.in.Sink.Noted(ingest.NoteKey(fmt.Sprintf("zeros %s %d -1 %s", w.protocol, w.who.Serial, w.who.Name))); note != nil {
+		must.Do(records.Unmarshal(note, &learnt))
+	}
+	if learnt.IsUA {
+		return zero{}
+	}
+	return zero{guess: series.ZeroIsGood}
 }
 
 func (w *Write) classicKey() uint64 {

@@ -52,7 +52,7 @@ func (w *Write) addHeartbeat(p *Part, name []byte, r Reading) bool {
 	if !IsKey(name, Heartbeat) {
 		return false
 	}
-	if r.Quality == 0 && r.Mode < Doubt && !w.refusing && w.willOf == 0 && w.count < MaxReadings && (w.replayOf == 0 || r.Time != NoTime) {
+	if r.Quality == 0 && r.Mode < Doubt && !w.refusing && w.willOf == 0 && w.count < MaxReadings && (!w.mayBeReplay || r.Time != NoTime) {
 		w.count++
 		v := w.voice(p, r.Source.id)
 		v.beats = append(v.beats, w.signAt(r.Time))
@@ -133,8 +133,6 @@ func (s *signer) followOne(o *origin, periodic []sample.KindID, beats bool) {
 	if !o.noteSigns(s.w.index.cat, s.p.entry, periodic, beats) {
 		followed = 0
 		notice, isDue = o.unfollow(s.w, s.p, periodic)
-	} else if isDue {
-		notice.Value = lastvalue.SignsOf(o.signs, o.beats)
 	}
 	if !isDue {
 		return

@@ -29,7 +29,6 @@ type turbine struct {
 	repeats   map[reporter]repeat
 	clocks    clockWatch
 	sent      ingest.FieldKinds
-	refuted   sample.Time // When this edge last began a refutation.
 	staleCame sample.Time // Of the last changes that were read after a stall.
 }
 

@@ -27,6 +27,8 @@ const (
 	HalfFull = MaxReadings / 2
 	// maxProblems is how many of a Write's places are described.
 	maxProblems = 1024
+	// noPlace is that of a refusal which is not about a message in hand.
+	noPlace = -1
 )
 
 // Write gathers one gateway's samples, and then commits them. What is wrong with one
@@ -41,27 +43,28 @@ type Write struct {
 	// Unawaited says that its gateway gets no answer to it.
 	Unawaited bool
 
-	in         *Inputs
-	protocol   string
-	who        trust.Identity
-	index      *index
-	parts      []*Part
-	count      int
-	samples    int // Those of count that are no notices or heartbeats.
-	refused    map[records.Refused]*tally
-	problems   map[int]Problem
-	woke       sample.Time     // When the stall ended, if Came is from before one.
-	hungUp     <-chan struct{} // Closed once its gateway has ended the connection.
-	untimed    sample.Time     // The time for samples that have none.
-	heard      sample.Time     // When its last heartbeat came, if the edge has held that since.
-	sent       sample.Time     // The source time of the message at hand, if it has one beside its samples'.
-	message    *Message        // The one at hand, if it has a name.
-	sender     *Sender         // Its connection, if that outlasts it.
-	place      *ingest.Place   // Its connection's at the gate, if it has entered that.
-	refusing   bool            // What is being added has been refused.
-	voices     map[int]voices  // By turbine.
-	hasGuesses bool
-	replayOf   uint64 // The topic of the message at hand, if that may be a replay.
+	in          *Inputs
+	protocol    string
+	who         trust.Identity
+	index       *index
+	parts       []*Part
+	count       int
+	samples     int // Those of count that are no notices or heartbeats.
+	refused     map[records.Refused]*tally
+	problems    map[int]Problem
+	woke        sample.Time     // When the stall ended, if Came is from before one.
+	hungUp      <-chan struct{} // Closed once its gateway has ended the connection.
+	untimed     sample.Time     // The time for samples that have none.
+	heard       sample.Time     // When its last heartbeat came, if the edge has held that since.
+	sent        sample.Time     // The source time of the message at hand, if it has one beside its samples'.
+	message     *Message        // The one at hand, if it has a name.
+	sender      *Sender         // Its connection, if that outlasts it.
+	place       *ingest.Place   // Its connection's at the gate, if it has entered that.
+	refusing    bool            // What is being added has been refused.
+	voices      map[int]voices  // By turbine.
+	mayBeReplay bool            // The message at hand may be an old one that a broker has retained.
+	declared    Gateway
+	raised      []*question
 	dialect
 	status  lastStatus
 	parking parking
@@ -88,14 +91,16 @@ func (in *Inputs) NewWrite(protocol string, who trust.Identity) (*Write, error) 
 	if x == nil {
 		return nil, ingest.ErrNotReady
 	}
-	now := sample.Now()
+	now, declared := sample.Now(), in.gatewayOf(who)
+	who.Name = declared.Name
 	return &Write{
-		Arrived: now, Came: now, untimed: now, in: in, protocol: protocol, who: who, index: x,
+		declared: declared,
+		Arrived:  now, Came: now, untimed: now, in: in, protocol: protocol, who: who, index: x,
 		refused: map[records.Refused]*tally{}, problems: map[int]Problem{},
 	}, nil
 }
 
-// gateway names the sender by its credentials and protocol, which outlast a connection and are the same on every edge.
+// gateway names the sender by its record and protocol, which outlast its connections and credentials, and are the same on every edge.
 func (w *Write) gateway() uint32 { return crc32.ChecksumIEEE([]byte(w.protocol+" "+w.who.Name)) | 1 }
 
 // Len is the number of samples added.
@@ -211,6 +216,10 @@ var notices = [...]series.Mode{Doubt: series.Doubt, Lost: series.Lost, Suspect: 
 
 // addAny is Add for a reading that need not be plain.
 func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
+	if r.Guess == undeclaredZero {
+		r.Guess = 0
+		w.refuseUndeclared(place, qualityQuestion)
+	}
 	var room [2]catalog.Sensor
 	sensors := w.sensorsFor(room[:0], p, name, r)
 	isKnown := len(sensors) > 0
@@ -260,7 +269,9 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		w.Refuse(place, TooLarge, func() string { return fmt.Sprintf("a message may hold %d samples at most", MaxReadings) })
 	case r.Time != NoTime:
 		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
-	case !w.holdsBack(p, sensors, &r):
+	case w.mayBeReplay:
+		w.addReplay(place, p, sensors, r)
+	default:
 		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
 	}
 }

@@ -2,60 +2,118 @@ package influx
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// writeUnder uses credentials with some serial, and minds no refusal.
-func (g *telegraf) writeUnder(serial int64, body string) {
+// writeUnder uses credentials with some serial, at the next edge. It returns the first refusal.
+func (g *telegraf) writeUnder(serial int64, body string) (refusal string) {
 	who := ingesttest.Gateway
 	who.Serial = serial
+	g.edges[0], g.edges[1] = g.edges[1], g.edges[0]
 	w := must.Get(g.edges[0].NewWrite(protocol, who))
 	newLines([]byte(body), 1, new(point)).decode(w)
 	must.Do(w.Start(g.Context())())
-}
-
-// readsZeroAs sends a sample with quality 0 after a second, and other sensors' with some more qualities.
-func (g *telegraf) readsZeroAs(serial int64, more ...int) sample.Quality {
-	time.Sleep(time.Second)
-	body := fmt.Sprintf("m,turbine=1 k%dx=5,quality=0i %d\n", polled, sample.Now())
-	for _, quality := range more {
-		body += fmt.Sprintf("m,turbine=1 k%dx=5,quality=%di %d\n", alsoPolled, quality, sample.Now())
+	if problems, _ := w.Problems(); len(problems) > 0 {
+		return problems[0].Message
 	}
-	g.writeUnder(serial, body)
-	points := g.farm.Points(1, polled, 0)
-	return points[len(points)-1].Quality
+	return ""
 }
 
-func TestQualityZeroIsBadIfTheRestOfItsWriteIsOPCClassics(t *testing.T) {
-	withTelegraf(t, func(g *telegraf) {
-		if g.readsZeroAs(1, 192) != sample.Bad {
-			g.Error("it is good")
+// expectZero sends a sample and a change with the quality 0. It takes how they are to be served, and whether the setting is to be refused and asked for.
+func (g *telegraf) expectZero(serial int64, want string, isRefused, isAsked bool) {
+	g.Helper()
+	time.Sleep(time.Second)
+	refusal := g.writeUnder(serial, fmt.Sprintf("m,turbine=1 k%dx=5,k%dx=5,quality=0i %d", polled, still, sample.Now()))
+	for _, kind := range []sample.KindID{polled, still} {
+		if all := strings.Split(g.farm.Marked(kind), ", "); all[len(all)-1] != want {
+			g.Errorf("kind %d has %q, want %q last", kind, all, want)
 		}
+	}
+	const setting = "windsnap gateways set gateway --farm 1\" with --quality"
+	if health := fmt.Sprint(g.edges[0].Questions()); strings.Contains(refusal, setting) != isRefused || strings.Contains(health, setting) != isAsked {
+		g.Errorf("the answer is %q, and health says %s", refusal, health)
+	}
+}
+
+func (g *telegraf) sendsQuality(serial int64, quality int) {
+	g.writeUnder(serial, fmt.Sprintf("m,turbine=1 k%dx=5,quality=%di %d", alsoPolled, quality, sample.Now()))
+}
+
+// A sound OPC UA gateway and a Classic one whose probes have all failed send the same.
+func TestQualityZeroIsAsItsGatewaysRecordSays(t *testing.T) {
+	for quality, want := range map[string]string{api.QualityOPCUA: "5", api.QualityOPCClassic: "5 not good"} {
+		withTelegraf(t, func(g *telegraf) {
+			g.expectZero(1, "5 not good", true, true)
+			g.expectZero(1, "5 not good", true, true)
+			g.farm.Record.Store(&field.Gateway{Quality: quality})
+			g.expectZero(1, want, false, false)
+			g.sendsQuality(1, 192)
+			g.sendsQuality(1, 2156658688)
+			g.expectZero(2, want, false, false)
+		})
+	}
+}
+
+func TestUndeclaredCredentialsThatHaveSpokenOPCClassicHaveABadZero(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		g.sendsQuality(1, 192)
+		g.expectZero(1, "5 not good", false, false)
+		g.expectZero(2, "5 not good", true, true)
+		g.farm.Record.Store(&field.Gateway{Quality: api.QualityOPCUA})
+		g.expectZero(1, "5", false, false)
 	})
 }
 
-func TestNewCredentialsLoseTheirNamesDialectUnlessTheyShowIt(t *testing.T) {
-	for other, want := range map[int]sample.Quality{0: 0, 192: sample.Bad} {
+func TestInheritedCredentialsGoOnAsTheLedgerHasLearnt(t *testing.T) {
+	for _, c := range []struct {
+		key     string
+		note    map[string]any
+		want    string
+		isAsked bool
+	}{
+		{"zeros influx 7 -1 gateway", map[string]any{"IsUA": true, "Since": 0, "From": 0}, "5", true},
+		{"zeros influx 7 -1 gateway", map[string]any{"IsUA": false, "Since": 1, "From": 1}, "5 quality_unknown", true},
+		{"dialect influx gateway", map[string]any{"Serial": 7, "Since": 0}, "5 not good", false},
+		{"dialect influx gateway", map[string]any{"Serial": 7, "Since": 1}, "5 quality_unknown", true},
+	} {
 		withTelegraf(t, func(g *telegraf) {
-			g.readsZeroAs(1, 192)
-			if g.readsZeroAs(2) != sample.Bad {
-				g.Error("their first 0 is good")
-			}
-			g.readsZeroAs(2, other)
-			time.Sleep(10 * time.Second)
-			if got := g.readsZeroAs(2); got != want {
-				g.Errorf("after a %d, a 0 reads as %d", other, got)
-			}
+			g.farm.Note(state.Note{Key: ingest.NoteKey(c.key), Value: records.Marshal(c.note)})
+			g.farm.Record.Store(&field.Gateway{IsInherited: true})
+			g.expectZero(7, c.want, false, c.isAsked)
+			g.farm.Record.Store(&field.Gateway{IsInherited: true, Quality: api.QualityOPCUA})
+			g.expectZero(7, "5", false, false)
 		})
 	}
+}
+
+func TestAStoredRefutationStillMakesItsZerosBad(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		const gateway = 9
+		span := sample.Span{From: g.start - 1, To: g.start}
+		for flags, r := range map[log.Flags]series.Reading{
+			0:        {Time: g.start, Value: 5, Gateway: gateway, Guess: series.ZeroIsGood},
+			log.Void: {Offset: g.start - sample.Second, Gateway: gateway, Mode: series.Refuted},
+		} {
+			data := log.AppendSection(nil, polled, series.AppendReadings(nil, []series.Reading{r}))
+			must.Do(g.farm.Add(g.Context(), "", log.Entry{Turbine: 1, Form: log.Field, Flags: flags, Arrived: g.start, Span: span, Kinds: sample.KindsOf(polled), Data: data}, func() {}))
+		}
+		if got := g.farm.Marked(polled); got != "5 not good" {
+			g.Error(got)
+		}
+	})
 }
 
 func TestALineThatIsCutShortLeavesItsGatewaysValuesUnsure(t *testing.T) {
@@ -71,71 +129,6 @@ func TestALineThatIsCutShortLeavesItsGatewaysValuesUnsure(t *testing.T) {
 			g.writeUnder(0, line)
 			if got := g.farm.Value(still, g.start+sample.Minute); got != want {
 				g.Errorf("after %q, the value is %q", line, got)
-			}
-		})
-	}
-}
-
-func TestAnOPCClassicGatewaysVeryFirstZeroIsBad(t *testing.T) {
-	withTelegraf(t, func(g *telegraf) {
-		g.readsZeroAs(1)
-		g.readsZeroAs(1, 192)
-		if g.farm.Points(1, polled, 0)[0].Quality != sample.Bad {
-			g.Error("the failed probe's sample is good")
-		}
-	})
-}
-
-func TestQualityZeroIsUnsureUntilItsGatewayShowsItsDialect(t *testing.T) {
-	for shows, want := range map[string]string{
-		"0i":          "1 quality_unknown, 2 quality_unknown",
-		"192i":        "1 not good, 2 not good",
-		"2156658688i": "1 quality_unknown, 2",
-	} {
-		withTelegraf(t, func(g *telegraf) {
-			for _, line := range []string{"k%[1]dx=1,k%[2]dx=1,quality=0i", "k%[3]dx=5,quality=" + shows, "k%[1]dx=2,k%[2]dx=2,quality=0i"} {
-				time.Sleep(time.Minute)
-				g.write(fmt.Sprintf("m,turbine=1 "+line+" %[4]d", polled, still, alsoPolled, sample.Now()))
-			}
-			for _, kind := range []sample.KindID{polled, still} {
-				if got := g.farm.Marked(kind); got != want {
-					g.Errorf("around a %s, kind %d has %q", shows, kind, got)
-				}
-			}
-		})
-	}
-}
-
-func TestZerosOfHoursAgoBecomeBadToo(t *testing.T) {
-	withTelegraf(t, func(g *telegraf) {
-		g.write(fmt.Sprintf("m,turbine=1 k%dx=1,k%dx=1,quality=0i %d", polled, still, sample.Now()))
-		then := sample.Span{From: sample.Now() - sample.Second, To: sample.Now() + sample.Minute}
-		time.Sleep(2 * time.Hour)
-		g.write(fmt.Sprintf("m,turbine=1 k%dx=5,quality=192i %d", alsoPolled, sample.Now()))
-		for _, kind := range []sample.KindID{polled, still} {
-			entries := g.farm.Gather(g.Context(), log.Query{Turbine: 1, Kinds: sample.KindsOf(kind), Span: then})
-			got, isBad := series.Read(entries, series.Shape{Kind: kind, Sensors: 1, Period: sample.Second, OnChange: kind == still}, then, false), false
-			for run := range sample.Runs(got.Runs) {
-				isBad = isBad || run.QualityAt(0, 0) == sample.Bad
-			}
-			if !isBad {
-				g.Errorf("kind %d has no bad sample", kind)
-			}
-			// Either would take the samples out of a record whose logs have since dropped them.
-			if series.Emptied(entries, kind) != nil || kind == polled && slices.ContainsFunc(got.Holes, func(h series.Hole) bool { return h.Some }) {
-				g.Errorf("kind %d counts as emptied", kind)
-			}
-		}
-	})
-}
-
-func TestOnlyATurbinesOwnSamplesMakeItsEarlierZerosBad(t *testing.T) {
-	for _, other := range []string{fmt.Sprintf("m,turbine=2 k%dx=5,quality=192i", polled), "modem,turbine=1 rssi=-70,quality=80i"} {
-		withTelegraf(t, func(g *telegraf) {
-			g.readsZeroAs(1)
-			g.writeUnder(1, other)
-			if got := g.farm.Marked(polled); got != "5 quality_unknown" {
-				g.Errorf("after %q, the sample is %q", other, got)
 			}
 		})
 	}

@@ -157,17 +157,3 @@ func TestChangesThatAQueueHadNoRoomForAreAHole(t *testing.T) {
 		})
 	}
 }
-
-func TestQualityZeroIsGoodUnlessItsGatewaySpeaksOPCClassic(t *testing.T) {
-	withTelegraf(t, func(g *telegraf) {
-		for i, c := range []struct {
-			code  string
-			means sample.Quality
-		}{{"0i", 0}, {`"0"`, 0}, {"3145728i", 0}, {"2156658688i", sample.Bad}, {"0", 0}, {"192i", 0}, {"0i", sample.Bad}} {
-			g.write(fmt.Sprintf("m,turbine=1 k%dx=5,quality=%s %d", polled, c.code, g.start+sample.Time(i)*sample.Millisecond))
-			if got := g.farm.Points(1, polled, 0)[i].Quality; got != c.means {
-				g.Errorf("quality %d, %s, reads as %d", i, c.code, got)
-			}
-		}
-	})
-}

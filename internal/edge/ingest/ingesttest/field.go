@@ -1,6 +1,7 @@
 package ingesttest
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -43,12 +44,19 @@ func (l *Log) OwnField() *field.Inputs { return l.inputsOf(taker{l, takers.Add(1
 func (l *Log) inputsOf(sink field.Sink) *field.Inputs {
 	in := field.New(field.Options{
 		Farm: 1, Sink: sink, Counters: new(ingest.Counters), Log: slog.New(slog.DiscardHandler),
-		Token: func(token string) (trust.Identity, bool) { return Gateway, token == Token },
+		Token:   func(token string) (trust.Identity, bool) { return Gateway, token == Token },
+		Gateway: l.recordOf,
 	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.edges = append(l.edges, in)
 	return in
+}
+
+func (l *Log) recordOf(who trust.Identity) field.Gateway {
+	record := *cmp.Or(l.Record.Load(), &field.Gateway{})
+	record.Name = cmp.Or(record.Name, who.Name)
+	return record
 }
 
 // Port is a field protocol's server.

@@ -25,6 +25,8 @@ type Log struct {
 	catalog atomic.Pointer[catalog.Catalog]
 	// Formers, if set, has the earlier catalogues that batch gateways are served by.
 	Formers atomic.Pointer[[]catalog.Former]
+	// Record, if set, is that of all credentials. With no name, each has its own.
+	Record atomic.Pointer[field.Gateway]
 	// Discard, set before use, keeps no entries. It is for benchmarks.
 	Discard bool
 	// Slow, set before use, is how far the edges' clocks are behind the farm's.

@@ -2,13 +2,18 @@ package mqtt
 
 import (
 	"cmp"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // bridgeMoves has a bridge connect to another edge, a minute later.
@@ -33,9 +38,19 @@ func (b *bench) expectSamples(want string) {
 	}
 }
 
+func (b *bench) declare(retained string) { b.farm.Record.Store(&field.Gateway{Retained: retained}) }
+
+func (b *bench) expectAsked(want bool) {
+	b.Helper()
+	if health := fmt.Sprint(b.inputs.Questions()); strings.Contains(health, "--retained new or --retained old") != want {
+		b.Errorf("health says %s", health)
+	}
+}
+
 func TestABridgesReplayOfADeadGatewaysValuesIsNoSample(t *testing.T) {
 	withWills(t, func(b *bench) {
 		b.will = nil
+		b.declare(api.RetainedOld)
 		var had int
 		for _, dead := range []time.Duration{0, 2 * time.Hour, 0} {
 			b.retain("power", "120", 101, 91, 95)
@@ -51,54 +66,95 @@ func TestABridgesReplayOfADeadGatewaysValuesIsNoSample(t *testing.T) {
 		time.Sleep(time.Minute)
 		b.retain("power", "60", 102)
 		b.expectSamples("120, 120, 120, 60; 1, 1")
+		b.expectAsked(false)
 	})
 }
 
-func TestWhatABridgeHadQueuedIsKeptThoughItIsRetained(t *testing.T) {
+// The gateway has sent 91 during the move, and died.
+func TestARepeatThatABridgeHadQueuedIsKept(t *testing.T) {
 	withWills(t, func(b *bench) {
+		b.declare(api.RetainedNew)
 		b.bridgeMoves()
-		b.retain("stop_command", "1", 101)
-		b.retain("power", "1", 102)
-		b.expectSamples("1; 1")
-		b.retain("power", "1", 103)
+		b.retain("power", "5", 101)
 		b.bridgeMoves()
-		b.retain("power", "2", 101)
-		b.expectSamples("1, 1, 2 may_be_replay; 1")
-		b.bridgeMoves()
-		b.retain("stop_command", "1", 101)
-		b.retain("power", "2", 102, 91, 103)
-		b.expectSamples("1, 1, 2 may_be_replay, 2, 2, 2; 1, 1")
-	})
-}
-
-func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
-	onServer(t, func(t *testing.T, port *ingesttest.Port) {
-		connect5(t, port, errorsTopic).send("windsnap/1", []byte(`{"wind_speed":5,"power":5}`))
-		c := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connect(t, port))})
-		will := &paho.WillMessage{Topic: "$SYS/broker/connection/site/state", Payload: []byte("0")}
-		_, err := c.Connect(t.Context(), &paho.Connect{KeepAlive: 30, Password: []byte(ingesttest.Token), PasswordFlag: true, WillMessage: will})
-		must(t, err)
-		defer func() { _ = c.Disconnect(&paho.Disconnect{}) }()
-		for _, tag := range []string{"wind_speed", "power"} {
-			_, err = c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1/" + tag, QoS: 1, Retain: true, Payload: []byte("5")})
-			must(t, err)
-			time.Sleep(2 * time.Second)
-		}
-		checkValues(t, port.Points(1, windSpeed, 0), 5)
-		checkValues(t, port.Points(1, power, 0), 5, 5)
+		b.retain("power", "5", 101, 91)
+		b.expectSamples("5, 5, 5; ")
+		b.expectAsked(false)
 	})
 }
 
 // The second start is a replay in one world, and a restart of the gateway in the other.
-func TestARetainedValueThatMayUndoALaterOneIsUnsure(t *testing.T) {
-	withWills(t, func(b *bench) {
-		for range 2 {
-			b.bridgeMoves()
-			b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"power":0,"stop_command":1}`), retain: true, qos: 1, id: 101})
+func TestARetainedValueUndoesALaterOneOnlyIfItIsDeclaredNew(t *testing.T) {
+	for record, want := range map[field.Gateway]string{
+		{Retained: api.RetainedOld}: "0, 9, 9; 1, 0",
+		{Retained: api.RetainedNew}: "0, 9, 0, 9; 1, 0, 1",
+		{IsInherited: true}:         "0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay",
+		{}:                          "0, 9, 9; 1, 0",
+	} {
+		withWills(t, func(b *bench) {
+			b.farm.Record.Store(&record)
+			b.will = nil
+			start := packet{topic: "windsnap/1", payload: []byte(`{"power":0,"stop_command":1}`), retain: true, qos: 1, id: 101}
+			b.deliver(start)
 			time.Sleep(time.Second)
+			b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"power":9,"stop_command":0}`)})
+			b.bridgeMoves()
+			isRefused := b.deliver(start) > 0
+			time.Sleep(2 * time.Second)
 			b.deliver(packet{topic: "windsnap/1/power", payload: []byte("9")})
-			b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("0")})
+			time.Sleep(time.Second)
+			b.deliver(packet{topic: "windsnap/1/heartbeat", payload: []byte("1")})
+			b.expectSamples(want)
+			b.expectAsked(record.Retained == "")
+			if isUndeclared := record == (field.Gateway{}); isRefused != isUndeclared || (b.farm.Value(stopCommand, sample.Now()) == "?") != isUndeclared {
+				b.Errorf("for %+v, refused is %t, and the switch is %s", record, isRefused, b.farm.Value(stopCommand, sample.Now()))
+			}
+		})
+	}
+}
+
+func connectBridge(t *testing.T, port *ingesttest.Port) *paho.Client {
+	c := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connect(t, port))})
+	will := &paho.WillMessage{Topic: "$SYS/broker/connection/site/state", Payload: []byte("0")}
+	_, err := c.Connect(t.Context(), &paho.Connect{KeepAlive: 5, Password: []byte(ingesttest.Token), PasswordFlag: true, WillMessage: will})
+	must(t, err)
+	t.Cleanup(func() { _ = c.Disconnect(&paho.Disconnect{}) })
+	return c
+}
+
+func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connectBridge(t, port)
+		for i, tag := range []string{"wind_speed", "power"} {
+			_, err := c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1/" + tag, QoS: 1, Retain: true, Payload: []byte("5")})
+			if isRefused := err != nil; isRefused != (i == 0) {
+				t.Errorf("%s gives %v", tag, err)
+			}
+			time.Sleep(2 * time.Second)
 		}
-		b.expectSamples("0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay, 0")
+		checkValues(t, port.Points(1, windSpeed, 0))
+		checkValues(t, port.Points(1, power, 0), 5)
+	})
+}
+
+func TestABridgeWhoseRetainedChangesWereRefusedConnectsAgainOnceTheyCount(t *testing.T) {
+	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		c := connectBridge(t, port)
+		if _, err := c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1/stop_command", QoS: 1, Retain: true, Payload: []byte("1")}); err == nil {
+			t.Error("it is not refused")
+		}
+		for _, retained := range []string{api.RetainedOld, api.RetainedNew} {
+			port.Record.Store(&field.Gateway{Retained: retained})
+			select {
+			case <-c.Done():
+				if retained == api.RetainedOld {
+					t.Error("the connection ends for nothing")
+				}
+			case <-time.After(time.Minute):
+				if retained == api.RetainedNew {
+					t.Error("the connection goes on")
+				}
+			}
+		}
 	})
 }

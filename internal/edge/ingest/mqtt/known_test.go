@@ -49,39 +49,3 @@ func TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove(t *testing.T) {
 		}
 	})
 }
-
-func TestKnownAReplayUndoesNoLaterChangeOfAnotherTopic(t *testing.T) {
-	withWills(t, func(b *bench) {
-		start := func(value string) {
-			b.bridgeMoves()
-			b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"stop_command":` + value + `}`), retain: true, qos: 1, id: 101})
-			time.Sleep(time.Second)
-		}
-		start("1")
-		b.deliver(packet{topic: "windsnap/1/stop_command", payload: []byte("0")})
-		start("1")
-		b.retain("power", "5", 102, 103)
-		start("2")
-		b.expectSamples("5, 5; 1, 0, 2")
-	})
-}
-
-func TestKnownARepeatThatABridgeHadQueuedIsKept(t *testing.T) {
-	withWills(t, func(b *bench) {
-		b.bridgeMoves()
-		b.retain("power", "5", 101)
-		b.bridgeMoves()
-		b.retain("power", "5", 101, 91, 92) // The gateway has sent 91 during the move, and died.
-		if len(b.farm.Points(1, power, 0)) < 2 {
-			t.Error("an acknowledged sample is dropped")
-		}
-	})
-}
-
-func TestKnownADeadGatewaysSwitchIsSilentThoughAnotherTakesOverItsSigns(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.expectKnownWhile(true, b.gatewayOf("a", "json"))
-		b.who.Name = "b"
-		b.expectKnownWhile(false, b.session)
-	})
-}

@@ -23,7 +23,10 @@ import (
 // errorsTopic tells a client what was refused. MQTT 3.1.1 has no other way.
 const errorsTopic = "windsnap/errors"
 
-var errNotAuthorized = errors.New("the gateway may no longer send")
+var (
+	errNotAuthorized = errors.New("the gateway may no longer send")
+	errRetainedCount = errors.New("the gateway's retained values now count, so its bridge is to send them again")
+)
 
 // session is what MQTT has a server remember of a client. It ends with its connection: the client
 // may go on at another edge, and packet ids remembered here would then stand for other messages.
@@ -145,6 +148,9 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	w.SaidGoodbye = &s.saidGoodbye
 	s.heard, s.came, s.out = w.Arrived, w.Came, nil
 	s.hear(w)
+	if s.sender.WantsRetained(w) {
+		return packets, errRetainedCount
+	}
 	s.sender.VouchAgain(w)
 	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
 	s.sparkplug.noteCatalogue(w)
@@ -258,7 +264,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	case p.tooBig:
 		w.RefuseAll(place, field.TooLarge, errTooBig, func() { s.loseUnread(w, place, root, rest) })
 	case root == jsonRoot && s.isBridge() && p != s.will:
-		w.AddOnTopic(rest, s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
+		w.AddRetained(s.mayBeReplay(p), func() { decodeJSON(w, place, rest, p.payload) })
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:

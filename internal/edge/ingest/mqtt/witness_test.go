@@ -2,9 +2,11 @@ package mqtt
 
 import (
 	"fmt"
+	"hash/crc32"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -82,20 +84,33 @@ func TestAGatewayThatHasPassedOverAChangeNoLongerSpeaksForTheValue(t *testing.T)
 	})
 }
 
-// A gateway with a new token, and another that takes over only its periodic samples, give the same input.
-func TestAValueIsUnsureWhileAnotherNameCarriesOnItsGatewaysSigns(t *testing.T) {
-	for pause, want := range map[time.Duration]string{0: "1 gateway_changed", 5 * time.Second: "?"} {
+// A gateway with a new token, and another that takes over only its periodic samples, send the same.
+func TestAValueGoesOnUnderNewCredentialsOnlyIfTheyAreItsGateways(t *testing.T) {
+	for gateway, want := range map[string]string{"a": "1", "": "?"} {
 		onBench(t, func(b *bench) {
 			b.expectKnownWhile(true, b.gatewayOf("a", "json"))
-			for _, name := range []string{"b", "c"} {
-				time.Sleep(pause)
-				b.who.Name = name
+			b.farm.Record.Store(&field.Gateway{Name: gateway})
+			for _, b.who.Name = range []string{"b", "c"} {
 				b.expectKnownWhile(want != "?", b.session)
 				if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != want {
-					t.Errorf("under %s, the value is %q, want %q", name, got, want)
+					t.Errorf("under %s, the value is %q, want %q", b.who.Name, got, want)
 				}
 			}
 			b.expectKnownWhile(false)
 		})
 	}
+}
+
+func TestAValueThatStoredLogsHaveHandedToAnotherNameStillHolds(t *testing.T) {
+	onBench(t, func(b *bench) {
+		b.gatewayOf("a", "json")
+		for _, b.who.Name = range []string{"a", "b"} {
+			const heartbeats = 1
+			b.farm.AddNotice(1, stopCommand, series.Reading{Time: sample.Now(), Value: heartbeats, Gateway: crc32.ChecksumIEEE([]byte("mqtt "+b.who.Name)) | 1, Mode: series.Follow})
+			b.expectKnownWhile(true, b.session)
+		}
+		if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != "1 gateway_changed" {
+			t.Error(got)
+		}
+	})
 }

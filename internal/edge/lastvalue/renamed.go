@@ -8,20 +8,9 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A gateway goes by the name of its credentials. If a new name's signs of life begin just as another's stop, on the same sensors, that is
-// one gateway with new credentials, or a second that may not read the first one's switches. The values hold, and are unsure.
-
-// SignsOf sums up, in the bits that a notice's value has room for, which kinds an origin's signs of life are of, and whether some are heartbeats.
-func SignsOf(kinds sample.Kinds, beats bool) float64 {
-	var bits uint64
-	for kind := range kinds.All() {
-		bits |= 2 << (kind % 41)
-	}
-	if beats {
-		bits |= 1
-	}
-	return float64(bits)
-}
+// Stored logs may have a gateway that went on under new credentials before it had a record, and so under another name. Their Follow
+// notices sum up, as bits, which kinds each name's signs of life were of. If one's began just as another's stopped, on the same kinds,
+// the values hold and are unsure. No notice is written with those bits any more, so this bears on no later change of name.
 
 // successor is a change as such a gateway would have it.
 type successor struct {
