@@ -20,4 +20,6 @@ const NoOffset = "none"
 // that is the Set of the last offset that an admin gave, or NoOffset and there is none.
 type OffsetRequest struct {
 	Offset *int64 `json:"offset_ns,string"` // As in Offset.
+	// FromNow leaves the samples that are kept where they are. Otherwise those since the clock's last step get the offset too, if the source stays as late.
+	FromNow bool `json:"from_now,omitempty"`
 }

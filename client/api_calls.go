@@ -315,16 +315,26 @@ func (a *API) Offsets(ctx context.Context, turbine string) ([]api.Offset, error)
 	return apiGet[[]api.Offset](ctx, a, "/turbines/"+url.PathEscape(turbine)+"/offsets", nil)
 }
 
-// SetOffset has a farm add an offset to the times that a turbine sends by MQTT or line protocol from now on.
+// SetOffset has a farm add an offset to the times that a turbine sends by MQTT or line protocol.
+// If its source stays as late as it was, the samples that are kept get it too, back to their clock's last step.
 // It is refused if another admin's offset comes between its look at those in force and its own.
 func (a *API) SetOffset(ctx context.Context, turbine string, offset time.Duration) ([]api.Offset, error) {
+	return a.setOffset(ctx, turbine, api.OffsetRequest{Offset: new(int64(offset))})
+}
+
+// SetOffsetFromNow is SetOffset, but moves no sample that is kept.
+func (a *API) SetOffsetFromNow(ctx context.Context, turbine string, offset time.Duration) ([]api.Offset, error) {
+	return a.setOffset(ctx, turbine, api.OffsetRequest{Offset: new(int64(offset)), FromNow: true})
+}
+
+func (a *API) setOffset(ctx context.Context, turbine string, request api.OffsetRequest) ([]api.Offset, error) {
 	offsets, err := a.Offsets(ctx, turbine)
 	if err != nil {
 		return nil, err
 	}
 	r := apiRequest{
 		method: http.MethodPost, path: "/turbines/" + url.PathEscape(turbine) + "/offsets",
-		body: api.OffsetRequest{Offset: new(int64(offset))}, seen: api.NoOffset, repeatable: true,
+		body: request, seen: api.NoOffset, repeatable: true,
 	}
 	for _, o := range offsets {
 		if o.By != "" {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -13,12 +14,18 @@ import (
 
 func offsetCommand() *cobra.Command {
 	var offset time.Duration
+	var fromNow bool
 	cmd := Command("offset TURBINE", "Show or set what a farm adds to the times that a turbine sends by MQTT or line protocol", cobra.ExactArgs(1), func(s *Session) error {
 		var offsets []api.Offset
 		var err error
-		if s.cmd.Flags().Changed("set") {
+		switch isSet := s.cmd.Flags().Changed("set"); {
+		case isSet && fromNow:
+			offsets, err = s.SetOffsetFromNow(s.Ctx, s.Args[0], offset)
+		case isSet:
 			offsets, err = s.SetOffset(s.Ctx, s.Args[0], offset)
-		} else {
+		case fromNow:
+			return errors.New("--from-now goes with --set")
+		default:
 			offsets, err = s.Offsets(s.Ctx, s.Args[0])
 		}
 		return s.show(offsets, err, func() {
@@ -27,7 +34,8 @@ func offsetCommand() *cobra.Command {
 			})
 		})
 	})
-	cmd.Flags().DurationVar(&offset, "set", 0, "how far its clock is behind, from now on: 1h, -90s if it is ahead, or 0 to have its times believed, however late they come")
+	cmd.Flags().DurationVar(&offset, "set", 0, "how far its clock is behind: 1h, -90s if it is ahead, or 0 to have its times believed, however late they come")
+	cmd.Flags().BoolVar(&fromNow, "from-now", false, "leave the samples that are kept where they are, as when the clock is about to be set")
 	return cmd
 }
 

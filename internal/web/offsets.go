@@ -74,6 +74,7 @@ func (s *Server) setOffset(c *serve.Call) (any, error) {
 		return nil, serve.BadRequest("give offset_ns, of no more than 100 years")
 	}
 	clock := records.AdminClock(t.Clocks(t.turbine), t.turbine, sample.Time(*request.Offset), c.Who.Name, sample.Now())
+	clock.Mends = !request.FromNow
 	if text := c.Header.Get(api.SeenHeader); text != "" {
 		var seen api.Time
 		if text != api.NoOffset && seen.UnmarshalText([]byte(text)) != nil {

@@ -45,13 +45,7 @@ type copyOf struct {
 
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
-	c := &corrector{
-		terms: terms, now: now, lineages: lineages, entries: asTheyCame(entries), senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
-		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{}, dated: map[sample.KindID]*stamped{},
-	}
-	for _, e := range c.entries {
-		c.senders[e.ID] = cmp.Or(c.senders[e.ID], senderOf(e))
-	}
+	c := newCorrector(entries, lineages, terms, now)
 	shapes, moves = lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
@@ -63,8 +57,26 @@ func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sampl
 		c.datePeriodic(shape, moves.Has(shape.Kind))
 	}
 	c.dateChanges(slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return !shape.OnChange }), moves)
-	for _, shape := range periodic {
-		c.move(shape)
+	return c.finish(shapes)
+}
+
+func newCorrector(entries []log.Entry, lineages Lineages, terms dating.Terms, now sample.Time) *corrector {
+	c := &corrector{
+		terms: terms, now: now, lineages: lineages, entries: asTheyCame(entries), senders: map[log.ID]uint32{}, fresh: dating.Fresh{},
+		guides: map[uint32][]dating.Course{}, moved: map[copyOf]*log.Entry{}, dated: map[sample.KindID]*stamped{},
+	}
+	for _, e := range c.entries {
+		c.senders[e.ID] = cmp.Or(c.senders[e.ID], senderOf(e))
+	}
+	return c
+}
+
+// finish moves the kinds that have been dated.
+func (c *corrector) finish(shapes []Shape) *Correction {
+	for _, shape := range shapes {
+		if !shape.OnChange {
+			c.move(shape)
+		}
 	}
 	c.moveSigns()
 	c.voidSigns()

@@ -42,6 +42,9 @@ type copyKey struct {
 // take reports whether it has done all that is needed for now.
 func (l *look) take(ctx context.Context) (done bool) {
 	through, isLast := l.since+longestLook, l.since+longestLook >= sample.Now()
+	if !l.mend(ctx) {
+		return false
+	}
 	c := l.correct(ctx, through)
 	// Offsets go first. Takers then misdate no more, and if another lane's primary has measured the same error, its figure stands.
 	if c != nil && len(c.Clocks) > 0 && isLast {
@@ -55,7 +58,9 @@ func (l *look) take(ctx context.Context) (done bool) {
 		return false
 	}
 	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, c.Unsettled
-	l.endMoves(l.table.PlacedAt, through-sample.Minute)
+	if !l.dates.mend.resumes {
+		l.endMoves(l.table.PlacedAt, through-sample.Minute)
+	}
 	if !isLast {
 		l.since = through - sample.Minute
 	}
@@ -63,7 +68,17 @@ func (l *look) take(ctx context.Context) (done bool) {
 }
 
 // correct returns nil if ctx ends.
-func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Correction) {
+func (l *look) correct(ctx context.Context, through sample.Time) *series.Correction {
+	return l.workOut(ctx, series.Correct, func(kinds sample.Kinds, clocks []records.Clock) []log.Entry {
+		return l.gather(ctx, kinds, sample.Span{From: l.since - lookBefore, To: through}, clocks)
+	})
+}
+
+// corrector is series.Correct, or one like it.
+type corrector func([]log.Entry, []series.Shape, series.Lineages, sample.Kinds, dating.Terms, sample.Time) *series.Correction
+
+// workOut returns the correction of this edge's lanes, for the entries that read gives of some kinds.
+func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) (c *series.Correction) {
 	all, own := l.kindsOf(l.table, l.turbine)
 	if own == "" {
 		return new(series.Correction)
@@ -83,13 +98,13 @@ func (l *look) correct(ctx context.Context, through sample.Time) (c *series.Corr
 	lineages := series.LineagesOf(l.table.Former, l.table.Catalog, l.table.Farm, l.turbine)
 	terms := dating.Terms{Settled: l.since}
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
-	entries := l.gather(ctx, all.Or(lineages.Kinds()), sample.Span{From: l.since - lookBefore, To: through}, terms.Clocks)
+	entries := read(all.Or(lineages.Kinds()), terms.Clocks)
 	// Many clocks may step at once, and their looks must leave processors for other turbines' alerts.
 	line := l.Dating
 	if len(l.Backlogs.Unread()) > 0 {
 		line = l.Background // With a ration for looks and another for pulls, a farm of small edges didn't catch up.
 	}
-	line.Do(turns.Patiently(ctx), func() { c = series.Correct(entries, shapes, lineages, own, terms, sample.Now()) })
+	line.Do(turns.Patiently(ctx), func() { c = correct(entries, shapes, lineages, own, terms, sample.Now()) })
 	return c
 }
 

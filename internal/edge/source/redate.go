@@ -53,6 +53,7 @@ type misdated struct {
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
 	copies       map[copyKey]bool // Those that are being logged.
+	mend         mending
 }
 
 // note takes an entry, and reports whether watches are to have it.
@@ -159,6 +160,7 @@ func (l *lane) takeOverLooks(undated []state.Undated, lanesMoved bool, now sampl
 			m.callForLook(u.Settled, now)
 		}
 	}
+	l.followAdmin(undated, gained, now)
 }
 
 // kindsOf returns a turbine's kinds, and those for which this edge is primary.

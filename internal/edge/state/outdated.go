@@ -26,6 +26,9 @@ type Updated struct {
 	Edition uint64
 }
 
+// datedCheckEvery is how often the uplink asks whether samples that a check waits for have been dated. No change of a cut need tell it.
+const datedCheckEvery = 5 * sample.Second
+
 // Checkable returns the outdated alerts whose checks end once their late samples have crossed, and when there may be more.
 // A complete record waits for samples that may yet leave it. A revision could not be taken back.
 func (s *State) Checkable(now sample.Time) (alerts map[records.AlertID]Outdated, more sample.Time) {
@@ -35,7 +38,7 @@ func (s *State) Checkable(now sample.Time) (alerts map[records.AlertID]Outdated,
 			continue
 		}
 		if until := s.mayLeaveUntil(outdated.Parts...); now < until {
-			more = min(more, until)
+			more = min(more, until, now+datedCheckEvery)
 			delete(alerts, id)
 		}
 	}

@@ -25,6 +25,8 @@ type Clock struct {
 	Offset  sample.Time // Farm time minus source time. Zero ends an earlier one.
 	At      sample.Time // When it was set.
 	By      string      `cbor:",omitempty"` // The admin who set it.
+	// Mends says that an admin's clock is also for the samples that are kept, back to their clock's last step.
+	Mends bool `cbor:",omitempty"`
 	// Replaces, in a request, is the At of the admin's clock that must still be the last, or zero if there must be none.
 	Replaces *sample.Time `cbor:",omitempty"`
 	// Spares says that no clock which is in force is dropped for this one, and that it takes any earlier figure for its error. Those of 0.4.0 and earlier lack it.

@@ -189,7 +189,7 @@ func (a *audit) checkFeeds() {
 			a.fail("promise 1, id: %s was shown in the snapshot %q", a.describe(alert), h.snapshot)
 		case h.revision > alert.Revision:
 			a.fail("promise 2, unsaved: %s was shown saved at revision %d, and is %s at %d", a.describe(alert), h.revision, alert.State, alert.Revision)
-		case !stands(alert) && !a.gotWhatItLacked(h) && !a.alertWasSurprised(alert):
+		case !stands(alert) && !a.gotWhatItLacked(h) && !a.alertWasSurprised(alert) && !a.wasBeforeMending(alert.Raised):
 			a.fail("promise 8, withdrawn: %s had been shown as confirmed on all of its input that ever came, and without %v", a.describe(alert), h.confirmedWithout)
 		}
 	}

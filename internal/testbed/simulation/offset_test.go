@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -34,4 +36,58 @@ func TestAnAdminsZeroForAMendedClockWithdrawsNothing(t *testing.T) {
 			r.check(err)
 		})
 	}, oneAlertNear(30*second))
+}
+
+// slowWithASwitch has a clock that is always so far behind. Its nacelle is hot at some time, and its tap high 10 s later.
+func slowWithASwitch(p protocol, behind, hot sample.Time) *script {
+	s := loneTurbine(p, oldestFirst)
+	s.rules, s.taps = []rule{rawLimit, whileTapped, tapIsHigh}, []tap{{-minute, 1}, {hot + 10*second, 3}, {hot + 12*second, 1}}
+	s.gateways[0].components = append(s.gateways[0].components, tapComponent)
+	s.befall(0, sim.Clock, -10*minute, 0, -behind.Seconds())
+	s.trip(rawLimit, 1, 1, hot)
+	return s
+}
+
+// setOffsetAt has an admin do that. The samples that are kept must have moved 30 s later.
+func (r *run) setOffsetAt(at sample.Time, offset time.Duration) {
+	r.at(at, func() {
+		_, err := r.groups[1].api.SetOffset(r.ctx, "1", offset)
+		r.check(err)
+	})
+	r.mendedBy = at + 30*second
+	clockShownAt(r.mendedBy)(r)
+	r.at(r.mendedBy, func() {})
+}
+
+// wasBeforeMending reports whether an alert or a revision of some time may have gone by times that an admin has since corrected.
+func (r *run) wasBeforeMending(at api.Time) bool {
+	return r.mendedBy != 0 && sample.Time(at) < r.origin+r.mendedBy
+}
+
+// alertsAsIfHotAt wants those of slowWithASwitch.
+func alertsAsIfHotAt(hot sample.Time) func(*run) {
+	return func(r *run) {
+		var times []sample.Time
+		for _, a := range r.alerts {
+			times = append(times, (sample.Time(a.Time)-r.origin+second/2)/second*second)
+		}
+		if want := []sample.Time{hot, hot, hot + 10*second}; !slices.Equal(times, want) {
+			r.Errorf("alerts stand at %v, want %v", times, want)
+		}
+	}
+}
+
+func TestAnAdminsOffsetMovesWhatIsKeptAndItsAlerts(t *testing.T) {
+	for _, p := range []protocol{line, sparkplug} {
+		t.Run(string(p), func(t *testing.T) {
+			play(t, slowWithASwitch(p, 40*second, 60*second), func(r *run) { r.setOffsetAt(100*second, 40*time.Second) }, alertsAsIfHotAt(60*second))
+		})
+	}
+}
+
+func TestAnAdminsOffsetCanBeTakenBack(t *testing.T) {
+	play(t, slowWithASwitch(mqttJSON, 40*second, 60*second), func(r *run) {
+		r.setOffsetAt(5*second, 40*time.Second)
+		r.setOffsetAt(100*second, 0)
+	}, alertsAsIfHotAt(20*second))
 }

@@ -47,7 +47,9 @@ func (r *run) fetchAll(alert api.Alert) (*record, error) {
 		if err != nil {
 			return nil, err
 		}
-		rec.before = append(rec.before, before)
+		if !r.wasBeforeMending(before.Alert.Saved) {
+			rec.before = append(rec.before, before)
+		}
 	}
 	return rec, nil
 }

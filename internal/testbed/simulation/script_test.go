@@ -39,6 +39,8 @@ type script struct {
 	jitter, sync time.Duration
 	// gatewayBits, if set, limits what a gateway sends to one edge from the origin on, so that replays take time.
 	gatewayBits float64
+	// mendedBy, if set, is when an admin's offset must have moved the samples that are kept. What was said before went by their old times.
+	mendedBy sample.Time
 	// relentless stalls leave an eighth as much time between them.
 	relentless bool
 	rules      []rule
