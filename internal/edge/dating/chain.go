@@ -112,15 +112,46 @@ func stepsInMessages(pieces []piece) []int {
 	return steps
 }
 
+// ends is the joints that a piece has been given.
+type ends struct{ in, out *joint }
+
+// uncross mends two joints that fit either way round, if the run that came well ahead of the other up to there would come well after it from there on.
+// The second run's end and the first's may come in one flush, and so be nearest to each other.
+func uncross(taken []ends, all []joint, pieces []piece) {
+	var byEnds map[[2]int]*joint
+	isAhead := func(a, b int) bool { return pieces[a].arrived < pieces[b].arrived-Tolerance }
+	for i := range all {
+		early := &all[i]
+		out, in := taken[early.from].out, taken[early.to].in
+		if out == nil || in == nil || !isAhead(early.from, in.from) || !isAhead(early.to, out.to) {
+			continue
+		}
+		if byEnds == nil {
+			byEnds = map[[2]int]*joint{}
+			for k := range all {
+				byEnds[[2]int{all[k].from, all[k].to}] = &all[k]
+			}
+		}
+		late := byEnds[[2]int{in.from, out.to}]
+		if late != nil && early.missing+late.missing <= out.missing+in.missing && early.against+late.against <= out.against+in.against {
+			taken[early.from].out, taken[early.to].in, taken[late.from].out, taken[late.to].in = early, early, late, late
+		}
+	}
+}
+
 // link puts each piece in a chain.
 func link(pieces []piece, step sample.Time) (chains []*chain) {
-	type ends struct{ in, out *joint }
 	taken, all := make([]ends, len(pieces)), joints(pieces, step)
 	for i := range all {
 		j := &all[i]
 		if taken[j.from].out == nil && taken[j.to].in == nil {
-			taken[j.from].out, taken[j.to].in, pieces[j.to].weak = j, j, j.missing > 0 || j.against > 0
-			pieces[j.to].afterGap, pieces[j.to].bridged = j.missing > 0 || j.bridges, j.bridges
+			taken[j.from].out, taken[j.to].in = j, j
+		}
+	}
+	uncross(taken, all, pieces)
+	for i := range pieces {
+		if j := taken[i].in; j != nil {
+			pieces[i].weak, pieces[i].afterGap, pieces[i].bridged = j.missing > 0 || j.against > 0, j.missing > 0 || j.bridges, j.bridges
 		}
 	}
 	for _, j := range all {

@@ -38,7 +38,8 @@ func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Te
 	for i := len(changes) - 2; i >= 0 && changes[i].Arrived > settled; i-- {
 		s, next := changes[i], changes[i+1]
 		provesMore := next.Offset < s.Offset && s.Offset < next.Offset/2 && next.Arrived-s.Arrived <= Tolerance
-		if s.Stamp <= next.Stamp && (s.farm() > next.farm() || provesMore) {
+		isOfAnotherRun := f.hasShown(s.Stamp, s.Offset) && !f.hasShown(s.Stamp, next.Offset) // A backlog may come newest first.
+		if s.Stamp <= next.Stamp && (s.farm() > next.farm() || provesMore) && !isOfAnotherRun {
 			s.Offset = next.Offset
 		}
 	}
@@ -190,6 +191,13 @@ func (f *follower) beside(s *Sample) (best *piece) {
 		}
 	}
 	return best
+}
+
+// hasShown reports whether a guide's clock has had some stamp, under an offset.
+func (f *follower) hasShown(stamp, offset sample.Time) bool {
+	return slices.ContainsFunc(f.guides, func(g Course) bool {
+		return slices.ContainsFunc(g.runs, func(r run) bool { return agree(r.offset(), offset) && r.under(0).Has(stamp) })
+	})
 }
 
 // around returns the pieces on either side of a stamp.

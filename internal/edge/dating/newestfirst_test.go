@@ -1,0 +1,47 @@
+package dating
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A fast clock is put right just after a flush has begun. The first run's end comes last in that flush, next to the second's.
+func TestTwoRunsThatEndInOneFlushAreNotCrossed(t *testing.T) {
+	const stepAt, ahead = 45500 * ms, 5 * second
+	var samples []Sample
+	for end := 5 * second; end <= 80*second; end += 5 * second {
+		cuts := []sample.Time{end, end - 2500*ms, end - 4500*ms, end - 5*second}
+		for i := range 3 {
+			by := ahead
+			if cuts[i] > stepAt {
+				by = 0
+			}
+			samples = append(samples, sentAs(cuts[i+1], cuts[i], by, end+sample.Time(10+i)*ms)...)
+		}
+	}
+	Periodic(samples, period, nil, Terms{})
+	if wrong := misdated(samples); len(wrong) > 0 {
+		t.Errorf("%d samples are misdated, from %+v", len(wrong), wrong[0])
+	}
+}
+
+// A clock that was an hour fast is put right in an outage. The backlog has the change from after that first.
+func TestAChangeKeepsItsOffsetThoughAnOlderOneComesAfterIt(t *testing.T) {
+	var periodic []Sample
+	for end := second; end <= 20*second; end += second {
+		periodic = append(periodic, sentAs(end-second, end, sample.Hour, end)...)
+	}
+	periodic = slices.Concat(periodic, sentAs(48*second, 97*second, 0, 97*second), sentAs(20*second, 48*second, sample.Hour, 97300*ms))
+	for end := 98 * second; end <= 120*second; end += second {
+		periodic = append(periodic, sentAs(end-second, end, 0, end)...)
+	}
+	changes := slices.Concat(
+		sentAs(5*second, 5100*ms, sample.Hour, 5100*ms), sentAs(55*second, 55100*ms, 0, 97*second), sentAs(30*second, 30100*ms, sample.Hour, 97300*ms),
+	)
+	Changes(changes, []Course{Periodic(periodic, period, nil, Terms{})}, nil, Terms{})
+	if wrong := misdated(changes); len(wrong) > 0 {
+		t.Errorf("these are misdated: %+v", wrong)
+	}
+}
