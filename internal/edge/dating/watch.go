@@ -32,6 +32,9 @@ func (s *Sent) repeats(other *Sent) bool {
 type Watch struct {
 	Sensor records.SensorID
 	Period sample.Time
+	// InFarmTime says that its times have their offsets in them.
+	InFarmTime bool
+
 	newest Sent           // By farm time.
 	pauses [2]sample.Time // The last between its stamps, or zero.
 	delay  delay
@@ -214,8 +217,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	}
 	settled = w.Settled()
 	admin, last := records.LastAdminClock(clocks), d.sent[len(d.sent)-1]
-	if admin.At >= cmp.Or(d.before.Arrived, settled)-Tolerance && d.before.Offset != admin.Offset && last.Offset == admin.Offset {
-		w.doubt, w.newest = nil, last // An admin's word moves nothing.
+	tookIt := d.before.Offset != admin.Offset && last.Offset == admin.Offset || w.InFarmTime && admin.At <= settled+Tolerance
+	if admin.At >= cmp.Or(d.before.Arrived, settled)-Tolerance && tookIt {
+		w.doubt, w.newest = nil, last // An admin's word is no step of the clock.
 		return 0, false
 	}
 	course, differs := d.date(w.Sensor, w.step(), clocks, now)

@@ -103,7 +103,7 @@ func (r *Reading) sent(arrived sample.Time) dating.Sent {
 func (w *Watch) gateway(id uint32) *gatewayWatch {
 	i := slices.IndexFunc(w.gateways, func(g *gatewayWatch) bool { return g.id == id })
 	if i < 0 {
-		i, w.gateways = len(w.gateways), append(w.gateways, &gatewayWatch{Watch: dating.Watch{Sensor: noSensor, Period: signPeriod}, id: id})
+		i, w.gateways = len(w.gateways), append(w.gateways, &gatewayWatch{Watch: dating.Watch{Sensor: noSensor, Period: signPeriod, InFarmTime: true}, id: id})
 	}
 	return w.gateways[i]
 }

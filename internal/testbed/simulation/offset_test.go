@@ -64,30 +64,33 @@ func (r *run) wasBeforeMending(at api.Time) bool {
 	return r.mendedBy != 0 && sample.Time(at) < r.origin+r.mendedBy
 }
 
-// alertsAsIfHotAt wants those of slowWithASwitch.
-func alertsAsIfHotAt(hot sample.Time) func(*run) {
-	return func(r *run) {
-		var times []sample.Time
-		for _, a := range r.alerts {
+// wantAsIfHotAt wants the alerts of slowWithASwitch to stand, and no others.
+func (r *run) wantAsIfHotAt(hot sample.Time) {
+	var times []sample.Time
+	for _, a := range r.list(r.groups[0]) {
+		if stands(a) {
 			times = append(times, (sample.Time(a.Time)-r.origin+second/2)/second*second)
 		}
-		if want := []sample.Time{hot, hot, hot + 10*second}; !slices.Equal(times, want) {
-			r.Errorf("alerts stand at %v, want %v", times, want)
-		}
+	}
+	if slices.Sort(times); !slices.Equal(times, []sample.Time{hot, hot, hot + 10*second}) {
+		r.Errorf("alerts stand at %v, for a fault at %v s", times, hot.Seconds())
 	}
 }
 
 func TestAnAdminsOffsetMovesWhatIsKeptAndItsAlerts(t *testing.T) {
 	for _, p := range []protocol{line, sparkplug} {
 		t.Run(string(p), func(t *testing.T) {
-			play(t, slowWithASwitch(p, 40*second, 60*second), func(r *run) { r.setOffsetAt(100*second, 40*time.Second) }, alertsAsIfHotAt(60*second))
+			play(t, slowWithASwitch(p, 40*second, 60*second), func(r *run) { r.setOffsetAt(100*second, 40*time.Second) }, func(r *run) { r.wantAsIfHotAt(60 * second) })
 		})
 	}
 }
 
+// The second offset is a mistake, and moves all that is kept 40 s back.
 func TestAnAdminsOffsetCanBeTakenBack(t *testing.T) {
-	play(t, slowWithASwitch(mqttJSON, 40*second, 60*second), func(r *run) {
+	play(t, slowWithASwitch(mqttJSON, 40*second, 50*second), func(r *run) {
 		r.setOffsetAt(5*second, 40*time.Second)
-		r.setOffsetAt(100*second, 0)
-	}, alertsAsIfHotAt(20*second))
+		r.setOffsetAt(65*second, 0)
+		r.at(135*second, func() { r.wantAsIfHotAt(10 * second) })
+		r.setOffsetAt(140*second, 40*time.Second)
+	}, func(r *run) { r.wantAsIfHotAt(50 * second) })
 }
