@@ -13,7 +13,9 @@ import (
 func (f *farm) setOffset(seconds sample.Time, mends bool) {
 	var word records.Clock
 	time.Sleep(100 * time.Millisecond)
-	f.Read(func(farm *state.State) { word = records.AdminClock(farm.Clocks[1], 1, seconds*second, "ann", sample.Now()) })
+	f.Read(func(farm *state.State) {
+		word = records.AdminClock(farm.Clocks[1], 1, seconds*second, "ann", sample.Now())
+	})
 	word.Mends = mends
 	f.Apply(state.Command{Clock: &word})
 }
