@@ -29,6 +29,9 @@ import (
 
 // Seeds that draw the runbook's operations, on a fleet that has one of everything.
 
+// From sameDiskSeeds on, a ledger is dropped with the word that its disks are whole. Each seed that drops one is played again so.
+const sameDiskSeeds = 1_000_000
+
 var operationSeeds = flag.Uint64("operations", 5, "how many seeds to play with the runbook's operations")
 
 // operations each begin at 60 s, and end by 100 s. A fault strikes during each, and the tools that work on a disk first lose power at a drawn write.
@@ -65,7 +68,11 @@ var operations = []struct {
 				defer r.stop(m, kill)()
 			}
 			for _, m := range r.groups[1].machines {
-				m.disk = r.cutShort(dice, m.disk, func(fs vfs.FS) error { _, err := edge.DropLedger(fs, dataDir, 1, false); return err })
+				whole := 0
+				if r.seed > sameDiskSeeds {
+					whole = r.edges
+				}
+				m.disk = r.cutShort(dice, m.disk, func(fs vfs.FS) error { _, err := edge.DropOnlyLedger(fs, dataDir, 1, false, whole); return err })
 			}
 		})
 	}},
@@ -128,7 +135,13 @@ func (r *run) holdings(g *group) (all []string) {
 }
 
 func TestTheRunbooksOperationsKeepEverything(t *testing.T) {
+	var seeds []uint64
 	for seed := range *operationSeeds {
+		if seeds = append(seeds, seed); operations[seed%uint64(len(operations))].name == "drop-ledger" {
+			seeds = append(seeds, seed+sameDiskSeeds*uint64(len(operations)))
+		}
+	}
+	for _, seed := range seeds {
 		operation, dice := operations[seed%uint64(len(operations))], rand.New(rand.NewPCG(seed, 45))
 		t.Run(fmt.Sprint(seed, " ", operation.name), func(t *testing.T) {
 			s := small(rawLimit)
