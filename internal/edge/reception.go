@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -131,7 +132,8 @@ func arrivalsOf(entries []log.Entry, shape series.Shape, latest []sample.Point) 
 }
 
 func (e *Edge) answerRefusals(_ context.Context, turbine int) ([]records.Refusal, error) {
-	return e.counters.Refusals(turbine), nil
+	parked := slices.DeleteFunc(e.parked.Load().AwaitingBirths(), func(r records.Refusal) bool { return r.Turbine != turbine })
+	return append(e.counters.Refusals(turbine), parked...), nil
 }
 
 // gatherRefusals adds up what each edge has refused.
@@ -151,6 +153,9 @@ func (e *Edge) gatherRefusals(ctx context.Context, table *route.Table, turbine i
 		}
 		for _, r := range list {
 			sum := sums[r.Refused]
+			if r.Reason == field.AwaitsBirth { // Each edge that knows of those counts them all.
+				r.Count = max(0, r.Count-sum.Count)
+			}
 			r.Count, r.Last = r.Count+sum.Count, max(r.Last, sum.Last)
 			sums[r.Refused] = r
 		}

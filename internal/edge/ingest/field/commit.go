@@ -64,7 +64,6 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 	}
 	return func() error {
 		defer cancel()
-		defer w.dropLots()
 		if err == nil {
 			err = awaitAll(ctx, kept)
 		}
@@ -96,7 +95,7 @@ func (w *Write) prepare(ctx context.Context) (entries []log.Entry, afterwards []
 		w.in.parts.Put(p)
 	}
 	w.parts = nil
-	return append(entries, w.parkedEntries()...), append(afterwards, w.forgetUnparked)
+	return entries, afterwards
 }
 
 // awaitAll takes as many signals as kept has room for. If all have come, it doesn't matter that ctx has ended.

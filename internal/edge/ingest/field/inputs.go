@@ -79,8 +79,6 @@ type Inputs struct {
 
 	mu       sync.Mutex
 	turbines map[int]*turbine
-	// unkept has the lots that may have reached no log yet.
-	unkept []*Lot
 }
 
 // New returns an edge's inputs.

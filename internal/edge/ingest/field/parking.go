@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -33,14 +34,17 @@ type Lots interface {
 	TellParked(node uint64, since sample.Time)
 }
 
-// parked is what a write parks.
-type parked struct {
+// parking is what a write parks.
+type parking struct {
 	entries []log.Entry
 	kept    []func()
 }
 
 // Who returns the write's gateway.
 func (w *Write) Who() trust.Identity { return w.who }
+
+// Next starts another write of the same gateway.
+func (w *Write) Next() *Write { return must.Get(w.in.NewWrite(w.protocol, w.who)) } // A farm never loses its catalogue.
 
 // NodeKey names one of the gateway's nodes on every edge.
 func (w *Write) NodeKey(name string) uint64 { return w.deviceKey(name) }

@@ -81,6 +81,3 @@ const (
 	Unauthenticated = "unauthenticated"
 	NotReady        = "not_ready"
 )
-
-// Guess marks a reading that is yet to be added.
-func (*Write) Guess(r *Reading, guess series.Guess) { r.Guess = guess }

@@ -107,7 +107,7 @@ func (c *connection) serve(ctx context.Context, connected *clients, accepted pac
 	if ctx.Err() == nil {
 		c.commits <- commit{wait: c.hangUp(ctx, err)}
 	}
-	if err != nil {
+	if c.sparkplug.close(); err != nil {
 		c.place.End(!errors.Is(err, io.EOF))
 		c.commits <- commit{wait: func() error { return err }}
 	}
@@ -188,7 +188,7 @@ func (c *connection) takeOver() {
 
 func (c *connection) decodeGroups(ctx context.Context) error {
 	for {
-		g, ok := c.nextGroup(ctx)
+		g, ok := c.nextGroup()
 		if !ok {
 			return nil
 		}
@@ -203,25 +203,13 @@ func (c *connection) decodeGroups(ctx context.Context) error {
 }
 
 // nextGroup asks for the births that are needed while it waits: a node that reports only changes may send nothing for long.
-func (c *connection) nextGroup(ctx context.Context) (g group, ok bool) {
+func (c *connection) nextGroup() (g group, ok bool) {
 	for {
-		var quiet <-chan time.Time
-		if len(c.sparkplug.nodes) > 0 {
-			quiet = time.After(quietAfter)
-		}
-		if g, ok = c.awaitGroup(quiet); !ok || len(g.packets) > 0 {
+		if g, ok = c.awaitGroup(c.whenQuiet()); !ok || len(g.packets) > 0 {
 			return g, ok
 		}
 		if requests := c.handleQuiet(); len(requests) > 0 {
 			c.tell(requests)
-		}
-		if !c.sparkplug.hasOverdue(sample.Now()) {
-			continue
-		}
-		if w, err := c.begin(); err == nil { // Otherwise the next packet ends the connection.
-			c.hear(w)
-			c.sparkplug.resumeAliases(w)
-			c.commits <- commit{wait: w.Start(ctx)}
 		}
 	}
 }

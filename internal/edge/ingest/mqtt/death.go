@@ -30,7 +30,8 @@ func (s *stamps) note(stamp, arrived sample.Time) {
 }
 
 // backdate takes the timestamp of a device's death, or field.NoTime. A will has none, or that of its connection's start.
-func (n *edgeNode) backdate(w *field.Write, place int, d *device, stamp sample.Time) {
+func (n *edgeNode) backdate(h hand, d *device, stamp sample.Time) {
+	w := h.w
 	mode, alive := field.Suspect, n.stamps.last+n.stamps.lag
 	heldUp := n.heard - alive
 	died := max(alive, w.Arrived-heldUp-willTakes)
@@ -38,25 +39,36 @@ func (n *edgeNode) backdate(w *field.Write, place int, d *device, stamp sample.T
 		mode, died = field.Lost, stamp+n.stamps.lag
 	}
 	if died < w.Arrived-records.OnTime {
-		d.doubt(w, place, mode, died)
+		d.doubt(h, mode, died)
 	}
 }
 
 // bury ends a node, unless the death is an earlier session's, which a broker may notice after the next birth.
-func (sp *sparkplug) bury(w *field.Write, place int, t topic, bdSeq uint64, stamp sample.Time) {
-	key := [2]string{t.group, t.node}
-	node := sp.nodes[key]
-	if node == nil {
-		releaseUnborn(w, t, bdSeq)
+func (n *edgeNode) bury(h hand, m *incoming) {
+	n.park(h, m)
+	if isStale := m.BdSeq != noBdSeq && n.bdSeq != noBdSeq && m.BdSeq != n.bdSeq; isStale || n.isElsewhere {
 		return
 	}
-	if isStale := bdSeq != noBdSeq && node.bdSeq != noBdSeq && bdSeq != node.bdSeq; isStale {
+	for _, d := range n.devices {
+		n.backdate(h, d, timeOf(m.millis))
+	}
+	n.end(h, h.w.Arrived)
+	n.isDead = true
+}
+
+// buryDevice takes a DDEATH. If that may have overtaken data, the device's birth is kept for it.
+func (n *edgeNode) buryDevice(h hand, m *incoming) {
+	n.noteBreak(m.Device)
+	n.park(h, m)
+	if !n.isWholeUpTo(m) && n.bornAt(m.Device) >= n.order.lost {
+		if d := n.devices[m.Device]; d != nil {
+			n.doubtDevice(h, d, h.w.Arrived)
+		}
+		n.hold(m)
 		return
 	}
-	for _, d := range node.devices {
-		node.backdate(w, place, d, stamp)
+	n.forget(h, m.Device, h.w.Arrived)
+	if d := n.device(h, m); d != nil {
+		d.from = m.number
 	}
-	sp.forgetAll(w, place, node)
-	node.releaseDead(w, t, bdSeq)
-	delete(sp.nodes, key)
 }

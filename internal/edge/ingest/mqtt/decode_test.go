@@ -62,7 +62,7 @@ func BenchmarkDecodeSparkplug(b *testing.B) {
 					data = appendMetric(data, "", s.Alias, millis, s.Value)
 				}
 			}
-			var sp sparkplug
+			sp := connectionTo(b, inputs)
 			w, err := inputs.NewWrite(protocol, ingesttest.Gateway)
 			must(b, err)
 			sp.decode(w, 0, "farm/NBIRTH/T1", birth)

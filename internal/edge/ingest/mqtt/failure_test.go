@@ -31,7 +31,7 @@ var failureFormats = map[string]func(seq, sent, stamp int64, isGood bool) packet
 
 func TestAChangeOfQualityThatKeepsItsValuesTimeCountsFromWhenItCame(t *testing.T) {
 	for name, format := range failureFormats {
-		for _, isQueued := range []bool{false, name != "sparkplug"} {
+		for _, isQueued := range []bool{false, true} {
 			withWills(t, func(b *bench) {
 				b.will = nil
 				start, stamp := sample.Now(), nowMillis()

@@ -180,14 +180,14 @@ func TestALostMessageIsAHoleFromTheOneBefore(t *testing.T) {
 				cat := catalog.Reference(1, 1)
 				cat.Kinds[stopCommand].OnChange = true
 				farm, start := ingesttest.NewLog(t, cat), sample.Now()
-				var node sparkplug
+				node := connectionTo(t, farm.Field())
 				for _, m := range append([]message{{0, 0, stop, live}}, c.messages...) {
 					w, err := farm.Field().NewWrite(protocol, ingesttest.Gateway)
 					must(t, err)
 					topic := "farm/NDATA/T1"
 					if m.seq == 0 {
 						node.hangUp(w, start+sample.Second)
-						node, topic = sparkplug{}, "farm/NBIRTH/T1"
+						node, topic = connectionTo(t, farm.Field()), "farm/NBIRTH/T1"
 					}
 					metric := wholeMetric(m.name, int64(start/sample.Millisecond)+1000*m.second, m.second, []byte(m.flags)...)
 					node.decode(w, 0, topic, append(appendNumber(nil, payloadSeq, m.seq), metric...))

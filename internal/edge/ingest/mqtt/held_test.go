@@ -1,12 +1,16 @@
 package mqtt
 
 import (
+	"hash/crc32"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/ingest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
-
-	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
@@ -27,16 +31,17 @@ func TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(b *bench) {
 				b.node("NBIRTH", 0, metric("power", 1, 1), metric("wind speed", 2, 0))
+				b.sparkplug.all.stop()
 				b.reconnect()
-				refused := 0
 				for seq := range int64(2) {
 					time.Sleep(time.Second)
-					refused += b.node("NDATA", 7+seq, metric("", 1, float32(2+seq)))
+					b.node("NDATA", 7+seq, metric("", 1, float32(2+seq)))
 				}
 				time.Sleep(c.after)
-				refused += b.node("NBIRTH", 0, metric("wind speed", c.windIs, 0), metric("power", c.powerIs, 4))
+				b.node("NBIRTH", 0, metric("wind speed", c.windIs, 0), metric("power", c.powerIs, 4))
 				checkValues(b.T, b.farm.Points(1, power, 0), c.want...)
-				if parked := b.node("NBIRTH", 0); refused != c.refused || parked != 0 {
+				time.Sleep(time.Minute)
+				if refused, parked := b.refusals(), b.parked(); refused != c.refused || parked != 0 {
 					b.Errorf("%d refused, and %d still parked", refused, parked)
 				}
 			})
@@ -82,7 +87,7 @@ func TestAnEdgeThatWasDroppedAsksForNewBirths(t *testing.T) {
 		b.node("NBIRTH", 0, wholeMetric("stop command", nowMillis(), 0))
 		for seq, wantsBirth := range []bool{false, true} {
 			b.node("NDATA", int64(seq+1))
-			if got := b.sparkplug.nodes[[2]string{"farm", "T1"}].needed; got != wantsBirth {
+			if got := b.sparkplug.links[[2]string{"farm", "T1"}].node.needed; got != wantsBirth {
 				t.Errorf("after %d returns, it wants a birth: %v", seq, got)
 			}
 			b.farm.Rejoins.Add(1)
@@ -105,7 +110,7 @@ func TestDataAfterAGapWaitsForTheNextBirth(t *testing.T) {
 		"a lost NBIRTH with other aliases":  {nil, 1, 2, []float64{1}, []float64{1, 3}},
 		"any lost birth with other aliases": {[]string{"spBv1.0/#"}, 9, 2, []float64{1}, []float64{1, 3}},
 		"lost data":                         {[]string{"spBv1.0/#"}, 9, 1, []float64{1}, []float64{1, 2, 3}},
-		"lost data, and no way to be asked": {nil, 9, 1, []float64{1, 2}, []float64{1, 2, 3}},
+		"lost data, and no way to be asked": {nil, 9, 1, []float64{1}, []float64{1, 2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(b *bench) {
@@ -151,47 +156,117 @@ func TestTheLastDataOfADeadDeviceIsReadByItsSessionsBirth(t *testing.T) {
 	}
 }
 
-func TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast(t *testing.T) {
-	onServer(t, func(t *testing.T, port *ingesttest.Port) {
-		c := connect5(t, port, errorsTopic)
-		send := func(typ, name string, seq int64) {
-			time.Sleep(100 * time.Millisecond)
-			c.send("spBv1.0/farm/"+typ+"/T1", appendMetric(appendNumber(nil, payloadSeq, seq), name, 1, nowMillis(), float32(seq)))
-		}
-		send("NBIRTH", "power", 50)
-		for _, seq := range []int64{52, 51, 1} {
-			send("NDATA", "", seq)
-		}
-		checkValues(t, port.Points(1, power, 0), 50, 52, 51)
-		time.Sleep(7 * time.Second)
-		checkValues(t, port.Points(1, power, 0), 50, 52, 51, 1)
-		send("NDATA", "", 2)
-		checkValues(t, port.Points(1, power, 0), 50, 52, 51, 1, 2)
-	})
-}
-
 // Whether a gap hides only data, or a birth with other aliases, the input is the same.
-func TestDataByAliasIsUnsureFromAGapUntilTheNextBirth(t *testing.T) {
-	for want, numbers := range map[string][]int64{
-		"50, 1 alias_unconfirmed, 2 alias_unconfirmed, 0, 1":   {1, 2},
-		"50, 52 alias_unconfirmed, 53 alias_unconfirmed, 0, 1": {52, 53},
-		"50, 52 alias_unconfirmed, 51, 53, 0, 1":               {52, 51, 53},
-		"50, 51, 52, 51, 52, 53, 0, 1":                         {51, 52, 51, 52, 53},
-	} {
+func TestDataAfterALostBirthIsNotAnotherSensors(t *testing.T) {
+	for powerIs, want := range map[int][]float64{1: {1, 2, 3, 4}, 2: {1, 4}} {
 		onBench(t, func(b *bench) {
-			send := func(typ, name string, seq int64) {
+			b.node("NBIRTH", 50, appendMetric(nil, "power", 1, nowMillis(), 1))
+			for seq := range int64(2) {
 				time.Sleep(6 * time.Second)
-				b.node(typ, seq, appendMetric(nil, name, 1, nowMillis(), float32(seq)))
+				b.node("NDATA", 1+seq, appendMetric(nil, "", 1, nowMillis(), float32(2+seq)))
 			}
-			send("NBIRTH", "power", 50)
-			for _, seq := range numbers {
-				send("NDATA", "", seq)
+			time.Sleep(3 * time.Hour)
+			checkValues(b.T, b.farm.Points(1, power, 0), 1)
+			if list := b.inputs.AwaitingBirths(); len(list) != 1 || list[0].Count != 2 || list[0].Turbine != 1 || len(b.inputs.ParkedPins()) == 0 {
+				b.Errorf("health is told of %+v", list)
 			}
-			send("NBIRTH", "power", 0)
-			send("NDATA", "", 1)
-			if got := b.farm.Marked(power); got != want {
-				b.Errorf("the samples are %q, want %q", got, want)
+			b.node("NBIRTH", 0, appendMetric(nil, "power", powerIs, nowMillis(), 4), appendMetric(nil, "wind speed", 3-powerIs, nowMillis(), 0))
+			checkValues(b.T, b.farm.Points(1, power, 0), want...)
+			if time.Sleep(time.Minute); b.parked() != 0 || len(b.inputs.ParkedPins()) > 0 {
+				b.Errorf("%d still wait", b.parked())
 			}
 		})
 	}
+}
+
+func TestDataThatCantBeReadHidesNoBirth(t *testing.T) {
+	for typ, want := range map[string][]float64{"NDATA": {1, 2}, "NBIRTH": {1}} {
+		onBench(t, func(b *bench) {
+			b.node("NBIRTH", 0, appendMetric(nil, "power", 1, nowMillis(), 1))
+			b.deliver(packet{topic: "spBv1.0/farm/" + typ + "/T1", tooBig: true})
+			time.Sleep(time.Second)
+			b.node("NDATA", 2, appendMetric(nil, "", 1, nowMillis(), 2))
+			checkValues(b.T, b.farm.Points(1, power, 0), want...)
+		})
+	}
+}
+
+// refusals counts those of the bench's edge, and parked the messages that it says wait for a birth.
+func (b *bench) refusals() (n int) {
+	for _, count := range b.inputs.Counters.Read() {
+		n += int(count)
+	}
+	return n
+}
+
+func (b *bench) parked() (n int) {
+	for _, r := range b.inputs.AwaitingBirths() {
+		n += r.Count
+	}
+	return n
+}
+
+func TestParkedDataIsFoundFromTheLogsAlone(t *testing.T) {
+	away := func(b *bench, kind sample.KindID) {
+		parkedBy := sample.Now()
+		b.farm.Away.Store(new(func(e *log.Entry) bool { return e.Kinds.Has(kind) && e.Arrived <= parkedBy }))
+	}
+	for name, c := range map[string]struct{ before, after func(*bench) }{
+		"no note is ever committed": {func(*bench) {}, func(*bench) {}},
+		"the birth is hours later":  {func(*bench) { time.Sleep(5 * time.Hour) }, func(*bench) {}},
+		"its edges are away at the birth": {func(b *bench) { away(b, log.ParkedPayloads) }, func(b *bench) {
+			time.Sleep(5 * time.Minute)
+			b.farm.Away.Store(nil)
+		}},
+		"the last birth's edges are away": {func(b *bench) { away(b, log.ParkedBirths) }, func(b *bench) {
+			time.Sleep(5 * time.Minute)
+			b.farm.Away.Store(nil)
+		}},
+		"the birth's edge dies before it has read them": {func(b *bench) { away(b, log.ParkedPayloads) }, func(b *bench) {
+			b.sparkplug.all.stop()
+			b.farm.Away.Store(nil)
+			b.reconnect()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(b *bench) {
+				metric := func(name string, value float32) []byte { return appendMetric(nil, name, 1, nowMillis(), value) }
+				move := func() {
+					b.sparkplug.all.stop()
+					time.Sleep(time.Second)
+					b.reconnect()
+				}
+				b.farm.NoNotes.Store(true)
+				b.node("NBIRTH", 0, metric("power", 1))
+				move()
+				b.node("NDATA", 7, metric("", 2))
+				b.sparkplug.all.stop()
+				c.before(b)
+				move()
+				b.node("NBIRTH", 0, metric("power", 3))
+				c.after(b)
+				time.Sleep(time.Minute)
+				if checkValues(b.T, b.farm.Points(1, power, 0), 1, 2, 3); b.refusals()+b.parked() != 0 {
+					b.Errorf("%d refused, and %d parked", b.refusals(), b.parked())
+				}
+			})
+		})
+	}
+}
+
+func TestSamplesThatOlderFoldersHaveParkedAreRead(t *testing.T) {
+	onBench(t, func(b *bench) {
+		key, at := ingest.NoteKey(b.who.Name+"/farm/T1//parked"), sample.Now()
+		parked := series.Reading{Mode: series.Named, Gateway: uint32(key), Time: at, Status: crc32.ChecksumIEEE([]byte("1 0 power")), Session: metricDouble, Value: 2}
+		b.farm.AddNotice(1, windSpeed, parked)
+		b.farm.Note(state.Note{Key: key, Value: records.Marshal(struct {
+			Group   sample.Group
+			Arrived sample.Spans
+		}{sample.Group{Turbine: 1, Kind: windSpeed}, sample.Spans{{From: at - 1, To: at + sample.Second}}})})
+		time.Sleep(time.Minute)
+		b.node("NBIRTH", 0, appendMetric(nil, "power", 1, nowMillis(), 3))
+		if checkValues(b.T, b.farm.Points(1, power, 0), 2, 3); b.farm.Noted(key) != nil {
+			t.Error("they are still parked")
+		}
+	})
 }

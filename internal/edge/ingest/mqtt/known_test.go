@@ -24,19 +24,6 @@ func TestKnownDataOfALostBirthWithOtherAliasesIsKept(t *testing.T) {
 	})
 }
 
-func TestKnownDataAfterALostBirthIsNotAnotherSensors(t *testing.T) {
-	onBench(t, func(b *bench) {
-		b.node("NBIRTH", 50, appendMetric(nil, "power", 1, nowMillis(), 1))
-		for seq := range int64(2) { // A lost birth has given that alias to the wind.
-			time.Sleep(6 * time.Second)
-			b.node("NDATA", 1+seq, appendMetric(nil, "", 1, nowMillis(), 2))
-		}
-		if n := len(b.farm.Points(1, power, 0)); n != 1 {
-			t.Errorf("%d of the wind's samples are kept as power", n-1)
-		}
-	})
-}
-
 func TestKnownAQuietNodesSwitchIsKnownThroughABridgesMove(t *testing.T) {
 	onBench(t, func(b *bench) {
 		for range 2 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -31,8 +32,24 @@ func onBench(t *testing.T, story func(*bench)) {
 
 // reconnect goes on at another edge.
 func (b *bench) reconnect() {
-	b.session = &session{inputs: b.farm.OwnField(), who: ingesttest.Gateway, connected: sample.Now()}
-	b.codec.version = 4
+	inputs := b.farm.OwnField()
+	all := newNodes(b.Context(), inputs)
+	b.Cleanup(all.stop)
+	b.connectTo(all)
+}
+
+// connectTo makes one more connection to an edge.
+func (b *bench) connectTo(all *nodes) *session {
+	b.session = &session{inputs: all.inputs, who: ingesttest.Gateway, connected: sample.Now()}
+	b.sparkplug.all, b.sparkplug.connected, b.codec.version = all, b.connected, 4
+	return b.session
+}
+
+// connectionTo returns the Sparkplug half of one, to an edge of its own.
+func connectionTo(t testing.TB, inputs *field.Inputs) *sparkplug {
+	all := newNodes(t.Context(), inputs)
+	t.Cleanup(all.stop)
+	return &sparkplug{all: all}
 }
 
 // deliver returns the number of refusals.
@@ -44,6 +61,7 @@ func (b *bench) deliver(p packet) int {
 	must(b, err)
 	_, refused, err := w.Commit(b.Context())
 	must(b, err)
+	synctest.Wait()
 	return refused
 }
 

@@ -20,10 +20,34 @@ type resumption struct {
 	resent bool
 }
 
+// birthPatience is how long after its node a device may be born, and not have been away.
+const birthPatience = 5 * sample.Second
+
 // mostBroken bounds the devices that noteBreak remembers for a node.
 const mostBroken = 1024
 
-func (t topic) nodeName() string { return t.group + "/" + t.node }
+// moves is what a node needs for that.
+type moves struct {
+	// These are for one behind a bridge, and may be nil.
+	resumed  *resumption
+	handover *field.Handover
+	numbers  *field.Numbers
+	// broken has the devices whose next birth can't vouch for the time since their last.
+	broken map[string]bool
+	// dropped, unless zero, is when this edge first saw that the farm had dropped it since its birth. outlasted has, by device, what follows from that when it is reborn.
+	dropped   sample.Time
+	outlasted map[string]*field.Handover
+	reborn    sample.Time
+	// later has the devices that can vouch for that time once their parked data has been read.
+	later []carry
+}
+
+type carry struct {
+	name     string
+	device   *device
+	born     sample.Time
+	handover *field.Handover
+}
 
 // A message's number has its seq, above that its bdSeq, and above those a hash of its payload.
 const (
@@ -36,15 +60,21 @@ func (n *edgeNode) number(seq uint8, hash uint32) uint64 {
 	return (uint64(hash)<<32 | n.bdSeq<<8&seqBits | uint64(seq)) & numberBits
 }
 
+func (n *edgeNode) logNumber(h hand, m *incoming) {
+	if n.numbers != nil && h.isRelayed {
+		h.w.AddNumber(n.numbers, n.number(m.Seq, m.Hash))
+	}
+}
+
 // handOver is for a node that has just been born. It returns nil unless its data has followed on from its last connection's.
 // That may have been read further, by an edge that was frozen or cut off, but the bridge has then sent the rest again.
-func (n *edgeNode) handOver(w *field.Write, t topic) *field.Handover {
+func (n *edgeNode) handOver(w *field.Write) *field.Handover {
 	from := n.resumed
 	if n.resumed = nil; from == nil {
 		n.broken = nil
 		return nil
 	}
-	return w.Handover(t.nodeName(), func(numbers []uint64) (place int, isSure bool) {
+	return w.Handover(n.name(), func(numbers []uint64) (place int, isSure bool) {
 		place = len(numbers) - 1
 		for i, number := range numbers {
 			if from.resent && number == n.number(from.first, from.hash) {
@@ -74,26 +104,26 @@ func (n *edgeNode) noteBreak(device string) {
 
 // outlast is for a birth that is about to replace others. It notes the devices that the farm may have doubted needlessly.
 // A bridge's full queue drops messages, which only a later one shows.
-func (n *edgeNode) outlast(w *field.Write, t topic, bdSeq uint64, came sample.Time, isBridged bool) {
-	dropped := n.dropped
+func (n *edgeNode) outlast(h hand, m *incoming) {
+	w, came, dropped := h.w, h.came, n.dropped
 	if w.Arrived-w.Came > sample.Second { // It is read on waking, so any doubt is from before the stall.
 		dropped = min(cmp.Or(dropped, w.Came), w.Came)
 	}
-	if t.device == "" {
+	if m.Device == "" {
 		n.dropped, n.outlasted = 0, nil
 	}
-	if dropped == 0 || !n.born || n.skipped || bdSeq != n.bdSeq {
+	if dropped == 0 || !n.born || n.skipped || !n.order.isWhole() || m.Type == nodeBirth && m.BdSeq != n.bdSeq {
 		return
 	}
 	stood := w.Arrived - 1
-	if isBridged {
+	if h.isBridged {
 		stood = n.heard
 	} else {
 		const doubtsPrecede = 5 * sample.Second // The logs may not show them yet.
 		came = min(came, dropped-doubtsPrecede)
 	}
 	for name, d := range n.devices {
-		if !d.born || t.device != "" && t.device != name {
+		if !d.born || m.Device != "" && m.Device != name {
 			continue
 		}
 		if n.outlasted == nil {
@@ -103,23 +133,45 @@ func (n *edgeNode) outlast(w *field.Write, t topic, bdSeq uint64, came sample.Ti
 	}
 }
 
-// carryOn takes a device that has just been born, and whether all its data from before has been read.
-func (n *edgeNode) carryOn(w *field.Write, t topic, d *device, part *field.Part, isWhole, isRelayed bool) {
-	h := n.outlasted[t.device]
-	if delete(n.outlasted, t.device); w.Arrived-n.reborn > birthPatience { // The device was away at its node's birth.
-		h = nil
+// carryOn takes a device that has just been born.
+func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
+	c := carry{m.Device, d, m.Came, n.outlasted[m.Device]}
+	if delete(n.outlasted, m.Device); h.w.Arrived-n.reborn > birthPatience { // The device was away at its node's birth.
+		c.handover = nil
 	}
-	if isRelayed {
-		h = cmp.Or(h, n.handover)
-	} else if h == nil {
+	if h.isRelayed {
+		c.handover = cmp.Or(c.handover, n.handover)
+	}
+	if c.handover != nil && !n.broken[m.Device] && !n.tryCarry(h, c) {
+		n.later = append(n.later, c)
+	}
+	if n.numbers != nil || !h.isRelayed || !n.born {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.byName)) {
-		if h != nil && isWhole && !n.broken[t.device] {
-			w.CarryOn(h, part, []byte(name))
-		}
-		if n.numbers == nil && isRelayed && n.born {
-			n.numbers = w.NumbersBeside(part, []byte(name), t.nodeName())
+		if n.numbers = h.w.NumbersBeside(part, []byte(name), n.name()); n.numbers != nil {
+			return
 		}
 	}
+}
+
+// tryCarry reports false if some of the device's data from before its birth has yet to be read.
+func (n *edgeNode) tryCarry(h hand, c carry) bool {
+	isRefused := false
+	for _, e := range n.book.entries {
+		if e.Waits && e.Device == c.name && e.Came < c.born {
+			if !e.isRead {
+				return false
+			}
+			isRefused = isRefused || e.isRefused
+		}
+	}
+	if !isRefused {
+		c.device.eachSensor(h, func(part *field.Part, name []byte) { h.w.CarryOn(c.handover, part, name) })
+	}
+	return true
+}
+
+func (n *edgeNode) carryOnLater(h hand) {
+	n.later = slices.DeleteFunc(n.later, func(c carry) bool { return n.tryCarry(h, c) })
 }

@@ -26,7 +26,8 @@ const (
 	metricName, metricAlias, metricTimestamp, metricDatatype = 1, 2, 3, 4
 	metricHistorical, metricNull, metricProperties           = 5, 7, 9
 	metricInt, metricLong, metricFloat, metricDouble         = 10, 11, 12, 13
-	metricBoolean                                            = 14
+	metricBoolean, metricBytes, metricDataSet                = 14, 16, 17
+	metricTemplate, metricExtension                          = 18, 19
 
 	propertyKey, propertyValue                                 = 1, 2
 	propertyInt, propertyLong, propertyBoolean, propertyString = 3, 4, 7, 8
@@ -35,7 +36,7 @@ const (
 // Sparkplug's data types, as far as they need telling apart.
 const (
 	typeInt8, typeInt16, typeInt32, typeInt64 = 1, 2, 3, 4
-	typeBoolean                               = 11
+	typeBoolean, typeTemplate                 = 11, 19
 )
 
 // compressedUUID marks a payload whose body is the real one, compressed.
@@ -202,6 +203,19 @@ func (m *message) eachMetric(visit func(*metric, error)) {
 	}
 }
 
+// stamp returns its timestamp or else, though the standard wants one, the newest of its live metrics', or zero.
+func (m *message) stamp() sample.Time {
+	millis := m.millis
+	if millis == 0 {
+		m.eachMetric(func(each *metric, _ error) {
+			if !each.historical {
+				millis = max(millis, each.millis)
+			}
+		})
+	}
+	return max(0, timeOf(millis))
+}
+
 // bdSeq returns the number that ties a node's death to its birth, or noBdSeq.
 func (m *message) bdSeq() uint64 {
 	found := uint64(noBdSeq)
@@ -222,10 +236,14 @@ type metric struct {
 	datatype         uint64
 	historical, null bool
 	quality          sample.Quality
-	isGuessed        bool // Its alias may have had another meaning.
 	valueField       protowire.Number
 	bits             uint64
 	declared         *declared // Nil until it is known.
+	template         []byte    // Nil unless it is one.
+	holdsOthers      bool      // Its value is a data set, an array or other bytes.
+	// parent is the template that it is a member of, or nil. isUnderAlias says that its name may have come from a birth.
+	parent       *declared
+	isUnderAlias bool
 }
 
 // lastProperties remembers a set, since a message's metrics nearly all have the same.
@@ -298,6 +316,10 @@ func (m *metric) parseAny(data []byte, last *lastProperties) error {
 			properties = f.bytes
 		case metricInt, metricLong, metricFloat, metricDouble, metricBoolean:
 			m.valueField, m.bits = f.id, f.number
+		case metricTemplate:
+			m.template = f.bytes
+		case metricBytes, metricDataSet, metricExtension:
+			m.holdsOthers = true
 		}
 	}
 	if properties == nil {

@@ -35,7 +35,7 @@ func TestADeviceThatWasBornBeforeAnImportFindsItsTurbine(t *testing.T) {
 		b.farm.SetCatalog(cat)
 		send("DDATA", 2)
 		checkValues(b.T, b.farm.Points(2, power, 0), 2)
-		if !b.sparkplug.nodes[[2]string{"farm", "T1"}].needed {
+		if !b.sparkplug.links[[2]string{"farm", "T1"}].node.needed {
 			t.Error("it wants no birth")
 		}
 	})

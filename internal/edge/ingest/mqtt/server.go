@@ -29,10 +29,13 @@ const (
 func Serve(ctx context.Context, l net.Listener, config *tls.Config, inputs *field.Inputs) {
 	connected := &clients{paces: ingest.NewPaces(), byID: map[clientID]*connection{}}
 	defer inputs.Watch(ctx)()
+	all := newNodes(ctx, inputs)
+	defer all.stop()
 	l = tls.NewListener(netutil.LimitListener(mtls.SmallSockets(l, socketHolds, readSize), maxConnections), config)
 	mtls.Serve(ctx, politeListener{l}, func(accepted net.Conn) {
 		conn := accepted.(politeConn)
 		s := &session{inputs: inputs, conn: conn, codec: codec{reader: bufio.NewReaderSize(conn, 32<<10)}}
+		s.sparkplug.all = all
 		connack, err := s.connect()
 		if err == nil {
 			err = newConnection(s).serve(ctx, connected, connack)

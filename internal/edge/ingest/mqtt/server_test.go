@@ -258,12 +258,12 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 			{"NBIRTH/gateway", 254, "bdSeq", ""},
 			{"DBIRTH/gateway/T2", 255, "stop command", ""},
 			{"DDATA/gateway/T2", 0, "", ""}, // It wraps.
-			{"DDATA/gateway/T2", 2, "", ""}, // One was lost.
-			{"DDEATH/gateway/T2", 3, "", ""},
-			{"DDATA/gateway/T2", 4, "", "no DBIRTH"},
-			{"DBIRTH/gateway/T2", 5, "stop command", ""},
+			{"DDEATH/gateway/T2", 1, "", ""},
+			{"DDATA/gateway/T2", 2, "", "no DBIRTH"},
+			{"DBIRTH/gateway/T2", 3, "stop command", ""},
+			{"DDATA/gateway/T2", 5, "", ""}, // One was lost. Its node's death shows that it had not restarted.
 			{"NDEATH/gateway", 0, "bdSeq", ""},
-			{"DDATA/gateway/T2", 6, "", "no NBIRTH"},
+			{"DDATA/gateway/T2", 6, "", ""}, // It may have overtaken a birth, and waits.
 		} {
 			value := float32(i)
 			if m.name == "bdSeq" {
@@ -273,7 +273,7 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 			if !strings.Contains(reason, m.says) || (reason == "") != (m.says == "") {
 				t.Errorf("%+v: %q", m, reason)
 			}
-			if i == 3 && !bytes.Contains((<-c.got).Payload, []byte("Node Control/Rebirth")) {
+			if i == 4 && !bytes.Contains((<-c.got).Payload, []byte("Node Control/Rebirth")) {
 				t.Error("no rebirth was asked for")
 			}
 		}
@@ -283,7 +283,7 @@ func TestSparkplugSequenceAndDeaths(t *testing.T) {
 				got = append(got, p.Value)
 			}
 		}
-		if want := []float64{1, 2, 3, 6}; !slices.Equal(got, want) {
+		if want := []float64{1, 2, 5, 6}; !slices.Equal(got, want) {
 			t.Errorf("got %v, want %v", got, want)
 		}
 		now := sample.Now()
@@ -301,12 +301,13 @@ func FuzzPayloads(f *testing.F) {
 	inputs := ingesttest.NewLog(f, catalog.Reference(1, 3)).Field()
 	f.Fuzz(func(t *testing.T, topic string, payload []byte) {
 		var s session
+		s.sparkplug.all = connectionTo(t, inputs).all
 		w, _ := inputs.NewWrite(protocol, ingesttest.Gateway)
 		s.decode(w, 0, &packet{topic: "spBv1.0/farm/NBIRTH/T1", payload: tahuBirth})
 		s.decode(w, 1, &packet{topic: topic, payload: payload})
 		s.decode(w, 2, &packet{topic: "spBv1.0/farm/NDEATH/T1"})
-		if s.sparkplug.metrics < 0 || w.Len() > 6+len(payload) && !bytes.Contains(payload, []byte(compressedUUID)) {
-			t.Errorf("%d metrics and %d samples", s.sparkplug.metrics, w.Len())
+		if s.sparkplug.metrics.Load() < 0 || w.Len() > 6+len(payload) && !bytes.Contains(payload, []byte(compressedUUID)) {
+			t.Errorf("%d metrics and %d samples", s.sparkplug.metrics.Load(), w.Len())
 		}
 	})
 }

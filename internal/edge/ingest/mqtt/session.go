@@ -71,7 +71,7 @@ func (s *session) connect() (accepted packet, err error) {
 		return packet{}, fmt.Errorf("refused with code %#x", reply.code)
 	}
 	s.heard, s.will, s.unreleased = sample.Now(), s.hello.will, map[uint16]*field.Message{}
-	s.connected, s.came = s.heard, s.heard
+	s.connected, s.came, s.sparkplug.connected = s.heard, s.heard, s.heard
 	return reply, nil
 }
 
@@ -152,17 +152,15 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 		return packets, errRetainedCount
 	}
 	s.sender.VouchAgain(w)
-	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
-	s.sparkplug.noteCatalogue(w)
+	s.sparkplug.begin(w)
 	place := 0
 	for err == nil && place < len(packets) && w.Len() < field.HalfFull {
 		err = s.take(w, place, &packets[place])
 		place++
 	}
-	s.sparkplug.noteRead(w)
-	s.sparkplug.resumeAliases(w)
+	s.sparkplug.finish(w)
 	s.recallNodes(w)
-	s.sparkplug.askForBirths(s, s.heard)
+	s.askForBirths(s.heard)
 	return packets[place:], err
 }
 
@@ -193,8 +191,8 @@ func (s *session) noteWill() {
 // handleQuiet returns what is to be sent though no packet has come.
 func (s *session) handleQuiet() []byte {
 	s.out = nil
-	s.sparkplug.noteStanding(s.inputs.Sink.Standing())
-	s.sparkplug.askForBirths(s, sample.Now())
+	s.sparkplug.eachLink(func(_ *link, n *edgeNode) { n.noteStanding() })
+	s.askForBirths(sample.Now())
 	return s.out
 }
 
@@ -268,7 +266,7 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 	case root == jsonRoot:
 		decodeJSON(w, place, rest, p.payload)
 	case root == sparkplugRoot:
-		s.sparkplug.tellsRefusals, s.sparkplug.filters = p.qos > 0 && s.codec.version == 5, s.filters
+		s.sparkplug.tellsRefusals = p.qos > 0 && s.codec.version == 5
 		s.sparkplug.isBridged = s.isBridge() || s.sparkplug.recalled
 		s.sparkplug.isRelayed, s.sparkplug.isResent = p.qos > 0 && s.sparkplug.isBridged, p.resent
 		s.sparkplug.decode(w, place, rest, p.payload)

@@ -1,0 +1,305 @@
+package mqtt
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Data that no unbroken run of numbers ties to a birth waits for the next. The farm may have missed one in between, so a metric
+// is read only if its alias stands for the same in the births on either side. A dead device has no next. Its data is read by
+// its last, if a bdSeq that came later shows that its node had not restarted.
+
+var (
+	errOtherAliases = errors.New("data that came before its birth was dropped, since its alias has another meaning in that birth than in the last")
+	errPayloadGone  = errors.New("data that waited for its birth is no longer in the edges' logs")
+)
+
+// sortAsSent goes by timestamps if all have their own, and else by arrival.
+func sortAsSent(list []entry) {
+	areStamped := !slices.ContainsFunc(list, func(e entry) bool { return !e.IsStamped && e.Type != nodeDeath })
+	slices.SortFunc(list, func(a, b entry) int { return cmp.Compare(a.Came, b.Came) })
+	for rest := list; areStamped && len(rest) > 0; {
+		// A will's timestamp is its connection's, and a clock may step.
+		n := 1
+		for n < len(rest) && rest[n].Type != nodeDeath && rest[0].Type != nodeDeath && rest[n].Stamp > rest[n-1].Stamp-mostOvertaken {
+			n++
+		}
+		slices.SortStableFunc(rest[:n], func(a, b entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
+		rest = rest[n:]
+	}
+}
+
+// settlement is one reading of what a node has parked.
+type settlement struct {
+	*desk
+	slips   []entry // As sent.
+	births  map[string][]*parkedBirth
+	isWhole bool // No edge that is away can have more.
+	// gaps counts, for each slip, the places before it where a message may be missing.
+	gaps     []int
+	payloads *payloads
+	runs     map[string]*run // By device.
+	done     map[uint64]bool // Whether each was refused.
+	isCut    bool            // Something has to be tried again.
+	// allEvents has the births and deaths among the slips, and eventsAt their places.
+	allEvents []*entry
+	eventsAt  []int
+}
+
+// run is one device's data between two births.
+type run struct {
+	*device      // Nil if it has to wait.
+	before, next *parkedBirth
+	newest       sample.Time // Of its samples so far, or zero.
+	gaps         int         // Before the slip that had those.
+}
+
+// settle reads the data that births and deaths have made readable.
+func (n *edgeNode) settle(d *desk) {
+	s := &settlement{desk: d, births: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
+	n.mu.Lock()
+	if b := &n.book; b.isDue && b.lastEvent != 0 {
+		for _, e := range b.entries {
+			s.slips = append(s.slips, *e)
+		}
+	}
+	s.isWhole, n.book.isDue = n.book.isWhole, false
+	n.mu.Unlock()
+	now := d.w.Arrived
+	if !slices.ContainsFunc(s.slips, func(e entry) bool { return e.Waits && !e.isRead }) {
+		return
+	}
+	sortAsSent(s.slips)
+	s.readBirths()
+	s.countGaps()
+	s.payloads, d.w.Paced = newPayloads(n.key, s.slips), true
+	for i := range s.slips {
+		if e := &s.slips[i]; e.waits(now) {
+			s.take(i)
+		} else {
+			s.isCut = s.isCut || e.Waits && !e.isRead
+		}
+	}
+	for _, r := range s.runs {
+		s.end(r)
+	}
+	d.commit()
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.book.isDue = n.book.isDue || s.isCut || d.err != nil; d.err == nil {
+		for id, isRefused := range s.done {
+			n.book.finish(id, isRefused)
+		}
+	}
+}
+
+func (s *settlement) readBirths() {
+	found, isWhole := s.w.Parked(s.ctx, s.n.key, log.ParkedBirths, sample.Span{To: sample.Forever})
+	s.isWhole = s.isWhole && isWhole
+	for _, record := range found {
+		b := unmarshal[parkedBirth](record)
+		s.births[b.Slip.Device] = append(s.births[b.Slip.Device], &b)
+	}
+	for device, list := range s.births {
+		slices.SortFunc(list, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Came, b.Slip.Came) })
+		s.births[device] = slices.CompactFunc(list, func(a, b *parkedBirth) bool { return a.Slip.id() == b.Slip.id() })
+	}
+}
+
+// countGaps takes a message for the last before an NBIRTH if that came on a connection which was open by then.
+func (s *settlement) countGaps() {
+	s.gaps = make([]int, len(s.slips)+1)
+	for i := range s.slips {
+		e, isFollowed := &s.slips[i], false
+		for j := i - 1; j >= max(0, i-halfRound) && e.IsStamped && s.slips[j].Stamp == e.Stamp; j-- {
+			isFollowed = isFollowed || s.slips[j].Seq == e.Seq+1
+		}
+		isLast := true
+		for j := i + 1; j < min(len(s.slips), i+halfRound) && !isFollowed; j++ {
+			next := &s.slips[j]
+			if next.Type == nodeBirth {
+				isFollowed = isLast && next.Connected <= e.Came
+				break
+			}
+			isFollowed = next.Seq == e.Seq+1 && next.Type != nodeDeath
+			isLast = isLast && (next.Hash == e.Hash || e.Seq-next.Seq < halfRound && next.IsStamped && next.Stamp == e.Stamp)
+		}
+		if s.gaps[i+1] = s.gaps[i]; !isFollowed && e.Type != nodeBirth {
+			s.gaps[i+1]++
+		}
+	}
+}
+
+// take reads a slip's message, if it can.
+func (s *settlement) take(i int) {
+	e := &s.slips[i]
+	r := s.runOf(i)
+	if r.device == nil {
+		return
+	}
+	m, isGone := s.payloads.message(s.ctx, s.w, &e.slip)
+	if m == nil {
+		if s.isCut = s.isCut || !isGone; isGone {
+			s.w.Malformed(noPacket, errPayloadGone)
+			s.done[e.id()] = true
+		}
+		r.gaps = -1
+		return
+	}
+	// Only all the logs can show that no birth will do. A dead device's next may yet name what its last can't.
+	got := r.read(s.hand, m, reading{isConfirmed: true, isAgain: true, isInOrder: true, mayWait: !s.isWhole || r.next == nil, undeclared: errOtherAliases})
+	if r.gaps != s.gaps[i] && r.newest != 0 && r.newest < got.sent {
+		r.doubt(s.hand, field.LostAfter, r.newest)
+	}
+	if r.newest, r.gaps = max(r.newest, got.sent), s.gaps[i]; got.waits || got.isBroken {
+		r.gaps = -1
+	}
+	if !got.waits {
+		s.done[e.id()] = got.isBroken
+	}
+	s.makeRoom()
+	s.w.Paced = true
+}
+
+// runOf returns the run that a slip is in.
+func (s *settlement) runOf(i int) *run {
+	e := &s.slips[i]
+	births := s.births[e.Device]
+	at := len(births)
+	for at > 0 && !e.isAfter(&births[at-1].Slip) {
+		at--
+	}
+	r := new(run)
+	if at > 0 {
+		r.before = births[at-1]
+	}
+	if at < len(births) {
+		r.next = births[at]
+	}
+	last := s.runs[e.Device]
+	if last != nil && last.before == r.before && last.next == r.next {
+		if last.device == nil || r.next != nil || s.hasDied(i, r.before) {
+			return last
+		}
+	}
+	if last != nil {
+		s.end(last)
+	}
+	switch s.runs[e.Device] = r; {
+	case r.next != nil:
+		r.device = s.between(r.before, r.next)
+	case s.hasDied(i, r.before):
+		r.device = s.lastBorn(e.Device, r.before)
+	}
+	return r
+}
+
+// end doubts a run's last values, unless no message is missing from there to its birth.
+func (s *settlement) end(r *run) {
+	if r.device == nil || r.newest == 0 {
+		return
+	}
+	if r.next != nil {
+		if at := slices.IndexFunc(s.slips, func(e entry) bool { return e.id() == r.next.Slip.id() }); at >= 0 && s.gapsBefore(at) == r.gaps {
+			return
+		}
+	}
+	r.doubt(s.hand, field.LostAfter, r.newest)
+}
+
+// gapsBefore is for a birth. After its node's, no device has data until its own.
+func (s *settlement) gapsBefore(at int) int {
+	for i := at; i >= 0 && s.slips[i].isBirth(); i-- {
+		if s.slips[i].Type == nodeBirth {
+			return s.gaps[i]
+		}
+	}
+	return s.gaps[at]
+}
+
+// hasDied reports whether a slip's device has died since, in the session of its last birth.
+func (s *settlement) hasDied(i int, before *parkedBirth) bool {
+	e, isDead := &s.slips[i], false
+	bdSeq := uint64(noBdSeq)
+	if before != nil {
+		bdSeq = before.BdSeq
+	} else if last := lastBirth(s.w.Declared(s.n.source(e.Device))); last.Aliases != nil {
+		bdSeq = last.BdSeq
+	}
+	for _, later := range s.events(i) {
+		isDead = isDead || later.Type == nodeDeath || later.Type == deviceDeath && later.Device == e.Device
+		if isDead && later.BdSeq == bdSeq && (later.Type == nodeDeath || later.Type == nodeBirth) {
+			return bdSeq != noBdSeq
+		}
+	}
+	return false
+}
+
+// events returns the births and deaths after a slip.
+func (s *settlement) events(i int) []*entry {
+	if s.eventsAt == nil {
+		for at := range s.slips {
+			if e := &s.slips[at]; !e.isData() {
+				s.eventsAt, s.allEvents = append(s.eventsAt, at), append(s.allEvents, e)
+			}
+		}
+	}
+	from, _ := slices.BinarySearch(s.eventsAt, i)
+	return s.allEvents[from:]
+}
+
+// born returns the device that a birth declares.
+func (s *settlement) born(b *parkedBirth) *device {
+	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(s.w, b.Slip.Device, s.n.Node))
+	m, _ := parseMessage(b.Payload) // It has been parsed before.
+	_ = d.declareAll(&m)            // Its refusals have been told.
+	return d
+}
+
+// between returns the device of a birth, with only the aliases that the one before has too. That may be nil.
+func (s *settlement) between(before, next *parkedBirth) *device {
+	d := s.born(next)
+	noted := lastBirth(next.Before).Aliases
+	var was *device
+	if before != nil {
+		was = s.born(before)
+	}
+	isSame := was == nil && noted == nil && next.Digest == d.digest()
+	agrees := func(alias uint64, m *declared) bool {
+		isNoted := noted[alias].Meaning == m.meaning()
+		if was == nil {
+			return isSame || isNoted
+		}
+		// An edge that is away may have a birth in between, of which only the ledger tells.
+		return was.byAlias[alias] != nil && was.byAlias[alias].meaning() == m.meaning() && (s.isWhole || noted == nil || isNoted)
+	}
+	maps.DeleteFunc(d.byAlias, func(alias uint64, m *declared) bool { return !agrees(alias, m) })
+	for name, m := range d.byName {
+		if d.byAlias[m.alias] != m && (was == nil || was.byName[name] == nil || was.byName[name].meaning() != m.meaning()) {
+			m.members = nil
+		}
+	}
+	return d
+}
+
+// lastBorn returns a device as its last birth had it. If the logs no longer have that, the ledger has its sensors.
+func (s *settlement) lastBorn(name string, last *parkedBirth) *device {
+	if last != nil {
+		return s.born(last)
+	}
+	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(s.w, name, s.n.Node))
+	for alias, a := range lastBirth(s.w.Declared(s.n.source(name))).Aliases {
+		if a.Datatype != typeTemplate {
+			m := &declared{name: s.w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
+			d.byName[string(m.name)], d.byAlias[alias] = m, m
+		}
+	}
+	return d
+}
