@@ -1,11 +1,11 @@
-# seed-72011198: a backlog's alerts are confirmed just before its clock proves fast
+# seed-72011198: a backlog's alerts were confirmed just before its clock proved fast
 
 **Found by** a sweep of the simulation.
 
-**How it shows.** In a blackout, a gateway reboots with its clock 5 s fast. Its backlog comes as the edges start. Alerts in it are confirmed, withdrawn 0.5 s later, and raised again at their true times.
+**How it showed.** In a blackout, a gateway rebooted with its clock 5 s fast. Its backlog came as the edges started. Alerts in it were confirmed, withdrawn 2 s later, and raised again at their true times.
 
-**Likely cause.** The trace shows no doubt of those times until live samples come from the future, and that doubt begins only at those. So the channel's watch must have begun after the jump in the backlog. It then takes only the last entry (`watchLast`), which seemed on time.
+**Cause.** The backlog was logged before its feed began. The new watch took only the last entry, and a fast clock's backlog ends with samples that seem on time.
 
-**Open.** The watch would have to take all that has arrived since the edges started. That was found too late to be tried.
+**Fix.** If any entry of the last 30 s was late, the watch takes them all, from the first (`watchLogged`). See [moving once](../moving-once.md).
 
-**Test.** The seed is expected to fail.
+**Test.** `TestABacklogFromBeforeAFeedBeganIsInDoubt` in `internal/edge/source`. The seed also showed [seed-72011202](seed-72011202.md).

@@ -48,13 +48,13 @@ func slowWithASwitch(p protocol, behind, hot sample.Time) *script {
 	return s
 }
 
-// setOffsetAt has an admin do that. The samples that are kept must have moved 30 s later.
-func (r *run) setOffsetAt(at sample.Time, offset time.Duration) {
+// setOffsetAt has an admin do that. The samples that are kept must have moved 30 s later, and after any time that a fault takes.
+func (r *run) setOffsetAt(at sample.Time, offset time.Duration, fault sample.Time) {
 	r.at(at, func() {
 		_, err := r.groups[1].api.SetOffset(r.ctx, "1", offset)
 		r.check(err)
 	})
-	r.mendedBy = at + 30*second
+	r.mendedBy = at + 30*second + fault
 	clockShownAt(r.mendedBy)(r)
 	r.at(r.mendedBy, func() {})
 }
@@ -80,7 +80,7 @@ func (r *run) wantAsIfHotAt(hot sample.Time) {
 func TestAnAdminsOffsetMovesWhatIsKeptAndItsAlerts(t *testing.T) {
 	for _, p := range []protocol{line, sparkplug} {
 		t.Run(string(p), func(t *testing.T) {
-			play(t, slowWithASwitch(p, 40*second, 60*second), func(r *run) { r.setOffsetAt(100*second, 40*time.Second) }, func(r *run) { r.wantAsIfHotAt(60 * second) })
+			play(t, slowWithASwitch(p, 40*second, 60*second), func(r *run) { r.setOffsetAt(100*second, 40*time.Second, 0) }, func(r *run) { r.wantAsIfHotAt(60 * second) })
 		})
 	}
 }
@@ -88,9 +88,9 @@ func TestAnAdminsOffsetMovesWhatIsKeptAndItsAlerts(t *testing.T) {
 // The second offset is a mistake, and moves all that is kept 40 s back.
 func TestAnAdminsOffsetCanBeTakenBack(t *testing.T) {
 	play(t, slowWithASwitch(mqttJSON, 40*second, 50*second), func(r *run) {
-		r.setOffsetAt(5*second, 40*time.Second)
-		r.setOffsetAt(65*second, 0)
+		r.setOffsetAt(5*second, 40*time.Second, 0)
+		r.setOffsetAt(65*second, 0, 0)
 		r.at(135*second, func() { r.wantAsIfHotAt(10 * second) })
-		r.setOffsetAt(140*second, 40*time.Second)
+		r.setOffsetAt(140*second, 40*time.Second, 0)
 	}, func(r *run) { r.wantAsIfHotAt(50 * second) })
 }
