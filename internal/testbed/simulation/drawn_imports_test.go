@@ -162,8 +162,8 @@ func (r *readRun) reconnecting(imported sample.Time) sample.Span {
 		upsets = append(upsets, t.span)
 	}
 	for _, upset := range upsets {
-		if upset.From < imported+settles && upset.To > imported {
-			span.To = max(span.To, upset.To+settles)
+		if upset.From < imported+settles && upset.To > imported-settles {
+			span = span.Hull(sample.Span{From: upset.From - second, To: upset.To + settles})
 		}
 	}
 	return span
