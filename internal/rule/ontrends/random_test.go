@@ -21,15 +21,18 @@ var seeds = flag.Int("seeds", 300, "how many rules TestRandomRulesOnTrends draws
 
 var nan = math.NaN()
 
-// site has five turbines and a mast. Its bearings got a new id at period zero, as they became fewer.
+// site has five turbines and a mast. Its bearings got a new id at period zero, as they changed models with another farm's turbine.
 func site() (cat *catalog.Catalog, oldBearings sample.KindID) {
-	const sensors = "name,count,unit,hz,station\nbearing temp,%d,°C,1,\npower,1,kW,1,\nwind speed,2,m/s,1,\nair temp,1,°C,1,met mast"
-	layout := "farm,turbine,station,power curve\n1,,met mast,"
-	for id := range turbines {
-		layout += fmt.Sprintf("\n1,%d,,0=0;25=2500", id+1)
+	const sensors = "name,count,unit,hz,station,models\nbearing temp,3,°C,1,,A\nbearing temp,2,°C,1,,B\npower,1,kW,1,\nwind speed,2,m/s,1,\nair temp,1,°C,1,met mast"
+	imported := func(previous *catalog.Catalog, model, other string) *catalog.Catalog {
+		layout := "farm,turbine,station,power curve,model\n1,,met mast,\n2,,met mast,\n2,1,,0=0;25=2500," + other
+		for id := range turbines {
+			layout += fmt.Sprintf("\n1,%d,,0=0;25=2500,%s", id+1, model)
+		}
+		return must.Get(catalog.Import(previous, strings.NewReader(sensors), strings.NewReader(layout)))
 	}
-	old := must.Get(catalog.Import(nil, strings.NewReader(fmt.Sprintf(sensors, 3)), strings.NewReader(layout)))
-	return must.Get(catalog.Import(old, strings.NewReader(fmt.Sprintf(sensors, 2)), strings.NewReader(layout))), old.Kinds[0].ID
+	old := imported(nil, "A", "B")
+	return imported(old, "B", "A"), old.Kinds[0].ID
 }
 
 // drawn is a sensor's row. Some are absent, and some are imported means.
