@@ -4,6 +4,11 @@
 
 **How it shows.** A gateway whose clock is 60 s slow gets new credentials. Records then list its switch as `source_silent` for 45 ms, between the old name's last sample and the new one's first.
 
-**Open.** A read of the whole log has no such hole. Why the source stage's read has one was not traced.
+**Cause.** The value went from one name to the next by a guess, in a moment that neither name's signs of life covered. Why only the source stage's read had the hole was not traced.
 
-**Test.** The seed is expected to fail.
+**Fix.** New credentials name their gateway, so its values have one origin throughout. See [a gateway has a record](../a-gateway-has-a-record.md).
+
+**The seeds changed with that.** In those from 72,000,000 on, a gateway's new credentials are now a token that names it, as the manual asks. Their scripts are as they were.
+With no such name it is another gateway, and the switch is unknown until that reports it. The seeds' arithmetic doesn't know that world, which `TestAValueGoesOnUnderNewCredentialsOnlyIfTheyAreItsGateways` plays.
+
+**Test.** The seed.

@@ -61,6 +61,7 @@ type habit struct {
 	atMostOnce, exactlyOnce bool
 	// renewsAt, if set, is when it gets credentials of another name, and connects again with those.
 	renewsAt sample.Time
+	declared gatewayRecord
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.
@@ -75,6 +76,9 @@ func (h habit) String() string {
 	}
 	if h.atMostOnce || h.exactlyOnce || h.renewsAt != 0 {
 		text += fmt.Sprintf("; QoS 0 %t; QoS 2 %t; new credentials at %v s", h.atMostOnce, h.exactlyOnce, h.renewsAt.Seconds())
+	}
+	if h.declared.quality != "" {
+		text += fmt.Sprintf("; declared %v", h.declared)
 	}
 	return text
 }
@@ -110,6 +114,8 @@ type gateway struct {
 	kinds         [][]*sensor
 	creds         *trust.Credentials
 	dawdle        func()
+	tokens        [2]string
+	hasNewToken   bool
 
 	boot   uint32
 	booted sample.Time
@@ -127,7 +133,7 @@ func gatewayAddr(farm, turbine, gateway int) string {
 func (r *run) newGateway(farm, turbine, number int) *gateway {
 	g := &gateway{
 		habit: r.habits()[number-1], run: r, farm: farm, turbine: turbine, addr: gatewayAddr(farm, turbine, number),
-		edges: r.edgesOf(farm), model: r.model.Turbine(farm, turbine), dawdle: r.dawdle(farm, turbine),
+		edges: r.edgesOf(farm), model: r.model.Turbine(farm, turbine), dawdle: r.dawdle(farm, turbine), tokens: r.tokens[gatewayAddr(farm, turbine, number)],
 	}
 	var err error
 	g.creds, err = r.authority.Issue(g.identity())
@@ -253,8 +259,10 @@ func (g *gateway) stop() {
 }
 
 func (g *gateway) identity() trust.Identity {
-	return trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: strings.ReplaceAll(g.addr, " ", "-")}
+	return trust.Identity{Role: trust.Gateway, Farm: g.farm, Name: certifiedName(g.addr)}
 }
+
+func certifiedName(addr string) string { return strings.ReplaceAll(addr, " ", "-") }
 
 // edgesOf lists a farm's machines. An operator lists a new one on the gateways first.
 func (s *script) edgesOf(farm int) (addrs []string) {

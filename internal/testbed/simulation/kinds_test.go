@@ -79,6 +79,10 @@ func (d *drawer) story(allowed []kind) {
 	if len(d.kinds) == 0 && len(others) > 0 {
 		d.kinds = []kind{pick(d, others...)}
 	}
+	hasRecords := d.seed/1_000_000 == firstOfRecords/1_000_000
+	if hasRecords {
+		d.kinds = append(slices.DeleteFunc(d.kinds, func(k kind) bool { return k == switches || k == quality }), switches, quality)
+	}
 	spoken := slices.DeleteFunc(slices.Clone(allowed), func(k kind) bool { return !isProtocol(k) })
 	d.layOut(spoken)
 
@@ -111,6 +115,9 @@ func (d *drawer) story(allowed []kind) {
 	}
 	if hasManners {
 		d.manners()
+	}
+	if hasRecords {
+		d.records()
 	}
 }
 

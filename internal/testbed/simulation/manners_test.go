@@ -1,7 +1,5 @@
 package simulation
 
-import "github.com/windsnap/windsnap/internal/net/trust"
-
 // A million seeds from this one on are like those of clocks. Their gateways also use every QoS, and may get new credentials.
 const firstOfManners = 72_000_000
 
@@ -18,13 +16,9 @@ func (d *drawer) manners() {
 	}
 }
 
-// renew connects again under another name. As docs/gateways.md asks, it then reports its switch again.
+// renew connects again with a token of another name, which is for the same gateway. One that declares nothing then reports its switch again.
 func (f *fieldSender) renew(w wire) {
-	who := f.identity()
-	who.Name += "-renewed"
-	creds, err := f.run.authority.Issue(who)
-	f.run.check(err)
-	f.config = creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: f.farm})
+	f.hasNewToken = true
 	f.enqueue(w.hangUp())
-	f.isRenewed.Store(true)
+	f.isRenewed.Store(f.declared.quality == "")
 }

@@ -34,6 +34,8 @@ const (
 
 // run is one playing of a script.
 type run struct {
+	// tokens has the secrets of each gateway's first and second, by its address.
+	tokens map[string][2]string
 	*world
 	origin, dataFrom sample.Time
 	model            *sim.Model
@@ -111,6 +113,7 @@ func (r *run) configure() {
 	if r.links != nil {
 		r.awaitConfig(ctx)
 	}
+	r.declareGateways(ctx)
 	r.startGateways()
 	time.Sleep(time.Second)
 	for i, rule := range r.rules {

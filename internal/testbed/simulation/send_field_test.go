@@ -211,6 +211,4 @@ func moments(message []*reading) (all [][]*reading) {
 	return all
 }
 
-var qualityWords = [...]string{"good", "bad", "uncertain"}
-
 func (x *reading) name() string { return x.sensor.kind.SensorName(x.sensor.Sensor - 1) }

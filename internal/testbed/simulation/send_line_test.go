@@ -33,6 +33,9 @@ func (w *lineWire) post(ctx context.Context, addr string, message []*reading) ([
 	if err != nil {
 		return nil, err
 	}
+	if token := w.token(); token != "" {
+		request.Header.Set("Authorization", "Token "+token)
+	}
 	w.run.sent.markSent(message, sample.Now())
 	response, err := w.web.RoundTrip(request)
 	if err != nil {
@@ -51,7 +54,7 @@ func (w *lineWire) post(ctx context.Context, addr string, message []*reading) ([
 
 func (w *lineWire) lines(message []*reading) (out []byte) {
 	for _, moment := range moments(message) {
-		out = fmt.Appendf(out, "scada,turbine=%d quality=%q", w.turbine, qualityWords[moment[0].quality])
+		out = fmt.Appendf(out, "scada,turbine=%d quality=%s", w.turbine, w.qualityText(moment[0].quality))
 		for _, x := range moment {
 			out = fmt.Appendf(out, ",%s=%v", strings.ReplaceAll(x.name(), " ", "_"), float64(x.value))
 		}

@@ -38,6 +38,7 @@ func (b *broker) open(ctx context.Context, addr string) (isNew bool, err error) 
 	b.addr = addr
 	b.stays.begin(addr)
 	hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, KeepAlive: 60, ClientID: b.gateway.addr, Properties: &packets.Properties{}}
+	b.introduce(hello)
 	answer, err := b.ask(ctx, hello)
 	if err != nil {
 		return false, err
@@ -104,7 +105,7 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 	}
 	type record struct {
 		Time    int64              `json:"time,omitempty"`
-		Quality string             `json:"quality"`
+		Quality json.RawMessage    `json:"quality"`
 		Values  map[string]float64 `json:"values"`
 	}
 	var records []record
@@ -113,7 +114,7 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 		for _, x := range moment {
 			values[x.name()] = float64(x.value)
 		}
-		r := record{Quality: qualityWords[moment[0].quality], Values: values}
+		r := record{Quality: json.RawMessage(w.qualityText(moment[0].quality)), Values: values}
 		if !w.untimed {
 			r.Time = int64(moment[0].stamp / milli)
 		}
@@ -123,7 +124,11 @@ func (w *jsonWire) post(ctx context.Context, addr string, message []*reading) ([
 	if err != nil {
 		return nil, err
 	}
-	if _, err := w.open(ctx, addr); err != nil {
+	isNew, err := w.open(ctx, addr)
+	if err == nil && isNew && w.declared.retained != "" {
+		err = w.replay(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	w.run.sent.markSent(message, sample.Now())

@@ -46,8 +46,6 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return g.hasWrongClock() || g.hadPaused(since, span.From)
 	case records.ConnectionLost: // A gateway finds that its edge has hung up only when it next sends.
 		return g.stays.endedIn(sample.Span{From: since - clockTolerance, To: g.nextSend(span.From) + recovery})
-	case records.GatewayChanged:
-		return g.mayHaveNewNameAt(since)
 	case records.OrderUnknown:
 		return s.mayHaveComeOutOfOrder()
 	case records.EdgeCrashed:
@@ -59,15 +57,6 @@ func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 		return since <= span.From && a.mayHaveStopped(g.farm).Meets(instant(since))
 	}
 	return false
-}
-
-// mayHaveNewNameAt reports whether a gateway has sent a sample of some time, or an earlier one, since it got its new credentials.
-func (g *gateway) mayHaveNewNameAt(t sample.Time) bool {
-	return g.renewsAt != 0 && slices.ContainsFunc(slices.Concat(g.kinds...), func(s *sensor) bool {
-		return !s.kind.OnChange && slices.ContainsFunc(s.readings, func(x *reading) bool {
-			return x.lastSent >= g.run.origin+g.renewsAt && min(x.at, x.stamp) <= t+clockTolerance
-		})
-	})
 }
 
 // nextSend returns when a gateway first sent what it read after some time. With nothing to send, it is now.

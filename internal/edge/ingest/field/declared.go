@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -47,7 +48,11 @@ func (q *question) ask(farm int, g Gateway) string {
 	if g.IsInherited {
 		meanwhile = q.marked
 	}
-	return fmt.Sprintf(`gateway %s sends %s. %s until you run "windsnap gateways set %[1]s --farm %[4]d" with %[5]s`, g.Name, q.about, meanwhile, farm, q.flag)
+	typed := g.Name
+	if strings.ContainsAny(typed, " '") { // A name has nothing else that a shell would read.
+		typed = `"` + typed + `"`
+	}
+	return fmt.Sprintf(`gateway %s sends %s. %s until you run "windsnap gateways set %s --farm %d" with %s`, g.Name, q.about, meanwhile, typed, farm, q.flag)
 }
 
 // askedFor is how long health goes on with a question that has not come up again. A bridge may seldom move.
