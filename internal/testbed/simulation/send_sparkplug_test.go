@@ -21,9 +21,16 @@ type sparkplugWire struct {
 	broker
 	seq      uint8
 	declared []*sensor
+	bridge   *bridge // Nil unless it is behind one.
 }
 
 func (w *sparkplugWire) post(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
+	if w.bridge == nil {
+		w.bridge = w.newBridge()
+	}
+	if w.bridge != nil {
+		return w.relay(ctx, addr, message)
+	}
 	keepsAlive := slices.Contains(w.components, tapComponent) && !w.quiet // Its pings show that the switch has not changed.
 	if len(message) == 0 && len(w.arrived) == 0 && !keepsAlive {
 		return nil, nil
@@ -94,6 +101,7 @@ func (w *sparkplugWire) birth() *packets.Publish {
 
 // The numbers of fields and values in Sparkplug B's payload.
 const (
+	payloadTimestamp, metricAlias                             = 1, 2
 	payloadMetric, payloadSeq                                 = 2, 3
 	metricName, metricTimestamp, metricDatatype               = 1, 3, 4
 	metricHistorical, metricProperties, metricFloat           = 5, 9, 12
@@ -112,8 +120,17 @@ func (w *sparkplugWire) publish(typ string, readings []*reading) *packets.Publis
 	}
 	now := sample.Now()
 	payload := number(nil, payloadSeq, uint64(w.seq))
+	if w.bridge != nil {
+		payload = number(payload, payloadTimestamp, uint64(now/milli))
+	}
 	for _, x := range readings {
-		metric := nested(nil, metricName, []byte(x.name()))
+		var metric []byte
+		if w.bridge != nil {
+			metric = number(nil, metricAlias, uint64(x.sensor.Kind<<8|x.sensor.Sensor))
+		}
+		if w.bridge == nil || typ == "NBIRTH" {
+			metric = nested(metric, metricName, []byte(x.name()))
+		}
 		metric = number(metric, metricTimestamp, uint64(x.stamp/milli))
 		metric = number(metric, metricDatatype, typeFloat)
 		isStored := typ != "NBIRTH" && x.taken < now-w.every-second

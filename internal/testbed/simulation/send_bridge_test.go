@@ -1,0 +1,124 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/eclipse/paho.golang/packets"
+)
+
+// In a million seeds from this one on, every gateway is a Sparkplug node that sends by alias, behind a bridge at QoS 1.
+// The bridge may have a pool of connections, and lets messages overtake each other. The node is born only when asked, so a move parks its data.
+const firstOfBridges = 78_000_000
+
+func playBridges(t *testing.T, seed uint64, allowed []kind) {
+	allowed = slices.DeleteFunc(slices.Clone(allowed), func(k kind) bool { return isProtocol(k) || k == clocks })
+	play(t, draw(seed, append(allowed, kind(sparkplug))), nil, nil)
+}
+
+// bridge is what lies between such a node and the edges.
+type bridge struct {
+	rng *rand.Rand
+	// pool has its connections. With spreads, they go to different edges.
+	pool    []*broker
+	spreads bool
+	// queue is what no edge has acknowledged, and queued the message that has last been put there.
+	queue  []*packets.Publish
+	queued *reading
+}
+
+// newBridge returns nil for the other seeds.
+func (w *sparkplugWire) newBridge() *bridge {
+	if w.run.seed/1_000_000 != firstOfBridges/1_000_000 {
+		return nil
+	}
+	b := &bridge{rng: rand.New(rand.NewPCG(w.run.seed, uint64(w.turbine)))}
+	for range []int{1, 1, 2, 4}[b.rng.IntN(4)] {
+		b.pool = append(b.pool, &broker{fieldSender: w.fieldSender})
+	}
+	// A pool that waited for an edge which is away would hold up all of the node's samples.
+	b.spreads = len(w.run.faults) == 0 && b.rng.IntN(2) == 0
+	return b
+}
+
+// relay is post for a bridge.
+func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*reading) (acked []*reading, err error) {
+	b := w.bridge
+	if len(message) > 0 && b.queued != message[0] {
+		if slices.ContainsFunc(message, func(x *reading) bool { return !slices.Contains(w.declared, x.sensor) }) {
+			b.queue = append(b.queue, w.birth())
+		}
+		cut := b.rng.IntN(len(message))
+		b.queue, b.queued = append(b.queue, w.publish("NDATA", message[:cut]), w.publish("NDATA", message[cut:])), message[0]
+	}
+	for len(b.queue) > 0 {
+		if err := w.joinPool(ctx, addr); err != nil {
+			return nil, err
+		}
+		next := 0
+		if b.rng.IntN(5) == 0 {
+			next = b.rng.IntN(min(len(b.queue), 3))
+		}
+		p, on := b.queue[next], b.pool[b.rng.IntN(len(b.pool))]
+		p.QoS, p.PacketID = 1, 1
+		answer, err := on.ask(ctx, p)
+		if p.Duplicate = true; err != nil {
+			return nil, err
+		}
+		if ack, ok := answer.(*packets.Puback); !ok || ack.ReasonCode >= packets.PubackUnspecifiedError {
+			return nil, fmt.Errorf("%w: %v", errRefused, answer)
+		}
+		if b.queue = slices.Delete(b.queue, next, next+1); len(b.queue) > 0 {
+			continue
+		}
+		// A request for a birth comes behind the acknowledgement.
+		if _, err := on.ask(ctx, &packets.Pingreq{}); err != nil {
+			return nil, err
+		}
+		for _, member := range b.pool {
+			w.commanded, member.commanded = w.commanded || member.commanded, false
+		}
+		if w.commanded {
+			b.queue = append(b.queue, w.birth())
+		}
+	}
+	b.queued = nil
+	return message, nil
+}
+
+func (w *sparkplugWire) joinPool(ctx context.Context, addr string) (err error) {
+	for i, member := range w.bridge.pool {
+		to := addr
+		if w.bridge.spreads {
+			to = w.edges[(slices.Index(w.edges, addr)+i)%len(w.edges)]
+		}
+		if member.conn != nil {
+			continue
+		}
+		if member.conn, err = w.connect(ctx, to, mqttService); err != nil {
+			return err
+		}
+		w.stays.begin(addr)
+		hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, ClientID: fmt.Sprint(w.gateway.addr, " ", i), Properties: &packets.Properties{}}
+		commands := &packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: "spBv1.0/+/NCMD/+"}}, Properties: &packets.Properties{}}
+		if _, err := member.ask(ctx, hello); err != nil {
+			return err
+		}
+		if _, err := member.ask(ctx, commands); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *sparkplugWire) hangUp() (again []*reading) {
+	if w.bridge != nil {
+		for _, member := range w.bridge.pool {
+			member.close()
+		}
+	}
+	return w.broker.hangUp()
+}
