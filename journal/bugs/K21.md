@@ -7,9 +7,14 @@
 **No fix is possible when it arrives.** To the edges in reach, a resend whose first copy never came and one whose first copy is on edges that are away are the same. Dropping it loses the one, and keeping it doubles the other.
 Refusing it until those edges return would stop that gateway's alerts for as long.
 
-**Not tried.** Once they are back, the later copy could be voided, as a misdated one is. That would revise complete records and withdraw confirmed alerts, and needs an hour's look through the logs at each return.
-Reading can't drop it either: a message's name is kept only with its first kind, and a reader sees one kind, and only 8 s back. The copy has the same values, and comes before its gateway's later changes, so no switch ends up wrong.
+**Fix.** The doubt is logged with the resend (`field/copies.go`). Any edge decides it once all the logs can be read, and voids the second copy's samples. A report-on-change value is also logged again with its first time, since a carry may have only the second.
 
-**The record says so.** Such samples, and the alerts that they raise, have the timing `arrival`: they may include resends.
+**Test.** `TestAResendWithNoTimeCountsOnceWhenTheEdgesWithItsFirstCopyReturn`.
 
-**Test.** `TestUntimedSamplesSayThatTheyMayBeResends` plays both histories.
+**Cost.** One look through an hour of a kind for each turbine that had such resends. Records of that time get a revision.
+
+**Not covered.** A frozen edge that reads a first copy on waking, while the edges with the resend are away.
+
+**Meanwhile, the record says so.** Such samples, and the alerts that they raise, have the timing `arrival`: they may include resends.
+
+`TestUntimedSamplesSayThatTheyMayBeResends` plays both histories.

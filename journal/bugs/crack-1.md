@@ -8,6 +8,6 @@
 
 **Fix.** A short step back is no restart. After 5 s with no birth, the data is read by the last, and that node waits again only after a restart of its numbers (`mqtt/gap.go`).
 
-**Test.** `TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast`.
+**Test.** `TestAMissingMessageLeavesASwitchUnknownUntilItComesHoweverLate`. The fix has been replaced by those of [field-7](field-7.md) and [wire-12](wire-12.md).
 
 **Cost.** A node that loses a birth with other aliases, and then sends none for 5 s, is misread, and marked as unsure. It gives the same input as one that has only lost data.

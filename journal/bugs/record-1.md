@@ -1,15 +1,13 @@
-# record-1: a late sensor's backlog erased saved samples
+# record-1: Sparkplug data that waits for its birth is acknowledged, and then lost
 
-**Found by** an independent test of storage.
+**Found by** a record of clients' requests under faults.
 
-**It showed** when one of a kind's two sensors came after the log had dropped that time. Revision 2 had 351 of the other's 601 samples and 250 of its own, and blamed the source.
+**How it showed.** A bridge moved twice, to an edge that had been frozen or had no quorum. All 50 parked samples were lost, with their alert.
 
-**Cause.** A higher edition replaced a span whole. The farm said nothing of a loss that was of only some sensors. And it took the backlog for one that only filled a hole, so it didn't send what headquarters had as filled.
+**Cause.** Only a note in the ledger said where they were, and no acknowledgement waited for that. Nothing looked again. A read also counted as whole while both edges with the samples were away, and data was given up after an hour.
 
-**Fix.** Before headquarters stores a piece, it adds the real samples that it has of that span and that the piece lacks. Only a note that samples were re-dated lets any go. So the rule doesn't depend on the farm knowing of its loss. A loss of some sensors crosses as a note, and gives their reason. A field entry near a loss counts as replacing. Each piece of a later edition costs a look at the index, and a decoding if it overlaps.
+**Fix.** Messages and births are found from the logs alone, by any edge, until they have been read: see [the design](../sparkplug-nodes.md). The logs keep them for up to a day. Health and `fleet sensors` name the node meanwhile.
 
-**Not taken.** Choosing pieces for each sensor when reading would change every saved sheet's meaning. Refusing the whole piece would leave the record partial with all its samples at hand.
+**Test.** `TestParkedDataIsFoundFromTheLogsAlone`.
 
-Farms of 0.2.0 didn't note re-dating, so their editions replaced whole spans. Headquarters now takes no pieces from them.
-
-**Tests.** `TestALaterEditionKeepsWhatTheFarmHasLost`, `TestALossOfSomeSensorsIsNotCalledSilence` and `TestAnEditionWithFewerSamplesTakesNoneAway`. The simulation holds every revision against the one before.
+**Cost.** One more log entry for each birth and death.

@@ -12,7 +12,7 @@
 
 **Cost.** After a gap, alerts wait for the rebirth, for 5 s at most ([crack-1](crack-1.md)).
 
-**Not chosen.** Parking after every gap of a client that has no subscription to commands. One lost message would blind its turbine until the node restarts. Its data waits only if the gap takes in the number 0, which is an NBIRTH's.
+**Not chosen at first.** Parking after every gap of a client that has no subscription to commands. One lost message would blind its turbine until the node restarts. Its data waited only if the gap takes in the number 0, which is an NBIRTH's.
 
 ## When no birth comes
 
@@ -21,8 +21,10 @@ After those 5 s, or at once for a node that can't be asked, data was read by the
 **Two worlds.** A node that has lost only data, and one that has lost a birth with other aliases, send the same. A later birth doesn't tell them apart either: other aliases in it may date from a restart just before ([caveat-4](caveat-4.md)).
 To drop the samples then would lose acknowledged, right ones in one world.
 
-**Fix.** Such samples are logged as guesses, and their alerts, coverage and records are unsure as `alias_unconfirmed`. That ends at a birth, or when the missing messages prove only to have been overtaken. The wait now only spares a node that answers this mark.
+**A fix that was replaced.** Such samples were logged as guesses, and marked as `alias_unconfirmed`. In the second world they were still another sensor's, and could raise its alerts.
 
-**Test.** `TestDataByAliasIsUnsureFromAGapUntilTheNextBirth`.
+**Fix.** They stay parked until the missing messages or a birth come, and health names the node. The wait, and the guess, are gone.
 
-**No fix is possible for what is left.** In the second world the marked values are another sensor's. `TestKnownDataAfterALostBirthIsNotAnotherSensors` is the expected failure.
+**Test.** `TestDataAfterALostBirthIsNotAnotherSensors` plays both worlds.
+
+**Cost.** A node that can't be asked for a birth is not read by alias after a true loss, until it restarts. It already wasn't after any new connection of its bridge, as at an upgrade.
