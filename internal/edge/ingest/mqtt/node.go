@@ -254,7 +254,7 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 	}
 	isWhole := n.isWholeUpTo(m)
 	how := reading{isConfirmed: d.born && isWhole, isAgain: m.isParked}
-	how.mayWait = !how.isConfirmed && !(h.tellsRefusals && n.born && isWhole)
+	how.mayWait = !how.isConfirmed && (!h.tellsRefusals || !n.born || !isWhole)
 	got := n.read(h, m, d, how)
 	n.needed = n.needed || isWhole && (got.waits || got.isUndeclared)
 	if got.waits || !isWhole && got.history != 0 {
