@@ -84,7 +84,8 @@ type poller struct {
 	blocks  []*block
 	message direct.Message
 	isNews  bool // Some sensor's refusal has changed.
-	// answeredIn is how long the last answer took. waits counts the requests that were mute, and lastMute says how the last one was.
+	// The last answer came at answered, and took answeredIn. waits counts the requests that were mute, and lastMute says how the last one was.
+	answered   time.Time
 	answeredIn sample.Time
 	waits      int
 	lastMute   error
@@ -216,11 +217,24 @@ func (p *poller) pollDue(ctx context.Context) error {
 			return err
 		case errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
 			return unanswered(b, err)
-		default:
+		case !isBreak(err) || !p.isCrowdedOut(ctx, b):
 			p.refuse(b, err)
+		case time.Since(p.answered) > answerPatience:
+			return unanswered(b, err)
+		default:
+			b.due = sample.Now() + shortestPace
 		}
 	}
 	return nil
+}
+
+// isCrowdedOut takes a block that has failed on a new connection. The device may have given its only room to another, such as the prober's.
+func (p *poller) isCrowdedOut(ctx context.Context, b *block) bool {
+	if witness := p.prober.witness; witness != nil && witness != b {
+		_, err := p.link.read(ctx, witness)
+		return isBreak(err)
+	}
+	return p.prober.probes != nil
 }
 
 // noteAnswer takes a block that has been read. If it is the first, and several were mute, the whole device may have been.
@@ -237,7 +251,7 @@ func (p *poller) noteAnswer(b *block) {
 			}
 		}
 	}
-	p.prober.witness, p.answeredIn = b, sample.Now()-p.link.asked
+	p.prober.witness, p.answered, p.answeredIn = b, time.Now(), sample.Now()-p.link.asked
 }
 
 func (p *poller) refuse(b *block, err error) {

@@ -87,7 +87,7 @@ func (p *prober) ask(ctx context.Context, blocks []*block, witness *block, usual
 	isServed := err == nil
 	if isServed {
 		defer l.close()
-		_, err = l.read(ctx, witness)
+		_, _ = l.read(ctx, witness) // Only whether its connection lasts counts.
 		isServed = l.client != nil
 	}
 	for _, b := range blocks {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,9 +93,9 @@ func TestATornOrDamagedFileGivesWhatComesBefore(t *testing.T) {
 	sound := len(whole)
 	whole = appendFrame(whole, frame{7, 2, 0, []byte("y")})
 	for at := range whole {
-		damaged := append([]byte(nil), whole...)
+		damaged := slices.Clone(whole)
 		damaged[at] ^= 0x10
-		for _, data := range [][]byte{whole[:at], damaged} {
+		for _, data := range [][]byte{slices.Clone(whole[:at]), damaged} {
 			disk := vfs.NewCrashableMem()
 			must.Do(durable.MakeDir(disk, "/spool"))
 			must.Do(must.Get(durable.Replace(disk, "/spool/"+fmt.Sprintf(nameFormat, 1), data)).Close())
