@@ -32,6 +32,17 @@ What an outdated reader got after an import that changed its sensors is left out
 Encoding takes 16 ns and 5 bytes for a float32 whose time the others share, and up to 12 bytes otherwise (`BenchmarkSpoolingAMessage`). The first form coded each time against the one before, and took 9.5 bytes.
 Two edges do that, against about 1,250 ns a sample in all. Each also syncs up to ten times more a second. No whole farm was timed.
 
+## On crowded cores
+
+The audit's story `blackout`, with seeds 9104 and 9308, ran on one or two cores of a machine whose load was 25 to 120. Most runs shared those cores with a second audit.
+
+| Build | Runs | Lost OPC UA or Modbus samples |
+|---|---:|---|
+| Without the spool | 9 | In 3, all of seed 9104 |
+| With it | 11 | In none of the 9 that settled |
+
+The other two ran on the same two cores at the highest load, and ended before the farm had caught up. They report `polled-but-lost` and `acknowledged-but-lost` on every protocol. The Modbus spans that were read are listed as `not_arrived` or `farm_unreachable`, so those runs show nothing either way.
+The builds did not run at the same load, so this says nothing of what the spool costs.
 
 ## What is left
 
