@@ -26,5 +26,18 @@ The watch is now `series/watch.go` ([dating](../dating.md)).
 
 **Tests.** `TestBacklogStallsForMinutesAfterAJump` plays both. Also `redating_test.go` in the simulation, and `series/watch_test.go`.
 
-**Left, with no fix possible.** In the fast clock's world that record is complete, and lacks the samples of its true window's end, which the gateway still has.
-To list them as missing would be false in the other world, where promise 4 wants a complete record. `TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow` is an expected failure.
+**Left.** In the fast clock's world that record is complete by its own times, and lacks the samples of its true window's end, which the gateway still has.
+`TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow` is an expected failure.
+
+The two worlds are a right clock whose sensor paused for 8 s, and one that stepped forward by 8 s. Both backlogs stall before any sample is on time, with the same stamps, values and arrivals.
+No setting parts them: that a clock is kept right says nothing of whether it has just stepped.
+
+| The farm says | With a right clock | With a fast one |
+|---|---|---|
+| The alert's and the samples' times are `unverified` | True | True |
+| The alert is provisional, and then confirmed with that span in `without` | True | True |
+| The record has every sample from 30 s before the triggering sample to 30 s after, by those times | True | True. If the window lies after the step, those are the very samples of the true fault's window |
+| If it named a span as missing | False | True of the withdrawn alert's window only |
+
+The record could instead be partial, with nothing listed as missing, until the doubt lapses after 10 minutes. That is true in both worlds too, and it was not built.
+It needs the ledger to hold such alerts as `Checking`, and a new reason. It would leave a right clock's record partial at its deadline though all its samples had come, which promise 4 forbids.
