@@ -220,9 +220,6 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 		}
 		r.stages.Hear(g.Turbine, heard)
 	}
-	for _, early := range stretch.Early {
-		r.stages.HearEarly(g, early.Span.Clip(span), early.Arrived)
-	}
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
 	}

@@ -30,20 +30,22 @@ func (r *Runner) SetPrefixes(prefixes *prefix.Stages) { r.prefixes = prefixes }
 type channelID struct {
 	sample.Group
 	prefix stage.PrefixID
+	// forSilence says that its readers test silence.
+	forSilence bool
 }
 
 func channelOf(p *source.Push) channelID {
 	if p.Derived == nil {
 		return channelID{Group: p.Group}
 	}
-	return channelID{p.Group, p.Derived.Prefix}
+	return channelID{Group: p.Group, prefix: p.Derived.Prefix}
 }
 
 func (s *spec) channelOf(g sample.Group) channelID {
 	if !s.isDerived(g) {
-		return channelID{Group: g}
+		return channelID{Group: g, forSilence: s.testsSilence}
 	}
-	return channelID{g, s.prefix.ID}
+	return channelID{Group: g, prefix: s.prefix.ID}
 }
 
 func (s *spec) isDerived(g sample.Group) bool {

@@ -70,8 +70,17 @@ func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel, leaving
 
 // Push implements source.Reader. It does what the channel's readers share, and waits for none of them.
 func (r *Runner) Push(from string, p source.Push) {
-	if c := (*r.channels.Load())[channelOf(&p)]; c != nil && isFromPlacedStage(from, &p, r.placed.Load().table) {
+	if !isFromPlacedStage(from, &p, r.placed.Load().table) {
+		return
+	}
+	channels, id := *r.channels.Load(), channelOf(&p)
+	if c := channels[id]; c != nil && p.For != source.OnlySilence {
 		c.record(&p.Stretch)
+	}
+	if id.forSilence = true; p.For != source.AllButSilence {
+		if c := channels[id]; c != nil {
+			c.record(&p.Stretch)
+		}
 	}
 }
 

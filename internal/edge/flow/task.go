@@ -265,9 +265,13 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 		if !reads && !named || t.unfit {
 			continue
 		}
+		span := late.Span
+		if reads && t.testsSilence { // Those samples may have been heard before their times.
+			span.From -= series.MostLead
+		}
 		t.mu.Lock()
-		t.dirty = t.dirty.Add(late.Span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
-		t.peeked = t.peeked.Minus(sample.Spans{}.Add(late.Span))
+		t.dirty = t.dirty.Add(span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
+		t.peeked = t.peeked.Minus(sample.Spans{}.Add(span))
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()
 		some = true

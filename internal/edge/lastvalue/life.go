@@ -73,7 +73,7 @@ func (all *Lives) AddSign(sign Sign) {
 		l.heard.add(sign.Heard[1])
 		if !sign.IsChange && !sign.IsWord {
 			l.beats.add(sign.Sent)
-			l.appear(sign.Heard[0].Hull(sign.Heard[1]).From)
+			l.appear(max(sign.Sent.From, sign.Heard[0].Hull(sign.Heard[1]).From))
 		}
 	}
 	if sign.IsWord {

@@ -1,48 +1,61 @@
 package series
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Early is a span whose samples arrived before their times, as those of a clock that is slightly fast do.
-type Early struct {
-	_       struct{} `cbor:",toarray"`
-	Span    sample.Span
-	Arrived sample.Time
-}
+// A feed's frontier follows a clock that is slightly fast, so that its limits ring on time. But a sample of that clock
+// is heard before its own time, at one that this frontier has passed. So hearings have a frontier of their own.
+// It trails the other by as much as the clock is fast, and gives the same spans again to tests of silence.
 
-// EarlySpans is a list of those, by rising start.
-type EarlySpans []Early
+// MostLead is how long before its time a sample can be heard.
+const MostLead = mostAhead - Timely
 
-// Note adds an entry, if it came over Timely before its time.
-func (list EarlySpans) Note(e *log.Entry) EarlySpans {
-	if e.Flags&(log.Carry|log.Void) != 0 || e.Span.To-Timely <= e.Arrived {
-		return list
+// lead is by how much the source's times lie beyond their hearings.
+func (f *Feed) lead() sample.Time { return max(0, f.clock.ahead-Timely+1) }
+
+// HeardThrough returns the frontier of hearings.
+func (f *Feed) HeardThrough() sample.Time { return f.heard }
+
+// hearable returns how far that frontier can go.
+func (f *Feed) hearable(now sample.Time) sample.Time {
+	if f.lead() == 0 {
+		return f.through
 	}
-	i, _ := slices.BinarySearchFunc(list, e.Span.From, func(early Early, from sample.Time) int { return cmp.Compare(early.Span.From, from) })
-	return slices.Insert(list, i, Early{Span: e.Span, Arrived: e.Arrived})
-}
-
-// Take returns the parts that lie in a span, and drops all that end by its end.
-func (list *EarlySpans) Take(span sample.Span) (parts EarlySpans) {
-	*list = slices.DeleteFunc(*list, func(early Early) bool {
-		if part := early.Span.Clip(span); !part.Empty() {
-			parts = append(parts, Early{Span: part, Arrived: early.Arrived})
-		}
-		return early.Span.To <= span.To
-	})
-	return parts
-}
-
-// EarlyIn returns the parts of a span in which some entries came early.
-func EarlyIn(entries []log.Entry, span sample.Span) EarlySpans {
-	var list EarlySpans
-	for i := range entries {
-		list = list.Note(&entries[i])
+	to := min(f.through-f.lead(), now+Timely-1)
+	if f.holed <= f.heard { // Nothing is overdue, so there is no need of patience.
+		to = max(to, min(f.through, now-trail))
 	}
-	return list.Take(span)
+	return max(to, f.heard)
+}
+
+// TakeHeard returns the next stretch that Take has given without hearing times, now with those, and false if there is none.
+func (f *Feed) TakeHeard(now sample.Time) (Stretch, bool) {
+	span := sample.Span{From: f.heard, To: f.hearable(now)}
+	if span.Empty() {
+		return Stretch{}, false
+	}
+	f.heardCaveats, f.steady.hadCaveats = f.steady.hadCaveats, f.heardCaveats
+	stretch := f.read(span, true)
+	f.heardCaveats, f.steady.hadCaveats = f.steady.hadCaveats, f.heardCaveats
+	f.SkipHeard(now)
+	return stretch, true
+}
+
+// SkipHeard is TakeHeard for a feed whose hearings nobody follows.
+func (f *Feed) SkipHeard(now sample.Time) {
+	if to := f.hearable(now); to > f.heard {
+		f.heard = to
+		f.forget()
+	}
+}
+
+// HeardBehind returns the instant at which an entry's early samples are heard, if the frontier of hearings has passed that.
+func (f *Feed) HeardBehind(e *log.Entry) sample.Span {
+	at := e.Arrived + Timely
+	if e.Flags&(log.Carry|log.Unsent|log.Void) != 0 || e.Span.To <= at || at > f.heard {
+		return sample.Span{}
+	}
+	return sample.Span{From: at - 1, To: at}
 }

@@ -37,6 +37,8 @@ type Feed struct {
 	unreadDropped sample.Time // The end of the last that it was never given.
 	unpacked      int         // The bytes that it has been given, towards mostUnpacked.
 	through       sample.Time
+	heard         sample.Time // The frontier of hearings, which is never beyond that.
+	heardCaveats  bool        // steady.hadCaveats, for that frontier.
 	holed         sample.Time // The end of the last hole that it left.
 	spanned       sample.Time // The latest end of a batch, or of a sign of life.
 	// spans is the habit of batches and signs of life, and samples that of the group's own field samples.
@@ -59,7 +61,7 @@ func (f *Feed) IsOutdated() bool {
 func (f *Feed) AddMissed(entries []log.Entry) {
 	shape := f.group.shape
 	bears := func(e *log.Entry) bool {
-		return shape.OnChange || e.Span.To >= f.through-shape.memory() || e.Arrived > f.through
+		return shape.OnChange || e.Span.To >= f.heard-shape.memory() || e.Arrived > f.heard
 	}
 	for _, e := range distinct(entries, shape.Kind, bears) {
 		f.Add(e)
@@ -116,7 +118,7 @@ func (f *Feed) addUnsteady(e *log.Entry, carriesOn, sign bool) (behind bool) {
 	}
 
 	defer f.noteUnpacked(len(e.Data))
-	g.origins.ForgetSigns(f.through - g.shape.memory()) // A sparse backlog would pile them up.
+	g.origins.ForgetSigns(f.heard - g.shape.memory()) // A sparse backlog would pile them up.
 	alive := g.origins.Alive(f.through)
 	earliest := g.addField(e)
 	revives := g.sensors != nil && !slices.Equal(alive, g.origins.Alive(f.through))
@@ -152,7 +154,7 @@ func (f *Feed) readUnread() {
 func (f *Feed) noteUnpacked(bytes int) {
 	if f.unpacked += bytes; f.unpacked >= mostUnpacked && !f.group.shape.OnChange {
 		f.unpacked, f.group.forgot = 0, 0
-		f.group.forget(f.through)
+		f.group.forget(f.heard)
 	}
 }
 
@@ -210,6 +212,7 @@ func (f *Feed) isOverdue(at sample.Time) bool { return at-f.pauses.last > leastP
 // Where the source's clock is a little fast, it goes by that.
 // Once nothing has arrived for longer than is usual, it no longer allows for the source's lag.
 // Nor does it for a gap that the source has gone beyond.
+// The stretch has hearing times only if HeardThrough has kept up with it.
 func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	var waited sample.Time
 	if goOn {
@@ -226,10 +229,14 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	if to <= f.through {
 		return Stretch{}, false
 	}
-	stretch := f.read(sample.Span{From: f.through, To: to})
+	isHeard := f.heard == f.through && f.lead() == 0
+	stretch := f.read(sample.Span{From: f.through, To: to}, isHeard)
 	f.through = to
 	if n := len(stretch.Holes); n > 0 {
 		f.holed = stretch.Holes[n-1].Span.To
+	}
+	if isHeard {
+		f.heard, f.heardCaveats = to, f.steady.hadCaveats
 	}
 	f.forget()
 	return stretch, true
@@ -238,7 +245,7 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 // IdleUntil is for a feed whose Take has just given nothing. It gives no more by that time, unless it gets an entry.
 func (f *Feed) IdleUntil() sample.Time {
 	goesByData := f.isSteady() || f.group.sensors == nil
-	if !goesByData || f.IsWaiting() || f.clock.ahead > leastPatience-trail {
+	if !goesByData || f.IsWaiting() || f.heard < f.through || f.clock.ahead > leastPatience-trail {
 		return 0
 	}
 	return f.through + trail
@@ -265,22 +272,22 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	return max(covered, f.periodicWhole(now, waited))
 }
 
-func (f *Feed) read(span sample.Span) Stretch {
+func (f *Feed) read(span sample.Span, heard bool) Stretch {
 	if f.steady.covers(span) {
-		return f.steady.read(span, !f.hasWaited)
+		return f.steady.read(span, heard && !f.hasWaited)
 	}
 	f.readUnread()
-	return f.group.read(span, !f.hasWaited)
+	return f.group.read(span, heard && !f.hasWaited)
 }
 
-// forget drops what no longer bears on the time after the frontier.
+// forget drops what no longer bears on the time after either frontier.
 func (f *Feed) forget() {
-	if len(f.unread.all) == 0 || f.through >= f.group.forgot+sample.Second { // Otherwise it gets nothing new.
-		f.group.forget(f.through)
+	if len(f.unread.all) == 0 || f.heard >= f.group.forgot+sample.Second { // Otherwise it gets nothing new.
+		f.group.forget(f.heard)
 	}
 	heard := f.forgetArrivals()
-	f.steady.forget(f.through, heard)
-	old := f.through - f.group.shape.steadyMemory()
+	f.steady.forget(f.heard, heard)
+	old := f.heard - f.group.shape.steadyMemory()
 	for _, e := range f.unread.list() {
 		if e.Span.To >= old || e.Arrived > heard {
 			break

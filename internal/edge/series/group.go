@@ -101,8 +101,8 @@ type group struct {
 	hasStatuses bool
 	// unverified has the end of each entry that dating has marked so.
 	unverified map[log.ID]sample.Time
-	// late has, for each sensor, the times at which samples arrived that were not timely. It is nil until one does.
-	late []lateArrivals
+	// untimely has one for each sensor. It is nil until a sample is.
+	untimely []untimely
 
 	forgot sample.Time // When forget last went through the sensors.
 	// columns, unsure and moved are of the last span whose points were read.
@@ -154,7 +154,7 @@ func (g *group) add(e *log.Entry) {
 	case e.Form == log.Batch:
 		b := batchOf(e, g.shape.Kind)
 		g.batches = append(g.batches, b)
-		g.hearLateBatch(&b)
+		g.hearUntimelyBatch(&b)
 	default:
 		g.addField(e)
 	}
@@ -198,8 +198,8 @@ func (g *group) addField(e *log.Entry) sample.Time {
 			if !r.IsSample() {
 				continue
 			}
-			if r.Mode != Last && !timelyFor(e.Arrived).Has(r.Farm()) {
-				g.hearLate(int(r.Sensor), e.Arrived)
+			if at := heardAt(r.Farm(), e.Arrived); at < r.Farm() || at > r.Farm() && r.Mode != Last {
+				g.hearUntimely(int(r.Sensor), at)
 			}
 			if g.shape.OnChange {
 				g.addSign(e, &r)
@@ -260,7 +260,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	out.Caveats = g.batches.timings(span, g.shape.Sensors)
 	if g.sensors == nil && !g.batches.overlap(span) && !g.mayBeRetold(span) {
 		out.Runs, out.Holes = g.batches.join(span), g.batches.holes(span)
-		if heard && g.anyLate(span) {
+		if heard && g.anyUntimely(span) {
 			out.Heard, out.HeardApart = g.pack(g.hearings(span)), true
 		}
 		return out
@@ -385,8 +385,8 @@ func holesOf(gaps sample.Spans, sensors int) []Hole {
 func (g *group) forget(t sample.Time) {
 	needed := g.shape.batchesAround(sample.Span{From: t, To: t})
 	g.batches = slices.DeleteFunc(g.batches, func(b batch) bool { return b.span.To <= needed.From })
-	for i := range g.late {
-		g.late[i].forget(t)
+	for i := range g.untimely {
+		g.untimely[i].forget(t)
 	}
 	if t < g.forgot+sample.Second {
 		return

@@ -5,34 +5,54 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Timely is how long after its time a sample may arrive, and still count as heard at that time.
-// Otherwise it is heard at its arrival.
+// Timely is how far from its time a sample may arrive, and still count as heard at that time.
+// One that comes later is heard at its arrival, and one that comes sooner Timely after that.
 const Timely = 250 * sample.Millisecond
 
 // timelyFor returns the times that are timely for an arrival.
 func timelyFor(arrived sample.Time) sample.Span {
-	return sample.Span{From: arrived - Timely - 1, To: sample.Forever}
+	return sample.Span{From: arrived - Timely - 1, To: arrived + Timely}
 }
 
-// lateArrivals is the times at which one sensor's samples arrived that were not timely. A feed that is behind has
+// heardAt returns when a sample counts as heard.
+func heardAt(t, arrived sample.Time) sample.Time {
+	if t < arrived-Timely {
+		return arrived
+	}
+	return min(t, arrived+Timely)
+}
+
+// isTimely reports whether all the times of a span are.
+func isTimely(span sample.Span, arrived sample.Time) bool {
+	timely := timelyFor(arrived)
+	return timely.From <= span.From && span.To <= timely.To
+}
+
+// mayBeHeardIn reports whether a span may have the hearing of an entry's samples that are not timely.
+func mayBeHeardIn(e *log.Entry, span sample.Span) bool {
+	return span.Has(e.Arrived) || span.Has(e.Arrived+Timely) && e.Span.To > e.Arrived+Timely
+}
+
+// untimely is the times at which one sensor's samples were heard that were not timely. A feed that is behind has
 // all of those beyond its frontier, and is read at every beat. So no read may go through them all.
-type lateArrivals struct {
+type untimely struct {
 	times      []sample.Time
 	isShuffled bool
 }
 
-func (a *lateArrivals) add(arrived sample.Time) {
-	if n := len(a.times); n == 0 || a.times[n-1] != arrived {
-		a.isShuffled = a.isShuffled || n > 0 && arrived < a.times[n-1]
-		a.times = append(a.times, arrived)
+func (a *untimely) add(at sample.Time) {
+	if n := len(a.times); n == 0 || a.times[n-1] != at {
+		a.isShuffled = a.isShuffled || n > 0 && at < a.times[n-1]
+		a.times = append(a.times, at)
 	}
 }
 
 // through puts them in order, and counts those up to some time.
-func (a *lateArrivals) through(t sample.Time) int {
+func (a *untimely) through(t sample.Time) int {
 	if a.isShuffled {
 		slices.Sort(a.times)
 		a.isShuffled = false
@@ -40,54 +60,55 @@ func (a *lateArrivals) through(t sample.Time) int {
 	return sort.Search(len(a.times), func(i int) bool { return a.times[i] > t })
 }
 
-func (a *lateArrivals) within(span sample.Span) []sample.Time {
+func (a *untimely) within(span sample.Span) []sample.Time {
 	return a.times[a.through(span.From):a.through(max(span.From, span.To))]
 }
 
-func (a *lateArrivals) forget(through sample.Time) {
+func (a *untimely) forget(through sample.Time) {
 	if a.times = a.times[a.through(through):]; len(a.times) == 0 {
 		a.times = nil
 	}
 }
 
-func (g *group) hearLate(sensor int, arrived sample.Time) {
+func (g *group) hearUntimely(sensor int, at sample.Time) {
 	if sensor >= g.shape.Sensors {
 		return
 	}
-	if g.late == nil {
-		g.late = make([]lateArrivals, g.shape.Sensors)
+	if g.untimely == nil {
+		g.untimely = make([]untimely, g.shape.Sensors)
 	}
-	g.late[sensor].add(arrived)
+	g.untimely[sensor].add(at)
 }
 
-func (g *group) hearLateBatch(b *batch) {
-	timely := timelyFor(b.arrived)
-	if b.span.From >= timely.From {
+func (g *group) hearUntimelyBatch(b *batch) {
+	if isTimely(b.span, b.arrived) {
 		return
 	}
 	for r := range sample.Runs(b.runs) {
-		for s := r.First; s < r.First+r.Sensors && !timely.Has(r.Start); s++ {
-			g.hearLate(s, b.arrived)
+		for _, t := range [...]sample.Time{r.Start, r.Time(r.Count - 1)} {
+			for s, at := r.First, heardAt(t, b.arrived); s < r.First+r.Sensors && at != t; s++ {
+				g.hearUntimely(s, at)
+			}
 		}
 	}
 }
 
-// anyLate reports whether a late sample arrived in a span, or a batch may have had one for it.
-func (g *group) anyLate(span sample.Span) bool {
-	for sensor := range g.late {
-		if len(g.late[sensor].within(span)) > 0 {
+// anyUntimely reports whether a sample that was not timely was heard in a span, or a batch may have had one for it.
+func (g *group) anyUntimely(span sample.Span) bool {
+	for sensor := range g.untimely {
+		if len(g.untimely[sensor].within(span)) > 0 {
 			return true
 		}
 	}
 	return slices.ContainsFunc(g.batches, func(b batch) bool {
 		part := b.span.Clip(span)
-		return !part.Empty() && part.From < timelyFor(b.arrived).From
+		return !part.Empty() && !isTimely(part, b.arrived)
 	})
 }
 
 // heardAsSent is a quick test that is true of most spans of periodic field samples: each was heard at the time at which it is served.
 func (g *group) heardAsSent(span sample.Span) bool {
-	if g.shape.OnChange || len(g.batches) > 0 || g.anyLate(span) {
+	if g.shape.OnChange || len(g.batches) > 0 || g.anyUntimely(span) {
 		return false
 	}
 	for i := range g.sensors {
@@ -110,8 +131,8 @@ func (g *group) hearings(span sample.Span) [][]sample.Point {
 			heard[sensor] = append(heard[sensor], hearing(t))
 		}
 	}
-	for sensor := range g.late {
-		for _, t := range g.late[sensor].within(span) {
+	for sensor := range g.untimely {
+		for _, t := range g.untimely[sensor].within(span) {
 			hear(sensor, t)
 		}
 	}

@@ -55,8 +55,8 @@ func (f *Feed) furthestHole() sample.Time {
 // forgetArrivals returns the time up to which arrivals no longer matter.
 func (f *Feed) forgetArrivals() sample.Time {
 	if !f.hasWaited {
-		return f.through
+		return f.heard
 	}
-	f.group.late = nil
+	f.group.untimely = nil
 	return sample.Forever
 }

@@ -125,8 +125,12 @@ func (g *group) addSign(e *log.Entry, r *Reading) {
 	case r.Value != 0:
 		sign.Sent = sample.Span{From: r.Farm() - sample.Time(r.Value), To: r.Farm()}
 	}
-	if sign.Heard[0] = sign.Sent.Clip(timelyFor(e.Arrived)); sign.Heard[0] != sign.Sent {
+	timely := timelyFor(e.Arrived)
+	switch sign.Heard[0] = sign.Sent.Clip(timely); {
+	case sign.Sent.From < timely.From:
 		sign.Heard[1] = sample.Span{From: e.Arrived, To: e.Arrived + column.RestateEvery}
+	case sign.Sent.From >= timely.To:
+		sign.Heard[1] = sample.Span{From: timely.To - 1, To: timely.To}
 	}
 	if r.isWill() {
 		sign.Source = 0

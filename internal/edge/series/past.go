@@ -127,10 +127,5 @@ func (s share) copyNotes(to *Stretch) {
 			to.Caveats = append(to.Caveats, caveat)
 		}
 	}
-	for _, early := range s.Early {
-		if early.Span = early.Span.Clip(to.Span); !early.Span.Empty() {
-			to.Early = append(to.Early, early)
-		}
-	}
 	to.Emptied, to.HeardApart = to.Emptied.Union(s.Emptied.Clip(to.Span)), to.HeardApart || s.HeardApart
 }

@@ -40,8 +40,6 @@ type Stretch struct {
 	// time at which a sensor was heard from, with values that mean nothing.
 	Heard      []byte
 	HeardApart bool
-	// Early is where samples count as heard later than they arrived. A source stage sets it.
-	Early EarlySpans `cbor:",omitempty"`
 	// Derived is set if the stretch is of a derived channel. Its holes are then there.
 	Derived *Derivation `cbor:",omitempty"`
 }
@@ -57,7 +55,7 @@ func joined(parts []Stretch) Stretch {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
 		all.Emptied = all.Emptied.Union(part.Emptied)
 		all.Silences = append(all.Silences, part.Silences...)
-		all.Caveats, all.Early = append(all.Caveats, part.Caveats...), append(all.Early, part.Early...)
+		all.Caveats = append(all.Caveats, part.Caveats...)
 		all.HeardApart = all.HeardApart || part.HeardApart
 		runs, hearings = append(runs, part.Runs), append(hearings, part.Hearings())
 	}

@@ -41,7 +41,7 @@ func countOld(shape Shape, entries []*log.Entry, from sample.Time) (old int) {
 
 // startFeed decodes all but some old entries. It reports whether the rest begin with a chain that is long enough to stand for those.
 func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f *Feed, isChained bool) {
-	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, holed: from}
+	f = &Feed{group: group{shape: shape}, steady: steady{shape: shape}, through: from, heard: from, holed: from}
 	for _, e := range entries[:old] {
 		f.noteArrival(e)
 		f.samples.note(e.Arrived, e.Span.From+1)
@@ -60,14 +60,14 @@ func startFeed(shape Shape, entries []*log.Entry, old int, from sample.Time) (f 
 // passBacklog drops the steady entries that lie far behind both the frontier and the rest of their chain. Only their arrival still counts.
 func (f *Feed) passBacklog() {
 	g := &f.group
-	old := min(f.through, f.steady.slowest) - g.shape.memory() - 2*mostPatience
+	old := min(f.heard, f.steady.slowest) - g.shape.memory() - 2*mostPatience
 	for _, e := range f.unread.list() {
 		if e.Span.To >= old {
 			return
 		}
-		if e.Arrived > f.through {
+		if e.Arrived > f.heard {
 			for r := range readingsOf(e.entry(), g.shape.Kind) {
-				g.hearLate(int(r.Sensor), e.Arrived)
+				g.hearUntimely(int(r.Sensor), e.Arrived)
 			}
 		}
 		f.unread.dropFirst()

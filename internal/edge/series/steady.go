@@ -50,7 +50,7 @@ func (r *room) chainsIn(entries []log.Entry, shape Shape, span sample.Span, hear
 	margin := shape.margin()
 	near := distinct(entries, shape.Kind, func(e *log.Entry) bool {
 		touches := e.Span.From < span.To+margin && e.Span.To >= span.From-margin
-		return touches || heard && span.Has(e.Arrived)
+		return touches || heard && mayBeHeardIn(e, span)
 	})
 	size := 0
 	for _, e := range near {
@@ -95,7 +95,7 @@ func (s *steady) endBefore(e *log.Entry, heard bool) {
 func readBetween(entries []log.Entry, shape Shape, span, context sample.Span, heard bool) Stretch {
 	bearing := slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool {
 		plain := e.Form == log.Field && e.Flags == 0
-		return plain && e.Span.Clip(context).Empty() && !span.Has(e.Arrived)
+		return plain && e.Span.Clip(context).Empty() && !mayBeHeardIn(&e, span)
 	})
 	return readAny(bearing, shape, span, heard)
 }
@@ -234,7 +234,7 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 	if s.guess != 0 {
 		out.Caveats = out.Caveats.Append(s.guess.caveat(0, s.shape.Sensors, span)).Joined()
 	}
-	if !heard || !slices.ContainsFunc(s.entries, func(e part) bool { return e.Span.From < timelyFor(e.Arrived).From }) {
+	if !heard || !slices.ContainsFunc(s.entries, func(e part) bool { return !isTimely(e.Span, e.Arrived) }) {
 		return out
 	}
 	if !isFrame {
@@ -255,15 +255,11 @@ func (s *steady) read(span sample.Span, heard bool) Stretch {
 func (s *steady) hear(span sample.Span, own *room) {
 	own.hearings = own.hearings[:0]
 	for _, e := range s.entries {
-		timely := timelyFor(e.Arrived)
-		if !span.Has(e.Arrived) && e.Span.Clip(timely).Clip(span).Empty() {
+		if !mayBeHeardIn(e.Entry, span) && e.Span.Clip(timelyFor(e.Arrived)).Clip(span).Empty() {
 			continue
 		}
 		for r := range readingsOf(e.entry(), s.shape.Kind) {
-			c := cell{at: e.Arrived, sensor: r.Sensor}
-			if timely.Has(r.Farm()) {
-				c.at = r.Farm()
-			}
+			c := cell{at: heardAt(r.Farm(), e.Arrived), sensor: r.Sensor}
 			if n := len(own.hearings); span.Has(c.at) && (n == 0 || own.hearings[n-1] != c) {
 				own.hearings = append(own.hearings, c)
 			}

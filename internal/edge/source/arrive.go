@@ -103,7 +103,9 @@ func (l *lane) share(e *log.Entry) {
 
 // take gives a channel's feed its share of an entry.
 func (c *channel) take(e *log.Entry, behind *landing) {
-	c.early = c.early.Note(e)
+	if heard := c.feed.HeardBehind(e); !heard.Empty() && c.table.OnTheClock[c.group] {
+		behind.plain, behind.span = append(behind.plain, c.group.Kind), behind.span.Hull(heard)
+	}
 	isBehind := c.feed.AddPart(e, c.data)
 	c.data, c.idleUntil = nil, 0
 	if !isBehind && !c.bearsOnServed(e) {

@@ -41,10 +41,9 @@ type channel struct {
 	feed *series.Feed
 	// Until idleUntil, a beat has nothing to do for the feed.
 	idleUntil sample.Time
-	watch     *series.Watch     // Of the feed's entries. It is nil unless a task reads them.
-	watched   sample.Time       // The last arrival that a watch has had.
-	onTime    sample.Span       // In which its sources have been seen on time, since the ledger's last wait for them.
-	early     series.EarlySpans // Of the entries that the feed has yet to pass.
+	watch     *series.Watch // Of the feed's entries. It is nil unless a task reads them.
+	watched   sample.Time   // The last arrival that a watch has had.
+	onTime    sample.Span   // In which its sources have been seen on time, since the ledger's last wait for them.
 	// served is how far anybody may have read the group, from this stage or an earlier one, beyond the feed's frontier.
 	served sample.Time
 	// elsewhere is the times for which other edges may have entries that this one lacks.
@@ -150,24 +149,45 @@ func (c *channel) advance(now sample.Time, goOn bool) {
 	for !c.needsFreshFeed() {
 		stretch, ok := c.feed.Take(now, goOn)
 		if !ok {
+			if c.feed.HeardThrough() < c.feed.Through() {
+				c.advanceHearings(now)
+			}
 			c.idleUntil = c.feed.IdleUntil()
 			return
 		}
-		c.outOfReach(stretch.Holes, c.blind)
-		if c.blind && c.feed.HoldsOlder(c.blindThrough) {
-			mistrust(&stretch, stretch.Span, series.Hole{})
+		c.qualify(&stretch)
+		audience := Everybody
+		if c.feed.HeardThrough() < stretch.Span.To {
+			audience = AllButSilence
 		}
-		stretch.Early = c.early.Take(stretch.Span)
-		if stops := c.unsureStops(); stops != nil {
-			stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
-		}
-		c.creditAdmins(&stretch)
-		c.push(c.forTasks(&stretch))
+		c.push(c.forTasks(&stretch), audience)
 		c.recordLive(&stretch)
 		c.markPassed()
 		c.wake()
 	}
 	chans.Signal(c.feedsDue)
+}
+
+// advanceHearings sends tests of silence what they have yet to get of a source whose clock is fast.
+func (c *channel) advanceHearings(now sample.Time) {
+	if !c.table.OnTheClock[c.group] {
+		c.feed.SkipHeard(now)
+	} else if stretch, ok := c.feed.TakeHeard(now); ok {
+		c.qualify(&stretch)
+		c.push(c.forTasks(&stretch), OnlySilence)
+	}
+}
+
+// qualify adds to a feed's stretch what only the stage knows.
+func (c *channel) qualify(stretch *series.Stretch) {
+	c.outOfReach(stretch.Holes, c.blind)
+	if c.blind && c.feed.HoldsOlder(c.blindThrough) {
+		mistrust(stretch, stretch.Span, series.Hole{})
+	}
+	if stops := c.unsureStops(); stops != nil {
+		stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
+	}
+	c.creditAdmins(stretch)
 }
 
 // outOfReach says of open holes that their samples may be on edges that this one can't reach: if it has no

@@ -60,6 +60,8 @@ func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.
 		span.To = max(span.From, min(span.To, c.frontier(sample.Now())))
 		if c.feed == nil {
 			c.serve(span.To)
+		} else if request.Heard {
+			span.To = max(span.From, min(span.To, c.feed.HeardThrough()))
 		}
 	}
 	c.unlock()
@@ -166,9 +168,6 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 		c.lock()
 		c.creditAdmins(&stretch)
 		c.unlock()
-	}
-	if heard {
-		stretch.Early = series.EarlyIn(had.Entries, span)
 	}
 	c.lock()
 	stops := c.unsureStops()

@@ -14,7 +14,18 @@ import (
 type Push struct {
 	Group sample.Group
 	series.Stretch
+	For Audience
 }
+
+// Audience is the readers that a push is for. Tasks that test silence get a fast clock's samples later than the others do.
+type Audience uint8
+
+// The audiences.
+const (
+	Everybody Audience = iota
+	AllButSilence
+	OnlySilence
+)
 
 // A message has all of a step's pushes to one edge. Each is this header, its runs, and then a pushExtra if it has any of that:
 //
@@ -27,7 +38,7 @@ type pushExtra struct {
 	Heard      []byte
 	HeardApart bool
 	Caveats    records.Caveats
-	Early      series.EarlySpans
+	For        Audience
 }
 
 var le = binary.LittleEndian
@@ -39,8 +50,8 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
 	var extra []byte
-	if len(p.Holes)+len(p.Caveats)+len(p.Early) > 0 || p.HeardApart {
-		extra = records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, Early: p.Early})
+	if len(p.Holes)+len(p.Caveats) > 0 || p.HeardApart || p.For != Everybody {
+		extra = records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, For: p.For})
 	}
 	return append(append(le.AppendUint32(dst, uint32(len(extra))), p.Runs...), extra...)
 }
@@ -63,7 +74,7 @@ func parsePush(body []byte) (p Push, rest []byte, ok bool) {
 	}
 	var extra pushExtra
 	err := records.Unmarshal(body[runsEnd:end], &extra)
-	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.Early = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.Early
+	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.For = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.For
 	return p, body[end:], err == nil
 }
 
@@ -76,23 +87,24 @@ type addressed struct {
 }
 
 // push sends a stretch down a channel, to each edge whose tasks read it.
-func (c *channel) push(stretch *series.Stretch) {
+func (c *channel) push(stretch *series.Stretch, audience Audience) {
+	p := Push{Group: c.group, Stretch: *stretch, For: audience}
 	for _, edge := range c.readers {
 		if c.stalled() {
-			held := *stretch
-			c.emit(func() { c.out.add(edge, c.group, &held) })
+			held := p
+			c.emit(func() { c.out.add(edge, &held) })
 		} else {
-			c.out.add(edge, c.group, stretch)
+			c.out.add(edge, &p)
 		}
 	}
 }
 
-func (out *outbox) add(edge string, g sample.Group, stretch *series.Stretch) {
+func (out *outbox) add(edge string, p *Push) {
 	i := slices.IndexFunc(*out, func(to addressed) bool { return to.edge == edge })
 	if i < 0 {
 		i, *out = len(*out), append(*out, addressed{edge: edge})
 	}
-	(*out)[i].pushes = append((*out)[i].pushes, Push{Group: g, Stretch: *stretch})
+	(*out)[i].pushes = append((*out)[i].pushes, *p)
 }
 
 func (to *addressed) append(dst []byte) []byte {

@@ -39,7 +39,7 @@ type Event struct {
 	Restless sample.Time
 	// Sampled, with Raised, is the time of the sample or output that gave Value. It is zero for a silence.
 	Sampled sample.Time
-	// Since, with Raised for a silence, is when the key's last sample arrived, and Heard is when that counts as heard.
+	// Since, with Raised for a silence, is when the key was last heard, and so is Heard.
 	// If the count began afresh after that, Since is when it did, and Heard is zero.
 	Since, Heard sample.Time
 }
@@ -173,7 +173,6 @@ func (d *detector) settle() {
 func (d *detector) tick(t sample.Time) {
 	if d.silence != nil {
 		d.silence.excuse(t)
-		d.silence.passEarly(t)
 	} else if !d.watch {
 		return
 	}

@@ -21,15 +21,6 @@ type silence struct {
 	hasOthers []bool
 	edge      sample.Time // The last start or end of a lost span that was passed.
 	keys      []silentKey
-	// early is the hearings that came before their times, and that it has yet to pass. came has, by column, the last such of that sensor.
-	early map[*inlet][]early
-	came  map[int]early
-}
-
-// early is a span in which samples are dated after their arrival.
-type early struct {
-	span    sample.Span
-	arrived sample.Time
 }
 
 type silentKey struct {
@@ -43,7 +34,7 @@ func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Tim
 	s := &silence{
 		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
 		excused: filled(len(read.keys), from), away: filled(len(read.keys), never),
-		keys: make([]silentKey, len(index)), early: map[*inlet][]early{}, came: map[int]early{},
+		keys: make([]silentKey, len(index)),
 	}
 	for column, key := range read.keys {
 		i := index[l.final(key)]
@@ -117,15 +108,6 @@ func (t *Task) Hear(turbine int, r *sample.Run) {
 	}
 }
 
-// HearEarly says that a group's samples in a span came before their times, as those of a clock that is slightly fast do.
-// A silence still counts from their times, which the channel had passed. Only its Event.Since differs.
-// Give the spans by rising start.
-func (t *Task) HearEarly(group sample.Group, span sample.Span, arrived sample.Time) {
-	for in := range t.ears(group) {
-		t.detector.silence.early[in] = append(t.detector.silence.early[in], early{span, arrived})
-	}
-}
-
 // Deaf says that a group could not have been heard in a span that Advance has not yet
 // passed, so that this is no silence. It drops no sample.
 func (t *Task) Deaf(group sample.Group, span sample.Span) {
@@ -175,37 +157,11 @@ func (s *silence) excuse(t sample.Time) {
 	}
 }
 
-// passEarly notes which sensors were last heard early, as of t.
-func (s *silence) passEarly(t sample.Time) {
-	for in, list := range s.early {
-		for i := 0; i < len(list) && list[i].span.From < t; i++ {
-			for column := in.column; column < in.column+in.count; column++ {
-				if list[i].span.Has(s.read.at[column]) {
-					s.came[column] = list[i]
-				}
-			}
-		}
-		for len(list) > 0 && list[0].span.To <= t {
-			list = list[1:]
-		}
-		s.early[in] = list
-	}
-}
-
 // describe says in an event when its key's silence began.
 func (s *silence) describe(key int, e *Event) {
 	e.Since = s.keys[key].since
-	heard, arrived := never, never
-	for _, column := range s.sensors[key] {
-		at := s.read.at[column]
-		heard = max(heard, at)
-		if came := s.came[column]; came.span.Has(at) {
-			at = min(at, came.arrived)
-		}
-		arrived = max(arrived, at)
-	}
-	if heard == e.Since {
-		e.Heard, e.Since = heard, arrived
+	if slices.ContainsFunc(s.sensors[key], func(column int) bool { return s.read.at[column] == e.Since }) {
+		e.Heard = e.Since
 	}
 }
 

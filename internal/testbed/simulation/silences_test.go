@@ -10,7 +10,7 @@ import (
 )
 
 // Promise 8 for "silent", which is judged on arrival times. A sample arrived at some time from
-// its sending to its acknowledgement, and one that came within 250 ms, or before its own time, may count as heard at its own time.
+// its sending to its acknowledgement, and one that came within 250 ms of its own time may count as heard then. An earlier one may count 250 ms late.
 // A copy that was left with a frozen edge may arrive again, at the instant when that wakes.
 // So an alert must lie in a silence that there may have been, and each silence that there certainly was must have one.
 
@@ -67,7 +67,7 @@ func (s *silences) hear(from *sensor) {
 		}
 		way := sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, x.abandoned, sample.Forever)}
 		if x.sent-x.at <= timely {
-			way = way.Hull(instant(x.at))
+			way = way.Hull(instant(min(x.at, way.To+timely)))
 		}
 		s.heard = append(s.heard, arrived{way, x.acked != 0})
 		for _, woke := range x.readOnWaking {
