@@ -68,10 +68,10 @@ groups:
         expr: windsnap_certificate_expiry_timestamp_seconds - time() < 300 * 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has failed to renew its certificate for a month."}
-      - alert: WindsnapSiteCertificateEnding
-        expr: windsnap_site_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+      - alert: WindsnapWebCertificateEnding
+        expr: windsnap_web_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         labels: {severity: warning}
-        annotations: {summary: "The certificate in web_cert of {{ $labels.instance }} ends within 7 days."}
+        annotations: {summary: "The web certificate of {{ $labels.instance }} ends within 7 days."}
       - alert: WindsnapGatewayCertificateEnding
         expr: min by (farm) (windsnap_gateway_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
         labels: {severity: warning}

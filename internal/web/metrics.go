@@ -45,8 +45,11 @@ func (s scrape) Collect(out chan<- prometheus.Metric) {
 	if s.Creds != nil {
 		m.Gauge("certificate_expiry_timestamp_seconds", "When this machine's certificate ends.", float64(s.Creds.Certificate().Leaf.NotAfter.Unix()))
 	}
+	const ofWeb = "When the certificate for the pages and the API ends: that in web_cert, or else the machine's."
 	if s.siteCert != nil {
-		m.Gauge("site_certificate_expiry_timestamp_seconds", "When the certificate in web_cert ends.", float64(s.siteCert.get().Leaf.NotAfter.Unix()))
+		m.Gauge("web_certificate_expiry_timestamp_seconds", ofWeb, float64(s.siteCert.get().Leaf.NotAfter.Unix()))
+	} else if s.Creds != nil {
+		m.Gauge("web_certificate_expiry_timestamp_seconds", ofWeb, float64(s.Creds.Certificate().Leaf.NotAfter.Unix()))
 	}
 	if usage, err := s.FS.GetDiskUsage(s.Node.Data); err == nil {
 		m.Gauge("disk_free_bytes", "Free space on the data folder's disk.", float64(usage.AvailBytes))
