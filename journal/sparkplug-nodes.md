@@ -44,6 +44,7 @@ Each such message is logged twice. That has not been measured, and a pool is bes
 - **A second's slack between timestamps and numbers.** Data that overtook a rebirth then filled a gap of the session before, and was read by its aliases. It is 20 ms.
 - **Telling the other edges again at every look.** Two that both waited would have woken each other without end.
 - **A birth is in the logs once it is in the book.** A clerk that looked in between found nothing, and did not look again.
+- **A slip of this edge's that nobody has read shows that the other edge has gone.** Not one from while this edge followed the node itself. A pool across edges was reborn every 5 s.
 - **The last number before a birth tells a late message of the old session.** Not if that number was itself a DBIRTH that had overtaken the NBIRTH.
 
 ## What is left

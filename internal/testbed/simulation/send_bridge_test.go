@@ -54,6 +54,11 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		cut := b.rng.IntN(len(message))
 		b.queue, b.queued = append(b.queue, w.publish("NDATA", message[:cut]), w.publish("NDATA", message[cut:])), message[0]
 	}
+	if len(b.queue) == 0 && b.pool[0].conn != nil {
+		if err := w.heedCommands(ctx); err != nil {
+			return nil, err
+		}
+	}
 	for len(b.queue) > 0 {
 		if err := w.joinPool(ctx, addr); err != nil {
 			return nil, err
@@ -74,19 +79,26 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		if b.queue = slices.Delete(b.queue, next, next+1); len(b.queue) > 0 {
 			continue
 		}
-		// A request for a birth comes behind the acknowledgement.
-		if _, err := on.ask(ctx, &packets.Pingreq{}); err != nil {
+		if err := w.heedCommands(ctx); err != nil {
 			return nil, err
-		}
-		for _, member := range b.pool {
-			w.commanded, member.commanded = w.commanded || member.commanded, false
-		}
-		if w.commanded {
-			b.queue = append(b.queue, w.birth())
 		}
 	}
 	b.queued = nil
 	return message, nil
+}
+
+// heedCommands reads each connection, and has the node born again if one has asked for that.
+func (w *sparkplugWire) heedCommands(ctx context.Context) error {
+	for _, member := range w.bridge.pool {
+		if _, err := member.ask(ctx, &packets.Pingreq{}); err != nil {
+			return err
+		}
+		w.commanded, member.commanded = w.commanded || member.commanded, false
+	}
+	if w.commanded {
+		w.bridge.queue = append(w.bridge.queue, w.birth())
+	}
+	return nil
 }
 
 func (w *sparkplugWire) joinPool(ctx context.Context, addr string) (err error) {

@@ -206,7 +206,7 @@ func (n *edgeNode) watchOwn(now sample.Time) (isAwaited bool) {
 		if !e.isOwn || e.isRead || e.Type == nodeBirth || e.Type == nodeDeath {
 			continue
 		}
-		if isOverdue := now-e.Logged > tellAfter; isOverdue && e.Came > n.birth.Came && (e.waits(now) || n.isElsewhere && now-e.Logged < inFlight) {
+		if isOverdue := now-e.Logged > tellAfter; isOverdue && e.Came > n.birth.Came && (e.waits(now) || n.isElsewhere && e.Logged > n.yielded && now-e.Logged < inFlight) {
 			n.needed, n.isElsewhere = n.needed || len(n.order.gaps) == 0 && !n.isDead, false
 		} else if !isOverdue && !n.born {
 			since = min(since, e.Logged)

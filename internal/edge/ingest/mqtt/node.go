@@ -31,6 +31,7 @@ type edgeNode struct {
 	isDead   bool
 	// isElsewhere says that another edge follows it. isDisorderly says that its messages have come out of order, or on several connections.
 	isElsewhere, isDisorderly bool
+	yielded                   sample.Time // When it was last left to another edge.
 	// stood is when a connection that counts was last heard, or zero if none does.
 	stood sample.Time
 	// came and arrived are the latest of any message.
@@ -340,6 +341,7 @@ func (n *edgeNode) end(h hand, heard sample.Time) {
 	n.doubtGaps(h, 0)
 	n.forgetAll(h, heard)
 	n.letGo()
+	n.asked = 0
 }
 
 func (n *edgeNode) letGo() {
@@ -367,5 +369,5 @@ func (n *edgeNode) yield(h hand, birth *slip) {
 		d.from = 0
 	}
 	n.letGo()
-	n.isElsewhere, n.isDisorderly = true, true
+	n.isElsewhere, n.isDisorderly, n.yielded = true, true, h.w.Arrived
 }

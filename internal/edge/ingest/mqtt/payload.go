@@ -203,16 +203,21 @@ func (m *message) eachMetric(visit func(*metric, error)) {
 	}
 }
 
-// stamp returns its timestamp or else, though the standard wants one, the newest of its live metrics', or zero.
-func (m *message) stamp() sample.Time {
-	millis := m.millis
-	if millis == 0 {
-		m.eachMetric(func(each *metric, _ error) {
-			if !each.historical {
-				millis = max(millis, each.millis)
-			}
-		})
+// stamp returns its timestamp. The standard wants one. With none, it gives that of a birth's newest live metric, or zero.
+// Of data that begins with a metric, only that is looked at.
+func (m *message) stamp(isBirth bool) sample.Time {
+	millis, some := m.millis, *m
+	if millis != 0 {
+		return timeOf(millis)
 	}
+	if _, rest, ok := cutMetric(m.data); ok && !isBirth {
+		some.data = m.data[:len(m.data)-len(rest)]
+	}
+	some.eachMetric(func(each *metric, _ error) {
+		if !each.historical {
+			millis = max(millis, each.millis)
+		}
+	})
 	return max(0, timeOf(millis))
 }
 

@@ -231,3 +231,38 @@ func TestABridgeThatHasMovedIsNotFollowedByItsNumbersAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestAPoolAcrossEdgesStopsAskingForBirths(t *testing.T) {
+	for seed := range uint64(8) {
+		expectFewBirths(t, seed)
+	}
+}
+
+func expectFewBirths(t *testing.T, seed uint64) {
+	onBench(t, func(b *bench) {
+		var s site
+		rng, pool, births, isAsked := rand.New(rand.NewPCG(seed, 0)), b.pool(3, 2), 0, true
+		for _, member := range pool {
+			member.filters = []string{"spBv1.0/+/NCMD/+"}
+		}
+		for step := range 60 {
+			list := []packet{}
+			if isAsked && step%10 == 0 {
+				list, births, isAsked = s.births(0), births+1, false
+			}
+			for _, p := range append(list, s.data(1, 0, false), s.data(2, 0, false)) {
+				time.Sleep(time.Millisecond)
+				b.session = pool[rng.IntN(len(pool))]
+				b.deliver(p)
+				isAsked = isAsked || strings.Contains(string(b.out), "Rebirth")
+			}
+			time.Sleep(500 * time.Millisecond)
+			for _, member := range pool {
+				isAsked = isAsked || strings.Contains(string(member.handleQuiet()), "Rebirth")
+			}
+		}
+		if births > 3 {
+			t.Errorf("seed %d: the node is born %d times in 30 s", seed, births)
+		}
+	})
+}

@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	quick.Without("TestANodeIsFollowedThroughAPoolInAnyOrder")
+	quick.Without("TestAPoolAcrossEdgesStopsAskingForBirths", "TestANodeIsFollowedThroughAPoolInAnyOrder")
 	m.Run()
 }

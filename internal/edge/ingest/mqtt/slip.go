@@ -18,7 +18,7 @@ type slip struct {
 	Device string `cbor:"2,keyasint,omitempty"`
 	Seq    uint8  `cbor:"3,keyasint,omitempty"`
 	Hash   uint32 `cbor:"4,keyasint"` // Of its payload.
-	// Stamp is its timestamp if it IsStamped, and else the newest of its live metrics', or zero.
+	// Stamp is its timestamp if it IsStamped, and else that of one of its live metrics, or zero.
 	Stamp     sample.Time `cbor:"5,keyasint,omitempty"`
 	IsStamped bool        `cbor:"6,keyasint,omitempty"`
 	// Came differs for each of a node's messages at an edge. Connected is when its connection was made, and Logged the time of its entry.

@@ -126,7 +126,7 @@ func (sp *sparkplug) apply(h hand, t topic, payload []byte) error {
 	}
 	m := &incoming{message: parsed, payload: payload, slip: slip{
 		Type: t.typ, Device: t.device, Seq: uint8(parsed.seq), Hash: crc32.ChecksumIEEE(payload),
-		Stamp: parsed.stamp(), IsStamped: parsed.millis != 0, Connected: sp.connected,
+		Stamp: parsed.stamp(t.typ == nodeBirth || t.typ == deviceBirth), IsStamped: parsed.millis != 0, Connected: sp.connected,
 	}}
 	if t.typ == nodeBirth || t.typ == nodeDeath {
 		m.BdSeq = parsed.bdSeq()
