@@ -9,10 +9,12 @@ const (
 	ParkedPayloads
 	ParkedBirths
 	ParkedNodes
+	// ParkedResends is package field's.
+	ParkedResends
 )
 
 // ParkedKinds has them all.
-var ParkedKinds = sample.KindsOf(ParkedMarks, ParkedPayloads, ParkedBirths, ParkedNodes)
+var ParkedKinds = sample.KindsOf(ParkedMarks, ParkedPayloads, ParkedBirths, ParkedNodes, ParkedResends)
 
 // IsParked reports whether an entry is of those.
 func (e *Entry) IsParked() bool { return AreParked(e.Kinds) }

@@ -216,7 +216,7 @@ func (g *group) addReading(l logged) {
 	case !l.IsSample():
 		g.addNotice(&l)
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
-	case g.voided[l.entry]:
+	case g.isVoided(&l):
 		g.sensor(l.Sensor)
 	default:
 		s := g.sensor(l.Sensor)

@@ -101,7 +101,7 @@ func (g *group) addVoid(e *log.Entry) {
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.voided[l.entry] })
+		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.isVoided(&l) })
 		for j := range s.kept {
 			g.refute(&s.kept[j])
 		}

@@ -3,12 +3,10 @@
 package field_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
-	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -32,22 +30,6 @@ func TestKnownAnUntimedResendCountsOnce(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if n := len(s.samples(oil)); n != 1 {
-			s.Errorf("the sample counts %d times", n)
-		}
-	})
-}
-
-// withoutLogs is an edge that reaches no log with earlier entries.
-type withoutLogs struct{ field.Sink }
-
-func (withoutLogs) Gather(context.Context, log.Query) []log.Entry { return nil }
-
-func TestKnownANamedResendCountsOnceWhileItsFirstCopyIsAway(t *testing.T) {
-	withSite(t, func(s *site) {
-		s.connect(0)(1, false, 61)
-		s.edges[1].Sink = withoutLogs{s.farm}
-		s.connect(1)(1, true, 61)
-		if n := len(s.samples(inlet)); n != 1 {
 			s.Errorf("the sample counts %d times", n)
 		}
 	})

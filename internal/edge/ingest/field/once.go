@@ -1,6 +1,7 @@
 package field
 
 import (
+	"context"
 	"hash/crc32"
 	"slices"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -38,7 +40,7 @@ type Sender struct {
 	heard     sample.Time
 	named     sample.Time // The time of its last named message.
 	pause     sample.Span // The last long one.
-	looks     map[look]series.Names
+	looks     map[look]looked
 	// latest has the farm time of each sensor's last change.
 	latest   map[turbineSensor]sample.Time
 	turbines []string // The names of those sensors' turbines, in order.
@@ -60,11 +62,17 @@ type look struct {
 	from  sample.Time
 }
 
+// looked is what that found. isWhole is false if edges that are away may have more.
+type looked struct {
+	series.Names
+	isWhole bool
+}
+
 // NewSender takes a client's id among those of the write's gateway, and when it connected.
 func (w *Write) NewSender(id string, connected sample.Time) *Sender {
 	s := &Sender{
 		client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), connected: connected, heard: w.Arrived,
-		looks: map[look]series.Names{}, latest: map[turbineSensor]sample.Time{},
+		looks: map[look]looked{}, latest: map[turbineSensor]sample.Time{},
 	}
 	s.recallTurbines(w)
 	return s
@@ -206,8 +214,11 @@ func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
 			return r.stamp
 		}
 	}
-	if first, found := w.firstCopy(m, sample.Group{Turbine: p.entry.ID, Kind: s.Kind}); found {
+	g := sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
+	if first, found := w.firstCopy(m, g); found {
 		given = stamp{first, series.Again}
+	} else if m.Resent && !w.names(m.From, look{group: g}).isWhole {
+		w.suspect(m, g, given.time)
 	}
 	p.add(s, series.Name(m.From.client, m.Name, given.time))
 	m.receipts = append(m.receipts, receipt{p.name, p.entry.ID, s, given})
@@ -231,12 +242,14 @@ func (w *Write) firstCopy(m *Message, g sample.Group) (first sample.Time, found 
 }
 
 // names returns what the logs had of a sender's messages when it first looked.
-func (w *Write) names(s *Sender, l look) series.Names {
+func (w *Write) names(s *Sender, l look) looked {
 	if names, ok := s.looks[l]; ok {
 		return names
 	}
 	span := sample.Span{From: max(l.from, w.Arrived-resentWithin), To: sample.Forever}
-	entries := w.look(l.group.Turbine, sample.KindsOf(l.group.Kind), span)
-	s.looks[l] = series.NamesIn(entries, l.group.Kind, s.client)
+	ctx, cancel := context.WithTimeout(context.Background(), lookPatience)
+	defer cancel()
+	entries, isWhole := w.in.Sink.GatherWhole(ctx, log.Query{Turbine: l.group.Turbine, Kinds: sample.KindsOf(l.group.Kind), Span: span})
+	s.looks[l] = looked{series.NamesIn(entries, l.group.Kind, s.client), isWhole}
 	return s.looks[l]
 }

@@ -159,7 +159,9 @@ type Waiting struct {
 
 // lots is what an edge knows of that.
 type lots struct {
-	onParked atomic.Pointer[func(node uint64, since sample.Time)]
+	onParked    atomic.Pointer[func(node uint64, since sample.Time)]
+	hasSuspects atomic.Bool
+	decided     map[suspect]bool // Only DropCopies uses it.
 
 	mu      sync.Mutex
 	waiting map[uint64]Waiting

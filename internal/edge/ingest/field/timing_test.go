@@ -48,3 +48,5 @@ func TestUntimedSamplesSayThatTheyMayBeResends(t *testing.T) {
 		}
 	}
 }
+
+func (cutOff) GatherWhole(context.Context, log.Query) ([]log.Entry, bool) { return nil, false }

@@ -15,7 +15,7 @@ import (
 )
 
 // An edge looks in its own log for nodes that have parked data, soon after it starts or the farm changes, and every so often.
-// Whoever else knew of that may be gone.
+// Whoever else knew of that may be gone. It then looks for resends that were counted twice, too.
 const sweepAfter, sweepEvery = 3 * time.Second, 10 * time.Minute
 
 // nodeID names a node among all of a farm's.
@@ -143,6 +143,9 @@ func (all *nodes) sweeps() {
 			for key, record := range all.inputs.ParkedHere(log.ParkedNodes) {
 				all.with(key, unmarshal[nodeID](record), func(n *edgeNode) { n.wake(sample.Now()) })
 			}
+			all.inputs.DropCopies(all.ctx)
+		} else if all.inputs.HasSuspects() {
+			all.inputs.DropCopies(all.ctx)
 		}
 		seen = epoch
 	}
