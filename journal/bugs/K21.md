@@ -7,13 +7,11 @@
 **No fix is possible when it arrives.** To the edges in reach, a resend whose first copy never came and one whose first copy is on edges that are away are the same. Dropping it loses the one, and keeping it doubles the other.
 Refusing it until those edges return would stop that gateway's alerts for as long.
 
-**Fix.** The doubt is logged with the resend (`field/copies.go`). Any edge decides it once all the logs can be read, and voids the second copy's samples. A report-on-change value is also logged again with its first time, since a carry may have only the second.
+**Fix.** The doubt is logged with the resend (`field/copies.go`). Any edge decides it once all the logs can be read, and voids the second copy's samples. So it does for a first copy that a frozen edge reads on waking. A report-on-change value is also logged again with its first time, since a carry may have only the second.
 
 **Test.** `TestAResendWithNoTimeCountsOnceWhenTheEdgesWithItsFirstCopyReturn`.
 
 **Cost.** One look through an hour of a kind for each turbine that had such resends. Records of that time get a revision.
-
-**Not covered.** A frozen edge that reads a first copy on waking, while the edges with the resend are away.
 
 **Meanwhile, the record says so.** Such samples, and the alerts that they raise, have the timing `arrival`: they may include resends.
 

@@ -26,10 +26,26 @@ type suspect struct {
 	Client, Name uint32
 	// Given is the time that its samples got. Its first copy's is later than After, and was logged before Arrived.
 	Given, After, Arrived sample.Time
+	// OnWaking says that it was read after a stall, in which its client may have sent it again elsewhere, and released it.
+	OnWaking bool
 }
 
+// suspect takes a message of which no other copy has been found.
 func (w *Write) suspect(m *Message, g sample.Group, given sample.Time) {
-	s := suspect{Group: g, Client: m.From.client, Name: m.Name, Given: given, After: w.releasedAt(m.From, m.ID), Arrived: w.Arrived}
+	s := suspect{Group: g, Client: m.From.client, Name: m.Name, Given: given, Arrived: w.Arrived, OnWaking: !m.Resent}
+	at := look{group: g}
+	switch {
+	case m.Resent:
+		s.After = w.releasedAt(m.From, m.ID)
+	case w.Came < w.Arrived && w.Arrived-m.From.pause.To < longPause:
+		at.from = m.From.pause.From + sample.Millisecond
+		s.After = at.from
+	default:
+		return
+	}
+	if w.names(m.From, at).isWhole {
+		return
+	}
 	w.Park(suspectsKey, log.ParkedResends, records.Marshal(s))
 	w.WhenKept(func() { w.in.lots.hasSuspects.Store(true) })
 }
@@ -77,7 +93,7 @@ func (w *Write) dropCopies(ctx context.Context, g sample.Group, list []suspect) 
 	}
 	var given, copies sample.Span
 	for _, s := range list {
-		given = given.Hull(instant(s.Given))
+		given = given.Hull(instant(s.Given)).Hull(instant(s.Arrived))
 	}
 	entries, isWhole := gather(sample.KindsOf(g.Kind), sample.Span{From: given.From - resentWithin, To: given.To})
 	firsts, looks := map[sample.Time]sample.Time{}, map[suspect]series.Names{}
@@ -86,7 +102,8 @@ func (w *Write) dropCopies(ctx context.Context, g sample.Group, list []suspect) 
 		if _, have := looks[look]; !have {
 			looks[look] = series.NamesIn(slices.DeleteFunc(slices.Clone(entries), func(e log.Entry) bool { return e.Arrived >= s.Arrived }), g.Kind, s.Client)
 		}
-		if first := looks[look].Times[s.Name]; first > max(looks[look].Released, s.After, s.Given-resentWithin) && first < s.Given {
+		first := looks[look].Times[s.Name]
+		if first > max(s.After, s.Given-resentWithin) && first != s.Given && (s.OnWaking || first > looks[look].Released && first < s.Given) {
 			firsts[s.Given], copies = first, copies.Hull(instant(s.Given))
 		}
 	}

@@ -217,7 +217,7 @@ func (w *Write) stampFor(p *Part, s catalog.Sensor) stamp {
 	g := sample.Group{Turbine: p.entry.ID, Kind: s.Kind}
 	if first, found := w.firstCopy(m, g); found {
 		given = stamp{first, series.Again}
-	} else if m.Resent && !w.names(m.From, look{group: g}).isWhole {
+	} else {
 		w.suspect(m, g, given.time)
 	}
 	p.add(s, series.Name(m.From.client, m.Name, given.time))

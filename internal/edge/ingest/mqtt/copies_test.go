@@ -57,3 +57,25 @@ func TestAResendWithNoTimeCountsOnceWhenTheEdgesWithItsFirstCopyReturn(t *testin
 		})
 	}
 }
+
+func TestAFirstCopyThatIsReadOnWakingCountsOnceWhenTheEdgesWithItsResendReturn(t *testing.T) {
+	onBench(t, func(b *bench) {
+		message := packet{topic: "windsnap/1/power", payload: []byte("1"), qos: 2, id: 1}
+		b.unreleased = map[uint16]*field.Message{}
+		b.send(b.session, packet{typ: v5.PINGREQ})
+		frozen, resend := b.freeze(), message
+		b.unreleased, resend.resent = map[uint16]*field.Message{}, true
+		b.deliver(resend)
+		b.send(b.session, packet{typ: v5.PUBREL, id: 1})
+		left := sample.Now()
+		b.farm.Away.Store(new(func(e *log.Entry) bool { return e.Arrived <= left }))
+		time.Sleep(time.Second)
+		b.session = frozen
+		b.deliver(message)
+		time.Sleep(time.Minute)
+		checkValues(t, b.farm.Points(1, power, 0), 1, 1)
+		b.farm.Away.Store(nil)
+		time.Sleep(time.Minute)
+		checkValues(t, b.farm.Points(1, power, 0), 1)
+	})
+}
