@@ -40,4 +40,4 @@ Seeds 71,700,000 to 71,700,249 and 72,700,000 to 72,700,149, each in one order o
 | 0.5.0 | 5 | 4 | 5 |
 | With these changes alone | 4 | 2 | 5 |
 
-The same five were wrong in both, and the other differences may be only of order. Two were mended next ([71700158](bugs/seed-71700158.md), [72700123](bugs/seed-72700123.md)).
+The same five were wrong in both, and the other differences may be only of order. Three were mended next ([71700158](bugs/seed-71700158.md), [72700123](bugs/seed-72700123.md), [72700138](bugs/seed-72700138.md)).

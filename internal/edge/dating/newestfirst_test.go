@@ -45,3 +45,21 @@ func TestAChangeKeepsItsOffsetThoughAnOlderOneComesAfterIt(t *testing.T) {
 		t.Errorf("these are misdated: %+v", wrong)
 	}
 }
+
+// A backlog's oldest message begins with a resend. Its first new sample happens to have the value of its twin from after a step back, which came before it.
+func TestATwinJustAfterAResendIsNoPartOfIt(t *testing.T) {
+	const back, twin = 5 * second, 29100 * ms
+	var samples []Sample
+	for end := second; end <= 29*second; end += second {
+		samples = append(samples, sentAs(end-second, end, 0, end)...)
+	}
+	samples = slices.Concat(samples, sentAs(33*second, 70*second, -back, 70*second), sentAs(28*second, 33*second, 0, 70100*ms))
+	for end := 71 * second; end <= 100*second; end += second {
+		samples = append(samples, sentAs(end-second, end, -back, end)...)
+	}
+	own := slices.IndexFunc(samples, func(s Sample) bool { return s.Says == uint64(twin) })
+	samples[own].Says = uint64(twin + back)
+	if Periodic(samples, period, nil, Terms{}); samples[own].Offset != 0 {
+		t.Errorf("it is moved by %v s, onto its twin", samples[own].Offset.Seconds())
+	}
+}

@@ -112,6 +112,9 @@ func endOfEchoes(samples []Sample, start int, seen map[saying]int, step sample.T
 		if !repeats || samples[original].Arrived < samples[seen[samples[end-1].saying()]].Arrived-sample.Second {
 			break
 		}
+		if before := &samples[max(0, original-1)]; before.leadsTo(&samples[original], step) && before.Stamp == samples[end-1].Stamp && before.Says != samples[end-1].Says {
+			break // That is of another run.
+		}
 		if samples[end].Says != samples[end-1].Says {
 			changes++
 		}
