@@ -70,17 +70,17 @@ func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel, leaving
 
 // Push implements source.Reader. It does what the channel's readers share, and waits for none of them.
 func (r *Runner) Push(from string, p source.Push) {
-	if !isFromPlacedStage(from, &p, r.placed.Load().table) {
-		return
-	}
 	channels, id := *r.channels.Load(), channelOf(&p)
-	if c := channels[id]; c != nil && p.For != source.OnlySilence {
-		c.record(&p.Stretch)
-	}
-	if id.forSilence = true; p.For != source.AllButSilence {
-		if c := channels[id]; c != nil {
+	deliver := func(c *channel) {
+		if c != nil && isFromPlacedStage(from, &p, r.placed.Load().table) {
 			c.record(&p.Stretch)
 		}
+	}
+	if p.For != source.OnlySilence {
+		deliver(channels[id])
+	}
+	if id.forSilence = true; p.For != source.AllButSilence {
+		deliver(channels[id])
 	}
 }
 
