@@ -13,7 +13,8 @@ import (
 const (
 	aboutName = "about"
 	// version is that of all the folder's files. Version 1 lacks some kinds of entry, has no squeezed batches, and has a block for every packed segment.
-	version = 2
+	// Version 2 has no parked messages, and no change that was held up.
+	version = 3
 )
 
 // about is what a log knows beside its entries. Its file is one blob.

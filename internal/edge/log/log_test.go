@@ -370,6 +370,24 @@ func TestWhatAReadCosts(t *testing.T) {
 	})
 }
 
+func TestACrashJustBeforeAnUpgradeIsNoCleanStop(t *testing.T) {
+	inBubble(t, 0, 0, func(r *rig) {
+		r.stop()
+		if err := r.saveAbout(about{Version: 2, Born: 1, Last: 1}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		l, err := Open(r.opts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		if l.about.Version != version || len(l.about.Crashes) != 1 {
+			t.Fatalf("it has version %d, and the crashes %v", l.about.Version, l.about.Crashes)
+		}
+	})
+}
+
 func TestLaterVersionIsRefused(t *testing.T) {
 	inBubble(t, 0, 0, func(r *rig) {
 		r.stop()

@@ -110,9 +110,11 @@ func (l *Log) readAbout() error {
 	if l.about.Version > version {
 		return fmt.Errorf("it has version %d, which a later release of windsnap wrote", l.about.Version)
 	}
+	if l.about.Version < 2 {
+		l.about.IsClosed = true // It didn't say. It has been stopped for the upgrade.
+	}
 	if l.about.Version < version {
 		l.about.Version, l.aboutUnsaved = version, true
-		l.about.IsClosed = true // It has been stopped for the upgrade.
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // Edges of releases whose ledgers don't work together must not share work either, so these numbers rise with the ledger's.
-var services = [...]string{"mesh/4", "mesh-calls/4"}
+var services = [...]string{"mesh/5", "mesh-calls/5"}
 
 // lane carries messages one way, to one peer.
 type lane struct {

@@ -15,8 +15,8 @@ import (
 // apply commands in another way has a number of its own, so that earlier ones neither hear its members
 // nor open their logs. A group that is upgraded one member at a time is then only partitioned for a while.
 const (
-	firstProtocol = 1 // Releases 0.1.0 and 0.2.0.
-	ownProtocol   = 4 // Release 0.3.0 has 2, and 0.4.0 has 3.
+	firstProtocol = 1
+	ownProtocol   = 5
 )
 
 func (c *Config) protocol() uint32 {
