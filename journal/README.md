@@ -57,6 +57,13 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [asking-the-logs](asking-the-logs.md) | How are sensors inspected, and rules tried on the past, beside live alerting? |
 | [stages](stages.md) | How can every step be recomputed, bit for bit? |
 | [resting](resting.md) | How do thousands of quiet rules cost next to nothing? |
+| [a-gateway-has-a-record](a-gateway-has-a-record.md) | What does a site declare of a gateway, so that the farm need not guess? |
+| [a-change-of-quality](a-change-of-quality.md), [no-value](no-value.md) | When does a failure count from, and which values are no readings? |
+| [sparkplug-nodes](sparkplug-nodes.md) | How is a node followed across connections, and its parked data found? |
+| [spool](spool.md), [steady-values](steady-values.md) | How is what edges read kept at once, and a steady OPC UA value known? |
+| [moving-once](moving-once.md), [admins-offset](admins-offset.md), [hearing-fast-clocks](hearing-fast-clocks.md) | How often may a sample move, how far back does an offset reach, and when is a fast clock heard? |
+| [imports](imports.md), [keeping-ids](keeping-ids.md) | What does an import do to tasks, and when does a sensor keep its id? |
+| [like-with-like](like-with-like.md) | How are two windows made to cover the same time? |
 | [admission](admission.md) | How does a farm refuse rules that it has no room for? |
 
 ## The link
@@ -109,6 +116,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [scale](scale.md), [fleet](fleet.md) | What happened on a fleet of real machines? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
+| [leads-direct](leads-direct.md), [leads-imports](leads-imports.md) | What became of the leads that 0.5.0 left? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |

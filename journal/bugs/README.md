@@ -6,58 +6,116 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Open |
+| [import-past-gap](import-past-gap.md) | a new id lacks samples that its old id has | Open |
+| [import-reconnect](import-reconnect.md) | a switch that edges read is unknown for a moment after an import | Open |
+| [import-without](import-without.md) | an alert says that it was judged without samples that the farm has | Open |
+| [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Open |
+| [seed-71700199](seed-71700199.md) | a complete record has two runs of samples, and doesn't declare that | Open |
+| [seed-71710001](seed-71710001.md) | a change is dated on the wrong side of a step back | Open |
+| [seed-71710006](seed-71710006.md) | an alert on a long mean is a tenth of a second early after a step back | Open |
+| [seed-71710180](seed-71710180.md) | an alert on old stamps is confirmed, and then withdrawn, when edges fail | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
 | [K45](K45.md) | too little processor time makes alerts late | Open |
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
-| [seed-72011198](seed-72011198.md) | a backlog's alerts are confirmed just before its clock proves fast | Open |
-| [audit-9308](audit-9308.md) | OPC UA and Modbus samples are lost when edges die one after another | Open |
-| [audit-vanished](audit-vanished.md) | an alert that the last edge shows as it dies disappears | Open |
-| [seed-71323058](seed-71323058.md) | a withdrawn alert is confirmed for a moment, when a look undoes a move | Open |
-| [seed-74500518](seed-74500518.md) | a rightly stamped sample of a backlog is moved 7.5 s early | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
-| [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Open |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Open |
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Open |
-| [audit-9103](audit-9103.md) | OPC UA switches are unknown while an edge reads them | Open |
-| [lever-6](lever-6.md) | an edge from a disk image overwrote whole trend rows with parts | Open |
-| [whole-disks](whole-disks.md) | after `drop-ledger` with no disk lost, records say `copies_lost` | Open |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
-| [lever-1](lever-1.md) | a farm that was put back from disk images disagreed with HQ on its alerts | Open |
-| [seed-72011202](seed-72011202.md) | a record lists 45 ms of a switch as missing where its gateway's name changed | Open |
-| [regrown-set](regrown-set.md) | a restore grew a set that had since shrunk again | Open |
 | [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Open |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
+| [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
+| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
+| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |
-| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | No fix is possible |
 | [K22](K22.md) | a sample with no time counts twice when it is sent again | No fix is possible |
 | [caveat-4](caveat-4.md) | Sparkplug samples that come before a birth are acknowledged and lost | No fix is possible |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | No fix is possible |
 | [K59](K59.md) | on an edge that is alone, a gateway that waits for its answer gets no alerts | No fix is possible |
-| [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | No fix is possible |
-| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | No fix is possible |
 | [wrench-2](wrench-2.md) | a station that 0.4.0 put on feeder 1 stays there | No fix is possible |
 | [caveat-50](caveat-50.md) | If a farm's only edge is put back from a disk image, an alert that is raised again has another snapshot id there than at HQ | No fix is possible |
 | [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | No fix is possible |
 | [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
-| [clock-11](clock-11.md) | alerts wait after a field clock's step back | No fix is possible |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
-| [cable-4](cable-4.md) | a bridge's retained values are taken as new samples at each move | No fix is possible |
-| [spanner-3](spanner-3.md) | a new token stops the rules that a gateway's steady switches gate | No fix is possible |
-| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | No fix is possible |
-| [pry-3](pry-3.md) | a retained start-up message undoes later values at a bridge's move | No fix is possible |
-| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | No fix is possible |
+| [field-1](field-1.md) | a node's failure is dated at its last change | Mended |
+| [field-10](field-10.md) | a mail password with a mark is refused, or moves the webhook | Mended |
+| [field-11](field-11.md) | a refresh with no ID token signs the person out | Mended |
+| [field-12](field-12.md) | a zone that a file names is read as UTC | Mended |
+| [field-13](field-13.md) | a maximum is imported as the mean | Mended |
+| [field-14](field-14.md) | a turbine's status is taken for a quality | Mended |
+| [field-15](field-15.md) | a scale is dropped with no word | Mended |
+| [field-16](field-16.md) | `trends import` refuses ordinary files | Mended |
+| [field-17](field-17.md) | a Sparkplug template is acknowledged and dropped | Mended |
+| [field-18](field-18.md) | Alertmanager's "resolved" names no turbine or rule | Mended |
+| [field-19](field-19.md) | a renewed site certificate is not served | Mended |
+| [field-2](field-2.md) | a register's "no value" is a good reading | Mended |
+| [field-3](field-3.md) | a steady OPC UA value is silent if the server doesn't renew its time | Mended |
+| [field-4](field-4.md) | a steady OPC UA value is silent if keep-alives are 5 s apart | Mended |
+| [field-5](field-5.md) | one odd Modbus answer costs the whole turbine | Mended |
+| [field-6](field-6.md) | Sparkplug through a pool of connections is lost | Mended |
+| [field-7](field-7.md) | one overtaken Sparkplug message blinds a node that can't be asked | Mended |
+| [field-8](field-8.md) | backups that the bucket did not list counted as good | Mended |
+| [field-9](field-9.md) | no mail through a relay with a self-signed certificate | Mended |
+| [record-2b](record-2b.md) | rules on trends lost a turbine's past when its model changed | Mended |
+| [record-3b](record-3b.md) | a new id dropped samples that edges read themselves | Mended |
+| [record-4b](record-4b.md) | an export across a change of a turbine's model failed verify | Mended |
+| [record-510](record-510.md) | records kept a gap in a switch that had got a new id | Mended |
+| [record-512](record-512.md) | a complete record's provenance had a span with no markers | Mended |
+| [record-513](record-513.md) | an old value passes for known where the only edge that read its change was lost | Mended |
+| [record-515](record-515.md) | a cleared alert became active again, and two messages shared an id | Mended |
+| [seed-71700158](seed-71700158.md) | a rightly stamped change was moved an hour back | Mended |
+| [seed-72700123](seed-72700123.md) | samples on either side of a step back changed places | Mended |
+| [seed-72700138](seed-72700138.md) | a sample was taken for a resend of its twin, and lost | Mended |
+| [seed-78000001](seed-78000001.md) | an interim revision calls a reboot's gap `not_arrived`, two minutes after a blackout | Mended |
+| [trial-1](trial-1.md) | the power curve pairs slow power with earlier wind | Mended |
+| [trial-2](trial-2.md) | `verify` doesn't hold the samples against the alert | Mended |
+| [trial-3](trial-3.md) | `trends export --until DAY` leaves that day out | Mended |
+| [trial-4](trial-4.md) | `rules why` forgets how long a fault has stood | Mended |
+| [trial-5](trial-5.md) | wrong advice for a `band` before a long window | Mended |
+| [view-1](view-1.md) | a turbine that no rule covers shows as watched | Mended |
+| [view-10](view-10.md) | replacing an escalation loses the alerts that waited for it | Mended |
+| [view-11](view-11.md) | a trial that no farm has heard of "would have raised 0 alerts" | Mended |
+| [view-12](view-12.md) | a peer's gap takes the tested value out of the record | Mended |
+| [view-13](view-13.md) | Change a limit moves one end of an even range, and ticks unlike rules | Mended |
+| [view-14](view-14.md) | a person's dialog closes as if it had saved the role that it showed | Mended |
+| [view-2](view-2.md) | nothing marks a farm where no rule can ring | Mended |
+| [view-3](view-3.md) | a farm with no quorum shows an empty backlog at headquarters | Mended |
+| [view-4](view-4.md) | a turbine with no power for 8 s "kept producing" | Mended |
+| [view-5](view-5.md) | the grid report counts no dips for a farm that has sent nothing | Mended |
+| [view-6](view-6.md) | a hole in the trends raises an alert two weeks later | Mended |
+| [view-7](view-7.md) | a try misses spikes that the trends show | Mended |
+| [view-8](view-8.md) | New rule takes over a draft | Mended |
+| [view-9](view-9.md) | Keep mine undoes a limit that it never touched | Mended |
+| [watched-behind](watched-behind.md) | a farm that is behind counts a cut-off turbine as watched | Mended |
+| [seed-23800043](seed-23800043.md) | a record lists a whole trickle as missing, with its samples | Mended |
+| [seed-72011198](seed-72011198.md) | a backlog's alerts are confirmed just before its clock proves fast | Mended |
+| [audit-9308](audit-9308.md) | OPC UA and Modbus samples are lost when edges die one after another | Mended |
+| [audit-vanished](audit-vanished.md) | an alert that the last edge shows as it dies disappears | Mended |
+| [seed-71323058](seed-71323058.md) | a withdrawn alert is confirmed for a moment, when a look undoes a move | Mended |
+| [seed-74500518](seed-74500518.md) | a rightly stamped sample of a backlog is moved 7.5 s early | Mended |
+| [caveat-7](caveat-7.md) | An admin's offset mends no sample that is kept | Mended |
+| [audit-9103](audit-9103.md) | OPC UA switches are unknown while an edge reads them | Mended |
+| [lever-6](lever-6.md) | an edge from a disk image overwrote whole trend rows with parts | Mended |
+| [whole-disks](whole-disks.md) | after `drop-ledger` with no disk lost, records say `copies_lost` | Mended |
+| [lever-1](lever-1.md) | a farm that was put back from disk images disagreed with HQ on its alerts | Mended |
+| [seed-72011202](seed-72011202.md) | a record lists 45 ms of a switch as missing where its gateway's name changed | Mended |
+| [regrown-set](regrown-set.md) | a restore grew a set that had since shrunk again | Mended |
+| [K21](K21.md) | a QoS 2 message with no time counts twice if its first copy is on edges that are away | Mended |
+| [wire-12](wire-12.md) | After a lost birth, Sparkplug data is read by the old aliases | Mended |
+| [cable-4](cable-4.md) | a bridge's retained values are taken as new samples at each move | Mended |
+| [spanner-3](spanner-3.md) | a new token stops the rules that a gateway's steady switches gate | Mended |
+| [pry-3](pry-3.md) | a retained start-up message undoes later values at a bridge's move | Mended |
+| [caveat-2](caveat-2.md) | after a failover, OPC Classic's bad quality counts as good | Mended |
 | [audit-9302](audit-9302.md) | a record lists 2 s of a switch as `not_arrived` for good | Mended |
 | [away-silence](away-silence.md) | a silence ended with nothing heard | Mended |
 | [checked-silence](checked-silence.md) | a snapshot by hand of silent sensors waited for its deadline | Mended |
