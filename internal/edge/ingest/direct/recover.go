@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 // recoveryPatience is how long it waits for the other edges' statuses and logs. Without those, it writes samples that they may have.
 const recoveryPatience = 2 * time.Second
+
+// After a power cut, an edge's copy of the ledger may lack the last import until it has caught up.
+var errLaterCatalog = errors.New("it was read by a later catalogue")
 
 // openSpool returns what the last process left, and a function to call once the readers have ended.
 func (all *Readers) openSpool(ctx context.Context) (left []*spool.Left, closeSpool func()) {
@@ -36,6 +40,11 @@ func (all *Readers) recover(ctx context.Context, left *spool.Left) {
 	for began := time.Now(); !all.haveAllAnswered() && time.Since(began) < recoveryPatience && chans.Sleep(ctx, lookEvery); {
 	}
 	runs, err := runsOf(all.Table(), left)
+	for ; errors.Is(err, errLaterCatalog); runs, err = runsOf(all.Table(), left) {
+		if !chans.Sleep(ctx, time.Second) {
+			return
+		}
+	}
 	if err != nil {
 		all.Inputs.Log.Error("can't read some of what the last process had read from a turbine", "err", err)
 	}
@@ -78,6 +87,9 @@ func runsOf(table *route.Table, left *spool.Left) (runs []run, problem error) {
 		if err != nil {
 			problem = err
 			continue
+		}
+		if m.catalog > uint32(table.Catalog.Version) {
+			return nil, errLaterCatalog
 		}
 		if cat := catalogAt(table, m.read); cat != then.Catalog {
 			then, d, last = *table, Device{}, nil

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -120,6 +121,28 @@ func TestAnEdgeThatReturnsAddsNothingWhereAnotherWentOn(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An edge begins with the routing that its own copy of the ledger gives, and that may lack the last import.
+func TestTheSpoolWaitsForTheCatalogueByWhichItWasRead(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		before := f.table.Load()
+		f.importSheet(sensors + "\nfan,,1,yes,i=4")
+		after := f.table.Load()
+		time.Sleep(10 * time.Second)
+		f.fallBehind()
+		time.Sleep(3 * time.Second)
+		unwritten := sample.Span{From: sample.Now() - 2*sample.Second, To: sample.Now() - sample.Second}
+		restore := f.cutPower("a", "b")
+		f.table.Store(before)
+		restore()
+		time.Sleep(10 * time.Second)
+		f.table.Store(after)
+		time.Sleep(10 * time.Second)
+		if got := slices.DeleteFunc(f.samplesOf(ticks), func(p sample.Point) bool { return !unwritten.Has(p.Time) }); len(got) != 10 {
+			f.t.Errorf("a second that only the spool had has %d samples", len(got))
+		}
+	})
 }
 
 func TestTheSpoolHasOnlyTheLastSeconds(t *testing.T) {
