@@ -26,18 +26,39 @@ var usualScales = []float64{1, 0.1, 0.01, 0.001}
 
 // Possible returns the values that a working sensor can give. They are equal if no range is known.
 func (k *Kind) Possible() (low, high float64) {
-	const overshoot = 0.1 // Real sensors read a little beyond their range.
-	margin := overshoot * (k.Max - k.Min)
-	low, high = k.Min-margin, k.Max+margin
+	low, high = k.reach()
 	if k.Class == Direction { // A nacelle's may count a few turns.
 		return min(low, -900), max(high, 900)
 	}
 	return low, high
 }
 
+// reach is its range, and a little more, since real sensors read beyond that.
+func (k *Kind) reach() (low, high float64) {
+	margin := 0.1 * (k.Max - k.Min)
+	return k.Min - margin, k.Max + margin
+}
+
+// RulesOut reports whether its range shows a value to be no reading, if that is a mark.
+func (k *Kind) RulesOut(v float64) bool {
+	low, high := k.reach()
+	if low == high {
+		low, high = k.Possible()
+	}
+	return low < high && (v < low || v > high)
+}
+
 // IsNoValue reports whether a value is a mark for "no value": one that the sensor's row names, or a usual one that its range rules out.
 func (k *Kind) IsNoValue(v float64) bool {
 	return (v < k.Min || v > k.Max || k.NoValue != nil) && k.isMark(v)
+}
+
+// QualityOf is a sample's own, and bad for a mark.
+func (k *Kind) QualityOf(v float64, own sample.Quality) sample.Quality {
+	if k.IsNoValue(v) {
+		return sample.Bad
+	}
+	return own
 }
 
 // FlagNoValues gives a run of the kind new qualities, in which each mark is bad. It reports false, and changes nothing, if there is no mark.
@@ -61,15 +82,28 @@ func (k *Kind) FlagNoValues(r *sample.Run) bool {
 	return quality != nil
 }
 
-func (k *Kind) isMark(v float64) bool {
-	scale, offset := 1.0, 0.0
-	if k.Coding != nil {
-		scale, offset = k.Coding.Scale, k.Coding.Offset
+// Marks returns the values that the marks of its row give.
+func (k *Kind) Marks() (values []float64) {
+	scale, offset := k.scaling()
+	for _, raw := range k.NoValue {
+		values = append(values, float64(raw*scale)+offset)
 	}
+	return values
+}
+
+func (k *Kind) scaling() (scale, offset float64) {
+	if k.Coding == nil {
+		return 1, 0
+	}
+	return k.Coding.Scale, k.Coding.Offset
+}
+
+func (k *Kind) isMark(v float64) bool {
+	scale, offset := k.scaling()
 	if hasMark(k.NoValue, scale, offset, v) {
 		return true
 	}
-	if low, high := k.Possible(); low == high || low <= v && v <= high {
+	if !k.RulesOut(v) {
 		return false
 	}
 	return hasMark(usualMarks, scale, offset, v) || slices.ContainsFunc(usualScales, func(scale float64) bool { return hasMark(usualMarks, scale, 0, v) })
@@ -80,12 +114,21 @@ func hasMark(marks []float64, scale, offset, v float64) bool {
 	const rounding = 0x1p-22
 	for _, raw := range marks {
 		mark := float64(raw*scale) + offset
-		areWhole := scale == 1 && mark == math.Trunc(mark) && v == math.Trunc(v)
-		if v == mark || v == float64(float32(mark)) || !areWhole && math.Abs(v-mark) <= rounding*(math.Abs(raw*scale)+math.Abs(offset)) {
+		if !(math.Abs(v-mark) <= rounding*(math.Abs(raw*scale)+math.Abs(offset))) {
+			continue
+		}
+		areWhole := scale == 1 && mark == math.Trunc(mark) && v == math.Trunc(v) && math.Abs(mark) < 1<<53
+		if !areWhole || v == mark || v == float64(float32(mark)) || v == printedAsFloat32(mark) {
 			return true
 		}
 	}
 	return false
+}
+
+// printedAsFloat32 is what a text such as 4.2949673e9 gives.
+func printedAsFloat32(v float64) float64 {
+	printed, _ := strconv.ParseFloat(strconv.FormatFloat(v, 'g', -1, 32), 64) // One that is too large is infinite.
+	return printed
 }
 
 // markSeparators leaves alone a comma between digits, which is part of a number.

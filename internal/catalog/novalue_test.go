@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -27,6 +28,8 @@ func TestMarksForNoValueAreToldFromReadings(t *testing.T) {
 		{"0,100,holding 0,uint16,0.0625,-40", []float64{65535*0.0625 - 40}, []float64{4000}},
 		{"0,200,holding 0,int16,0.1,,0xFFFF; 1999", []float64{-0.1, 199.9, 3276.7}, []float64{-0.2, 199.8, 1999}},
 		{`,,,,,,"0, -1 or 32.767"`, []float64{0, -1, single(32.767)}, []float64{1e-9, 32.768}},
+		{"0,100", []float64{3.4028235e38, -3.402823e38, 4.2949673e9, -2.1474836e9, 9.223372e18, 1.8446744e19}, []float64{3e38, 1<<32 - 2, 1<<31 + 1}},
+		{",,holding 0,float32,,,-3.402823e38", []float64{-math.MaxFloat32}, []float64{-3e38}},
 		{",,,,,,99999999", []float64{99999999}, []float64{99999998}},
 	} {
 		cat, _, err := importRows(marksHeader + "oil,°C,1," + c.row + "\n")
@@ -42,6 +45,18 @@ func TestMarksForNoValueAreToldFromReadings(t *testing.T) {
 		}
 		if again, err := Import(cat, nil, nil); err != nil || !reflect.DeepEqual(again.Kinds, cat.Kinds) {
 			t.Errorf("%s: its own sheets gave %+v, %v", c.row, again, err)
+		}
+	}
+}
+
+func TestADirectionHasTheUsualMarksOutsideItsRange(t *testing.T) {
+	cat, _, err := importRows("name,unit,hz,min,max\nwind direction,°,1,0,360\nnacelle direction,°,1,,\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for v, want := range map[float64][2]bool{655.35: {true, false}, -327.68: {true, false}, -9999: {true, true}, 327.67: {}, 700: {}} {
+		if got := [2]bool{cat.Kinds[0].IsNoValue(v), cat.Kinds[1].IsNoValue(v)}; got != want {
+			t.Errorf("%v is a mark, with a range and without: %v", v, got)
 		}
 	}
 }

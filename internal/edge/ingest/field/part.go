@@ -64,7 +64,7 @@ func (p *Part) reset(entry *catalog.Turbine, rows []catalog.Kind, gateway uint32
 func instant(t sample.Time) sample.Span { return sample.Span{From: t - 1, To: t} }
 
 func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
-	kept := series.Reading{Time: at.time, Value: r.Value, Quality: p.qualityOf(s.Kind, &r), Mode: at.mode, Status: r.Status, Session: r.Session, Guess: r.Guess}
+	kept := series.Reading{Time: at.time, Value: r.Value, Quality: p.rows[s.Kind].QualityOf(r.Value, r.Quality), Mode: at.mode, Status: r.Status, Session: r.Session, Guess: r.Guess}
 	if onChange {
 		kept.Gateway = p.gateway
 	} else if r.Mode == Birth && kept.HasTime() {
@@ -80,14 +80,6 @@ func (p *Part) addSample(s catalog.Sensor, r Reading, onChange bool, at stamp) {
 			p.replayed = append(p.replayed, kept.Time)
 		}
 	}
-}
-
-// qualityOf is the reading's own, and bad for a mark that means "no value".
-func (p *Part) qualityOf(kind sample.KindID, r *Reading) sample.Quality {
-	if p.rows[kind].IsNoValue(r.Value) {
-		return sample.Bad
-	}
-	return r.Quality
 }
 
 // addNotice adds a notice that speaks of all that had arrived by a time, some time after its connection's birth.
