@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -56,7 +57,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		}
 	}
 	entries := r.gather(ctx, since, isWanted)
-	v := r.rivals(sample.Now())
+	v, kinds := r.rivals(sample.Now()), r.all.Inputs.Sink.Catalog().Kinds
 	var points [][]sample.Point
 	for i := range r.Sensors {
 		s := &r.Sensors[i]
@@ -67,6 +68,12 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 			continue
 		}
 		c, farms := &compared[i], atSource(points[s.Index])
+		if int(s.Kind) < len(kinds) {
+			for at := range own[i] {
+				own[i][at].flag(&kinds[s.Kind])
+			}
+			c.last.flag(&kinds[s.Kind])
+		}
 		first := own[i][0]
 		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
@@ -140,6 +147,13 @@ func atSource(points []sample.Point) []Reading {
 		readings[i] = Reading{Time: p.Time - p.Offset, Value: p.Value, Quality: p.Quality}
 	}
 	return readings
+}
+
+// flag gives it the quality under which the farm keeps it.
+func (r *Reading) flag(kind *catalog.Kind) {
+	if !r.Lost {
+		r.Quality = kind.QualityOf(r.Value, r.Quality)
+	}
 }
 
 func byTime(a, b Reading) int { return cmp.Compare(a.Time, b.Time) }
