@@ -118,6 +118,13 @@ func SameUnit(a, b string) bool {
 	return x == y
 }
 
+// Conversion returns what turns a value in one unit into one in another, if both are of one quantity.
+func Conversion(from, to string) (scale, shift float64, ok bool) {
+	x, y := unitOf(from), unitOf(to)
+	scale, shift = measure{unit: y}.conversion(x)
+	return scale, shift, x.quantity == y.quantity
+}
+
 // measure is the unit of a value at some point of a rule.
 type measure struct {
 	unit

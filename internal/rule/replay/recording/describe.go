@@ -48,6 +48,7 @@ func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Ca
 			if unit := cat.Kinds[c.sensor.Kind].Unit; c.Unit == "" || lang.SameUnit(c.Unit, unit) {
 				c.Unit = unit
 			}
+			c.marks = marksOf(c.Unit, found, fleet)
 		}
 		isOwn := len(found) == 0 || taken[c.sensor]
 		if first := firstOf[c.sensor.Kind]; !isOwn && first != nil && c.Unit != first.Unit {
@@ -69,10 +70,10 @@ func describe(columns []*column, rows []Row, fleet *catalog.Catalog) *catalog.Ca
 			cat.Models[0].Kinds = append(cat.Models[0].Kinds, k.ID)
 		}
 		if c.Unit != "" && c.Unit != k.Unit {
-			k.Unit, k.Min, k.Max, k.NoValue = c.Unit, 0, 0, nil
+			k.Unit, k.Min, k.Max = c.Unit, 0, 0
 		}
 		if k.Component == "recorded" && k.LooksLikeDirection() {
-			k.Class = catalog.Direction
+			k.Class, c.marks = catalog.Direction, append(c.marks, catalog.Kind{Class: catalog.Direction})
 		}
 		if k.Class == catalog.Direction && k.InRadians() {
 			c.fault = fmt.Errorf("column %q is a direction in radians: convert it to degrees, so that it wraps round", c.Heading)

@@ -68,7 +68,8 @@ type column struct {
 	index     int // In the file.
 	qualities []csvfile.Qualities
 	sensor    catalog.Sensor
-	fault     error // It matters only if the column is read.
+	marks     []catalog.Kind // By which it knows a mark for "no value".
+	fault     error          // It matters only if the column is read.
 
 	seq           uint64
 	times, values []byte
@@ -138,7 +139,9 @@ func (r *Recording) Next() (*Batch, error) {
 	for _, c := range r.columns {
 		kind := &r.Catalog.Kinds[c.sensor.Kind]
 		if run := c.run(); run.Count > 0 {
-			kind.FlagNoValues(&run)
+			for i := range c.marks {
+				c.marks[i].FlagNoValues(&run)
+			}
 			b.Runs, c.seq = append(b.Runs, run), c.seq+uint64(run.Count)
 		}
 		err = cmp.Or(err, c.fault, c.checkRate(kind, isFirst), c.checkPace(kind))
