@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/api"
@@ -21,14 +22,7 @@ type gateways struct {
 type knownGateways struct {
 	from     *records.Config
 	accounts *access.State
-	declared map[string]access.Gateway
-	// credentials has each under its own name and its gateway's, with its serial. A certificate is also there with none.
-	credentials map[credentialKey]access.Credential
-}
-
-type credentialKey struct {
-	name   string
-	serial int64
+	listed   map[string]access.Gateway // Those that have credentials or a record.
 }
 
 func (g *gateways) known() *knownGateways {
@@ -36,27 +30,20 @@ func (g *gateways) known() *knownGateways {
 	if k != nil && k.from == config {
 		return k
 	}
-	k = &knownGateways{config, &access.State{}, map[string]access.Gateway{}, map[credentialKey]access.Credential{}}
+	k = &knownGateways{config, &access.State{}, map[string]access.Gateway{}}
 	if config != nil {
 		if state, err := access.Decode(config.Access); err == nil { // Otherwise no token is known.
 			k.accounts = state
 		}
 	}
-	for _, one := range k.accounts.Gateways {
-		if one.Farm == g.farm {
-			k.declared[one.Name] = one
+	for _, c := range k.accounts.Credentials() {
+		if c.Farm == g.farm {
+			k.listed[c.Of] = access.Gateway{}
 		}
 	}
-	for _, c := range k.accounts.Credentials() {
-		if c.Farm != g.farm {
-			continue
-		}
-		k.credentials[credentialKey{c.Name, c.Serial}] = c
-		if _, isTaken := k.credentials[credentialKey{c.Gateway, c.Serial}]; !isTaken {
-			k.credentials[credentialKey{c.Gateway, c.Serial}] = c
-		}
-		if !c.IsToken {
-			k.credentials[credentialKey{name: c.Name}] = c
+	for _, one := range k.accounts.Gateways {
+		if one.Farm == g.farm {
+			k.listed[one.Name] = one
 		}
 	}
 	g.latest.Store(k)
@@ -72,17 +59,9 @@ func (g *gateways) ofToken(token string) (trust.Identity, bool) {
 	return a.Identity(), true
 }
 
-// record implements field.Options.Gateway. A certificate works before the farm has heard of it, and after a restore has lost it from the register.
-// It is then for the gateway of its name's last, or else goes by that name as inherited ones do.
+// record implements field.Options.Gateway. A certificate works before the farm has heard of it, so the credentials themselves name their gateway.
 func (g *gateways) record(who trust.Identity) field.Gateway {
-	k := g.known()
-	c, isKnown := k.credentials[credentialKey{who.Name, who.Serial}]
-	if !isKnown {
-		c, isKnown = k.credentials[credentialKey{name: who.Name}]
-	}
-	if !isKnown {
-		c = access.Credential{Gateway: who.Name, IsInherited: true}
-	}
-	declared := k.declared[c.Gateway]
-	return field.Gateway{Name: c.Gateway, Quality: declared.Quality, Retained: declared.Retained, IsInherited: c.IsInherited}
+	k, name := g.known(), cmp.Or(who.Gateway, who.Name)
+	declared, isListed := k.listed[name]
+	return field.Gateway{Name: name, Quality: declared.Quality, Retained: declared.Retained, IsInherited: who.Gateway == "", IsUnlisted: !isListed}
 }

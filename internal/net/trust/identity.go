@@ -35,6 +35,8 @@ type Identity struct {
 	Name string
 	// Turbines lists the turbines that a gateway may publish for. Empty means all of its farm.
 	Turbines []int
+	// Gateway names the record that a gateway's credentials are for. Those from before there were records have none.
+	Gateway string `cbor:",omitempty"`
 	// Serial rises each time that a name is given out anew. Renewal keeps it.
 	Serial int64
 	// Renewals counts the keys that came before this one, under its Serial.
@@ -102,6 +104,9 @@ func (id Identity) uri() *url.URL {
 		}
 		q.Set("turbines", strings.Join(numbers, "."))
 	}
+	if id.Gateway != "" {
+		q.Set("gateway", id.Gateway)
+	}
 	if id.Serial != 0 {
 		q.Set("serial", strconv.FormatInt(id.Serial, 10))
 	}
@@ -122,7 +127,7 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 		return Identity{}, fmt.Errorf("the certificate's identity has version %q, and this program reads %s", u.Host, uriVersion)
 	}
 	q := u.Query()
-	id := Identity{Role: Role(strings.TrimPrefix(u.Path, "/")), Name: q.Get("name")}
+	id := Identity{Role: Role(strings.TrimPrefix(u.Path, "/")), Name: q.Get("name"), Gateway: q.Get("gateway")}
 	var err error
 	if id.Farm, err = strconv.Atoi(q.Get("farm")); err != nil {
 		return Identity{}, fmt.Errorf("read the certificate's farm: %w", err)

@@ -26,14 +26,12 @@ type Gateway struct {
 type Credential struct {
 	trust.Identity
 	IsToken bool
-	Gateway string
-	// IsInherited says that it was made before credentials named their gateways.
-	IsInherited bool
+	Of      string // Its gateway's name.
 }
 
 // Identity returns that of a gateway's token.
 func (a *Account) Identity() trust.Identity {
-	return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines, Serial: int64(a.Created)}
+	return trust.Identity{Role: trust.Gateway, Farm: a.Farm, Name: a.Name, Turbines: a.Turbines, Gateway: a.Gateway, Serial: int64(a.Created)}
 }
 
 // GatewayName is empty unless the account is a gateway's token.
@@ -56,12 +54,12 @@ func (h *Holder) GatewayName() string {
 func (s *State) Credentials() (all []Credential) {
 	for i := range s.Accounts {
 		if a := &s.Accounts[i]; a.Role == api.Gateway {
-			all = append(all, Credential{a.Identity(), true, a.GatewayName(), a.Gateway == ""})
+			all = append(all, Credential{a.Identity(), true, a.GatewayName()})
 		}
 	}
 	for i := range s.Holders {
 		if h := &s.Holders[i]; h.Role == trust.Gateway && !s.IsRevoked(h.Identity) {
-			all = append(all, Credential{h.Identity, false, h.GatewayName(), h.Gateway == ""})
+			all = append(all, Credential{h.Identity, false, h.GatewayName()})
 		}
 	}
 	return all
@@ -86,7 +84,7 @@ func (s *State) ListGateways() []api.GatewayRecord {
 		listed.Quality, listed.Retained = cmp.Or(g.Quality, api.Undeclared), cmp.Or(g.Retained, api.Undeclared)
 	}
 	for _, c := range s.Credentials() {
-		if listed := of(c.Farm, c.Gateway); c.IsToken {
+		if listed := of(c.Farm, c.Of); c.IsToken {
 			listed.Tokens = append(listed.Tokens, c.Name)
 		} else {
 			listed.Certificates = append(listed.Certificates, c.Name)
@@ -114,7 +112,7 @@ func (s *State) NameGateway(farm int, asked, own string) (string, error) {
 	}
 	for _, c := range s.Credentials() {
 		if asked != "" && c.Farm == farm && strings.EqualFold(c.Name, name) {
-			return "", fmt.Errorf("%s is a token or certificate of the gateway %s: give that name", c.Name, c.Gateway)
+			return "", fmt.Errorf("%s is a token or certificate of the gateway %s: give that name", c.Name, c.Of)
 		}
 	}
 	return name, checkName(name)
@@ -178,8 +176,8 @@ func (s *State) regainGateways(farm int, later *State) {
 func (s *State) JoinedSince(before *State) (farms []int) {
 	had := before.Credentials()
 	for _, c := range s.Credentials() {
-		isIt := func(old Credential) bool { return old.Farm == c.Farm && old.Name == c.Name && old.Gateway == c.Gateway }
-		if c.Gateway != c.Name && !slices.ContainsFunc(had, isIt) {
+		isIt := func(old Credential) bool { return old.Farm == c.Farm && old.Name == c.Name && old.Of == c.Of }
+		if c.Of != c.Name && !slices.ContainsFunc(had, isIt) {
 			farms = append(farms, c.Farm)
 		}
 	}

@@ -35,7 +35,6 @@ type Holder struct {
 	// Key is the Digest of its first request, by which a repeat of that is known.
 	Key     []byte `cbor:",omitempty"`
 	Founder bool   `cbor:",omitempty"` // The first machine of its farm.
-	Gateway string `cbor:",omitempty"` // The one whose certificate it is.
 	Joined  sample.Time
 	By      string
 }

@@ -23,6 +23,8 @@ type Gateway struct {
 	Quality, Retained string
 	// IsInherited says that the credentials in hand were made before gateways had records.
 	IsInherited bool
+	// IsUnlisted says that the farm's accounts have nothing of it, as when its last token has been revoked.
+	IsUnlisted bool
 }
 
 // gatewayOf takes the identity of some credentials, under their own name or their gateway's.
@@ -56,7 +58,8 @@ func (q *question) ask(farm int, g Gateway) string {
 }
 
 // askedFor is how long health goes on with a question that has not come up again. A bridge may seldom move.
-const askedFor = 24 * sample.Hour
+// One that is unlisted can have no setting, so it is asked only while it sends.
+const askedFor, unlistedAskedFor = 24 * sample.Hour, sample.Minute
 
 // questions has those that this edge has met.
 type questions struct {
@@ -107,7 +110,9 @@ func (in *Inputs) Questions() (problems []string) {
 		return key.setting(in.gatewayOf(last.who)) != "" || sample.Now()-last.at > askedFor
 	})
 	for key, last := range in.questions.open {
-		problems = append(problems, "The "+key.ask(in.Farm, in.gatewayOf(last.who))+".")
+		if g := in.gatewayOf(last.who); !g.IsUnlisted || sample.Now()-last.at <= unlistedAskedFor {
+			problems = append(problems, "The "+key.ask(in.Farm, g)+".")
+		}
 	}
 	if slices.Sort(problems); len(problems) > most {
 		return append(problems[:most], fmt.Sprintf("%d more settings of gateways are needed, which show once those are declared.", len(problems)-most))

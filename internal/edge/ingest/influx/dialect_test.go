@@ -133,3 +133,17 @@ func TestALineThatIsCutShortLeavesItsGatewaysValuesUnsure(t *testing.T) {
 		})
 	}
 }
+
+func TestHealthStopsAskingOfAGatewayWhoseLastTokenIsRevoked(t *testing.T) {
+	withTelegraf(t, func(g *telegraf) {
+		g.expectZero(1, "5 not good", true, true)
+		time.Sleep(time.Hour)
+		if g.edges[0].Questions() == nil {
+			g.Error("it has stopped too soon")
+		}
+		g.farm.Record.Store(&field.Gateway{IsUnlisted: true})
+		if asked := g.edges[0].Questions(); asked != nil {
+			g.Error(asked)
+		}
+	})
+}
