@@ -55,10 +55,15 @@ func newCauseCheck(r *Report, e *Export, cat *catalog.Catalog) (*causeCheck, err
 	return c, nil
 }
 
-// readsAs reports whether a rule's text gives a plan.
+// readsAs reports whether a rule's text gives a plan, as this release or the one before makes it.
 func readsAs(text string, cat *catalog.Catalog, p *plan.Plan) bool {
 	again := lang.Check(text, cat, nil).Plan
-	return again != nil && bytes.Equal(records.Marshal(again), records.Marshal(p))
+	if again == nil {
+		return false
+	}
+	earlier, _ := again.BeforeRelease6(cat)
+	ran := records.Marshal(p)
+	return bytes.Equal(records.Marshal(again), ran) || bytes.Equal(records.Marshal(&earlier), ran)
 }
 
 // offer keeps a track if it is a cause or derived.

@@ -32,26 +32,26 @@ func (s *session) supplyAccounts(v *view) {
 }
 
 // takeAccounts takes in those that are in force at the farm, after which it may be sent others.
-func (s *session) takeAccounts(said *records.Recital) (clash string, err error) {
-	if clash, err = s.mendAccess(s.hello, said); err != nil {
-		return "", err
+func (s *session) takeAccounts(said *records.Recital) error {
+	if err := s.mendAccess(s.hello.Messenger, said); err != nil {
+		return err
 	}
 	config := s.hq.Config()
 	if config == nil {
-		return "", errCatchingUp
+		return errCatchingUp
 	}
 	isKin, err := restore.SharesPast(s.hq.archive, config, said)
 	if isKin {
 		s.accounts.mended.Store(int64(config.Version))
 	}
-	return clash, err
+	return err
 }
 
 func (s *session) takeMessengersAccounts(said *records.Recital) error {
 	if said == nil {
 		return nil
 	}
-	_, err := s.takeAccounts(said)
+	err := s.takeAccounts(said)
 	if config := s.hq.Config(); config != nil {
 		s.sendAccounts(config)
 	}
@@ -64,6 +64,5 @@ func (s *session) takeEdgesAccounts(had *records.Config) error {
 		return nil
 	}
 	said := &records.Recital{Config: records.Print{Version: had.Version}, AccessVersion: had.Version, Access: had.Access}
-	_, err := s.mendAccess(&records.Hello{Messenger: true}, said)
-	return err
+	return s.mendAccess(true, said)
 }

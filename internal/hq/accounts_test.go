@@ -92,20 +92,6 @@ func TestAFarmThatMissedARevocationConfirmsNothing(t *testing.T) {
 	}
 }
 
-func TestAFarmThatCannotSayWhomItAdmitsKeepsItsOwnAccounts(t *testing.T) {
-	inBubble(t, 1, 1, func(r *rig) {
-		f, said := r.farm(1), r.revokeAndRestore()[2].Recite()
-		said.Access = nil
-		f.connect(r.any(), records.Hello{Release: records.OldestPeer, Config: said.Config.Version})
-		f.send(records.Up{Recital: said})
-		if r.admits("after the farm", ""); slices.ContainsFunc(f.forget(), isConfig) {
-			r.Error("it got the backup's accounts")
-		}
-		r.changeAccess([]string{"new"}, "kept", "early", "late")
-		f.awaitDown("the configuration", isConfig)
-	})
-}
-
 // revokeAndPutBack revokes a token after a disk image, starts on that, and returns the lost configuration.
 func (r *rig) revokeAndPutBack() *records.Config {
 	r.changeAccess([]string{"kept", "late"})

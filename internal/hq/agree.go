@@ -1,8 +1,8 @@
 package hq
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -31,12 +31,12 @@ func (s *session) agree(hello *records.Hello, before index.Farm) error {
 	if v == nil {
 		return errCatchingUp
 	}
-	if hello.Config != 0 && (hello.Config != v.config.Version || hello.Digest != v.issue.to(s.farm, hello.Release).digest()) {
+	if hello.Config != 0 && (hello.Config != v.config.Version || hello.Digest != v.issue.to(s.farm).digest()) {
 		if err := s.compare(before); err != nil {
 			return err
 		}
 	} else if hello.Config != 0 && hello.Unsealed {
-		s.sendPacked(v.issue.to(s.farm, hello.Release).message(), satlink.Tail)
+		s.sendPacked(v.issue.to(s.farm).message(), satlink.Tail)
 	}
 	return s.tell(func() error {
 		t := &s.steward
@@ -62,23 +62,26 @@ func (s *session) compare(before index.Farm) error {
 		if config := s.hq.Config(); config == nil || config.Version == compared || isRecent(mended) {
 			continue
 		}
-		clash, err := s.takeAccounts(said)
-		if err != nil {
+		if err := s.takeAccounts(said); err != nil {
 			return err
 		}
-		earlier, err := s.hq.beforeRelease6()
-		if err != nil {
-			return err
+		mayRetire := s.hello.Release >= records.Release6
+		if mayRetire {
+			if err := s.hq.needRelease6Everywhere(s.ctx, "a smaller count"); errors.Is(err, model.ErrRefused) {
+				mayRetire = false
+			} else if err != nil {
+				return err
+			}
 		}
 		var m restore.Mending
 		if err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, _ *restore.Lineage, config *records.Config) (err error) {
 			compared = config.Version
-			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, s.hello.Release, said, &before, len(earlier) == 0 && s.hello.Release >= records.Release6)
+			m, err = restore.Mend(s.hq.archive, b, s.hq.lifeNow(), config, s.farm, said, &before, mayRetire)
 			return err
 		}); err != nil {
 			return err
 		}
-		if m.Clash = cmp.Or(m.Clash, clash); m.Changed {
+		if m.Changed {
 			mended = sample.Now()
 		}
 		var isLost bool
@@ -102,15 +105,15 @@ func (s *session) compare(before index.Farm) error {
 }
 
 // mendAccess keeps the next configuration from reviving an account that the farm knows to have ended, or cutting off its gateways.
-func (s *session) mendAccess(from *records.Hello, said *records.Recital) (clash string, err error) {
+func (s *session) mendAccess(isMessenger bool, said *records.Recital) error {
 	if err := s.overtake(said.AccessVersion); err != nil {
-		return "", err
+		return err
 	}
 	var had, regained hook.Audience
-	err = s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
+	err := s.hq.changeLineage(s.ctx, func(b *archive.Batch, life *restore.Lineage, config *records.Config) (err error) {
 		return s.hq.changePolicy(b, func(policy *model.Policy) error {
 			had = slices.Clone(policy.Webhooks)
-			clash, err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, from, said)
+			err = restore.MendAccess(s.hq.archive, b, life, config, policy, s.farm, isMessenger, said)
 			regained = policy.Webhooks
 			return err
 		})
@@ -118,7 +121,7 @@ func (s *session) mendAccess(from *records.Hello, said *records.Recital) (clash 
 	if err == nil && !reflect.DeepEqual(had, regained) {
 		err = s.hq.tellMissed(had, regained, sample.Span{From: s.opened - sample.Minute, To: sample.Now()}) // Other farms connect at about the same time.
 	}
-	return clash, err
+	return err
 }
 
 // regainRules keeps the next configuration from stopping rules that only the farm still has.

@@ -72,9 +72,10 @@ func (h *HQ) Reception(ctx context.Context, farm, turbine int) (*records.Recepti
 
 // Rehearse asks a farm to try a rule on its past.
 func (h *HQ) Rehearse(ctx context.Context, farm int, ask *records.Rehearsal) (*records.Rehearsed, error) {
-	rule := records.Rule{Plan: plan.Plan{Condition: ask.Condition}}
-	if v := h.view(); v != nil && v.farms[farm] != nil && !rule.RunsOn(v.farms[farm].Release) {
-		return nil, fmt.Errorf("%w: %q needs release 0.4.0, and farm %d runs an earlier one", model.ErrRefused, rule.Plan.NewStep(), farm)
+	if v := h.view(); v != nil && v.isBeforeRelease6(farm) { // That is how it would run there.
+		earlier, _ := plan.Plan{Condition: ask.Condition}.BeforeRelease6(v.config.Catalog)
+		ask = new(*ask)
+		ask.Condition = earlier.Condition
 	}
 	answer, err := h.askIfUp(ctx, farm, records.Ask{Rehearsal: ask})
 	if err != nil {

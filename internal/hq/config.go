@@ -184,22 +184,23 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 		}
 	}
 	if e.Catalog != nil {
-		if err := cmp.Or(h.mayChangeCatalog(config.Catalog, e.Catalog), v.lineage.MayAddSensors(config.Catalog, e.Catalog, v.farms), restore.KeepsLostMembers(h.archive, config.Catalog, e.Catalog)); err != nil {
+		if err := cmp.Or(h.mayChangeCatalog(ctx, config.Catalog, e.Catalog), v.lineage.MayAddSensors(config.Catalog, e.Catalog, v.farms), restore.KeepsLostMembers(h.archive, config.Catalog, e.Catalog)); err != nil {
 			return err
 		}
 	}
 	e.Rules = slices.Clone(e.Rules)
-	for i := range e.Rules {
-		e.Rules[i].Rule.StandIns = nil
-	}
 	if e.Catalog != nil {
 		if err := restore.WakeRules(h.archive, config, &e, v.farms); err != nil {
 			return err
 		}
 	}
+	planner := h.planner(v)
+	for i := range e.Rules {
+		planner.fit(&e.Rules[i].Rule, e.Rules[i].Rule.Plan, cmp.Or(e.Catalog, config.Catalog))
+	}
 	b := archive.Batch{Vital: e.Catalog == nil && e.Rules == nil} // A revocation can't wait for room.
 	if e.Access != nil {
-		if err := cmp.Or(h.mayLimitAccounts(ctx, config.Access, e.Access), h.mayChangeGateways(v, e.Access)); err != nil {
+		if err := cmp.Or(h.mayLimitAccounts(ctx, config.Access, e.Access), h.mayChangeGateways(ctx, v, e.Access)); err != nil {
 			return err
 		}
 		sealed, err := restore.Seal(h.archive, &b, e.Access)

@@ -45,7 +45,7 @@ func (s *session) storeCopy(message []byte) error {
 		return err
 	}
 	v := s.hq.view()
-	if v == nil || v.farms[s.farm] == nil || restore.HasLostFarm(v.config, s.farm, v.farms[s.farm]) || !s.hq.archive.Upgraded() {
+	if v == nil || v.farms[s.farm] == nil || restore.HasLostFarm(v.config, s.farm, v.farms[s.farm]) {
 		return nil
 	}
 	for i := range up.Pieces {

@@ -202,11 +202,11 @@ func TestCutsCrossFarms(t *testing.T) {
 		if len(missing) != 3 || missing[0].Farm != 3 || !strings.Contains(missing[0].Detail, "Farm 3's link has been down") {
 			r.Errorf("missing %+v", missing)
 		}
-		farms[2].connect(r.machines[0], records.Hello{Release: records.OldestPeer}) // It answers no cut.
-		if got := relay(farms[2]); len(got.Cuts) != 1 {
-			r.Errorf("the farm that came back got %+v", got)
+		farms[2].connect(r.machines[0], records.Hello{})
+		if got = relay(farms[2]); len(got.Cuts) != 1 {
+			r.Fatalf("the farm that came back got %+v", got)
 		}
-		farms[2].send(records.Up{Pieces: r.pieces(first, 3, always)})
+		farms[2].send(records.Up{Pieces: r.pieces(first, 3, always), Cuts: []records.CutAnswer{{ID: got.Cuts[0].ID, Rev: got.Cuts[0].Rev}}})
 		farms[0].awaitVerdict(first, records.Complete, 2, promptly)
 	})
 }

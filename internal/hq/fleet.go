@@ -49,7 +49,7 @@ func (h *HQ) heartbeat() {
 		if h.write(h.ctx, &b) == nil { // The others see a failure by this record's age.
 			h.hasSaidRelease.Store(true)
 		}
-		_, _ = h.finishUpgrade(h.ctx) // It is tried again at the next beat.
+		_ = h.finishUpgradeIfDue(h.ctx) // It is tried again at the next beat.
 		if pause = time.Duration(recordEvery); h.view() == nil {
 			h.load()
 		}

@@ -84,9 +84,6 @@ func (s *session) changeRows(ids []records.AlertID,
 }
 
 func (s *session) storeAlerts(alerts []records.Alert) error {
-	if err := s.doubtRules(alerts); err != nil {
-		return err
-	}
 	latest := map[records.AlertID]*records.Alert{}
 	var ids []records.AlertID
 	for i := range alerts {
@@ -117,7 +114,7 @@ func (s *session) storeAlerts(alerts []records.Alert) error {
 				a := latest[ids[i]]
 				stillPending := row.Value != nil && a.Snapshot == ""
 				if row.Value.Committed() || stillPending {
-					if a.RuleSum == 0 || a.RuleSum == noRuleSum {
+					if a.RuleSum == 0 {
 						a.RuleSum = row.Value.Alert.RuleSum
 					}
 					if restore.IsAhead(row.Value, a) {

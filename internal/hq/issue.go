@@ -33,10 +33,10 @@ func newIssue(config *records.Config, key string) *issue {
 	}
 }
 
-// to returns one farm's, which is another only while some rule has stand-ins, or needs a later release.
-func (i *issue) to(farm, release int) *issue {
-	if slices.ContainsFunc(i.config.Rules, func(r records.Rule) bool { return r.StandIns != nil || !r.RunsOn(release) }) {
-		return newIssue(i.config.At(farm, release), i.key)
+// to returns one farm's, which is another only while some rule has stand-ins.
+func (i *issue) to(farm int) *issue {
+	if slices.ContainsFunc(i.config.Rules, func(r records.Rule) bool { return r.StandIns != nil }) {
+		return newIssue(i.config.At(farm), i.key)
 	}
 	return i
 }

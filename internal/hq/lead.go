@@ -125,7 +125,7 @@ func (h *HQ) listUnjudged(ctx context.Context) {
 			isDone, err = index.ListUnjudged(h.archive, b)
 			return err
 		}
-		if pause = watchEvery; !h.archive.Upgraded() || h.update(ctx, step) != nil {
+		if pause = watchEvery; h.archive.Outdated() || h.update(ctx, step) != nil {
 			isDone, pause = false, time.Minute
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"iter"
-	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -14,35 +13,6 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
-
-// noRuleSum is even, and so the sum of no rule. An alert that has it goes by the rule that its farm gives back.
-const noRuleSum = 2
-
-// doubtRules gives noRuleSum to alerts that have no sum, if their farm may have had its rules from a lost archive.
-func (s *session) doubtRules(alerts []records.Alert) error {
-	lacksSum := func(a records.Alert) bool { return a.RuleSum == 0 && a.ByHand == nil }
-	if !slices.ContainsFunc(alerts, lacksSum) {
-		return nil
-	}
-	farm, err := index.Get[index.Farm](s.hq.archive, index.Farms.Key(uint64(s.farm)))
-	config := s.hq.Config()
-	if err != nil || config == nil {
-		return cmp.Or(err, errCatchingUp)
-	}
-	isNew := farm.Value == nil || farm.Value.Release == 0 || farm.Value.Config == 0
-	if !isNew && farm.Value.Lost == 0 {
-		return nil
-	}
-	if err := s.awaitHello(); err != nil || s.hello.Release != records.OldestPeer { // No other both omits sums and gives rules back.
-		return err
-	}
-	for i, a := range alerts {
-		if lacksSum(a) && (isNew || a.Version < config.Floor) {
-			alerts[i].RuleSum = noRuleSum
-		}
-	}
-	return nil
-}
 
 // recoverRules has the records made of the farm's alerts that were stored without their rules.
 func (s *session) recoverRules() error {

@@ -58,7 +58,7 @@ func (m *manyFarms) each(do func(*farm)) {
 
 // reconnect returns when headquarters has come to the last step of every farm's welcome.
 func (m *manyFarms) reconnect() {
-	config, live := m.any().Config().At(1, records.Release).Recite().Config, m.live()
+	config, live := m.any().Config().At(1).Recite().Config, m.live()
 	m.each(func(f *farm) {
 		for isDone := false; !isDone; {
 			f.forget()

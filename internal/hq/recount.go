@@ -46,7 +46,7 @@ func (s *session) recount() error {
 	if v == nil || v.farms[s.farm] == nil {
 		return errCatchingUp
 	}
-	if v.farms[s.farm].Recounted == v.lineage.At || s.hello.Release < records.Release4 {
+	if v.farms[s.farm].Recounted == v.lineage.At {
 		return nil
 	}
 	if s.hello.Oldest == 0 { // It remembers none.

@@ -427,7 +427,7 @@ func TestNoSensorIsRetiredBesideAFarmOfAnEarlierRelease(t *testing.T) {
 			f := r.farm(1)
 			f.connect(r.any(), records.Hello{Release: release})
 			if f.wait(time.Minute); release < records.Release6 {
-				r.refused(r.importingDoors("A"), "a smaller count for door needs release 0.6.0 everywhere. Upgrade farm 1")
+				r.refused(r.importingDoors("A"), "a smaller count for door needs release 0.6.0. Upgrade farm 1")
 				r.check(r.importingDoors("A", "B", "C"))
 			}
 		}

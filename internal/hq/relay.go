@@ -74,7 +74,7 @@ func (s *session) addCutsOf(b *archive.Batch, added []*index.Row, own bool) erro
 			cut.Catalog = max(cut.Catalog, cat.Version)
 			for _, exact := range part.Exactly(cat) {
 				cut.Parts = plan.AddPart(cut.Parts, exact)
-				if !own && s.hq.archive.Upgraded() {
+				if !own {
 					cut.Unanswered, cut.Asker = plan.AddPart(cut.Unanswered, exact), s.farm
 				}
 			}
@@ -93,9 +93,6 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 	rows, err := index.All[records.Cut](s.hq.archive, index.Cuts.Range(uint64(s.farm)))
 	if err != nil {
 		return err
-	}
-	if answers := s.answersOfOldFarm(rows); answers != nil {
-		return s.storeAnswers(answers) // That wakes the session again.
 	}
 	if len(rows) > 0 && now-state.checked >= relayEvery && (s.piecesStored.Swap(false) || now-state.checked >= 5*relayEvery) {
 		state.checked = now
@@ -122,16 +119,6 @@ func (s *session) supplyRelay(v *view, now sample.Time) error {
 	state.at, state.cuts = relay.At, listed
 	s.send(&records.Down{Relay: relay})
 	return nil
-}
-
-// answersOfOldFarm stands in for a farm of release 0.3.0, which gives none.
-func (s *session) answersOfOldFarm(rows []index.Record[records.Cut]) (answers []records.CutAnswer) {
-	for _, row := range rows {
-		if s.hello.Release < records.Release4 && len(row.Value.Unanswered) > 0 {
-			answers = append(answers, records.CutAnswer{ID: row.Value.ID, Rev: row.Value.Rev})
-		}
-	}
-	return answers
 }
 
 // storeAnswers takes them in any order: the next relay shows the farm what stands, and it answers again if that is wrong.

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
@@ -17,41 +15,36 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// A release drops the fields that it doesn't know from every record that it rewrites. So
-// until all machines have said that they run 0.4.0 or later, what people would take for kept is refused.
+// A release drops the fields that it doesn't know from every record that it rewrites. So nothing is stored that
+// some machine would lose until the upgrade is final: the archive then has a format which earlier releases refuse.
 
-// othersReleases returns what each other machine has last said that it runs. One that has said nothing counts as the oldest that may work.
-func (h *HQ) othersReleases() (map[string]int, error) {
-	releases := map[string]int{}
+// machinesBefore lists the machines that may run a release before some other. One that has said nothing counts as the oldest that may work.
+func (h *HQ) machinesBefore(release int) (names []string, _ error) {
+	if h.archive.Upgraded() {
+		return nil, nil
+	}
 	for _, member := range h.archive.Members() {
 		record, err := index.Get[machineRecord](h.archive, index.Machines.Named(member.Name))
 		if err != nil {
 			return nil, err
 		}
-		releases[member.Name] = cmp.Or(record.Value, &machineRecord{Release: records.OldestPeer}).Release
+		isSelf := member.Name == h.opts.Settings.Name // With a full disk, it writes no heartbeat.
+		if !isSelf && cmp.Or(record.Value, &machineRecord{Release: records.OldestPeer}).Release < release {
+			names = append(names, member.Name)
+		}
 	}
-	delete(releases, h.opts.Settings.Name) // With a full disk, it writes no heartbeat.
-	return releases, nil
-}
-
-// machinesBefore lists the machines that may run a release before some other.
-func (h *HQ) machinesBefore(release int) ([]string, error) {
-	releases, err := h.othersReleases()
-	maps.DeleteFunc(releases, func(_ string, theirs int) bool { return theirs >= release })
-	return slices.Sorted(maps.Keys(releases)), err
+	slices.Sort(names)
+	return names, nil
 }
 
 // releaseTrouble says why the machine can't work beside the others yet, or returns nil.
 func (h *HQ) releaseTrouble() error {
-	if h.archive.Upgraded() {
-		return nil
-	}
-	if !h.hasSaidRelease.Load() { // Until then, the others refuse changes for its sake.
+	if !h.hasSaidRelease.Load() && !h.archive.Upgraded() { // Until then, the others refuse changes for its sake.
 		return errCatchingUp
 	}
 	tooOld, err := h.machinesBefore(records.OldestPeer)
 	if len(tooOld) > 0 {
-		return fmt.Errorf("upgrade or retire %s now: this release takes no farms beside one from before 0.3.0", strings.Join(tooOld, " and "))
+		return fmt.Errorf("upgrade or retire %s now: this release takes no farms beside one from before 0.5.0", strings.Join(tooOld, " and "))
 	}
 	return err
 }
@@ -60,11 +53,11 @@ func (h *HQ) releaseTrouble() error {
 func (s *session) refuseOldFarm() error {
 	record := &s.steward.record
 	record.Release = s.hello.Release
-	record.Clash = fmt.Sprintf("upgrade farm %d now: it runs a release before 0.3.0, so its samples wait there, and it gets no change of rules, catalogue or users", s.farm)
+	record.Clash = fmt.Sprintf("upgrade farm %d now: it runs a release before 0.5.0, so its samples wait there, and it gets no change of rules, catalogue or users", s.farm)
 	return s.record(s.ctx, &archive.Batch{})
 }
 
-// finishUpgrade shuts earlier releases out of the archive, if no machine runs one. Otherwise it lists those that may.
+// finishUpgrade makes it final, if no machine runs an earlier release. Otherwise it lists those that may.
 func (h *HQ) finishUpgrade(ctx context.Context) (waitingFor []string, err error) {
 	if h.archive.Upgraded() {
 		return nil, nil
@@ -74,48 +67,81 @@ func (h *HQ) finishUpgrade(ctx context.Context) (waitingFor []string, err error)
 	if err := h.archive.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	if waitingFor, err = h.machinesBefore(records.Release4); err != nil || len(waitingFor) > 0 {
+	if waitingFor, err = h.machinesBefore(records.Release6); err != nil || len(waitingFor) > 0 {
 		return waitingFor, err
 	}
 	return nil, h.archive.Upgrade(ctx)
 }
 
-// needUpgrade refuses a change while a machine of an earlier release could lose it, or choke on it.
+// finishUpgradeIfDue leaves headquarters a way back until a farm has been upgraded, which has none.
+func (h *HQ) finishUpgradeIfDue(ctx context.Context) error {
+	isDue := h.archive.Outdated()
+	if v := h.view(); v != nil {
+		for _, farm := range v.farms {
+			isDue = isDue || farm.Release >= records.Release6
+		}
+	}
+	if !isDue {
+		return nil
+	}
+	_, err := h.finishUpgrade(ctx)
+	return err
+}
+
+// needUpgrade refuses a change while a machine that is too old to work beside this one could lose it, or choke on it.
 func (h *HQ) needUpgrade(ctx context.Context, change string) error {
-	waitingFor, err := h.finishUpgrade(ctx)
-	if len(waitingFor) > 0 {
+	tooOld, err := h.machinesBefore(records.OldestPeer)
+	if len(tooOld) > 0 {
 		return fmt.Errorf("%w: headquarters is being upgraded, and an earlier release could lose %s. Upgrade or retire %s, and try again",
-			model.ErrRefused, change, strings.Join(waitingFor, " and "))
+			model.ErrRefused, change, strings.Join(tooOld, " and "))
+	} else if err != nil {
+		return err
+	}
+	return h.finishUpgradeIfDue(ctx)
+}
+
+// isBeforeRelease6 is false of a farm that has never connected. That has no past to misread, and is given nothing that it would.
+func (v *view) isBeforeRelease6(farm int) bool {
+	known := v.farms[farm]
+	return known != nil && known.Release != 0 && known.Release < records.Release6
+}
+
+// needRelease6 refuses a change while a machine of headquarters, or one of some farms, runs an earlier release. Otherwise it makes the upgrade final.
+func (h *HQ) needRelease6(ctx context.Context, v *view, change string, farms []int) error {
+	earlier, err := h.machinesBefore(records.Release6)
+	for _, farm := range farms {
+		if v.isBeforeRelease6(farm) {
+			earlier = append(earlier, fmt.Sprint("farm ", farm))
+		}
+	}
+	if err == nil && earlier == nil {
+		earlier, err = h.finishUpgrade(ctx)
+	}
+	if len(earlier) > 0 {
+		return fmt.Errorf("%w: %s needs release 0.6.0. Upgrade %s, and try again", model.ErrRefused, change, catalog.SomeOf(earlier))
 	}
 	return err
 }
 
-// beforeRelease6 names the machines and farms that may run an earlier release. A farm that has never connected has no past to misread.
-func (h *HQ) beforeRelease6() ([]string, error) {
+// needRelease6Everywhere is for a change that every farm of the catalogue gets.
+func (h *HQ) needRelease6Everywhere(ctx context.Context, change string) error {
 	v := h.view()
 	if v == nil {
-		return nil, errCatchingUp
+		return errCatchingUp
 	}
-	names, err := h.machinesBefore(records.Release6)
+	var farms []int
 	for _, farm := range v.config.Catalog.Farms {
-		if known := v.farms[farm.ID]; known != nil && known.Release != 0 && known.Release < records.Release6 {
-			names = append(names, fmt.Sprint("farm ", farm.ID))
-		}
+		farms = append(farms, farm.ID)
 	}
-	return names, err
+	return h.needRelease6(ctx, v, change, farms)
 }
 
 // mayChangeCatalog refuses what a machine or farm of an earlier release would drop or misread.
-func (h *HQ) mayChangeCatalog(old, next *catalog.Catalog) error {
-	change := next.NeedsRelease6(old)
-	if change == "" {
-		return nil
+func (h *HQ) mayChangeCatalog(ctx context.Context, old, next *catalog.Catalog) error {
+	if change := next.NeedsRelease6(old); change != "" {
+		return h.needRelease6Everywhere(ctx, change)
 	}
-	earlier, err := h.beforeRelease6()
-	if len(earlier) > 0 {
-		return fmt.Errorf("%w: %s needs release 0.6.0 everywhere. Upgrade %s, and try again", model.ErrRefused, change, catalog.SomeOf(earlier))
-	}
-	return err
+	return nil
 }
 
 // mayLimitAccounts is needUpgrade for a change of the accounts that limits one to farms. No other change of them waits.
@@ -131,16 +157,6 @@ func (h *HQ) mayLimitAccounts(ctx context.Context, before, after []byte) error {
 	for _, account := range next.Accounts {
 		if was := old.Find(account.Name); len(account.Farms) > 0 && (was == nil || len(was.Farms) == 0) {
 			return h.needUpgrade(ctx, "an account's farms")
-		}
-	}
-	return nil
-}
-
-// awaitUpgrade holds back the welcome, and so the pieces, of a farm that was upgraded before all of headquarters.
-func (s *session) awaitUpgrade() error {
-	for s.hello.Release >= records.Release4 && !s.hq.archive.Upgraded() {
-		if !chans.Sleep(s.ctx, stewardEvery) {
-			return context.Cause(s.ctx)
 		}
 	}
 	return nil

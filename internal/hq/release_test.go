@@ -74,11 +74,11 @@ func upgradeTogether(t *testing.T, write time.Duration) {
 	})
 }
 
-func TestAFarmFromBefore030IsRefusedWithNothingLost(t *testing.T) {
+func TestAFarmThatIsTooOldIsRefusedWithNothingLost(t *testing.T) {
 	inBubble(t, 1, 1, func(r *rig) {
 		f, scope := r.farm(1), r.alert(r.rule(oilRule), 1, 1, sample.Now())
 		f.dial(r.any())
-		f.pipe.up <- records.Pack(records.Up{Hello: &records.Hello{}})
+		f.pipe.up <- records.Pack(records.Up{Hello: &records.Hello{Release: records.OldestPeer - 1}})
 		f.raise(scope)
 		f.wait(5 * time.Minute)
 		if slices.ContainsFunc(f.forget(), func(d *records.Down) bool { return d.Welcome != nil || d.Config != nil }) {
@@ -96,7 +96,7 @@ func TestAFarmFromBefore030IsRefusedWithNothingLost(t *testing.T) {
 		f.send(records.Up{Pieces: r.pieces(scope, 1, always)})
 		f.awaitVerdict(scope, records.Complete, 2, time.Minute)
 		if said := r.problems(); said != "" {
-			r.Errorf("on 0.3.0, health says %q", said)
+			r.Errorf("after its upgrade, health says %q", said)
 		}
 	})
 }

@@ -43,7 +43,7 @@ func (h *HQ) mayReplaceEdge(ctx context.Context, farm int, name string, register
 			return nil
 		}
 	}
-	return fmt.Errorf("%w: %s may have the only copy of some samples, and farm %d can't be asked: that takes its link, most of its edges, and release 0.3.0 or later. "+
+	return fmt.Errorf("%w: %s may have the only copy of some samples, and farm %d can't be asked: that takes its link, most of its edges, and release 0.5.0 or later. "+
 		"Start %s if you can. --lose-data goes ahead, and loses nothing more if its disk is gone already", model.ErrRefused, name, farm, name)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // Farms run a rule's stored plan, and an earlier release may have made that from a misreading of
-// its text. So the leader reads every text again, and gives such a rule a new version.
+// its text. So the leader reads every text again, and gives such a rule a new version. It does the same once the farms' releases have changed what fits them.
 
 // readings has what this release makes of each rule, by id and version. It lacks a plan where the text is refused.
 type readings map[[2]int]reading
@@ -58,7 +59,7 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 	if err := known.update(ctx, v.config); err != nil {
 		return err
 	}
-	e := model.Edit{Base: v.config.Version}
+	e, planner := model.Edit{Base: v.config.Version}, h.planner(v)
 	var refused []string
 	for _, rule := range v.config.Rules {
 		today := known[[2]int{rule.ID, rule.Version}]
@@ -66,11 +67,13 @@ func (h *HQ) rereadRules(ctx context.Context, known readings) error {
 			refused = append(refused, strconv.Itoa(rule.ID))
 			continue
 		}
-		if !h.archive.Upgraded() || today.isSame && rule.StandIns == nil {
+		next := rule
+		planner.fit(&next, *today.plan, v.config.Catalog)
+		isForSameFarms := slices.EqualFunc(rule.StandIns, next.StandIns, func(a, b records.StandIn) bool { return slices.Equal(a.Farms, b.Farms) })
+		if !planner.isFinal || today.isSame && isForSameFarms {
 			continue
 		}
-		next := rule
-		next.Version, next.Plan, next.Catalog = rule.Version+1, *today.plan, v.config.Catalog.Version
+		next.Version, next.Catalog = rule.Version+1, v.config.Catalog.Version
 		e.Rules = append(e.Rules, model.RuleChange{Rule: next, What: model.RuleRechecked, By: "upgrade", At: sample.Now()})
 	}
 	h.misread.Store(new(misreadProblems(refused)))

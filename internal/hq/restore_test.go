@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -258,29 +257,4 @@ func (f *farm) giveBack(ran *records.Rule) {
 		answer.N = f.awaitDown("a question", isAsk).Ask.N
 		f.send(records.Up{Answer: &answer})
 	}
-}
-
-func TestAnOldFarmsAlertIsNotShownUnderANewRuleWithItsNumbers(t *testing.T) {
-	inBubble(t, 1, 1, func(r *rig) {
-		empty := r.any().disk.Crash(nil)
-		ran := r.rule(oilRule)
-		alert := r.alert(ran, 1, 1, sample.Now()).Alert
-		r.startOn(empty)
-		r.rule("read power | warn if above 3000")
-		f := r.farm(1)
-		f.connect(r.any(), records.Hello{Release: records.OldestPeer})
-		f.send(records.Up{Alerts: []records.Alert{*alert}})
-		shown := func() *records.Rule {
-			time.Sleep(time.Second)
-			rule, _ := r.any().RuleOf(new(must.Get(r.any().Alert(r.Context(), alert.ID())).Alert))
-			return rule
-		}
-		if rule := shown(); rule != nil {
-			r.Fatalf("it is shown under %q", rule.Text)
-		}
-		f.giveBack(ran)
-		if rule := shown(); rule == nil || rule.Text != oilRule {
-			r.Errorf("once the farm has said, it is shown under %+v", rule)
-		}
-	})
 }

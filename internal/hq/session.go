@@ -368,9 +368,6 @@ func (s *session) welcome(hello *records.Hello) error {
 			s.end(fmt.Errorf("compare configurations: %w", err))
 		}
 	})
-	if err := s.awaitUpgrade(); err != nil {
-		return err
-	}
 	if err := s.awaitOwnFarm(); err != nil {
 		return err
 	}

@@ -236,10 +236,7 @@ func (s *session) cover(status *records.Status) bool {
 	}
 	had := len(t.coverage)
 	if config := s.hq.Config(); config != nil && status.Config >= config.Version {
-		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool {
-			rule := findRule(config, id)
-			return rule == nil || !rule.RunsOn(t.record.Release)
-		})
+		maps.DeleteFunc(t.coverage, func(id int, _ records.RuleStatus) bool { return findRule(config, id) == nil })
 	}
 	return len(status.Rules) > 0 || len(t.coverage) < had
 }
@@ -284,7 +281,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Catalog != v.config.Catalog.Version {
 		t.record.Catalog, t.storedAt = v.config.Catalog.Version, 0
 	}
-	spared := restore.HasLostFarm(v.config, s.farm, &t.record) // Its alerting must go on.
+	spared := restore.HasLostFarm(v.config, s.farm, &t.record) || t.record.Config < v.config.Version && s.holdsBackConfig(v.config) // Its alerting must go on.
 	if spared {
 		s.sendAccounts(v.config)
 	}
@@ -292,7 +289,7 @@ func (s *session) supplyConfig(v *view, now sample.Time) {
 	if t.record.Config < v.config.Version && !spared && now-t.configSent >= configEvery && s.conn.Queued(satlink.Tail, 0) == 0 &&
 		t.config.due(int64(v.config.Version), now) {
 		t.configSent = now
-		if issue := v.issue.to(s.farm, t.record.Release); t.record.Refounded && t.record.Config == 0 {
+		if issue := v.issue.to(s.farm); t.record.Refounded && t.record.Config == 0 {
 			first := *issue.config
 			first.Refounded = true
 			s.sendPacked(newIssue(&first, issue.key).message(), satlink.Tail)

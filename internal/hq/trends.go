@@ -21,8 +21,6 @@ import (
 const (
 	// leftByTrends is twice the room below which the archive refuses samples.
 	leftByTrends = 1 << 30
-	// firstWithTrends is the first release whose farms have them.
-	firstWithTrends = 4
 )
 
 // trends is this machine's copy of every farm's. They don't go through the archive's ledger: a farm has its own for a month,
@@ -81,10 +79,8 @@ func (h *HQ) withFellow(ctx context.Context, m ledger.Member, f func(share.Remot
 
 // tradeTrends runs for as long as the session does.
 func (s *session) tradeTrends() {
-	if s.hello.Release >= firstWithTrends {
-		link := share.Link{Store: s.hq.trends.Store, Farm: s.farm, Conn: s.conn, Received: s.trends, Wrap: func(m []byte) any { return records.Down{Trends: m} }}
-		link.Trade(s.ctx)
-	}
+	link := share.Link{Store: s.hq.trends.Store, Farm: s.farm, Conn: s.conn, Received: s.trends, Wrap: func(m []byte) any { return records.Down{Trends: m} }}
+	link.Trade(s.ctx)
 }
 
 func (s *session) passOnTrends(message []byte) {

@@ -57,7 +57,7 @@ func (s *session) take(down *records.Down) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if down.Welcome != nil {
-		s.outdated.Store(down.Welcome.Release < records.Release4)
+		s.outdated.Store(down.Welcome.Release < records.OldestPeer)
 	}
 	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
 		s.welcome(down.Welcome.Have)

@@ -10,7 +10,11 @@ import (
 
 // An archive stays in an earlier release's format while it may have a machine that runs that. The layouts are the same.
 // What differs is the records, of which an earlier release would drop parts.
-const firstFormat, formatVersion = 1, 3
+const (
+	firstFormat   = 1
+	peersFormat   = 3 // That of records.OldestPeer.
+	formatVersion = 4
+)
 
 var errVersion = errors.New("written by a newer release")
 
@@ -47,4 +51,11 @@ func (a *Archive) Upgraded() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.state.Version == formatVersion
+}
+
+// Outdated reports whether even a release that can't work beside this one could still use the archive.
+func (a *Archive) Outdated() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.state.Version < peersFormat
 }

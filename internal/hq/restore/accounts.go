@@ -18,9 +18,6 @@ import (
 // A backup lacks the revocations that came after it. So headquarters refuses its accounts until
 // an admin has confirmed them. A farm's later list may not be the last, so it confirms nothing.
 
-// recitesAccess is the first release whose farms say whom they let in.
-const recitesAccess = 4
-
 // Machine is what the restored machine knows besides its archive.
 type Machine struct {
 	Name    string
@@ -52,26 +49,22 @@ func endSessions(b *archive.Batch) {
 }
 
 // MendAccess adds to a batch what a farm knows of the changes of access that headquarters has lost, and makes those of the policy.
-// If the farm's release can't tell, it says in plain words why the farm must keep its own.
-func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, policy *model.Policy, farm int, hello *records.Hello, said *records.Recital) (clash string, err error) {
+func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *records.Config, policy *model.Policy, farm int, isMessenger bool, said *records.Recital) error {
+	if isMessenger && said.Access == nil {
+		return nil
+	}
 	ours, err := access.Decode(config.Access)
 	if err != nil {
-		return "", err
+		return err
 	}
 	ranLost := life != nil && life.Lost(config, said.Config.Version)
-	if hello.Release < recitesAccess && (!hello.Messenger || said.Access == nil) { // A messenger doesn't say its release.
-		if ranLost && ours.Unconfirmed() != nil {
-			clash = fmt.Sprintf("farm %d gets no change of rules, catalogue or users until it is upgraded, or the backup's accounts are confirmed", farm)
-		}
-		return clash, nil
-	}
 	theirs, err := access.Decode(said.Access)
 	if err != nil {
-		return "", fmt.Errorf("the farm's accounts: %w", err)
+		return fmt.Errorf("the farm's accounts: %w", err)
 	}
 	isProven, err := isLostChange(from, theirs.Seal)
 	if !isProven && !ranLost || err != nil {
-		return "", err
+		return err
 	}
 	before := ours.Encode()
 	if isProven && theirs.Seal.At > ours.Doubted { // So this is a disk image.
@@ -80,21 +73,21 @@ func MendAccess(from index.Reader, b *archive.Batch, life *Lineage, config *reco
 		doubtPolicy(policy, theirs.Seal.At)
 	}
 	narrow := ours.Narrow
-	if hello.Messenger {
+	if isMessenger {
 		narrow = ours.NarrowByEdge
 	}
 	if narrow(farm, theirs, isProven); ours.Doubted != 0 {
 		ours.Regain(farm, theirs)
 	}
 	if isLost, err := regainPolicy(from, policy, theirs.Deposit); err != nil {
-		return "", err
+		return err
 	} else if isLost && ours.Deposit.At < theirs.Deposit.At { // The same backup may be restored again.
 		ours.Deposit = theirs.Deposit
 	}
 	if !bytes.Equal(before, ours.Encode()) {
 		index.PutEdit(b, config, model.Edit{Access: ours.Encode()}, config.Version+1)
 	}
-	return "", nil
+	return nil
 }
 
 // SharesPast reports whether a farm's accounts, if it has any, came from this archive or the one that it was restored from.

@@ -23,7 +23,7 @@ type Mending struct {
 
 // Mend adds to a batch the versions that will replace all that the farm has wrong.
 // known is the farm's record from before this connection. mayRetire says that every machine knows of retired sensors.
-func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm, release int, said *records.Recital, known *index.Farm, mayRetire bool) (Mending, error) {
+func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Config, farm int, said *records.Recital, known *index.Farm, mayRetire bool) (Mending, error) {
 	lost, err := lostKinds(from, said)
 	if err != nil {
 		return Mending{}, err
@@ -40,12 +40,12 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	next := *config
 	next.Catalog = new(*config.Catalog)
 	next.Catalog.Kinds = kinds
-	// A set grows on the whole fleet, so a farm's word is not enough, unless its release keeps no seal.
+	// A set grows on the whole fleet, so a farm's word is not enough, unless it has just been upgraded from a release that kept no seal.
 	isSealed, err := isOwn(from, records.Signed{At: said.Seal.At, Proof: said.Seal.Kinds}, records.Marshal([]any{said.Kinds, said.InUse}))
 	if err != nil {
 		return Mending{}, err
 	}
-	if lost != nil && (isSealed || known.Release != 0 && known.Release <= records.Release4) {
+	if lost != nil && (isSealed || known.Release != 0 && known.Release < records.OldestPeer) {
 		sets := refitting{said: said, shared: sharedKinds, clashes: clashes, mayRetire: mayRetire}
 		if next, clashes, err = sets.mend(from, b, next); err != nil {
 			return Mending{}, err
@@ -55,7 +55,7 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 	if err := noteLostMembers(from, b, kinds, lost); err != nil {
 		return Mending{}, err
 	}
-	ahead, differs, err := overlap(from, config, farm, release, said)
+	ahead, differs, err := overlap(from, config, farm, said)
 	if err != nil {
 		return Mending{}, err
 	}
@@ -74,12 +74,12 @@ func Mend(from index.Reader, b *archive.Batch, life Lineage, config *records.Con
 }
 
 // overlap reports whether the farm has a version that is yet to be given out here, and whether it has today's with another content.
-func overlap(from index.Reader, config *records.Config, farm, release int, said *records.Recital) (ahead, differs bool, err error) {
+func overlap(from index.Reader, config *records.Config, farm int, said *records.Recital) (ahead, differs bool, err error) {
 	compare := func(theirs, ours records.Print) {
 		ahead = ahead || theirs.Version > ours.Version
 		differs = differs || theirs.Version == ours.Version && theirs.Digest != ours.Digest
 	}
-	ours := config.At(farm, release).Recite()
+	ours := config.At(farm).Recite()
 	compare(said.Config, ours.Config)
 	compare(said.Catalog, ours.Catalog)
 	for _, theirs := range said.Rules {

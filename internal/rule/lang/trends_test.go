@@ -16,7 +16,7 @@ func TestLongTimesPutARuleOnTrends(t *testing.T) {
 		"read gearbox oil temp | rolling mean 1 hour | warn if above 90":                                              false,
 	} {
 		r := names.Check(text, nil)
-		if r.Outcome != OK || r.Plan.OnTrends != onTrends || strings.Contains(r.ReadBack, "trends") != onTrends || (r.Plan.NewStep() != "") != onTrends {
+		if r.Outcome != OK || r.Plan.OnTrends != onTrends || strings.Contains(r.ReadBack, "trends") != onTrends {
 			t.Errorf("%s: %s", text, r.Message)
 		} else if again := names.Check(r.Tidy, nil); again.Tidy != r.Tidy {
 			t.Errorf("%s became %s", r.Tidy, again.Tidy)

@@ -1,22 +1,23 @@
 package plan
 
-// NewStep returns the words of a step that an edge of the previous release would misread, or "".
-func (c *Condition) NewStep() string {
-	if c.OnTrends {
-		return "a time of over an hour"
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+)
+
+// BeforeRelease6 returns the plan that release 0.5.0 makes of the same text, and reports whether that is another.
+// Such a machine would drop the fields that it doesn't know, and so calculate what nobody else does.
+func (p Plan) BeforeRelease6(cat *catalog.Catalog) (Plan, bool) {
+	hasNewField := slices.ContainsFunc(p.Steps, func(s Step) bool { return s.SlowWind || s.AllowsForHoles })
+	holdsForCurve := p.Holds() && slices.ContainsFunc(p.Steps, func(s Step) bool { return s.Curves != nil }) && !p.needsHolding(cat, p.Samplers(cat))
+	if !hasNewField && !holdsForCurve {
+		return p, false
 	}
-	for _, g := range c.While {
-		if g.Within > 0 {
-			return g.Step()
-		}
+	p.Steps = slices.Clone(p.Steps)
+	for i := range p.Steps {
+		p.Steps[i].SlowWind, p.Steps[i].AllowsForHoles = false, false
 	}
-	for _, s := range c.Steps {
-		if s.Op == Band || s.Curves != nil {
-			return s.Text
-		}
-	}
-	if c.UsesStations() {
-		return "a sensor of the farm"
-	}
-	return ""
+	p.Steps[0].Holds = p.Holds() && !holdsForCurve
+	return p, true
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 )
 
-// StandIn is what some farms ran in place of a rule's plan, because their release could not run that. Only release 0.3.0 made any.
+// StandIn is what some farms ran in place of a rule's plan, because their release could not run that.
 // It belongs to its version of the rule for good, so a version has one meaning at each farm.
 type StandIn struct {
 	Farms []int
@@ -33,10 +33,10 @@ func (r *Rule) At(farm int) *Rule {
 	return &out
 }
 
-// At returns the configuration as one farm runs it, without the rules that its release would take for others.
-func (c *Config) At(farm, release int) *Config {
+// At returns the configuration as one farm runs it.
+func (c *Config) At(farm int) *Config {
 	out := *c
-	out.Rules = slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool { return !r.RunsOn(release) })
+	out.Rules = slices.Clone(c.Rules)
 	for i := range out.Rules {
 		out.Rules[i] = *c.Rules[i].At(farm)
 	}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,12 +29,12 @@ import (
 
 // commits has each earlier release's. Programs are named by their releases, and lie in programs.
 var (
-	commits  = map[string]string{refused: "ce343fc", previous: "20b30393", latest: "0e656414"}
+	commits  = map[string]string{refused: "0e656414", previous: "6faf387b"}
 	programs string
 )
 
-// Today's program works beside the latest release and the previous one, and not beside the one before.
-const refused, previous, latest, today = "0.2.0", "0.3.0", "0.4.0", "today"
+// Today's program works beside the previous release, and not beside the one before.
+const refused, previous, today = "0.4.0", "0.5.0", "today"
 
 func TestMain(m *testing.M) {
 	programs = must.Get(os.MkdirTemp("", "releases-"))
@@ -67,7 +68,8 @@ func shell(script string, args ...string) error {
 const (
 	port       = 9400
 	influxPort = 9403
-	sensors    = "name,component,count,unit,hz,min,max,kind\noil temp,gearbox,1,°C,10,-50,200,\nalarm code,controller,1,,10,0,9999,state\n"
+	sensors    = "name,component,count,unit,hz,min,max,kind\noil temp,gearbox,1,°C,10,-50,200,\npower,grid,1,kW,10,-100,3000,\nwind speed,nacelle,1,m/s,0.1,0,60,\n"
+	layout     = "farm,turbine,power curve\n1,1,3=0; 6=300; 8=880; 12=2000\n"
 )
 
 // fleet is set up with init and join. Each machine has a loopback address of its own.
@@ -94,7 +96,7 @@ func newFleet(t *testing.T, release string, hq int) *fleet {
 	for range hq {
 		f.hq = append(f.hq, f.add(release, "hq", len(f.hq)))
 	}
-	must.Get(f.hq[0].ImportCatalog(t.Context(), api.CatalogImport{Sensors: []byte(sensors), Layout: []byte("farm,turbine\n1,1\n")}))
+	must.Get(f.hq[0].ImportCatalog(t.Context(), api.CatalogImport{Sensors: []byte(sensors), Layout: []byte(layout)}))
 	must.Get(f.hq[0].AddRule(t.Context(), api.RuleRequest{Text: "read oil temp | alert if above 95", Confirm: true}))
 	for range 3 {
 		f.edges = append(f.edges, f.add(release, "edge", len(f.edges)))
@@ -170,14 +172,14 @@ func (m *machine) stop() {
 	}
 }
 
-// refusesToGoBack stops a machine, and wants an earlier release to end with an error that names the format.
+// refusesToGoBack stops a machine, and wants an earlier release to say that a newer one wrote its data, and to end.
 func (f *fleet) refusesToGoBack(m *machine, release string) {
 	f.Helper()
 	m.stop()
 	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
 	defer cancel()
 	out, err := m.command(ctx, release, m.role).CombinedOutput()
-	if err == nil || ctx.Err() != nil || !strings.Contains(string(out), "version") || strings.Contains(string(out), "panic") {
+	if err == nil || ctx.Err() != nil || !regexp.MustCompile("(newer|later) release").Match(out) || strings.Contains(string(out), "panic") {
 		f.Errorf("%s went back to %s: %v\n%s", m.name, release, err, out)
 	}
 }
@@ -203,7 +205,7 @@ func (f *fleet) eventually(what string, done func() bool) {
 }
 
 // send plays a gateway on line protocol until the test ends. It keeps each line until an edge has acknowledged it.
-func (f *fleet) send(fields func() string) {
+func (f *fleet) send(fields func(time.Time) string) {
 	token := must.Get(f.hq[0].AddToken(f.Context(), api.Token{Name: "gateway", Role: api.Gateway, Farm: 1})).Secret
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(must.Get(os.ReadFile(filepath.Join(f.hq[0].dir, install.AuthorityFile))))
@@ -219,7 +221,7 @@ func (f *fleet) send(fields func() string) {
 		var unsent strings.Builder
 		for next, edge := time.Now().Truncate(period), 0; f.Context().Err() == nil; time.Sleep(period) {
 			for ; next.Before(time.Now()); next = next.Add(period) {
-				fmt.Fprintf(&unsent, "scada,turbine=1 %s %d\n", fields(), next.UnixNano())
+				fmt.Fprintf(&unsent, "scada,turbine=1 %s %d\n", fields(next), next.UnixNano())
 			}
 			if write(f.edges[edge], unsent.String()) {
 				unsent.Reset()

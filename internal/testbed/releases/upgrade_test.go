@@ -6,132 +6,257 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/base/must"
 )
 
 func complete(a api.Alert) bool { return a.State == api.Complete }
 
-const sound = "oil_temp=60,alarm_code=0"
+// Today's plans of these have fields that the previous release lacks.
+const (
+	curveRule  = "read power | rolling mean 10 s | compare with power curve in % | alert if below -50"
+	trendsRule = "read power | rolling mean 2 hours | compare with power curve in % | warn if below -10"
+)
 
-func TestHeadquartersIsUpgradedOneMachineAtATime(t *testing.T) {
-	f := newFleet(t, previous, 3)
-	ctx, first, last := f.Context(), f.hq[0], f.hq[2]
-	f.overheatAfter(40 * time.Second)
-	for _, step := range []struct {
-		*machine
-		release string
-	}{{first, today}, {first, previous}, {first, today}, {f.hq[1], today}} {
-		step.run(step.release)
-		f.ready(f.hq...)
-	}
-	alert := f.alerts(first, 1, complete)[0]
+// turbine is hot for the first second of every ten, from when its alerts' windows are full until it is calmed.
+// Its wind changes by much, so that two ways of reading the power curve give other values.
+type turbine struct {
+	mu             sync.Mutex
+	from           time.Time
+	isCalm, isWeak bool
+	spikes         int
+}
 
-	changes := map[string]func() error{
-		"a note": func() error { return errorOf(first.Review(ctx, alert.Snapshot, api.ReviewRequest{Note: new("seen")})) },
-		"a hold": func() error { return errorOf(first.Review(ctx, alert.Snapshot, api.ReviewRequest{Hold: new(true)})) },
-		"a rule": func() error {
-			return errorOf(first.AddRule(ctx, api.RuleRequest{Text: "read oil temp | warn if between 1 and 2", Confirm: true}))
-		},
-		"a snapshot by hand": func() error {
-			return errorOf(first.TakeSnapshot(ctx, api.SnapshotRequest{Farm: 1, Turbines: []int{1}}))
-		},
-		"an account for one farm": func() error {
-			return errorOf(first.AddToken(ctx, api.Token{Name: "maker", Role: api.Viewer, Farms: []int{1}}))
-		},
-		"retention": func() error { return errorOf(first.SetRetention(ctx, api.Retention{Days: 30})) },
+func (f *fleet) startTurbine() *turbine {
+	t := &turbine{from: time.Now().Add(35 * time.Second)}
+	f.send(t.fields)
+	return t
+}
+
+func (t *turbine) fields(at time.Time) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	round, oil, power, wind := at.Truncate(10*time.Second), 60, 1500, ""
+	if at.Equal(round) {
+		wind = fmt.Sprint(",wind_speed=", 5+round.Unix()/10%3*3)
 	}
-	for what, change := range changes {
-		if refusal, ok := errors.AsType[*api.Error](change()); !ok || refusal.Status != http.StatusConflict || !strings.Contains(refusal.Error(), "Upgrade or retire hq3") {
-			f.Errorf("%s, before the last machine's upgrade: %v", what, refusal)
+	if round.After(t.from) && !t.isCalm && at.Sub(round) < time.Second {
+		if oil = 120; at.Equal(round) {
+			t.spikes++
 		}
 	}
-	f.alerts(last, 1, func(a api.Alert) bool { return a.Review == nil }) // What was refused has left no trace.
-	must.Get(first.AddJoinCode(ctx, api.JoinCode{HQ: true}))
-	must.Get(last.Review(ctx, alert.Snapshot, api.ReviewRequest{Hold: new(true)}))
-	for _, m := range []*machine{first, last} { // Each release rewrites the held alert's row.
-		must.Get(m.Acknowledge(ctx, api.Action{Alerts: []string{alert.ID}, Note: "seen at " + m.name}))
+	if t.isWeak {
+		power = 20
 	}
+	return fmt.Sprintf("oil_temp=%d,power=%d%s", oil, power, wind)
+}
 
-	last.run(today)
-	f.ready(f.hq...)
-	held := func(a api.Alert) bool { return a.Review != nil && a.Review.Hold && a.Ack != nil }
-	for _, m := range f.hq {
-		f.alerts(m, 1, held)
-		if picture := must.Get(m.Picture(ctx, alert.ID, 0)); !complete(picture.Alert) {
-			f.Errorf("%s has the held snapshot as %s", m.name, picture.Alert.State)
+// calm returns how often it has been hot.
+func (t *turbine) calm() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isCalm = true
+	return t.spikes
+}
+
+// weaken has its power fall far below the curve for good.
+func (t *turbine) weaken() {
+	time.Sleep(time.Until(t.from.Add(10 * time.Second)))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isWeak = true
+}
+
+func (f *fleet) addRule(m *machine, text string) int {
+	return must.Get(m.AddRule(f.Context(), api.RuleRequest{Text: text, Confirm: true})).ID
+}
+
+// runs waits until the farm runs a rule's latest version, and wants that to be a given one.
+func (f *fleet) runs(id, version int) {
+	f.Helper()
+	var rule api.Rule
+	f.eventually(fmt.Sprint("the farm runs version ", version, " of rule ", id), func() bool {
+		got, err := f.hq[0].Rule(f.Context(), id)
+		if err == nil {
+			rule = got
 		}
+		return rule.Version >= version && rule.WaitingFarms == nil
+	})
+	if rule.Version != version || rule.Check.Outcome == api.Stop || strings.Contains(rule.Check.Message, "earlier release") {
+		f.Errorf("rule %d is at version %d, and its check is %+v", id, rule.Version, rule.Check)
 	}
-	for what, change := range changes {
-		if err := change(); err != nil {
-			f.Errorf("%s, after the upgrade: %v", what, err)
+}
+
+// firstOf waits for a rule's first alert that passes a test.
+func (f *fleet) firstOf(rule int, passes func(api.Alert) bool) (first api.Alert) {
+	f.Helper()
+	f.eventually(fmt.Sprint("rule ", rule, " has such an alert"), func() bool {
+		found, _ := f.hq[0].Alerts(f.Context(), client.AlertSearch{})
+		i := slices.IndexFunc(found, func(a api.Alert) bool { return a.Rule == rule && passes(a) })
+		if i >= 0 {
+			first = found[i]
 		}
+		return i >= 0
+	})
+	return first
+}
+
+func anyAlert(api.Alert) bool { return true }
+
+func (f *fleet) says(m *machine, words string) {
+	f.Helper()
+	f.eventually(m.name+" says "+words, func() bool {
+		got, _ := m.Fleet(f.Context())
+		return strings.Contains(fmt.Sprint(got), words)
+	})
+}
+
+func (f *fleet) refuses(err error, words string) {
+	f.Helper()
+	if refusal, ok := errors.AsType[*api.Error](err); !ok || refusal.Status != http.StatusConflict || !strings.Contains(refusal.Error(), words) {
+		f.Errorf("want a refusal with %q, got %v", words, err)
 	}
-	f.refusesToGoBack(first, previous)
+}
+
+func (f *fleet) markNoValue(m *machine) error {
+	sheet := strings.Replace(strings.Replace(sensors, "kind", "no value", 1), "60,\n", "60,-999\n", 1)
+	return errorOf(m.ImportCatalog(f.Context(), api.CatalogImport{Sensors: []byte(sheet)}))
+}
+
+func (f *fleet) declareGateway(m *machine) error {
+	return errorOf(m.ChangeGateway(f.Context(), api.GatewayRecord{Farm: 1, Name: "gateway", Quality: api.QualityOPCUA}))
 }
 
 func errorOf[T any](_ T, err error) error { return err }
 
-func TestAFarmIsUpgradedAfterHeadquarters(t *testing.T) {
-	f := newFleet(t, previous, 1)
-	ctx, hq := f.Context(), f.hq[0]
-	hq.run(today)
-	f.ready(hq)
-	must.Get(hq.ImportCatalog(ctx, api.CatalogImport{Layout: []byte("farm,turbine,turbine name\n1,1,NH_A1\n")}))
-	rule := must.Get(hq.AddRule(ctx, api.RuleRequest{Text: "read alarm code | alert if it is 3130", Confirm: true}))
-	var faulty atomic.Bool
-	f.send(func() string {
-		if faulty.Load() {
-			return "oil_temp=120,alarm_code=3130"
-		}
-		return sound
-	})
-	f.eventually("the farm has the changes, and says what it watches", func() bool {
-		fleet, got := must.Get(hq.Fleet(ctx)), must.Get(hq.Rule(ctx, rule.ID)).Coverage
-		return fleet.Farms[0].Config == fleet.Config && got.Watched == 1
-	})
+// Alerts come throughout, so every restart lies in some windows. The power curve's alert is active across the farm's upgrade.
+func TestAFleetIsUpgradedOneMachineAtATime(t *testing.T) {
+	f := newFleet(t, previous, 3)
+	first := f.hq[0]
+	curve := f.addRule(first, curveRule)
+	turbine := f.startTurbine()
+	f.firstOf(1, anyAlert)
 
-	began := time.Now()
-	for _, m := range f.edges {
+	for _, m := range f.hq[:2] {
+		m.run(today)
+		f.ready(f.hq...)
+	}
+	trends := f.addRule(first, trendsRule)
+	if again := must.Get(first.ChangeRule(f.Context(), curve, api.RuleRequest{Text: curveRule})); !again.Unchanged {
+		f.Errorf("the same text made version %d", again.Version)
+	}
+	f.refuses(f.markNoValue(first), "Upgrade hq3, farm 1")
+	f.refuses(f.declareGateway(first), "Upgrade hq3")
+	turbine.weaken()
+	for _, release := range []string{today, previous, today} { // Until a farm is upgraded, it can go back.
+		f.hq[2].run(release)
+		f.ready(f.hq...)
+	}
+	f.refuses(f.markNoValue(first), "Upgrade farm 1")
+	weak := f.firstOf(curve, anyAlert)
+	f.runs(curve, 1)
+	f.runs(trends, 1)
+
+	f.edges[0].run(today)
+	f.says(f.edges[0], "an earlier release and this one don't work together")
+	for _, m := range f.edges[1:] {
 		m.run(today)
 	}
 	f.ready(f.edges...)
-	f.eventually("the farm runs all that headquarters has", func() bool {
-		own, _ := f.edges[0].Catalog(ctx)
-		return reflect.DeepEqual(own, must.Get(hq.Catalog(ctx))) && must.Get(hq.Rule(ctx, rule.ID)).Coverage.Watched == 1
-	})
+	f.runs(curve, 2)
+	f.runs(trends, 2)
+	f.runs(1, 1)
+	spikes := turbine.calm()
+	for _, m := range slices.Concat(f.hq, f.edges) {
+		f.alerts(m, spikes+1, func(a api.Alert) bool { return complete(a) && (a.Rule == 1 || a.ID == weak.ID && a.Cleared == 0) })
+	}
+	must.Do(f.markNoValue(first))
 
-	// The alerts' windows reach back across the upgrade.
-	time.Sleep(time.Until(began.Add(32 * time.Second)))
-	faulty.Store(true)
-	f.alerts(hq, 2, complete)
+	f.refusesToGoBack(first, previous)
+	f.edges[0].stop()
+	before := f.edges[0].files()
+	if f.refusesToGoBack(f.edges[0], previous); !maps.Equal(before, f.edges[0].files()) {
+		f.Error("the earlier release changed the data that it refused")
+	}
 }
 
-func TestAFarmThatIsUpgradedFirstKeepsItsSamplesForHeadquarters(t *testing.T) {
+func (m *machine) files() map[string]string {
+	all := map[string]string{}
+	must.Do(filepath.WalkDir(filepath.Join(m.dir, "data"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && entry.Name() != "reserve" {
+			all[path] = string(must.Get(os.ReadFile(path)))
+		}
+		return err
+	}))
+	return all
+}
+
+// A record is complete only if headquarters gets the farm's seal from its own plan.
+func TestAFarmOfThePreviousReleaseRunsWhatAFinalHeadquartersAdds(t *testing.T) {
 	f := newFleet(t, previous, 1)
 	hq := f.hq[0]
+	turbine := f.startTurbine()
+	turbine.calm()
+	earlier := f.addRule(hq, curveRule)
+	hq.run(today)
+	f.ready(hq)
+	must.Do(f.declareGateway(hq))
+	f.runs(earlier, 2)
+	later := f.addRule(hq, curveRule+" for 1s")
+	f.runs(later, 1)
+	f.refusesToGoBack(hq, previous)
+	hq.run(today) // The farm's hello shows that it has what it was given.
+	f.ready(hq)
+	turbine.weaken()
+	f.alerts(hq, 2, complete)
+	f.alerts(f.edges[0], 2, complete)
+	f.runs(later, 1)
+}
+
+func TestAnExportOfThePreviousReleaseVerifiesAsItDid(t *testing.T) {
+	f := newFleet(t, previous, 1)
+	hq, path := f.hq[0], filepath.Join(t.TempDir(), "export.zip")
+	curve, turbine := f.addRule(hq, curveRule), f.startTurbine()
+	turbine.calm()
+	turbine.weaken()
+	says := func(release string, args ...string) string {
+		out, err := hq.command(f.Context(), release, args...).CombinedOutput()
+		if err != nil {
+			f.Fatalf("%s %v: %v\n%s", release, args, err, out)
+		}
+		return string(out)
+	}
+	says(previous, "export", f.firstOf(curve, complete).ID, "--output", path)
+	if then, now := says(previous, "verify", path), says(today, "verify", path); then != now {
+		f.Errorf("it said:\n%s\nand now says:\n%s", then, now)
+	}
+}
+
+func TestAFarmThatIsUpgradedFirstWorksWithThePreviousHeadquarters(t *testing.T) {
+	f := newFleet(t, previous, 1)
+	hq := f.hq[0]
+	curve := f.addRule(hq, curveRule)
 	for _, m := range f.edges {
 		m.run(today)
 	}
 	f.ready(f.edges...)
-	f.overheatAfter(40 * time.Second)
-	f.alerts(hq, 1, func(api.Alert) bool { return true })
-	f.eventually("the farm says what it waits for", func() bool {
-		got, _ := hq.Fleet(f.Context())
-		return strings.Contains(fmt.Sprint(got), "Headquarters runs an earlier release")
-	})
+	turbine := f.startTurbine()
+	turbine.weaken()
+	f.alerts(hq, turbine.calm()+1, complete)
 	hq.run(today)
-	f.alerts(hq, 1, complete)
+	f.runs(curve, 2)
 }
 
 // The alert's window begins before its samples, so a piece has both samples and a gap.
@@ -141,7 +266,7 @@ func TestMachinesOfTwoReleasesFillTheirPacksAlike(t *testing.T) {
 		m.run(today)
 		f.ready(f.hq...)
 	}
-	f.overheatAfter(5 * time.Second)
+	f.send((&turbine{from: time.Now()}).fields)
 	f.eventually("the old machine has samples", func() bool { return len(f.hq[2].packs()) > 0 })
 	f.eventually("all machines have the same packs", func() bool {
 		return bytes.Equal(f.hq[0].packs(), f.hq[2].packs()) && bytes.Equal(f.hq[1].packs(), f.hq[2].packs())
@@ -155,73 +280,22 @@ func (m *machine) packs() (all []byte) {
 	return all
 }
 
-func (f *fleet) overheatAfter(wait time.Duration) {
-	began := time.Now()
-	f.send(func() string {
-		if time.Since(began) > wait {
-			return "oil_temp=120,alarm_code=0"
-		}
-		return sound
-	})
-}
-
-func TestAFarmOfThePreviousReleaseWorksWithTodaysHeadquarters(t *testing.T) {
-	f := newFleet(t, previous, 1)
-	f.hq[0].run(today)
-	f.ready(f.hq...)
-	f.overheatAfter(40 * time.Second)
-	f.alerts(f.hq[0], 1, complete)
-	f.alerts(f.edges[0], 1, complete)
-
-	// Its next hello tells of that record.
-	f.hq[0].run(today)
-	f.ready(f.hq...)
-	must.Get(f.hq[0].AddRule(f.Context(), api.RuleRequest{Text: "read oil temp | warn if above 100", Confirm: true}))
-	f.alerts(f.hq[0], 2, complete)
-}
-
 func TestAnEarlierReleaseIsRefusedWithNothingLost(t *testing.T) {
 	f := newFleet(t, refused, 3)
-	says := func(words string) {
-		f.eventually("headquarters says "+words, func() bool {
-			got, _ := f.hq[0].Fleet(f.Context())
-			return strings.Contains(fmt.Sprint(got), words)
-		})
-	}
-	f.overheatAfter(40 * time.Second)
-	f.eventually("the farm watches", func() bool { return must.Get(f.hq[0].Rule(f.Context(), 1)).Coverage.Watched == 1 })
-	f.hq[0].run(today)
-	says("upgrade or retire hq2 and hq3 now")
+	first, turbine := f.hq[0], f.startTurbine()
+	f.eventually("the farm watches", func() bool { return must.Get(first.Rule(f.Context(), 1)).Coverage.Watched == 1 })
+	first.run(today)
+	f.says(first, "upgrade or retire hq2 and hq3 now")
+	f.refuses(errorOf(first.SetRetention(f.Context(), api.Retention{Days: 30})), "Upgrade or retire hq2 and hq3")
+	f.refuses(errorOf(first.AddToken(f.Context(), api.Token{Name: "maker", Role: api.Viewer, Farms: []int{1}})), "Upgrade or retire hq2 and hq3")
 	for _, m := range f.hq[1:] {
 		m.run(today)
 	}
-	says("upgrade farm 1 now")
-	f.alerts(f.hq[0], 1, func(api.Alert) bool { return true })
+	f.says(first, "upgrade farm 1 now")
+	f.firstOf(1, anyAlert)
+	spikes := turbine.calm()
 	for _, m := range f.edges {
 		m.run(today)
 	}
-	f.alerts(f.hq[0], 1, complete)
-}
-
-// The alert is active throughout, and its window has the restarts.
-func TestAFleetOfTheLatestReleaseIsUpgradedInTheMiddleOfAnAlert(t *testing.T) {
-	f := newFleet(t, latest, 3)
-	f.overheatAfter(40 * time.Second)
-	before := f.alerts(f.hq[0], 1, func(a api.Alert) bool { return a.Snapshot != "" })[0]
-	for _, m := range f.hq {
-		m.run(today)
-		f.ready(f.hq...)
-	}
-	for _, release := range []string{latest, today} { // Headquarters can go back.
-		f.hq[0].run(release)
-		f.ready(f.hq...)
-	}
-	for _, m := range f.edges {
-		m.run(today)
-	}
-	f.ready(f.edges...)
-	for _, m := range slices.Concat(f.hq, f.edges) {
-		f.alerts(m, 1, func(a api.Alert) bool { return complete(a) && a.ID == before.ID && a.Snapshot == before.Snapshot })
-	}
-	f.refusesToGoBack(f.edges[0], latest)
+	f.alerts(first, spikes, complete)
 }

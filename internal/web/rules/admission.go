@@ -203,9 +203,6 @@ func (s *Server) admitRules(config *records.Config, e *model.Edit, next *estimat
 	before, after := s.estimates.demands(config.Rules), next.demands(rules, added...)
 	for _, farm := range next.cat.Farms {
 		health := s.HQ.HealthOf(farm.ID)
-		if err := needRelease(e.Rules, next.cat, farm.ID, &health); err != nil {
-			return err
-		}
 		if why := overload(before[farm.ID], after[farm.ID], capacityOf(&health)); why != "" {
 			return serve.Refusal(http.StatusConflict, api.CodeConflict, "farm %d has no room for that: %s", farm.ID, why)
 		}

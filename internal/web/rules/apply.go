@@ -128,7 +128,7 @@ func (s *Server) nextVersion(config *records.Config, old *records.Rule, want api
 	if err := cmp.Or(err, checkName(&records.Config{}, &rule)); err != nil {
 		return nil, err
 	}
-	if isSameText && rule.Name == old.Name && rule.Trial == old.Trial && old.HasCondition(&rule.Plan) {
+	if isSameText && rule.Name == old.Name && rule.Trial == old.Trial && old.RunsAs(&rule.Plan, config.Catalog) {
 		return nil, nil
 	}
 	// A name that was made from the old text would misdescribe the new one. A file, which gives no version, finds its rules by name.
@@ -144,7 +144,7 @@ func (s *Server) describeChanges(c *serve.Call, config *records.Config, changes 
 	for i := range changes {
 		out[i] = changeOf(&changes[i])
 		rule := &changes[i].Rule
-		if old := serve.RuleIn(config, rule.ID); old != nil && (changes[i].What == model.RuleRemoved || endsAlerts(old, rule)) {
+		if old := serve.RuleIn(config, rule.ID); old != nil && (changes[i].What == model.RuleRemoved || endsAlerts(old, rule, config.Catalog)) {
 			var err error
 			if out[i].EndsAlerts, err = s.activeAlerts(c, rule.ID); err != nil {
 				return nil, err

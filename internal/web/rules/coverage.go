@@ -59,7 +59,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var tooOld, unheard, behindLink, shelved, unsure, unjudged, lostDisk, predated, ambiguous []int
+	var unheard, behindLink, shelved, unsure, unjudged, lostDisk, predated, ambiguous []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -67,10 +67,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			continue
 		}
 		one := api.FarmCoverage{Farm: farm.ID, Turbines: len(turbines)}
-		if status := cov.statuses[i][rule.ID]; status == nil && !rule.RunsOn(farm.Release) {
-			tooOld = append(tooOld, farm.ID)
-			one.Blind = []api.Blind{{Reason: fmt.Sprintf("%q needs release 0.4.0: upgrade the farm's edges", rule.Plan.NewStep()), Turbines: turbines}}
-		} else if status == nil {
+		if status := cov.statuses[i][rule.ID]; status == nil {
 			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
 		} else {
 			if one.Version, one.Since = status.Version, api.Time(status.Since); one.Version == rule.Version {
@@ -134,10 +131,7 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	if out.Partly > 0 {
 		out.Summary += fmt.Sprintf(", %s only in part", api.Count(out.Partly, ""))
 	}
-	if tooOld != nil {
-		out.Summary += "; it doesn't run on " + api.Numbered("farm", tooOld) + " before an upgrade"
-	}
-	if behind := slices.DeleteFunc(cov.waiting(rule, false), func(farm int) bool { return slices.Contains(tooOld, farm) }); len(behind) > 0 {
+	if behind := cov.waiting(rule, false); len(behind) > 0 {
 		out.Summary += fmt.Sprintf("; version %d not yet reported by %s", rule.Version, api.Numbered("farm", behind))
 	}
 	if unheard != nil {
@@ -279,7 +273,7 @@ func (s *Server) ShowRule(c *serve.Call) (any, error) {
 	}
 	return s.Costly(func(*serve.Call) (any, error) {
 		out := s.coverage(fleet, config).describe(rule)
-		out.Check = checkOfRunning(rule, s.Names.Of(config.Catalog).Check(rule.Text, nil))
+		out.Check = checkOfRunning(rule, config.Catalog, s.Names.Of(config.Catalog).Check(rule.Text, nil))
 		if s.Visible != nil && out.Check.Outcome == api.Stop {
 			out.Check = &api.Check{Outcome: api.OK, ReadBack: "It can't be said back without the farms that your account doesn't cover."}
 		}

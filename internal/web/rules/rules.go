@@ -191,7 +191,7 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 		if rule.Text != old.Text && req.Name == "" && s.hasDefaultName(config, old) {
 			rule.Name = defaultName(without(config, old.ID), check.Tidy, rule.ID)
 		}
-		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial || !old.HasCondition(&rule.Plan) {
+		if rule.Name != old.Name || rule.Text != old.Text || rule.Trial != old.Trial || !old.RunsAs(&rule.Plan, config.Catalog) {
 			if err := stillAt(old, req.Version); err != nil {
 				return err
 			}
@@ -202,7 +202,7 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 		if out.Check, out.Unchanged = check, e.Rules == nil; req.DryRun {
 			e.Rules = nil
 		}
-		if endsAlerts(old, &rule) {
+		if endsAlerts(old, &rule, config.Catalog) {
 			out.EndsAlerts, err = s.activeAlerts(c, rule.ID)
 		}
 		return err
@@ -210,8 +210,8 @@ func (s *Server) ChangeRule(c *serve.Call) (any, error) {
 	return out, err
 }
 
-func endsAlerts(old, next *records.Rule) bool {
-	return next.Trial != old.Trial || !old.HasCondition(&next.Plan)
+func endsAlerts(old, next *records.Rule, cat *catalog.Catalog) bool {
+	return next.Trial != old.Trial || !old.RunsAs(&next.Plan, cat)
 }
 
 // activeAlerts counts a rule's, up to the size of a large storm.
