@@ -24,4 +24,5 @@ A true value that passes through a mark, far outside its range, loses that one s
 | In the rules and trends, as they read | A later import would change what a logged sample means, and so what a seal stands for |
 | **Before the log: once for batches, and once for all other protocols** | Chosen. The value is kept as it came |
 
-It costs two comparisons a sample, and a batch is copied only if it has a mark. That was not measured by itself.
+A sample in range costs three comparisons, and a batch is copied only if it has a mark. A wrong guess was that samples out of range are too rare to matter:
+each searched 85 marks, which was 18 to 24% of `BenchmarkDecodeSparkplug`'s profile. A table by a value's leading bits brought that to 3%. Both profiles are of a busy machine.

@@ -13,6 +13,9 @@ import (
 
 const mostNoValues = 16
 
+// rounding is how far, as a share, two steps in float32 can take a value from its mark.
+const rounding = 0x1p-22
+
 // usualMarks are what makers send for "no value": the ends of each size of whole number, and rows of nines.
 var usualMarks = []float64{
 	math.MinInt16, math.MaxInt16, 1 << 15, math.MaxUint16,
@@ -106,12 +109,24 @@ func (k *Kind) isMark(v float64) bool {
 	if !k.RulesOut(v) {
 		return false
 	}
-	return hasMark(usualMarks, scale, offset, v) || slices.ContainsFunc(usualScales, func(scale float64) bool { return hasMark(usualMarks, scale, 0, v) })
+	return k.Coding != nil && hasMark(usualMarks, scale, offset, v) ||
+		isNearUsual[leadingBits(v)] && slices.ContainsFunc(usualScales, func(scale float64) bool { return hasMark(usualMarks, scale, 0, v) })
 }
+
+// isNearUsual spares nearly every reading that is out of range a search through the usual marks.
+var isNearUsual = func() (near [1 << 16]bool) {
+	for _, scale := range usualScales {
+		for _, mark := range usualMarks {
+			near[leadingBits(mark*scale*(1-rounding))], near[leadingBits(mark*scale*(1+rounding))] = true, true
+		}
+	}
+	return near
+}()
+
+func leadingBits(v float64) uint16 { return uint16(math.Float64bits(v) >> 48) }
 
 // hasMark allows for a source that scales or sends its values as float32. Whole numbers, such as a counter's, are told apart all the same.
 func hasMark(marks []float64, scale, offset, v float64) bool {
-	const rounding = 0x1p-22
 	for _, raw := range marks {
 		mark := float64(raw*scale) + offset
 		if !(math.Abs(v-mark) <= rounding*(math.Abs(raw*scale)+math.Abs(offset))) {
