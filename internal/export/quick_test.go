@@ -8,8 +8,14 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestARuleForSeveralFarmsIsNotDoubtedAndListsNoOthersTurbines",
+		"TestARuleMeansInAnExportWhatItDoesOnTheFarm",
 		"TestASensorThatIsNeverRestated",
+		"TestAValueThatStandsAfterAGapIsShown",
+		"TestExcelGetsNoMoreRowsThanASheetHolds",
 		"TestLibreOfficeSeesNumbersAndNoFormula",
+		"TestOpen",
+		"TestOthersReadParquet",
 		"TestPythonReadsCSV",
 	)
 	m.Run()

@@ -9,12 +9,16 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestACloseZoomIsTheDownload",
+		"TestACrowdSharesOneReadingOfTheList",
 		"TestADownloadEndsIfItsMachineFreezes",
 		"TestAFarmOfThreeEdgesIsGivenItsRules",
+		"TestAGridReportHasEachDipAndTripAndWhatIsMissing",
 		"TestALongSensorIsSentInSmallParts",
 		"TestAPlotShowsGapsAndReadsOnlyItsOwnStreams",
 		"TestAVeryLongGroupIsReadInParts",
+		"TestAlertsAsCSV",
 		"TestAnEditIsTriedOnVerdicts",
+		"TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne",
 		"TestAnExportThatFailsHalfWayIsBrokenOff",
 		"TestClientLeavesDeadFrozenAndLaggingMachines",
 		"TestDownloadIsWhatWasSentWithItsCauses",
@@ -22,8 +26,12 @@ func TestMain(m *testing.M) {
 		"TestExportRoutes",
 		"TestFarmThatNoLongerHoldsTheSamples",
 		"TestLongDownloadsSetTheirMemoryAside",
+		"TestNoRouteShowsOrChangesAnotherFarm",
+		"TestNoSignInEndsAnotherSession",
 		"TestRestatedRowsComeOnce",
+		"TestSessions",
 		"TestSnapshotIsItsMembersUnion",
+		"TestWrongPasswordsAreThrottled",
 	)
 	m.Run()
 }

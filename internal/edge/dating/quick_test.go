@@ -9,8 +9,14 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestADrawnSampleIsAtItsTrueTimeOrPlainlyLate",
+		"TestAStepBackInAShuffledBacklogLeavesNoHole",
+		"TestAStepBackOfJustTheToleranceHasOneAnswerWhateverIsSettled",
+		"TestATwinFillsTheHoleBesideSamplesThatWereUnstacked",
 		"TestNoLookMarksARightClocksBacklog",
+		"TestNoLookMarksARightClocksBirth",
+		"TestNoResendGoesIntoAHoleThatHasBeenFilled",
 		"TestOldSamplesBesideOrBetweenLiveFlushesStay",
+		"TestSamplesThatWereStatedInAnOutageDoNotCrossItsRuns",
 		"TestSettledSamplesStay",
 		"TestWhatATakerGuessedMakesNoDifference",
 	)

@@ -9,6 +9,14 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits",
+		"TestALimitCatchesUpBeforeRulesThatLookFarBack",
+		"TestAStormReadsItsCausesOnce",
+		"TestAStormsSealsGoOnceAndInSmallEntries",
+		"TestAfterABacklogATaskThatWillAlertGoesFirst",
+		"TestAfterAFailoverATaskThatWillAlertGoesFirst",
+		"TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing",
+		"TestMarkersAreTakenInWithoutTheLedgersLock",
+		"TestRulesWithWindowsAndTapesTakeTheMemoryThatAdmissionAllowsFor",
 		"TestWhateverGoesWrongAtRestTheAlertsEndAsInACalmRun",
 		"TestWhateverGoesWrongTheAlertsEndAsInACalmRun",
 		"TestWhateverIsImportedTheAlertsEndAsInACalmRunOfEachVersion",

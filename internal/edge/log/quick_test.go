@@ -9,6 +9,7 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestAgainstModel",
+		"TestDamage",
 	)
 	m.Run()
 }

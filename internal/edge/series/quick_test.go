@@ -8,13 +8,22 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestACarryStandsInForWhatCameBefore",
 		"TestAChainGivesWhatAGroupWould",
+		"TestAFeedKeepsLittleOfABacklogButHearsAllOfIt",
 		"TestAFeedKeepsWhatIsUnsure",
+		"TestAFeedThatSkipsOldEntriesGivesTheSame",
 		"TestALookUnpacksALargeBacklogInParts",
+		"TestAReadFarBehindItsArrivalsGoesThroughOnlyItsOwn",
 		"TestAWaveformWithOneTimeIsKeptOnce",
+		"TestAnEntryChangesNothingOutsideWhereItIsConfined",
+		"TestAnIdleFeedGivesNothing",
+		"TestCarriesKeepWhatIsUnsure",
+		"TestEverySampleIsServedAtItsTime",
 		"TestFeedEqualsRead",
 		"TestNewsIsNeverTooNarrow",
 		"TestPartsEqualTheWhole",
+		"TestSectionsKeepEveryBit",
 	)
 	m.Run()
 }

@@ -8,11 +8,15 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestAPieceIsKnownUnderEveryReleasesKey",
 		"TestBackupsInPartsShareWhatHasNotChanged",
 		"TestFaults",
+		"TestIndexesThatAreDamagedInDifferentKeysMendOneAnother",
+		"TestIndexesThatAreDamagedInTheSameKeysAskForABackup",
 		"TestMachinesWhoseHashesDifferStandInForEachOther",
 		"TestMachinesWhoseOffsetsDifferStandInForEachOther",
 		"TestOtherDataInAPiecesPlaceIsNeverPassedOn",
+		"TestTheBallastMakesRoomToWriteTheLogAnew",
 	)
 	m.Run()
 }

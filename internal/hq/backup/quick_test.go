@@ -8,9 +8,15 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestABackupCountsOnceItHasBeenReadBack",
+		"TestAPartThatTheBucketHasCutShortIsSentAgain",
+		"TestARestoreIsNotFinishedBeforeItsTrendsAre",
 		"TestBackupsHoldTrendsAndCopyEachPartOnce",
 		"TestMachinesTakeTurnsAndSayWhenBackupsFail",
+		"TestNoPartIsDeletedUnlessEveryKeptBackupWasRead",
 		"TestOldBackupsGoAndTheRestStayWhole",
+		"TestTheBucketBelongsToTheSiteThatTheFarmsGoTo",
+		"TestTrendsThatWereDamagedOnceSpoilNoLaterBackup",
 	)
 	m.Run()
 }

@@ -8,13 +8,24 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestALongerPathIsNotAQueue",
+		"TestASlowReaderHoldsBackAllButUrgent",
 		"TestAlertsPassBulk",
 		"TestBacklogFindsAnUnseenFadeWithoutDelayingAlerts",
+		"TestBulkFillsBothLinks",
 		"TestBulkFillsTheLink",
 		"TestBurstsSeldomWaitForASecondTry",
+		"TestConnectsInOneRoundTripDespiteLoss",
+		"TestEachMessageArrivesOnceOnAnUglyLink",
+		"TestFollowsAFadeAndTheRecovery",
 		"TestFollowsALinkThatReordersAndChanges",
 		"TestLosingEitherLinkLosesNothing",
+		"TestLossInBursts",
+		"TestOneSocketServesAHundredFarms",
 		"TestShaperWithAnAllowanceForBursts",
+		"TestSharesWithSteadyTraffic",
+		"TestSlots",
+		"TestSurvivesLossShortOutagesAndDeepFades",
 		"TestTheLargestMessageOverRealSockets",
 		"TestTheQueueStaysShortForMinutes",
 	)

@@ -9,6 +9,7 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestARuleOnTrendsAlertsAsItDoesOnSamples",
+		"TestRandomRulesOnTrends",
 	)
 	m.Run()
 }

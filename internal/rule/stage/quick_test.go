@@ -8,11 +8,15 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestABandPassesItsOwnFrequenciesOnly",
 		"TestAGaugeBoundsEveryOutput",
+		"TestARunningTaskDoesNotAllocate",
+		"TestATaskGivesNoEventWhileItIsQuiet",
 		"TestATaskThatRestsGivesTheSameEventsCoverageAndBits",
 		"TestAValueThatReportsOnChangeAlertsAsIfItWereSampledFast",
 		"TestCodesAndCountersSurviveRestartsAndBatching",
 		"TestEstimateIsNearWhatTasksHold",
+		"TestFramesGiveTheSameEventsAndBitsAsRuns",
 		"TestRandomRules",
 		"TestRandomRulesOnABandOrACurve",
 		"TestRandomRulesOnTheChangeOfAMerge",

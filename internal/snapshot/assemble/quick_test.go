@@ -9,10 +9,14 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestALossAtTheEdgeOfIrregularTimes",
+		"TestALoweredRateInShortPiecesIsNoSilence",
 		"TestEverySampleLostBesideAGapIsListed",
 		"TestEverySingleLossIsCaught",
 		"TestOnlyAGapThatBearsOnTheValueKeepsItFromBeingChecked",
 		"TestRulesOfEveryShapeComplete",
+		"TestSamplesThatWereHeldUpAreNoLoss",
+		"TestTheHighestEditionCountsAndRevisionsStay",
+		"TestUnnumberedSamplesAreCheckedBySpacing",
 	)
 	m.Run()
 }

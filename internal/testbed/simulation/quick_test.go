@@ -10,8 +10,6 @@ import (
 func TestMain(m *testing.M) {
 	quick.Only(
 		"TestChecks.*",
-		"TestCatchingUpDelaysNoAlert",
-		"TestLinkOutage",
 		"TestSampleThatIsHarmedOnItsWayIsCaught",
 		"TestStormInABlackout",
 		"TestSuppressedMarkerSpoilsOnlyItsDescendants",

@@ -9,10 +9,21 @@ import (
 func TestMain(m *testing.M) {
 	quick.Without(
 		"TestABacklogInAnyOrderMovesAsFarAsItsTwoRunsCanBeToldApart",
+		"TestABacklogMovesFromWhereItsClockWasPutRight",
+		"TestAChangeAfterAStepBackThatPeriodicSamplesShowHolds",
+		"TestAClockIsPutRightThoughEachFlushIsSeveralMessages",
+		"TestAClockThatIsAheadGetsAnOffsetAndLosesIt",
+		"TestAFastClockThatIsFirstSeenInABacklog",
+		"TestALiveSampleDoesNotSpeakForARunThatLiesOnAnother",
+		"TestAMovedSampleFollowsItsSensorThroughAnyImport",
 		"TestAResendFromBeforeAStepBackCountsOnce",
+		"TestAStepBackIsLaidAfterWhatCameBefore",
 		"TestChangesFollowTheirGatewaysClockWhenItIsSetBack",
 		"TestEverySampleOfAClockThatIsSetBackEndsUpAtItsTrueTime",
+		"TestFlushesOfAClockThatStaysFastKeepTheirOffset",
 		"TestNoOffsetLeavesTwoChangesReversed",
+		"TestNothingFromBeforeAStepBackMovesWithItsMessage",
+		"TestSamplesThatFitBothSidesOfAStepBackAreUnverified",
 	)
 	m.Run()
 }

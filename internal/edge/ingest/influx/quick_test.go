@@ -11,6 +11,7 @@ func TestMain(m *testing.M) {
 		"TestAFarmsGatewaysWriteAtOnce",
 		"TestAnswers",
 		"TestBacklogsWaitTheirTurnAndAreServedWhateverTheirGatewaysPatience",
+		"TestTelegrafIsGivenNoReasonToDropABatch",
 	)
 	m.Run()
 }

@@ -8,8 +8,10 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestTheStagesAgreeOnCodesCountersAndSlowTurbines",
 		"TestTheStagesAgreeOnMergesWhoseMembersComeAndGo",
 		"TestTheStagesAgreeOnSensorsThatFlicker",
+		"TestTurbinesThatComeAndGo",
 	)
 	m.Run()
 }
