@@ -17,8 +17,14 @@ import (
 // sending is what an origin's last signs of life showed of its delay.
 type sending struct {
 	lag, heard sample.Time
+	since      sample.Time // They have kept about that lag since that arrival.
 	timely     sample.Time // When some last came on time.
+	// steady is the last lag that they kept for a while, unless they have been on time since.
+	steady sample.Time
 }
+
+// steadyFor is how long an edge goes by a steady lag while the signs of life go to other edges, or wait in a backlog.
+const steadyFor = 10 * sample.Minute
 
 // SentAt gives the source time of the message whose samples follow, or NoTime.
 func (w *Write) SentAt(t sample.Time) { w.sent = t }
@@ -28,8 +34,8 @@ func (w *Write) noteSent(p *Part, r *series.Reading) {
 	if !r.IsGatewaysChange() {
 		return
 	}
-	if w.sent > r.Time && r.Traits&lastvalue.Replayed == 0 {
-		if r.SetSent(w.sent - r.Time); w.Arrived-r.Time > records.OnTime && dating.OnTime(w.Arrived-w.sent, 0) {
+	if r.Traits&lastvalue.Replayed == 0 && w.sent != NoTime && setSent(r, w.sent) {
+		if w.Arrived-r.Time > records.OnTime && dating.OnTime(w.Arrived-w.sent, 0) {
 			r.Traits |= lastvalue.Current
 		}
 	} else if w.Arrived-r.Time > records.OnTime {
@@ -37,11 +43,14 @@ func (w *Write) noteSent(p *Part, r *series.Reading) {
 	}
 }
 
-// setSent takes the source time of a sign of life, or zero. One with a failure's own time is only the rest of its record.
-func setSent(r *series.Reading, sign sample.Time) {
-	if sign >= r.Time-series.AliveGap && (sign != r.Time || r.Quality == 0) {
-		r.SetSent(sign - r.Time)
+// setSent takes the source time of a message or a sign of life, or zero, and reports whether that dates the change.
+// One with a failure's own time is only the rest of its record.
+func setSent(r *series.Reading, sign sample.Time) bool {
+	if sign < r.Time-series.AliveGap || sign == r.Time && r.Quality != 0 {
+		return false
 	}
+	r.SetSent(sign - r.Time)
+	return true
 }
 
 // signsOf returns the source times of the first and the last signs of life that a part has of a source, or zeros.
@@ -98,15 +107,29 @@ func (t *turbine) dateRest(w *Write, p *Part) {
 // note takes a write's signs of life, and returns the source time at which that began, or zero.
 func (s *sending) note(signs sample.Span, arrived sample.Time) sample.Time {
 	if signs.To != 0 {
-		if s.lag, s.heard = arrived-signs.To, arrived; s.lag <= records.OnTime {
-			s.timely = arrived
-		}
+		s.hear(arrived-signs.To, arrived)
 		return signs.From
 	}
-	if arrived-s.heard > series.AliveGap || arrived-s.timely <= series.AliveGap {
-		return 0
+	switch {
+	case arrived-s.timely <= series.AliveGap:
+	case arrived-s.heard <= series.AliveGap:
+		return arrived - s.lag
+	case s.steady != 0 && arrived-s.heard <= steadyFor:
+		return arrived - s.steady
 	}
-	return arrived - s.lag
+	return 0
+}
+
+func (s *sending) hear(lag, arrived sample.Time) {
+	if s.since == 0 || !dating.OnTime(lag, s.lag) {
+		s.since = arrived
+	}
+	switch s.lag, s.heard = lag, arrived; {
+	case lag <= records.OnTime:
+		s.timely, s.steady = arrived, 0
+	case arrived-s.since >= series.AliveGap:
+		s.steady = lag
+	}
 }
 
 // keepDelays leaves that only with the changes that were held up, and counts it in farm time. Call it once they have their offsets.

@@ -68,3 +68,37 @@ func TestOnlyAReportThatIsNoResendEndsAFailureWithATimeOfItsOwn(t *testing.T) {
 		})
 	}
 }
+
+// A change's first message often has the change's own time.
+func TestAChangeOfQualityGoesByItsMessagesWrongClock(t *testing.T) {
+	for _, name := range []string{"kepware", "sparkplug"} {
+		for _, behind := range []int64{25, -20} {
+			withWills(t, func(b *bench) {
+				b.will = nil
+				start, stamp := sample.Now(), nowMillis()-1000*behind
+				for seq, isGood := range []bool{true, false, true, false} {
+					b.deliver(failureFormats[name](int64(seq), nowMillis()-1000*behind, stamp, isGood))
+					time.Sleep(10 * time.Second)
+				}
+				if got := b.farm.Changes(stopCommand, start-sample.Time(max(behind, 0))*sample.Second, 35*sample.Second); got != "0=1 10=1! 20=1 30=1!" {
+					b.Errorf("%s, %d s behind: got %q", name, behind, got)
+				}
+			})
+		}
+	}
+}
+
+func TestAResendOfAChangesFirstMessageEndsNoFailure(t *testing.T) {
+	withWills(t, func(b *bench) {
+		b.will = nil
+		start, stamp, kepware := sample.Now(), nowMillis(), failureFormats["kepware"]
+		b.deliver(kepware(0, stamp, stamp, true))
+		time.Sleep(10 * time.Second)
+		b.deliver(kepware(0, nowMillis(), stamp, false))
+		time.Sleep(10 * time.Second)
+		b.deliver(kepware(0, stamp, stamp, true))
+		if got := b.farm.Changes(stopCommand, start, 30*sample.Second); got != "0=1 10=1!" {
+			b.Error(got)
+		}
+	})
+}
