@@ -42,3 +42,52 @@ Running beside them took a reading of each rule for each farm, two ways of stori
 
 Hanging up on such a farm would have been the plainest refusal, but HQ would then see none of its alerts. It gets no welcome instead: it sends its alerts, which need no code of their own, and keeps its samples. A run of the real 0.2.0 had the record complete after the farm's upgrade.
 The guard against an earlier fellow at HQ stays, and now serves for 0.3.0, which would drop 0.4.0's fields in the same way.
+
+## 0.6.0 beside 0.5.0
+
+### A farm
+
+The ledger and the mesh took the next names, as before. The ledger's version alone was not enough to refuse a folder: 0.5.0 opens the log of samples first, and writes to it, and `drop-ledger` would take the refusal away.
+So that log has version 3. Raising it nearly hid a crash, since any upgrade of it had counted as a clean stop, which was meant for version 1.
+
+An edge could go back until the new ones are a majority, if it kept the old versions so long. But one that is alone already spools and parks what it has acknowledged, and 0.5.0 would lose that. So it raises them as it starts.
+
+### Headquarters
+
+| When the archive's format rises | Verdict |
+|---|---|
+| Never | A machine that went back would drop retired sensors and gateways' records, with no error |
+| With the last HQ machine, as before | A lone machine could never go back |
+| Only when something new is stored | Two fleets of one release could differ for years |
+| **Once all of HQ and one farm are upgraded, or something new is stored** | Chosen. A farm can't go back either |
+
+### Rules
+
+A plan has the new fields `SlowWind` and `AllowsForHoles`, and a power curve's may hold values where it didn't. A farm of 0.5.0 drops the first two, and runs a third thing that nobody checks it by.
+
+| Option | Verdict |
+|---|---|
+| Keep such a rule from the farm, as 0.4.0 did with new steps | Stops alerting that works |
+| Refuse such rules until the farm is upgraded | An import makes every rule anew, so that would be refused too |
+| The earlier plan everywhere until the last farm | One farm that is dead, or is put back from images, takes the fix from all |
+| **The earlier plan as a stand-in for those farms** | Chosen. 0.3.0's stand-ins had to stay anyway, for its records. Each farm's upgrade costs such a rule one version |
+
+Until the format has risen, the earlier plan is the rule's own: a leader of 0.5.0 reads every text again, and would undo anything else.
+A farm that turns out to run 0.5.0 gets no configuration for the two seconds in which the leader makes its stand-ins. Leaving the rule out instead would end its alerts.
+If the catalogue has what that farm would drop, it gets only the accounts until its upgrade, and health says so.
+
+### What is let through
+
+| Addition | Beside 0.5.0 |
+|---|---|
+| An alert's `EndPending`, `Reopened`, `Rejudged` and `Retold` | Dropped, which gives 0.5.0's behaviour |
+| A token's or certificate's gateway, if that is its own name | A 0.5.0 machine drops it, and the credentials then count as inherited. Another name waits |
+| A trend row's earlier versions | Its decoder stops before them, and its store keeps the bytes |
+| A new webhook's mark, and the list of removed ones | Its leader passes over them. The takeover waits for an upgraded leader |
+| `below_rate`, and its period | A 0.5.0 machine shows the reason, and numbers such a span by the rule's catalogue |
+| The table of lost counts | It is unknown there, and so left alone |
+
+### Ending it for 0.3.0 and 0.4.0
+
+They are refused as 0.2.0 was. That deleted the gates on new steps, the stand-in answers to cuts, the doubt of alerts with no sum, and the wait for a welcome.
+The refusal of changes beside such an HQ machine stays, since it is all that keeps a hold from being confirmed and lost.

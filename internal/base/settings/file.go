@@ -112,9 +112,6 @@ func (e *Edge) validate() error {
 }
 
 func (e *Edge) validateField() (err error) {
-	if e.LateMs < 0 || e.LateMs > 10_000 {
-		err = errors.New("late_ms must be from 0 to 10000")
-	}
 	if e.Influx != "" {
 		err = errors.Join(err, address("influx", e.Influx))
 	}

@@ -38,9 +38,6 @@ type Edge struct {
 	// and MQTT. Each is off unless set.
 	Influx string `toml:"influx,omitempty"`
 	MQTT   string `toml:"mqtt,omitempty"`
-	// FieldComponents and LateMs do nothing. Settings that were written for 0.1.0 may have them.
-	FieldComponents []string `toml:"field_components,omitempty"`
-	LateMs          int      `toml:"late_ms,omitempty"`
 	// LinkMbps caps the farm's use of its link. Zero takes what the link gives.
 	LinkMbps float64 `toml:"link_mbps,omitempty"`
 	// Links lists the farm's links, if it has more than one.

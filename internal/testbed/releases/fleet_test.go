@@ -68,7 +68,7 @@ func shell(script string, args ...string) error {
 const (
 	port       = 9400
 	influxPort = 9403
-	sensors    = "name,component,count,unit,hz,min,max,kind\noil temp,gearbox,1,°C,10,-50,200,\npower,grid,1,kW,10,-100,3000,\nwind speed,nacelle,1,m/s,0.1,0,60,\n"
+	sensors    = "name,component,count,unit,hz,min,max,kind\noil temp,gearbox,1,°C,10,-50,200,\npower,grid,1,kW,10,-100,3000,\nwind speed,nacelle,1,m/s,0.5,0,60,\n"
 	layout     = "farm,turbine,power curve\n1,1,3=0; 6=300; 8=880; 12=2000\n"
 )
 
@@ -235,6 +235,12 @@ func (f *fleet) send(fields func(time.Time) string) {
 // alerts waits until a machine has some alerts that pass a test, and no others.
 func (f *fleet) alerts(m *machine, count int, passes func(api.Alert) bool) (found []api.Alert) {
 	f.Helper()
+	defer func() {
+		for i := 0; f.Failed() && i < len(found); i++ {
+			picture, _ := m.Picture(f.Context(), found[i].ID, 0)
+			f.Logf("%s of rule %d at %v is %s, and lacks %+v", found[i].ID, found[i].Rule, found[i].Time, found[i].State, picture.Missing)
+		}
+	}()
 	f.eventually(fmt.Sprint(m.name, " has ", count, " such alerts"), func() bool {
 		found, _ = m.Alerts(f.Context(), client.AlertSearch{})
 		for _, a := range found {

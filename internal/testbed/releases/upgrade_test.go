@@ -26,7 +26,7 @@ func complete(a api.Alert) bool { return a.State == api.Complete }
 
 // Today's plans of these have fields that the previous release lacks.
 const (
-	curveRule  = "read power | rolling mean 10 s | compare with power curve in % | alert if below -50"
+	curveRule  = "read power | rolling mean 3 s | compare with power curve in % | alert if below -50"
 	trendsRule = "read power | rolling mean 2 hours | compare with power curve in % | warn if below -10"
 )
 
@@ -49,8 +49,8 @@ func (t *turbine) fields(at time.Time) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	round, oil, power, wind := at.Truncate(10*time.Second), 60, 1500, ""
-	if at.Equal(round) {
-		wind = fmt.Sprint(",wind_speed=", 5+round.Unix()/10%3*3)
+	if at.Equal(at.Truncate(2 * time.Second)) {
+		wind = fmt.Sprint(",wind_speed=", 5+at.Unix()/2%3*3)
 	}
 	if round.After(t.from) && !t.isCalm && at.Sub(round) < time.Second {
 		if oil = 120; at.Equal(round) {

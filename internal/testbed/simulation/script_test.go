@@ -128,19 +128,6 @@ func (s *script) habits() []habit {
 	return []habit{{protocol: batch, components: components}}
 }
 
-// fieldComponents is the edges' setting of that name: what the field protocols send, if the batch protocol sends the rest.
-func (s *script) fieldComponents() (names []string) {
-	if !slices.ContainsFunc(s.habits(), func(h habit) bool { return h.protocol == batch }) {
-		return nil
-	}
-	for _, h := range s.habits() {
-		if h.protocol != batch {
-			names = append(names, h.components...)
-		}
-	}
-	return names
-}
-
 func isAnomaly(e sim.Event) bool {
 	return slices.Contains([]sim.Type{sim.Overheat, sim.Spike, sim.Step, sim.Flap, sim.GridFault}, e.Type)
 }

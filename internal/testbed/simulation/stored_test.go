@@ -182,7 +182,7 @@ func (r *run) compareAnswers(m *machine, want *inventory) {
 }
 
 // unstored are the fields that are worked out for each answer, and may be reworded.
-var unstored = []string{"headline", "detail", "coverage", "check"}
+var unstored = []string{"headline", "detail", "timing_reason", "coverage", "check"}
 
 // compare wants all of an old answer in a new one, which may have more fields.
 func (r *run) compare(where string, before, now any) {

@@ -219,7 +219,7 @@ func (w *world) boot(m *machine) {
 		w.check(err)
 		server.Handler, p.close = h.Handler(), h.Close
 	} else {
-		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Links: w.links, Faults: true, FieldComponents: w.fieldComponents()}
+		set := settings.Edge{Node: node, Farm: m.farm, HoldMB: w.holdMB, OutboxMB: w.outboxMB, Links: w.links, Faults: true}
 		for _, h := range w.groups[0].machines {
 			set.HQ = append(set.HQ, h.addr())
 		}
