@@ -131,6 +131,7 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
 		if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
 			sub.fillQuiet(it, known)
+			sub.bridge(it, known)
 			sub.addSteady(it, known)
 		}
 	}
@@ -139,6 +140,14 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		sub.deliver(true)
 	}
 	return nil
+}
+
+// bridge adds a sample half way to one that is overdue. Asking begins late, since a change may be on its way, and that wait is no gap.
+func (sub *subscription) bridge(it *item, next sample.Time) {
+	last := max(it.steadyAt, it.last.Time)
+	if wait := next - last; it.step() >= sample.Second && wait >= it.step()*3/2 && wait < 2*it.step() && sub.brokenAt < last+it.behind {
+		sub.addSteady(it, last+wait/2)
+	}
 }
 
 func (sub *subscription) addSteady(it *item, at sample.Time) {

@@ -1,7 +1,9 @@
 package opcua
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +25,8 @@ type settling struct {
 	// behind is how far each value's time is behind its publishing. The one at failsAt, unless that is zero, is bad.
 	behind  []float64
 	failsAt uint32
+	// hz is the sheet's, if that is not 5.
+	hz int
 
 	sent uint32
 	last *ua.DataValue
@@ -62,7 +66,7 @@ func (s *settling) read(t *testing.T, onChange string, look func(*directtest.Got
 		sub := &subscription{session: &session{channel: s}, line: line, next: 1, pace: keepAliveCount * publishEvery}
 		must.Do(sub.monitor(ctx, d.Sensors))
 		return sub.run(ctx)
-	}, directtest.Device("name,unit,hz,on change,node\noil,,5,"+onChange+",i=1", "opc.tcp://plc", ""))
+	}, directtest.Device(fmt.Sprintf("name,unit,hz,on change,node\noil,,%d,%s,i=1", cmp.Or(s.hz, 5), onChange), "opc.tcp://plc", ""))
 	time.Sleep(11700 * time.Millisecond)
 	line.Look(look)
 }
@@ -108,6 +112,26 @@ func TestASteadyValueIsSampledByItsOwnClockWhateverTimesItHasHad(t *testing.T) {
 						}
 					}
 				})
+			})
+		})
+	}
+}
+
+// A record lists a pause of one and a half intervals as a gap.
+func TestAValueThatSettlesLeavesNoGapAtOneSampleASecond(t *testing.T) {
+	for _, behind := range []float64{0, 0.05, 0.1, 0.15, 0.2} {
+		synctest.Test(t, func(t *testing.T) {
+			server := settling{values: []float64{60, 61, 120}, behind: []float64{behind, behind, behind}, hz: 1}
+			server.read(t, "", func(g *directtest.Got) {
+				got := g.Readings["oil"]
+				for i := 1; i < len(got); i++ {
+					if step := got[i].Time - got[i-1].Time; step <= 0 || step >= 1500*sample.Millisecond {
+						t.Errorf("published after %v s: sample %d comes %v s after the last", behind, i, step.Seconds())
+					}
+				}
+				if len(got) < 13 {
+					t.Errorf("published after %v s: got %+v", behind, got)
+				}
 			})
 		})
 	}
