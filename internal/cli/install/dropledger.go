@@ -22,7 +22,10 @@ func DropLedger(settingsFile string, loseData, sameDisk bool) (kept int, err err
 		if err != nil {
 			return 0, err
 		}
-		edges = max(1, len(fellows), len(set.Peers))
+		if fellows == nil && len(set.Peers) <= 1 {
+			return 0, errors.New("nothing was deleted: without credentials/fellows.json, this edge can't tell how many disks the farm had. Put that file back, or leave out --same-disk")
+		}
+		edges = max(len(fellows), len(set.Peers))
 	}
 	kept, err = edge.DropOnlyLedger(vfs.Default, set.Data, set.Farm, loseData, edges)
 	return kept, errors.Join(err, handOver(set.Data))
