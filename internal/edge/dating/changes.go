@@ -35,11 +35,11 @@ func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Te
 		originals[s.saying()], changes = s, append(changes, s)
 	}
 	// No offset may put a change after one that both its stamp and its arrival precede. Nor does a clock step within a burst.
+	// But a backlog may come in any order, so the guides have the last word.
 	for i := len(changes) - 2; i >= 0 && changes[i].Arrived > settled; i-- {
 		s, next := changes[i], changes[i+1]
 		provesMore := next.Offset < s.Offset && s.Offset < next.Offset/2 && next.Arrived-s.Arrived <= Tolerance
-		isOfAnotherRun := f.hasShown(s.Stamp, s.Offset) && !f.hasShown(s.Stamp, next.Offset) // A backlog may come newest first.
-		if s.Stamp <= next.Stamp && (s.farm() > next.farm() || provesMore) && !isOfAnotherRun {
+		if s.Stamp <= next.Stamp && (s.farm() > next.farm() || provesMore) && f.fit(s, next.Offset) >= f.fit(s, s.Offset) {
 			s.Offset = next.Offset
 		}
 	}
@@ -193,11 +193,29 @@ func (f *follower) beside(s *Sample) (best *piece) {
 	return best
 }
 
-// hasShown reports whether a guide's clock has had some stamp, under an offset.
-func (f *follower) hasShown(stamp, offset sample.Time) bool {
-	return slices.ContainsFunc(f.guides, func(g Course) bool {
-		return slices.ContainsFunc(g.runs, func(r run) bool { return agree(r.offset(), offset) && r.under(0).Has(stamp) })
-	})
+// fit is how well the guides bear out an offset for a change.
+type fit uint8
+
+const (
+	notShown  fit = iota
+	shown         // A guide's clock has had its stamp under that offset.
+	shownWith     // That came in the same message.
+)
+
+func (f *follower) fit(s *Sample, offset sample.Time) (best fit) {
+	cameWith := func(p *piece) bool { return p.arrived == s.Arrived && p.first <= s.Stamp && s.Stamp <= p.last }
+	for i := range f.guides {
+		for _, r := range f.guides[i].runs {
+			switch {
+			case !agree(r.offset(), offset) || !r.under(0).Has(s.Stamp):
+			case slices.ContainsFunc(r.around(s.Stamp), cameWith):
+				return shownWith
+			default:
+				best = shown
+			}
+		}
+	}
+	return best
 }
 
 // around returns the pieces on either side of a stamp.

@@ -63,3 +63,23 @@ func TestATwinJustAfterAResendIsNoPartOfIt(t *testing.T) {
 		t.Errorf("it is moved by %v s, onto its twin", samples[own].Offset.Seconds())
 	}
 }
+
+// A clock that was 5 s fast is put right at 30 s, between two changes. Their stamps are of both runs, and the later comes first.
+func TestAChangeGoesByTheRunThatCameWithIt(t *testing.T) {
+	const ahead, firstCame, secondCame = 5 * second, 97300 * ms, 97 * second
+	var periodic []Sample
+	for end := second; end <= 20*second; end += second {
+		periodic = append(periodic, sentAs(end-second, end, ahead, end)...)
+	}
+	periodic = slices.Concat(periodic, sentAs(30*second, 97*second, 0, secondCame), sentAs(20*second, 30*second, ahead, firstCame))
+	for end := 98 * second; end <= 120*second; end += second {
+		periodic = append(periodic, sentAs(end-second, end, 0, end)...)
+	}
+	changes := slices.Concat(
+		sentAs(5*second, 5100*ms, ahead, 5100*ms), sentAs(31*second, 31100*ms, 0, secondCame), sentAs(29*second, 29100*ms, ahead, firstCame),
+	)
+	Changes(changes, []Course{Periodic(periodic, period, nil, Terms{})}, nil, Terms{})
+	if wrong := misdated(changes); len(wrong) > 0 {
+		t.Errorf("these are misdated: %+v", wrong)
+	}
+}
