@@ -84,7 +84,11 @@ func (r *run) last(key plan.Key) *finding {
 // lacksCauseThrough returns the end of the input that the run lacks to judge an alert at the time that it has come to, or zero.
 // That is what the farm has lost, and for a confirmed alert a value that is now in doubt: a doubt is no sample, and disproves nothing.
 func (r *run) lacksCauseThrough(believed *finding) sample.Time {
-	lost := max(r.holes.lostThrough(r.bearsOn(r.done, r.done)), r.apartThrough(believed))
+	isOfItsEnd := r.done > believed.Time // A silence could have ended the episode or kept it open.
+	counts := func(hole series.Hole) bool {
+		return series.LostByFarm(hole.Reason) && (isOfItsEnd || r.canHide(hole, believed))
+	}
+	lost := max(r.holes.through(r.bearsOn(r.done, r.done), counts), r.apartThrough(believed))
 	if believed.belief < asConfirmed {
 		return lost
 	}

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 const quiet = "read nacelle temp | alert if silent for 8s"
@@ -39,5 +41,24 @@ func TestAConfirmedSilenceStaysWhenItsLastSampleIsOutOfReach(t *testing.T) {
 			f.runUntil(220 + from)
 			f.want(life{provisional, confirmed})
 		}
+	})
+}
+
+// An edge that is away may have heard the source then. That is no sample, so it can't bear out an alert whose own have moved.
+func TestAnAlertOnValuesIsWithdrawnThoughArrivalsAreOutOfReach(t *testing.T) {
+	story(t, "read nacelle temp | critical if above 70 | warn if silent for 60s", func(f *farm) {
+		doubt := state.Undated{Group: nacelle(1), Hole: f.span(5, 6), Until: f.at(60)}
+		f.Apply(state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{doubt}}})
+		f.heatUp(1, 10, 12)
+		f.runUntil(20)
+		f.lack(1, series.Hole{Span: f.span(3, 13), Reason: records.EdgesAway, Open: true, OfArrivals: true})
+		f.mu.Lock()
+		clear(f.heat)
+		f.mu.Unlock()
+		f.list(1, 10, 12)
+		f.runUntil(25)
+		f.Apply(state.Command{Report: &state.Report{Edge: "a", Undated: []state.Undated{{Group: doubt.Group, Hole: doubt.Hole}}}})
+		f.runUntil(40)
+		f.want(life{provisional, withdrawn})
 	})
 }

@@ -99,7 +99,7 @@ func (r *run) weigh(f *finding, all holes) {
 		var spans sample.Spans
 		for _, hole := range all[g] {
 			span, lost := hole.Span.Clip(back), series.LostByFarm(hole.Reason)
-			if span.Empty() || onlySilence && !lost || hole.OfArrivals && !r.mayRestOnSilence(f) {
+			if span.Empty() || onlySilence && !lost || !r.canHide(hole, f) {
 				continue
 			}
 			spans = spans.Add(span)
@@ -120,6 +120,11 @@ func (r *run) weigh(f *finding, all holes) {
 			f.Without = append(f.Without, records.Skip{Group: g, Span: span})
 		}
 	}
+}
+
+// canHide reports whether a hole could have what bears out an alert. One that lacks only arrivals has all its samples.
+func (s *spec) canHide(hole series.Hole, f *finding) bool {
+	return !hole.OfArrivals || s.mayRestOnSilence(f)
 }
 
 // mayRestOnSilence reports whether an alert is a silence, or would be no news during one.

@@ -179,7 +179,7 @@ func (f *farm) stretch(turbine int, span sample.Span) series.Stretch {
 		if !hole.Span.Empty() {
 			stretch.Holes = append(stretch.Holes, hole)
 		}
-		if !hole.Some {
+		if !hole.Some && !hole.OfArrivals {
 			missing = missing.Add(hole.Span)
 		}
 	}
