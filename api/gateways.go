@@ -9,6 +9,8 @@ type GatewayRecord struct {
 	Quality string `json:"quality,omitempty"`
 	// Retained is for the retained values with no time that its bridge sends on connecting: "new" if they count, "old" if they don't, or "undeclared".
 	Retained string `json:"retained,omitempty"`
+	// Aliases is "fixed" if each of its Sparkplug aliases stands for the same metric in every birth, "changing" if not, or "undeclared".
+	Aliases string `json:"aliases,omitempty"`
 	// Tokens and Certificates name its credentials.
 	Tokens       []string `json:"tokens,omitempty"`
 	Certificates []string `json:"certificates,omitempty"`
@@ -21,4 +23,6 @@ const (
 	QualityOPCClassic = "opc-classic"
 	RetainedNew       = "new"
 	RetainedOld       = "old"
+	AliasesFixed      = "fixed"
+	AliasesChanging   = "changing"
 )

@@ -9,6 +9,8 @@ func TestAGatewayOutlastsItsTokens(t *testing.T) {
 	sh.run("tokens,add,scada,--role,gateway,--farm,1", "Made")
 	sh.run("gateways,set,SCADA,--farm,1,--quality,OPC-UA", "scada of farm 1: quality opc-ua, retained values undeclared")
 	sh.run("gateways,set,scada,--farm,1,--retained,old", "quality opc-ua, retained values old")
+	sh.run("gateways,set,scada,--farm,1,--aliases,Fixed", "retained values old, aliases fixed")
+	sh.run("gateways,set,scada,--farm,1,--aliases,yes", "error:", "fixed if they are the same in every birth")
 	sh.run("gateways,set,scada,--farm,1,--quality,classic", "error:", "opc-classic if 0 is bad")
 	sh.run("gateways,set,scada,--farm,1", "error:", "give the gateway's quality")
 	sh.run("tokens,add,scada-2,--role,gateway,--farm,1,--gateway,Scada", "for the gateway scada: quality opc-ua")

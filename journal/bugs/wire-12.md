@@ -27,4 +27,20 @@ To drop the samples then would lose acknowledged, right ones in one world.
 
 **Test.** `TestDataAfterALostBirthIsNotAnotherSensors` plays both worlds.
 
-**Cost.** A node that can't be asked for a birth is not read by alias after a true loss, until it restarts. It already wasn't after any new connection of its bridge, as at an upgrade.
+**Its cost.** A node that couldn't be asked for a birth was not read by alias after a true loss, until it restarted, where 0.5.0 went on alerting.
+
+## The site declares
+
+The gateway's record has `--aliases`, and health names it (`mqtt/aliases.go`).
+
+| Record | Where a birth may have been missed |
+|---|---|
+| `fixed` | An alias counts as the name that it last had, with no mark. That birth comes from the logs or the ledger, so it also holds after a move. What had waited is read |
+| `changing`, or undeclared | The data waits |
+| Undeclared, with inherited credentials | It waits 5 s, and is then read with the mark `alias_unconfirmed`, as in 0.5.0 |
+
+The upgrade itself gives each bridge a new connection. So inherited credentials also guess after one, which 0.5.0 did not, but only on a connection that can't ask for a birth. One that can may have the answer behind a long backlog.
+
+**Tests.** `TestWhatAnAliasMeansAfterALossGoesByTheGatewaysRecord` and `TestInheritedCredentialsGuessNoAliasThatABirthSettles`.
+
+**What is left.** Until its site declares, an inherited gateway that loses a birth with other aliases has marked samples under the wrong sensors. Parting the worlds would stop alerting that works.

@@ -13,7 +13,7 @@ type Guess uint8
 const (
 	// ZeroIsGood is for the quality 0, from inherited credentials whose gateway's dialect is undeclared.
 	ZeroIsGood Guess = 1 + iota
-	// AliasHolds is for a Sparkplug alias, after a gap that may hide a birth. Only older logs have it.
+	// AliasHolds is for a Sparkplug alias, after a gap that may hide a birth, from such credentials.
 	AliasHolds
 	// IsNew is for a retained value with no time that a bridge opens with, from such credentials.
 	IsNew

@@ -16,10 +16,10 @@ import (
 
 // Gateway is what a site has declared of one. An empty setting is undeclared.
 type Gateway struct {
-	Farm              int
-	Name              string
-	Quality, Retained string `cbor:",omitempty"`
-	Changed           sample.Time
+	Farm                       int
+	Name                       string
+	Quality, Retained, Aliases string `cbor:",omitempty"`
+	Changed                    sample.Time
 }
 
 // Credential is a gateway's token or certificate.
@@ -75,13 +75,13 @@ func (s *State) ListGateways() []api.GatewayRecord {
 	of := func(farm int, name string) *api.GatewayRecord {
 		if _, isListed := places[key{farm, name}]; !isListed {
 			places[key{farm, name}] = len(list)
-			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared})
+			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared, Aliases: api.Undeclared})
 		}
 		return &list[places[key{farm, name}]]
 	}
 	for _, g := range s.Gateways {
 		listed := of(g.Farm, g.Name)
-		listed.Quality, listed.Retained = cmp.Or(g.Quality, api.Undeclared), cmp.Or(g.Retained, api.Undeclared)
+		listed.Quality, listed.Retained, listed.Aliases = cmp.Or(g.Quality, api.Undeclared), cmp.Or(g.Retained, api.Undeclared), cmp.Or(g.Aliases, api.Undeclared)
 	}
 	for _, c := range s.Credentials() {
 		if listed := of(c.Farm, c.Of); c.IsToken {
@@ -124,8 +124,8 @@ func (s *State) Declare(change api.GatewayRecord, now sample.Time) error {
 	if old := s.declared(g.Farm, g.Name); old != nil {
 		g = *old
 	}
-	g.Quality, g.Retained = cmp.Or(change.Quality, g.Quality), cmp.Or(change.Retained, g.Retained)
-	for _, setting := range [...]*string{&g.Quality, &g.Retained} {
+	g.Quality, g.Retained, g.Aliases = cmp.Or(change.Quality, g.Quality), cmp.Or(change.Retained, g.Retained), cmp.Or(change.Aliases, g.Aliases)
+	for _, setting := range [...]*string{&g.Quality, &g.Retained, &g.Aliases} {
 		if *setting == api.Undeclared {
 			*setting = ""
 		}
@@ -147,6 +147,8 @@ func (s *State) putGateway(g Gateway) error {
 		return fmt.Errorf("the quality is %s if 0 is good, %s if 0 is bad, or %s; not %.40q", api.QualityOPCUA, api.QualityOPCClassic, api.Undeclared, g.Quality)
 	case !slices.Contains([]string{"", api.RetainedNew, api.RetainedOld}, g.Retained):
 		return fmt.Errorf("retained values are %s if they count, %s if they don't, or %s; not %.40q", api.RetainedNew, api.RetainedOld, api.Undeclared, g.Retained)
+	case !slices.Contains([]string{"", api.AliasesFixed, api.AliasesChanging}, g.Aliases):
+		return fmt.Errorf("aliases are %s if they are the same in every birth, %s if not, or %s; not %.40q", api.AliasesFixed, api.AliasesChanging, api.Undeclared, g.Aliases)
 	case old != nil:
 		*old = g
 	case len(s.Gateways) >= maxHolders:

@@ -19,8 +19,8 @@ const Undeclared = "undeclared"
 
 // Gateway is what the site has declared of one. The settings are those of an api.GatewayRecord, or empty.
 type Gateway struct {
-	Name              string
-	Quality, Retained string
+	Name                       string
+	Quality, Retained, Aliases string
 	// IsInherited says that the credentials in hand were made before gateways had records.
 	IsInherited bool
 	// IsUnlisted says that the farm's accounts have nothing of it, as when its last token has been revoked.
@@ -50,11 +50,16 @@ func (q *question) ask(farm int, g Gateway) string {
 	if g.IsInherited {
 		meanwhile = q.marked
 	}
+	return fmt.Sprintf("gateway %s sends %s. %s until you run %s with %s", g.Name, q.about, meanwhile, setCommand(farm, g), q.flag)
+}
+
+// setCommand returns the one that declares a gateway's settings, in quotes.
+func setCommand(farm int, g Gateway) string {
 	typed := g.Name
 	if strings.ContainsAny(typed, " '") { // A name has nothing else that a shell would read.
 		typed = `"` + typed + `"`
 	}
-	return fmt.Sprintf(`gateway %s sends %s. %s until you run "windsnap gateways set %s --farm %d" with %s`, g.Name, q.about, meanwhile, typed, farm, q.flag)
+	return fmt.Sprintf(`"windsnap gateways set %s --farm %d"`, typed, farm)
 }
 
 // askedFor is how long health goes on with a question that has not come up again. A bridge may seldom move.

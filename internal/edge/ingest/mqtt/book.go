@@ -44,6 +44,8 @@ type book struct {
 	looked, loaded sample.Time
 	peeked         sample.Time // When any of it was last read.
 
+	last *recollection
+
 	lastWrite *field.Write
 	lastBatch *batch
 	retold    sample.Time // When it last told the others again.
@@ -77,6 +79,9 @@ func (b *book) enter(s slip, isOwn bool) {
 	}
 	if s.Waits {
 		b.lastWaiting = max(b.lastWaiting, s.Logged)
+	}
+	if s.isBirth() {
+		b.last = newRecollection()
 	}
 	if !s.isData() {
 		b.lastEvent = max(b.lastEvent, s.Came)

@@ -168,6 +168,7 @@ func (n *edgeNode) followParked(d *desk, isReadElsewhere bool) {
 	}
 	n.mu.Lock()
 	n.doubtGaps(d.hand, n.patience())
+	n.noteTrust(d.hand)
 	n.mu.Unlock()
 	d.commit()
 }
@@ -229,7 +230,7 @@ func (n *edgeNode) tell(w *field.Write, oldest sample.Time) {
 		r := byTurbine[e.Turbine]
 		if r == nil {
 			r = &records.Refusal{Refused: records.Refused{Protocol: protocol, Gateway: n.Who.Name, Reason: field.AwaitsBirth, Turbine: e.Turbine, Tag: n.name()}}
-			r.Example = n.whyWaiting(oldest)
+			r.Example = n.whyWaiting(oldest) + w.AliasAdvice()
 			byTurbine[e.Turbine] = r
 		}
 		r.Count, r.Last = r.Count+1, max(r.Last, e.Logged)

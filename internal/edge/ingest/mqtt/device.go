@@ -138,14 +138,17 @@ func isHousekeeping(name []byte) bool {
 
 // reading says how a message is to be read.
 type reading struct {
-	isBirth     bool  // It is the one that the device has.
-	isConfirmed bool  // The device's aliases are surely those that it was sent by.
-	mayWait     bool  // What can't be read is parked, and not refused.
-	undeclared  error // Unless nil, the reason for such a refusal.
-	isAgain     bool  // What needs no birth has been read before.
-	isAside     bool  // It has no number.
-	isInOrder   bool  // Its arrival says nothing of where its changes belong.
-	isReplay    bool  // No history is missing before its own.
+	isBirth     bool // It is the one that the device has.
+	isConfirmed bool // The device's aliases are surely those that it was sent by.
+	// Otherwise, unless it is nil, last has the aliases that are trusted.
+	last       *device
+	trust      faith
+	mayWait    bool  // What can't be read is parked, and not refused.
+	undeclared error // Unless nil, the reason for such a refusal.
+	isAgain    bool  // What needs no birth has been read before.
+	isAside    bool  // It has no number.
+	isInOrder  bool  // Its arrival says nothing of where its changes belong.
+	isReplay   bool  // No history is missing before its own.
 }
 
 // outcome is what came of that.
@@ -180,7 +183,7 @@ func (r *reader) take(m *metric, unread error) {
 	if !r.identify(m, unread) || m.declared.isHousekeeping || !r.findPart() {
 		return
 	}
-	if m.millis = cmp.Or(m.millis, r.m.millis); m.millis == 0 && r.isAgain {
+	if m.millis = cmp.Or(m.millis, r.m.millis); m.millis == 0 && (r.isAgain || m.isByLast) { // The same, if it is read again.
 		m.millis = uint64(r.m.Came / sample.Millisecond)
 	}
 	if m.template != nil || m.null && m.datatype == typeTemplate {
@@ -201,7 +204,7 @@ func (r *reader) take(m *metric, unread error) {
 	case m.holdsOthers:
 		r.w.RefuseTag(r.place, r.part, m.name, m.time(), fmt.Errorf("%.80q is a data set, an array or bytes, which are not read: send each value as a metric, or in a template", m.name))
 	default:
-		r.d.add(r.hand, r.part, m, r.modeOf(m))
+		r.d.add(r.hand, r.part, m, r.modeOf(m), m.isByLast && r.trust == guessed)
 	}
 }
 
@@ -214,6 +217,8 @@ func (r *reader) identify(m *metric, unread error) bool {
 	case m.isDefinition():
 		return false
 	case r.isAgain && m.template == nil && !m.historical && m.selfContained() && !m.isUnderAlias:
+		return false
+	case r.last != nil && !r.nameByLast(m):
 		return false
 	case r.d.identify(m, r.isConfirmed):
 		return true
@@ -257,7 +262,7 @@ func (r *reader) takeMembers(m *metric) {
 	}
 	for _, entry := range r.d.byName {
 		if rest, isMember := bytes.CutPrefix(entry.name, m.name); isMember && bytes.HasPrefix(rest, []byte("/")) && entry.datatype != typeTemplate {
-			r.take(&metric{name: entry.name, millis: m.millis, historical: m.historical, null: true, isUnderAlias: true}, nil)
+			r.take(&metric{name: entry.name, millis: m.millis, historical: m.historical, null: true, isUnderAlias: true, isByLast: m.isByLast}, nil)
 		}
 	}
 }
@@ -286,10 +291,13 @@ func timeOf(millis uint64) sample.Time {
 	return sample.Time(min(millis, 9e12)) * sample.Millisecond
 }
 
-func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode) {
+func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGuessed bool) {
 	r := field.Reading{Time: m.time(), Quality: m.quality, Mode: mode, Born: d.since}
 	if m.null {
 		r.Quality = sample.Bad
+	}
+	if isGuessed {
+		h.w.GuessAlias(&r)
 	}
 	if m.valueField == 0 && !m.null {
 		h.w.AddText(h.place, part, m.name, r)

@@ -57,7 +57,7 @@ type edgeNode struct {
 func newEdgeNode(all *nodes, key uint64, id nodeID) *edgeNode {
 	return &edgeNode{
 		nodeID: id, all: all, key: key, devices: map[string]*device{}, bdSeq: noBdSeq, standing: all.inputs.Sink.Standing(),
-		bell: bell{rung: make(chan struct{}, 1)}, book: book{entries: map[uint64]*entry{}},
+		bell: bell{rung: make(chan struct{}, 1)}, book: book{entries: map[uint64]*entry{}, last: newRecollection()},
 	}
 }
 
@@ -288,6 +288,9 @@ func (n *edgeNode) setAside(h hand, m *incoming) {
 func (n *edgeNode) read(h hand, m *incoming, d *device, how reading) outcome {
 	how.isInOrder = m.isLate || n.isDisorderly
 	how.isReplay = !how.isAside && !n.skipped && (!n.born || n.order.lost == 0 && n.order.missingAfter(0) > m.number)
+	if how.trust = n.trust(h.w); how.trust != untrusted && !how.isConfirmed {
+		how.last = n.lastAliases(h.w, m.Device, d)
+	}
 	got := d.read(h, m, how)
 	if got.isBroken {
 		n.noteBreak(m.Device)

@@ -249,6 +249,7 @@ type metric struct {
 	// parent is the template that it is a member of, or nil. isUnderAlias says that its name may have come from a birth.
 	parent       *declared
 	isUnderAlias bool
+	isByLast     bool // Its name is from a birth that may not have been the last.
 }
 
 // lastProperties remembers a set, since a message's metrics nearly all have the same.

@@ -45,6 +45,7 @@ type settlement struct {
 	gaps     []int
 	payloads *payloads
 	runs     map[string]*run // By device.
+	trust    faith
 	done     map[uint64]bool // Whether each was refused.
 	isCut    bool            // Something has to be tried again.
 	// allEvents has the births and deaths among the slips, and eventsAt their places.
@@ -56,6 +57,7 @@ type settlement struct {
 type run struct {
 	*device      // Nil if it has to wait.
 	before, next *parkedBirth
+	isByLast     bool        // Only trust ties it to the one before.
 	newest       sample.Time // Of its samples so far, or zero.
 	gaps         int         // Before the slip that had those.
 }
@@ -64,7 +66,9 @@ type run struct {
 func (n *edgeNode) settle(d *desk) {
 	s := &settlement{desk: d, births: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
 	n.mu.Lock()
-	if b := &n.book; b.isDue && b.lastEvent != 0 {
+	last := n.book.last
+	s.trust = n.trust(d.w)
+	if b := &n.book; b.isDue && (b.lastEvent != 0 || s.trust != untrusted) {
 		for _, e := range b.entries {
 			s.slips = append(s.slips, *e)
 		}
@@ -93,6 +97,11 @@ func (n *edgeNode) settle(d *desk) {
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	for name, r := range s.runs {
+		if r.isByLast {
+			last.tables[name] = r.device
+		}
+	}
 	if n.book.isDue = n.book.isDue || s.isCut || d.err != nil; d.err == nil {
 		for id, isRefused := range s.done {
 			n.book.finish(id, isRefused)
@@ -154,7 +163,11 @@ func (s *settlement) take(i int) {
 		return
 	}
 	// Only all the logs can show that no birth will do. A dead device's next may yet name what its last can't.
-	got := r.read(s.hand, m, reading{isConfirmed: true, isAgain: true, isInOrder: true, mayWait: !s.isWhole || r.next == nil, undeclared: errOtherAliases})
+	how := reading{isConfirmed: !r.isByLast, isAgain: true, isInOrder: true, mayWait: !s.isWhole || r.next == nil, undeclared: errOtherAliases}
+	if r.isByLast {
+		how.last, how.trust = r.device, s.trust
+	}
+	got := r.read(s.hand, m, how)
 	if r.gaps != s.gaps[i] && r.newest != 0 && r.newest < got.sent {
 		r.doubt(s.hand, field.LostAfter, r.newest)
 	}
@@ -185,7 +198,7 @@ func (s *settlement) runOf(i int) *run {
 	}
 	last := s.runs[e.Device]
 	if last != nil && last.before == r.before && last.next == r.next {
-		if last.device == nil || r.next != nil || s.hasDied(i, r.before) {
+		if last.device == nil || r.next != nil || last.isByLast || s.hasDied(i, r.before) {
 			return last
 		}
 	}
@@ -197,6 +210,8 @@ func (s *settlement) runOf(i int) *run {
 		r.device = s.between(r.before, r.next)
 	case s.hasDied(i, r.before):
 		r.device = s.lastBorn(e.Device, r.before)
+	case s.trust != untrusted:
+		r.device, r.isByLast = s.lastBorn(e.Device, r.before), true
 	}
 	return r
 }
@@ -294,12 +309,5 @@ func (s *settlement) lastBorn(name string, last *parkedBirth) *device {
 	if last != nil {
 		return s.born(last)
 	}
-	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(s.w, name, s.n.Node))
-	for alias, a := range lastBirth(s.w.Declared(s.n.source(name))).Aliases {
-		if a.Datatype != typeTemplate {
-			m := &declared{name: s.w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
-			d.byName[string(m.name)], d.byAlias[alias] = m, m
-		}
-	}
-	return d
+	return s.n.summarised(s.w, name)
 }

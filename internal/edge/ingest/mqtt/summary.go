@@ -64,3 +64,15 @@ func (d *device) digest() (sum uint64) {
 	}
 	return sum | 1
 }
+
+// summarised returns a device as the ledger has it, with names only for its sensors.
+func (n *edgeNode) summarised(w *field.Write, name string) *device {
+	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(w, name, n.Node))
+	for alias, a := range lastBirth(w.Declared(n.source(name))).Aliases {
+		if a.Datatype != typeTemplate {
+			m := &declared{name: w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
+			d.byName[string(m.name)], d.byAlias[alias] = m, m
+		}
+	}
+	return d
+}

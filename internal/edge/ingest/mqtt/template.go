@@ -35,7 +35,7 @@ func (m *metric) eachMember(visit func(*metric, error)) {
 		if len(member.name) > 0 || !member.hasAlias {
 			member.name = slices.Concat(m.name, []byte("/"), member.name)
 		}
-		member.parent, member.isUnderAlias = m.declared, m.isUnderAlias || m.hasAlias
+		member.parent, member.isUnderAlias, member.isByLast = m.declared, m.isUnderAlias || m.hasAlias, m.isByLast
 		member.millis, member.historical, member.quality = cmp.Or(member.millis, m.millis), member.historical || m.historical, cmp.Or(member.quality, m.quality)
 		visit(&member, err)
 	})
