@@ -49,4 +49,4 @@ A new id in its place would have worked, but the same sheet would then have mean
 
 ## Seeds
 
-The first 240 seeds from 77,000,000 failed 40 times. Apart from the checker's own mistakes, they showed the two faults of moved kinds above, [record-510](bugs/record-510.md)'s batch half, and [import-reconnect](bugs/import-reconnect.md), which is open.
+The first 240 seeds from 77,000,000 failed 40 times. Apart from the checker's own mistakes, they showed the two faults of moved kinds above, [record-510](bugs/record-510.md)'s batch half, and [import-reconnect](bugs/import-reconnect.md).

@@ -1,13 +1,11 @@
-# import-reconnect: a switch that edges read is unknown for a moment after an import
+# import-reconnect: an import left gaps in what edges read
 
-**Open. Found by** the seeds from 77,000,000, in about a quarter of those whose edges read turbines.
+**Found by** the seeds from 77,000,000: 13 of the first 60 whose edges read turbines. For a while the checker excused them, and that excuse is gone.
 
-**It shows** when an import changes a turbine's sensors, so that its edges connect again, while one edge is refused the sensor, is paused or is slow. The gap is listed, and lasted from 40 ms to 1.4 s. No alert was lost.
-In seed 77000178 the other reader is killed 0.2 s before the import, and one periodic sample is lost too. That is not excused, so the seed fails.
+**It showed** when an import changed a turbine's sensors while one edge was dead, paused, slow or refused a sensor. A switch was unknown for up to 1.4 s, and seed 77000178 lost a periodic sample.
 
-**Cause,** traced in seed 77000107 alone. A new connection that doesn't read the switch says that its value is lost. The old writer is still reading it, but a retired reader is in no `Status`, so nobody knows.
-In another case the old writer hung up at once, as it does when what it reads changes.
+**Cause.** Every such import ended both connections. The standby's hung up at once, and the writer's went on outside every `Status`, and hung up at its first hitch. So for some seconds the turbine had no standby.
 
-**What should end it.** Give a retired reader's spans to its successor's `Status`.
+**Fix.** A reader [goes on through an import](../readers-and-imports.md), and hands over only if there is something else to read.
 
-**Test.** `TestKnownAnImportLeavesNoGapInASwitchThatEdgesRead` is expected to fail. The seeds excuse such a gap for 6 s after the import, and through any fault that lies within 6 s of it.
+**Tests.** `TestTheStandbysOldConnectionMakesUpForAnOwnerThatDiesAtAnImport` and its two neighbours, and seeds 77000107, 77000131, 77000178, 77900043 and 77900051.

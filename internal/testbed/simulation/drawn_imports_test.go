@@ -21,12 +21,15 @@ import (
 // sensors move between components. Two have turbines that edges read. In the other four, counts and models change too.
 const firstOfImports = 77_000_000
 
+// From firstOfReconnects on, imports also add and remove a sensor that edges read, so that they connect again.
+const firstOfReconnects = 77_900_000
+
 func TestSensorsGoOnThroughImportsAndFaults(t *testing.T) {
 	allowed, err := parseKinds("")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{0, 2, 3, 4, 5, 6} {
+	for _, seed := range []uint64{0, 2, 3, 4, 5, 6, 900_002, 900_003} {
 		t.Run(fmt.Sprint(firstOfImports+seed), func(t *testing.T) { playImports(t, firstOfImports+seed, allowed) })
 	}
 }
@@ -36,7 +39,7 @@ func playImports(t *testing.T, seed uint64, allowed []kind) {
 	case 0:
 		playMoves(t, seed, allowed)
 	case 1:
-		playReadingWithImports(t, seed, true)
+		playReadingWithImports(t, seed)
 	default:
 		playRefits(t, seed, allowed)
 	}
@@ -127,8 +130,7 @@ func playMoves(t *testing.T, seed uint64, allowed []kind) {
 }
 
 // playReadingWithImports gives the door no new id, which would end its alerts.
-// With excusesReconnects, it lets the known issue import-reconnect pass.
-func playReadingWithImports(t *testing.T, seed uint64, excusesReconnects bool) {
+func playReadingWithImports(t *testing.T, seed uint64) {
 	playReadingWith(t, seed, func(r *readRun) {
 		d := &drawer{script: r.script, Rand: rand.New(rand.NewPCG(seed, 7))}
 		for _, open := range r.open {
@@ -137,36 +139,37 @@ func playReadingWithImports(t *testing.T, seed uint64, excusesReconnects bool) {
 		var last <-chan struct{}
 		for _, at := range d.importTimes() {
 			name, to := pick(d, controllerSensors...), pick(d, "hub", "tower", "general")
-			switch d.IntN(3) {
-			case 0:
+			switch way := d.IntN(3); {
+			case seed >= firstOfReconnects && d.IntN(3) > 0:
+				last = r.importAt(at, "adds or removes the spare", toggleSpare, last)
+			case way == 0:
 				last = r.importAt(at, "moves the "+name, func(cat *catalog.Catalog) { kindOf(cat, 1, name).Component = to }, last)
 			default:
 				last = r.importAt(at, "swaps turbine 2's model", func(cat *catalog.Catalog) { giveOwnRows(cat, "meter", "fan"); swapModel(cat) }, last)
-				if excusesReconnects {
-					r.reconnects = r.reconnects.Add(r.reconnecting(at))
-				}
 			}
 		}
 	})
 }
 
-// reconnecting returns the time in which edges have not both settled on their new connections, after an import.
-func (r *readRun) reconnecting(imported sample.Time) sample.Span {
-	const settles = 6 * second
-	span := sample.Span{From: imported, To: imported + settles}
-	var upsets []sample.Span
-	for _, f := range r.faults {
-		upsets = append(upsets, sample.Span{From: f.at, To: f.at + f.length})
+// toggleSpare gives every model a switch like the door, or takes that away.
+func toggleSpare(cat *catalog.Catalog) {
+	isSpare := func(id sample.KindID) bool { return cat.Kinds[id].Name == spareName }
+	spare, had := *kindOf(cat, 1, "door"), slices.ContainsFunc(cat.InUse(), isSpare)
+	spare.ID, spare.Name = sample.KindID(len(cat.Kinds)), spareName
+	if len(spare.Nodes) > 0 {
+		spare.Nodes = []string{"i=4"}
+	} else {
+		spare.Registers = slices.Clone(spare.Registers)
+		spare.Registers[0].Address += 2
 	}
-	for _, t := range r.controllers.troubles {
-		upsets = append(upsets, t.span)
-	}
-	for _, upset := range upsets {
-		if upset.From < imported+settles && upset.To > imported-settles {
-			span = span.Hull(sample.Span{From: upset.From - second, To: upset.To + settles})
+	cat.Kinds = append(cat.Kinds, spare)
+	for i := range cat.Models {
+		if m := &cat.Models[i]; had {
+			m.Kinds = slices.DeleteFunc(m.Kinds, isSpare)
+		} else {
+			m.Kinds = append(m.Kinds, spare.ID)
 		}
 	}
-	return span
 }
 
 const (

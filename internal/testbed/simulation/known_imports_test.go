@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -12,12 +11,6 @@ import (
 )
 
 // These are expected to fail: see known/README.md.
-
-func TestKnownAnImportLeavesNoGapInASwitchThatEdgesRead(t *testing.T) {
-	for _, seed := range []uint64{11, 107, 146, 171} {
-		t.Run(fmt.Sprint(firstOfImports+seed), func(t *testing.T) { playReadingWithImports(t, firstOfImports+seed, false) })
-	}
-}
 
 // Turbine 2 has the second model for a moment, and gets it again between two alerts whose records overlap.
 func TestKnownAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor(t *testing.T) {

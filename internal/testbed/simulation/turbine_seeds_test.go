@@ -33,8 +33,6 @@ type readRun struct {
 	outages sample.Spans // With the time that edges may take to connect again.
 	// lastReads has the parts of those in which an edge still read the meter.
 	lastReads sample.Spans
-	// reconnects has the times in which an import may leave a report-on-change value unknown.
-	reconnects sample.Spans
 }
 
 func TestEdgesReadTurbinesThroughFaults(t *testing.T) {
@@ -160,11 +158,7 @@ func (r *readRun) checkRecord(sensor int) {
 	r.check(err)
 	for _, m := range picture.Missing {
 		span := spanOf(m.Span)
-		excused := r.outages
-		if sensor != meterSensor {
-			excused = excused.Union(r.reconnects)
-		}
-		if since := (sample.Span{From: span.From - origin, To: span.To - origin}); !excused.Covers(since) || sensor == meterSensor && r.lastReads.Meets(since) {
+		if since := (sample.Span{From: span.From - origin, To: span.To - origin}); !r.outages.Covers(since) || sensor == meterSensor && r.lastReads.Meets(since) {
 			r.Errorf("%v (%s) is missing from %.3f to %.3f s: %s", m.Stream, name, (span.From - origin).Seconds(), (span.To - origin).Seconds(), m.Detail)
 		}
 	}

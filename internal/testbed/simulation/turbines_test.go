@@ -18,6 +18,9 @@ import (
 // A controller's sensors, by their registers and their places in a device.
 const meterSensor, doorSensor, fanSensor = 0, 1, 2
 
+// spareName is a fourth sensor's, which only imports bring. It is always 0.
+const spareName = "spare"
+
 const scanEvery = 100 * milli
 
 type troubleKind string
@@ -121,18 +124,18 @@ func (w *fieldbus) ReadRegisters(first, count uint16, _ library.RegType) (words 
 
 // publish is a subscription whose queues never overflow.
 func (w *fieldbus) publish(d *direct.Device, line direct.Line) error {
-	sensorAt := func(place int) int { return slices.Index(controllerSensors, d.Sensors[place].Name) }
-	sent, last := sample.Now(), [3]float64{-1, -1, -1}
+	sensorAt := func(place int) int { return slices.Index(append(controllerSensors, spareName), d.Sensors[place].Name) }
+	sent, last := sample.Now(), [...]float64{-1, -1, -1, -1}
 	for chans.Sleep(w.ctx, time.Duration(scanEvery)) {
 		if err := w.await(); err != nil {
 			return err
 		}
 		m := direct.Message{Span: sample.Span{From: sent, To: sample.Now()}, Pace: 2 * scanEvery, Confirms: true}
-		m.Unread = direct.SetOf(len(last), func(place int) bool {
+		m.Unread = direct.SetOf(len(d.Sensors), func(place int) bool {
 			return sensorAt(place) >= doorSensor && last[sensorAt(place)] < 0 && w.has(refusesDoor)
 		})
 		for t := sent - sent%scanEvery + scanEvery; t <= m.Span.To; t += scanEvery {
-			for place := range last {
+			for place := range d.Sensors {
 				sensor := sensorAt(place)
 				r := direct.Reading{Sensor: int32(place), Time: t, Value: w.value(sensor, t), Initial: last[sensor] < 0}
 				for r.Initial && r.Time > w.origin-minute && w.value(sensor, r.Time-scanEvery) == r.Value {

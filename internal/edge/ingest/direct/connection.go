@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -36,6 +38,9 @@ type received struct {
 	// catalog is the version by which it was read, and number is its own in the spool.
 	catalog uint32
 	number  uint64
+	stream  *spool.Stream
+	// fitting is that by whose places it goes.
+	fitting *fitting
 	isEnd   bool
 }
 
@@ -50,8 +55,11 @@ type connection struct {
 	rooms  chan []Reading // Of messages that have been let go.
 	// hasClock says that the device dates its messages itself.
 	hasClock bool
+	// fitting is its reader's latest.
+	fitting atomic.Pointer[fitting]
 
 	mu                 sync.Mutex
+	reads              *fitting    // The one with which the Protocol was last begun.
 	connected, heard   sample.Time // The first is zero between connections.
 	pace, started, lag sample.Time
 	began              sample.Time
@@ -61,11 +69,11 @@ type connection struct {
 }
 
 // run closes the inbox when the context has ended.
-func (c *connection) run(d *Device, protocol Protocol) {
+func (c *connection) run(protocol Protocol) {
 	defer close(c.inbox)
 	for wait := firstRetry; ; wait = min(2*wait, slowestRetry) {
 		began := time.Now()
-		c.Interrupted(c.once(d, protocol))
+		c.Interrupted(c.once(protocol))
 		c.mu.Lock()
 		end := &received{at: c.heard, connected: c.connected, isEnd: true}
 		c.connected, c.warnings = 0, nil
@@ -83,13 +91,17 @@ func (c *connection) run(d *Device, protocol Protocol) {
 }
 
 // once lets a library's panic at a device's nonsense cost only that connection.
-func (c *connection) once(d *Device, protocol Protocol) (err error) {
+func (c *connection) once(protocol Protocol) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("its answer can't be read: %v", p)
 		}
 	}()
-	return protocol(c.ctx, d, c)
+	reads := c.fitting.Load()
+	c.mu.Lock()
+	c.reads = reads
+	c.mu.Unlock()
+	return protocol(c.ctx, reads.device, c)
 }
 
 func (c *connection) Deliver(m Message) {
@@ -119,7 +131,7 @@ func (c *connection) Deliver(m Message) {
 		c.log.Info("connected to a turbine")
 	}
 	c.heard, c.pace, c.problem = at, m.Pace, ""
-	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began}
+	r := &received{Message: m, read: now, at: at, sampled: sampled, lag: c.lag, epoch: epoch, connected: c.connected, began: c.began, fitting: c.reads}
 	c.mu.Unlock()
 	c.record(r)
 	c.inbox <- r

@@ -18,14 +18,17 @@ type miss struct {
 	span   sample.Span
 }
 
+// mark writes that a sensor's changes may have been missed.
+type mark func(b *batch, sensor int32)
+
 type excuse struct {
-	mark  func(*batch)
+	mark  mark
 	heard sample.Time // When an edge that has read it last answered.
 }
 
 // isExcused reports whether another edge has read what a message misses. The mark is written later if that edge never keeps it.
 // A connection's end needs none then, since no signs of life follow it.
-func (m *held) isExcused(v *rivals, what miss, mark func(*batch)) bool {
+func (m *held) isExcused(v *rivals, what miss, mark mark) bool {
 	if !v.haveRead(what.sensor, what.span) {
 		return false
 	}
@@ -40,7 +43,10 @@ func (m *held) isExcused(v *rivals, what miss, mark func(*batch)) bool {
 
 // isLossExcused is isExcused for a reading that is Lost.
 func (m *held) isLossExcused(v *rivals, loss Reading, span sample.Span) bool {
-	return m.isExcused(v, miss{loss.Sensor, span}, func(b *batch) { b.add(loss, field.Live, 0) })
+	return m.isExcused(v, miss{loss.Sensor, span}, func(b *batch, sensor int32) {
+		loss.Sensor = sensor
+		b.add(loss, field.Live, 0)
+	})
 }
 
 // checkExcuses drops those that have been made good, and writes the marks of those that nobody stands for any more.
@@ -48,12 +54,10 @@ func (r *reader) checkExcuses(ctx context.Context, v *rivals, now sample.Time) {
 	for _, m := range r.held {
 		var b *batch
 		maps.DeleteFunc(m.excuses, func(what miss, e *excuse) bool {
-			hasRead := func(s Status) bool { return s.hasRead(what.sensor, what.span) }
-			hasSecured := func(s Status) bool { return hasRead(s) && s.Secured >= what.span.To }
-			if slices.ContainsFunc(v.fresh, hasSecured) || slices.ContainsFunc(v.older, hasSecured) {
+			if _, secured := readBy(slices.Concat(v.fresh, v.older), what.sensor); secured.Covers(what.span) {
 				return true
 			}
-			if slices.ContainsFunc(v.fresh, hasRead) {
+			if read, _ := readBy(v.fresh, what.sensor); read.Covers(what.span) {
 				e.heard = now
 			}
 			if now-e.heard < leastHold {
@@ -62,7 +66,7 @@ func (r *reader) checkExcuses(ctx context.Context, v *rivals, now sample.Time) {
 			if b == nil {
 				b = r.newBatch(ctx, m)
 			}
-			e.mark(b)
+			e.mark(b, what.sensor)
 			return true
 		})
 		if b != nil {

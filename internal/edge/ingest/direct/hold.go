@@ -111,7 +111,7 @@ func (r *reader) release(now sample.Time) {
 	noteLatest(r.latest, r.held[:n])
 	for _, m := range r.held[:n] {
 		if m.number != 0 {
-			r.spooled.Release(m.number)
+			m.stream.Release(m.number)
 		}
 		if m.Logged != nil {
 			m.Logged.Store(true)
@@ -146,7 +146,7 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 	wait, isAll, isCopy := b.start(), share == r.every, share == ""
 	messages, r.wrote = slices.Clone(messages), sample.Now()
 	r.mu.Lock()
-	takeovers := r.takeovers
+	takeovers, fitted := r.takeovers, r.line.fitting.Load()
 	for _, m := range messages {
 		m.written, m.offered = m.written || isAll, m.offered || isAll
 	}
@@ -164,9 +164,9 @@ func (r *reader) await(messages []*held, share Set, b *batch) {
 				m.kept, r.kept = true, r.with(r.kept, m)
 			case err == nil && isCopy:
 				m.isSecured = true
-			case err == nil:
+			case err == nil && m.fitting == fitted:
 				m.keptShare = share
-			case isCopy:
+			case err == nil, isCopy:
 			case takeovers == r.takeovers: // Else it has been written again since.
 				m.written, r.whole = false, false
 			}

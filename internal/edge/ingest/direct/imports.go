@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 	"sync"
@@ -12,76 +13,89 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// An import that changes a device needs new connections. The writer's old one goes on with the sensors that are as they were, until one of those writes.
+// A reader goes on through an import, with its connection and all that it holds, under its sensors' new ids.
+// If the connection no longer reads just what the sheets ask, the reader is outdated. Its edge then starts another, and it hands over
+// as an edge does that is no longer placed. Until then the sensors that it doesn't read are Unread, and fall to the new ones.
 
-// followImport returns the farm's devices by the routing in force, once it has retired the readers of any that an import has changed.
-func (all *Readers) followImport() (*route.Table, []*Device) {
+// sheets is what a catalogue asks of a farm's edges.
+type sheets struct {
+	*catalog.Catalog
+	farm    int
+	devices []*Device
+	names   func() *catalog.Names
+}
+
+// sheetsOf returns those of a routing's catalogue.
+func (all *Readers) sheetsOf(table *route.Table) *sheets {
 	all.importing.Lock()
 	defer all.importing.Unlock()
-	table := all.Table()
-	if table != nil && (all.catalog == nil || table.Catalog.Version != all.catalog.Version) {
-		all.catalog, all.devices = table.Catalog, Devices(table)
-		all.hasDevices.Store(len(all.devices) > 0)
-		all.dropOutdated(table)
+	if all.sheets == nil || table.Catalog.Version != all.sheets.Version {
+		all.sheets = &sheets{table.Catalog, table.Farm, Devices(table), sync.OnceValue(table.Catalog.Names)}
+		all.hasDevices.Store(len(all.sheets.devices) > 0)
 	}
-	return table, all.devices
+	return all.sheets
 }
 
-func (all *Readers) dropOutdated(table *route.Table) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	names := sync.OnceValue(table.Catalog.Names)
-	for id, r := range all.readers {
-		var next *Device
-		if i := slices.IndexFunc(all.devices, func(d *Device) bool { return d.ID == id }); i >= 0 {
-			next = all.devices[i]
-		}
-		if reflect.DeepEqual(next, r.Device) {
-			r.version.Store(uint32(table.Catalog.Version))
-			r.kinds = table.Catalog.Kinds
-		} else {
-			r.retire(next, names(), table.Catalog.Farm(table.Farm).Turbine(id.Turbine))
-			delete(all.readers, id)
-		}
+// followImport comes before the reader's next message, since a name may now be another sensor's.
+func (r *reader) followImport(ctx context.Context) {
+	table := r.all.Table()
+	if uint32(table.Catalog.Version) == r.version.Load() || r.isDropped {
+		return
 	}
+	now := r.all.sheetsOf(table)
+	i := slices.IndexFunc(now.devices, func(d *Device) bool { return d.ID == r.ID })
+	if i < 0 || !reflect.DeepEqual(now.devices[i], r.Device) && !r.goOnAs(ctx, now.devices[i], now) {
+		r.isDropped = true
+		r.all.forget(r)
+		r.hangUp()
+		return
+	}
+	r.version.Store(uint32(now.Version))
+	r.kinds = now.Kinds
 }
 
-// It waits reliefPatience at most. If this edge's new one fails, the device may have no room for both, and it waits only roomPatience.
-const reliefPatience, roomPatience = 20 * sample.Second, sample.Second
-
-// retirement is what an outdated reader goes by.
-type retirement struct {
-	since     sample.Time
-	unchanged Set
-	names     [][]byte // Of all its sensors.
+// goOnAs reports false if the connection reads nothing of what the device now is.
+func (r *reader) goOnAs(ctx context.Context, next *Device, now *sheets) bool {
+	isGone := func(certificate string) bool { return !slices.Contains(next.Certificates, certificate) }
+	if next.Address != r.Address || slices.ContainsFunc(r.Certificates, isGone) {
+		return false
+	}
+	change := r.changeTo(next, now)
+	if slices.Max(change.places) < 0 {
+		return false
+	}
+	if slices.Contains(change.places, -1) && len(r.held) > 0 { // It is about to forget the sensors that leave.
+		r.copy(ctx, 0, len(r.held), new(r.rivals(sample.Now())))
+	}
+	r.refit(next, change)
+	if r.outdatedAt != 0 && r.line.hasProblem() { // Else the next connection may yet take its session over.
+		r.hangUp()
+	}
+	return true
 }
 
-// retire takes the device as it now is, or nil, and the names of its catalogue.
-// A sensor is unchanged if one of its names still stands for what it reads, under whichever id.
-func (r *reader) retire(next *Device, names *catalog.Names, turbine *catalog.Turbine) {
-	byID := map[records.SensorID]*Sensor{}
-	isTrusted := func(certificate string) bool { return slices.Contains(next.Certificates, certificate) }
-	if next != nil && next.Address == r.Address && len(slices.DeleteFunc(slices.Clone(r.Certificates), isTrusted)) == 0 {
-		for i := range next.Sensors {
-			byID[next.Sensors[i].id()] = &next.Sensors[i]
-		}
+// changeTo finds each sensor's place in a device: where one of its names still stands for what it reads, under whichever id. It is written under that name from now on.
+func (r *reader) changeTo(next *Device, now *sheets) change {
+	free, turbine := map[records.SensorID]int32{}, now.Farm(now.farm).Turbine(r.Turbine)
+	for i := range next.Sensors {
+		free[next.Sensors[i].id()] = int32(i)
 	}
-	how, goesOn := &retirement{since: sample.Now(), names: slices.Clone(r.names)}, make([]bool, len(r.Sensors))
+	places, isAlike := slices.Repeat([]int32{-1}, len(r.Sensors)), make([]bool, len(next.Sensors))
+	r.names = slices.Clone(r.names)
 	for i := range r.Sensors {
-		for _, name := range r.knownAs(&r.Sensors[i]) {
-			if now, ok := names.Lookup(turbine, name); ok && r.Sensors[i].isReadAs(byID[records.SensorOf(now.Kind, uint16(now.Index))]) {
-				how.names[i], goesOn[i] = []byte(name), true
+		s := &r.Sensors[i]
+		for _, name := range r.knownAs(s) {
+			found, isKnown := now.names().Lookup(turbine, name)
+			id := records.SensorOf(found.Kind, uint16(found.Index))
+			if place, isFree := free[id]; isKnown && isFree && s.isReadAs(&next.Sensors[place]) {
+				delete(free, id)
+				places[i], r.names[i] = place, []byte(name)
+				isAlike[place] = s.Interval() == next.Sensors[place].Interval() && s.MayBeSteady == next.Sensors[place].MayBeSteady
 				break
 			}
 		}
 	}
-	unchanged := SetOf(len(r.Sensors), func(i int) bool { return goesOn[i] })
-	if how.unchanged = unchanged; unchanged != "" {
-		r.retired.Store(how)
-	}
-	if unchanged == "" || !r.status().Live { // Else the next connection may yet take its session over.
-		r.hangUp()
-	}
+	return change{places, len(next.Sensors), SetOf(len(next.Sensors), func(i int) bool { return !isAlike[i] })}
 }
 
 // knownAs lists the names that stand for no other sensor in the reader's own catalogue.
@@ -96,46 +110,68 @@ func (r *reader) knownAs(s *Sensor) []string {
 	return names
 }
 
-// isReadAs reports whether its readings would do for another sensor, which may be nil.
+// isReadAs reports whether its readings would do for another sensor.
 func (s *Sensor) isReadAs(other *Sensor) bool {
-	return other != nil && s.OnChange == other.OnChange && s.Node == other.Node && reflect.DeepEqual(s.Register, other.Register) && reflect.DeepEqual(s.Coding, other.Coding)
+	return s.OnChange == other.OnChange && s.Node == other.Node && reflect.DeepEqual(s.Register, other.Register) && reflect.DeepEqual(s.Coding, other.Coding)
 }
 
-// nameOf returns the name under which a sensor is written.
-func (r *reader) nameOf(sensor int32) []byte {
-	if how := r.retired.Load(); how != nil {
-		return how.names[sensor]
+// refit moves all that the reader knows of its sensors to their new places. If it has a share, its next message vouches for that under the new ids.
+func (r *reader) refit(next *Device, c change) {
+	r.latest, r.lastChange = moved(r.latest, c), moved(r.lastChange, c)
+	r.disputes, r.elsewhere = moved(r.disputes, c), moved(r.elsewhere, c)
+	owed := maps.Clone(r.owed)
+	clear(r.owed)
+	for was, place := range c.places {
+		if owed[int32(was)] && place >= 0 {
+			r.owed[place] = true
+		}
 	}
-	return r.names[sensor]
-}
+	for i := range r.latest {
+		r.latest[i].Sensor, r.elsewhere[i].isNew = int32(i), r.elsewhere[i].isNew || c.unread.Has(i)
+	}
 
-// takeRetired is take for an outdated reader. That never vouches again, since the values would then end with it.
-func (r *reader) takeRetired(ctx context.Context, m *held, how *retirement) {
-	m.Readings = slices.DeleteFunc(m.Readings, func(reading Reading) bool { return !how.unchanged.Has(int(reading.Sensor)) })
-	r.held = append(r.held, m)
+	r.all.mu.Lock()
+	defer r.all.mu.Unlock()
 	r.mu.Lock()
-	r.whole = r.whole && m.Lacks == "" && m.Unread == r.unread
-	whole := r.whole
-	r.writing = false
-	r.mu.Unlock()
-	if !whole {
-		r.hangUp()
-		return
+	defer r.mu.Unlock()
+	if c.outdates() && r.outdatedAt == 0 {
+		r.outdatedAt = sample.Now()
+		delete(r.all.readers, r.ID)
+		r.all.outdated[r.ID] = slices.Insert(r.all.outdated[r.ID], 0, r)
 	}
-	r.writeNext(ctx, m, new(rivals))
+	r.earlier = r.earlier.after(r.digest, c)
+	fitted := newFitting(next, c)
+	r.line.fitting.Load().next.Store(fitted)
+	r.line.fitting.Store(fitted)
+	r.setDevice(next)
+	for _, m := range r.held {
+		m.refit(fitted)
+		m.moveMarks(c)
+	}
+	r.unread, r.whole = c.unreadOf(r.unread), false
+	if r.share = c.setOf(r.share); r.writing {
+		r.share = r.every
+	}
 }
 
-// leaveIfRelieved is for an outdated reader.
-func (r *reader) leaveIfRelieved(how *retirement, now sample.Time) {
+// moveMarks does for what a reader has noted of a message what refit does for the message.
+func (m *held) moveMarks(c change) {
+	excuses := m.excuses
+	m.keptShare, m.excuses = c.setOf(m.keptShare), map[miss]*excuse{}
+	for what, e := range excuses {
+		if what.sensor = c.places[what.sensor]; what.sensor >= 0 {
+			m.excuses[what] = e
+		}
+	}
+}
+
+// roomPatience is how long an outdated writer goes on while no new connection can be made, as the device may have no room for one.
+const roomPatience = sample.Second
+
+// isInTheWay reports whether an outdated reader should make room for its edge's new one. The writer keeps its own if another edge's can relieve it.
+func (r *reader) isInTheWay(v *rivals, now sample.Time) bool {
 	r.all.mu.Lock()
 	next := r.all.readers[r.ID]
 	r.all.mu.Unlock()
-	if next == nil || next == r {
-		next = r
-	} else if v := next.rivals(now); r.relieved == 0 && (next.status().Writing || v.haveWriter()) {
-		r.relieved = now
-	}
-	if waited := now - how.since; r.relieved != 0 && now-r.relieved >= outlivedBy || waited > reliefPatience || waited > roomPatience && next.line.hasProblem() {
-		r.hangUp()
-	}
+	return next != nil && next.line.hasProblem() && (!r.isInUse() || !v.haveLivePlaced && now-r.outdatedAt > roomPatience)
 }

@@ -62,3 +62,40 @@ func TestAnImportThatAddsASensorLeavesNoGapInTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestAnImportThatOnlyGivesANewIDNeedsNoNewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFarm(t, false)
+		f.connectsIn.Store(int64(time.Hour))
+		f.importSheet(strings.Replace(sensors, "ticks,,", "ticks,s,", 1))
+		time.Sleep(time.Minute)
+		if list := f.edges["a"].readers.Connections(); len(list) != 1 || !list[0].Connected || !list[0].Writing || f.connections.Load() != 2 {
+			t.Errorf("the owner has %+v, and the turbine %d connections", list, f.connections.Load())
+		}
+	})
+}
+
+func TestTheStandbysOldConnectionMakesUpForAnOwnerThatDiesAtAnImport(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.connectsIn.Store(int64(700 * time.Millisecond))
+		f.importSheet(sensors + "\nfan,,1,yes,i=4")
+		f.kill("a")
+		f.place("b", "c")
+		if f.checkWhole("b"); f.connections.Load() != 2 {
+			f.t.Errorf("the turbine has %d connections", f.connections.Load())
+		}
+	})
+}
+
+func TestAnOwnerThatHearsLateOfAnImportGoesByTheOthersStatus(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.edges["a"].frozen.Store(true)
+		f.importSheet(sensors + "\nfan,,1,yes,i=4")
+		time.Sleep(time.Second)
+		f.place("b", "c")
+		time.Sleep(15 * time.Second)
+		f.edges["a"].missesAt.Store(int64(sample.Now()))
+		f.edges["a"].frozen.Store(false)
+		f.checkWhole("b")
+	})
+}

@@ -45,17 +45,17 @@ func (b *batch) addPauses(m *held) {
 		return
 	}
 	v := b.rivals(sample.Now())
-	for i := range b.Sensors {
-		s := &b.Sensors[i]
-		mark := func(b *batch) {
-			for _, pause := range m.Pauses {
-				if pause.To += s.Interval(); b.hasRoom() {
-					b.write.MayHaveHung(b.part, catalog.Sensor{Kind: s.Kind, Index: s.Index}, pause)
-				}
+	mark := func(b *batch, sensor int32) {
+		s := &b.Sensors[sensor]
+		for _, pause := range m.Pauses {
+			if pause.To += s.Interval(); b.hasRoom() {
+				b.write.MayHaveHung(b.part, catalog.Sensor{Kind: s.Kind, Index: s.Index}, pause)
 			}
 		}
-		if s.OnChange && !m.isExcused(&v, miss{int32(i), m.Span}, mark) {
-			mark(b)
+	}
+	for i := range int32(len(b.Sensors)) {
+		if b.Sensors[i].OnChange && !m.isExcused(&v, miss{i, m.Span}, mark) {
+			mark(b, i)
 		}
 	}
 }
@@ -64,6 +64,7 @@ func (b *batch) addPauses(m *held) {
 type elsewhere struct {
 	readThrough sample.Time // And kept, by any connection, on the clock of the messages' spans. It is zero if that is not known.
 	isLost      bool        // This edge has told the farm that none reads it.
+	isNew       bool        // No connection has yet read it as an import asks, so the farm has no such value.
 }
 
 // noteUnread takes the next message.
@@ -96,7 +97,7 @@ func (r *reader) noteUnread(m *held, v *rivals) {
 func (b *batch) loseUnread(m *held, v *rivals, again bool) {
 	for i := range min(len(b.Sensors), 8*len(m.Unread)) {
 		e := &b.elsewhere[i]
-		if !m.Unread.Has(i) || !b.Sensors[i].OnChange || e.isLost && !again || v.readThrough(i) != 0 {
+		if !m.Unread.Has(i) || !b.Sensors[i].OnChange || e.isNew || e.isLost && !again || v.readThrough(i) != 0 {
 			continue
 		}
 		// That connection may have written a change since its last status.
@@ -115,7 +116,7 @@ func (r *reader) loseUnkept() {
 		return
 	}
 	last, isLost := r.held[len(r.held)-1], make([]bool, len(r.Sensors))
-	end := &received{Message: Message{Span: sample.Span{From: last.Span.To, To: last.Span.To + outlivedBy}}, read: last.read, at: last.at, connected: last.connected}
+	end := &received{Message: Message{Span: sample.Span{From: last.Span.To, To: last.Span.To + outlivedBy}}, read: last.read, at: last.at, connected: last.connected, fitting: last.fitting}
 	for _, m := range r.held {
 		for _, reading := range m.Readings {
 			if !m.kept && m.connected == last.connected && r.Sensors[reading.Sensor].OnChange && !isLost[reading.Sensor] {

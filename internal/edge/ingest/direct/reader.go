@@ -9,7 +9,6 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
-	"github.com/windsnap/windsnap/internal/edge/ingest/direct/spool"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -30,9 +29,11 @@ const (
 
 // reader decides what this edge writes of one device's messages.
 type reader struct {
+	// Device, digest and earlier change only with both its own mutex and that of all held.
 	*Device
 	all        *Readers
 	digest     uint32
+	earlier    editions
 	every      Set
 	names      [][]byte
 	isPeriodic []bool
@@ -41,7 +42,6 @@ type reader struct {
 	line       *connection
 	hangUp     context.CancelFunc
 	place      *ingest.Place
-	spooled    *spool.Stream
 	// isPast says that it holds only an earlier process's messages, and has no connection.
 	isPast bool
 
@@ -68,10 +68,10 @@ type reader struct {
 
 	// version is that of the last catalogue to have its device as it is.
 	version atomic.Uint32
-	kinds   []catalog.Kind // That catalogue's. The lock of all guards it.
-	// retired is nil until an import has outdated it. relieved is when a later reader was first seen to write.
-	retired  atomic.Pointer[retirement]
-	relieved sample.Time
+	kinds   []catalog.Kind // That catalogue's.
+	// outdatedAt is when an import first asked for another connection, or zero. isDropped says that one has left it nothing to read.
+	outdatedAt sample.Time
+	isDropped  bool
 	// attended is the time up to which it has seen to the messages that were read.
 	attended atomic.Int64
 
@@ -88,31 +88,37 @@ type reader struct {
 }
 
 func newReader(ctx context.Context, all *Readers, d *Device) *reader {
-	r := &reader{Device: d, all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now()}
+	r := &reader{all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now(), owed: map[int32]bool{}}
+	r.setDevice(d)
+	r.lastChange, r.disputes, r.elsewhere = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors)), make([]elsewhere, len(d.Sensors))
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
 	r.line.hasClock = d.Protocol == catalog.OPCUA
-	r.spooled = spool.NewStream(d.spooled())
+	r.line.fitting.Store(newFitting(d, change{}))
 	r.line.record = func(m *received) {
 		m.catalog = r.version.Load()
-		m.number = all.spool.Add(r.spooled, m.spooled(), m.Logged)
+		m.refit(r.line.fitting.Load())
+		m.stream = m.fitting.spooled
+		m.number = all.spool.Add(m.stream, m.spooled(), m.Logged)
 	}
 	var known uint64
 	r.line.epoch = func() uint64 {
-		if epoch := all.epoch.Load(); r.retired.Load() == nil && r.line.ctx.Err() == nil {
+		if epoch := all.epoch.Load(); r.version.Load() == uint32(all.Table().Catalog.Version) && r.line.ctx.Err() == nil {
 			known = epoch
 		}
 		return known
 	}
 	r.line.ctx, r.hangUp = context.WithCancel(ctx)
-	for _, s := range d.Sensors {
-		r.names, r.hasChanges = append(r.names, []byte(s.Name)), r.hasChanges || s.OnChange
-		r.isPeriodic = append(r.isPeriodic, !s.OnChange)
-	}
-	r.digest, r.every, r.owed = d.digest(), SetOf(len(d.Sensors), func(int) bool { return true }), map[int32]bool{}
-	r.memos, r.elsewhere = make([]field.Memo, len(d.Sensors)), make([]elsewhere, len(d.Sensors))
-	r.lastChange, r.disputes = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors))
 	return r
+}
+
+func (r *reader) setDevice(d *Device) {
+	r.Device, r.digest, r.every = d, d.digest(), SetOf(len(d.Sensors), func(int) bool { return true })
+	r.names, r.isPeriodic, r.memos = nil, nil, make([]field.Memo, len(d.Sensors))
+	for _, s := range d.Sensors {
+		r.names, r.isPeriodic = append(r.names, []byte(s.Name)), append(r.isPeriodic, !s.OnChange)
+	}
+	r.hasChanges = slices.Contains(r.isPeriodic, false)
 }
 
 func (r *reader) status() Status {
@@ -121,7 +127,7 @@ func (r *reader) status() Status {
 	defer r.mu.Unlock()
 	s.Writing, s.Vouched, s.Unsettled, s.Digest = r.writing && s.Live, r.vouched, r.unsettled, r.digest
 	s.Read, s.Kept, s.Unread, s.Through = slices.Clone(r.read), slices.Clone(r.kept), []byte(r.unread), r.through
-	s.Secured = r.secured
+	s.Secured, s.UnreadBefore = r.secured, r.earlier.unreadBefore(r.unread)
 	return s
 }
 
@@ -157,6 +163,7 @@ func (r *reader) run(ctx context.Context) {
 }
 
 func (r *reader) tick(ctx context.Context) {
+	r.followImport(ctx)
 	now := sample.Now()
 	v := r.rivals(now)
 	r.line.noteOthers(v.higher.Live || v.lower.Live, now)
@@ -164,7 +171,7 @@ func (r *reader) tick(ctx context.Context) {
 	if len(r.line.inbox) > 0 {
 		attended = r.heard
 	}
-	if r.retired.Load() != nil { // A new connection reports each value, and its edges don't speak for these sensors.
+	if r.isDropped { // A new connection reports each value, and its edges don't speak for these sensors.
 		r.held = slices.DeleteFunc(r.held, func(m *held) bool { return m.Lacks == NotConnected })
 	}
 	r.look(ctx, &v, now)
@@ -174,13 +181,12 @@ func (r *reader) tick(ctx context.Context) {
 
 // take holds a message, and writes it if that falls to this edge.
 func (r *reader) take(ctx context.Context, m *held) {
-	if uint32(r.all.Table().Catalog.Version) != r.version.Load() { // A name may now be another sensor's.
-		r.all.followImport()
-	}
-	if how := r.retired.Load(); how != nil {
-		r.takeRetired(ctx, m, how)
+	if r.followImport(ctx); r.isDropped {
+		m.Readings, m.Confirms, m.Pauses = nil, false, nil
+		r.held = append(r.held, m)
 		return
 	}
+	m.refit(r.line.fitting.Load())
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
 	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
@@ -247,14 +253,16 @@ func (r *reader) end(ctx context.Context, heard sample.Time) {
 	if r.hasVouched {
 		r.doubt(ctx, r.vouched, r.unread, heard, max(heard, r.wrote)) // The last message's changes came to the farm after they were heard.
 	}
-	r.hasVouched, r.standsIn, r.ended = false, false, heard
+	if r.hasVouched, r.standsIn, r.ended = false, false, heard; r.outdatedAt != 0 {
+		r.hangUp()
+	}
 }
 
-// leaveIfReplaced ends the connection of an edge that is no longer placed, once others do its work.
+// leaveIfReplaced ends the connection of an edge that is no longer placed, or an outdated one, once others do its work.
 func (r *reader) leaveIfReplaced(v *rivals, now sample.Time) {
 	vouchedLast := r.hasVouched && r.vouched >= v.vouched // The values would end with it.
-	if how := r.retired.Load(); how != nil {
-		r.leaveIfRelieved(how, now)
+	if r.outdatedAt != 0 && r.isInTheWay(v, now) {
+		r.hangUp()
 	} else if v.isPlaced {
 		r.placedAt = now
 	} else if v.allSettled && v.higher.Writing && r.share == "" && !vouchedLast || !r.status().Writing && now-r.placedAt > successorPatience {

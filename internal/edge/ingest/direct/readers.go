@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,17 +43,20 @@ type Readers struct {
 	spool      *spool.Spool
 	work       sync.WaitGroup
 	hasDevices atomic.Bool
-	// epoch is that of the last view which had this edge, once the readers have that time's catalogue. Samples rank by it.
+	// epoch is that of the last view which had this edge. A reader's samples rank by it, once that has followed the last import.
 	epoch atomic.Uint64
 
-	importing sync.Mutex // Guards the next two, and is taken before mu.
-	catalog   *catalog.Catalog
-	devices   []*Device
+	importing sync.Mutex // Guards sheets.
+	sheets    *sheets
 
 	mu      sync.Mutex
 	readers map[ID]*reader
-	peers   map[string]*peer
-	gaps    map[ID]gaps // Of all edges' connections.
+	// outdated has, newest first, those that go on from before an import until they are relieved.
+	outdated map[ID][]*reader
+	// relieved has what the last few of those had read. An edge that has been away all the while may yet ask.
+	relieved map[ID][]Status
+	peers    map[string]*peer
+	gaps     map[ID]gaps // Of all edges' connections.
 	// unsettled is Status.Unsettled for what has been written of an earlier process's messages.
 	unsettled map[ID]sample.Time
 }
@@ -66,7 +70,10 @@ type peer struct {
 
 // New returns readers that do nothing until they are run.
 func New(options Options) *Readers {
-	return &Readers{Options: options, readers: map[ID]*reader{}, peers: map[string]*peer{}, gaps: map[ID]gaps{}, unsettled: map[ID]sample.Time{}}
+	return &Readers{
+		Options: options, readers: map[ID]*reader{}, outdated: map[ID][]*reader{}, relieved: map[ID][]Status{},
+		peers: map[string]*peer{}, gaps: map[ID]gaps{}, unsettled: map[ID]sample.Time{},
+	}
 }
 
 // Run reads the devices that are placed on this edge, until ctx ends.
@@ -76,19 +83,20 @@ func (all *Readers) Run(ctx context.Context) {
 	defer all.work.Wait()
 	keepGaps := sync.OnceFunc(func() { all.work.Go(func() { all.keepGaps(ctx) }) })
 	for chans.Sleep(ctx, lookEvery) {
-		table, devices := all.followImport()
+		table := all.Table()
 		if table == nil {
 			continue
 		}
 		if table.View.Edges[table.Self].Role != state.Down {
 			all.epoch.Store(table.View.Epoch)
 		}
-		for _, d := range devices {
+		now := all.sheetsOf(table)
+		for _, d := range now.devices {
 			if slices.Contains(d.placed(table), table.Self) {
-				all.start(ctx, d, table.Catalog)
+				all.start(ctx, d, now.Catalog)
 			}
 		}
-		if len(devices) > 0 {
+		if len(now.devices) > 0 {
 			keepGaps()
 			all.learnGaps(all.Statuses())
 			all.askPeers(ctx, table)
@@ -102,26 +110,37 @@ func (all *Readers) Run(ctx context.Context) {
 
 // start does nothing if the device has a reader. That ends by itself once other edges have taken its place.
 func (all *Readers) start(ctx context.Context, d *Device, cat *catalog.Catalog) {
-	all.importing.Lock()
-	defer all.importing.Unlock()
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if all.readers[d.ID] != nil || cat.Version != all.catalog.Version {
+	if all.readers[d.ID] != nil {
 		return
 	}
 	r := newReader(ctx, all, d)
 	r.version.Store(uint32(cat.Version))
 	r.kinds = cat.Kinds
+	if outdated := all.outdated[d.ID]; len(outdated) > 0 && outdated[0].digest == r.digest {
+		r.earlier = outdated[0].earlier
+	}
 	all.readers[d.ID] = r
-	all.work.Go(func() { r.line.run(d, all.Protocols[d.Protocol]) })
+	all.work.Go(func() { r.line.run(all.Protocols[d.Protocol]) })
 	all.work.Go(func() {
 		r.run(ctx)
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		if all.readers[d.ID] == r {
-			delete(all.readers, d.ID)
-		}
+		all.forget(r)
 	})
+}
+
+func (all *Readers) forget(r *reader) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.readers[r.ID] == r {
+		delete(all.readers, r.ID)
+	}
+	if i := slices.Index(all.outdated[r.ID], r); i >= 0 {
+		s, before := r.status(), all.relieved[r.ID]
+		last := Status{Read: s.Read, Unread: s.Unread, Secured: s.Secured, Digest: s.Digest, UnreadBefore: s.UnreadBefore}
+		all.outdated[r.ID] = slices.Delete(all.outdated[r.ID], i, i+1)
+		all.relieved[r.ID] = append([]Status{last}, before[:min(len(before), mostEditions-1)]...)
+	}
 }
 
 // askPeers waits for none of them.
@@ -156,7 +175,7 @@ func (all *Readers) LoggedThrough() sample.Time {
 	defer all.mu.Unlock()
 	now := sample.Now()
 	through := now
-	for _, r := range all.readers {
+	for _, r := range slices.AppendSeq(slices.Concat(slices.Collect(maps.Values(all.outdated))...), maps.Values(all.readers)) {
 		if attended := sample.Time(r.attended.Load()); now-attended > sample.Second {
 			through = min(through, attended-copyAfter)
 		}
@@ -175,6 +194,14 @@ func (all *Readers) Statuses() map[ID]Status {
 	for id, r := range all.readers {
 		statuses[id] = r.status()
 	}
+	for id, outdated := range all.outdated {
+		s := statuses[id]
+		for _, r := range outdated {
+			s.Outdated = append(s.Outdated, r.status())
+		}
+		s.Outdated = append(s.Outdated, all.relieved[id]...)
+		statuses[id] = s
+	}
 	for id, at := range all.unsettled {
 		s := statuses[id]
 		s.Unsettled = max(s.Unsettled, at)
@@ -188,7 +215,7 @@ func (all *Readers) Connections() (list []records.Connection) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.readers {
-		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.isInUse()}
+		c := records.Connection{Turbine: r.Turbine, Address: r.Address.String(), Edge: all.Table().Self, Writing: r.isInUse() || slices.ContainsFunc(all.outdated[r.ID], (*reader).isInUse)}
 		r.line.mu.Lock()
 		c.Connected, c.Problem, c.Warnings = r.line.connected != 0 && r.line.problem == "", r.line.problem, r.line.warnings
 		r.line.mu.Unlock()

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -12,17 +13,17 @@ const freshFor = 600 * sample.Millisecond
 // inHandFor is how long a writer's word stands that it has a message in hand. If it has died, the message must still be on disk within a second.
 const inHandFor = 350 * sample.Millisecond
 
-// rivals is what one edge knows of a device's other readers. The owner ranks first, then the standby, and then an edge that was lately one of those.
+// rivals is what one edge knows of a device's other readers. The owner ranks first, then the standby, then an edge that was lately one of those, and then the outdated readers.
 type rivals struct {
 	isPlaced bool // This edge is the owner or the standby.
 	// higher and lower say what any reader of such a rank does.
 	higher, lower Status
-	// isUnsure says that the owner or the standby has not answered lately. allSettled is of those two.
-	isUnsure, allSettled bool
-	isUnsureOfHigher     bool
+	// isUnsure says that the owner or the standby has not answered lately. allSettled and haveLivePlaced are of those two.
+	isUnsure, allSettled, haveLivePlaced bool
+	isUnsureOfHigher                     bool
 	// lostTouch is when the last of the edges that have not answered lately did answer, or zero.
 	lostTouch sample.Time
-	// fresh has the statuses that have come lately, from edges that have the same sensors in their catalogues.
+	// fresh has the statuses that have come lately, and that can be put in this reader's places.
 	fresh []Status
 	// atWork has those of them that are a writer's, and no older than inHandFor.
 	atWork []Status
@@ -35,52 +36,100 @@ type rivals struct {
 	pendingFrom sample.Time
 }
 
+// rank orders a device's readers: the lower, the sooner one writes.
+type rank struct {
+	// imports is zero for an edge's latest reader, and counts its outdated ones from there. place is 0 for the owner, 1 for the standby, and else notPlaced.
+	imports, place int
+	edge           string
+}
+
+const notPlaced = 2
+
+func (a rank) isAbove(b rank) bool {
+	return cmp.Or(min(a.imports, 1)-min(b.imports, 1), a.place-b.place, cmp.Compare(a.edge, b.edge), a.imports-b.imports) < 0
+}
+
+func (a rank) isPlaced() bool { return a.imports == 0 && a.place != notPlaced }
+
 func (r *reader) rivals(now sample.Time) rivals {
 	all, table := r.all, r.all.Table()
 	placed := r.placed(table)
-	own := slices.Index(placed, table.Self)
-	v := rivals{isPlaced: own >= 0, allSettled: true, pendingFrom: sample.Forever}
+	rankOf := func(edge string, imports int) rank {
+		if place := slices.Index(placed, edge); place >= 0 {
+			return rank{imports, place, edge}
+		}
+		return rank{imports, notPlaced, edge}
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	v.unsettled = all.unsettled[r.ID]
+	own := rankOf(table.Self, 1+slices.Index(all.outdated[r.ID], r))
+	v := rivals{isPlaced: own.isPlaced(), allSettled: true, pendingFrom: sample.Forever, unsettled: all.unsettled[r.ID]}
+	add := func(other rank, s Status, asked sample.Time) {
+		s, isOutdated := r.inTermsOf(s)
+		v.add(&s, s.Digest == r.digest, other.isPlaced(), other.isAbove(own) && (!isOutdated || rank{1, other.place, other.edge}.isAbove(own)), asked, now)
+		v.allSettled = v.allSettled && !(isOutdated && other.isPlaced())
+	}
 	for edge, p := range all.peers {
-		rank, s, isFresh := slices.Index(placed, edge), p.statuses[r.ID], now-p.asked <= freshFor
-		if !isFresh {
+		if now-p.asked > freshFor {
 			v.lostTouch = max(v.lostTouch, p.asked)
 		}
-		if !isFresh && s.Digest == r.digest {
-			v.older = append(v.older, s)
+		if edge != table.Self {
+			add(rankOf(edge, 0), p.statuses[r.ID], p.asked)
 		}
-		if edge == table.Self || rank < 0 && !isFresh {
-			continue
-		}
-		if rank >= 0 {
-			v.isUnsure, v.allSettled = v.isUnsure || !isFresh, v.allSettled && s.Settled
-		}
-		side := &v.lower
-		if rank >= 0 && (own < 0 || rank < own) || rank < 0 && own < 0 && edge < table.Self {
-			side, v.isUnsureOfHigher = &v.higher, v.isUnsureOfHigher || !isFresh
-		}
-		side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
-		v.hasStalled = v.hasStalled || isFresh && s.Stalled
-		if isFresh && (s.Digest == r.digest || s.Digest == 0 && len(s.Kept) > 0) {
-			if v.fresh = append(v.fresh, s); s.Writing && now-p.asked <= inHandFor {
-				v.atWork = append(v.atWork, s)
-			}
-		}
-		if s.Unsettled <= now {
-			v.unsettled = max(v.unsettled, s.Unsettled)
-		}
-		if s.Vouched <= now { // Else its clock is ahead, and the farm does not go by it yet.
-			v.vouched = max(v.vouched, s.Vouched)
-		}
-		if n := len(s.Kept); s.Writing && n > 0 {
-			v.pendingFrom = min(v.pendingFrom, s.Kept[n-1].To)
-		} else if s.Writing {
-			v.pendingFrom = -sample.Forever
+		for i, s := range p.statuses[r.ID].Outdated {
+			add(rankOf(edge, 1+i), s, p.asked)
 		}
 	}
+	if latest := all.readers[r.ID]; own.imports > 0 && latest != nil {
+		add(rankOf(table.Self, 0), latest.status(), now)
+	} else if own.imports > 0 {
+		add(rankOf(table.Self, 0), Status{}, now)
+	}
+	for i, other := range all.outdated[r.ID] {
+		if other != r {
+			add(rankOf(table.Self, 1+i), other.status(), now)
+		}
+	}
+	for _, s := range all.relieved[r.ID] {
+		add(rankOf(table.Self, 1+len(all.outdated[r.ID])), s, now)
+	}
 	return v
+}
+
+// add takes another reader's status, which goes by the same places if it is alike.
+func (v *rivals) add(s *Status, isAlike, isPlaced, isHigher bool, asked, now sample.Time) {
+	isFresh := now-asked <= freshFor
+	if !isFresh && isAlike {
+		v.older = append(v.older, *s)
+	}
+	if !isPlaced && !isFresh {
+		return
+	}
+	if isPlaced {
+		v.isUnsure, v.allSettled, v.haveLivePlaced = v.isUnsure || !isFresh, v.allSettled && s.Settled, v.haveLivePlaced || isFresh && s.Live
+	}
+	side := &v.lower
+	if isHigher {
+		side, v.isUnsureOfHigher = &v.higher, v.isUnsureOfHigher || !isFresh
+	}
+	side.Live, side.Settled, side.Writing = side.Live || s.Live, side.Settled || s.Settled, side.Writing || s.Writing
+	v.hasStalled = v.hasStalled || isFresh && s.Stalled
+	if isFresh && (isAlike || s.Digest == 0 && len(s.Kept) > 0) {
+		if v.fresh = append(v.fresh, *s); s.Writing && now-asked <= inHandFor {
+			v.atWork = append(v.atWork, *s)
+		}
+	}
+	if s.Unsettled <= now {
+		v.unsettled = max(v.unsettled, s.Unsettled)
+	}
+	if s.Vouched <= now { // Else its clock is ahead, and the farm does not go by it yet.
+		v.vouched = max(v.vouched, s.Vouched)
+	}
+	if n := len(s.Kept); s.Writing && n > 0 {
+		v.pendingFrom = min(v.pendingFrom, s.Kept[n-1].To)
+	} else if s.Writing {
+		v.pendingFrom = -sample.Forever
+	}
 }
 
 // shouldStop is for a reader that is writing.
@@ -123,15 +172,14 @@ func (v *rivals) haveInHand(m *held) bool {
 	return slices.ContainsFunc(v.atWork, func(s Status) bool { return s.Read.Covers(m.Span) && m.needsNoMore(&s) })
 }
 
-// haveRead reports whether one of them has got all of a sensor's changes in a span. That one sees to it that the farm does.
+// haveRead reports whether they have got all of a sensor's changes in a span. They see to it that the farm does.
 // One that no longer answers counts if it had lived long enough for that.
 func (v *rivals) haveRead(sensor int32, span sample.Span) bool {
-	hasRead := func(beyond sample.Time) func(Status) bool {
-		return func(s Status) bool {
-			return !span.Empty() && !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(sample.Span{From: span.From, To: span.To + beyond}) || s.Kept.Covers(span))
-		}
+	hadRead := func(s Status) bool {
+		return !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(sample.Span{From: span.From, To: span.To + 2*copyAfter}) || s.Kept.Covers(span))
 	}
-	return slices.ContainsFunc(v.fresh, hasRead(0)) || slices.ContainsFunc(v.older, hasRead(2*copyAfter))
+	read, _ := readBy(v.fresh, sensor)
+	return !span.Empty() && (read.Covers(span) || slices.ContainsFunc(v.older, hadRead))
 }
 
 // readThrough returns how far they have read a sensor and kept that, or zero if none is reading it.

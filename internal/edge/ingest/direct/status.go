@@ -28,12 +28,23 @@ type Status struct {
 	Secured sample.Time `cbor:",omitempty"`
 	// Digest is that of the device's sensors, as its catalogue has them. Release 0.4.0 gives none.
 	Digest uint32 `cbor:",omitempty"`
+	// UnreadBefore has Unread by the digests and places of the last few imports, for edges that have yet to hear of those.
+	UnreadBefore map[uint32][]byte `cbor:",omitempty"`
+	// Outdated has the edge's connections from before those imports, newest first. The last may have ended.
+	Outdated []Status `cbor:",omitempty"`
 	// Gaps has its latest, so that any edge can name them in a record.
 	Gaps []records.Gap `cbor:",omitempty"`
 }
 
-func (s *Status) hasRead(sensor int32, span sample.Span) bool {
-	return !Set(s.Unread).Has(int(sensor)) && (s.Read.Covers(span) || s.Kept.Covers(span))
+// readBy returns the times in which some connections, between them, have missed nothing of a sensor. secured is the part that is on two disks.
+func readBy(statuses []Status, sensor int32) (read, secured sample.Spans) {
+	for _, s := range statuses {
+		if !Set(s.Unread).Has(int(sensor)) {
+			own := s.Read.Union(s.Kept)
+			read, secured = read.Union(own), secured.Union(own.Clip(sample.Span{To: s.Secured}))
+		}
+	}
+	return read, secured
 }
 
 // Cause says in a sentence why a device's samples are missing.

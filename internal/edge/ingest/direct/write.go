@@ -58,7 +58,7 @@ func (r *reader) sessionIn(epoch uint64) uint16 {
 	const each, views = series.SessionsInAView, 1023
 	table := r.all.Table()
 	own := max(0, slices.Index(table.Edges(), table.Self))
-	if r.retired.Load() != nil {
+	if r.outdatedAt != 0 || r.isDropped {
 		own += each / 2
 	}
 	return uint16(1 + int(epoch%views)*each + own%each)
@@ -119,7 +119,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.nameOf(r.Sensor), field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
 	}
 }
 
@@ -146,7 +146,7 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 		}
 		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
 			usual.Time, usual.Value, usual.Quality, usual.Status = one.Time, one.Value, one.Quality, one.Status
-			b.write.AddAgain(0, b.part, r.nameOf(one.Sensor), &r.memos[one.Sensor], &usual)
+			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
 			continue
 		}
 		reading := m.Readings[i]
@@ -321,9 +321,10 @@ func (b *batch) report(r Reading, m *held) {
 
 // doubt tells the farm that a connection no longer vouches for the values that came by some times. It goes on trying until that is on two disks.
 func (r *reader) doubt(ctx context.Context, vouched sample.Time, unread Set, from ...sample.Time) {
+	asItIs := &reader{Device: r.Device, all: r.all, names: r.names} // It may yet follow an import.
 	write := func() (wait func() error) {
-		b := &batch{reader: r, ctx: ctx}
-		for i := range r.Sensors {
+		b := &batch{reader: asItIs, ctx: ctx}
+		for i := range b.Sensors {
 			for _, t := range from {
 				if !unread.Has(i) {
 					b.add(Reading{Sensor: int32(i), Time: max(t, vouched+sample.Millisecond)}, field.Doubt, vouched)

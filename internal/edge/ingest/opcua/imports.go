@@ -128,13 +128,14 @@ func placesAmong(sensors, others []direct.Sensor) []int32 {
 type relay struct {
 	direct.Line
 	before *tenure
-	// places has each sensor's among that connection's, or -1. unread is what that one was last told.
+	// places has each sensor's among that connection's, or -1. unread has all of its own that it has since been without.
 	places []int32
+	own    []int32 // The reverse.
 	unread direct.Set
 }
 
 func newRelay(line direct.Line, before *tenure, places []int32, sensors int, unread direct.Set) *relay {
-	r := &relay{Line: line, before: before, places: slices.Repeat([]int32{-1}, sensors), unread: unread}
+	r := &relay{Line: line, before: before, places: slices.Repeat([]int32{-1}, sensors), own: places, unread: unread}
 	for was, is := range places {
 		if is >= 0 {
 			r.places[is] = int32(was)
@@ -145,6 +146,7 @@ func newRelay(line direct.Line, before *tenure, places []int32, sensors int, unr
 
 func (r *relay) Deliver(m direct.Message) {
 	if r.before != nil {
+		r.unread = direct.SetOf(len(r.own), func(i int) bool { return r.unread.Has(i) || r.own[i] < 0 || m.Unread.Has(int(r.own[i])) })
 		passed := m
 		passed.Readings, passed.Unread, passed.Logged = nil, r.unread, nil
 		for _, reading := range m.Readings {
