@@ -70,7 +70,7 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 			options.Counters.Refuse(records.Refused{Protocol: protocol, Reason: "too_many_connections"}, 1, "the edge has too many connections")
 			return
 		}
-		g := &gateway{Options: options, sink: sink, conn: conn, writing: make(chan struct{}, 1)}
+		g := &gateway{Options: options, sink: sink, conn: conn, socket: conn, writing: make(chan struct{}, 1)}
 		g.window.room, g.window.place = make(chan struct{}, 1), options.Gate.NewPlace()
 		if err := g.authenticate(ctx, config); err != nil {
 			if !errors.Is(err, io.EOF) && ctx.Err() == nil {
@@ -91,7 +91,9 @@ type gateway struct {
 	Options
 	sink Sink
 	conn net.Conn
-	peer trust.Identity
+	// socket is conn, without its TLS.
+	socket net.Conn
+	peer   trust.Identity
 
 	source     Source
 	catalog    *catalog.Catalog
@@ -106,6 +108,7 @@ type gateway struct {
 	window     window
 	refill     *refill // Nil unless it answers recalls.
 	batches    int
+	lastCame   sample.Time // The last batch's arrival.
 	complained sample.Time
 	// gone, if set, refuses the batches from goneAt on, when an import took the source out.
 	gone   error
@@ -317,8 +320,7 @@ func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
 		_ = g.window.place.Enter(turn) // It then goes without one.
 		cancel()
 	}
-	came := g.Stalls.batchCame(b.Span, sample.At(g.started), sample.Now())
-	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: came, Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: kinds, Data: slices.Clone(b.Runs)}
+	e := log.Entry{Turbine: g.source.Turbine, Form: log.Batch, Arrived: g.came(b.Span), Span: b.Span, Before: b.Before, Timing: b.Timing, Kinds: kinds, Data: slices.Clone(b.Runs)}
 	defer g.window.place.Leave(e)
 	keeping, kept := g.window.add(ctx, b.Span, len(e.Data))
 	if kinds == "" {

@@ -93,12 +93,15 @@ func (c *checker) lagAt(farm int, t sample.Time) (worst sample.Time) {
 
 // lastAnswers returns how much of what a gateway made before its death may not have got out or, if all was acknowledged, how long after.
 func (c *checker) lastAnswers(g group, death sample.Span) (lost, answered sample.Time) {
-	lost = sample.Forever
+	lost, answered = sample.Forever, sample.Forever
+	var furthest sample.Time
 	for at, through := range c.answersIn(g, death) {
-		if through > death.From-sim.BatchEvery {
-			return 0, at - death.From + plan.Tick
+		switch {
+		case through <= death.From-sim.BatchEvery:
+			lost = death.From - through + plan.Tick
+		case furthest < through: // The last batch is cut short, so the one before it ends as near.
+			furthest, lost, answered = through, 0, at-death.From+plan.Tick
 		}
-		lost = death.From - through + plan.Tick
 	}
-	return lost, sample.Forever
+	return lost, answered
 }

@@ -39,6 +39,7 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		due, off, since sample.Time
 		value           float64
 		keepsUp, isLost bool
+		lastWaits       bool // Its last batch, of 50 ms, is answered a second after the rest.
 		isRight         bool
 	}{
 		{name: "as late as its answer", rule: silence, due: 10 * second, off: 2 * second, value: 10, isRight: true},
@@ -48,6 +49,8 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		{name: "a tick later than its arrival gives", rule: silence, due: 10 * second, off: 400 * milli, since: 270 * milli, value: 10, keepsUp: true},
 		{name: "a tick earlier than its arrival gives", rule: silence, due: 10 * second, off: 200 * milli, since: 270 * milli, value: 10, keepsUp: true},
 		{name: "counted from after its answer", rule: silence, due: 10 * second, off: 2100 * milli, since: 2050 * milli, value: 10, keepsUp: true},
+		{name: "counted from its last batch's arrival", rule: silence, due: 10 * second, off: 1300 * milli, since: 1270 * milli, value: 10, keepsUp: true, lastWaits: true, isRight: true},
+		{name: "counted from after that one's answer", rule: silence, due: 10 * second, off: 2100 * milli, since: 2050 * milli, value: 10, keepsUp: true, lastWaits: true},
 		{name: "counted from a timely arrival", rule: silence, due: 10 * second, off: 100 * milli, since: 50 * milli, value: 10, keepsUp: true},
 		{name: "late on a farm that kept up", rule: silence, due: 10 * second, off: 100 * milli, value: 10, keepsUp: true},
 		{name: "later than its answer", rule: silence, due: 10 * second, off: 3 * second, value: 10},
@@ -73,6 +76,9 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 				line.Lag = 0.5
 			} else if try.isLost {
 				through = death - second
+			}
+			if try.lastWaits && after == second {
+				through = death - 50*milli
 			}
 			line.Acknowledged = map[int]time.Time{1: through.UTC()}
 			log = append(log, line)

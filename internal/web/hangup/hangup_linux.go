@@ -2,16 +2,14 @@ package hangup
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"sync"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/socket"
 )
 
 // Watch returns the listener that a server must serve for Came to know anything.
@@ -24,12 +22,12 @@ type listener struct{ net.Listener }
 
 func (l listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	socket, ok := accepted.(*net.TCPConn)
+	tcp, ok := accepted.(*net.TCPConn)
 	if !ok {
 		return accepted, err
 	}
-	raw, err := socket.SyscallConn()
-	return &conn{TCPConn: socket, raw: raw}, err
+	raw, err := tcp.SyscallConn()
+	return &conn{TCPConn: tcp, raw: raw}, err
 }
 
 type conn struct {
@@ -46,7 +44,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	_ = c.raw.Read(func(fd uintptr) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.isWaiting = !hasInput(fd)
+		c.isWaiting = !socket.HasInput(fd)
 		return !c.isWaiting
 	})
 	return c.TCPConn.Read(p)
@@ -57,15 +55,9 @@ func (c *conn) isDrained() (isDrained bool) {
 	_ = c.raw.Control(func(fd uintptr) { // It fails only once the socket is closed.
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		isDrained = c.isWaiting && !hasInput(fd)
+		isDrained = c.isWaiting && !socket.HasInput(fd)
 	})
 	return isDrained
-}
-
-func (c *conn) hasEnded() bool {
-	hasEnded := true
-	_ = c.raw.Control(func(fd uintptr) { hasEnded = hasHangUp(fd) }) // It fails only once the socket is closed.
-	return hasEnded
 }
 
 type connKey struct{}
@@ -84,25 +76,10 @@ func Came(r *http.Request) bool {
 	switch {
 	case !isWatched:
 	case r.ProtoMajor == 1:
-		return c.hasEnded()
+		return socket.HasEnded(c.TCPConn)
 	default: // HTTP/2 gives up one request by a frame, and the server acts on each before it reads the next.
 		for !c.isDrained() && chans.Sleep(ctx, time.Millisecond) {
 		}
 	}
 	return ctx.Err() != nil
-}
-
-func hasInput(fd uintptr) bool { return has(fd, unix.POLLIN) }
-
-// hasHangUp sees the other end's close also behind bytes that are unread.
-func hasHangUp(fd uintptr) bool { return has(fd, unix.POLLRDHUP) }
-
-// has reports whether a socket has an event, or has failed.
-func has(fd uintptr, event int16) bool {
-	for {
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
-		if !errors.Is(err, unix.EINTR) {
-			return ready != 0
-		}
-	}
 }
