@@ -27,6 +27,6 @@ The worst was between two rounds of repairs. It lasted 3 s, and every fetch of a
 The first guess was the rationed turn, and bounding it changed nothing. A dump of the goroutines showed the repairs.
 
 **Fix.** A rule that waits for a repair ends that rest, unless it reads a switch whose own backlog is still coming. The rest is also at most 100 ms for each carry.
-A task rests by the shorter of its last two reviews, whose steps don't count if an edge came or went meanwhile. A rationed turn ends with its rest after 1.25 s.
+A task rests by the shorter of its last two reviews, whose steps don't count if an edge came or went meanwhile. A rationed turn ends after 1.25 s, and so does its rest if an edge came or went meanwhile.
 
 **Test.** The seed is in `once_failed.txt`. Its first order failed without the fix.

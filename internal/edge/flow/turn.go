@@ -3,6 +3,7 @@ package flow
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 
 const (
 	turnLength = 250 * time.Millisecond
-	// longestRation bounds a turn together with the rest after it. One that takes longer is probably waiting for another edge.
+	// longestRation bounds a turn. One that takes longer is probably waiting for another edge.
+	// It bounds the rest after it too, if an edge has come or gone meanwhile.
 	longestRation = 5 * turnLength
 )
 
@@ -34,8 +36,9 @@ func (r *Runner) isStillComing(t *task) bool {
 type reviewTurn struct {
 	of    *Runner
 	began time.Time // Zero while it has none.
-	// endRation is nil unless it is one of those.
+	// endRation is nil unless it is one of those. bound calls it at longestRation.
 	endRation func()
+	bound     *time.Timer
 }
 
 // take reports false if the task stops first.
@@ -44,8 +47,10 @@ func (turn *reviewTurn) take(t *task, rank int64) bool {
 		return true
 	}
 	turn.leave()
-	turn.endRation = turn.of.takeRationed(t, rank)
-	if turn.endRation == nil && !turn.of.takeReviewTurn(t, rank) {
+	if turn.endRation = nil; turn.of.takeRationed(t, rank) {
+		turn.endRation = sync.OnceFunc(turn.of.rationedReviews.Leave)
+		turn.bound = time.AfterFunc(longestRation, turn.endRation)
+	} else if !turn.of.takeReviewTurn(t, rank) {
 		return false
 	}
 	turn.began = time.Now()
@@ -72,20 +77,23 @@ func (h *heldUp) count() (end func()) {
 // IsHeldUp reports whether reviews are waiting long for their turns.
 func (r *Runner) IsHeldUp() bool { return r.heldUp.Load() > 0 }
 
-// takeRationed waits for one of those turns, for as long as a task needs that. It returns nil if it has none.
-func (r *Runner) takeRationed(t *task, rank int64) (end func()) {
-	for end == nil && t.ctx.Err() == nil && r.isStillComing(t) {
+// takeRationed waits for one of those turns, for as long as a task needs that.
+func (r *Runner) takeRationed(t *task, rank int64) (taken bool) {
+	for !taken && t.ctx.Err() == nil && r.isStillComing(t) {
 		ctx, cancel := context.WithTimeout(t.ctx, time.Second/2)
-		end, _ = r.rationedReviews.TakeFor(ctx, rank, longestRation)
+		taken = r.rationedReviews.Take(ctx, rank)
 		cancel()
 	}
-	return end
+	return taken
 }
 
 func (turn *reviewTurn) leave() {
 	switch {
 	case turn.began.IsZero():
 	case turn.endRation != nil:
+		if turn.of.farm.Steady() < sample.At(turn.began) {
+			turn.bound.Stop()
+		}
 		time.AfterFunc(turns.RestAfter(turn.began), turn.endRation)
 	default:
 		turn.of.reviews.Leave()

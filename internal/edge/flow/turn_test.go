@@ -34,6 +34,30 @@ func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
 	})
 }
 
+func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToItThoughEachFetchIsLong(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		const fetchTime, length = 900 * time.Millisecond, 90
+		f.cutOff(1, 5, 100)
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		kinds := sample.KindsOf(edgetest.NacelleTemp)
+		f.runner.SetUnread(mesh.Unread{1: {Kinds: kinds, From: f.at(5)}, 2: {Kinds: kinds, From: f.at(5)}})
+		f.inject(faults{lag: fetchTime})
+		f.fetches.Store(0)
+		f.replay(1, 5, 20)
+		for s := range sample.Time(length) {
+			f.list(1, 5, 6)
+			f.list(2, 5, 6)
+			f.runUntil(101 + s)
+		}
+		if worked := time.Duration(f.fetches.Load()) * fetchTime; worked > length*time.Second/4 {
+			f.t.Errorf("reviews worked for %v of %d s", worked, length)
+		}
+		f.runUntil(130 + length)
+		f.want(life{provisional, confirmed})
+	})
+}
+
 func TestARunnerSaysWhileItsReviewsAreHeldUp(t *testing.T) {
 	story(t, hot, func(f *farm) {
 		f.setRules(slices.Repeat([]string{hot}, 12)...)
