@@ -20,10 +20,10 @@ Most only gained cases, or followed a new signature. These are the rest. Unless 
 | `promise`: `exam.json.zst` | Recorded again | As strict. Today's tests were run on the old recording too, and passed |
 | `web`: `TestAnEditIsTriedOnVerdicts` | One "can't tell" is now "dropped" | Stricter |
 | `e2e/receivers_test.go` | Starts its cluster itself | Same faults and assertions |
-| `flow/turn_test.go` | Has eight rules whose fetches take 240 ms, for one whose take 900 | The same limit. **Looser** in that it rations no long fetch |
+| `flow/turn_test.go` | Has eight rules whose fetches take 240 ms, for one whose take 900 | The same limit. **Looser. Put back.** Reviews then took 37 s of 90, so a long turn has its whole rest again, unless an edge came or went in it |
 | Simulation: `connection_lost` | Passed if the gateway gave up a connection at any later time | **Looser. Now** within 15 s of its next message. It caught a stand-in gateway that never pinged |
 | Simulation: `checkPredated` | Passed at a clear by hand of any farm and rule | **Looser. Now** only its own |
-| Simulation: a false silence | Passes if the alert and the coverage both say `unjudged` | Looser, and as strict as promise 8. Another check wants that budget to have run out |
+| Simulation: a false silence | Passes if the alert and the coverage both say `unjudged` | **Looser. Now** only if it was raised in a fault, with no hold and no outbox: see [unproven-silence](bugs/unproven-silence.md) |
 | Simulation: `isListedOutOfStep` | A missed alert passes if its rule lists the span as `ambiguous` | **Looser. Removed**, so [seed-71850548](bugs/seed-71850548.md) is an expected failure |
 
 ## "No fix is possible"

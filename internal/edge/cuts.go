@@ -101,10 +101,14 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 	}
 	e.pinNotices(noticed) // This comes first: one that is committed meanwhile then has its cut.
 	var cuts *state.State
-	others := maps.Clone(noticed.pins)
+	others, unjudged := maps.Clone(noticed.pins), state.Pins{}
 	e.Read(func(s *state.State) {
 		cuts = s.OnlyCuts()
-		s.PinInputs(others)
+		s.PinInputs(others, s.Now)
+		// With no quorum the ledger's time stands still, and all that comes meanwhile will be judged again.
+		if now := sample.Now(); now-s.Now > state.Pause {
+			s.PinInputs(unjudged, now)
+		}
 	})
 	var ranks []map[sample.Group]sample.Spans
 	e.background.Do(ctx, func() {
@@ -116,6 +120,9 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 	})
 	if parked := e.parked.Load().ParkedPins(); len(parked) > 0 {
 		ranks = append(ranks, parked)
+	}
+	if len(unjudged) > 0 { // It comes last, since it grows for as long as the quorum is away.
+		ranks = append(ranks, withNeighbours(table, withForerunners(table, unjudged)))
 	}
 	e.log.Pin(ranks...)
 }

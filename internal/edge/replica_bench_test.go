@@ -125,7 +125,7 @@ func BenchmarkManyRules(b *testing.B) {
 	})
 	b.Run("pins", func(b *testing.B) {
 		for b.Loop() {
-			f.State.PinInputs(state.Pins{})
+			f.State.PinInputs(state.Pins{}, f.State.Now)
 		}
 	})
 	b.Run("route", func(b *testing.B) {

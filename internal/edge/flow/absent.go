@@ -36,7 +36,7 @@ func (t *task) unheard(farm *state.State, f *finding, seen uint64, now sample.Ti
 			without = append(without, records.Skip{Group: g, Span: span})
 		}
 	}
-	return without, now < left+giveUpAfter
+	return without, now < max(left+giveUpAfter, regatheredBy(farm))
 }
 
 // isBeyondJudging reports whether an alert is a silence that is over, and that no run has found because a budget has dropped its input.

@@ -32,7 +32,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 			diff.forget(front, id)
 			continue
 		}
-		if t.awaitsReview(f, have) {
+		if t.awaitsReview(farm, f, have) {
 			continue
 		}
 		c := t.caveatsOf(farm, f, diff.seen, now)
@@ -67,10 +67,21 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 // regatheredBy returns until when a new silence waits for the edges that may be just behind a quorum's return.
 // One more hearing would move it, and people would be told twice.
 func regatheredBy(farm *state.State) sample.Time {
-	if n := len(farm.Standstills); n > 0 {
-		return farm.Standstills[n-1].Span.To + 1500*sample.Millisecond
+	return lastStandstill(farm).To + regathering
+}
+
+const regathering = 1500 * sample.Millisecond
+
+// lastStandstill may be one that the ledger has yet to list. It does that with its next entry, which may be a task's own.
+func lastStandstill(farm *state.State) sample.Span {
+	const beyondSkew = 2 * state.Pause
+	if unlisted := (sample.Span{From: farm.Now, To: sample.Now()}); unlisted.Len() > beyondSkew {
+		return unlisted
 	}
-	return 0
+	if n := len(farm.Standstills); n > 0 {
+		return farm.Standstills[n-1].Span
+	}
+	return sample.Span{}
 }
 
 func (d *difference) hold(until sample.Time) {

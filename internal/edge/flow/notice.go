@@ -118,7 +118,7 @@ func (t *task) notices(farm *state.State, led bool, steady, cutOffUntil, wait sa
 		if isNew && !led && knowsLess {
 			continue
 		}
-		if isNew && now < f.Found+awayFor && (f.mayBeARepeat(cutOffUntil, now) || t.mayBeOfTheParting(f, led, max(steady, farm.Now))) {
+		if isNew && now < f.Found+awayFor && (f.mayBeARepeat(cutOffUntil, now) || t.mayBeOfTheParting(farm, f, led, max(steady, farm.Now))) {
 			more = true
 			continue
 		}

@@ -41,19 +41,22 @@ func (s *spec) isGuess(f *finding) bool {
 	return f.hasHole(sample.Span{From: f.Time - 1, To: f.Time}, isUnheard) && s.isSilence(f)
 }
 
-func (t *task) isUnseenGuess(f *finding, have *state.Alert) bool {
-	_, shown := t.shown[f.id]
-	return have == nil && !shown && t.isGuess(f)
+// isUnseenGuess also takes for a guess a silence of a time with no quorum, if it was found before the other edges could say what they had heard.
+func (t *task) isUnseenGuess(farm *state.State, f *finding, have *state.Alert) bool {
+	if _, shown := t.shown[f.id]; have != nil || shown {
+		return false
+	}
+	return t.isGuess(f) || lastStandstill(farm).Has(f.Time) && f.Found < regatheredBy(farm) && t.isSilence(f)
 }
 
 // awaitsReview reports whether the ledger is not to be told of a guess, since it is about to be judged on what all the edges have.
 // The same goes for a fault that may have begun, and been announced, in the time that the task skipped as it started.
-func (t *task) awaitsReview(f *finding, have *state.Alert) bool {
+func (t *task) awaitsReview(farm *state.State, f *finding, have *state.Alert) bool {
 	if _, shown := t.shown[f.id]; have == nil && !shown && f.restless <= t.skipped.To && t.outdated(t.skipped) {
 		return true
 	}
 	read := t.bearsOn(f.Time, f.Time)
-	return t.isUnseenGuess(f, have) && (t.wasBlind(read) || t.outdated(read))
+	return t.isUnseenGuess(farm, f, have) && (t.wasBlind(read) || t.outdated(read))
 }
 
 // ranOn reports whether the clock alone raised an alert, past its sensors' last samples, in a time when frontiers could not go on.
@@ -64,12 +67,19 @@ func (f *finding) ranOn() bool {
 
 // mayBeOfTheParting reports whether an alert may only come of a gateway which is with other edges, or has
 // since come from them with its backlog. parted is when an edge last came or went, or the ledger last moved.
-func (t *task) mayBeOfTheParting(f *finding, led bool, parted sample.Time) bool {
+func (t *task) mayBeOfTheParting(farm *state.State, f *finding, led bool, parted sample.Time) bool {
 	if f.Key.Turbine != 0 && !t.isSilence(f) && f.ranOn() {
 		return true
 	}
+	isOld, settled := t.isSilence(f) && f.Found > f.Time+state.Pause, parted+regathering
 	if led {
-		return t.awaitsReview(f, nil)
+		settled = regatheredBy(farm)
+	}
+	if isOld && sample.Now() < settled { // The edges that have just come back may have heard it.
+		return true
+	}
+	if led {
+		return t.awaitsReview(farm, f, nil)
 	}
 	cameBack := t.isSilence(f) && t.front.heardLate >= f.Time
 	if !cameBack && !t.isGuess(f) {

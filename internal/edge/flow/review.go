@@ -63,7 +63,7 @@ func (t *task) believed(farm *state.State) (list []*finding) {
 	}
 	for _, f := range list {
 		alert := farm.Alerts[f.id]
-		f.belief, f.isApart = t.beliefIn(f, alert), farm.WasJudgedApart(f.Time) || farm.WasJudgedApart(f.Ended)
+		f.belief, f.isApart = t.beliefIn(farm, f, alert), farm.WasJudgedApart(f.Time) || farm.WasJudgedApart(f.Ended)
 		if f.belief >= asConfirmed && !f.hadAllTheInputOf(alert) {
 			f.Without, f.Losses = alert.Without, alert.Losses // A run may since have found it again on less.
 		}
@@ -80,9 +80,9 @@ func (f *finding) hadAllTheInputOf(alert *state.Alert) bool {
 	return f.assessed && f.origin != absent && !f.lost && !slices.ContainsFunc(f.Without, isNew)
 }
 
-func (t *task) beliefIn(f *finding, have *state.Alert) belief {
+func (t *task) beliefIn(farm *state.State, f *finding, have *state.Alert) belief {
 	switch {
-	case t.isUnseenGuess(f, have):
+	case t.isUnseenGuess(farm, f, have):
 		return asGuess
 	case have == nil || have.Standing != records.Confirmed:
 		return asProvisional

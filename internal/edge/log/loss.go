@@ -19,6 +19,9 @@ type Loss struct {
 	Mended bool `cbor:",omitempty"`
 }
 
+// Cover adds to a set, in place, what a Loss of the entry would take in.
+func (e *Entry) Cover(set sample.Spans) sample.Spans { return cover(set, e.extent(), e.Form) }
+
 // maxLostSpans is how many spans are remembered for one kind and reason. The earliest are forgotten.
 const maxLostSpans = 1000
 

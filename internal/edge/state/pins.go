@@ -109,32 +109,32 @@ func (s *State) Ranked() []Pins {
 	return append(ranks, byHand)
 }
 
-// PinInputs adds what tasks would have to read again, where that reaches back beyond History.
-func (s *State) PinInputs(pins Pins) {
+// PinInputs adds what tasks would have to read again, where that reaches back beyond History at some time.
+func (s *State) PinInputs(pins Pins, now sample.Time) {
 	for share, duty := range s.Duties() {
 		usual, hasWaived := s.sharedWaiver(s.Tasks[duty.Slots[0]].Owner, share.Turbine)
 		for kind, reading := range duty.Reads {
-			if from := usual.Through - reading.Reach; hasWaived && s.isBeyondHistory(from) {
+			if from := usual.Through - reading.Reach; hasWaived && isBeyondHistory(from, now) {
 				pins.add(sample.Group{Turbine: share.Turbine, Kind: kind}, sample.Span{From: from, To: sample.Forever})
 			}
 		}
 		for _, slot := range s.Unsummed(share, duty) {
-			s.pinInputsOf(pins, slot)
+			s.pinInputsOf(pins, slot, now)
 		}
 	}
 	for slot := range s.Waivers {
-		s.pinInputsOf(pins, slot)
+		s.pinInputsOf(pins, slot, now)
 	}
 }
 
-func (s *State) isBeyondHistory(t sample.Time) bool { return s.Now-t >= History-2*sample.Second }
+func isBeyondHistory(t, now sample.Time) bool { return now-t >= History-2*sample.Second }
 
-func (s *State) pinInputsOf(pins Pins, slot Slot) {
+func (s *State) pinInputsOf(pins Pins, slot Slot, now sample.Time) {
 	t := s.Tasks[slot]
 	rule, cat := s.RuleOf(t.Watch)
 	through := s.WaiverOf(slot).Through
 	from := through - rereach(&rule.Plan)
-	if through >= t.Span.To || !s.isBeyondHistory(from) {
+	if through >= t.Span.To || !isBeyondHistory(from, now) {
 		return
 	}
 	causes := rule.Plan.Causes(cat, s.Farm, plan.Key{Turbine: slot.Turbine}, t.Span, 0)

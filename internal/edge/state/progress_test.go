@@ -97,7 +97,7 @@ func TestASlowTaskHasAWaiverOfItsOwn(t *testing.T) {
 		t.Fatalf("the waivers are at %v and %v s", (quick - t0).Seconds(), (slow - t0).Seconds())
 	}
 	pins := state.Pins{}
-	l.PinInputs(pins)
+	l.PinInputs(pins, l.Now)
 	if !pins[nacelle(2)].Covers(between(-25*second, 60*second)) || pins[nacelle(1)] != nil {
 		t.Errorf("the logs must keep the slow task's input, and only that: %v", pins)
 	}

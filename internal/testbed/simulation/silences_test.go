@@ -108,7 +108,7 @@ func (s *silences) checkEachIsTrue() {
 			continue
 		}
 		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
-		if !possible.Meets(instant(at)) && (x.Standing != api.Unjudged || !unjudged) {
+		if !possible.Meets(instant(at)) && !(unjudged && s.cannotBeDisproved(x)) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
 		}
 		if last != nil && last.ClearedBy == "" && !unjudged {
@@ -125,6 +125,13 @@ func (s *silences) checkEachIsTrue() {
 			last = &x
 		}
 	}
+}
+
+// cannotBeDisproved reports whether a silence says that it may be false, was raised while a fault lasted,
+// and no budget left room for what the other edges had heard.
+func (s *silences) cannotBeDisproved(x api.Alert) bool {
+	wasOn := func(f fault) bool { return f.troubles(s.farm) && s.spanOfFault(f).Has(sample.Time(x.Raised)) }
+	return x.Standing == api.Unjudged && isZero(s.holdMB) && isZero(s.outboxMB) && slices.ContainsFunc(s.faults, wasOn)
 }
 
 func (s *silences) checkNoneIsMissed() {
