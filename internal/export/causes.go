@@ -167,16 +167,23 @@ func (t *track) compare(r *Report, want []sample.Point) {
 }
 
 // checkSeal compares a step with the checksum that the farm made as it ran. That
-// can't be done where the record says that causes are missing, or that they differ.
+// can't be done where the record says that causes are missing, that they differ, or that the seal is not the last.
 func (c *causeCheck) checkSeal(r *Report, step int, streams []stage.Stream) {
 	status := c.export.Picture
-	unsealed := slices.ContainsFunc(status.Missing, func(m api.Missing) bool {
-		return m.Stream.Step == step+1 && (m.Reason == string(assemble.CauseMissing) || m.Reason == string(assemble.SealMismatch))
-	})
 	var seal api.Seal
 	if step < len(status.Provenance.Seals) {
 		seal = status.Provenance.Seals[step]
 	}
+	unsealed := slices.ContainsFunc(status.Missing, func(m api.Missing) bool {
+		switch reason := records.Reason(m.Reason); {
+		case m.Stream.Step != step+1:
+			return false
+		case reason == assemble.MarkerMissing, reason == records.EdgesAway: // In what it has sealed, the farm is to seal again.
+			return m.After < seal.Through && !slices.Contains(seal.Unmarked, m.Stream.Turbine)
+		default:
+			return reason == assemble.CauseMissing || reason == assemble.SealMismatch
+		}
+	})
 	if seal.Through < api.Time(c.Window.To) && c.export.State == api.Complete {
 		r.problem("the snapshot is said to be complete, but the farm did not seal all of step %d", step+1)
 	}

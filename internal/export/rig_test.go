@@ -93,6 +93,11 @@ func sent(cat *catalog.Catalog, kind sample.KindID) []sample.Run {
 // scene is an alert of hotRule that saves everything of turbine 1. The kinds that are
 // given lack the span lost.
 func scene(t testing.TB, lacking ...sample.KindID) *Job {
+	return sceneSealed(t, func(*records.Seal) {}, lacking...)
+}
+
+// sceneSealed is scene, with a change to each seal.
+func sceneSealed(t testing.TB, change func(*records.Seal), lacking ...sample.KindID) *Job {
 	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
 	rule := snapshottest.Rule(t, cat, 1, hotRule+" | snapshot everything from this turbine")
 	alert := &records.Alert{Farm: 1, Rule: 1, Version: 1, Key: plan.Key{Turbine: 1}, Severity: plan.Alert, Time: alertTime}
@@ -107,6 +112,7 @@ func scene(t testing.TB, lacking ...sample.KindID) *Job {
 	alert.Value = stage.Tested(&rule.Plan.Condition, cat, 1, alert.Key, alertTime, 0, read, steps)[0].Value
 	for _, streams := range steps {
 		alert.Seals = append(alert.Seals, records.Seal{Through: scope.Window.To, Sum: stage.Sum(streams)})
+		change(&alert.Seals[len(alert.Seals)-1])
 	}
 	pieces := map[sample.KindID][]records.Piece{}
 	for _, g := range scope.Groups() {

@@ -37,6 +37,29 @@ func TestHonestExportsVerify(t *testing.T) {
 	}
 }
 
+func TestARevisionWhoseSealsAreToBeMadeAgainVerifies(t *testing.T) {
+	for reason, change := range map[records.Reason]func(*records.Seal){
+		assemble.MarkerMissing: func(s *records.Seal) { s.Outdated, s.Sum = true, s.Sum+1 },
+		records.EdgesAway:      func(s *records.Seal) { s.Open, s.Sum = true, s.Sum+1 },
+	} {
+		j := sceneSealed(t, change)
+		r := unpack(t, j, Options{Format: Parquet}).verify(t)
+		if j.Status.Picture.Missing[0].Reason != string(reason) || len(r.Problems) > 0 || r.Seals != 0 || r.State != api.Partial {
+			t.Errorf("%s:\n%s", reason, r)
+		}
+	}
+}
+
+// The rest of its window is listed as marker_not_arrived too.
+func TestASealOfHalfAWindowIsStillCompared(t *testing.T) {
+	j := sceneSealed(t, func(s *records.Seal) { s.Through = alertTime })
+	picture := j.Status.Picture
+	picture.Missing = slices.DeleteFunc(picture.Missing, func(m api.Missing) bool { return m.Reason != string(assemble.MarkerMissing) })
+	if r := unpack(t, j, Options{Format: Parquet}).verify(t); !strings.Contains(r.String(), "does not match the checksum") {
+		t.Errorf("it gives:\n%s", r)
+	}
+}
+
 // Wherever a report-on-change sensor stops being restated, headquarters and Verify agree.
 func TestAForgottenValueIsADeclaredGap(t *testing.T) {
 	cat := must.Get(catalog.InRows(strings.NewReader(sensors), 1, 2))
