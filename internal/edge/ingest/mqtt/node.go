@@ -89,6 +89,8 @@ func (n *edgeNode) take(h hand, l *link, m *incoming) {
 	case m.Type == nodeBirth && l.counts && n.born && m.Hash == n.birth.Hash && (m.IsStamped || h.isResent):
 		m.slip, m.number = n.birth, n.order.first // Its first copy may not have been kept.
 		n.readBirth(h, m)
+	case m.Type == nodeBirth && l.counts && n.born && m.isOvertakenBy(&n.birth):
+		n.setAside(h, m)
 	case m.Type == nodeBirth:
 		n.beBorn(h, l, m)
 	case !l.counts:

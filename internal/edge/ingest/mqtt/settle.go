@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -40,7 +41,8 @@ type settlement struct {
 	*desk
 	slips   []entry // As sent.
 	births  map[string][]*parkedBirth
-	isWhole bool // No edge that is away can have more.
+	byStamp map[string][]*parkedBirth // Those that have one.
+	isWhole bool                      // No edge that is away can have more.
 	// gaps counts, for each slip, the places before it where a message may be missing.
 	gaps     []int
 	payloads *payloads
@@ -57,14 +59,16 @@ type settlement struct {
 type run struct {
 	*device      // Nil if it has to wait.
 	before, next *parkedBirth
-	isByLast     bool        // Only trust ties it to the one before.
-	newest       sample.Time // Of its samples so far, or zero.
-	gaps         int         // Before the slip that had those.
+	// rivals are the births on either side by timestamps alone, or nil. They differ from those if a clock has stepped, or something has come very late.
+	rivals   [2]*parkedBirth
+	isByLast bool        // Only trust ties it to the one before.
+	newest   sample.Time // Of its samples so far, or zero.
+	gaps     int         // Before the slip that had those.
 }
 
 // settle reads the data that births and deaths have made readable.
 func (n *edgeNode) settle(d *desk) {
-	s := &settlement{desk: d, births: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
+	s := &settlement{desk: d, births: map[string][]*parkedBirth{}, byStamp: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
 	n.mu.Lock()
 	last := n.book.last
 	s.trust = n.trust(d.w)
@@ -119,6 +123,9 @@ func (s *settlement) readBirths() {
 	for device, list := range s.births {
 		slices.SortFunc(list, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Came, b.Slip.Came) })
 		s.births[device] = slices.CompactFunc(list, func(a, b *parkedBirth) bool { return a.Slip.id() == b.Slip.id() })
+		stamped := slices.DeleteFunc(slices.Clone(s.births[device]), func(b *parkedBirth) bool { return !b.Slip.IsStamped })
+		slices.SortStableFunc(stamped, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Stamp, b.Slip.Stamp) })
+		s.byStamp[device] = stamped
 	}
 }
 
@@ -189,7 +196,7 @@ func (s *settlement) runOf(i int) *run {
 	for at > 0 && !e.isAfter(&births[at-1].Slip) {
 		at--
 	}
-	r := new(run)
+	r := &run{rivals: s.rivalsOf(e)}
 	if at > 0 {
 		r.before = births[at-1]
 	}
@@ -197,7 +204,7 @@ func (s *settlement) runOf(i int) *run {
 		r.next = births[at]
 	}
 	last := s.runs[e.Device]
-	if last != nil && last.before == r.before && last.next == r.next {
+	if last != nil && last.before == r.before && last.next == r.next && last.rivals == r.rivals {
 		if last.device == nil || r.next != nil || last.isByLast || s.hasDied(i, r.before) {
 			return last
 		}
@@ -213,7 +220,42 @@ func (s *settlement) runOf(i int) *run {
 	case s.trust != untrusted:
 		r.device, r.isByLast = s.lastBorn(e.Device, r.before), true
 	}
+	for _, rival := range r.rivals {
+		if r.device != nil && !r.isByLast && rival != nil && rival != r.before && rival != r.next {
+			r.keepSharedWith(s.born(rival))
+		}
+	}
 	return r
+}
+
+func (s *settlement) rivalsOf(e *entry) (rivals [2]*parkedBirth) {
+	if !e.IsStamped {
+		return rivals
+	}
+	births := s.byStamp[e.Device]
+	at := sort.Search(len(births), func(i int) bool {
+		b := &births[i].Slip
+		return b.Stamp > e.Stamp || b.Stamp == e.Stamp && !e.isAfter(b)
+	})
+	if at > 0 {
+		rivals[0] = births[at-1]
+	}
+	if at < len(births) {
+		rivals[1] = births[at]
+	}
+	return rivals
+}
+
+// keepSharedWith drops the aliases that stand for something else in another birth, or nothing.
+func (d *device) keepSharedWith(other *device) {
+	maps.DeleteFunc(d.byAlias, func(alias uint64, m *declared) bool {
+		return other.byAlias[alias] == nil || other.byAlias[alias].meaning() != m.meaning()
+	})
+	for name, m := range d.byName {
+		if was := other.byName[name]; was == nil || was.meaning() != m.meaning() {
+			m.members = nil
+		}
+	}
 }
 
 // end doubts a run's last values, unless no message is missing from there to its birth.

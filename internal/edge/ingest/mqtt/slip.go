@@ -95,6 +95,12 @@ func (s *slip) isAfter(birth *slip) bool {
 	return ahead-1 < mostTied && s.Run <= ahead && (s.Stamp == 0 && s.isBirth() || s.Stamp != 0 && s.Stamp >= birth.Stamp) && birth.Came-s.Came <= reorderPatience
 }
 
+// isOvertakenBy reports whether an NBIRTH was sent before one that has come sooner.
+func (s *slip) isOvertakenBy(birth *slip) bool {
+	isNextSession := s.BdSeq != birth.BdSeq && int8(s.BdSeq-birth.BdSeq) > 0
+	return s.Came > birth.Came && !isNextSession && !s.isAfter(birth)
+}
+
 // park logs a message's slip, once.
 func (n *edgeNode) park(h hand, m *incoming) {
 	if m.isParked {
