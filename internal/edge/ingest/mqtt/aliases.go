@@ -60,6 +60,7 @@ func (n *edgeNode) noteTrust(h hand) {
 	if last.trusted = n.trust(h.w); last.trusted <= was {
 		return
 	}
+	n.book.shelf.reopen()
 	held := n.held
 	n.all.addHeld(-n.heldBytes)
 	n.held, n.heldBytes, n.book.isDue = nil, 0, true

@@ -16,11 +16,12 @@ const (
 	inFlight = 15 * sample.Second
 	// keepSlips is how long one that doesn't wait is remembered.
 	keepSlips = mostOvertaken + inFlight
-	// mostEntries bounds a book. The rest stay in the logs until there is room.
-	mostEntries = 1 << 18
 	// reloadEvery is how often the logs are read in full while some are away.
 	reloadEvery = 10 * sample.Second
 )
+
+// mostEntries bounds a book. The rest stay in the logs until there is room.
+var mostEntries = 1 << 18
 
 // lookBacks are how far the logs are read, in turn, until a mark says that nothing waits before that.
 var lookBacks = [...]sample.Time{2 * keepSlips, 30 * sample.Minute, 4 * sample.Hour, state.LateLimit}
@@ -44,7 +45,8 @@ type book struct {
 	looked, loaded sample.Time
 	peeked         sample.Time // When any of it was last read.
 
-	last *recollection
+	last  *recollection
+	shelf shelf
 
 	lastWrite *field.Write
 	lastBatch *batch
@@ -63,11 +65,19 @@ func (e *entry) waits(now sample.Time) bool { return e.Waits && !e.isRead && now
 
 func (b *book) enter(s slip, isOwn bool) {
 	id := s.id()
+	waits := s.Waits && b.early[id] == nil
+	if s.Waits {
+		b.lastWaiting = max(b.lastWaiting, s.Logged)
+	}
 	switch {
 	case b.entries[id] != nil:
 		return
-	case len(b.entries) >= mostEntries && s.isData():
-		b.isWhole = false
+	case !s.isData():
+		b.shelf.reopen()
+	case len(b.entries) >= mostEntries && waits:
+		b.shelf.put(&s, false)
+		return
+	case len(b.entries) >= mostEntries/2 && !waits && !isOwn && sample.Now()-s.Logged > inFlight, len(b.entries) >= mostEntries:
 		return
 	}
 	e := &entry{slip: s, isOwn: isOwn}
@@ -76,9 +86,6 @@ func (b *book) enter(s slip, isOwn bool) {
 	}
 	if b.entries[id] = e; !isOwn {
 		b.offered = append(b.offered, e)
-	}
-	if s.Waits {
-		b.lastWaiting = max(b.lastWaiting, s.Logged)
 	}
 	if s.isBirth() {
 		b.last = newRecollection()
@@ -146,13 +153,13 @@ func (b *book) merge(marks []mark, now sample.Time) (isReadElsewhere bool) {
 
 // prune drops the slips that bear on none that waits, and returns when the oldest of those was logged, or sample.Forever.
 func (b *book) prune(now sample.Time) (oldest sample.Time) {
-	oldest = sample.Forever
+	oldest = b.shelf.oldest(now)
 	for _, e := range b.entries {
 		if e.Waits && !e.isRead && now-e.Logged < state.LateLimit {
 			oldest = min(oldest, e.Logged)
 		}
 	}
-	isFull := len(b.entries) >= mostEntries
+	isFull := len(b.entries) >= mostEntries || b.shelf.isDue
 	maps.DeleteFunc(b.entries, func(_ uint64, e *entry) bool {
 		return e.Logged < min(oldest, now)-keepSlips || isFull && e.isData() && (e.isRead || !e.Waits)
 	})
@@ -180,7 +187,10 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		since = min(since, b.peeked-lookEvery/4)
 	}
 	b.peeked = now
-	if now-b.looked < keepSlips {
+	n.mu.Lock()
+	isReopened := b.shelf.isDue
+	n.mu.Unlock()
+	if now-b.looked < keepSlips && !isReopened {
 		if now-b.looked >= lookEvery {
 			since, b.looked = min(since, b.looked-inFlight), now
 		}
@@ -196,7 +206,7 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 	}
 	listed, isWhole := w.Parked(ctx, n.key, log.ParkedNodes, sample.Span{To: sample.Forever})
 	n.mu.Lock()
-	b.isWhole, b.isDue, b.looked, b.loaded = isWhole, true, now, now
+	b.isWhole, b.isDue, b.looked, b.loaded, b.shelf = isWhole, true, now, now, shelf{}
 	n.mu.Unlock()
 	to := sample.Forever
 	for _, back := range lookBacks {
@@ -205,6 +215,9 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		}
 		to = now - back
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	b.shelf.isDue = false // Its births are no news.
 	return isReadElsewhere
 }
 

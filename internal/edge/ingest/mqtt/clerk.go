@@ -113,6 +113,9 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	n.mu.Lock()
 	b, now := &n.book, d.w.Arrived
 	n.carryOnLater(d.hand)
+	if len(n.held) == 0 {
+		b.shelve(now)
+	}
 	oldest := b.prune(now)
 	news := b.unmarked
 	if through := min(oldest-1, now-keepSlips); b.isWhole && b.through < b.lastWaiting && (through >= b.lastWaiting || through > b.through+markEvery) {
@@ -223,17 +226,22 @@ func (n *edgeNode) watchOwn(now sample.Time) (isAwaited bool) {
 // tell gives the edge what waits, for its health and its log's pins.
 func (n *edgeNode) tell(w *field.Write, oldest sample.Time) {
 	byTurbine := map[int]*records.Refusal{}
-	for _, e := range n.book.entries {
-		if !e.waits(w.Arrived) || e.Logged < oldest || w.Arrived-oldest < tellAfter {
-			continue
-		}
-		r := byTurbine[e.Turbine]
+	count := func(turbine, messages int, last sample.Time) {
+		r := byTurbine[turbine]
 		if r == nil {
-			r = &records.Refusal{Refused: records.Refused{Protocol: protocol, Gateway: n.Who.Name, Reason: field.AwaitsBirth, Turbine: e.Turbine, Tag: n.name()}}
+			r = &records.Refusal{Refused: records.Refused{Protocol: protocol, Gateway: n.Who.Name, Reason: field.AwaitsBirth, Turbine: turbine, Tag: n.name()}}
 			r.Example = n.whyWaiting(oldest) + w.AliasAdvice()
-			byTurbine[e.Turbine] = r
+			byTurbine[turbine] = r
 		}
-		r.Count, r.Last = r.Count+1, max(r.Last, e.Logged)
+		r.Count, r.Last = r.Count+messages, max(r.Last, last)
+	}
+	for _, e := range n.book.entries {
+		if e.waits(w.Arrived) && e.Logged >= oldest && w.Arrived-oldest >= tellAfter {
+			count(e.Turbine, 1, e.Logged)
+		}
+	}
+	for key, p := range n.book.shelf.piles {
+		count(key.turbine, max(p.count, 1), p.logged.To)
 	}
 	waiting := field.Waiting{Since: oldest}
 	for _, r := range byTurbine {

@@ -157,6 +157,9 @@ func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
 
 // tryCarry reports false if some of the device's data from before its birth has yet to be read.
 func (n *edgeNode) tryCarry(h hand, c carry) bool {
+	if n.book.shelf.has(c.name) {
+		return false
+	}
 	isRefused := false
 	for _, e := range n.book.entries {
 		if e.Waits && e.Device == c.name && e.Came < c.born {

@@ -7,6 +7,6 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	quick.Without("TestAPoolAcrossEdgesStopsAskingForBirths", "TestANodeIsFollowedThroughAPoolInAnyOrder")
+	quick.Without("TestABacklogOfAnySizeIsReadAtItsBirth", "TestAPoolAcrossEdgesStopsAskingForBirths", "TestANodeIsFollowedThroughAPoolInAnyOrder")
 	m.Run()
 }

@@ -109,6 +109,7 @@ func (n *edgeNode) settle(d *desk) {
 	if n.book.isDue = n.book.isDue || s.isCut || d.err != nil; d.err == nil {
 		for id, isRefused := range s.done {
 			n.book.finish(id, isRefused)
+			n.book.shelf.reopen()
 		}
 	}
 }
