@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -266,8 +267,10 @@ func (s *session) supply() error {
 	return s.refreshRecord(now)
 }
 
+// refreshRecord writes the farm's record when that is due, or seems to be another connection's. The write settles whose it is.
 func (s *session) refreshRecord(now sample.Time) error {
-	if now-s.steward.storedAt >= recordEvery {
+	stored, _, err := s.hq.archive.Get(index.Farms.Key(uint64(s.farm)))
+	if now-s.steward.storedAt >= recordEvery || err == nil && !bytes.Equal(stored, s.steward.stored) {
 		return s.record(s.ctx, &archive.Batch{})
 	}
 	return nil
