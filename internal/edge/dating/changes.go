@@ -23,6 +23,9 @@ func Changes(samples []Sample, guides []Course, kin []records.SensorID, terms Te
 	originals := map[saying]*Sample{}
 	for i := range samples {
 		s := &samples[i]
+		if originals[s.saying()] == nil && f.last != nil && s.Stamp == f.last.Stamp { // A change of quality may keep its value's stamp, and shows nothing of the clock.
+			originals[s.saying()] = f.last
+		}
 		if originals[s.saying()] != nil {
 			continue
 		}
