@@ -147,3 +147,20 @@ func TestHealthStopsAskingOfAGatewayWhoseLastTokenIsRevoked(t *testing.T) {
 		}
 	})
 }
+
+func TestQualityZeroIsAsDeclaredHoweverItIsSpelled(t *testing.T) {
+	for quality, zero := range map[string]sample.Quality{api.QualityOPCUA: 0, api.QualityOPCClassic: sample.Bad} {
+		withTelegraf(t, func(g *telegraf) {
+			g.farm.Record.Store(&field.Gateway{Quality: quality})
+			for i, c := range []struct {
+				code  string
+				means sample.Quality
+			}{{"0i", zero}, {`"0"`, zero}, {"3145728i", 0}, {"2156658688i", sample.Bad}, {"0", zero}, {"192i", 0}, {`"0x0"`, 0}, {"0i", zero}} {
+				g.write(fmt.Sprintf("m,turbine=1 k%dx=5,quality=%s %d", polled, c.code, g.start+sample.Time(i)*sample.Millisecond))
+				if got := g.farm.Points(1, polled, 0)[i].Quality; got != c.means {
+					g.Errorf("for %s, quality %d, %s, reads as %d", quality, i, c.code, got)
+				}
+			}
+		})
+	}
+}
