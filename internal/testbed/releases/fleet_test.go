@@ -97,7 +97,7 @@ func newFleet(t *testing.T, release string, hq int) *fleet {
 		f.hq = append(f.hq, f.add(release, "hq", len(f.hq)))
 	}
 	must.Get(f.hq[0].ImportCatalog(t.Context(), api.CatalogImport{Sensors: []byte(sensors), Layout: []byte(layout)}))
-	must.Get(f.hq[0].AddRule(t.Context(), api.RuleRequest{Text: "read oil temp | alert if above 95", Confirm: true}))
+	must.Get(f.hq[0].AddRule(t.Context(), api.RuleRequest{Text: "read oil temp | alert if above 95 | clear below 90 for 0.5 s", Confirm: true}))
 	for range 3 {
 		f.edges = append(f.edges, f.add(release, "edge", len(f.edges)))
 	}

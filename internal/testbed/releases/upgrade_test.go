@@ -30,7 +30,7 @@ const (
 	trendsRule = "read power | rolling mean 2 hours | compare with power curve in % | warn if below -10"
 )
 
-// turbine is hot for the first second of every ten, from when its alerts' windows are full until it is calmed.
+// turbine is hot for the first half second of every two, from when its alerts' windows are full until it is calmed.
 // Its wind changes by much, so that two ways of reading the power curve give other values.
 type turbine struct {
 	mu             sync.Mutex
@@ -48,11 +48,11 @@ func (f *fleet) startTurbine() *turbine {
 func (t *turbine) fields(at time.Time) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	round, oil, power, wind := at.Truncate(10*time.Second), 60, 1500, ""
-	if at.Equal(at.Truncate(2 * time.Second)) {
+	round, oil, power, wind := at.Truncate(2*time.Second), 60, 1500, ""
+	if at.Equal(round) {
 		wind = fmt.Sprint(",wind_speed=", 5+at.Unix()/2%3*3)
 	}
-	if round.After(t.from) && !t.isCalm && at.Sub(round) < time.Second {
+	if round.After(t.from) && !t.isCalm && at.Sub(round) < time.Second/2 {
 		if oil = 120; at.Equal(round) {
 			t.spikes++
 		}
