@@ -25,6 +25,8 @@ import (
 
 const (
 	answerPatience = 3 * time.Second
+	// longestHoldUp is how long a device that has a mute register may give nothing, before it is taken for gone.
+	longestHoldUp = 5 * answerPatience
 	// slowAnswer is what a device is allowed until it has shown its pace.
 	slowAnswer = 400 * sample.Millisecond
 	// Polls are delivered every shortestPace at most, and something is every longestPace at least.
@@ -215,6 +217,12 @@ func (p *poller) pollDue(ctx context.Context) error {
 			b.due, b.refusedSince, b.parts, b.hasAnswered = b.slotAt(p.link.asked)+b.interval, 0, nil, true
 		case !isRefusal(err) && !isBreak(err):
 			return err
+		case errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered && p.mayBeHeldUp():
+			p.line.Interrupted(unanswered(b, err))
+			if isAlone := b.refusedSince != 0 && p.answered.After(b.refusedSince.UTC()); !isAlone {
+				err = errLate
+			}
+			p.refuse(b, err)
 		case errors.Is(err, modbus.ErrRequestTimedOut) && b.hasAnswered: // More likely the connection is dead.
 			return unanswered(b, err)
 		case !isBreak(err) || !p.isCrowdedOut(ctx, b):
@@ -226,6 +234,12 @@ func (p *poller) pollDue(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// mayBeHeldUp follows a timeout. A device with one queue gives nothing while either edge asks it for a mute block.
+// To begin again would be to forget which that is, and so to ask for it at once.
+func (p *poller) mayBeHeldUp() bool {
+	return muteBlocks(p.blocks, sample.Forever) != nil && time.Since(p.answered) < longestHoldUp
 }
 
 // isCrowdedOut takes a block that has failed on a new connection. The device may have given its only room to another, such as the prober's.
