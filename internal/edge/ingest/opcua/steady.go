@@ -142,10 +142,10 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 	return nil
 }
 
-// bridge adds a sample half way to one that is overdue. Asking begins late, since a change may be on its way, and that wait is no gap.
+// bridge adds a sample half way to one that is overdue. Around a change, asking begins late and ends early, and that wait is no gap.
 func (sub *subscription) bridge(it *item, next sample.Time) {
 	last := max(it.steadyAt, it.last.Time)
-	if wait := next - last; it.step() >= sample.Second && wait >= it.step()*3/2 && wait < 2*it.step() && sub.brokenAt < last+it.behind {
+	if wait := next - last; it.step() >= sample.Second && wait >= it.step()*3/2 && wait < 2*it.step() && sub.brokenAt < last+it.behind && sub.message.Lacks == "" {
 		sub.addSteady(it, last+wait/2)
 	}
 }

@@ -27,6 +27,8 @@ type settling struct {
 	failsAt uint32
 	// hz is the sheet's, if that is not 5.
 	hz int
+	// changesAt, unless zero, is the publishing before which the value goes to 120. That is published only two later.
+	changesAt, publishes int
 
 	sent uint32
 	last *ua.DataValue
@@ -44,6 +46,11 @@ func (s *settling) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer 
 	case *publishResponse:
 		time.Sleep(200 * time.Millisecond)
 		now := time.Since(noon).Seconds()
+		if s.publishes++; s.publishes == s.changesAt {
+			s.last = good(120, now)
+		} else if s.changesAt != 0 && s.publishes == s.changesAt+2 {
+			s.values = append(s.values, 120)
+		}
 		if *answer = *notified(s.sent+1, now); int(s.sent) < len(s.values) {
 			s.last = good(s.values[s.sent], now)
 			if s.behind != nil {
@@ -131,6 +138,25 @@ func TestAValueThatSettlesLeavesNoGapAtOneSampleASecond(t *testing.T) {
 				}
 				if len(got) < 13 {
 					t.Errorf("published after %v s: got %+v", behind, got)
+				}
+			})
+		})
+	}
+}
+
+func TestASteadyValueLeavesNoGapBeforeItsNextChange(t *testing.T) {
+	for publishes := range 5 {
+		synctest.Test(t, func(t *testing.T) {
+			server := settling{values: []float64{60, 61}, isStale: true, hz: 1, changesAt: 25 + publishes}
+			server.read(t, "", func(g *directtest.Got) {
+				got := g.Readings["oil"]
+				for i := 1; i < len(got); i++ {
+					if step := got[i].Time - got[i-1].Time; step <= 0 || step >= 1500*sample.Millisecond {
+						t.Errorf("with a change in publishing %d, sample %d comes %v s after the last", server.changesAt, i, step.Seconds())
+					}
+				}
+				if g.Last("oil") != "120" {
+					t.Errorf("got %+v", got)
 				}
 			})
 		})

@@ -324,6 +324,9 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 	}
 	if it.MayBeSteady {
 		sub.fillQuiet(it, r.Time)
+		if it.steadyAt != 0 {
+			sub.bridge(it, r.Time)
+		}
 		steadyAt := it.steadyAt
 		if it.learn(&r, m.Span); r.Time < steadyAt && !it.wasOvertaken {
 			it.wasOvertaken, sub.isNews = true, true
