@@ -50,8 +50,21 @@ func (r *reader) followImport(ctx context.Context) {
 		r.hangUp()
 		return
 	}
+	if slices.ContainsFunc(r.Sensors, func(s Sensor) bool { return s.OnChange && !haveSameMarks(r.kinds, now.Kinds, s.Kind) }) {
+		r.mu.Lock()
+		r.whole = false // A value that holds may now be a mark, or no longer one. A takeover writes it again if so.
+		r.mu.Unlock()
+	}
 	r.version.Store(uint32(now.Version))
 	r.kinds = now.Kinds
+}
+
+func haveSameMarks(before, after []catalog.Kind, kind sample.KindID) bool {
+	if int(kind) >= len(before) {
+		return false
+	}
+	was, is := &before[kind], &after[kind]
+	return was.Min == is.Min && was.Max == is.Max && slices.Equal(was.NoValue, is.NoValue)
 }
 
 // goOnAs reports false if the connection reads nothing of what the device now is.

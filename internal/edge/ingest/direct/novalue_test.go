@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,23 @@ func TestAMarkForNoValueIsWrittenOnceThroughATakeover(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if got := f.samplesOf(door); len(got) != 2 || got[1].Quality != sample.Bad {
 			f.t.Errorf("the door has the samples %+v", got)
+		}
+	})
+}
+
+func TestASteadyValueGoesByAnImportThatNamesOrDropsItsMark(t *testing.T) {
+	const sheet = "name,unit,hz,on change,node,no value\nticks,,10,,i=1,\ncounter,,10,yes,i=2,\ndoor,,10,yes,i=3,"
+	onBothServers(t, func(f *farm) {
+		for _, marks := range []string{"5", "0", "0;5", ""} {
+			f.importSheet(sheet + marks)
+			time.Sleep(4 * time.Second)
+			var restated []sample.Point
+			for r := range sample.Runs(f.Read(1, door, sample.Span{From: sample.Now() - 2*sample.Second, To: sample.Now() - sample.Second}).Runs) {
+				restated = r.AppendPoints(restated, 0)
+			}
+			if len(restated) != 1 || (restated[0].Quality&sample.Bad != 0) != strings.Contains(marks, "0") {
+				f.t.Fatalf("with the marks %q, the door is restated as %+v", marks, restated)
+			}
 		}
 	})
 }

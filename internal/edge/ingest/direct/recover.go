@@ -73,7 +73,7 @@ type run struct {
 	messages []*held
 }
 
-// runsOf leaves out what an outdated reader got after an import that changed its sensors. Its successor was reading by then.
+// runsOf leaves out what was read after an import that changed the device's sensors, before this edge knew of that. Their names may then have been other sensors'.
 func runsOf(table *route.Table, left *spool.Left) (runs []run, problem error) {
 	var head spooledDevice
 	if err := records.Unmarshal(left.Head, &head); err != nil {

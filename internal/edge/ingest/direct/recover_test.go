@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,8 +138,14 @@ func TestTheSpoolWaitsForTheCatalogueByWhichItWasRead(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.table.Store(after)
 		time.Sleep(10 * time.Second)
-		if got := slices.DeleteFunc(f.samplesOf(ticks), func(p sample.Point) bool { return !unwritten.Has(p.Time) }); len(got) != 10 {
-			f.t.Errorf("a second that only the spool had has %d samples", len(got))
+		has := map[float64]bool{}
+		for _, p := range f.samplesOf(ticks) {
+			has[p.Value] = true
+		}
+		for at := unwritten.From; at < unwritten.To; at += step {
+			if !has[float64(at/step)] {
+				f.t.Fatalf("it lacks what was read %.1f s into a second that only the spool had", (at - unwritten.From).Seconds())
+			}
 		}
 	})
 }
