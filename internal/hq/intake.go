@@ -204,7 +204,7 @@ func (s *session) newRow(a *records.Alert, pending *index.Row) (*index.Row, erro
 func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, error) {
 	if old.Undelivered {
 		delivered := *old
-		delivered.Undelivered, delivered.Alert.Checking, delivered.Alert.Undated = false, a.Checking, a.Undated
+		delivered.Undelivered, delivered.Alert.Checking, delivered.Alert.Undated, delivered.Alert.InDoubt = false, a.Checking, a.Undated, a.InDoubt
 		return &delivered, nil
 	}
 	if !supersedes(a, &old.Alert) {
@@ -215,7 +215,7 @@ func (s *session) revisedRow(old *index.Row, a *records.Alert) (*index.Row, erro
 	have.Ack, have.Remarks, have.EndUnsure, have.Backlogged = a.Ack, a.Remarks, a.EndUnsure, a.Backlogged
 	have.Standing, have.StandingReason = a.Standing, a.StandingReason
 	have.Value, have.Without, have.Timing, have.Checking = a.Value, a.Without, a.Timing, a.Checking
-	have.Undated, have.Reopened, have.Rejudged = a.Undated, a.Reopened, a.Rejudged
+	have.Undated, have.InDoubt, have.Reopened, have.Rejudged = a.Undated, a.InDoubt, a.Reopened, a.Rejudged
 	// While a farm seals an alert again it may send it with fewer seals. Those take nothing from a complete record.
 	complete := old.Latest().State == records.Complete
 	sealedAgain := len(a.Seals) > 0 && len(a.Seals) == len(have.Seals) && a.Seals[0].Edition > have.Seals[0].Edition

@@ -75,6 +75,7 @@ func (a *applier) report(r *Report) {
 	if a.Config == nil {
 		return
 	}
+	a.followDoubts()
 	a.noteLagging(r.Lagging)
 	a.noteDelays(r)
 	for _, late := range r.Late {

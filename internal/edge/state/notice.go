@@ -162,7 +162,7 @@ func (s *State) isStray(alert *records.Alert, line *Line, t *Task) bool {
 func (s *State) OwesHQ(id records.AlertID) bool {
 	_, isUnsealed := s.Unsealed[id]
 	alert := s.Alerts[id]
-	return s.Unsent[id] || alert.Checking || isUnsealed && alert.State != records.Complete
+	return s.Unsent[id] || alert.Checking || alert.InDoubt || isUnsealed && alert.State != records.Complete
 }
 
 // takeEarlier commits an alert that was shown under the farm's last ledger. No task judges that time, so nothing confirms or overturns it.

@@ -273,6 +273,7 @@ func (a *applier) raise(alert *Alert, f *Finding) {
 	if p.onChange || f.Sampled != 0 {
 		alert.Lead = lead
 	}
+	alert.InDoubt = meetsAny(a.Doubts, p.parts)
 	if alert.Checking = p.isOwed; p.isOwed {
 		a.outdate(id, p.parts)
 	}

@@ -83,6 +83,7 @@ type State struct {
 	Imports   []Import                `cbor:",omitempty"` // Oldest first.
 	Dropped   catalog.Dropped         `cbor:",omitempty"`
 	Undated   []Undated               `cbor:",omitempty"`
+	Doubts    []Doubt                 `cbor:",omitempty"` // Those by which alerts are InDoubt.
 
 	// Usual is, by edge, the waiver of all its tasks but those on the turbines in Unusual, and those in Waivers.
 	Usual   map[string]Waiver

@@ -24,6 +24,8 @@ type Undated struct {
 	Reached, Arrived sample.Time `cbor:",omitempty"`
 	// Kinds tells whose they are, if Group stands for all that no rule reads.
 	Kinds sample.Kinds `cbor:",omitempty"`
+	// Backlog has the kinds whose samples came so late that more may follow, and move them. That keeps records partial (indoubt.go).
+	Backlog sample.Kinds `cbor:",omitempty"`
 }
 
 // IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.

@@ -61,6 +61,8 @@ type Revision struct {
 	Unchecked bool `cbor:"12,keyasint,omitempty"`
 	// Uncompared says that it was due while its alert was Checking.
 	Uncompared bool `cbor:"13,keyasint,omitempty"`
+	// InDoubt says that it lacked nothing, and its alert was InDoubt.
+	InDoubt bool `cbor:"21,keyasint,omitempty"`
 	// Timed is that of assemble.Findings.
 	Timed bool `cbor:"20,keyasint,omitempty"`
 }
@@ -104,7 +106,7 @@ func (r *Row) View() listing.Alert {
 
 // Findings reads what a revision found.
 func (v *Revision) Findings(from Reader, parts int) (assemble.Findings, error) {
-	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts), Unchecked: v.Unchecked, Uncompared: v.Uncompared, Timed: v.Timed}
+	found := assemble.Findings{Sheets: make([]*assemble.Sheet, parts), Unchecked: v.Unchecked, Uncompared: v.Uncompared, InDoubt: v.InDoubt, Timed: v.Timed}
 	var err error
 	for i := range found.Sheets {
 		found.Sheets[i] = &assemble.Sheet{}

@@ -36,3 +36,11 @@ func (job *job) awaitLateSamples(now sample.Time) {
 	}
 	job.heldSince = 0
 }
+
+// awaitDates keeps a record that lacks nothing partial, while the end of a backlog may yet move its samples.
+func (job *job) awaitDates() {
+	row := job.row.Value
+	if job.isInDoubt = row.Alert.InDoubt && job.standing == whole && row.Latest().State != records.Complete; job.isInDoubt {
+		job.standing = mayCome
+	}
+}

@@ -40,6 +40,7 @@ type job struct {
 	gapsSince sample.Time // When nothing but gaps was first left.
 	newsSince sample.Time // When something first changed that no revision has.
 	heldSince sample.Time // Since when it has waited only for its farm's check, or zero.
+	isInDoubt bool        // It lacks only its farm's word that its times are settled.
 	pace      pace
 	saved     int // The version at the last attempt that saved, or found nothing new.
 	derived   *derived
@@ -182,6 +183,7 @@ func (job *job) decide(now sample.Time, waiting int) (action, sample.Time) {
 		job.standing = max(job.standing, mayCome)
 	}
 	job.awaitLateSamples(now)
+	job.awaitDates()
 	sealed, again := job.sealed(), job.awaitTrends(now)
 	at := job.recordAt(now, sealed, waiting)
 	// Causes that keep arriving would outdate every result, and the record would never come.

@@ -55,6 +55,7 @@ func (j *judge) save(jobs []*job, now sample.Time) {
 		r := record{job: job, version: job.version(), substance: job.substance(), standing: job.standing, row: job.row, scope: job.scope, basis: index.BasisOf(&job.row.Value.Alert)}
 		r.revision = index.Revision{State: records.Partial, Saved: now, Awaits: job.standing > lost, Pending: job.scope == nil, Timed: true}
 		r.revision.Uncompared = checksAll(&job.row.Value.Alert) || job.heldSince != 0
+		r.revision.InDoubt = job.isInDoubt
 		r.givenUp = job.row.Value.Recorded() && now >= job.lastSaved()+giveUp
 		if job.standing == whole && (job.derived == nil || job.derived.whole) {
 			r.revision.State = records.Complete
@@ -214,7 +215,7 @@ func (r *record) repeatsLatest(stored index.Reader, pieces assemble.Source) bool
 	switch {
 	case !row.Recorded() || last.State != r.revision.State || !bytes.Equal(last.Derived, r.revision.Derived):
 		return false
-	case last.Unchecked != r.revision.Unchecked || last.Uncompared != r.revision.Uncompared:
+	case last.Unchecked != r.revision.Unchecked || last.Uncompared != r.revision.Uncompared || last.InDoubt != r.revision.InDoubt:
 		return false
 	case last.Pending:
 		return true

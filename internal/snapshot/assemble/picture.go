@@ -51,6 +51,8 @@ type Findings struct {
 	Unchecked bool
 	// Uncompared says that the farm had yet to compare the pieces of an old time with its logs.
 	Uncompared bool
+	// InDoubt says that the farm may yet move some of the samples.
+	InDoubt bool
 	// Timed says that the sheets have timings, as those of releases before 0.4.0 do not.
 	Timed bool
 }
@@ -125,6 +127,9 @@ func Open(scope *Scope, source Source, found Findings) *Picture {
 	}
 	if found.Uncompared {
 		p.Missing = append(p.Missing, p.uncompared()...)
+	}
+	if found.InDoubt {
+		p.Missing = append(p.Missing, p.inDoubt()...)
 	}
 	if p.derived != nil {
 		p.Missing = append(p.Missing, p.derived.Missing...)

@@ -3,6 +3,7 @@ package assemble
 import (
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // unchecked stands in for Derive in a record that could not wait for it. It lists all of every step as missing.
@@ -36,6 +37,25 @@ func (p *Picture) uncompared() (list []Missing) {
 		if !p.choices[g.Place].Unfilled.Covers(g.Span) {
 			span := sample.Span{From: g.Span.To, To: g.Span.To}
 			list = append(list, Missing{sensorID(g.Place, 0), p.Catalog.Kinds[g.Kind].Count, span, NotChecked, uncomparedWords, true, 0})
+		}
+	}
+	return list
+}
+
+const inDoubtWords = "Nothing is known to be missing. But a backlog has yet to end, which may show that its clock was fast, and that other samples belong here."
+
+// inDoubt lists the groups whose times are unverified, with an empty span. A backlog that has reached the present shows none, so then it lists all.
+func (p *Picture) inDoubt() (list []Missing) {
+	unverified := map[Place]bool{}
+	for _, c := range p.Caveats {
+		if c.Timing == records.Unverified {
+			unverified[c.Place] = true
+		}
+	}
+	for _, g := range p.groups {
+		if unverified[g.Place] || len(unverified) == 0 {
+			span := sample.Span{From: g.Span.To, To: g.Span.To}
+			list = append(list, Missing{sensorID(g.Place, 0), p.Catalog.Kinds[g.Kind].Count, span, records.NotDated, inDoubtWords, true, 0})
 		}
 	}
 	return list

@@ -100,7 +100,9 @@ type Alert struct {
 	// that is asked for by hand. Its record can't be complete until the farm has compared what headquarters has with its logs.
 	Checking bool `cbor:",omitempty"`
 	// Undated says that it is Checking for samples whose stamps have gone back into its picture. They may belong elsewhere, which can take LongestDoubt to show.
-	Undated  bool     `cbor:",omitempty"`
+	Undated bool `cbor:",omitempty"`
+	// InDoubt says that its picture has some of a backlog whose end may yet move it. Its record can't be complete meanwhile.
+	InDoubt  bool     `cbor:",omitempty"`
 	Standing Standing `cbor:",omitempty"`
 	// StandingReason says in plain words what input was missing, or what the late input showed.
 	StandingReason string `cbor:",omitempty"`

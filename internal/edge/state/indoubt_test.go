@@ -1,0 +1,51 @@
+package state_test
+
+import (
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+func backlogOf(turbine int) state.Undated {
+	g := nacelle(turbine)
+	return state.Undated{
+		Group: g, Hole: between(0, second), Settled: t0 + 100*second, Arrived: t0 + 110*second, Until: t0 + 170*second, Backlog: sample.KindsOf(g.Kind),
+	}
+}
+
+func (l *ledger) doubt(at sample.Time, list ...state.Undated) {
+	l.apply(at, state.Command{Report: &state.Report{Edge: "a", Undated: list}})
+}
+
+func TestAnAlertIsInDoubtUntilItsBacklogIsProvedOrLapses(t *testing.T) {
+	for _, isProved := range []bool{true, false} {
+		l, before, during, other, u := newLedger(t, hot, "a"), found(1, 10*second), found(1, 50*second), found(2, 10*second), backlogOf(1)
+		l.tell(20*second, before)
+		l.tell(20*second, other)
+		l.doubt(110*second, u)
+		l.tell(111*second, during)
+		l.doubt(records.LongestDoubt)
+		if !l.alert(before).InDoubt || !l.alert(during).InDoubt || l.alert(other).InDoubt {
+			t.Errorf("in the doubt, they are %+v, %+v and %+v", l.alert(before), l.alert(during), l.alert(other))
+		}
+		if isProved {
+			l.doubt(records.LongestDoubt+second, state.Undated{Group: u.Group, Hole: u.Hole})
+		} else {
+			l.doubt(records.LongestDoubt + 100*second)
+		}
+		if l.alert(before).InDoubt || l.alert(during).InDoubt {
+			t.Errorf("proved: %t, and they are %+v and %+v", isProved, l.alert(before), l.alert(during))
+		}
+	}
+}
+
+func TestAStalledBacklogPutsNoLaterWindowInDoubt(t *testing.T) {
+	l, f := newLedger(t, hot, "a"), found(1, 200*second)
+	l.doubt(110*second, backlogOf(1))
+	l.doubt(171 * second)
+	if l.tell(200*second, f); l.alert(f).InDoubt {
+		t.Errorf("it is %+v", l.alert(f))
+	}
+}
