@@ -9,7 +9,7 @@ Each fix has a test that failed before it.
 | Fault | Seen | Fix |
 |---|---|---|
 | A report-on-change value that was a mark was written again at each takeover, under times that its device never gave | 4 extra samples by Modbus and 5 by OPC UA, in two failovers. None by Modbus after the fix | The reader compares its readings as the farm keeps them |
-| A steady OPC UA value of 1 Hz had gaps of 1.6 s beside its changes, so a healthy sensor made records partial | With node-opcua | One more sample half way, if the wait is under two intervals and nothing was lost |
+| A steady OPC UA value of 1 Hz had gaps of 1.6 s beside its changes, so a healthy sensor made records partial | With node-opcua. None after the fix | One more sample half way, if the wait is under two intervals and nothing was lost |
 | A register that held up a device's only queue for over 3 s cost the sound ones most of their polls, for good. 0.5.0 did the same | In virtual time, with two edges and waits of 4 s: 27 to 53 of 600 samples before, and about 480 after | A timeout beside a known mute block no longer ends the poller, which had then forgotten that block |
 | A value that held at a mark stayed good after an import had named that | By Modbus | The writer compares again. For gateways it is [open](bugs/marks-held.md) |
 | The spool was deleted unread if the edge came back with the catalogue before the last import | By reading, and in virtual time | It waits for that catalogue |
@@ -38,10 +38,12 @@ The first two audits' own records were not read. The run with the spool also end
 
 ## What held
 
-- **The spool.** Power cuts of one, two and three edges, 0.35 s after a change. Edges that came back one by one, or cut off from the others. An import between the cut and the return. A damaged byte in every file, and two full disks.
+- **The spool.** Power cuts of one, two and three edges, 0.35 s after a change. Edges that came back one by one, or cut off from the others. An import, or a wipe of one reader, between the cut and the return. A damaged byte in every file, and two full disks.
   Every change and alert was there. Where samples were compared, none was doubled or misdated, and each gap was listed.
 - **Modbus,** with pymodbus 3.0: a register that is refused for 10 s, as an address or as a failure, cost only itself and was named.
 - **A steady value,** with node-opcua: a server that was frozen for 10 s gave a gap and a silence. A bad status and a mark stayed bad, and raised and cleared nothing.
+- **Marks** by line protocol and MQTT 3.1.1 and 5 cleared no alert, opened no gate and moved no mean. The CSV export called them `bad`, and `replay` of it and of the Parquet one raised nothing.
+- **`--same-disk`,** on one edge and on three of which the first had missed a change: the doors were right. On three, the record listed 0.1 s from before the new ledger as `copies_lost`.
 - **Notices and ends.** Three runs in which two edges were killed, frozen or cut off again and again, and the third often lost power as they returned. Of 24 episodes each, no alert vanished or turned active again, and each had one start and one end at a webhook.
   An edge with a full disk and both others frozen alerted in 0.55 s, as 0.5.0 does.
 - **Disk images.** In two runs headquarters lost no alert and reopened none. The edges' own feeds showed the image's active alerts again, until they had their ends back.
@@ -55,4 +57,4 @@ The first two audits' own records were not read. The run with the spool also end
 
 ## Not tried
 
-An upgrade between crash and restart, `retire`, `replace` and `wipe` with a spool, a slow disk, and the spool's limit of 64 MB. Marks on MQTT, Sparkplug and the batch protocol, and in gates, trends and exports, beyond reading the code that all of them share. `--same-disk` on real processes.
+An upgrade between crash and restart, `retire` and `replace` with a spool, a slow disk, and the spool's limit of 64 MB. Marks on Sparkplug and the batch protocol, and in a farm's trends.
