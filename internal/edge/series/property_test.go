@@ -186,12 +186,25 @@ func TestFeedEqualsRead(t *testing.T) {
 			if feed.IsOutdated() {
 				feed = NewFeed(d.shape, found(sofar.entries, Around(d.shape, sample.Span{From: feed.Through(), To: sample.Forever})), feed.Through())
 			}
-			from, goOn := feed.Through(), !d.oneIn(4)
-			if stretch, ok := feed.Take(now, goOn); ok {
-				if stretch.Span != (sample.Span{From: from, To: feed.Through()}) {
-					t.Fatalf("%v doesn't start at %d", stretch.Span, from)
+			expectRead := func(stretch Stretch, span sample.Span, heard bool) {
+				if stretch.Span != span {
+					t.Fatalf("it gives %v for %v", stretch.Span, span)
 				}
-				expectSame(t, tell(d.shape, stretch), tell(d.shape, gather(found(sofar.entries, Around(d.shape, stretch.Span)), d.shape).read(stretch.Span, true)))
+				expectSame(t, tell(d.shape, stretch), tell(d.shape, gather(found(sofar.entries, Around(d.shape, span)), d.shape).read(span, heard)))
+			}
+			from, heard, goOn := feed.Through(), feed.HeardThrough(), !d.oneIn(4)
+			if stretch, ok := feed.Take(now, goOn); ok {
+				hasHearings := feed.HeardThrough() != heard
+				if expectRead(stretch, sample.Span{From: from, To: feed.Through()}, hasHearings); hasHearings {
+					expectRead(stretch, sample.Span{From: heard, To: feed.HeardThrough()}, true)
+				}
+			}
+			heard = feed.HeardThrough()
+			if stretch, ok := feed.TakeHeard(now); ok {
+				expectRead(stretch, sample.Span{From: heard, To: feed.HeardThrough()}, true)
+			}
+			if feed.HeardThrough() < min(feed.Through()-mostAhead, now) {
+				t.Fatalf("its hearings are %d behind", feed.Through()-feed.HeardThrough())
 			}
 			if goOn && feed.Through() < now-feed.Patience() {
 				t.Fatalf("it is %d behind", now-feed.Through())
