@@ -74,10 +74,10 @@ func TestRandomRulesOnTheChangeOfAMerge(t *testing.T) {
 	tryRandomRules(t, *seeds/2, randomChangeOfAMerge)
 }
 
-func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Condition) {
-	const onceFailed = 135
-	for seed := range max(seeds, onceFailed+1) {
-		if seed >= seeds && seed != onceFailed {
+func tryRandomRules(t *testing.T, seeds int, draw func(*rand.Rand) *plan.Condition, onceFailed ...int) {
+	onceFailed = append(onceFailed, 135)
+	for seed := range max(seeds, slices.Max(onceFailed)+1) {
+		if seed >= seeds && !slices.Contains(onceFailed, seed) {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -14,7 +14,9 @@ import (
 
 func TestRandomRulesWithinATimeAfter(t *testing.T) { tryRandomRules(t, *seeds/3, randomWithin) }
 
-func TestRandomRulesOnABandOrACurve(t *testing.T) { tryRandomRules(t, *seeds/3, randomBandOrCurve) }
+func TestRandomRulesOnABandOrACurve(t *testing.T) {
+	tryRandomRules(t, *seeds/3, randomBandOrCurve, 172, 211, 247)
+}
 
 func randomWithin(rng *rand.Rand) *plan.Condition {
 	c := randomCondition(rng)

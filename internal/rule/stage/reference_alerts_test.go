@@ -100,7 +100,9 @@ func (r *reference) judgeEach(key plan.Key, points, sent []sample.Point) []findi
 			changed[i] = changed[i-1]
 		}
 	}
-	low, high := r.bounds(key, points)
+	lowest, highest := r.bounds(key, points)
+	low := func(i int, limit float64) float64 { return r.past(key, points[i].Time, lowest[i], limit) }
+	high := func(i int, limit float64) float64 { return r.past(key, points[i].Time, highest[i], limit) }
 	beyond, stuck := make([]bool, len(points)), make([]bool, len(points))
 	for n, test := range r.c.Tests {
 		if test.Check == plan.Silent {
@@ -110,11 +112,11 @@ func (r *reference) judgeEach(key plan.Key, points, sent []sample.Point) []findi
 		for i, p := range points {
 			switch test.Check {
 			case plan.Above:
-				outside[i], maybe[i] = low[i] > test.High, !(high[i] <= test.High)
+				outside[i], maybe[i] = low(i, test.High) > 0, !(high(i, test.High) <= 0)
 			case plan.Below:
-				outside[i], maybe[i] = high[i] < test.Low, !(low[i] >= test.Low)
+				outside[i], maybe[i] = high(i, test.Low) < 0, !(low(i, test.Low) >= 0)
 			case plan.Outside:
-				outside[i], maybe[i] = low[i] > test.High || high[i] < test.Low, !(high[i] <= test.High && low[i] >= test.Low)
+				outside[i], maybe[i] = low(i, test.High) > 0 || high(i, test.Low) < 0, !(high(i, test.High) <= 0 && low(i, test.Low) >= 0)
 			case plan.Stuck:
 				outside[i], into = p.Time > changed[i] && p.Time-changed[i] >= test.For, stuck
 			}
@@ -137,9 +139,9 @@ func (r *reference) judgeEach(key plan.Key, points, sent []sample.Point) []findi
 	isInside := func(i int) bool {
 		switch r.c.Clear.Check {
 		case plan.Above:
-			return low[i] > r.c.Clear.Limit
+			return low(i, r.c.Clear.Limit) > 0
 		case plan.Below:
-			return high[i] < r.c.Clear.Limit
+			return high(i, r.c.Clear.Limit) < 0
 		}
 		return !beyond[i]
 	}
