@@ -16,6 +16,16 @@ With ten-minute samples, power jumped to each new one, while the wind's mean too
 The first three were worked out on paper. The cost is that a step in a slow power now enters the mean over its interval, and not at once.
 A wind is slow if the window holds fewer than two of its samples. With more, the curve is applied to the mean, as it is on trends.
 
+### A hole in one of the two
+
+| Option | Verdict |
+|---|---|
+| Take each mean over the moments that both have | Exact, and done on trends. On samples, the first step would depend on the wind, and need a second window |
+| No value after any loss | One bad wind sample in ten minutes would blind the rule for good |
+| **No value while the window holds a stretch of over a twentieth of it with only one of them** | Chosen. Three numbers for each turbine, and every other output keeps its bits |
+
+A shorter stretch moves a mean by at most a twentieth of how far it differs from the rest. Scattered ones are not added up, so losses that always fall on gusts would still mislead.
+
 ## A day with a hole against whole days ([view-6](bugs/view-6.md))
 
 A window needs half of its periods. With a daily swing of 6 °C, half a day is up to 3.8 °C off, and `change over 14 days` rang two weeks later.

@@ -7,3 +7,5 @@
 **Fix.** The window is first moved by what its hole would do to the other turbines' median. See [like-with-like.md](../like-with-like.md).
 
 **Test.** `TestAHoleInADailySwingIsNoFaultAndHidesNone`.
+
+**A second reader** found the power curve mended for holes in the power, and not in the wind: a turbine on its curve read -30%. Each now leaves out the periods that the other lacks (`TestAHoleInTheWindIsNoFaultAndHidesNone`).

@@ -275,7 +275,7 @@ func (j Job) Possible() (map[int]int, error) {
 					if run++; !slices.ContainsFunc(sides, func(l Line) bool { return l.isBeyond(at, t.Check, t.Low, t.High) }) {
 						run = 0
 					}
-					isPossible[at] = isPossible[at] || run >= max(1, Periods(t.For))
+					isPossible[at] = isPossible[at] || run >= leastRun(j.Condition, t)
 				}
 			}
 		}
@@ -286,4 +286,13 @@ func (j Job) Possible() (map[int]int, error) {
 		}
 	}
 	return counts, err
+}
+
+// leastRun is the fewest periods in a row whose extremes can meet a test. A window keeps a sample on into the next period.
+func leastRun(c *plan.Condition, t plan.Test) trend.Period {
+	inSamples := t.For
+	for _, s := range c.Steps {
+		inSamples -= s.Window
+	}
+	return max(1, min(Periods(t.For), Periods(max(1, inSamples))+LookBack(c)))
 }

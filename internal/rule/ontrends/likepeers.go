@@ -68,13 +68,21 @@ func finite(v float64) float64 {
 	return v
 }
 
-// keepWindOfPower leaves out one turbine's wind in the periods that lack its power.
-func keepWindOfPower(winds, powers []Line) {
-	own := slices.DeleteFunc(slices.Clone(powers), func(l Line) bool { return l.Key.Turbine != winds[0].Key.Turbine })
-	for _, wind := range winds {
-		for at := range wind.Values {
+// windsOf loads the winds that a step's power must share its periods with, if it has any.
+func (in *input) windsOf(step int) ([]Line, error) {
+	if next := step + 1; next < len(in.Steps) && in.Steps[next].Curves != nil && in.Steps[next].AllowsForHoles {
+		return in.load(in.Steps[next].Other, "")
+	}
+	return nil, nil
+}
+
+// keepPaired leaves out one turbine's wind in the periods that lack its power, or its power in those that lack its wind.
+func keepPaired(lines, others []Line) {
+	own := slices.DeleteFunc(slices.Clone(others), func(l Line) bool { return l.Key.Turbine != lines[0].Key.Turbine })
+	for _, l := range lines {
+		for at := range l.Values {
 			if !anyLive(own, at) {
-				wind.Values[at] = math.NaN()
+				l.Values[at] = math.NaN()
 			}
 		}
 	}

@@ -83,6 +83,9 @@ func TestSpikesAreAlertsOnlyOfRulesThatCouldSeeThem(t *testing.T) {
 		"read temp | rolling max 10s | alert if outside 0 to 80":          "3 possible",
 		"read temp | alert if above 60 for 5 min":                         "3 possible",
 		"read temp | alert if above 60 for 30 min":                        "0 possible",
+		"read temp | rolling max 4 min | alert if above 60 for 12 min":    "3 possible",
+		"read temp | rolling max 20 min | alert if above 60 for 25 min":   "3 possible",
+		"read temp | rolling max 10s | alert if above 60 for 30 min":      "0 possible",
 		"read temp | alert if above 49 for 30 min":                        "4320 possible",
 	} {
 		job := monthOf(rule, func(_ sample.KindID, turbine int, p trend.Period) trend.Stat {
@@ -100,6 +103,28 @@ func TestSpikesAreAlertsOnlyOfRulesThatCouldSeeThem(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("%s: %s", rule, got)
+		}
+	}
+}
+
+func TestAHoleInTheWindIsNoFaultAndHidesNone(t *testing.T) {
+	for _, share := range []float64{1, 0.8} {
+		for start := 2 * trend.Day; start < 3*trend.Day; start += trend.Day / 4 {
+			job := monthOf("read power | rolling mean 1 day | compare with power curve in % | warn if outside -10 to 10", func(kind sample.KindID, turbine int, p trend.Period) trend.Stat {
+				wind := 10 + 6*math.Sin(2*math.Pi*float64(p)/float64(trend.Day))
+				switch isLate := turbine == 1 && p >= start; {
+				case kind == 2 && isLate && p < start+3*trend.Day:
+					return trend.Stat{}
+				case kind == 2:
+					return steady(wind)
+				case isLate:
+					return steady(100 * wind * share)
+				}
+				return steady(100 * wind)
+			})
+			if alerts, _, err := job.Judge(ontrends.Past{}); err != nil || (len(alerts) > 0) != (share < 1) {
+				t.Errorf("at %v of its curve, with no wind from period %d: %+v, %v", share, start, alerts, err)
+			}
 		}
 	}
 }

@@ -145,8 +145,15 @@ func (in *input) step(i int, lines []Line) (_ []Line, err error) {
 		in.takeRolls(lines)
 	}
 	if s.Op == plan.Rolling || s.Op == plan.Take {
+		winds, err := in.windsOf(i)
+		if err != nil {
+			return nil, err
+		}
 		outputs := in.merge(lines, s.Group, func(members []Line) Line {
 			lapsed := in.dropLapsed(i, members)
+			if winds != nil {
+				keepPaired(members, winds)
+			}
 			l := merged(s, members, func() []float64 { return in.take(i, members) })
 			l.lapsed = lapsed
 			return l

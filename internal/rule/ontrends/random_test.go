@@ -236,7 +236,10 @@ func randomRule(rng *rand.Rand) plain {
 			}
 			periods := known(7, func(i int) float64 { return sumUp("mean", known(2, func(n int) float64 { return wind(2*i + n) }), 1) })
 			expected := 100*sumUp("mean", known(14, wind), 1) + 0*sumUp("mean", periods, 7*p.share)
-			return 100 * (p.window("mean", t, s, at) - expected) / expected
+			power := known(7, func(i int) float64 {
+				return p.value(t, s, at-i) + 0*sumUp("mean", known(2, func(n int) float64 { return wind(2*i + n) }), 1)
+			})
+			return 100 * (sumUp("mean", power, 7*p.share) - expected) / expected
 		}
 		rule.isLive = func(t, s, at int) bool {
 			return p.stat(t, s, at).Count > 0 && drawn("wind speed", t, 1, at).Count+drawn("wind speed", t, 2, at).Count > 0

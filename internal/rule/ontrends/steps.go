@@ -214,7 +214,7 @@ func (in *input) references(s *plan.Step) (map[int][]Line, error) {
 		loaded = in.merge(loaded, plan.Turbine, func(winds []Line) Line {
 			lapsed := in.lapses(winds, s.Other)
 			if s.AllowsForHoles {
-				keepWindOfPower(winds, powers)
+				keepPaired(winds, powers)
 			}
 			return Line{Values: mean.over(winds, in.From), lapsed: lapsed}
 		})

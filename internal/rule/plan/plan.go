@@ -179,7 +179,7 @@ type Step struct {
 	Curves    []Curve `cbor:",omitempty"`
 	// OtherWindow is the time over which Other is averaged. It lies within the earlier steps' look-back.
 	OtherWindow sample.Time `cbor:",omitempty"`
-	// AllowsForHoles is for a rule on trends. A window that lacks some periods is then set against peers, or a wind, that lack the same.
+	// AllowsForHoles has a window with a hole set only against peers, or a wind, that lack the same time.
 	AllowsForHoles bool `cbor:",omitempty"`
 	// SlowWind has the curve applied before the mean, on each turbine for which HasSlowWind.
 	SlowWind bool `cbor:",omitempty"`

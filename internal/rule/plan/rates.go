@@ -74,6 +74,7 @@ func (c *Condition) AllowForRates(cat *catalog.Catalog) {
 	}
 	for i := range c.Steps {
 		if s := &c.Steps[i]; s.Curves != nil {
+			s.AllowsForHoles = true
 			s.SlowWind = slices.ContainsFunc(turbines, func(t *catalog.Turbine) bool { return s.HasSlowWind(cat, t) })
 			// The wind weighs by how long it stands. Power must too, unless its samples are so many that it comes to the same.
 			c.Steps[0].Holds = c.Steps[0].Holds || s.SlowWind || slices.ContainsFunc(turbines, func(t *catalog.Turbine) bool {

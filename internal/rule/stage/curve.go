@@ -17,10 +17,17 @@ type curve struct {
 	mean    *rolling               // Of the wind, by key.
 	points  [][]catalog.CurvePoint // By key.
 	slow    []*slowWind            // By key. Nil where the wind is fast.
+
+	power    *rolling   // The step before. Nil unless the plan allows for holes.
+	unpaired []unpaired // By key.
+	now      sample.Time
 }
 
-func newCurve(l *layout, s *plan.Step, in, out *stream) *curve {
+func newCurve(l *layout, s *plan.Step, before calculator, in, out *stream) *curve {
 	c := &curve{plan: s, in: in, out: out, slow: make([]*slowWind, len(in.keys))}
+	if s.AllowsForHoles {
+		c.power, c.unpaired = before.(*rolling), filled(len(in.keys), unpaired{last: never, tooLongAt: never})
+	}
 	var sensors []plan.Key
 	columns, inputs := map[int][]int{}, make([][]int, len(in.keys))
 	for i, key := range in.keys {
@@ -42,6 +49,7 @@ func newCurve(l *layout, s *plan.Step, in, out *stream) *curve {
 
 func (c *curve) calculate(t sample.Time) {
 	c.mean.calculate(t)
+	c.now = t
 	for key, wind := range c.mean.out.value {
 		power := powerAt(c.points[key], wind)
 		if c.slow[key] != nil {
@@ -49,8 +57,18 @@ func (c *curve) calculate(t sample.Time) {
 				power = unknown
 			}
 		}
+		if c.power != nil && c.power.hasValue(key, t) != c.mean.hasValue(key, t) {
+			c.unpaired[key].add(t, c.plan.OtherWindow)
+		}
+		if c.isUnpaired(key) {
+			power = unknown
+		}
 		c.out.value[key] = contrast(c.plan, c.in.latest(key, t), power)
 	}
+}
+
+func (c *curve) isUnpaired(key int) bool {
+	return c.power != nil && c.unpaired[key].spoils(c.now, c.plan.OtherWindow)
 }
 
 // followSlowWind takes in a tick, and returns the reference.
@@ -89,6 +107,8 @@ func (c *curve) whyUnknown(key int) string {
 		return "its model has no power curve"
 	case !known(wind):
 		return "the power curve is waiting for a full window of wind speed"
+	case c.isUnpaired(key):
+		return "the power curve is waiting for a window in which power and wind speed cover the same time"
 	case !known(powerAt(c.points[key], wind)) || c.slow[key] != nil && slices.ContainsFunc(c.slow[key].spells, windSpell.isOutside):
 		return "the wind is outside the power curve"
 	}

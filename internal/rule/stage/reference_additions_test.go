@@ -45,6 +45,9 @@ func randomBandOrCurve(rng *rand.Rand) *plan.Condition {
 			{Op: plan.Compare, Curves: curves, Other: []plan.Sensors{wind}, OtherWindow: 2 * second, Percent: rng.IntN(2) == 0, SlowWind: rng.IntN(4) > 0},
 		},
 	), c.Steps...)
+	if len(c.Steps) > 1 && c.Steps[1].Curves != nil {
+		c.Steps[1].AllowsForHoles = len(c.Tests) != 2 // A draw would change the rest of each seed's story.
+	}
 	return c
 }
 
@@ -129,6 +132,19 @@ func (r *reference) hasWind(s *plan.Step, key plan.Key, t sample.Time) bool {
 	return slices.ContainsFunc(r.sensors(key.Turbine, s.Other), func(k plan.Key) bool {
 		return slices.ContainsFunc(within(r.raw[k], sample.Span{From: t - staleAfter(k, 0), To: t}), good)
 	})
+}
+
+// isPaired reports whether a power curve's window has no long stretch with only its power, or only its wind.
+func (r *reference) isPaired(s *plan.Step, key plan.Key, t sample.Time) bool {
+	powers := slices.DeleteFunc(r.keys(0), func(k plan.Key) bool { return r.after(k, 1) != key })
+	var alone sample.Time
+	for tick := t; tick > t-s.OtherWindow && alone <= s.OtherWindow/20; tick -= plan.Tick {
+		isKnown := func(k plan.Key) bool { return !math.IsNaN(latest(r.raw[k], staleAfter(k, 0), tick)) }
+		if alone += plan.Tick; slices.ContainsFunc(powers, isKnown) == slices.ContainsFunc(r.sensors(key.Turbine, s.Other), isKnown) {
+			alone = 0
+		}
+	}
+	return !s.AllowsForHoles || alone <= s.OtherWindow/20
 }
 
 func (r *reference) againstCurve(s *plan.Step, o *operands, key plan.Key, t sample.Time) float64 {

@@ -236,7 +236,7 @@ func (r *reference) ready(step int, key plan.Key, o *operands, t sample.Time) bo
 		return r.isUnbroken(s, o, key, t)
 	}
 	if s.Curves != nil {
-		return r.hasWind(s, key, t) && r.hasWind(s, key, t-s.OtherWindow)
+		return r.hasWind(s, key, t) && r.hasWind(s, key, t-s.OtherWindow) && r.isPaired(s, key, t)
 	}
 	live := func(t sample.Time) bool {
 		return slices.ContainsFunc(o.members, func(k plan.Key) bool {

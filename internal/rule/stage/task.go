@@ -127,7 +127,7 @@ func (t *Task) newCalculator(i int, in, out *stream) calculator {
 	case s.Op == plan.Band:
 		return newBand(s, in, out)
 	case s.Curves != nil:
-		c := newCurve(t.layout, s, in, out)
+		c := newCurve(t.layout, s, t.steps[i-1].calculator, in, out)
 		t.partners = append(t.partners, c.wind)
 		t.connect(c.wind)
 		return c
