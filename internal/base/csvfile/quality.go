@@ -107,7 +107,7 @@ func (r *Reader) IsGood(columns []Qualities) (bool, error) {
 	for _, q := range columns {
 		if isGood, err := q.isGood(r.Text(q.Column)); err != nil {
 			return false, r.Errorf(q.Column, "%s", err)
-		} else if cell := r.Text(q.Column); !isGood && q.mayBeOwn && strings.ContainsAny(cell[:1], "-0123456789") {
+		} else if cell := r.Text(q.Column); !isGood && q.mayBeOwn && strings.ContainsAny(cell[:1], "+-0123456789") {
 			return false, r.Errorf(q.Column, `%.40q could be a turbine's own status, or say that the sample before it is bad: head the column "quality" if it does, or else give it another heading`, cell)
 		} else if !isGood {
 			if r.marked == nil {

@@ -19,7 +19,14 @@ var (
 	vagueInHeading = regexp.MustCompile(`(?:^|[^A-Z])([CEW]ES?T|MES?Z|[BIJK]ST|(?:[ECMP]|A[ECW]|NZ)[SD]T|(?:Standard|Daylight|Summer) Time|(?:UTC|GMT) ?[-+][\d.]+|[-+]\d\d:?\d\d)(?:$|[^A-Za-z])`)
 	zoneInTitle    = regexp.MustCompile(`(?i)(?:^|\PL)(?:time[ _-]?zone|zeitzone|tz|utc[ _]offset|time(?:stamp)?s (?:are(?: in)?|in))[ :=]+(.*\S)`)
 	// speaksOfZone finds a heading's words for some clock other than UTC.
-	speaksOfZone = regexp.MustCompile(`(?i:local|lokal|ortszeit|zone|\b(?:africa|america|asia|atlantic|australia|etc|europe|indian|pacific)/)|[(\[][A-Z][\w. ]+ Time[)\]]|[(\[][-+−]\d`)
+	speaksOfZone = regexp.MustCompile(`(?i:local|lokal|ortszeit|zone|\b(?:africa|america|asia|atlantic|australia|etc|europe|indian|pacific)/)|[(\[][A-Z][\w. ]+ Time[)\]]|[(\[][-+−]\d|` +
+		`[(\[]([A-Z]{1,3}T|MSK)[)\]]|(?i:[_ (\[](?:[cew]es?t|mes?z|bst|[ecmp][sd]t)[)\]]? )`)
+	// oddOffset is an offset that offsetInHeading would read only in part, or one of two.
+	oddOffset = regexp.MustCompile(`(?i)(?:utc|gmt)(?:[ _(]*(?:[–—]|plus|minus)[ _]*|[ _]*[(_;] ?[-+−]| +| ?[-+−][\d:]+[ /(;]+(?:utc|gmt)? ?[-+−])0*[1-9]`)
+	// hintInTitle finds another clock in a line that may or may not be about the file's times.
+	hintInTitle = regexp.MustCompile(`(?i:(?:utc|gmt)[ :]*[-+−–] ?0*[1-9][\d:.]*|local time|ortszeit)|\b(?:[CE]ES?T|MES?Z|BST|[ECMP][SD]T)\b`)
+	zoneColumn  = regexp.MustCompile(`(?i)^(time[ _-]?zone|zeitzone|tz|(utc|tz|time[ _-]?zone)[ _]?offset)$`)
+	plainUTC    = regexp.MustCompile(`(?i)^(z|(etc/)?utc|gmt)?[-+0:]*$`)
 	// Beside other words, as in "CET (UTC+01:00)" or "(UTC) Dublin", an offset may be only that of winter.
 	onlyOffset  = regexp.MustCompile(`(?i)^(utc|gmt|[-+−\d:() ])+$`)
 	besidePlace = regexp.MustCompile(`^([A-Z]{3,4}\b|\PL)*$`)
@@ -28,11 +35,35 @@ var (
 	offsetAndPlace = regexp.MustCompile(`\((UTC|GMT)[-+\d:]*\) ([A-Z][a-z]+)`)
 )
 
-// titleZone returns what a line above the header, such as "# Time zone: UTC", says.
+// titleZone returns what the lines above the header, such as "# Time zone: UTC", say.
 func (l *layout) titleZone() string {
+	var said []string
 	for _, title := range l.titles {
 		if m := zoneInTitle.FindStringSubmatch(strings.Join(title.cells, " ")); m != nil {
-			return m[1]
+			said = append(said, m[1])
+		}
+	}
+	return strings.Join(slices.Compact(said), "; ")
+}
+
+// zoneHint returns what any other line above the header, or a column of zones, has of some clock other than UTC.
+func (r *Reader) zoneHint() string {
+	for _, title := range r.layout.titles {
+		text := strings.Join(title.cells, " ")
+		if place := placeIn(text); place != nil && !plainUTC.MatchString(place.String()) {
+			return place.String()
+		} else if hint := hintInTitle.FindString(text); hint != "" {
+			return hint
+		}
+	}
+	for i, column := range r.Columns {
+		if !zoneColumn.MatchString(column.Name) {
+			continue
+		}
+		for _, cell := range r.FirstCells(i) {
+			if !plainUTC.MatchString(cell) {
+				return cell
+			}
 		}
 	}
 	return ""
@@ -62,7 +93,7 @@ func zoneIn(text string) *time.Location {
 		return zone
 	}
 	m := offsetInHeading.FindStringSubmatch(text)
-	if m == nil || m[1] == "" && vagueInHeading.MatchString(text) {
+	if m == nil || oddOffset.MatchString(text) || m[1] == "" && vagueInHeading.MatchString(text) {
 		return nil
 	}
 	seconds := 60 * (60*atoi(m[2]) + atoi(m[3]))
@@ -88,7 +119,7 @@ func (c *Clock) findZone() {
 	text, isSettled := heading, placeIn(heading) != nil || !namesRegion(heading) || allYear.MatchString(heading)
 	if title := c.r.layout.titleZone(); zoneIn(heading) == nil && title != "" {
 		text, isSettled = title, settles(title)
-	} else if zoneIn(heading) == nil && !vagueInHeading.MatchString(heading) && !speaksOfZone.MatchString(heading) {
+	} else if zoneIn(heading) == nil && !vagueInHeading.MatchString(heading) && !speaksOfZone.MatchString(heading) && !oddOffset.MatchString(heading) {
 		text = ""
 	}
 	switch zone := zoneIn(text); {
@@ -103,6 +134,8 @@ func (c *Clock) findZone() {
 		if m := vagueInHeading.FindStringSubmatch(text); m != nil {
 			c.vagueZone = m[1]
 		}
+	default:
+		c.vagueZone = c.r.zoneHint()
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
@@ -164,7 +165,7 @@ func (s *scadaSource) fill(t *trends) (Summary, error) {
 		return nil
 	})
 	if err == nil && sum.Span.Empty() {
-		err = errors.New("it has no values")
+		err = errors.New(strings.Join(append([]string{"it has no values"}, s.Notes()...), ". "))
 	}
 	return sum, err
 }

@@ -29,6 +29,27 @@ func TestAZoneIsUnderstoodInFullOrAskedFor(t *testing.T) {
 		{"Report", "time (Central European Time)", "", asks},
 		{"Report", "time (UTC) Dublin", "", asks},
 		{"Report", "local time", "", asks},
+		{"Time zone: UTC (-5)", "time", "", asks},
+		{"Time zone: UTC (-5)", "time", "Etc/GMT+5", "17:00"},
+		{"Time zone: UTC 5", "time", "", asks},
+		{"Time zone: UTC+01:00 (UTC+02:00)", "time", "", asks},
+		{"Time zone: UTC\n# UTC offset: +60", "time", "", asks},
+		{"Time zone: Europe/Berlin\n# UTC offset: +01:00", "time", "", "10:00"},
+		{"Fuseau horaire: Europe/Paris", "time", "", asks},
+		{"All times UTC+1", "time", "", asks},
+		{"Times: CET", "time", "", asks},
+		{"Exported in local time", "time", "", asks},
+		{"Offset from UTC: -5", "time", "", asks},
+		{"Made at 10:00 UTC+1", "time", "UTC", "12:00"},
+		{"Made at 10:00 UTC+1", "time (UTC)", "", "12:00"},
+		{"WEST FIELD, 01-07-2024, made at 10:00 UTC+00:00", "time", "", "12:00"},
+		{"Report", "time_cet", "", asks},
+		{"Report", "Time (SAST)", "", asks},
+		{"Report", "Time (UTC–5)", "", asks},
+		{"Report", "time (UTC+1/+2)", "", asks},
+		{"Report", "time_utc_plus_1", "", asks},
+		{"Report", "Time (GMT)", "", "12:00"},
+		{"Report", "Time (START)", "", "12:00"},
 		{"Report", "Date/Time", "", "12:00"},
 	} {
 		var o Options
@@ -39,10 +60,21 @@ func TestAZoneIsUnderstoodInFullOrAskedFor(t *testing.T) {
 	}
 }
 
+func TestAColumnOfZonesIsNotPassedOver(t *testing.T) {
+	for zone, want := range map[string]string{"Europe/Berlin": "give the file's time zone", "+02:00": "give the file's time zone", "UTC": "12:00"} {
+		if got := read("time,timezone,turbine,power\n2024-07-01 12:00,"+zone+",1,5\n", Options{}); !strings.Contains(got, want) {
+			t.Errorf("%s: %s", zone, got)
+		}
+	}
+}
+
 func TestOnlyAMeanIsStoredAsOne(t *testing.T) {
 	const all, row = "1 Mar 00:10 T1 power 5 4 6 NaN", "\n2024-03-01 00:10,6,4,5\n"
 	for text, want := range map[string]string{
 		"time,power,,\n,kW,kW,kW\n,Max,Min,Avg" + row:                      all,
+		"time,power,downtime,x\n,kW,min,m" + row:                           "1 Mar 00:10 T1 power 6 NaN",
+		"time,power,,\n,kW,kW,kW\n,Höchstwert,Tiefstwert,Mittelwert" + row: "only one can be its mean",
+		"time,power,,\n,kW,kW,kW\n,10 min max,10 min min,10 min avg" + row: "only one can be its mean",
 		"time,power,,\n,Max,Min,Avg" + row:                                 all,
 		"time,power,,\n,Max,Min,Avg\n,kW,," + row:                          all,
 		"time,power,,\n,Max,Min,Avg\n,MW,MW,MW" + row:                      `the column "power" is in "MW"`,

@@ -165,6 +165,9 @@ func (f *File) readHeading(column int) (bool, error) {
 	if stat = f.figureOf(column, stat); stat == absent {
 		return false, nil
 	}
+	if err := f.checkMerged(column); err != nil {
+		return false, err
+	}
 	at := slices.IndexFunc(f.sensors, func(s sensor) bool { return s.name == name || slices.Equal(f.single(s.name), f.single(name)) })
 	if at == absent {
 		at, f.sensors = len(f.sensors), append(f.sensors, newSensor(name))

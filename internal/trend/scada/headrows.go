@@ -18,7 +18,7 @@ var plainValue = regexp.MustCompile(`(?i)^(|smp|wvc|value)$`)
 func (f *File) readHeadRows() {
 	columns := f.table.Columns
 	rows := f.table.HeadRows()
-	at := slices.IndexFunc(rows, func(r csvfile.HeadRow) bool { return slices.ContainsFunc(r.Cells[1:], statAlone.MatchString) })
+	at := slices.IndexFunc(rows, namesFigures)
 	if f.figures = make([]string, len(columns)); at >= 0 {
 		f.figures = rows[at].Cells
 	}
@@ -37,7 +37,7 @@ func (f *File) readHeadRows() {
 				columns[j].Unit = cmp.Or(columns[j].Unit, strings.Trim(unit, "()[] -"))
 			}
 		default:
-			f.unreadLines = append(f.unreadLines, r.Line)
+			f.unread = append(f.unread, r)
 		}
 	}
 	for i := 1; i < len(columns); i++ {
@@ -45,6 +45,25 @@ func (f *File) readHeadRows() {
 			c.Heading, c.Name, c.Unit = left.Heading, left.Name, cmp.Or(c.Unit, left.Unit)
 		}
 	}
+}
+
+// namesFigures reports whether a row has words such as Max and Avg. Among units, "min" is minutes.
+func namesFigures(r csvfile.HeadRow) bool {
+	return slices.ContainsFunc(r.Cells[1:], func(cell string) bool { return statAlone.MatchString(cell) && (cell != "min" || !r.IsUnits) })
+}
+
+// checkMerged refuses a heading that is merged over columns whose figures are told only in words that were not understood.
+func (f *File) checkMerged(column int) error {
+	next := column + 1
+	if next == len(f.table.Columns) || f.table.Columns[next].Heading != "" || f.table.Label(next) == "" {
+		return nil
+	}
+	for _, r := range f.unread {
+		if r.Cells[column] != "" && r.Cells[next] != "" {
+			return fmt.Errorf("line %d has %.40q and %.40q under %q, and only one can be its mean: write avg, min, max or std there", r.Line, r.Cells[column], r.Cells[next], f.table.Columns[column].Heading)
+		}
+	}
+	return nil
 }
 
 // figureOf returns what a column has of its sensor, given what its heading says. It is absent for a figure such as a total.
@@ -61,8 +80,8 @@ func (f *File) figureOf(column, byHeading int) int {
 
 // Notes says what was passed over, besides the columns in LeftOut and the values that the File counts.
 func (f *File) Notes() (notes []string) {
-	for _, line := range f.unreadLines {
-		notes = append(notes, fmt.Sprintf("Line %d, below the headings, was not read. A column counts as a mean unless its heading, or a row beside that, says min, max or std.", line))
+	for _, r := range f.unread {
+		notes = append(notes, fmt.Sprintf("Line %d, below the headings, was not read. A column counts as a mean unless its heading, or a row beside that, says min, max or std.", r.Line))
 	}
 	return append(notes, f.table.QualityNotes()...)
 }

@@ -46,16 +46,16 @@ type File struct {
 	FirstImpossible      error
 
 	layout
-	figures     []string // What a row beside the header says that each column has, such as "Max".
-	unreadLines []int
-	options     Options
-	table       *csvfile.Reader
-	clock       *csvfile.Clock
-	lineClock   *csvfile.Clock               // The current line's.
-	clocks      map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
-	cat         *catalog.Catalog
-	names       *catalog.Names
-	importer    *trend.Importer
+	figures   []string // What a row beside the header says that each column has, such as "Max".
+	unread    []csvfile.HeadRow
+	options   Options
+	table     *csvfile.Reader
+	clock     *csvfile.Clock
+	lineClock *csvfile.Clock               // The current line's.
+	clocks    map[[3]string]*csvfile.Clock // By farm, turbine and sensor, since each has autumn's repeated hour in its own order.
+	cat       *catalog.Catalog
+	names     *catalog.Names
+	importer  *trend.Importer
 }
 
 // Open reads the headings.
