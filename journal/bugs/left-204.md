@@ -14,3 +14,7 @@ The alert is then withdrawn, with its reason, and raised again that much later. 
 [silence-twice](silence-twice.md) has the part that could be mended.
 
 **Test.** `TestKnownASilenceKeepsItsIdWhenAnEdgeReturns` is an expected failure.
+
+**Independent reader: agreed, as two worlds.** The other edges have the same input in both, and no site could declare what a parted edge will hear. What they say is true in both: the alert is provisional, and its `without` names the span.
+It was listed too narrowly. If the edge is away for over 60 s, the alert is confirmed with that `without`, and is still withdrawn when the edge returns, as promise 8 allows.
+`TestASilenceSaysTheSameWhetherOrNotAnEdgeThatIsAwayHeardMore` plays both worlds. The expected failure stays.

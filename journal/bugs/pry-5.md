@@ -25,3 +25,6 @@ Likewise, one first change with a stale time looks just like a slow clock, and d
 **What stays.** An empty cell keeps its meaning, so `TestKnownALoneSteadyValueLiesBeforeItsFirstChange` still fails. To refuse the cell would break sheets and programs that work, the catalogue's own export among them. To read it as `yes` would give the sensor a new id and no past.
 
 **Not built.** Moving the change to after those samples would alter a source time, and those of all changes within the lag.
+
+**Independent reader: not ended.** A declaration parts the two worlds, so they are no excuse. With an empty cell the farm makes good samples of a value that had already changed, and keeps them once it knows that.
+A question at the import and a warning afterwards are no fix. It would take voiding those samples when the change comes, as a resend's second copy is voided, or refusing the empty cell for new nodes. The expected failure stays.

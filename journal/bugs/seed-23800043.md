@@ -20,3 +20,7 @@ At 200 bytes a line, a turbine of 1,000 sensors at 10 Hz with wrong rates in its
 
 **Tests.** `TestAnUnevenTrickleIsListedOnlyBetweenItsSamples`, `TestTricklesWithTheirOwnTimesAreListedOnlyBetweenSamples` and `TestUntimedSamplesTrickleOntoSlowDisks`.
 `TestTricklesOfManyRowsAreNoSilence` was the expected failure, and `TestATrickleOfManyRowsIsNumberedByWhatItLost` holds the numbers to the losses.
+
+**Independent reader: ended.** The old test alone would show nothing, since a new name for the reason passes it. The numbers are the fix, and their test fails without it.
+Both tests were too loose, and are tighter. The record must have every sample, where nine in ten had passed. Each loss must lie in a listed span. No other reason may cover a sample, and `below_rate` only beyond 100 rows a second.
+No checker of whole runs knows `below_rate`. Each takes it for untrue, so that can fail a right run, and pass no wrong one.

@@ -21,3 +21,6 @@ If the word is false and headquarters has heard of entries that the logs lack, i
 
 **Tests,** in the simulation. `TestSwitchesOutlastALedgerIfTheSiteSaysThatEveryDiskIsWhole` has the old test's two stories with that word, and a change that the first edge has missed. It also has edges that join late, too late, or without the word.
 `TestANewLedgerTrustsNoLogThatMayBeAnImage` has the story without it.
+
+**Independent reader: ended, since the old test was wrong.** No farm could pass it and also be right after an image, and the site can now part the two. Without that word, the record's text allows for both.
+The replacement was looser in one way: it looked only from 80 s after the new ledger's start, and the old test from 30 s. It now looks at both, and passes.

@@ -104,13 +104,21 @@ func numberedTrickle(t *testing.T, hz float64) {
 				got = r.AppendPoints(got, sensor)
 			}
 		}
-		if len(got) < len(sent)*9/10 {
+		isOutside := func(x sample.Point) bool { return !l.Window.Has(x.Time) }
+		sent, got = slices.DeleteFunc(sent, isOutside), slices.DeleteFunc(got, isOutside)
+		if !slices.EqualFunc(got, sent, func(a, b sample.Point) bool { return a.Time == b.Time }) {
 			t.Fatalf("sensor %d has %d samples of %d", sensor, len(got), len(sent))
 		}
 		for i := 1; i < len(got); i++ {
 			steps, jump := uint64((got[i].Time-got[i-1].Time+period/2)/period), got[i].Seq-got[i-1].Seq
 			if (jump > 1) != (steps > 1) || hz == 100 && jump != steps {
 				t.Fatalf("sensor %d goes from number %d to %d in %d steps", sensor, got[i-1].Seq, got[i].Seq, steps)
+			}
+			isListed := func(m assemble.Missing) bool {
+				return m.Key.Sensor-1 <= sensor && sensor < m.Key.Sensor-1+m.Streams && m.Span.Has(got[i-1].Time+period)
+			}
+			if steps > 1 && !slices.ContainsFunc(p.Missing, isListed) {
+				t.Fatalf("sensor %d has a loss after number %d that no span lists", sensor, got[i-1].Seq)
 			}
 		}
 	}
@@ -130,7 +138,8 @@ func ownTimesTrickle(t *testing.T, period sample.Time) {
 		piece.Gaps = append(piece.Gaps, records.RateNote(piece.Span, period))
 	}
 	for _, m := range assembled(t, l.Scope, stored).Missing {
-		if m.Reason == records.SourceSilent && slices.ContainsFunc(sensors[m.Key.Sensor-1], func(p sample.Point) bool { return m.Span.Has(p.Time) }) {
+		isTooManyToList := m.Reason == records.BelowRate && sample.Time(len(sensors))*second/(3*period) > 100
+		if m.Step == 0 && !isTooManyToList && slices.ContainsFunc(sensors[m.Key.Sensor-1], func(p sample.Point) bool { return m.Span.Has(p.Time) }) {
 			t.Fatalf("it lists %.1f s as missing, and has samples of that time: %s", m.Span.Len().Seconds(), m.Detail)
 		}
 	}

@@ -181,20 +181,27 @@ func wantSwitchAfter(t *testing.T, edges int, want string, drop func(*run, *mach
 			}
 		})
 	}, func(r *run) {
-		asked, got := r.ask(1, api.SnapshotRequest{Sensors: switchName, At: api.Time(r.origin + 170*second)}), ""
-		r.sleepUntil(r.now() + 35*second)
-		for _, m := range r.picture(asked).Missing {
+		r.wantSwitchAround(2*minute, want)
+		r.wantSwitchAround(170*second, want)
+	})
+}
+
+func (r *run) wantSwitchAround(at sample.Time, want string) {
+	asked, got := r.ask(1, api.SnapshotRequest{Sensors: switchName, At: api.Time(r.origin + at)}), ""
+	r.sleepUntil(r.now() + 35*second)
+	for _, m := range r.picture(asked).Missing {
+		if got != m.Reason {
 			got += m.Reason
 		}
-		if got != want {
-			r.Errorf("the switch is missing as %q, want %q", got, want)
+	}
+	if got != want {
+		r.Errorf("around %v s the switch is missing as %q, want %q", at.Seconds(), got, want)
+	}
+	for _, samples := range must.Get(r.fetchAll(must.Get(r.groups[0].api.Alert(r.ctx, asked.ID)))).samples {
+		if slices.ContainsFunc(samples, func(x api.Sample) bool { return x.Value == 0 }) {
+			r.Errorf("it has its old value: %+v", samples)
 		}
-		for _, samples := range must.Get(r.fetchAll(must.Get(r.groups[0].api.Alert(r.ctx, asked.ID)))).samples {
-			if slices.ContainsFunc(samples, func(x api.Sample) bool { return x.Value == 0 }) {
-				r.Errorf("it has its old value: %+v", samples)
-			}
-		}
-	})
+	}
 }
 
 func TestANewLedgerOnAnOldDiskKnowsNoSwitch(t *testing.T) {

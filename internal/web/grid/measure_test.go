@@ -250,7 +250,12 @@ func TestSlowPowerShowsOnlyWhatItsSamplesDo(t *testing.T) {
 			}
 			return 1500
 		}), plan.Window(event))
-		if r.Outcome != c.want || len(r.Notes) == 0 || r.Stop != nil && (!r.Stop.AtLeast || r.Stop.Seconds > c.to-c.from) {
+		step := float64(c.step)
+		hasStop, notes := c.want != api.Tripped && c.from >= 0 && math.Ceil(c.from/step)*step < c.to, 1
+		if hasStop && c.want == api.NotKnown { // The outcome doesn't tell of it.
+			notes++
+		}
+		if r.Outcome != c.want || len(r.Notes) != notes || hasStop != (r.Stop != nil) || hasStop && (!r.Stop.AtLeast || r.Stop.Seconds > c.to-c.from) {
 			t.Errorf("%+v gives %+v", c, r)
 		}
 	}
