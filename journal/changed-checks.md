@@ -107,3 +107,26 @@ Each was judged by reading, by somebody who did not write it.
 | Simulation: the last audit | Dates samples before it checks the feeds | The same check |
 | Audit: a polled answer, a timely sample, a wait for clearing | Follow what the manual already said | Still exact. One case of the last has another count, and three new ones lie on both sides of that limit |
 | Audit: its end | Waits out the manual's pause before a revision | The same deadline |
+
+## From 0.5.0 on
+
+Judged by somebody who wrote none of them. The checks of gateways, clocks, imports and Sparkplug were not among those read.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| `checkAmbiguous` (6dab7dcc, not listed before) | Accepts spans in which one of a rule's gateways was late | **Looser,** and only where the stand-in's own log has a late sample. Listing a span excuses an alert only if two late samples with one stamp changed places there |
+| `bestFit` (2e7aa6a6, not listed before) | Also tries that the farm had all that was sent | As strict. Each gateway had that guess already, and the fit must still be exact |
+| `wantSwitchAfterNewLedger` | Looked at 170 s, and no longer at 120 s | Was **looser.** It now looks at both. See [whole-disks](bugs/whole-disks.md) |
+| `assemble/trickle_test.go` | Passed by a new reason's name, and with a tenth of the samples gone | Was **looser.** Tightened: see [seed-23800043](bugs/seed-23800043.md) |
+| `grid`: slow power | Any number of notes, and a stop was optional | Was **looser.** It wants the exact number, and a stop just where a sample shows one |
+| `grid`: four outcomes | "kept producing" became "lost power, then resumed" | They had wanted [view-4](bugs/view-4.md). Still exact, and power that is only low has a new row |
+| Pages: `watching` | Allows a clause about shelves | It is a wait, and still wants every turbine watched |
+| Pages: drafts, a stale form, no leader, a trial | Follow [view-8](bugs/view-8.md), [view-14](bugs/view-14.md), [view-3](bugs/view-3.md) and [view-11](bugs/view-11.md) | The same final assertions. The recorded exam was not read |
+| `opcua/steady_test.go` | An old server time gives 10 samples, and gave none | It had wanted [field-3](bugs/field-3.md). Exact, but **a promise has moved:** with an empty `on change`, a frozen source behind such a server no longer rings as `silent` |
+| `modbus/refusals_test.go` | Closing frees the one connection | As a device does. The same assertions |
+| Simulation: `checkRecord` | Passes `farm_restarted` marks | Only in the new seeds from 926,000,000, and inside a blackout. Those also forbid a gap where an edge still read |
+| Scenarios: starved and crawling edges, `BacklogWithin`, `--until-lone` | New allowances | None applies to an older scenario. With `--until-lone`, promise 3 is not checked for a storm's picture |
+| `ontrends`: `byHand`, `random_test.go`; `stage`: the curve's reference | Follow the new handling of holes and slow winds | Still exact, but changed along with the engine. The tests of a healthy turbine are the independent evidence |
+| `ontrends`: `site`; `web/trends_test.go`; `cli/trends_test.go` | Another way to a new id; a rule that is now exact; a note's words | As strict. Each inexact case and count remains |
+| `export/rig_test.go` | The alert's value comes from the function that `verify` uses | Circular for honest exports. Seven kinds of rule on real processes verified, and failed with other samples |
+| `stage`: the reference's limits | Now has ["At a limit"](../docs/stages.md#at-a-limit), written from that page and the stages | It had lacked that, and failed three right runs of 500. A value near a limit must now match either way |

@@ -40,7 +40,7 @@ func (r *run) wantStandings(want map[string]int) {
 		if len(a.Without) > 0 {
 			a.Standing += " without"
 		}
-		got[string(a.Standing)]++
+		got[a.Standing]++
 	}
 	if !maps.Equal(got, want) {
 		r.Errorf("at %v s the alerts are %v, want %v", r.now().Seconds(), got, want)
