@@ -17,6 +17,7 @@ That takes the place of the status code, which a gateway's sample never has, so 
 - That the edge may thin out repeats of any pace. With two edges, one saw only the failures of a node that flaps, and dropped the third. It now thins only what comes at least every 1.5 s.
 - That any repeat of the last good value ends a failure which has a time of its own. A drawn story showed a plain resend doing that for good. It now needs evidence that it is none.
 - That a carry needs only the last two changes. Three drawn stories in 600 also needed the last return, and the first report of its time.
+- That an edge's last 3 s of heartbeats, and only a message that is later than its change, date enough reports. With a slow clock the rest counted from their arrival, and changed places with the dated ones. See [the independent test](independent-0.6.0-gateways.md).
 - That an undated report may always be the start of a backlog. A resend of a whole minute then pulled a live failure back by 4 s.
 
 **What it leaves out.** Each of Telegraf's inputs keeps a last value of its own, so its poll reports a failure with the time of an older change. That report is logged and not served, since the only place for it would spoil a time that was good.

@@ -130,3 +130,17 @@ Judged by somebody who wrote none of them. The checks of gateways, clocks, impor
 | `ontrends`: `site`; `web/trends_test.go`; `cli/trends_test.go` | Another way to a new id; a rule that is now exact; a note's words | As strict. Each inexact case and count remains |
 | `export/rig_test.go` | The alert's value comes from the function that `verify` uses | Circular for honest exports. Seven kinds of rule on real processes verified, and failed with other samples |
 | `stage`: the reference's limits | Now has ["At a limit"](../docs/stages.md#at-a-limit), written from that page and the stages | It had lacked that, and failed three right runs of 500. A value near a limit must now match either way |
+
+## Gateways' records
+
+Read by somebody who wrote none of it.
+
+| Test or check | Change | Verdict |
+|---|---|---|
+| Simulation: `gateway_changed` | No longer allowed | Stricter |
+| Seeds from 72,000,000 on | A gateway's new credentials name it | The checks are as strict, and **the world is easier**. That is the step which the manual now asks for, but no seed draws a site that leaves it out. With the names taken out again, 72000001 to 72000014 pass, and the author saw 72011198 and 72011202 fail. So [seed-72011202](bugs/seed-72011202.md) ended because its world is gone, and its 45 ms were never traced |
+| `mqtt/witness_test.go` | Another name's value is unknown, and was unsure | As exact, in both worlds. Stored logs keep the old expectation |
+| `influx/sources_test.go`: the spellings of 0 | Deleted | **Looser. Put back**, for both dialects |
+| `influx/dialect_test.go`: six tests of guessing | Replaced | As strict for declared and for new credentials. **Looser for inherited ones**, as the product is: a 0 that came before their first 192 stays good, with its mark |
+| `mqtt/bridge_test.go`: a dead gateway's replay | Needs `old` | As strict once declared. **Looser for inherited credentials**, whose replay now counts, with its mark |
+| `mqtt/bridge_test.go`: what a bridge had queued | Needs `new` | **Looser, and hides a loss.** With nothing declared, a queued change was kept, and is now dropped. That is [bridge-undeclared](bugs/bridge-undeclared.md), with an expected failure |
