@@ -180,7 +180,8 @@ func (d *device) read(h hand, m *incoming, how reading) outcome {
 }
 
 func (r *reader) take(m *metric, unread error) {
-	if !r.identify(m, unread) || m.declared.isHousekeeping || !r.findPart() {
+	isUsual := unread == nil && m.template == nil && r.isConfirmed && !r.isAgain && r.d.identify(m, true)
+	if !isUsual && !r.identify(m, unread) || m.declared.isHousekeeping || r.part == nil && !r.findPart() {
 		return
 	}
 	if m.millis = cmp.Or(m.millis, r.m.millis); m.millis == 0 && (r.isAgain || m.isByLast) { // The same, if it is read again.
@@ -227,7 +228,7 @@ func (r *reader) identify(m *metric, unread error) bool {
 	case m.selfContained():
 		r.isUndeclared, err = true, r.d.declare(m)
 	case r.mayWait:
-		r.waits = r.findPart()
+		r.waits = r.part != nil || r.findPart()
 		return false
 	default:
 		r.isUndeclared, err = true, cmp.Or(r.undeclared, r.whyUndeclared(m))
@@ -247,10 +248,8 @@ func (r *reader) whyUndeclared(m *metric) error {
 }
 
 func (r *reader) findPart() bool {
-	if r.part == nil {
-		r.part = r.w.Turbine(r.place, r.d.turbine)
-		r.isBroken = r.isBroken || r.part == nil
-	}
+	r.part = r.w.Turbine(r.place, r.d.turbine)
+	r.isBroken = r.isBroken || r.part == nil
 	return r.part != nil
 }
 
