@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Standing is since when this process has had its role in the view.
@@ -59,6 +60,11 @@ func (e *Edge) arrived(entry *log.Entry) {
 		return
 	}
 	e.sources.Arrived(entry)
+}
+
+// explainedGaps returns the times in which a group's silence has words of its own.
+func (e *Edge) explainedGaps(g sample.Group) []records.Gap {
+	return append(e.readers.Gaps(g), e.parked.Load().ParkedGaps(g.Turbine)...)
 }
 
 // parkedProblems names the nodes whose data waits for a birth.

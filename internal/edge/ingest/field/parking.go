@@ -179,6 +179,9 @@ func (in *Inputs) Parked(node uint64, since sample.Time) {
 
 // SetWaiting replaces a node's.
 func (w *Write) SetWaiting(node uint64, waiting Waiting) {
+	for _, r := range waiting.Messages {
+		w.in.noteWaited(r.Turbine, sample.Span{From: waiting.Since - 1, To: r.Last})
+	}
 	l := &w.in.lots
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -92,3 +92,55 @@ func TestInheritedCredentialsGuessNoAliasThatABirthSettles(t *testing.T) {
 		})
 	}
 }
+
+// These have no timestamps of their own, and come over 5 s apart.
+func TestNumbersOutOfTurnLoseNoDataAndMarkOnlyGuesses(t *testing.T) {
+	for _, c := range []struct {
+		numbers []int64
+		guessed string
+	}{
+		{[]int64{1, 2}, "50, 1?, 2?, 0, 1"},
+		{[]int64{52, 53}, "50, 52?, 53?, 0, 1"},
+		{[]int64{52, 51, 53}, "50, 52?, 51, 53, 0, 1"},
+		{[]int64{51, 52, 51, 52, 53}, "50, 51, 52, 51?, 52?, 53?, 0, 1"}, // With new times, they are no resends.
+	} {
+		for isInherited, mark := range map[bool]string{false: "", true: " alias_unconfirmed"} {
+			onBench(t, func(b *bench) {
+				b.farm.Record.Store(&field.Gateway{IsInherited: isInherited})
+				send := func(typ, name string, seq int64) {
+					b.node(typ, seq, appendMetric(nil, name, 1, nowMillis(), float32(seq)))
+					time.Sleep(6*time.Second + time.Second/2)
+				}
+				send("NBIRTH", "power", 50)
+				for _, seq := range c.numbers {
+					send("NDATA", "", seq)
+				}
+				send("NBIRTH", "power", 0)
+				send("NDATA", "", 1)
+				if got, want := b.farm.Marked(power), strings.ReplaceAll(c.guessed, "?", mark); got != want {
+					b.Errorf("the samples are %q, want %q", got, want)
+				}
+			})
+		}
+	}
+}
+
+func TestDataBeforeAnyBirthIsKeptOnMQTT5Too(t *testing.T) {
+	onBench(t, func(b *bench) {
+		var s site
+		for _, p := range s.births(0) {
+			b.deliver(p)
+		}
+		time.Sleep(time.Second)
+		b.reconnect()
+		b.codec.version = 5
+		refused := b.deliver(s.data(1, 0, false))
+		time.Sleep(time.Second)
+		for _, p := range s.births(0) {
+			b.deliver(p)
+		}
+		if checkValues(t, b.farm.Points(1, power, 0), s.powers[1]...); refused > 0 {
+			t.Error("it was refused")
+		}
+	})
+}

@@ -170,6 +170,9 @@ func TestDataAfterALostBirthIsNotAnotherSensors(t *testing.T) {
 			if list := b.inputs.AwaitingBirths(); len(list) != 1 || list[0].Count != 2 || list[0].Turbine != 1 || len(b.inputs.ParkedPins()) == 0 {
 				b.Errorf("health is told of %+v", list)
 			}
+			if gaps := b.farm.OwnField().ParkedGaps(1); len(gaps) != 1 || gaps[0].Span.Len() < 6*sample.Second || gaps[0].Span.Len() > sample.Minute {
+				b.Errorf("another edge's snapshots are told of %+v", gaps)
+			}
 			b.node("NBIRTH", 0, appendMetric(nil, "power", powerIs, nowMillis(), 4), appendMetric(nil, "wind speed", 3-powerIs, nowMillis(), 0))
 			checkValues(b.T, b.farm.Points(1, power, 0), want...)
 			if time.Sleep(time.Minute); b.parked() != 0 || len(b.inputs.ParkedPins()) > 0 {
