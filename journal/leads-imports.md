@@ -18,4 +18,4 @@ A new component no longer gives a new id, so the runs after the fixes changed tu
 |---|---|
 | 512 | Neither lead. One true gap was put down to the catalogue, while its old id was still kept: mended in `route.Unlisted`. 18 complete records were revised with the same samples, which was not traced |
 | 510 | The first lead again, for a switch on the batch protocol. That is the second half of record-510 |
-| 510, after that was mended | Neither lead. Two gaps under a new id: [import-past-gap](bugs/import-past-gap.md), which is open |
+| 510, after that was mended | Neither lead. Two gaps under a new id: [import-past-gap](bugs/import-past-gap.md) |

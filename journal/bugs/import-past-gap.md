@@ -1,18 +1,16 @@
-# import-past-gap: a new id lacks samples that its old id has
+# import-past-gap: an id that came back lacked its sensor's past
 
-**Open. Found by** load on real processes (seed 510, with turbines' models changed to and fro), once in three runs. It showed two gaps, in one turbine whose batch gateway kept sending the old ids.
-Records list both. The alerts on those samples were raised, and records cut under the old id have them.
+**Found by** load on real processes (seed 510, with turbines' models changed to and fro). A record lacked 35 s of a switch that an earlier record had.
 
-## An id that comes back
+**Cause.** A cut asks for a sensor under each id that its turbine has had. So headquarters had a piece which said that one of those had no samples. An import gave that id back, and with it the sensor's past, and later records used the old piece.
 
-A record asks for a sensor under all its ids, so it has a piece for one that the turbine lacks just then. An import gives that id back, and with it the sensor's past.
-A later record of the same time uses the old piece, and lacks what the farm has. In the load that was 35 s of a switch.
+**Fix.** The ledger notes which ids an import gives back. A later cut asks afresh for their time before it, in a new edition. Earlier records don't have that id, so they stay as they are.
 
-**Test.** `TestKnownAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor` is expected to fail, and fails alike on 0.5.0. Much the same story passes if the turbine never had the id before.
+**What failed.** The first fix had the uplink ask again for final gaps. But a batch gateway's piece has no gap there, only no samples, and nothing but a later edition replaces that.
+Listing the whole past as late at the import was not built: it would ship a day's snapshots again for the sake of the next half minute.
 
-**What should end it.** Have the later record's cut replace such pieces, as `addedSensorsSince` does for a snapshot by hand. That changes the ledger's logic, and the earlier record must not then show a sensor twice.
+**Test.** `TestAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor`.
 
 ## Five samples just after an import
 
-A periodic sensor lacks 0.6 s under its new id. One edge was joining, and another was killed 1.5 s later. It was seen once, and not traced.
-The guess is `source.stragglers`, which keeps what is due only in memory, and looks only in the edge's own log.
+The same load once lacked 0.6 s of a periodic sensor under its new id, with one edge joining and another killed 1.5 s later. That was not traced. The same seed was played again, and did not show it.

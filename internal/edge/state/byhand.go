@@ -52,7 +52,7 @@ func (a *applier) mayHaveForgotten(h *records.ByHand) bool {
 	return len(a.Past) >= keptAlerts || slices.ContainsFunc(h.Parts[1:], isOld)
 }
 
-// addedSensorsSince reports whether an import has raised the count of a kind since a request's time. Pieces that were sent before it don't say so.
+// addedSensorsSince reports whether an import has raised the count of a kind since a request's time, or given one back. Pieces that were sent before it don't say so.
 func (a *applier) addedSensorsSince(h *records.ByHand) bool {
 	for _, was := range a.Imports {
 		for _, part := range h.Parts[1:] {
@@ -61,7 +61,7 @@ func (a *applier) addedSensorsSince(h *records.ByHand) bool {
 			}
 		}
 	}
-	return false
+	return len(a.regainedIn(h.Parts[1:])) > 0
 }
 
 // checked notes that headquarters has all that the logs have for a cut.

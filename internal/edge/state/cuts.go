@@ -187,6 +187,7 @@ func (a *applier) relay(r *records.Relay) {
 			continue // It has overtaken its catalogue. Headquarters says it again.
 		}
 		if rev, ok := a.Relayed[c.ID]; !ok || rev != c.Rev {
+			a.wantRegained(c.ID, 0, c.Parts)
 			a.want(c.ID, cut.Want{}, c.Parts)
 		}
 		relayed[c.ID] = c.Rev

@@ -20,7 +20,9 @@ type Import struct {
 	Counts map[sample.KindID]int `cbor:",omitempty"`
 	// Members has the earlier count of each kind of which it retired some sensors, or brought some back.
 	Members map[sample.KindID]int `cbor:",omitempty"`
-	Rewired *Rewiring             `cbor:",omitempty"`
+	// Regained has, by turbine, the kinds that it gave back.
+	Regained map[int]sample.Kinds `cbor:",omitempty"`
+	Rewired  *Rewiring            `cbor:",omitempty"`
 }
 
 // Fitting is what a catalogue says of one turbine. It is zero if there is none.
@@ -63,6 +65,9 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 				was.Turbines[id] = fitting
 			}
 		}
+	}
+	if a.notesRegained {
+		was.Regained = a.regained(&was, next)
 	}
 	if a.logic >= Logic5 {
 		was.Rewired = rewiringOf(old, next, a.Farm)

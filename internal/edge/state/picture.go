@@ -27,8 +27,9 @@ func (a *applier) wantPicture(alert *Alert, lead sample.Time) *picture {
 	of.key.Sensor = min(of.key.Sensor, 1)
 	p := &a.lastPicture
 	if p.of != of {
-		p.of = of
-		p.parts, p.onChange = a.partsOf(alert, lead)
+		parts, onChange := a.partsOf(alert, lead)
+		a.wantRegained(alert.Snapshot, a.Rules[alert.Watch].ID, parts)
+		p.of, p.parts, p.onChange = of, parts, onChange
 		p.isOwed = a.owesLate(p.parts)
 		p.past = a.want(alert.Snapshot, cut.Want{Rule: a.Rules[alert.Watch].ID}, p.parts)
 	}

@@ -186,6 +186,8 @@ type Command struct {
 	Woken bool `cbor:",omitempty"`
 	// DatesReversals has alerts say when they were Reopened and Rejudged.
 	DatesReversals bool `cbor:",omitempty"`
+	// NotesRegained has an import note the kinds that it gives back.
+	NotesRegained bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
 	TurnBack bool `cbor:",omitempty"`
 	// Logic is the proposer's. An entry that release 0.4.0 wrote has zero, and must lead to the decisions that it did then.
@@ -215,6 +217,8 @@ type applier struct {
 	logic   Logic
 	// datesReversals is its command's.
 	datesReversals bool
+	// notesRegained is its command's too.
+	notesRegained bool
 	// regrouped says that it may have given any share new tasks, and unfolded that some have no owner yet.
 	regrouped, unfolded bool
 	// These save a storm's alerts from each doing the same. owedLate is nil until it has been worked out.
@@ -227,7 +231,7 @@ type applier struct {
 
 // Apply applies the command at a ledger index.
 func (s *State) Apply(index uint64, c *Command) Changes {
-	a := applier{State: s, now: c.Now, logic: c.Logic, datesReversals: c.DatesReversals, released: c.Release}
+	a := applier{State: s, now: c.Now, logic: c.Logic, datesReversals: c.DatesReversals, notesRegained: c.NotesRegained, released: c.Release}
 	s.Index = index
 	a.noteLogic(c)
 	if s.duties == nil || s.Started == 0 || c.Config != nil || c.TurnBack {

@@ -8,29 +8,23 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// These are expected to fail: see known/README.md.
+// This is expected to fail: see known/README.md.
 
-// Turbine 2 has the second model for a moment, and gets it again between two alerts whose records overlap.
-func TestKnownAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor(t *testing.T) {
-	both := rule{"both", "read nacelle temp | alert if above 70 | snapshot tap position, power", rawLimit.anomaly}
-	s := small(both)
-	s.turbines, s.taps = 3, []tap{{-minute, 1}, {100 * second, 2}, {106 * second, 1}}
-	s.trip(both, 1, 2, 85*second)
-	s.trip(both, 1, 2, 128*second)
-	imports := 0
+// The gateway is cut off from before the count falls until after it has risen again, so the farm refuses nothing.
+func TestKnownABacklogOfASensorThatIsBackHasTheTimeInWhichItWasRetired(t *testing.T) {
+	s := small(hotBearing(1, 0))
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: components}}
+	s.trip(hotBearing(1, 2*second), 1, 1, 35*second)
+	s.befall(0, sim.Outage, 5*second, 25*second, 0)
 	playWithImports(t, s, func(cat *catalog.Catalog) {
-		giveOwnRows(cat, switchName, "power")
-		if imports++; imports > 1 {
-			swapModel(cat)
-		}
-	}, []sample.Time{2 * second, 5 * second, 10 * second, 125 * second}, func(r *run, _ api.Alert) {
-		r.sleepUntil(max(r.now(), 230*second))
-		for _, a := range r.list(r.groups[0]) {
-			if reasons := r.reasonsOf(a); len(reasons) > 0 {
-				r.Errorf("the record lacks %v", reasons)
-			}
+		k := kindOf(cat, 1, bearings)
+		k.Count = 10 - k.Count
+	}, []sample.Time{10 * second, 20 * second}, func(r *run, a api.Alert) {
+		if reasons := r.reasonsOf(a); len(reasons) > 0 && len(r.sent.refusals) == 0 {
+			r.Errorf("the farm has refused nothing, and the record lacks %v", reasons)
 		}
 	})
 }

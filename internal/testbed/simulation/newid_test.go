@@ -126,3 +126,34 @@ func TestANewIDChangesNoAlert(t *testing.T) {
 		}
 	}
 }
+
+// Turbine 2 has the second model for a moment, and gets it again between two alerts whose records overlap.
+func TestAnIDThatComesBackHasThePastThatAnEarlierRecordAskedFor(t *testing.T) {
+	both := rule{"both", "read nacelle temp | alert if above 70 | snapshot tap position, power", rawLimit.anomaly}
+	s := small(both)
+	s.turbines, s.taps = 3, []tap{{-minute, 1}, {100 * second, 2}, {106 * second, 1}}
+	s.trip(both, 1, 2, 85*second)
+	s.trip(both, 1, 2, 128*second)
+	imports, isChecked := 0, false
+	playWithImports(t, s, func(cat *catalog.Catalog) {
+		giveOwnRows(cat, switchName, "power")
+		if imports++; imports > 1 {
+			swapModel(cat)
+		}
+	}, []sample.Time{2 * second, 5 * second, 10 * second, 125 * second}, func(r *run, _ api.Alert) {
+		if isChecked {
+			return
+		}
+		isChecked = true
+		r.sleepUntil(230 * second)
+		r.ask(0, api.SnapshotRequest{Turbines: []int{2}, At: api.Time(r.origin + 70*second)})
+		r.sleepUntil(r.now() + 20*second)
+		for _, a := range append(r.list(r.groups[0]), r.byHand(1)...) {
+			if reasons := r.reasonsOf(a); len(reasons) > 0 {
+				r.Errorf("the record lacks %v", reasons)
+			} else if a.State != api.Complete || a.Revision != 1 {
+				r.Errorf("the record is %s in revision %d", a.State, a.Revision)
+			}
+		}
+	})
+}
