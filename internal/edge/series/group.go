@@ -331,7 +331,7 @@ func (g *group) fieldPoints(span sample.Span) ([][]sample.Point, []Hole) {
 			gaps, doubts, g.unsure = append(gaps, v.Unknown...), doubts.Union(v.Doubted), append(g.unsure, v.Unsure...)
 		default:
 			points = g.sensors[i].appendPeriodic(points, span, g.shape.Period)
-			gaps = g.sensors[i].appendGaps(gaps, span, g.shape.Period)
+			gaps = g.sensors[i].appendGaps(gaps, span, &g.shape, i)
 		}
 		g.columns[i] = points
 		if g.sensors != nil && len(g.sensors[i].kept) > 0 { // Anybody can see that the others are silent.

@@ -2,6 +2,7 @@ package series
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -49,6 +50,24 @@ func (shape Shape) Present() Shape {
 }
 
 func (shape Shape) of(count int) Shape {
-	shape.Sensors, shape.Members = count, ""
+	shape.Sensors, shape.Members, shape.all = count, "", ""
 	return shape
+}
+
+// wasDue reports whether a sensor was in its set for long enough of one of its gaps to have sent a sample.
+// A gap begins and ends between two samples' times, so one across a retirement has a sliver of each side.
+func (shape Shape) wasDue(sensor int, gap, within sample.Span) bool {
+	if shape.all == "" {
+		return true
+	}
+	var retired sample.Spans
+	for then, count := range shape.all.All() {
+		if count <= sensor {
+			retired = retired.Add(then)
+		}
+	}
+	isLong := func(part sample.Span) bool {
+		return part == gap || part.Len() > shape.Period && !part.Clip(within).Empty()
+	}
+	return slices.ContainsFunc(retired.Holes(gap), isLong)
 }

@@ -93,11 +93,11 @@ func (s *sensor) earlierArrival(i, direction int) *logged {
 }
 
 // appendGaps appends the parts of a span in which samples were due, and are missing.
-func (s *sensor) appendGaps(gaps sample.Spans, span sample.Span, period sample.Time) sample.Spans {
+func (s *sensor) appendGaps(gaps sample.Spans, span sample.Span, shape *Shape, sensor int) sample.Spans {
 	end := countThrough(s.kept, span.To)
 	for i := countThrough(s.kept, span.From) - 1; i < end; i++ {
-		if gap := s.gapAfter(i, period).Clip(span); !gap.Empty() {
-			gaps = append(gaps, gap)
+		if gap := s.gapAfter(i, shape.Period); !gap.Clip(span).Empty() && shape.wasDue(sensor, gap, span) {
+			gaps = append(gaps, gap.Clip(span))
 		}
 	}
 	return gaps

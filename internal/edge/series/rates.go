@@ -29,7 +29,9 @@ func (rates Rates) Read(entries []log.Entry, shape Shape, span sample.Span, hear
 	var parts []Stretch
 	for then, count := range shape.Members.All() {
 		if part := span.Clip(then); !part.Empty() {
-			parts = slices.Insert(parts, 0, rates.Read(entries, shape.of(count), part, heard))
+			narrowed := shape.of(count)
+			narrowed.all = shape.Members
+			parts = slices.Insert(parts, 0, rates.Read(entries, narrowed, part, heard))
 		}
 	}
 	if parts != nil {

@@ -22,6 +22,8 @@ type Shape struct {
 	OnChange bool
 	Rewired  Rewirings
 	Members  Memberships
+	// all is Members, in a shape that has only the sensors of one time.
+	all Memberships
 }
 
 // Stretch is all that the farm has of a group in a span.

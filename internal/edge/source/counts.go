@@ -2,6 +2,7 @@ package source
 
 import (
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -14,6 +15,9 @@ func (s *Stages) noteCounts(piece *records.Piece) {
 	}
 	shape := table.Shape(piece.Group)
 	for then, count := range shape.Members.All() {
+		if shape.OnChange && then.From > 0 { // A record shows a value until it was last restated.
+			then.From -= column.RestateEvery
+		}
 		if retired := widened(sample.Spans{then}, shape).Clip(piece.Span); count < shape.Sensors && len(retired) > 0 {
 			piece.Gaps = append(piece.Gaps, records.CountNote(retired[0], count))
 		}

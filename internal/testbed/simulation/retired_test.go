@@ -85,3 +85,26 @@ func TestAGapJustAfterANewIDIsTheSources(t *testing.T) {
 		t.Errorf("it lacks %v", reasons)
 	}
 }
+
+func TestAnAlertNamesNoSampleThatWasNotDueAsASensorLeftOrCameBack(t *testing.T) {
+	held := rule{"held", "read " + bearings + " | alert if above 120 for 20s", hotBearing(1, 40*second).anomaly}
+	s := small(held)
+	s.turbines, s.gateways = 1, []habit{{protocol: line, components: components}}
+	s.trip(held, 1, 1, 10*second)
+	var times []sample.Time
+	for i := range sample.Time(8) { // They fall at every part of a period.
+		times = append(times, 12*second+i*2013*milli)
+	}
+	alerts := 0
+	playWithImports(t, s, func(cat *catalog.Catalog) {
+		k := kindOf(cat, 1, bearings)
+		k.Count = 10 - k.Count
+	}, times, func(r *run, a api.Alert) {
+		if alerts++; a.Standing != api.Confirmed || len(a.Without) > 0 {
+			r.Errorf("%s was judged without %+v", r.describe(a), a.Without)
+		}
+	})
+	if alerts != 1 {
+		t.Errorf("there are %d alerts", alerts)
+	}
+}
