@@ -1,6 +1,9 @@
 package ledger
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // handover is an offer of the lead.
 type handover struct {
@@ -8,7 +11,7 @@ type handover struct {
 	until    time.Time
 }
 
-// HandOver offers the lead to a member, if this machine has it and that one votes. It must keep up too, unless the caller has tried all others.
+// HandOver offers the lead to a member, if this machine has it and that one votes. It must keep up too, unless the caller has tried all others, or none does.
 func (g *Group) HandOver(name string, evenIfSlow bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -16,6 +19,8 @@ func (g *Group) HandOver(name string, evenIfSlow bool) {
 	if s == nil || s.ID == g.self.ID || !g.leads() || !s.Voter || !g.present(*s) {
 		return
 	}
+	isQuick := func(o seat) bool { return o.ID != g.self.ID && o.Voter && g.present(o) && !g.contacts[o.Name].card.Slow }
+	evenIfSlow = evenIfSlow || !slices.ContainsFunc(g.roster.Seats, isQuick)
 	if card := g.contacts[name].card; !card.Ready || card.Slow && !evenIfSlow {
 		return
 	}

@@ -67,6 +67,24 @@ func TestTheOnlyEdgeWithARouteHasASlowDisk(t *testing.T) {
 	}, completeAlerts(1))
 }
 
+// To try each of the four before a slow one would do took 36 s.
+func TestALeaderWithNoRouteWaitsForNoQuickFellowIfAllAreSlow(t *testing.T) {
+	s := small(rawLimit)
+	s.edges = 5
+	s.trip(rawLimit, 1, 1, 5*second)
+	for machine := 1; machine <= s.edges; machine++ {
+		s.add(fault{kind: slowDisk, at: milli, length: minute, farm: 1, machine: machine, value: 0.5})
+	}
+	play(t, s, func(r *run) {
+		r.at(4*second, func() { r.loseRoute(r.groups[1].leader.Load()) })
+		r.at(25*second, func() {
+			if alerts := r.list(r.groups[0]); len(alerts) != 1 {
+				r.Errorf("headquarters has %+v", alerts)
+			}
+		})
+	}, completeAlerts(1))
+}
+
 func TestAnOutageOfTheLinkMovesNoLead(t *testing.T) {
 	s := small(rawLimit)
 	s.turbines = 1
