@@ -185,7 +185,8 @@ func (s *Server) ListAlerts(c *serve.Call) error {
 	}
 	defer leave()
 	c.W.Header().Set("Content-Type", "application/json")
-	rest := api.AlertPage{Alerts: []api.Alert{}}
+	// The problem is taken first too, since the machine may catch up after its alerts were read.
+	rest := api.AlertPage{Alerts: []api.Alert{}, Problem: s.Problem()}
 	for found, err := range s.slices(c, q) {
 		if err != nil {
 			return err
