@@ -27,7 +27,7 @@ func TestAListThatWasReadWhileItsMachineWasBehindSaysSo(t *testing.T) {
 	backend, _ := headquarters(t)
 	site := webtest.Serve(t, backend, web.Options{Farm: 1, Backend: catchingUp{backend, backend}})
 	backend.With(func(s *webtest.State) { s.CutOff = errors.New("still catching up") })
-	if got := asAdmin(t, site, http.MethodGet, "/alerts", ""); got.status != http.StatusOK || !strings.Contains(string(got.body), "still catching up") {
+	if got := asAdmin(t, site, http.MethodGet, "/alerts", ""); got.status != http.StatusOK || !strings.Contains(got.body, "still catching up") {
 		t.Errorf("it answers %s", got.body)
 	}
 }

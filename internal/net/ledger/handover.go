@@ -19,7 +19,9 @@ func (g *Group) HandOver(name string, evenIfSlow bool) {
 	if s == nil || s.ID == g.self.ID || !g.leads() || !s.Voter || !g.present(*s) {
 		return
 	}
-	isQuick := func(o seat) bool { return o.ID != g.self.ID && o.Voter && g.present(o) && !g.contacts[o.Name].card.Slow }
+	isQuick := func(o seat) bool {
+		return o.ID != g.self.ID && o.Voter && g.present(o) && !g.contacts[o.Name].card.Slow
+	}
 	evenIfSlow = evenIfSlow || !slices.ContainsFunc(g.roster.Seats, isQuick)
 	if card := g.contacts[name].card; !card.Ready || card.Slow && !evenIfSlow {
 		return

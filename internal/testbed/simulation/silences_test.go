@@ -108,7 +108,7 @@ func (s *silences) checkEachIsTrue() {
 			continue
 		}
 		unjudged := s.unjudged[[2]int{s.farm, s.rule}].Meets(instant(at))
-		if !possible.Meets(instant(at)) && !(unjudged && s.cannotBeDisproved(x)) {
+		if !possible.Meets(instant(at)) && (!unjudged || !s.cannotBeDisproved(x)) {
 			s.fail("promise 8, invented: the farm was not without samples for %v s before %s", s.For.Seconds(), s.describe(x))
 		}
 		if last != nil && last.ClearedBy == "" && !unjudged {
