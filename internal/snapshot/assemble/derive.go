@@ -59,8 +59,10 @@ type deriver struct {
 	holes  map[sample.Group][]*Hole
 	skips  []records.Skip
 	byRate bool
-	inputs map[StreamID]*input
-	out    Derived
+	// testedNoMore says that each step so far matches its seal, through the alert's time.
+	testedNoMore bool
+	inputs       map[StreamID]*input
+	out          Derived
 }
 
 // input is a stream as a later step reads it.
@@ -111,6 +113,7 @@ func (d *deriver) step(step int, streams []stage.Stream) {
 		sum = stage.SumOn(sum, streams[i:i+1])
 	}
 	hadNoMore := checkable && !seal.Open && sum == seal.Sum
+	d.testedNoMore = (step == 0 || d.testedNoMore) && hadNoMore && sealed.To >= d.Alert.Time
 	for i := range streams {
 		if !slices.Contains(seal.Unmarked, streams[i].Key.Turbine) {
 			lacks[i] = d.lacking(step, consumed[i], sealed, hadNoMore)
@@ -210,7 +213,7 @@ func (d *deriver) lacking(step int, consumed []stage.Input, span sample.Span, ha
 			reach += d.cond.Steps[step].OtherWindow
 		}
 		for _, m := range d.input(&consumed[i]).lacks {
-			if hadNoMore && (m.Reason == SequenceGap || m.Reason == records.SourceDropped) {
+			if hadNoMore && m.isSourcesLoss() {
 				continue
 			}
 			m.Span.To += reach

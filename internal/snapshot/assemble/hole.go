@@ -95,6 +95,11 @@ func (m *Missing) Awaited() bool {
 	return m.Reason == NotArrived || m.Reason == FarmUnreachable || m.Reason == MarkerMissing
 }
 
+// isSourcesLoss reports whether the samples were lost before the farm, as far as the reason shows.
+func (m *Missing) isSourcesLoss() bool {
+	return m.Reason == SequenceGap || m.Reason == records.SourceDropped
+}
+
 // Test tells which windows a flaw in a stream spoils, so that a flaw is found once
 // and shared by all alerts. For lost samples, After and Before enclose their times.
 // For a restart they are crossed, and only a window with both sides is spoilt.

@@ -42,5 +42,10 @@ func TestAPeersGapTakesNoDerivedSampleThatTheRuleMadeWithoutIt(t *testing.T) {
 			t.Errorf("missing %q, want %q", got, want)
 		}
 		checkCauses(t, p)
+		// A record that serves the tested value says so if that is not the alert's.
+		a.Value, a.Standing, a.Rev = -1000, records.Withdrawn, 1
+		if _, isShown := assembled(t, scope, s).Recomputed(); isShown == ruleHadThem {
+			t.Errorf("where the rule had those samples (%v), the recomputed value is shown: %v", ruleHadThem, isShown)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func (d *deriver) checkValue(tested []stage.Reading, causes *Sheet) {
 	if len(tested) == 0 || slices.ContainsFunc(tested, func(t stage.Reading) bool { return t.Value == a.Value }) {
 		return
 	}
-	if d.lacksCauses(causes) {
+	if d.lacksCauses(causes, d.testedNoMore) {
 		return // The record lists those, and cannot say what the whole would give.
 	}
 	nearest := tested[0]
@@ -79,16 +79,16 @@ func (d *deriver) checkValue(tested []stage.Reading, causes *Sheet) {
 
 // IsWhole reports whether Derive has made every check from a sheet, and each has passed. Nothing that comes later can then change its result.
 func (s *Scope) IsWhole(d *Derived, causes *Sheet) bool {
-	return causes.Fills(s.DerivedFrom()) && !s.lacksCauses(causes) && (d == nil || len(d.Missing) == 0)
+	return causes.Fills(s.DerivedFrom()) && !s.lacksCauses(causes, false) && (d == nil || len(d.Missing) == 0)
 }
 
 // lacksCauses reports whether the farm may have had samples that bear on the alert's value, and that a sheet lacks.
-// Derive then leaves that value unchecked.
-func (s *Scope) lacksCauses(sheet *Sheet) bool {
+// Derive then leaves that value unchecked. What a source lost doesn't count, if a seal shows that the farm had no more.
+func (s *Scope) lacksCauses(sheet *Sheet, hadNoMore bool) bool {
 	cond := &s.Rule.Plan.Condition
 	causes := sample.Span{From: s.Alert.Time - cond.LookBack() - plan.StaleAfter(cond.Read), To: s.Alert.Time}
 	return slices.ContainsFunc(sheet.Holes, func(h Hole) bool {
-		return h.Test.Spoils(s.Parts[0].Span) && h.Span.From < causes.To && h.Span.To > causes.From && !h.seenByRule()
+		return h.Test.Spoils(s.Parts[0].Span) && h.Span.From < causes.To && h.Span.To > causes.From && !h.seenByRule() && (!hadNoMore || !h.isSourcesLoss())
 	})
 }
 
