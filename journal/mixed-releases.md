@@ -76,15 +76,20 @@ Until the format has risen, the earlier plan is the rule's own: a leader of 0.5.
 A farm that turns out to run 0.5.0 gets no configuration for the two seconds in which the leader makes its stand-ins. Leaving the rule out instead would end its alerts.
 If the catalogue has what that farm would drop, it gets only the accounts until its upgrade, and health says so.
 
+On real processes with no stand-in, both of a 0.5.0 farm's records of a power curve stayed partial with `seal_mismatch`.
+
 ### What is let through
+
+These were worked out by reading both releases' code.
 
 | Addition | Beside 0.5.0 |
 |---|---|
 | An alert's `EndPending`, `Reopened`, `Rejudged` and `Retold` | Dropped, which gives 0.5.0's behaviour |
 | A token's or certificate's gateway, if that is its own name | A 0.5.0 machine drops it, and the credentials then count as inherited. Another name waits |
-| A trend row's earlier versions | Its decoder stops before them, and its store keeps the bytes |
-| A new webhook's mark, and the list of removed ones | Its leader passes over them. The takeover waits for an upgraded leader |
+| A trend row's earlier versions | Its decoder stops before them, and its store keeps the bytes. Its own rows list none. So if HQ missed the version before one that has rightly shrunk, it keeps the fuller values until the farm sees the clash and sums again |
+| A new webhook's mark, and the list of removed ones | Its leader passes over them. The takeover waits for an upgraded leader, and may then page again for what is still unanswered |
 | `below_rate`, and its period | A 0.5.0 machine shows the reason, and numbers such a span by the rule's catalogue |
+| An alert's `InDoubt`, from a farm that was upgraded before HQ | A 0.5.0 machine drops it. The record is then complete too soon, as on 0.5.0, or has a partial revision that lists nothing |
 | The table of lost counts | It is unknown there, and so left alone |
 
 ### Ending it for 0.3.0 and 0.4.0
