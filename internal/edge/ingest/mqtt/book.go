@@ -35,6 +35,8 @@ type book struct {
 	early map[uint64]*entry
 	// unmarked is what has been read here, until the logs say so.
 	unmarked mark
+	// nodeBirth is the latest on any edge, or zero.
+	nodeBirth slip
 	// lastEvent is when the latest birth or death came. isDue says that one may have settled something.
 	lastEvent sample.Time
 	isDue     bool
@@ -87,6 +89,9 @@ func (b *book) enter(s slip, isOwn bool) {
 	if b.entries[id] = e; !isOwn {
 		b.offered = append(b.offered, e)
 	}
+	if s.Type == nodeBirth && s.Came > b.nodeBirth.Came && !b.isOvertaken(&s) {
+		b.nodeBirth = s
+	}
 	if s.isBirth() {
 		b.last = newRecollection()
 	}
@@ -94,6 +99,11 @@ func (b *book) enter(s slip, isOwn bool) {
 		b.lastEvent = max(b.lastEvent, s.Came)
 	}
 	b.isDue = b.isDue || s.Came <= b.lastEvent+mostOvertaken
+}
+
+// isOvertaken reports whether a message was sent before the latest NBIRTH, on a connection that was open by then.
+func (b *book) isOvertaken(s *slip) bool {
+	return s.Connected < b.nodeBirth.Came && s.isOvertakenBy(&b.nodeBirth)
 }
 
 func (b *book) offer(id uint64) {

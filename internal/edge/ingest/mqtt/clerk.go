@@ -179,7 +179,7 @@ func (n *edgeNode) followParked(d *desk, isReadElsewhere bool) {
 // newerBirth returns an NBIRTH that another edge has had since this one's, or nil.
 func (n *edgeNode) newerBirth() *slip {
 	for _, e := range n.book.offered {
-		if e.Type == nodeBirth && !e.isOwn && e.Came > n.birth.Came {
+		if e.Type == nodeBirth && !e.isOwn && e.Came > n.birth.Came && !e.isOvertakenBy(&n.birth) {
 			return &e.slip
 		}
 	}

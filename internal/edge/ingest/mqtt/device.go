@@ -147,8 +147,10 @@ type reading struct {
 	undeclared error // Unless nil, the reason for such a refusal.
 	isAgain    bool  // What needs no birth has been read before.
 	isAside    bool  // It has no number.
-	isInOrder  bool  // Its arrival says nothing of where its changes belong.
-	isReplay   bool  // No history is missing before its own.
+	// mayPrecedeLoss says that a message may be missing between it and a later birth, so that its changes hold for no time.
+	mayPrecedeLoss bool
+	isInOrder      bool // Its arrival says nothing of where its changes belong.
+	isReplay       bool // No history is missing before its own.
 }
 
 // outcome is what came of that.
@@ -206,6 +208,9 @@ func (r *reader) take(m *metric, unread error) {
 		r.w.RefuseTag(r.place, r.part, m.name, m.time(), fmt.Errorf("%.80q is a data set, an array or bytes, which are not read: send each value as a metric, or in a template", m.name))
 	default:
 		r.d.add(r.hand, r.part, m, r.modeOf(m), m.isByLast && r.trust == guessed)
+		if r.mayPrecedeLoss && m.millis != 0 {
+			r.w.AddDoubt(r.place, r.part, m.name, field.Reading{Mode: field.LostAfter, Time: m.time()})
+		}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // expectOnlyPowers wants no switch's value among them.
@@ -53,11 +55,11 @@ func TestDataFromLongBeforeARestartIsNotReadByItsAliases(t *testing.T) {
 // No request for a birth is relayed.
 func TestABirthThatAnotherHasOvertakenReplacesNothing(t *testing.T) {
 	for alias := range 2 {
-		for _, between := range []int{0, 3} {
-			t.Run(fmt.Sprint(alias, between), func(t *testing.T) {
+		for _, c := range []struct{ between, edges int }{{0, 1}, {3, 1}, {0, 2}, {3, 2}} {
+			t.Run(fmt.Sprint(alias, c), func(t *testing.T) {
 				onBench(t, func(b *bench) {
 					var s site
-					pool := b.pool(1, 2)
+					pool := b.pool(c.edges, 2/c.edges)
 					send := func(to int, list ...packet) {
 						for _, p := range list {
 							time.Sleep(10 * time.Millisecond)
@@ -65,10 +67,11 @@ func TestABirthThatAnotherHasOvertakenReplacesNothing(t *testing.T) {
 							b.deliver(p)
 						}
 					}
+					send(1, s.message("NDATA", ""))
 					stalled := s.births(0)
 					time.Sleep(10 * time.Second)
 					send(0, s.births(alias)...)
-					for range between {
+					for range c.between {
 						send(0, s.data(1, alias, false))
 					}
 					send(1, stalled...)
@@ -84,4 +87,77 @@ func TestABirthThatAnotherHasOvertakenReplacesNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A change is overtaken by a birth, and the next is lost.
+func TestAChangeFromBeforeABirthHoldsOnlyIfNothingIsMissingAfterIt(t *testing.T) {
+	for _, birth := range []string{"NBIRTH", "DBIRTH"} {
+		for _, isResend := range []bool{false, true} {
+			onBench(t, func(b *bench) {
+				var s site
+				b.pool(1, 1)
+				stop := func(value float32) []byte { return appendMetric(nil, "stop command", 11, nowMillis(), value) }
+				goOn := func() {
+					for range 3 {
+						time.Sleep(time.Second)
+						b.deliver(s.data(1, 0, false))
+					}
+				}
+				for _, p := range s.births(0) {
+					b.deliver(p)
+				}
+				goOn()
+				time.Sleep(time.Second)
+				late, want := s.message("DDATA", "/T1", stop(1)), "?"
+				if isResend {
+					b.deliver(late)
+					want = "1"
+				} else {
+					time.Sleep(time.Second)
+					s.message("DDATA", "/T1", stop(2))
+				}
+				goOn()
+				at := sample.Now() - sample.Second
+				time.Sleep(time.Second)
+				if birth == "NBIRTH" {
+					s.seq = 0
+					b.deliver(s.message("NBIRTH", "", wholeMetric("bdSeq", nowMillis(), 1)))
+				}
+				b.deliver(s.message("DBIRTH", "/T1", s.power("power", 1, 0), stop(2)))
+				b.deliver(late)
+				goOn()
+				if got, since := b.farm.Value(stopCommand, at), b.farm.Value(stopCommand, sample.Now()-sample.Second); got != want || since != "2" {
+					t.Errorf("before the %s the switch is %q, want %q. After that it is %q", birth, got, want, since)
+				}
+			})
+		}
+	}
+}
+
+func TestADevicesBirthDoesNotHideTheGapBeforeIt(t *testing.T) {
+	onBench(t, func(b *bench) {
+		var s site
+		pool := b.pool(1, 2)
+		send := func(list ...packet) {
+			for i, p := range list {
+				time.Sleep(300 * time.Millisecond)
+				b.session = pool[i%2]
+				b.deliver(p)
+			}
+		}
+		send(s.births(0)...)
+		send(s.data(1, 0, false))
+		s.data(1, 0, true) // It is lost.
+		for range 5 {
+			send(s.data(2, 0, false))
+		}
+		at := sample.Now()
+		send(s.message("DBIRTH", "/T1", s.power("power", 1, 0), appendMetric(nil, "stop command", 11, nowMillis(), 1)))
+		for range 10 {
+			send(s.data(1, 0, false))
+		}
+		if got := b.farm.Value(stopCommand, at); got != "?" {
+			t.Errorf("after its change was lost, the switch is %q", got)
+		}
+	})
 }

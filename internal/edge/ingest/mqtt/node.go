@@ -90,11 +90,13 @@ func (n *edgeNode) take(h hand, l *link, m *incoming) {
 		m.slip, m.number = n.birth, n.order.first // Its first copy may not have been kept.
 		n.readBirth(h, m)
 	case m.Type == nodeBirth && l.counts && n.born && m.isOvertakenBy(&n.birth):
-		n.setAside(h, m)
+		n.setAside(h, m, m.Stamp > n.order.wholeUntil)
+	case !n.born && n.book.isOvertaken(&m.slip):
+		n.setAside(h, m, true)
 	case m.Type == nodeBirth:
 		n.beBorn(h, l, m)
 	case !l.counts:
-		n.setAside(h, m)
+		n.setAside(h, m, false) // Its node's next birth, or its gap, deals with that.
 		n.book.offer(m.id())
 	default:
 		n.isDisorderly = n.isDisorderly || len(n.links) > 1 && n.outlives(l)
@@ -114,15 +116,15 @@ func (n *edgeNode) beBorn(h hand, l *link, m *incoming) {
 	if !l.counts && n.stood != 0 {
 		n.end(h, n.stood)
 	}
-	former := n.dropGapsAfter(h, &m.slip)
+	former, wholeUntil := n.dropGapsAfter(h, &m.slip), n.order.stamp
 	n.doubtGaps(h, 0)
 	if !n.order.isWhole() {
-		n.skipped, n.resumed = true, nil
+		n.skipped, n.resumed, wholeUntil = true, nil, 0
 	}
 	n.outlast(h, m)
 	n.forgetAll(h, h.w.Arrived)
 	if n.restart(beginAt(m)); n.born {
-		n.order.former = former
+		n.order.former, n.order.wholeUntil = former, wholeUntil
 	}
 	n.born, n.birth, n.bdSeq, n.needed, n.skipped, n.isElsewhere, l.counts = true, m.slip, m.BdSeq, false, false, false, true
 	n.handover, n.numbers = n.handOver(h.w), nil
@@ -138,7 +140,7 @@ func (n *edgeNode) follow(h hand, m *incoming) {
 	turn := n.order.place(m, n.born, &n.birth)
 	if turn == stray {
 		m.isLate = true
-		n.setAside(h, m)
+		n.setAside(h, m, m.Stamp > n.order.wholeUntil)
 		return
 	}
 	if isFirst && h.isRelayed {
@@ -181,12 +183,13 @@ func (n *edgeNode) deliver(h hand, m *incoming) {
 	d := n.devices[m.Device]
 	switch {
 	case d != nil && m.number < d.from: // The device has since been born again, or died.
-		n.setAside(h, m)
+		n.setAside(h, m, m.number < n.order.lost || n.order.missingAfter(m.number) < d.from)
 	case m.Type == deviceBirth:
 		if !n.born {
 			n.noteBreak(m.Device)
 		}
 		if d != nil && d.from != m.number {
+			n.doubtGaps(h, 0) // They will no longer bear on the device.
 			n.outlast(h, m)
 			n.forget(h, m.Device, h.w.Arrived)
 		}
@@ -273,13 +276,13 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 }
 
 // setAside takes a message that has no place among the node's numbers here. What needs no birth is read.
-func (n *edgeNode) setAside(h hand, m *incoming) {
+func (n *edgeNode) setAside(h hand, m *incoming, mayPrecedeLoss bool) {
 	if m.isParked {
 		return
 	}
 	if d := n.device(h, m); d != nil && m.Type != deviceDeath {
 		m.isLate = true
-		if got := n.read(h, m, d, reading{mayWait: true, isAside: true}); got.waits {
+		if got := n.read(h, m, d, reading{mayWait: true, isAside: true, mayPrecedeLoss: mayPrecedeLoss}); got.waits {
 			m.Waits, m.Turbine = true, got.part.Turbine()
 		}
 	}

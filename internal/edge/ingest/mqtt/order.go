@@ -38,7 +38,9 @@ type order struct {
 	stamp         sample.Time // That of the newest.
 	run           int         // How many have come in turn.
 	former        int64       // The last before the birth, or zero.
-	gaps          []*gap      // By number.
+	// wholeUntil is the timestamp of that one, or zero if any before it was missing.
+	wholeUntil sample.Time
+	gaps       []*gap // By number.
 	// lost is the last number that is no longer waited for, or zero.
 	lost int64
 	// unread is how many messages since the newest could not be read, and were no births.

@@ -95,9 +95,9 @@ func (s *slip) isAfter(birth *slip) bool {
 	return ahead-1 < mostTied && s.Run <= ahead && (s.Stamp == 0 && s.isBirth() || s.Stamp != 0 && s.Stamp >= birth.Stamp) && birth.Came-s.Came <= reorderPatience
 }
 
-// isOvertakenBy reports whether an NBIRTH was sent before one that has come sooner.
+// isOvertakenBy reports whether a message was sent before an NBIRTH that has come sooner.
 func (s *slip) isOvertakenBy(birth *slip) bool {
-	isNextSession := s.BdSeq != birth.BdSeq && int8(s.BdSeq-birth.BdSeq) > 0
+	isNextSession := s.Type == nodeBirth && int8(s.BdSeq-birth.BdSeq) > 0
 	return s.Came > birth.Came && !isNextSession && !s.isAfter(birth)
 }
 
