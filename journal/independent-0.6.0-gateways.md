@@ -30,5 +30,6 @@ The lag could have come from the logs, which every edge shares. That needs a loo
 - Mosquitto with the manual's settings, on a fleet that was installed as 0.5.0: alerts came before, during and after the upgrade, with zeros and retained values that had no time.
 - A new bridge whose gateways send the quality 0. Undeclared, nothing passed for good, no alert came, and health named the setting. Once declared, every alert came, also through a move.
 - A restore from a backup that was older than the declarations. The farm gave them back, and alerting went on.
+- A record that was declared, changed, removed and made anew with the link down. Each counted from the link's return. A second token kept its gateway's switch known when the first was revoked, and a viewer of one farm got 403 on all three routes.
 
-**Not tried.** Telegraf itself. Accounts that are limited to farms were only read: the routes need an admin. One token for several gateways was tried only behind a bridge. Declarations were not changed with the link down.
+**Not tried.** Telegraf itself. One token for several gateways was tried only behind a bridge.
