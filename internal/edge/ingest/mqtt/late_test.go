@@ -161,3 +161,31 @@ func TestADevicesBirthDoesNotHideTheGapBeforeIt(t *testing.T) {
 		}
 	})
 }
+
+// The missing message comes after all, but by then the device has other aliases.
+func TestAChangeThatWaitedAndIsRefusedLeavesItsSwitchUnknown(t *testing.T) {
+	onBench(t, func(b *bench) {
+		var s site
+		b.pool(1, 1)
+		send := func(list ...packet) {
+			for _, p := range list {
+				time.Sleep(300 * time.Millisecond)
+				b.deliver(p)
+			}
+		}
+		send(s.births(0)...)
+		late := s.data(2, 0, false)
+		send(s.data(1, 0, true))
+		for range 3 {
+			send(s.data(2, 0, false))
+		}
+		at := sample.Now()
+		send(s.message("DBIRTH", "/T1", s.power("power", 1, 1), appendMetric(nil, "stop command", 10, nowMillis(), 1)), late)
+		for range 10 {
+			send(s.data(1, 1, false))
+		}
+		if got, since := b.farm.Value(stopCommand, at), b.farm.Value(stopCommand, sample.Now()-sample.Second); got != "?" || since != "1" {
+			t.Errorf("the switch is %q after its change was refused, and %q after the birth", got, since)
+		}
+	})
+}

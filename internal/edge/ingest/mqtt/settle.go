@@ -179,6 +179,9 @@ func (s *settlement) take(i int) {
 	if r.gaps != s.gaps[i] && r.newest != 0 && r.newest < got.sent {
 		r.doubt(s.hand, field.LostAfter, r.newest)
 	}
+	if got.isBroken && e.Stamp != 0 { // The gap for which it waited may have been filled since.
+		r.doubt(s.hand, field.LostAfter, e.Stamp-sample.Millisecond)
+	}
 	if r.newest, r.gaps = max(r.newest, got.sent), s.gaps[i]; got.waits || got.isBroken {
 		r.gaps = -1
 	}
