@@ -41,7 +41,7 @@ func TestAFarmGivesBackWhatWasDeclaredOfItsOwnGatewaysAfterTheBackup(t *testing.
 		ran := r.any().Config()
 		time.Sleep(time.Minute)
 		goBack()
-		if got := fmt.Sprint(must.Get(access.Decode(r.gets(1, ran).Access)).ListGateways()); got != "[{1 scada opc-classic old [scada scada-2] []}]" {
+		if got := fmt.Sprint(must.Get(access.Decode(r.gets(1, ran).Access)).ListGateways()); got != "[{1 scada opc-classic old undeclared [scada scada-2] []}]" {
 			r.Errorf("the farm gets %s", got)
 		}
 	})
