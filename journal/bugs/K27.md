@@ -6,6 +6,6 @@
 
 **Fix.** Such a sample is heard 250 ms after its arrival, and hearings have a frontier of their own (`series/early.go`). [The designs](../hearing-fast-clocks.md) has the others that were tried.
 
-**Cost.** A rule that tests both silence and a limit reads the farm's clock too, so its limit waits until that has reached the sample's time. Other rules don't wait.
+**Cost.** A rule that tests both silence and a limit reads the farm's clock too, so its limit waits until that has reached the sample's time. Other rules don't wait. That is [a known issue](fast-limit.md).
 
 **Tests.** `TestASilenceOnASlightlyFastClockIsDatedRightly` and `TestAPauseIsAsLongAsItWasThoughItsClockHasStepped` failed on all four protocols before. The simulation's check no longer lets an early sample count at its own time.
