@@ -19,7 +19,7 @@ Seeds from 77,900,000 add and remove a sensor, since the earlier ones no longer 
 | Build | 13 seeds that failed | New seeds |
 |---|---|---|
 | Refitting and handing over | 13 pass | 38 of 40 |
-| And a relieved reader's spans stay in the `Status` | | Those two, and 22 of 22 more |
+| And a relieved reader's spans stay in the `Status` | | Those two, and 60 of 60 more |
 
 **What failed.** In those two, an edge was paused or hung through the whole handover. It then asked whether anybody had read what it had missed. Two connections had, one after the other, and the first was gone.
 So that answer now comes from all of them together.

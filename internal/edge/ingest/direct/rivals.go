@@ -66,8 +66,11 @@ func (r *reader) rivals(now sample.Time) rivals {
 	v := rivals{isPlaced: own.isPlaced(), allSettled: true, pendingFrom: sample.Forever, unsettled: all.unsettled[r.ID]}
 	add := func(other rank, s Status, asked sample.Time) {
 		s, isOutdated := r.inTermsOf(s)
-		v.add(&s, s.Digest == r.digest, other.isPlaced(), other.isAbove(own) && (!isOutdated || rank{1, other.place, other.edge}.isAbove(own)), asked, now)
-		v.allSettled = v.allSettled && !(isOutdated && other.isPlaced())
+		isPlaced := other.isPlaced()
+		if isOutdated {
+			other.imports, v.allSettled = max(other.imports, 1), v.allSettled && !isPlaced
+		}
+		v.add(&s, s.Digest == r.digest, isPlaced, other.isAbove(own), asked, now)
 	}
 	for edge, p := range all.peers {
 		if now-p.asked > freshFor {
