@@ -144,3 +144,15 @@ Read by somebody who wrote none of it.
 | `influx/dialect_test.go`: six tests of guessing | Replaced | As strict for declared and for new credentials. **Looser for inherited ones**, as the product is: a 0 that came before their first 192 stays good, with its mark |
 | `mqtt/bridge_test.go`: a dead gateway's replay | Needs `old` | As strict once declared. **Looser for inherited credentials**, whose replay now counts, with its mark |
 | `mqtt/bridge_test.go`: what a bridge had queued | Needs `new` | **Looser, and hides a loss.** With nothing declared, a queued change was kept, and is now dropped. That is [bridge-undeclared](bugs/bridge-undeclared.md), with an expected failure |
+
+## Sparkplug's tests (a48d07d7)
+
+Judged by reading, by somebody who did not write the change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestANodeThatSendsNoBirthAfterAGapGoesOnByItsLast` | Deleted | **Looser:** nothing then held that such a node goes on alerting, and it no longer did. `TestWhatAnAliasMeansAfterALossGoesByTheGatewaysRecord` holds that again |
+| `TestDataByAliasIsUnsureFromAGapUntilTheNextBirth` | Deleted | Its first row had a stricter successor. **Looser** for its other three, with no timestamps: a lost, an overtaken and a repeated number. All four are in `TestNumbersOutOfTurnLoseNoDataAndMarkOnlyGuesses` |
+| `TestDataAfterAGapWaitsForTheNextBirth` | One row wants its data parked | As strict. Both lists of values are still exact |
+| `TestSparkplugSequenceAndDeaths` | Reordered, and data with no NBIRTH is not refused | As exact, but **it would pass if that data were dropped.** `TestDataBeforeAnyBirthIsKeptOnMQTT5Too` would not |
+| `TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases` | Counts refusals by the edge's counters | As strict: the same numbers and values, and the first edge is now stopped |

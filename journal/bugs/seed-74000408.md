@@ -6,6 +6,7 @@
 
 - In 74000408 the old leader's pieces were saved 0.1 s after the new one had been told what headquarters has. That one sent them again 5 s later.
 - In 71320499 the old leader woke, and sent a piece that the new one had had acknowledged 0.4 s before.
+- In 78000073 (`-order 1`, at a63d38b0) the old leader sent a piece 0.8 s after the new one had connected, and had it acknowledged. The new one sent it again 14 s later. Its Sparkplug bridges had no part in that.
 
 **Open.** Neither sender had seen an acknowledgement. Three ways were weighed on paper.
 

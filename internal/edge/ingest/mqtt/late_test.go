@@ -189,3 +189,26 @@ func TestAChangeThatWaitedAndIsRefusedLeavesItsSwitchUnknown(t *testing.T) {
 		}
 	})
 }
+
+// Only on one connection, and with no resend, does its number show that a clock has gone back instead.
+func TestDataFromBeforeABirthIsNotInTurnByChance(t *testing.T) {
+	for _, connections := range []int{1, 2} {
+		onBench(t, func(b *bench) {
+			var s site
+			pool := b.pool(1, connections)
+			send := func(list ...packet) {
+				for i, p := range list {
+					b.session = pool[i%connections]
+					b.deliver(p)
+					time.Sleep(time.Second)
+				}
+			}
+			send(s.births(0)...)
+			late := s.data(1, 0, true)
+			late.resent = connections == 1
+			time.Sleep(time.Second)
+			send(append(s.births(1), late)...)
+			b.expectOnlyPowers()
+		})
+	}
+}

@@ -137,7 +137,7 @@ func (n *edgeNode) beBorn(h hand, l *link, m *incoming) {
 // follow takes any message but an NBIRTH or NDEATH.
 func (n *edgeNode) follow(h hand, m *incoming) {
 	isFirst := n.order.newest == 0
-	turn := n.order.place(m, n.born, &n.birth)
+	turn := n.order.place(m, n.born, n.isDisorderly || h.isResent, &n.birth)
 	if turn == stray {
 		m.isLate = true
 		n.setAside(h, m, m.Stamp > n.order.wholeUntil)

@@ -64,8 +64,8 @@ func (o *order) advance(m *incoming, number int64) {
 	}
 }
 
-// place gives a message its number.
-func (o *order) place(m *incoming, isBorn bool, birth *slip) turn {
+// place gives a message its number. Unless it may be late, the next number outweighs a timestamp from before the birth.
+func (o *order) place(m *incoming, isBorn, mayBeLate bool, birth *slip) turn {
 	if o.newest == 0 {
 		*o = beginAt(m)
 		o.run, m.Run = 1, 1
@@ -76,7 +76,7 @@ func (o *order) place(m *incoming, isBorn bool, birth *slip) turn {
 	if (m.IsStamped || !isNext) && o.hasHad(m, o.newest+ahead-256) {
 		return repeat
 	}
-	if !isNext && isBorn && o.precedes(m, birth) {
+	if (!isNext || mayBeLate && m.Stamp < birth.Stamp && m.IsStamped) && isBorn && o.precedes(m, birth) {
 		return stray
 	}
 	if len(o.gaps) > 0 && (!isNext || m.Stamp != 0 && m.Stamp < o.stamp) && o.fill(m) {
