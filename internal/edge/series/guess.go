@@ -15,7 +15,7 @@ const (
 	ZeroIsGood Guess = 1 + iota
 	// AliasHolds is for a Sparkplug alias, after a gap that may hide a birth, from such credentials.
 	AliasHolds
-	// IsNew is for a retained value with no time that a bridge opens with, from such credentials.
+	// IsNew is for a retained value with no time that a bridge opens with, while its gateway's record says nothing of those.
 	IsNew
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// Some messages have two meanings, and only the site knows which. It says so in the gateway's record. Until then such a sample
-// is not used, and health names the setting. Credentials from before there were records go on as they did, with a mark on those samples.
+// Some messages have two meanings, and only the site knows which. It says so in the gateway's record. Until then health names the setting,
+// and such a sample is kept, but not used. Rules do use a bridge's retained values, and all from credentials older than records, with a mark.
 
 // Undeclared is the reason for which such a sample is not used.
 const Undeclared = "undeclared"
@@ -39,15 +39,15 @@ func (in *Inputs) gatewayOf(who trust.Identity) Gateway {
 type question struct {
 	about   string // What it has sent.
 	flag    string // With its choices.
-	unused  string // What becomes of that meanwhile.
-	marked  string // The same, for inherited credentials.
+	unused  string // What becomes of that meanwhile, if rules do without it.
+	marked  string // The same if they use it, as they do for inherited credentials.
 	setting func(Gateway) string
 }
 
 // ask returns the words for a question.
 func (q *question) ask(farm int, g Gateway) string {
 	meanwhile := q.unused
-	if g.IsInherited {
+	if g.IsInherited || meanwhile == "" {
 		meanwhile = q.marked
 	}
 	return fmt.Sprintf("gateway %s sends %s. %s until you run %s with %s", g.Name, q.about, meanwhile, setCommand(farm, g), q.flag)

@@ -47,8 +47,6 @@ type Sender struct {
 	joined   []int    // The turbines of which it has itself sent a change.
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
-	// lacksRetained says that retained changes have been refused.
-	lacksRetained bool
 }
 
 type turbineSensor struct {

@@ -12,7 +12,6 @@ import (
 var retainedQuestion = &question{
 	about:   "retained values with no time as its bridge connects, which may be old",
 	flag:    "--retained new or --retained old",
-	unused:  "They are refused",
 	marked:  "Rules use them, marked as unsure,",
 	setting: func(g Gateway) string { return g.Retained },
 }
@@ -24,25 +23,13 @@ func (w *Write) AddRetained(mayBeReplay bool, decode func()) {
 	w.mayBeReplay = false
 }
 
-// addReplay takes a sample with no time from such a message.
-func (w *Write) addReplay(place int, p *Part, sensors []catalog.Sensor, r Reading) {
-	switch {
-	case w.declared.Retained == api.RetainedOld:
-	case w.declared.IsInherited:
-		if w.raise(retainedQuestion); r.Guess == 0 {
-			r.Guess = series.IsNew
-		}
-		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
-	default:
-		w.refuseUndeclared(place, retainedQuestion)
-		for _, s := range sensors {
-			w.lose(p, s, NoTime)
-			w.sender.lacksRetained = w.sender.lacksRetained || w.index.cat.Kinds[s.Kind].OnChange
-		}
+// addReplay takes a sample with no time from such a message. One that is undeclared can't be refused: a bridge takes that for an acknowledgement.
+func (w *Write) addReplay(p *Part, sensors []catalog.Sensor, r Reading) {
+	if w.declared.Retained == api.RetainedOld {
+		return
 	}
-}
-
-// WantsRetained reports whether a connection's retained changes were refused, and now count. Its bridge sends them again on the next.
-func (s *Sender) WantsRetained(w *Write) bool {
-	return s.lacksRetained && w.declared.Retained == api.RetainedNew
+	if w.raise(retainedQuestion); r.Guess == 0 {
+		r.Guess = series.IsNew
+	}
+	w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
 }

@@ -83,13 +83,37 @@ func TestARepeatThatABridgeHadQueuedIsKept(t *testing.T) {
 	})
 }
 
+// The gateway retains each value, and a pulse begins just as its bridge moves. MQTT 3.1.1 would acknowledge a refusal.
+func TestAnUndeclaredBridgesQueuedPulseIsKept(t *testing.T) {
+	withWills(t, func(b *bench) {
+		b.will = nil
+		b.bridgeMoves()
+		b.retain("stop_command", "1", 101)
+		b.retain("stop_command", "0", 102)
+		b.expectSamples("; 1 may_be_replay, 0")
+		b.expectAsked(true)
+	})
+}
+
+// The gateway is dead in one world. In the other, it has sent 91 and 92 during the move.
+func TestEveryCopyThatAnUndeclaredBridgeOpensWithIsKeptAndMarked(t *testing.T) {
+	withWills(t, func(b *bench) {
+		b.will = nil
+		b.bridgeMoves()
+		b.retain("power", "120", 101, 91)
+		b.retain("stop_command", "1", 102, 92)
+		b.expectSamples("120 may_be_replay, 120 may_be_replay; 1 may_be_replay, 1 may_be_replay")
+		b.expectAsked(true)
+	})
+}
+
 // The second start is a replay in one world, and a restart of the gateway in the other.
-func TestARetainedValueUndoesALaterOneOnlyIfItIsDeclaredNew(t *testing.T) {
+func TestARetainedValueUndoesALaterOneUnmarkedOnlyIfItIsDeclaredNew(t *testing.T) {
 	for record, want := range map[field.Gateway]string{
 		{Retained: api.RetainedOld}: "0, 9, 9; 1, 0",
 		{Retained: api.RetainedNew}: "0, 9, 0, 9; 1, 0, 1",
 		{IsInherited: true}:         "0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay",
-		{}:                          "0, 9, 9; 1, 0",
+		{}:                          "0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay",
 	} {
 		withWills(t, func(b *bench) {
 			b.farm.Record.Store(&record)
@@ -106,8 +130,8 @@ func TestARetainedValueUndoesALaterOneOnlyIfItIsDeclaredNew(t *testing.T) {
 			b.deliver(packet{topic: "windsnap/1/heartbeat", payload: []byte("1")})
 			b.expectSamples(want)
 			b.expectAsked(record.Retained == "")
-			if isUndeclared := record == (field.Gateway{}); isRefused != isUndeclared || (b.farm.Value(stopCommand, sample.Now()) == "?") != isUndeclared {
-				b.Errorf("for %+v, refused is %t, and the switch is %s", record, isRefused, b.farm.Value(stopCommand, sample.Now()))
+			if now := b.farm.Value(stopCommand, sample.Now()); isRefused || now == "?" || strings.Contains(now, "may_be_replay") != (record.Retained == "") {
+				b.Errorf("for %+v, refused is %t, and the switch is %s", record, isRefused, now)
 			}
 		})
 	}
@@ -124,37 +148,14 @@ func connectBridge(t *testing.T, port *ingesttest.Port) *paho.Client {
 
 func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 	onServer(t, func(t *testing.T, port *ingesttest.Port) {
+		port.Record.Store(&field.Gateway{Retained: api.RetainedOld})
 		c := connectBridge(t, port)
-		for i, tag := range []string{"wind_speed", "power"} {
+		for _, tag := range []string{"wind_speed", "power"} {
 			_, err := c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1/" + tag, QoS: 1, Retain: true, Payload: []byte("5")})
-			if isRefused := err != nil; isRefused != (i == 0) {
-				t.Errorf("%s gives %v", tag, err)
-			}
+			must(t, err)
 			time.Sleep(2 * time.Second)
 		}
 		checkValues(t, port.Points(1, windSpeed, 0))
 		checkValues(t, port.Points(1, power, 0), 5)
-	})
-}
-
-func TestABridgeWhoseRetainedChangesWereRefusedConnectsAgainOnceTheyCount(t *testing.T) {
-	onServer(t, func(t *testing.T, port *ingesttest.Port) {
-		c := connectBridge(t, port)
-		if _, err := c.Publish(t.Context(), &paho.Publish{Topic: "windsnap/1/stop_command", QoS: 1, Retain: true, Payload: []byte("1")}); err == nil {
-			t.Error("it is not refused")
-		}
-		for _, retained := range []string{api.RetainedOld, api.RetainedNew} {
-			port.Record.Store(&field.Gateway{Retained: retained})
-			select {
-			case <-c.Done():
-				if retained == api.RetainedOld {
-					t.Error("the connection ends for nothing")
-				}
-			case <-time.After(time.Minute):
-				if retained == api.RetainedNew {
-					t.Error("the connection goes on")
-				}
-			}
-		}
 	})
 }

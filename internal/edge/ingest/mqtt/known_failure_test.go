@@ -3,7 +3,6 @@
 package mqtt
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -25,17 +24,4 @@ func TestKnownAShortFailureInABacklogThatComesNewestFirstKeepsItsOrder(t *testin
 			}
 		})
 	}
-}
-
-// The gateway retains each value, and a pulse begins just as its bridge moves. MQTT 3.1.1 acknowledges both messages.
-func TestKnownAnUndeclaredBridgesQueuedPulseIsKept(t *testing.T) {
-	withWills(t, func(b *bench) {
-		b.will = nil
-		b.bridgeMoves()
-		b.retain("stop_command", "1", 101)
-		b.retain("stop_command", "0", 102)
-		if got := b.farm.Marked(stopCommand); !strings.HasPrefix(got, "1") {
-			b.Errorf("the pulse is lost: the farm has %q", got)
-		}
-	})
 }

@@ -23,10 +23,7 @@ import (
 // errorsTopic tells a client what was refused. MQTT 3.1.1 has no other way.
 const errorsTopic = "windsnap/errors"
 
-var (
-	errNotAuthorized = errors.New("the gateway may no longer send")
-	errRetainedCount = errors.New("the gateway's retained values now count, so its bridge is to send them again")
-)
+var errNotAuthorized = errors.New("the gateway may no longer send")
 
 // session is what MQTT has a server remember of a client. It ends with its connection: the client
 // may go on at another edge, and packet ids remembered here would then stand for other messages.
@@ -148,9 +145,6 @@ func (s *session) handle(w *field.Write, packets []packet) (rest []packet, err e
 	w.SaidGoodbye = &s.saidGoodbye
 	s.heard, s.came, s.out = w.Arrived, w.Came, nil
 	s.hear(w)
-	if s.sender.WantsRetained(w) {
-		return packets, errRetainedCount
-	}
 	s.sender.VouchAgain(w)
 	s.sparkplug.begin(w)
 	place := 0
