@@ -8,8 +8,8 @@
 
 **Two worlds.** A gateway that restarts while its bridge is away sends the same message again, and that one must count. It has no time, and the bridge flags both as retained.
 
-**Fix.** The gateway's record says whether such values count. With no word, they are refused, and health names the setting (`field/retained.go`). See [a gateway has a record](../a-gateway-has-a-record.md).
+**Fix.** The gateway's record says whether such values count. With no word, they count with the mark `may_be_replay` ([why](bridge-undeclared.md)), and health names the setting (`field/retained.go`). See [a gateway has a record](../a-gateway-has-a-record.md).
 
-**Test.** `TestARetainedValueUndoesALaterOneOnlyIfItIsDeclaredNew` plays both worlds, and the undeclared one.
+**Test.** `TestARetainedValueUndoesALaterOneUnmarkedOnlyIfItIsDeclaredNew` plays both worlds, and the undeclared one.
 
 **Not chosen.** Mosquitto's packet ids might show a restart of the broker, but not one of the gateway alone.
