@@ -15,8 +15,9 @@ test("a declaration undoes no other that was made meanwhile", async () => {
   await row().getByRole("button", { name: "Declare…" }).click();
   await site.api("PATCH", "/gateways/1/scada", { retained: "old" });
   await dialog().getByLabel("Its quality 0").selectOption("opc-classic");
+  await dialog().getByLabel("Its Sparkplug aliases").selectOption("fixed");
   await press("Save");
-  await row().getByText("quality opc-classic; retained values old").waitFor();
+  await row().getByText("quality opc-classic; retained values old; aliases fixed").waitFor();
 });
 
 test("a new token is for the same gateway", async () => {
@@ -27,5 +28,5 @@ test("a new token is for the same gateway", async () => {
   await dialog().getByPlaceholder("One with the token's name").fill("Scada");
   await press("Make it");
   await row().getByText("token scada, token scada-2").waitFor();
-  assert.deepEqual(await stored(), { farm: 1, name: "scada", quality: "opc-classic", retained: "old", tokens: ["scada", "scada-2"] });
+  assert.deepEqual(await stored(), { farm: 1, name: "scada", quality: "opc-classic", retained: "old", aliases: "fixed", tokens: ["scada", "scada-2"] });
 });
