@@ -2,6 +2,7 @@ package dating
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -78,6 +79,10 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		_, repeats := seen[s.saying()]
 		return !repeats && values[s.Stamp] != s.Says && differs[s.Stamp]
 	}
+	// A run's first message may have only one sample of it.
+	beginsRun := func(i int) bool {
+		return !leadsOn(i-1) && !leadsOn(i) && isTakenUp(samples, i, step, isNewValue)
+	}
 	inSecondRun, echoesUntil := false, 0
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
@@ -89,8 +94,8 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 			echoesUntil = endOfEchoes(samples, i, seen, step)
 		}
 		// One message may hold both runs. A sample is of the same as those beside it.
-		carriesOn := !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]))
-		inSecondRun = repeats && carriesOn || isNewValue(&s)
+		carriesOn := repeats && !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]) || beginsRun(i))
+		inSecondRun = carriesOn || isNewValue(&s)
 		switch {
 		case i < echoesUntil, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
@@ -101,6 +106,18 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 	}
 	return originals
+}
+
+// isTakenUp reports whether the next message has the stamp after a sample's, in one that passes a test.
+func isTakenUp(samples []Sample, i int, step sample.Time, passes func(*Sample) bool) bool {
+	later := samples[i:]
+	later = later[sort.Search(len(later), func(n int) bool { return later[n].Arrived > samples[i].Arrived }):]
+	for n := 0; n < len(later) && later[n].Arrived == later[0].Arrived; n++ {
+		if pause := later[n].Stamp - samples[i].Stamp; pause > 0 && pause <= step*3/2 && passes(&later[n]) {
+			return true
+		}
+	}
+	return false
 }
 
 // endOfEchoes returns how far a piece that begins at some place repeats one earlier run, if its value changes too often there for a steady sensor.

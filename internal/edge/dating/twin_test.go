@@ -49,3 +49,21 @@ func TestARunThatCameOnTimeTwiceStaysBeforeAStepForward(t *testing.T) {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
 	}
 }
+
+// A clock steps back 5 s just before a flush. That has one sample of the second run, which happens to have its twin's value.
+func TestATwinThatBeginsARunAloneIsKept(t *testing.T) {
+	const back, first, flush = 5 * second, 20 * second, 2 * period
+	var samples []Sample
+	for end := flush; end < first; end += flush {
+		samples = append(samples, sentAs(end-flush, end, 0, end)...)
+	}
+	own := len(samples)
+	samples = slices.Concat(samples, sentAs(first-period, first, -back, first), sentAs(first-flush, first-period, 0, first))
+	for end := first + flush; end <= first+3*flush; end += flush {
+		samples = append(samples, sentAs(end-flush, end, -back, end)...)
+	}
+	samples[own].Says = uint64(first - back)
+	if Periodic(samples, period, nil, Terms{}); distance(samples[own].Offset, back) > period/2 {
+		t.Errorf("it is moved by %v s, and the next by %v s", samples[own].Offset.Seconds(), samples[own+2].Offset.Seconds())
+	}
+}
