@@ -59,6 +59,8 @@ type doubt struct {
 	stirred   sample.Time
 	leastLag  sample.Time // Under the offsets given.
 	heldUntil sample.Time
+	isBacklog bool // Some of it came too late to be of a flush.
+	live      liveRun
 	// disputed is since when the outline has been sure of another offset than takers give, or zero. given is the last that they gave.
 	disputed sample.Time
 	given    Sent
@@ -161,6 +163,8 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 		d.heldUntil = max(d.heldUntil, now+briefly) // A backlog in no order gains nothing on the clock, and may hide a step.
 	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
+	d.live.add(&s)
+	d.isBacklog = d.isBacklog || s.lag()-s.Offset > liveAfter+step
 	d.settled, d.heard, d.given = min(d.settled, s.Arrived-1), now, s
 	slot := steadyWithin
 	if now-d.began > 2*likelyAfter {
@@ -199,6 +203,9 @@ func (w *Watch) Doubt() (hole sample.Span, heldUntil sample.Time) {
 		return d.hole, d.heldUntil
 	}
 }
+
+// DoubtsABacklog reports whether samples that are in doubt came so late that more may follow, and move them.
+func (w *Watch) DoubtsABacklog() bool { return w.doubt != nil && w.doubt.isBacklog }
 
 // Moved has a doubt take in the time to which a look has moved some samples, unless their arrival is settled.
 func (w *Watch) Moved(from, arrived sample.Time) {
@@ -266,6 +273,9 @@ func (w *Watch) Settled() sample.Time { return w.doubt.settled }
 
 // Reached returns the farm time that a sensor had got to before its doubt, or zero.
 func (w *Watch) Reached() sample.Time { return w.doubt.before.Last + w.doubt.before.Offset }
+
+// WentBackFrom returns the farm time that a sensor had got to within its doubt, when its stamps went back over what had come on time. It may be zero.
+func (w *Watch) WentBackFrom() sample.Time { return w.doubt.live.wentBackFrom }
 
 // MovesUpTo returns the latest time to which some samples that are in doubt may belong. That is their arrival, unless they came
 // to the farm before the newest that is settled. Then only the farm has changed their order, and their stamps have not gone back.
@@ -350,6 +360,7 @@ func (d *doubt) moveOn(proved *piece) bool {
 	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
 	d.before, d.sent, d.began, d.settled = d.sent[i], d.sent[i+1:], proved.arrived, proved.arrived
 	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
+	d.isBacklog = false
 	for _, s := range d.sent {
 		d.hole.From = min(d.hole.From, s.First+s.Offset-1)
 	}

@@ -30,6 +30,7 @@ type Wait struct {
 	Reached          sample.Time  // The farm time that its sources had got to.
 	Arrived          sample.Time  // When the last that is in doubt came to the farm. It may have been long on its way here.
 	Kinds            sample.Kinds // Of the entries that are in doubt, if no rule reads them.
+	Backlog          sample.Kinds // Those of which a backlog is in doubt. No record that has it is complete.
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -55,6 +56,7 @@ type Watch struct {
 	changes  map[records.SensorID]Reading // Each sensor's latest.
 
 	heldFrom sample.Time // When snapshots began to wait.
+	backFrom sample.Time // The last from which a source went back within a doubt.
 	// wantsLook says that a change has called for a Correction, and awaitsLook that the wait lasts until one is done.
 	wantsLook, awaitsLook bool
 }
@@ -195,8 +197,10 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 	}
 	source.Add(sent, now)
 	if hole, heldUntil := source.Doubt(); !hole.Empty() {
+		w.backFrom = max(w.backFrom, source.WentBackFrom())
 		w.wait(hole, source.Settled(), source.Reached(), source.MovesUpTo(&sent), now)
 		w.hold(now, heldUntil)
+		w.Backlog = w.withBacklogOf(source, w.Backlog)
 	}
 }
 
@@ -271,6 +275,9 @@ func (w *Watch) wait(span sample.Span, settled, reached, arrived, now sample.Tim
 	}
 	w.Hole.From, w.Until = min(w.Hole.From, span.From), now+alertsWait
 	w.Settled, w.Reached, w.Arrived = min(w.Settled, settled), min(w.Reached, reached), max(w.Arrived, arrived)
+	if w.Hole.From < w.backFrom-dating.Tolerance {
+		w.Reached = max(w.Reached, w.backFrom)
+	}
 }
 
 // hold has snapshots wait until a time, if they have not waited too long.
@@ -294,8 +301,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 		if wanted && counts {
 			settled = min(settled, from)
 		}
-		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts && now-source.Heard() < alertsWait {
+		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts && w.awaits(source, now) {
 			left.HeldUntil, left.Settled = max(left.HeldUntil, heldUntil), min(left.Settled, source.Settled())
+			left.Backlog = w.withBacklogOf(source, left.Backlog)
 			if hole.From < left.Hole.From {
 				left.Hole = hole
 			}
@@ -307,12 +315,30 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 	case now >= w.Until, !w.awaitsLook && left.Hole.Empty():
 		w.Wait = Wait{}
 	case !w.awaitsLook:
-		w.HeldUntil, w.Settled = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled
+		w.HeldUntil, w.Settled, w.Backlog = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled, left.Backlog
 		if left.Hole.From > w.Hole.From {
 			w.Hole = left.Hole
 		}
 	}
 	return settled, look
+}
+
+// awaits reports whether a source that is in doubt may yet show its times. Only records wait long for a backlog that has stalled.
+func (w *Watch) awaits(source *dating.Watch, now sample.Time) bool {
+	isUnread := w.Kinds != ""
+	return now-source.Heard() < alertsWait || isUnread && source.DoubtsABacklog() && now-source.Settled() < records.LongestDoubt
+}
+
+// withBacklogOf adds a source's kind to some, if it doubts a backlog.
+func (w *Watch) withBacklogOf(source *dating.Watch, kinds sample.Kinds) sample.Kinds {
+	kind := w.shape.Kind
+	if source.Sensor != noSensor {
+		kind, _ = source.Sensor.Split()
+	}
+	if !source.DoubtsABacklog() || kinds.Has(kind) {
+		return kinds
+	}
+	return kinds.Or(sample.KindsOf(kind))
 }
 
 // DatedThrough is dating.Watch's, for the sensors that it follows of a periodic kind.

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -34,15 +35,33 @@ func (l *lane) endLeftOver(undated []state.Undated, now sample.Time) {
 }
 
 func (l *lane) isLeftOver(u *state.Undated) bool {
-	if u.Group.Turbine != l.turbine || u.Group.Kind == unreadKinds || u.IsMove() {
+	if _, hasChanged := l.waits.unreported[records.Skip{Group: u.Group, Span: u.Hole}]; hasChanged || u.Group.Turbine != l.turbine || u.IsMove() {
 		return false
 	}
-	_, hasChanged := l.waits.unreported[records.Skip{Group: u.Group, Span: u.Hole}]
+	if u.Group.Kind == unreadKinds {
+		return l.hasOutlivedBacklog(u)
+	}
 	c := l.channel(u.Group.Kind)
-	if hasChanged || c == nil {
+	if c == nil {
 		return false
 	}
 	return (c.hasProved(u) || c.reached > u.Until || waitOf(u).AwaitsOnlyALook()) && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
+}
+
+// hasOutlivedBacklog is isLeftOver for kinds that no rule read. Only records wait for those, and only for a backlog.
+func (l *lane) hasOutlivedBacklog(u *state.Undated) (has bool) {
+	for kind := range u.Backlog.All() {
+		c := l.channel(kind)
+		if c == nil {
+			continue
+		}
+		w := cmp.Or(c.watch, &l.waits.unread)
+		if w.Backlog.Has(kind) {
+			return false
+		}
+		has = has || w.DatedThrough(kind) > u.Arrived+provedAfter || c.reached > u.Until
+	}
+	return has
 }
 
 // hasProved follows the sources of a wait, and reports whether they have since been on time for long enough.

@@ -98,7 +98,7 @@ func (l *lane) noteWait(g sample.Group, was, is series.Wait, now sample.Time) {
 	if is == was {
 		return
 	}
-	if now < was.Until || was.Until != 0 && g.Kind == unreadKinds && was.Ahead().Empty() {
+	if now < was.Until || was.Until != 0 && g.Kind == unreadKinds && was.Ahead().Empty() && was.Backlog == "" {
 		l.reportWait(g, series.Wait{Hole: was.Hole})
 	}
 	if now < is.Until {
@@ -220,11 +220,11 @@ func (s *Stages) undated() (list []state.Undated) {
 }
 
 func undatedOf(g sample.Group, w series.Wait) state.Undated {
-	return state.Undated{Group: g, Hole: w.Hole, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached, Arrived: w.Arrived, Kinds: w.Kinds}
+	return state.Undated{Group: g, Hole: w.Hole, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached, Arrived: w.Arrived, Kinds: w.Kinds, Backlog: w.Backlog}
 }
 
 func waitOf(u *state.Undated) series.Wait {
-	return series.Wait{Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached, Arrived: u.Arrived, Kinds: u.Kinds}
+	return series.Wait{Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached, Arrived: u.Arrived, Kinds: u.Kinds, Backlog: u.Backlog}
 }
 
 // noteReported forgets what a report has told.

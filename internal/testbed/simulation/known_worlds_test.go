@@ -5,6 +5,7 @@ package simulation
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -26,17 +27,33 @@ func TestKnownAnAlertOutlastsMostDisks(t *testing.T) {
 	play(t, s, nil, nil)
 }
 
-func TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow(t *testing.T) {
-	play(t, stalledBacklog(2*minute), hidingAFastClock, func(r *run) {
-		for _, a := range r.listed {
-			for revision := 1; revision < a.Revision; revision++ {
-				earlier, err := r.groups[0].api.Picture(r.ctx, a.ID, revision)
-				if r.check(err); earlier.Alert.State == "complete" {
-					r.Errorf("revision %d was complete before its samples were moved", revision)
+// The farm stops waiting for a backlog's end after 10 minutes, and keeps its times though the rest then comes.
+func TestKnownARecordOfABacklogThatStallsForLongHasItsTrueWindow(t *testing.T) {
+	play(t, stalledBacklog(11*minute), func(r *run) {
+		r.at(18*minute, func() {
+			for _, a := range r.list(r.groups[0]) {
+				if stands(a) && a.State == "complete" && sample.Time(a.Time) > r.origin+48*second {
+					r.Fatalf("%s is complete at its fast clock's time", r.describe(a))
 				}
 			}
-		}
-	})
+		})
+	}, nil)
+}
+
+// Only an alert's own farm can say that it is in doubt.
+func TestKnownAnotherFarmsStalledBacklogKeepsARecordPartial(t *testing.T) {
+	s := stalledBacklog(2 * minute)
+	s.farms, s.rules, s.events = 2, []rule{otherFarms}, nil
+	s.trip(otherFarms, 2, 1, 52*second)
+	play(t, s, nil, wasPartialInDoubt)
+}
+
+// The window has the clock's step, which passes for the source's own pause until the backlog ends.
+func TestKnownAStalledBacklogsJumpIsNotCalledSilence(t *testing.T) {
+	s := stalledBacklog(2 * minute)
+	s.farms, s.rules, s.events = 2, []rule{otherFarms}, nil
+	s.trip(otherFarms, 2, 1, 45*second)
+	play(t, s, nil, nil)
 }
 
 // An edge is parted from the others just before the gateways stop, so it alone has heard their last samples.

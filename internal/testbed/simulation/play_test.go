@@ -46,7 +46,6 @@ type run struct {
 	feeds            feeds
 	steps            []step
 	clockShown       sample.Time // See clockShownAt.
-	hidesAFastClock  bool        // See hidingAFastClock.
 	lacksARoute      bool        // See loseRoute.
 	// listed is what headquarters lists as of the last audit, by rising time. alerts is those of them that stand.
 	listed, alerts []api.Alert

@@ -100,7 +100,8 @@ func TestBacklogStallsForMinutesAfterAJump(t *testing.T) {
 				hot += 8 * second
 			}
 			s.trip(rawLimit, 1, 1, hot)
-			play(t, s, hidingAFastClock, func(r *run) {
+			play(t, s, nil, func(r *run) {
+				wasPartialInDoubt(r)
 				oneAlertNear(hot)(r)
 				noneVouchedIsWithdrawn(r)
 			})

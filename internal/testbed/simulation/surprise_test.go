@@ -50,10 +50,6 @@ func (a *audit) checkWasSurprised(rec *record) {
 	for _, part := range rec.Raw {
 		span := spanOf(part.Span)
 		for _, s := range a.sensorsOf(part) {
-			if a.hidesAFastClock && a.wasFoundFast(rec, s) {
-				isSurprised = true
-				continue
-			}
 			isSurprised = isSurprised || s.wasSurprised(span, rec.Alert)
 			has := a.twinsIn(rec, s)
 			for _, x := range s.in(span) {
@@ -68,20 +64,6 @@ func (a *audit) checkWasSurprised(rec *record) {
 		a.failIn(rec, "promise 4, revised", "has a later revision")
 	}
 }
-
-// hidingAFastClock is for the story of the known issue K11 in both its worlds. A record may then be revised as wasFoundFast says.
-func hidingAFastClock(r *run) { r.hidesAFastClock = true }
-
-// wasFoundFast reports whether a revision has a sample that it calls unverified, and that has since moved
-// because its clock was fast. No sample may have shown that before the revision was saved.
-func (a *audit) wasFoundFast(rec *record, s *sensor) bool {
-	return slices.ContainsFunc(a.datedIn(rec, s), func(d dated) bool {
-		return d.timing == api.Unverified && d.then > d.latest() && d.isFromFastClock() && !d.wasShownFast(sample.Time(rec.Alert.Saved)-wordTakes)
-	})
-}
-
-// wordTakes is how long a sample may take from its acknowledgement to a revision at headquarters.
-const wordTakes = 3 * second
 
 // checkStaysComplete lets a record that was shown complete turn partial only with a new window,
 // or to declare a second run of one of its own streams.

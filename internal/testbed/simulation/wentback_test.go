@@ -71,3 +71,14 @@ func TestChecksAllowADoubtOnlyNearAStepBack(t *testing.T) {
 		}
 	})
 }
+
+// The sensors' gap has put their times in doubt, and the clock steps back before they are proved. Then the gateway is cut off.
+func TestAStepBackWithinADoubtBlamesNoSource(t *testing.T) {
+	s := loneTurbine(mqttJSON, anyOrder)
+	s.gateways[0].every, s.gateways[0].most = 5*second, 137
+	s.befall(0, sim.Silence, 11*second, 3*second, 0)
+	s.befall(0, sim.Clock, 25_587*milli, 0, -5)
+	s.befall(0, sim.Outage, 31_300*milli, 70*second, 0)
+	s.trip(rawLimit, 1, 1, 16*second)
+	play(t, s, nil, standing(1))
+}
