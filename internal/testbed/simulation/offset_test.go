@@ -64,6 +64,24 @@ func (r *run) wasBeforeMending(at api.Time) bool {
 	return r.mendedBy != 0 && sample.Time(at) < r.origin+r.mendedBy
 }
 
+// checkIsNotHalfMoved wants what holds under any offset: a revision has only samples that were sent, and no periodic one twice.
+// If it is complete, they have no gap either. No story with an admin's offset has a source that pauses.
+func (a *audit) checkIsNotHalfMoved(rec *record) {
+	for _, s := range a.sensorsOf(rec.Raw...) {
+		all, had := a.datedIn(rec, s), map[*reading]bool{}
+		for i := 0; i < len(all) && !s.kind.OnChange; i++ {
+			if had[all[i].reading] {
+				a.failIn(rec, "promise 6, twice", "has two of %s", a.tell(all[i].reading))
+				return
+			}
+			if had[all[i].reading] = true; i > 0 && rec.Alert.State == api.Complete && all[i].seq != all[i-1].seq+1 {
+				a.failIn(rec, "promise 6, contiguous", "skips some before %s", a.tell(all[i].reading))
+				return
+			}
+		}
+	}
+}
+
 // wantAsIfHotAt wants the alerts of slowWithASwitch to stand, and no others.
 func (r *run) wantAsIfHotAt(hot sample.Time) {
 	var times []sample.Time

@@ -27,6 +27,9 @@ func (a *audit) checkReasons(rec *record) {
 		}
 	}
 	a.checkSeals(rec)
+	for _, earlier := range rec.unmended {
+		a.checkIsNotHalfMoved(earlier)
+	}
 	for _, earlier := range rec.before {
 		a.checkEarlierReasons(rec, earlier)
 		if earlier.Alert.State == api.Complete {

@@ -15,6 +15,8 @@ import (
 type record struct {
 	*api.Picture
 	before []*record // The earlier revisions, if its samples were downloaded.
+	// unmended has those instead that may have gone by times which an admin has since corrected.
+	unmended []*record
 	// samples is nil if it was not downloaded.
 	samples map[api.Stream][]api.Sample
 	// readings has what was sent for each raw sample, or nil for one that was not.
@@ -47,7 +49,9 @@ func (r *run) fetchAll(alert api.Alert) (*record, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !r.wasBeforeMending(before.Alert.Saved) {
+		if r.wasBeforeMending(before.Alert.Saved) {
+			rec.unmended = append(rec.unmended, before)
+		} else {
 			rec.before = append(rec.before, before)
 		}
 	}

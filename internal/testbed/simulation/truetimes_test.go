@@ -177,8 +177,10 @@ func (x *reading) wasShownFast(by sample.Time) bool {
 // tookItsTwinsPlace reports whether its stamp was also shown at some time, on the other side of a step back.
 func (x *reading) tookItsTwinsPlace(at sample.Time) bool {
 	return slices.ContainsFunc(x.sensor.readings, func(y *reading) bool {
+		// The newest of a backlog are prompt, and are shuffled with the rest all the same.
+		wasInBacklog := !x.isPrompt() || x.sensor.gateway.backlog == anyOrder && y.sent > x.taken-clockTolerance
 		return y.stamp-y.taken != x.stamp-x.taken && distance(y.stamp, x.stamp) <= beat && distance(y.taken, at) <= nearEnough &&
-			at <= cmp.Or(x.acked, never)+clockTolerance && (at > x.taken || !x.isPrompt() && !y.isPrompt())
+			at <= cmp.Or(x.acked, never)+clockTolerance && (at > x.taken || wasInBacklog && !y.isPrompt())
 	})
 }
 
