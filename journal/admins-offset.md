@@ -28,9 +28,18 @@ If the farm saw that clock step back, it moves nothing, since the two runs would
 - Signs of life are in farm time, so their watch took the word for a step back. A switch's alerts and records waited for a minute.
 - A complete record that waits for samples to be dated was asked about again only when some cut changed, or after 10 minutes. The uplink now asks every 5 s.
 
+## On real processes
+
+Somebody else tried a wrong offset and its correction, one in the future, one that was 2 s out, two words 6 s and 21.5 s apart, each edge killed in turn from 21 s after the word, and a blackout then.
+Each ended with its alerts, a switch's too, confirmed at their true times, and with complete records. The four runs that compared first revisions' samples found them unchanged. A trend row moved to its right period with its exact count.
+
+Moving 10 minutes of 400 sensors at 10 Hz, 2.4 M samples, took under 45 s from the first step, on a busy machine. It cost about 30 s of processor time over three edges, 90 MB more memory on one, and 23 MB on each of two disks.
+The slowest write meanwhile took 0.12 s, and one soon after 1.4 s. In proportion, a day of that turbine would take over an hour of one core, and 3 GB on each disk.
+
 ## What stays
 
 - Samples that move to before their rule began are `predated`, and raise nothing.
 - A gateway with only changes shows no lag, so nothing of it moves.
 - A historian whose offset the farm has changed since is mended back to that change.
-- It has run on 13 minutes of one small turbine at most. Its cost on a day of a full one is not measured.
+- Its cost on a day of a full turbine is not measured.
+- In most of those runs a move also raised a second alert at an old one's time, and withdrew it. That was not traced. The copies may lie on the originals for a moment, and put those 1 ns later.

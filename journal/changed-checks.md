@@ -156,3 +156,16 @@ Judged by reading, by somebody who did not write the change.
 | `TestDataAfterAGapWaitsForTheNextBirth` | One row wants its data parked | As strict. Both lists of values are still exact |
 | `TestSparkplugSequenceAndDeaths` | Reordered, and data with no NBIRTH is not refused | As exact, but **it would pass if that data were dropped.** `TestDataBeforeAnyBirthIsKeptOnMQTT5Too` would not |
 | `TestDataThatComesBeforeItsBirthIsReadOnlyByTheSameAliases` | Counts refusals by the edge's counters | As strict: the same numbers and values, and the first edge is now stopped |
+
+## Times, in 0.6.0
+
+The first three were judged by somebody who did not write them.
+
+| Argument or check | Verdict |
+|---|---|
+| [K11](bugs/K11.md): a complete record is true in both worlds | **Did not hold.** The record is now partial. Three cases are left, and are open |
+| [clock-11](bugs/clock-11.md): nothing could part the worlds | The worlds hold, and the farm says only what is true in both. **A declaration could part them,** so it stays open, as a delay |
+| `mendedBy`: alerts and revisions from before an admin's offset has been applied | Sound for alerts: promise 8 names that exception, and those that stand get the whole audit. **Too wide for revisions:** it dropped them from every check, and so would have passed one that was saved in the middle of a move. They must now have only what was sent, nothing twice, and no gap if complete |
+| `hidingAFastClock` | Gone. No story may now revise a complete record for a fast clock |
+| `not_dated` with an empty span | New, and only in a revision that another has replaced. One of its field sources must have had a backlog, and not been live for 20 s since |
+| `tookItsTwinsPlace` | **Looser,** for the newest samples of a shuffled backlog ([seed-71700199](bugs/seed-71700199.md)) |

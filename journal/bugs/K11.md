@@ -21,23 +21,19 @@ A snapshot that waited first told headquarters nothing, so a revision went on bl
 
 **Cost.** After a field sensor's gap of over a second more than 1.5 steps, its kind's alerts are provisional for 10 to 15 s more than its backlog takes. That turbine's snapshots wait 5 s, or as long as the alerts after a backlog or a change of offset.
 
-**Two worlds.** A right clock that lost 30 s and then died has sent the same as a fast one that will return, and its record is due in 5 minutes. So a record waits for 2 minutes at most, and then calls those samples `unverified`. A revision contradicts nothing.
-The watch is now `series/watch.go` ([dating](../dating.md)).
+**Two worlds.** A right clock whose sensor paused for 8 s has sent the same as one that stepped forward by 8 s, until a sample is on time. If the backlog stalls before that, its record is still due in 5 minutes.
+So snapshots wait for 2 minutes at most. The record then has the samples, calls them `unverified`, and is [partial until the doubt ends](../records-in-doubt.md). The watch is `series/watch.go` ([dating](../dating.md)).
 
-**Tests.** `TestBacklogStallsForMinutesAfterAJump` plays both. Also `redating_test.go` in the simulation, and `series/watch_test.go`.
+**Tests.** `TestBacklogStallsForMinutesAfterAJump` and `TestARecordIsPartialWhileARelatedBacklogStalls` play both worlds. Also `redating_test.go` in the simulation, and `series/watch_test.go`.
 
-**Left.** In the fast clock's world that record is complete by its own times, and lacks the samples of its true window's end, which the gateway still has.
-`TestKnownARecordOfAStalledBacklogIsCompleteOnlyWithItsTrueWindow` is an expected failure.
+**A reader's verdict on the earlier argument.** That record once said `complete`, and this was held to be true in both worlds. It was not: a related stream lacked the end of its window in one of them.
+Promise 4 was held to forbid a partial record that lacks nothing. But `not_checked` already made such records, and promise 12 comes first. So the argument did not end the bug.
 
-The two worlds are a right clock whose sensor paused for 8 s, and one that stepped forward by 8 s. Both backlogs stall before any sample is on time, with the same stamps, values and arrivals.
-No setting parts them: that a clock is kept right says nothing of whether it has just stepped.
+**Left.** None of these is a case of two worlds, so all are open.
 
-| The farm says | With a right clock | With a fast one |
-|---|---|---|
-| The alert's and the samples' times are `unverified` | True | True |
-| The alert is provisional, and then confirmed with that span in `without` | True | True |
-| The record has every sample from 30 s before the triggering sample to 30 s after, by those times | True | True. If the window lies after the step, those are the very samples of the true fault's window |
-| If it named a span as missing | False | True of the withdrawn alert's window only |
-
-The record could instead be partial, with nothing listed as missing, until the doubt lapses after 10 minutes. That is true in both worlds too, and it was not built.
-It needs the ledger to hold such alerts as `Checking`, and a new reason. It would leave a right clock's record partial at its deadline though all its samples had come, which promise 4 forbids.
+- After 10 minutes the record is complete by its own `unverified` times. Up to the gateway's return that is all that can be said, as of any slow clock. But the rest of the backlog does then part the worlds, and the farm no longer uses it.
+  `TestKnownARecordOfABacklogThatStallsForLongHasItsTrueWindow` is the expected failure.
+- Another farm's share can be complete in such a doubt, and is then revised. Only an alert's own farm can mark it.
+  `TestKnownAnotherFarmsStalledBacklogKeepsARecordPartial` is the expected failure.
+- A partial revision whose window has the step lists that as an open `source_silent`, though the farm has those samples at later times. `not_dated` would be true in both worlds.
+  `TestKnownAStalledBacklogsJumpIsNotCalledSilence` is the expected failure.

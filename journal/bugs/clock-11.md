@@ -24,5 +24,9 @@ A rule that looks back may have no such alert, if the first run's samples lie am
 
 The same goes for a flush with under 0.5 s of the second run ([seed-71323058](seed-71323058.md)): a few late samples of a right clock look just so.
 
+**A reader's verdict.** The two worlds hold, and one test plays both. What the farm shows in that second is true in both.
+But **a declaration could part them.** Many gateways have one queue, and a retry repeats stamps and values, which the farm can tell. At a site that declared that, new values on old stamps would prove a step, and could be `estimated` by their arrivals at once.
+That a site may declare wrongly is so of every setting. So this is no limit that nothing can lift. It is an open delay, with right answers in the end, and the setting is not built.
+
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
 `TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures.

@@ -4,6 +4,7 @@
 
 **How it shows.** A clock that was 5 s fast is put right in an outage, and the backlog comes in no order. A switch changes just before that and just after, with stamps that the clock shows twice. The second change gets the old offset, so the two change places.
 
-**Cause.** A change goes by the periodic samples that came nearest to it, which in a shuffled backlog is chance. The other order is the same input, as in [clock-8](clock-8.md).
+**Cause.** Each change came with periodic samples of its own run, and got the right offset from them. But a last rule kept changes in the order of their stamps and arrivals, and overruled that.
+0.5.0 has that rule too, and passed by another shuffle. The first guess, that the other order is the same input, was wrong.
 
-**Open.** Such a change is `unverified` only because it came late, and dating doesn't mark it, so its rules' coverage need not list it. The seed is expected to fail.
+**Fix.** The rule gives way if the periodic samples bear a change's offset out better: by having come with it, or by alone having had its stamp. `TestAChangeGoesByTheRunThatCameWithIt` failed before.

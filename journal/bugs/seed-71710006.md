@@ -4,4 +4,7 @@
 
 **How it shows.** A clock steps back 5 s at 23.7 s, and its samples are moved by 4.901 s within a second. An alert on `rolling mean 80s` stands at 88.3 s, and the samples kept give 88.4 s.
 
-**Open.** It was not traced. The window still holds the step, so the running task's mean may differ by a sample from one that is worked out afresh. The seed is expected to fail.
+**Cause.** A sample was lost, and the mean was right for the rest. The second run's first sample was the only one of that run in its message, and happened to have its twin's value.
+It passed for a resend. The offset was then measured from the next, and was a step too small, which left no hole to show the loss.
+
+**Fix.** A lone repeat begins a run if the next message has a new value for the very next stamp. `TestATwinThatBeginsARunAloneIsKept` failed before.

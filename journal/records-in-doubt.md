@@ -1,0 +1,32 @@
+# A record is partial while its backlog is in doubt
+
+## The problem
+
+A backlog's samples move if its end shows that their clock was fast. Snapshots wait 2 minutes for that at most, since a record is due in 5.
+The record then said `complete`, and in one world lacked the end of its true window ([K11](bugs/K11.md)). For the alert's own stream that is a shift of the whole window. For a related stream of another gateway it is simply wrong.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hold the samples until the doubt ends | Not built. The record at its deadline would lack samples that the farm has |
+| Go by the alert's `without` | Not built. That names only the rule's own inputs |
+| Mark the alert as `Checking` | Not built. That holds back every later revision for 3 minutes, partial ones too, and asks for a comparison that finds nothing |
+| Mark each piece, with the time at which its doubt lapses | Not built. It would cover other farms' shares. But nothing sends a piece again if its samples stay, so a right clock's record would wait the whole 10 minutes |
+| A flag on the alert, which only turns `complete` into `partial` | Chosen |
+
+A watch names the kinds of which it doubts samples that came over 10 s late. The ledger marks the alerts whose pictures have those, until the doubt ends or is 10 minutes old.
+The mark is set with a backlog's first message, long before any piece is released, and is cleared by the report that lists a move. So the two can't cross.
+An ordinary backlog makes no more revisions, since its snapshots already wait as long.
+
+## What failed
+
+- **One flag for all of a turbine's unread kinds.** When an edge died, another gateway's short doubt ended the stalled one's. It is now a set of kinds, and a stalled source stays in its watch.
+- **Ending a left-over wait by the watch of unread kinds.** A rule had begun to read one of them, and a record stayed partial for 10 minutes (seed 71710006). It now asks whichever watch has the kind.
+- **No end to the span.** A source that died in its backlog would have put ten minutes of later alerts in doubt.
+
+## What stays
+
+- Another farm's share, and a stall of over 10 minutes: see [K11](bugs/K11.md).
+- A sensor that died in an outage keeps the records of the time before that partial, until its wait is left over or lapses.
+- A headquarters machine of 0.5.0 ignores the flag.
