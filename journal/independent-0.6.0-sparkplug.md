@@ -23,6 +23,8 @@ Each test was seen to fail first. They are in `late_test.go` and `shelf_test.go`
 
 ## Nothing found
 
+Of the seeds 78,000,200 to 78,000,349, 149 passed, and [78000289](bugs/seed-78000289.md) was only late.
+
 On real processes, with 20 messages a second, so that the numbers wrap every 13 s:
 
 | Story | Result |
@@ -43,5 +45,6 @@ Two calls for each metric were plain waste, and are gone. Their gain was within 
 - The disks' budgets with parked data, a whole day's wait, and memory on real processes with a large backlog. The limit of 262,144 was tested by lowering it to 128.
 - When a birth comes, a node's backlog is still loaded whole, and no bound holds for all nodes together.
 - Two births with other aliases within 20 ms can fill each other's gaps. One story had that, and two values went to the wrong sensor.
+- Messages that are lost just before an NBIRTH leave no gap in the numbers, so a switch keeps its value until that birth. One story had that.
 - On one connection with no resend, the first message ever to be overtaken passes for the new session's if it has just the next number.
 - With `--aliases fixed`, a switch's last change in a backlog that had waited after a move holds for no time.

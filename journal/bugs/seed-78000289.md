@@ -1,0 +1,7 @@
+# seed-78000289: a Sparkplug node's alert is a few seconds late after its gateways were starved
+
+**Found by** a sweep of the seeds with Sparkplug bridges: `go run ./internal/testbed/seeds 78000289`, at 6110264c. With `-order 1` it also fails at 119bc725, and most other orders pass.
+
+**How it shows.** The edges are starved of their gateways for a minute, and a gateway is late too. Alerts come 1.6 to 3.3 s after they are due. Every answer is right.
+
+**Open.** It was not traced.
