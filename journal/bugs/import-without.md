@@ -1,8 +1,11 @@
-# import-without: an alert says that it was judged without samples that the farm has
+# import-without: an alert said that it was judged without samples that the farm had
 
-**Open. Found by** seed 77000182, which fails with "promise 8, without".
+**Found by** seed 77000182. An edge that was cut off doubted a line gateway's clock, and lost the lane. An import then gave the sensor a new id, and an alert of that time named the doubt for good.
 
-A line gateway's samples from 23 to 27 s are held up by an edge that is cut off. An alert at 37 s is judged without them. At 43 s an import splits their row, which gives them a new id.
-The alert is confirmed at 89 s and still names that hole, though the farm has the samples by the end. The alert itself is right.
+**Cause.** Such a left-over doubt ends once its source has been on time for 15 s, or has got past the wait. Only the doubted id's own channel was asked. After the import that has no reader, and so no watch, and its samples stop 31 s later.
 
-**Cause.** Not traced. The guess is that the task that raised it has ended, and its heir doesn't take back a hole under the old id. It is not known whether 0.5.0 has it.
+**Fix.** The channel of any heir can show it.
+
+**A wrong guess** was that a task's heir kept a hole of its forerunner's. A log of each wait showed a doubt, and no hole.
+
+**Test.** `TestALeftOverDoubtEndsOnceItsSourceIsOnTimeUnderANewID`. Other changes have since moved the seed's story, so that it passes without the fix. On the commit at which it failed, the fix alone mends it.

@@ -112,3 +112,15 @@ func (t *Table) Heirs(g sample.Group, at sample.Time) series.Heirs {
 	}
 	return heirs
 }
+
+// Forebears returns a group's kind, and those that have left sensors to it, by however many imports.
+func (t *Table) Forebears(g sample.Group) sample.Kinds {
+	kinds := sample.KindsOf(g.Kind)
+	for next := []sample.KindID{g.Kind}; len(next) > 0; next = next[1:] {
+		for _, s := range t.Successions(sample.Group{Turbine: g.Turbine, Kind: next[0]}) {
+			earlier := s.Kinds().Minus(kinds)
+			kinds, next = kinds.Or(earlier), slices.AppendSeq(next, earlier.All())
+		}
+	}
+	return kinds
+}

@@ -41,11 +41,14 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	if u.Group.Kind == unreadKinds {
 		return l.hasOutlivedBacklog(u)
 	}
-	c := l.channel(u.Group.Kind)
-	if c == nil {
-		return false
+	isWatched := func(c *channel) bool {
+		return c != nil && c.watch != nil && c.watch.Until != 0 && c.watch.Hole.From <= u.Arrived
 	}
-	return (c.hasProved(u) || c.reached > u.Until || waitOf(u).AwaitsOnlyALook()) && (c.watch == nil || c.watch.Until == 0 || c.watch.Hole.From > u.Arrived)
+	// After an import, the source shows its times under its sensors' new ids.
+	isShown := slices.ContainsFunc(l.all, func(c *channel) bool {
+		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.reached > u.Until || waitOf(u).AwaitsOnlyALook()) && !isWatched(c)
+	})
+	return isShown && !isWatched(l.channel(u.Group.Kind))
 }
 
 // hasOutlivedBacklog is isLeftOver for kinds that no rule read. Only records wait for those, and only for a backlog.

@@ -3,7 +3,11 @@ package source_test
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // An edge had the lane for a moment, and doubted its source's times.
@@ -24,4 +28,31 @@ func TestSnapshotsWaitForALeftOverDoubtOnlyUntilItsSourceIsOnTime(t *testing.T) 
 			}
 		})
 	}
+}
+
+// Its old id then has no reader, and soon no samples.
+func TestALeftOverDoubtEndsOnceItsSourceIsOnTimeUnderANewID(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 40, 0)
+		u := state.Undated{Group: nacelle, Hole: f.span(20, 21), Settled: f.at(20), Reached: f.at(20), Arrived: f.at(40), Until: f.at(100), HeldUntil: f.at(100)}
+		f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+		heir := f.importHeir("°C", true)
+		for s := sample.Time(41); s <= 65; s++ {
+			var readings []series.Reading
+			for at := f.at(s-1) + edgetest.Period; at <= f.at(s); at += edgetest.Period {
+				readings = append(readings, series.Reading{Time: at})
+			}
+			f.runUntil(s)
+			f.keep("c", log.Entry{
+				Turbine: 1, Form: log.Field, Arrived: sample.Now(), Kinds: sample.KindsOf(heir), Span: sample.Span{From: readings[0].Time - 1, To: f.at(s)},
+				Data: log.AppendSection(nil, heir, series.AppendReadings(nil, readings)),
+			})
+			if s == 50 && !f.snapshotsWait() {
+				t.Error("snapshots have not waited for the source to show its times")
+			}
+		}
+		if f.snapshotsWait() {
+			t.Error("snapshots still wait")
+		}
+	})
 }
