@@ -90,6 +90,10 @@ func (r *run) gapsInBrief(rec *record) (gaps []string) {
 		byReason[m.Reason] = byReason[m.Reason].Add(spanOf(m.Span))
 	}
 	for reason, spans := range byReason {
+		if len(spans) == 0 { // Some reasons list only an instant.
+			gaps = append(gaps, reason)
+			continue
+		}
 		first, last := api.Time(spans[0].From), api.Time(spans[len(spans)-1].To)
 		gaps = append(gaps, fmt.Sprintf("%s=%.3fs/%.3f..%.3f", reason, spans.Len().Seconds(), r.sinceOrigin(first), r.sinceOrigin(last)))
 	}
