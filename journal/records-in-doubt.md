@@ -23,6 +23,7 @@ An ordinary backlog makes no more revisions, since its snapshots already wait as
 
 - **One flag for all of a turbine's unread kinds.** When an edge died, another gateway's short doubt ended the stalled one's. It is now a set of kinds, and a stalled source stays in its watch.
 - **Ending a left-over wait by the watch of unread kinds.** A rule had begun to read one of them, and a record stayed partial for 10 minutes (seed 71710006). It now asks whichever watch has the kind.
+- **Taking a kind that had left the watch for stalled.** Its lane had moved in its backlog, and another gateway kept the wait open (seed 72720026). The watch now forgets it.
 - **No end to the span.** A source that died in its backlog would have put ten minutes of later alerts in doubt.
 
 ## What stays

@@ -122,6 +122,11 @@ func (l *lane) checkWatches(now sample.Time) {
 		}
 		l.noteWait(sample.Group{Turbine: l.turbine, Kind: kind}, was, w.Wait, now)
 	}
+	for kind := range l.waits.unread.Backlog.All() {
+		if c := l.channel(kind); c == nil || len(c.readers) > 0 {
+			l.waits.unread.Forget(kind) // Its backlog has not stalled: another watch has the rest.
+		}
+	}
 	check(unreadKinds, &l.waits.unread)
 	for _, c := range l.fed {
 		if len(c.readers) == 0 {
