@@ -10,3 +10,6 @@ So the time to which those samples belonged was `source_silent`, and not `not_da
 **Fix.** A doubt follows what has come on time within it (`dating/liverun.go`), and a step back over that counts too. `TestAStepBackWithinADoubtBlamesNoSource` failed before.
 
 The `source_restarted` was seen once, in another order of goroutines. It did not show again, and was not traced.
+
+**Open.** In some orders the seed still fails. An earlier revision calls wind speed silent from 30.109 s, and a sample that was taken at 25.158 s counts as lying there.
+It is among the first run's last, so it has probably been dated with the second. That was not traced.
