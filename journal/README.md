@@ -62,7 +62,8 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [sparkplug-nodes](sparkplug-nodes.md) | How is a node followed across connections, and its parked data found? |
 | [spool](spool.md), [steady-values](steady-values.md) | How is what edges read kept at once, and a steady OPC UA value known? |
 | [moving-once](moving-once.md), [admins-offset](admins-offset.md), [hearing-fast-clocks](hearing-fast-clocks.md) | How often may a sample move, how far back does an offset reach, and when is a fast clock heard? |
-| [imports](imports.md), [keeping-ids](keeping-ids.md) | What does an import do to tasks, and when does a sensor keep its id? |
+| [records-in-doubt](records-in-doubt.md) | When does a record wait for its samples' dates? |
+| [imports](imports.md), [keeping-ids](keeping-ids.md), [readers-and-imports](readers-and-imports.md) | What does an import do to tasks, and when does a sensor keep its id? |
 | [like-with-like](like-with-like.md) | How are two windows made to cover the same time? |
 | [admission](admission.md) | How does a farm refuse rules that it has no room for? |
 
@@ -116,7 +117,10 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [scale](scale.md), [fleet](fleet.md) | What happened on a fleet of real machines? |
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
-| [leads-direct](leads-direct.md), [leads-imports](leads-imports.md) | What became of the leads that 0.5.0 left? |
+| [leads-direct](leads-direct.md), [leads-imports](leads-imports.md), [leads-records](leads-records.md) | What became of the leads that 0.5.0 left? |
+| [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md) | What did independent tests of the new mechanisms find? |
+| [quick-tier](quick-tier.md) | Which tests run in five minutes, and how are seeds' answers compared? |
+| [recovery-baseline](recovery-baseline.md) | How did 0.5.0 fare when starved, slow or far behind? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |
 | [release-0.3.0](release-0.3.0.md) | What did that release change, in full? |

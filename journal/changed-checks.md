@@ -143,7 +143,7 @@ Read by somebody who wrote none of it.
 | `influx/sources_test.go`: the spellings of 0 | Deleted | **Looser. Put back**, for both dialects |
 | `influx/dialect_test.go`: six tests of guessing | Replaced | As strict for declared and for new credentials. **Looser for inherited ones**, as the product is: a 0 that came before their first 192 stays good, with its mark |
 | `mqtt/bridge_test.go`: a dead gateway's replay | Needs `old` | As strict once declared. **Looser for inherited credentials**, whose replay now counts, with its mark |
-| `mqtt/bridge_test.go`: what a bridge had queued | Needs `new` | **Looser, and hides a loss.** With nothing declared, a queued change was kept, and is now dropped. That is [bridge-undeclared](bugs/bridge-undeclared.md), with an expected failure |
+| `mqtt/bridge_test.go`: what a bridge had queued | Needs `new` | **Looser, and hides a loss.** With nothing declared, a queued change was kept, and is now dropped. That was [bridge-undeclared](bugs/bridge-undeclared.md), since mended |
 
 ## Sparkplug's tests (a48d07d7)
 

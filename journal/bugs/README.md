@@ -6,14 +6,17 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [import-past-gap](import-past-gap.md) | a new id lacks samples that its old id has | Open |
-| [import-reconnect](import-reconnect.md) | a switch that edges read is unknown for a moment after an import | Open |
-| [import-without](import-without.md) | an alert says that it was judged without samples that the farm has | Open |
+| [alias-races](alias-races.md) | Sparkplug values can go to the wrong sensors around a birth | Open |
+| [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
+| [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Open |
+| [import-retired-backlog](import-retired-backlog.md) | samples of a time in which a sensor was retired are acknowledged, and not shown | Open |
+| [lost-before-birth](lost-before-birth.md) | a Sparkplug switch keeps its value until an NBIRTH, across lost messages | Open |
+| [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Open |
+| [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Open |
+| [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
+| [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Open |
+| [undeclared](undeclared.md) | what a gateway's record leaves undeclared is still a guess, with a mark | Open |
 | [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Open |
-| [seed-71700199](seed-71700199.md) | a complete record has two runs of samples, and doesn't declare that | Open |
-| [seed-71710001](seed-71710001.md) | a change is dated on the wrong side of a step back | Open |
-| [seed-71710006](seed-71710006.md) | an alert on a long mean is a tenth of a second early after a step back | Open |
-| [seed-71710180](seed-71710180.md) | an alert on old stamps is confirmed, and then withdrawn, when edges fail | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
@@ -21,20 +24,18 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K64](K64.md) | a returning edge's alerts are late | Open |
 | [count-3](count-3.md) | a small farm judges for minutes after 38 s with no quorum | Open |
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
-| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Open |
-| [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | Open |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Open |
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Open |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
-| [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Open |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
+| [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
@@ -47,6 +48,18 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [office-20](office-20.md) | requests that came together passed the limit of 20 snapshots by hand | No fix is possible |
 | [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
+| [bridge-undeclared](bridge-undeclared.md) | an undeclared bridge's queued value is acknowledged and dropped | Mended |
+| [import-sliver](import-sliver.md) | a smaller count made alerts name input that was never due | Mended |
+| [seed-72000006](seed-72000006.md) | a leader that is cut off sends what its successor has had acknowledged | Mended |
+| [import-past-gap](import-past-gap.md) | a new id lacks samples that its old id has | Mended |
+| [import-reconnect](import-reconnect.md) | a switch that edges read is unknown for a moment after an import | Mended |
+| [import-without](import-without.md) | an alert says that it was judged without samples that the farm has | Mended |
+| [seed-71700199](seed-71700199.md) | a complete record has two runs of samples, and doesn't declare that | Mended |
+| [seed-71710001](seed-71710001.md) | a change is dated on the wrong side of a step back | Mended |
+| [seed-71710006](seed-71710006.md) | an alert on a long mean is a tenth of a second early after a step back | Mended |
+| [seed-71710180](seed-71710180.md) | an alert on old stamps is confirmed, and then withdrawn, when edges fail | Mended |
+| [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Mended |
+| [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Mended |
 | [field-1](field-1.md) | a node's failure is dated at its last change | Mended |
 | [field-10](field-10.md) | a mail password with a mark is refused, or moves the webhook | Mended |
 | [field-11](field-11.md) | a refresh with no ID token signs the person out | Mended |

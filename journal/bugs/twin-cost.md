@@ -4,4 +4,4 @@
 
 **Cause.** Not traced. A profile suggests that the second copy counts as late input, and is judged again.
 
-**Open.** The scenario is its expected failure.
+**Open.** It has no expected failure yet. `windsnap bench storm --as-site --twin --small` shows the cost, in its edges' cores.
