@@ -33,6 +33,7 @@ Promise 4 was held to forbid a partial record that lacks nothing. But `not_check
 
 - After 10 minutes the record is complete by its own `unverified` times. Up to the gateway's return that is all that can be said, as of any slow clock. But the rest of the backlog does then part the worlds, and the farm no longer uses it.
   `TestKnownARecordOfABacklogThatStallsForLongHasItsTrueWindow` is the expected failure.
+- A snapshot by hand is not held partial, and is complete by its `unverified` times. At first it was held too. Four scripts that upload some history, stop and save it by hand then waited 10 minutes for a record that lacked nothing. It has no expected failure.
 - Another farm's share can be complete in such a doubt, and is then revised. Only an alert's own farm can mark it.
   `TestKnownAnotherFarmsStalledBacklogKeepsARecordPartial` is the expected failure.
 - A partial revision whose window has the step lists that as an open `source_silent`, though the farm has those samples at later times. `not_dated` would be true in both worlds.

@@ -11,6 +11,7 @@ import (
 
 // A backlog's samples may move when its end shows their clock to be fast. A snapshot can't wait long for that, and takes
 // them as they are. So its alert is InDoubt meanwhile, and headquarters calls no record of it complete.
+// A snapshot by hand goes by the times as they are, and says that they are unverified: a site that uploads some history, and stops, asks for just those.
 
 // Doubt is the samples of an Undated backlog: those of some kinds of a turbine, in a span.
 type Doubt struct {
@@ -71,11 +72,7 @@ func (a *applier) followDoubts() {
 	for _, id := range a.Order {
 		alert := a.Alerts[id]
 		var parts []plan.Part
-		switch {
-		case alert.Trial, alert.State == records.Complete:
-		case alert.ByHand != nil:
-			parts = partsByHand(alert.ByHand)
-		case plan.Window(alert.Time).To > earliest:
+		if !alert.Trial && alert.ByHand == nil && alert.State != records.Complete && plan.Window(alert.Time).To > earliest {
 			parts, _ = a.partsOf(alert, alert.Lead)
 		}
 		if is := meetsAny(doubts, parts); is != alert.InDoubt {

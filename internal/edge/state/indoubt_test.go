@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -47,5 +48,18 @@ func TestAStalledBacklogPutsNoLaterWindowInDoubt(t *testing.T) {
 	l.doubt(171 * second)
 	if l.tell(200*second, f); l.alert(f).InDoubt {
 		t.Errorf("it is %+v", l.alert(f))
+	}
+}
+
+func TestASnapshotByHandOfUploadedHistoryIsInNoDoubt(t *testing.T) {
+	l, u := newLedger(t, hot, "a"), backlogOf(1)
+	l.doubt(110*second, u)
+	window := plan.Window(t0 + 40*second)
+	parts := []plan.Part{{Farm: 1}, {Farm: 1, Turbines: []int{1}, Kinds: []sample.KindID{u.Group.Kind}, Span: window}}
+	asked := (&records.ByHand{Number: 1, Window: window, Parts: parts}).Alert(1, 1, t0+111*second, t0+40*second)
+	l.apply(111*second, state.Command{ByHand: []records.Alert{asked}})
+	wasInDoubt := l.Alerts[asked.ID()].InDoubt
+	if l.doubt(171 * second); wasInDoubt || l.Alerts[asked.ID()].InDoubt {
+		t.Errorf("it is %+v", l.Alerts[asked.ID()])
 	}
 }
