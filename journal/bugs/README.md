@@ -6,6 +6,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [seed-74600264](seed-74600264.md) | a record lacks a batch's last samples before a blackout, though a disk has them | Open |
+| [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Open |
+| [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Open |
+| [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Open |
 | [alias-races](alias-races.md) | Sparkplug values can go to the wrong sensors around a birth | Open |
 | [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
 | [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Open |
@@ -35,6 +39,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
 | [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
+| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
@@ -225,7 +230,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [pry-8](pry-8.md) | an offset of 0 for a mended clock withdrew true alerts | Mended |
 | [pry-9](pry-9.md) | a batch gateway loses samples at its second import | Mended |
 | [pry-gap](pry-gap.md) | an inherited value fills a gap in its past, and raises a false alert | Mended |
-| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended in part |
 | [seed-71310051](seed-71310051.md) | a farm that listened says that it has not judged silences | Mended |
 | [seed-71310136](seed-71310136.md) | with no healthy edge, the Go client stays 4 s on a frozen one | Mended |
 | [seed-71310145](seed-71310145.md) | `marker_not_arrived` with no fault | Mended |

@@ -17,3 +17,7 @@ A twin fills such a hole only within a run's stamps. Here the samples before the
 `TestATwinFillsTheHoleBesideSamplesThatWereUnstacked` lost a sample in 37 of 1,500 drawn backlogs, and now in none.
 
 **Left.** In about half of its orders, some of the seed's alerts are 1 to 5 s late. Their episode is shown in time, at a stamp from after the step, and gets its true time when the backlog has moved: [clock-11](clock-11.md).
+
+## Open again
+
+On 835b3df5, orders 1 and 3 of the first six confirm a backlog's alerts, withdraw them, and raise them at their true times 35 s later. Their clock had stepped back 2 s in an outage, and the backlog came in no order. Order 0 passes, and failed likewise on 6110264c. On 6faf387b, 5 of those six orders passed, so this may be new. It is not traced.

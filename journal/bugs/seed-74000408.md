@@ -15,3 +15,5 @@
 - Headquarters could withhold its acknowledgement from the older connection. The same bytes would cross, so only the check would gain.
 
 **Test.** Seed 24900064 is expected to fail. It and 260088 showed the same.
+
+Seeds 74600286, 74600634, 74600731 and 1000028 also sent samples again on about 835b3df5. None was traced, so they may have other causes. Only 74600634 fails on 6faf387b.
