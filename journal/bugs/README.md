@@ -6,7 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
-| [seed-74600264](seed-74600264.md) | a record lacks a batch's last samples before a blackout, though a disk has them | Open |
+| [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
 | [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Open |
 | [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Open |
 | [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Open |

@@ -155,10 +155,15 @@ func (a *audit) checkRecords(records []*record) {
 
 // awaitPausedRevisions keeps a story going while a record's next revision may be waiting out its pause, with a sample that was
 // never acknowledged. Only the last audit downloads other records' samples, and so finds that the farm has that one.
+// The pause counts from the record's last revision, or from the news that a later one of any record may have brought.
 func (a *audit) awaitPausedRevisions(records []*record) {
 	const pause = 17 * second // The 15 s of docs/snapshots.md, and time to write it.
+	var lastSaved api.Time
+	for _, alert := range a.listed {
+		lastSaved = max(lastSaved, alert.Saved)
+	}
 	for _, rec := range records {
-		isPaused := rec.Alert.Revision > 1 && sample.Now() < sample.Time(rec.Alert.Saved)+pause
+		isPaused := (rec.Alert.Revision > 1 || rec.Alert.Saved < lastSaved) && sample.Now() < sample.Time(lastSaved)+pause
 		if isPaused && slices.ContainsFunc(rec.Missing, a.hasSampleInDoubt) {
 			a.fail("promise 4, revised: %s may have another revision to come", a.describe(rec.Alert))
 		}
