@@ -49,11 +49,8 @@ func (im *importer) readSensors(in io.Reader) {
 		if count := s.number("count", float64(max(1, len(k.Tags)))); count == math.Trunc(count) && count <= MaxCount {
 			k.Count = int(max(0, count))
 		}
-		k.Min, k.Max = s.bounds("min", "max")
+		k.Min, k.Max = s.measurable()
 		k.UsualMin, k.UsualMax = s.bounds("usual min", "usual max")
-		if s.text("range") != "" {
-			k.Min, k.Max = s.writtenRange()
-		}
 		k.Class, k.Nodes = s.class(&k), s.nodes(k.Count)
 		k.MayBeSteady = len(k.Nodes) > 0 && s.text("on change") == ""
 		k.Registers, k.Coding = s.registers(k.Count)
@@ -104,6 +101,19 @@ func (s *sheet) bounds(low, high string) (float64, float64) {
 		s.fault("", "give both %s and %s, or neither", low, high)
 	}
 	return s.number(low, 0), s.number(high, 0)
+}
+
+// measurable reads what a sensor can measure. A row may give that in two ways, if they agree.
+func (s *sheet) measurable() (low, high float64) {
+	before := len(*s.faults)
+	if low, high = s.bounds("min", "max"); s.text("range") == "" {
+		return low, high
+	}
+	from, to := s.writtenRange()
+	if len(*s.faults) == before && s.text("min") != "" && (from != low || to != high) {
+		s.fault("range", "%.40q disagrees with min and max, which give %g to %g: correct one, or leave it empty", s.text("range"), low, high)
+	}
+	return from, to
 }
 
 // plainNumber leaves out 1,500 and 1.500, which have two readings.
