@@ -107,19 +107,24 @@ func zoneIn(text string) *time.Location {
 func namesRegion(heading string) bool {
 	m := offsetAndPlace.FindStringSubmatch(heading)
 	isPlace := m != nil && !strings.HasPrefix(m[2], "Time") && !strings.HasPrefix(m[2], "Date")
-	return isPlace || vagueInHeading.MatchString(offsetInHeading.ReplaceAllString(heading, " "))
+	return isPlace || qualifiesOffset(heading) || vagueInHeading.MatchString(offsetInHeading.ReplaceAllString(heading, " "))
 }
 
 // findZone takes the zone of dates that name none from their heading, or else from a line above it, or else from the options.
 func (c *Clock) findZone() {
 	var heading string
+	var isStrange bool
 	for _, i := range c.Columns {
-		heading += c.r.Columns[i].Heading + " " + c.r.Columns[i].Unit + " "
+		column := c.r.Columns[i]
+		if heading += column.Heading + " "; !strings.Contains(column.Heading, column.Unit) {
+			heading += column.Unit + " "
+		}
+		isStrange = isStrange || mayNameZone(column)
 	}
 	text, isSettled := heading, placeIn(heading) != nil || !namesRegion(heading) || allYear.MatchString(heading)
 	if title := c.r.layout.titleZone(); zoneIn(heading) == nil && title != "" {
 		text, isSettled = title, settles(title)
-	} else if zoneIn(heading) == nil && !vagueInHeading.MatchString(heading) && !speaksOfZone.MatchString(heading) && !oddOffset.MatchString(heading) {
+	} else if zoneIn(heading) == nil && !isStrange && !vagueInHeading.MatchString(heading) && !speaksOfZone.MatchString(heading) && !oddOffset.MatchString(heading) {
 		text = ""
 	}
 	switch zone := zoneIn(text); {
