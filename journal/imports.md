@@ -1,7 +1,7 @@
 # Imports: a task keeps one binding
 
 Until 0.3.0 an import kept a rule's tasks, and started them again with the newest catalogue for all their time. The ledger filed each finding under the catalogue of its own time.
-That crashed farms, and judged backlogs by layouts that had not existed. [Architecture](../docs/architecture.md#imports) has today's design.
+That crashed farms, and judged backlogs by layouts that had not existed. [Architecture](../internal/edge/state/doc.go) has today's design.
 
 | Option | Why not |
 |---|---|

@@ -63,7 +63,7 @@ The changelog has what a user must do, or would notice. This is the whole list, 
 ## Alerts
 
 - Rules that are [far from their limits](../docs/stages.md#rules-at-rest) take far less processor time and memory.
-- A lone edge that is cut off no longer makes every turbine `silent`. A time in which nobody [listened](../docs/architecture.md#listening), a blackout too, is `unjudged` in the coverage of rules that test silence.
+- A lone edge that is cut off no longer makes every turbine `silent`. A time in which nobody [listened](../docs/promises.md#listening), a blackout too, is `unjudged` in the coverage of rules that test silence.
 - A silence has `silent_since`, and an end that late input may take back has `end_unsure`.
 - An episode no longer rings again as an edge returns, nor stays active beside the next.
 - A value within its inputs' rounding of a limit is [at it](../docs/stages.md#at-a-limit): a float32 0.95 is no longer `below 0.95`. Some rules with a count or an `only while` get a new version for this.

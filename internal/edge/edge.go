@@ -1,5 +1,3 @@
-// Package edge wires one edge machine together: its ledger, log, mesh, source stages, tasks,
-// uplink, ingest and API. The logic is in those packages.
 package edge
 
 import (

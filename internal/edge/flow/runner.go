@@ -1,19 +1,3 @@
-// Package flow runs the tasks that are placed on one edge, and keeps the ledger's alerts equal to what they find.
-//
-// A task's front run follows its channels as they come, holes and all. When the ledger lists late samples
-// in a span that it has passed, a second run, the review, starts before that span and works forward.
-// It stops where it agrees with the front again, or else takes the front's place.
-//
-//	time ------------------------------------------------------------>
-//	front   ======= hole ===A=============>      A is raised, and is provisional
-//	late            [....]                       the gateway's backlog comes
-//	review    ~~~~~~[====]==B=========>          it finds B and not A: B is raised, and A withdrawn
-//
-// An alert is confirmed once its input is on two disks (secure.go), no late span lies in its look-back,
-// and each hole there has been explained by its source or given up (holes.go).
-//
-// A task keeps nothing that it can't rebuild. Wherever it starts, it takes its episodes from the ledger,
-// replays its input from before its waiver, and finds the same alerts with the same ids.
 package flow
 
 import (

@@ -1,6 +1,3 @@
-// Package ingest turns what gateways send into checked log entries, and hands them to a Sink. It speaks
-// the batch protocol, and the packages below it the others. An acknowledgement means the same on all of
-// them: two of the farm's disks have the samples.
 package ingest
 
 import (

@@ -1,21 +1,3 @@
-// Package keep puts each entry on two disks, and finds entries again on whichever edges have them.
-//
-//	taker --offer--> primary --copy--> standby
-//	      <---ack---         <---ack---
-//
-// The taker is the edge that a gateway reached. The primary logs the entry and sends a copy on. It
-// acknowledges once its own log has synced and the standby has acknowledged, which that does once its log has.
-// Each sender keeps a ticket until then, and sends again if the receiver changes or says that it lacks it (resend.go).
-//
-// Thousands of entries may wait at once, so nothing that is done for one looks at the others (unsettled.go, agenda.go).
-//
-// No edge refuses an entry because it is not the right one for it. Entries form a set that only grows,
-// so any two disks will do. What that costs is that a source stage may not have seen an entry. So
-// each edge audits its own log, and tells the ledger of every entry that it can't vouch for (audit.go).
-//
-// A copy can be lost later. So after every change of the farm, each edge asks the others which of its entries they
-// have, and gives a second disk to the rest (census.go). Reads and retirements go by that alone (doubt.go, leave.go).
-// An edge that is to leave first hands its entries over (handover.go).
 package keep
 
 import (

@@ -1,16 +1,3 @@
-// Package prefix runs the leading steps of rules across turbines, for each turbine on its own edge, and once for
-// all the rules that begin with the same steps. Their outputs go to the merging tasks on derived channels.
-//
-//	source stages --> prefix stage, turbine 1, edge a --+
-//	source stages --> prefix stage, turbine 2, edge b --+--> a rule's merging task, on any edge
-//
-// To a task, a derived channel is like a raw one: pushes, a fetch for what it has missed, and markers in band.
-//
-// A stage calculates in passes (pass.go). Each reads the raw channels from some start, and keeps a history of its outputs.
-// A stage never decides that a pass is out of date. The merging task knows of all that can change its input, and
-// each of its runs, a review too, has a new pass begun by its first fetch (fetch.go). It takes nothing from an older one.
-// A pass that reaches the present goes live: it follows the raw pushes, and pushes its own outputs. Once a newer one
-// gives the same, it ends. So a stage has one pass, but for a while after a rule has started.
 package prefix
 
 import (

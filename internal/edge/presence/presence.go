@@ -9,6 +9,9 @@
 //	place.go    Which edges may be given work, and when may one be dropped?
 //	diary.go    When did each edge run, and hear anybody?
 //	listened.go Which times count towards a silence?
+//
+// The ledger takes a standstill for deaf, and diaries then take time out of that again. Edges tell each other theirs,
+// and write them to disk twice a second while the ledger stands still.
 package presence
 
 import (

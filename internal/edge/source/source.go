@@ -1,18 +1,3 @@
-// Package source runs the source stages of the lanes for which this edge is primary: the first stage
-// of every channel, and the only one that hears of a cut from the ledger.
-//
-// A group's channel brings its samples in order of time, up to a frontier. The frontier follows the
-// data while that is whole. When a source falls behind, the frontier goes on by the clock and leaves a
-// hole, so that nothing downstream ever waits for a gateway. Whatever then lands behind the frontier is
-// reported to the ledger as late (late.go), and everything that went without it is done again.
-//
-//	entries --> feed --> stretches --+--> tasks, on any edge   (markers for their seals: marker.go)
-//	                                 '--> recorder, here       (markers around each window: record.go)
-//
-// Each turbine's stages have one owner (lane.go), and share no lock with another's. What needs a disk, the ledger
-// or another edge is left to a worker, so a sample waits for none of those.
-//
-// A source stage never waits for a task. One that has missed a push fetches the span (fetch.go).
 package source
 
 import (

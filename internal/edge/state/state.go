@@ -1,17 +1,3 @@
-// Package state is the state that a farm's ledger replicates: who is up, where work is placed,
-// which rules run, how far they have judged, what came late, alerts and cuts. Applying equal
-// commands to equal states gives equal states. It does no I/O and reads no clock, and callers
-// do the locking.
-//
-// The ledger decides nothing about samples. An edge that runs a task says what each of the
-// task's alerts should look like (a Finding), and says so again until the ledger agrees.
-// An edge whose log got samples that a task may have passed says that too (Late). For example:
-//
-//  1. A gateway is cut off. The farm's average goes on without it, and crosses its limit.
-//     The task's Finding is provisional. The ledger gives the alert a snapshot, and a cut.
-//  2. The gateway replays. Its primary reports the span as Late. The ledger lists that for
-//     the tasks, and has the cut ask for the span again.
-//  3. The task judges the span again, and doesn't find the alert. Its next Finding withdraws it.
 package state
 
 import (

@@ -1,10 +1,3 @@
-// Package uplink is the farm's end of the link to headquarters. The ledger's leader
-// runs it: alerts first, then the ends of pictures that are on time, then the rest,
-// shortest picture first.
-//
-// It keeps nothing that matters. A new connection, from this edge or a new leader,
-// learns from the ledger what is wanted and from headquarters what it has, and sends
-// only the difference.
 package uplink
 
 import (

@@ -1,0 +1,27 @@
+// Package ingest turns what gateways send into checked log entries, and hands them to a Sink. It speaks
+// the batch protocol, and the packages below it the others. An acknowledgement means the same on all of
+// them: two of the farm's disks have the samples.
+//
+// # Backlogs
+//
+// What a farm can't yet serve stays at its gateways. Nothing that is done for one entry looks at the others that wait
+// (edge/keep/unsettled.go, agenda.go).
+//
+//  1. A connection is behind when its samples, or its oldest unanswered message, are over 2 s old. It then takes turns at its
+//     edge's gate (gate.go), on every protocol, for an equal share of bytes.
+//  2. The gate lets in one helping: what the farm has lately worked off in 200 ms, and at least 128 kB for each processor. An
+//     entry counts for 512 bytes more than its size. The next goes when every edge has answered a call that waited behind those
+//     entries, and behind its tasks' input (edge/mesh/backlogs.go). So live samples and the ledger find at most one helping of
+//     each edge in front of them. MQTT at QoS 0 has no answer to hold back. So only about 150 kB of it can arrive ahead of the
+//     decoder, and that goes without a turn once it may be 0.7 s old (edge/ingest/mqtt/unread.go).
+//  3. Edges tell one another which turbines and kinds they have yet to read, and from when. Frontiers wait for those, since a
+//     sample behind a frontier costs about twice as much (edge/source/unread.go). A group that a rule of silence or one across
+//     turbines reads still goes on by the clock. So does one that has held later samples back for over a minute. Reviews of
+//     input that is still unread get a fifth of a processor between them, since they will have to be made again
+//     (edge/flow/turn.go).
+//  4. Meanwhile snapshots' work rests four times as long as it works, up to 4 s at a time, their open gaps there are
+//     not_arrived, and health says that the farm is behind. Pieces end 2 s short of where the farm has read, since some sensors
+//     are read further than others. If one does have such a seam, the gap beside it is filled only after that
+//     (edge/uplink/seams.go). If a connection breaks while the gate holds it back, the gap of what it still owed says so
+//     (edge/mesh/brokenoff.go).
+package ingest
