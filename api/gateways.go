@@ -11,6 +11,8 @@ type GatewayRecord struct {
 	Retained string `json:"retained,omitempty"`
 	// Aliases is "fixed" if each of its Sparkplug aliases stands for the same metric in every birth, "changing" if not, or "undeclared".
 	Aliases string `json:"aliases,omitempty"`
+	// Order is "oldest-first" if it sends each sensor's samples in the order in which it took them, but for exact retries, "any" if not, or "undeclared".
+	Order string `json:"order,omitempty"`
 	// Tokens and Certificates name its credentials.
 	Tokens       []string `json:"tokens,omitempty"`
 	Certificates []string `json:"certificates,omitempty"`
@@ -25,4 +27,6 @@ const (
 	RetainedOld       = "old"
 	AliasesFixed      = "fixed"
 	AliasesChanging   = "changing"
+	OrderOldestFirst  = "oldest-first"
+	OrderAny          = "any"
 )

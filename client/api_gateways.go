@@ -14,7 +14,7 @@ func (a *API) Gateways(ctx context.Context) ([]api.GatewayRecord, error) {
 	return apiGet[[]api.GatewayRecord](ctx, a, "/gateways", nil)
 }
 
-// ChangeGateway declares a gateway's quality, its retained values, or both.
+// ChangeGateway declares those of a gateway's settings that are given.
 func (a *API) ChangeGateway(ctx context.Context, g api.GatewayRecord) (api.GatewayRecord, error) {
 	return apiSet[api.GatewayRecord](ctx, a, http.MethodPatch, fmt.Sprintf("/gateways/%d/%s", g.Farm, url.PathEscape(g.Name)), g)
 }

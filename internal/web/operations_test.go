@@ -99,7 +99,7 @@ var operations = []operation{
 	{id: "addCertificate", route: "POST /certificates", summary: "Sign a gateway's certificate", where: atHQ, takes: api.GatewayRequest{}, gives: api.Certificate{}, body: `{"name":"scada","farm":1,"request":"$request"}`},
 	{id: "listCertificates", route: "GET /certificates", summary: "Machines' and gateways' certificates", gives: []api.Certificate{}},
 	{id: "browserAuthority", route: "GET /certificates/browser", summary: "The certificate for browsers to trust", where: atHQ, gives: api.BrowserAuthority{}},
-	{id: "changeGateway", route: "PATCH /gateways/{farm}/{name}", summary: "Declare a gateway's quality, or what its retained values or its aliases are", where: atHQ, takes: api.GatewayRecord{}, gives: api.GatewayRecord{}, path: "/gateways/1/scada", body: `{"quality":"opc-ua"}`},
+	{id: "changeGateway", route: "PATCH /gateways/{farm}/{name}", summary: "Declare a gateway's quality or order, or what its retained values or its aliases are", where: atHQ, takes: api.GatewayRecord{}, gives: api.GatewayRecord{}, path: "/gateways/1/scada", body: `{"quality":"opc-ua"}`},
 	{id: "listGateways", route: "GET /gateways", summary: "The gateways, with their settings and credentials", gives: []api.GatewayRecord{}},
 	{id: "revokeCertificate", route: "DELETE /certificates/{farm}/{name}", summary: "Revoke a certificate. Farm 0 is headquarters", where: atHQ, path: "/certificates/1/scada"},
 	{id: "removeGateway", route: "DELETE /gateways/{farm}/{name}", summary: "Forget a gateway that has no credentials left", where: atHQ, path: "/gateways/1/scada"},

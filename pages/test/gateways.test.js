@@ -16,8 +16,9 @@ test("a declaration undoes no other that was made meanwhile", async () => {
   await site.api("PATCH", "/gateways/1/scada", { retained: "old" });
   await dialog().getByLabel("Its quality 0").selectOption("opc-classic");
   await dialog().getByLabel("Its Sparkplug aliases").selectOption("fixed");
+  await dialog().getByLabel("It sends each sensor's samples").selectOption("oldest-first");
   await press("Save");
-  await row().getByText("quality opc-classic; retained values old; aliases fixed").waitFor();
+  await row().getByText("quality opc-classic; retained values old; aliases fixed; order oldest-first").waitFor();
 });
 
 test("a new token is for the same gateway", async () => {

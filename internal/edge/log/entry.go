@@ -57,6 +57,8 @@ type Entry struct {
 	Belated bool
 	// Paced says that its gateway was being read at the farm's pace, so its arrival shows nothing of when it was sent.
 	Paced bool
+	// InOrder says that its gateway was declared to send each sensor's samples oldest first.
+	InOrder bool
 	// Unawaited tells its taker that its gateway gets no answer. It is not kept.
 	Unawaited bool
 	Arrived   sample.Time // By the clock of the edge that took it.
@@ -124,7 +126,7 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced + 4 × belated u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced + 4 × belated + 8 × in order u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
@@ -145,6 +147,9 @@ func (e *Entry) Append(dst []byte) []byte {
 	}
 	if e.Belated {
 		copied |= 4
+	}
+	if e.InOrder {
+		copied |= 8
 	}
 	for code, reason := range beforeCodes {
 		if reason == e.Before {
@@ -191,6 +196,7 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Copied:  encoded[47]&1 != 0,
 		Paced:   encoded[47]&2 != 0,
 		Belated: encoded[47]&4 != 0,
+		InOrder: encoded[47]&8 != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],
 	}, encoded[end:], nil

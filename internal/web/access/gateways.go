@@ -16,10 +16,10 @@ import (
 
 // Gateway is what a site has declared of one. An empty setting is undeclared.
 type Gateway struct {
-	Farm                       int
-	Name                       string
-	Quality, Retained, Aliases string `cbor:",omitempty"`
-	Changed                    sample.Time
+	Farm                              int
+	Name                              string
+	Quality, Retained, Aliases, Order string `cbor:",omitempty"`
+	Changed                           sample.Time
 }
 
 // Credential is a gateway's token or certificate.
@@ -75,13 +75,14 @@ func (s *State) ListGateways() []api.GatewayRecord {
 	of := func(farm int, name string) *api.GatewayRecord {
 		if _, isListed := places[key{farm, name}]; !isListed {
 			places[key{farm, name}] = len(list)
-			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared, Aliases: api.Undeclared})
+			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared, Aliases: api.Undeclared, Order: api.Undeclared})
 		}
 		return &list[places[key{farm, name}]]
 	}
 	for _, g := range s.Gateways {
 		listed := of(g.Farm, g.Name)
 		listed.Quality, listed.Retained, listed.Aliases = cmp.Or(g.Quality, api.Undeclared), cmp.Or(g.Retained, api.Undeclared), cmp.Or(g.Aliases, api.Undeclared)
+		listed.Order = cmp.Or(g.Order, api.Undeclared)
 	}
 	for _, c := range s.Credentials() {
 		if listed := of(c.Farm, c.Of); c.IsToken {
@@ -125,7 +126,8 @@ func (s *State) Declare(change api.GatewayRecord, now sample.Time) error {
 		g = *old
 	}
 	g.Quality, g.Retained, g.Aliases = cmp.Or(change.Quality, g.Quality), cmp.Or(change.Retained, g.Retained), cmp.Or(change.Aliases, g.Aliases)
-	for _, setting := range [...]*string{&g.Quality, &g.Retained, &g.Aliases} {
+	g.Order = cmp.Or(change.Order, g.Order)
+	for _, setting := range [...]*string{&g.Quality, &g.Retained, &g.Aliases, &g.Order} {
 		if *setting == api.Undeclared {
 			*setting = ""
 		}
@@ -149,6 +151,8 @@ func (s *State) putGateway(g Gateway) error {
 		return fmt.Errorf("retained values are %s if they count, %s if they don't, or %s; not %.40q", api.RetainedNew, api.RetainedOld, api.Undeclared, g.Retained)
 	case !slices.Contains([]string{"", api.AliasesFixed, api.AliasesChanging}, g.Aliases):
 		return fmt.Errorf("aliases are %s if they are the same in every birth, %s if not, or %s; not %.40q", api.AliasesFixed, api.AliasesChanging, api.Undeclared, g.Aliases)
+	case !slices.Contains([]string{"", api.OrderOldestFirst, api.OrderAny}, g.Order):
+		return fmt.Errorf("the order is %s if it never sends a sensor's older sample after a newer one, %s if it may, or %s; not %.40q", api.OrderOldestFirst, api.OrderAny, api.Undeclared, g.Order)
 	case old != nil:
 		*old = g
 	case len(s.Gateways) >= maxHolders:

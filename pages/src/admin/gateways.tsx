@@ -9,9 +9,10 @@ const settings = {
   quality: { label: "Its quality 0", words: { undeclared: "Undeclared", "opc-ua": "Is good, as in OPC UA", "opc-classic": "Is bad, as in OPC Classic" } },
   retained: { label: "Retained values with no time, as its bridge connects", words: { undeclared: "Undeclared", new: "Are new, and count", old: "Are old, and don't count" } },
   aliases: { label: "Its Sparkplug aliases", words: { undeclared: "Undeclared", fixed: "Are the same in every birth", changing: "May change" } },
-} as Record<"quality" | "retained" | "aliases", { label: string; words: Record<string, string> }>;
+  order: { label: "It sends each sensor's samples", words: { undeclared: "Undeclared", "oldest-first": "Oldest first, from one queue", any: "In any order" } },
+} as Record<"quality" | "retained" | "aliases" | "order", { label: string; words: Record<string, string> }>;
 
-const keys = ["quality", "retained", "aliases"] as const;
+const keys = ["quality", "retained", "aliases", "order"] as const;
 const pathOf = (g: GatewayRecord): string => `/gateways/${g.farm}/${encodeURIComponent(g.name!)}`;
 
 /** Sends only what was changed, so that it undoes nobody else's other setting. */
@@ -45,7 +46,7 @@ export function Gateways(): VNode {
     return (
       <tr key={pathOf(g)}>
         <td>{g.name}</td>
-        <td class="wide">Farm {g.farm}; quality {g.quality}; retained values {g.retained}; aliases {g.aliases} <span class="quiet">{credentials.join(", ") || "No credentials"}</span></td>
+        <td class="wide">Farm {g.farm}; quality {g.quality}; retained values {g.retained}; aliases {g.aliases}; order {g.order} <span class="quiet">{credentials.join(", ") || "No credentials"}</span></td>
         <td class="num"><button class="small" onClick={() => showDialog(<Declare gateway={g} done={reload} />)}>Declare…</button></td>
         <td class="num">{!credentials.length && <button class="small" onClick={() => remove(g)}>Remove…</button>}</td>
       </tr>

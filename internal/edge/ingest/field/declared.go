@@ -19,8 +19,8 @@ const Undeclared = "undeclared"
 
 // Gateway is what the site has declared of one. The settings are those of an api.GatewayRecord, or empty.
 type Gateway struct {
-	Name                       string
-	Quality, Retained, Aliases string
+	Name                              string
+	Quality, Retained, Aliases, Order string
 	// IsInherited says that the credentials in hand were made before gateways had records.
 	IsInherited bool
 	// IsUnlisted says that the farm's accounts have nothing of it, as when its last token has been revoked.
