@@ -2,9 +2,20 @@
 
 **Found by** [an independent test](../independent-0.6.0-gateways.md).
 
-**How it shows.** Two reports keep their value's time, were given out within 3 s of each other, and come in separate messages, the later first. They count in the order of their arrival.
-The sensor then stays failed, or stays good, until its next report, and the record doesn't say so. With a fast clock and only heartbeats, that was also seen for reports 6 s apart.
+**How it showed.** Two reports keep their value's time, were given out within 3 s of each other, and come in separate messages, the later first. They counted in the order of their arrival.
+The sensor then stayed failed, or stayed good, until its next report, and the record didn't say so.
 
-**Open.** A date from signs of life can be 3 s out, so `inOrderSent` trusts the arrival within that. A message's own time is exact, but the log doesn't say which kind a report has.
+**Cause.** A date from signs of life can be 3 s out, so `inOrderSent` trusted the arrival within that. A message's own time is exact, but the log didn't say which kind a report had. A report that seemed to be on time lost its date.
 
-**Test.** `TestKnownAShortFailureInABacklogThatComesNewestFirstKeepsItsOrder` is expected to fail.
+**Fix.** Each change keeps its date, and says whether that is its message's own (`series/order.go`).
+
+| The dates speak against the arrivals | |
+|---|---|
+| The later to come was held up, and both dates are their messages' own, or they are over 3 s apart | The dates count |
+| Otherwise | The arrivals count, and the sensor is unsure as `order_unknown` until its next report |
+
+The second row has two worlds: a loose date, or a clock that has just stepped back, looks just like an overtaken message. Dates are kept to 10 ms, and equal ones go by arrival.
+
+**Not chosen.** A date in the status field with no trait: an edge that goes back a release would show it as an OPC UA status.
+
+**Test.** `TestAShortFailureThatComesNewestFirstKeepsItsOrderOrIsMarked`.

@@ -61,9 +61,12 @@ const (
 	Overflowed
 	// Unguided has an old time, and no periodic samples that would show a step of its clock.
 	Unguided
-	// Delayed was held up on its way, and says when its source gave it out.
-	Delayed
+	// Dated says when its source gave it out.
+	Dated
 )
+
+// ByMessage is for a change that is Dated by its message's own time. It has the bit of a trait that only notices have.
+const ByMessage = Numbered
 
 // Change is one sample of a report-on-change sensor.
 type Change struct {

@@ -73,6 +73,9 @@ func (b *Bequest) inForce(gone, heirs *group, at sample.Time, isDue func(was *se
 			}
 			// If its gateway has paused, the shared notices say so.
 			if at > b.At && len(v.Unknown)+len(v.Unsure) == 0 && !heir.value.IsReportedAfter(b.At) {
+				if !l.IsDelayed(l.arrived) {
+					l.ClearSent()
+				}
 				l.arrived, l.Traits = b.At+1, l.Traits|lastvalue.Current
 			}
 			samples, shared = append(samples, l), append(shared, b.resumes(heir, &l)...)

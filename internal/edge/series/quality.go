@@ -15,27 +15,39 @@ import (
 // quality changed. So such a report stays in the log as it was sent, and is served at the time when it came, with an offset.
 // Which reports those are depends on the others, so it is worked out on reading.
 
-// sentUnit is what the Status of a Delayed change counts in.
+// sentUnit is what the Status of a Dated change counts in.
 const sentUnit = 10 * sample.Millisecond
 
-// SetSent says that a change's source gave it out some time after its own, and that it was held up on the way.
+// SetSent says that a change's source gave it out some time after its own.
 func (r *Reading) SetSent(after sample.Time) {
 	if r.ClearSent(); after/sentUnit <= math.MaxUint32 {
-		r.Traits, r.Status = r.Traits|lastvalue.Delayed, uint32(max(0, after+sentUnit-1)/sentUnit)
+		r.Traits, r.Status = r.Traits|lastvalue.Dated, uint32(max(0, after+sentUnit-1)/sentUnit)
 	}
 }
 
 // ClearSent undoes that.
-func (r *Reading) ClearSent() { r.Traits, r.Status = r.Traits&^lastvalue.Delayed, r.status() }
+func (r *Reading) ClearSent() { r.Traits, r.Status = r.Traits&^lastvalue.Dated, r.status() }
 
 // Sent returns what SetSent was given, if it was called.
-func (r *Reading) Sent() (after sample.Time, isDelayed bool) {
-	return sample.Time(r.Status-r.status()) * sentUnit, r.Traits&lastvalue.Delayed != 0
+func (r *Reading) Sent() (after sample.Time, isDated bool) {
+	return sample.Time(r.Status-r.status()) * sentUnit, r.Traits&lastvalue.Dated != 0
+}
+
+// IsDelayed reports whether a change is known to have been held up on its way, given when it arrived.
+func (r *Reading) IsDelayed(arrived sample.Time) bool {
+	after, isDated := r.Sent()
+	return isDated && arrived-r.Farm()-after > records.OnTime
+}
+
+// delay is Sent, for a report that was.
+func (l *logged) delay() (after sample.Time, isDelayed bool) {
+	after, _ = l.Sent()
+	return after, l.IsDelayed(l.arrived)
 }
 
 // status returns the OPC UA status code.
 func (r *Reading) status() uint32 {
-	if r.Traits&lastvalue.Delayed != 0 {
+	if r.Traits&lastvalue.Dated != 0 {
 		return 0
 	}
 	return r.Status
@@ -46,7 +58,7 @@ func (r *Reading) IsGatewaysChange() bool { return r.HasTime() && r.Session == 0
 
 // came returns the farm time at which a report's source gave it out, as far as that is known.
 func (l *logged) came() sample.Time {
-	if after, isDelayed := l.Sent(); isDelayed {
+	if after, isDelayed := l.delay(); isDelayed {
 		return max(l.Farm(), min(l.Farm()+after, l.arrived))
 	}
 	return max(l.Farm(), l.arrived)
@@ -54,17 +66,17 @@ func (l *logged) came() sample.Time {
 
 // mayHead reports whether a report with nothing to date it may be the start of the backlog that brought another.
 func (l *logged) mayHead(other *logged) bool {
-	_, isDelayed := l.Sent()
+	_, isDelayed := l.delay()
 	return !isDelayed && !l.isOfThePresent() && l.arrived-l.Farm() > records.OnTime && other.arrived-l.arrived <= AliveGap
 }
 
 func (l *logged) isUndatedHistory() bool {
-	return l.Traits&(lastvalue.Delayed|lastvalue.Replayed) == lastvalue.Replayed
+	return l.Traits&lastvalue.Replayed != 0 && !l.IsDelayed(l.arrived)
 }
 
 // isOfThePresent reports whether it says what its source had as it arrived. A subscription's reports come in order.
 func (l *logged) isOfThePresent() bool {
-	return l.Traits&(lastvalue.Delayed|lastvalue.Replayed) == 0 && l.Traits&(lastvalue.Current|lastvalue.Subscribed) != 0
+	return l.Traits&lastvalue.Replayed == 0 && !l.IsDelayed(l.arrived) && l.Traits&(lastvalue.Current|lastvalue.Subscribed) != 0
 }
 
 // repeat is a report with the time of an earlier one.
@@ -75,6 +87,8 @@ type repeat struct {
 	isNew, wasSeen bool
 	// isVague says that it is known to have come late, and not how late.
 	isVague bool
+	// rival counts before it, has another quality, and may have been given out later.
+	rival *logged
 }
 
 // retiming is a sensor's samples, sorted out.
@@ -154,9 +168,9 @@ func inOrderSent(arrived []repeat) (run []repeat) {
 	isMixed := slices.ContainsFunc(arrived, func(one repeat) bool { return one.Quality != arrived[0].Quality })
 	for i, one := range arrived {
 		one.at, one.isVague = one.came(), one.isUndatedHistory()
-		after, isDelayed := one.Sent()
+		after, isDelayed := one.delay()
 		goesBefore := func(other *repeat) bool {
-			return isDelayed && (isMixed || other.says() == one.says()) && !other.mayHead(one.logged) && other.at > one.at+AliveGap
+			return isDelayed && (isMixed || other.says() == one.says()) && !other.mayHead(one.logged) && (other.at > one.at+AliveGap || one.precedes(other.logged))
 		}
 		place := len(run)
 		for place > 0 && goesBefore(&run[place-1]) {
@@ -170,6 +184,9 @@ func inOrderSent(arrived []repeat) (run []repeat) {
 		if one, next := &run[i], run[i+1].at; one.mayHead(run[i+1].logged) && one.at > next {
 			one.at, one.isVague = next, one.isVague || one.at-next > records.OnTime
 		}
+	}
+	if isMixed {
+		findRivals(run)
 	}
 	seen := map[uint64]bool{}
 	for i := range run {
@@ -211,7 +228,7 @@ func (r *retiming) findChanges() {
 
 // mayEndFailure reports whether a report gives a good value again, after a failure, and is known to be no resend. Its first copy may only have been held up.
 func (one *repeat) mayEndFailure(failure *logged) bool {
-	_, isDelayed := one.Sent()
+	_, isDelayed := one.delay()
 	return one.Quality == 0 && one.wasSeen && (isDelayed || one.isOfThePresent() && byArrival(failure, one.logged) < 0)
 }
 
@@ -220,7 +237,7 @@ func (one *repeat) mayEndFailure(failure *logged) bool {
 func (r *retiming) placeBeforeNext(one repeat) {
 	next := &r.dated[countThrough(r.dated, one.Farm())]
 	hasReturned := slices.ContainsFunc(r.returns, func(other repeat) bool { return other.Farm() == one.Farm() })
-	if _, isDelayed := one.Sent(); hasReturned || !isDelayed && byArrival(next, one.logged) < 0 && (one.wasSeen || one.isOfThePresent()) {
+	if _, isDelayed := one.delay(); hasReturned || !isDelayed && byArrival(next, one.logged) < 0 && (one.wasSeen || one.isOfThePresent()) {
 		return
 	}
 	one.at = max(one.Farm(), next.Farm()-sample.Millisecond)
@@ -237,7 +254,7 @@ func (s *sensor) retimed() (_ *sensor, moved sample.Spans) {
 	if len(r.repeats) == 0 {
 		return s, nil
 	}
-	served := &sensor{value: s.value, hasWill: s.hasWill, hasRivals: s.hasRivals, sampledWithin: s.sampledWithin}
+	served := &sensor{value: s.value, hasWill: s.hasWill, hasRivals: s.hasRivals, sampledWithin: s.sampledWithin, vague: r.unordered()}
 	serve := func(l logged) {
 		if l.nudge = 0; len(served.kept) > 0 {
 			l.nudge = int32(max(0, served.kept[len(served.kept)-1].at()+1-l.Farm()))
@@ -295,6 +312,9 @@ func (s *sensor) withFailures(said []logged, t sample.Time) []logged {
 		for _, one := range slices.Backward(list) {
 			if count > 0 && from <= one.Farm() && one.Farm() <= t {
 				first := dated[countThrough(dated, one.Farm()-1)]
+				if one.rival != nil {
+					said = append(said, *one.rival)
+				}
 				if said = append(said, first, *one.logged); one.at <= t-AliveGap {
 					count--
 				}
@@ -346,7 +366,7 @@ func (g *group) retimedBy(e *log.Entry, window sample.Span, had int) (span sampl
 			isOwn := one.entry == e.ID
 			isOvertaken := isOwn && slices.ContainsFunc(r.repeats[j+1:], func(later repeat) bool { return later.isNew })
 			switch {
-			case isOvertaken, isOwn && hasChanged && !one.isOfThePresent(): // A change may belong before a sample that lies beyond the window.
+			case isOvertaken, isOwn && (one.rival != nil || j > 0 && r.repeats[j-1].rival != nil), isOwn && hasChanged && !one.isOfThePresent(): // A change may belong before a sample that lies beyond the window.
 				return sample.Span{From: e.Span.From, To: sample.Forever}
 			case isDated && one.isNew && one.at > window.To:
 				span = span.Hull(sample.Span{From: e.Span.From, To: sample.Forever})

@@ -12,7 +12,7 @@ import (
 )
 
 // A change of quality that keeps its value's time counts from when it came, which package series works out. In a backlog, its arrival doesn't
-// show that. So a change that was held up says when its source gave it out: by its message's own time, or by the signs of life beside it.
+// show that. So a change says when its source gave it out: by its message's own time, or by the signs of life beside it.
 
 // sending is what an origin's last signs of life showed of its delay.
 type sending struct {
@@ -35,6 +35,7 @@ func (w *Write) noteSent(p *Part, r *series.Reading) {
 		return
 	}
 	if r.Traits&lastvalue.Replayed == 0 && w.sent != NoTime && setSent(r, w.sent) {
+		r.Traits |= lastvalue.ByMessage
 		if w.Arrived-r.Time > records.OnTime && dating.OnTime(w.Arrived-w.sent, 0) {
 			r.Traits |= lastvalue.Current
 		}
@@ -132,7 +133,7 @@ func (s *sending) hear(lag, arrived sample.Time) {
 	}
 }
 
-// keepDelays leaves that only with the changes that were held up, and counts it in farm time. Call it once they have their offsets.
+// keepDelays counts that in farm time. Call it once they have their offsets.
 func (t *turbine) keepDelays(p *Part, onChange []sample.KindID, arrived sample.Time) {
 	for _, kind := range onChange {
 		var clocks []records.Clock
@@ -147,10 +148,11 @@ func (t *turbine) keepDelays(p *Part, onChange []sample.KindID, arrived sample.T
 			}
 			sensor, sent := records.SensorOf(kind, r.Sensor), series.Reading{Time: r.Time + after}
 			sent.Offset = offsetAt(clocks, sensor, sent.Time)
-			if sent.Offset = changeOffset(clocks, sensor, &sent, arrived); arrived-sent.Farm() <= records.OnTime {
-				r.ClearSent()
-			} else if after != 0 {
+			if sent.Offset = changeOffset(clocks, sensor, &sent, arrived); after != 0 {
 				r.SetSent(sent.Farm() - r.Farm())
+			}
+			if arrived-sent.Farm() <= records.OnTime && r.IsDelayed(arrived) { // Its clock has stepped.
+				r.ClearSent()
 			}
 		}
 		markHistory(p.readings[kind], arrived)
@@ -168,7 +170,7 @@ func markHistory(changes []series.Reading, arrived sample.Time) {
 		if !r.IsGatewaysChange() {
 			continue
 		}
-		if _, isDated := r.Sent(); !isDated && r.Quality != 0 && next[r.Sensor] > r.Farm() {
+		if !r.IsDelayed(arrived) && r.Quality != 0 && next[r.Sensor] > r.Farm() {
 			r.Traits |= lastvalue.Replayed
 		}
 		if arrived-r.Farm() > records.OnTime {

@@ -102,3 +102,44 @@ func TestAResendOfAChangesFirstMessageEndsNoFailure(t *testing.T) {
 		}
 	})
 }
+
+// Kepware's messages have times of their own. In JSON, a heartbeat dates them. A third report comes 5 s after the two.
+func TestAShortFailureThatComesNewestFirstKeepsItsOrderOrIsMarked(t *testing.T) {
+	for _, c := range []struct {
+		format       string
+		fast         int64 // Its clock, in seconds.
+		first, later int64 // Milliseconds after the value. Both come at 30 s.
+		endsGood     bool
+		want         string
+	}{
+		{"kepware", 0, 10_000, 12_000, true, "0=1 10=1! 12=1"},
+		{"kepware", 0, 10_000, 12_000, false, "0=1 12=1!"},
+		{"kepware", 0, 10_000, 10_100, true, "0=1 10=1! 10.1=1"},
+		{"kepware", 0, 27_000, 29_000, true, "0=1 27=1! 30=1"},
+		{"kepware", 0, 28_500, 29_000, true, "0=1 30=1! 35=1 order_unknown(30-30) order_unknown(30-35)"},
+		{"kepware", 25, 10_000, 12_000, true, "0=1 10=1! 12=1"},
+		{"json", 0, 10_000, 12_000, true, "0=1 12=1! 35=1 order_unknown(10-12) order_unknown(12-35)"},
+		{"json", 0, 10_000, 12_000, false, "0=1 12=1! 12=1 35=1! order_unknown(10-12) order_unknown(12-35)"},
+		{"json", 0, 10_000, 16_000, true, "0=1 10=1! 16=1"},
+	} {
+		var got string
+		withWills(t, func(b *bench) {
+			b.will = nil
+			start, stamp, format := sample.Now(), nowMillis()+1000*c.fast, failureFormats[c.format]
+			b.deliver(format(0, stamp, stamp, true))
+			time.Sleep(30 * time.Second)
+			b.deliver(format(0, stamp+c.later, stamp, c.endsGood))
+			time.Sleep(10 * time.Millisecond)
+			b.deliver(format(0, stamp+c.first, stamp, !c.endsGood))
+			time.Sleep(5 * time.Second)
+			b.deliver(format(0, nowMillis()+1000*c.fast, stamp, c.endsGood))
+			for second := int64(1); c.format == "json" && second < 35; second++ {
+				b.deliver(packet{topic: "windsnap/1", payload: fmt.Appendf(nil, `{"time":%d,"heartbeat":1}`, stamp+1000*second)})
+			}
+			got = b.farm.Changes(stopCommand, start, 40*sample.Second)
+		})
+		if got != c.want {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
