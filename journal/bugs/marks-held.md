@@ -2,12 +2,17 @@
 
 **Found by** an [independent test](../independent-0.6.0-reading.md) of marks for no value.
 
-**How it shows.** A report-on-change sensor sits at 7777, and rings. An admin names 7777 under `no value`. It is still restated as a good 7777, so a `for` that is under way can ring too, until the sensor next reports.
+**How it showed.** A report-on-change sensor sits at 7777, and rings. An admin names 7777 under `no value`. It was still restated as a good 7777, so a `for` that was under way could ring too. And a value stayed bad after an import had dropped its mark.
 
-**Cause.** A sample is flagged as it is taken, and a restatement copies that quality.
+**Cause.** A sample is flagged as it is taken, and a restatement copied that quality.
 
-**Mended** where edges read the sensor: the import makes the writer compare again, and it writes the value anew.
+**Fix.** Where edges read the sensor, the import makes the writer compare again, and it writes the value anew.
+For gateways, the ledger keeps the marks that each import replaced, and each restatement goes by those of its own time (`series/marks.go`). The log says whether a change is bad only for being a mark. A record shows the first restatement with the new quality.
 
-**Open** for gateways. Restating would have to go by the catalogue of each second, in every reader of the log, or the import would have to add a sample that nobody sent. Having the gateway report again ends it.
+| Not chosen | |
+|---|---|
+| Have the import log a sample | Nobody sent it, and an edge that fails just then would leave it out |
+| Flag only on reading | A mark that keeps its value's time would no longer count as a failure, from when it came |
+| Go by the former catalogues | Only those that rules still judge by are kept |
 
-**Tests.** `TestASteadyValueGoesByAnImportThatNamesOrDropsItsMark`, and the expected failure `TestKnownAHeldValueGoesByAnImportThatNamesItsMark`.
+**Tests.** `TestASteadyValueGoesByAnImportThatNamesOrDropsItsMark` and `TestAHeldValueGoesByAnImportThatNamesOrDropsItsMark`.

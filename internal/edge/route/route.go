@@ -52,6 +52,7 @@ type Table struct {
 	Stages map[StageID]*Stage
 
 	successions func() map[sample.Group][]series.Succession
+	marks       map[sample.KindID]series.Marks
 }
 
 // Lane is where some kinds of a turbine are kept, and where their source stages run.
@@ -82,7 +83,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
 		OnTheClock: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
-	t.successions = sync.OnceValue(t.findSuccessions)
+	t.successions, t.marks = sync.OnceValue(t.findSuccessions), t.findMarks()
 	for edge := range s.View.Edges {
 		t.Since[edge] = max(s.Started, s.Joined[edge])
 	}
@@ -239,10 +240,14 @@ func (t *Table) Rate(g sample.Group) float64 { return state.Rate(t.Catalog, t.Fa
 func (t *Table) Shape(g sample.Group) series.Shape {
 	kind := &t.Catalog.Kinds[g.Kind]
 	turbine := cmp.Or(t.Catalog.Farm(t.Farm).Turbine(g.Turbine), &catalog.Turbine{})
-	return series.Shape{
+	shape := series.Shape{
 		Kind: g.Kind, Sensors: kind.Places(), Period: periodOf(t.Catalog.Hz(turbine, g.Kind)), OnChange: kind.OnChange,
 		Rewired: t.rewirings(g), Members: t.memberships(kind),
 	}
+	if kind.OnChange {
+		shape.Marks = t.marks[g.Kind]
+	}
+	return shape
 }
 
 func (t *Table) memberships(kind *catalog.Kind) (list series.Memberships) {

@@ -129,14 +129,18 @@ func (g *group) appendChanges(points []sample.Point, sensor int, span sample.Spa
 		if span.Has(change.Time) {
 			points = append(points, change)
 		}
+		restate := func(t sample.Time) {
+			change.Quality = g.shape.Marks.qualityOf(&s.kept[i], t)
+			points = append(points, column.Restate(change, t))
+		}
 		v := s.judge(i, held, &g.origins)
 		for _, known := range v.Unknown.Holes(held) {
 			if slices.Contains(v.Regained, known.From+1) && !s.isSoonBelied(i, known.From+1) {
 				known.From++
-				points = append(points, column.Restate(change, known.From))
+				restate(known.From)
 			}
 			for t := range restatements(sample.Spans{known}) {
-				points = append(points, column.Restate(change, t))
+				restate(t)
 			}
 		}
 		all.Unknown, all.Doubted = append(all.Unknown, v.Unknown...), append(all.Doubted, v.Doubted...)

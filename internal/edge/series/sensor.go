@@ -26,7 +26,7 @@ func (l *logged) at() sample.Time { return l.Farm() + sample.Time(l.nudge) }
 
 func (l *logged) point() sample.Point {
 	p := l.Reading.point()
-	p.Time = l.at()
+	p.Time, p.Quality = l.at(), l.servedQuality()
 	if !l.isUntimed() {
 		p.Offset += sample.Time(l.nudge)
 	}

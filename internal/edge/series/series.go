@@ -22,6 +22,7 @@ type Shape struct {
 	OnChange bool
 	Rewired  Rewirings
 	Members  Memberships
+	Marks    Marks
 	// all is Members, in a shape that has only the sensors of one time.
 	all Memberships
 }

@@ -23,6 +23,8 @@ type Import struct {
 	// Regained has, by turbine, the kinds that it gave back.
 	Regained map[int]sample.Kinds `cbor:",omitempty"`
 	Rewired  *Rewiring            `cbor:",omitempty"`
+	// Marks has the earlier marks for no value of each report-on-change kind whose marks it may have changed.
+	Marks map[sample.KindID]catalog.Marking `cbor:",omitempty"`
 }
 
 // Fitting is what a catalogue says of one turbine. It is zero if there is none.
@@ -67,14 +69,24 @@ func (a *applier) noteImport(next *catalog.Catalog) {
 		}
 	}
 	if a.notesRegained {
-		was.Regained = a.regained(&was, next)
+		was.Regained, was.Marks = a.regained(&was, next), changedMarks(old, next)
 	}
 	if a.logic >= Logic5 {
 		was.Rewired = rewiringOf(old, next, a.Farm)
 	}
-	if len(was.Rates)+len(was.Turbines)+len(was.Counts)+len(was.Members) > 0 || was.Rewired != nil {
+	if len(was.Rates)+len(was.Turbines)+len(was.Counts)+len(was.Members)+len(was.Marks) > 0 || was.Rewired != nil {
 		a.Imports = slices.Concat(a.Imports[max(0, len(a.Imports)-mostImports+1):], []Import{was})
 	}
+}
+
+func changedMarks(old, next *catalog.Catalog) map[sample.KindID]catalog.Marking {
+	earlier := map[sample.KindID]catalog.Marking{}
+	for i := range min(len(old.Kinds), len(next.Kinds)) {
+		if was := &old.Kinds[i]; was.OnChange && was.Marking() != next.Kinds[i].Marking() {
+			earlier[sample.KindID(i)] = was.Marking()
+		}
+	}
+	return earlier
 }
 
 // Declared is what the catalogues of some time said of a group.

@@ -172,7 +172,7 @@ type Command struct {
 	Woken bool `cbor:",omitempty"`
 	// DatesReversals has alerts say when they were Reopened and Rejudged.
 	DatesReversals bool `cbor:",omitempty"`
-	// NotesRegained has an import note the kinds that it gives back.
+	// NotesRegained has an import note the kinds that it gives back, and the marks that it changes.
 	NotesRegained bool `cbor:",omitempty"`
 	// TurnBack says that Now is right, and that the ledger's time is ahead of it.
 	TurnBack bool `cbor:",omitempty"`

@@ -284,6 +284,9 @@ func (w *Write) addStamped(p *Part, sensors []catalog.Sensor, r Reading, at stam
 		onChange := w.index.cat.Kinds[s.Kind].OnChange
 		p.addSample(s, r, onChange, at)
 		w.attribute(p, s.Kind, &r)
+		if kept := &p.readings[s.Kind][len(p.readings[s.Kind])-1]; onChange && r.Session == 0 && r.Quality == 0 && kept.Quality != 0 {
+			kept.Quality = series.OnlyAMark
+		}
 		if onChange && r.Mode == Birth {
 			w.Vouch(p, s, cmp.Or(r.Born, w.Arrived), r.Lag)
 		}
