@@ -15,8 +15,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Open |
 | [import-retired-backlog](import-retired-backlog.md) | samples of a time in which a sensor was retired are acknowledged, and not shown | Open |
 | [lost-before-birth](lost-before-birth.md) | a Sparkplug switch keeps its value until an NBIRTH, across lost messages | Open |
-| [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Open |
-| [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Open |
+| [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
+| [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Open |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared is still a guess, with a mark | Open |

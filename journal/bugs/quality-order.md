@@ -16,6 +16,4 @@ The sensor then stayed failed, or stayed good, until its next report, and the re
 
 The second row has two worlds: a loose date, or a clock that has just stepped back, looks just like an overtaken message. Dates are kept to 10 ms, and equal ones go by arrival.
 
-**Not chosen.** A date in the status field with no trait: an edge that goes back a release would show it as an OPC UA status.
-
 **Test.** `TestAShortFailureThatComesNewestFirstKeepsItsOrderOrIsMarked`.
