@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -172,4 +173,43 @@ func TestWhatCameBeforeADevicesEndIsDelivered(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestADeviceThatIsSlowToTakeItsNextConnectionGivesEveryBlock(t *testing.T) {
+	const rows = "oil,,0.1,,,holding 0,int16\npower,,0.1,,,holding 100,int16\nspare,,0.1,,,holding 200,int16"
+	for _, answers := range []int{1, 2} {
+		for _, deafFor := range []time.Duration{600 * time.Millisecond, 2500 * time.Millisecond} {
+			synctest.Test(t, func(t *testing.T) {
+				line := (&touchy{answers: answers, deafFor: deafFor}).connect(t, rows)
+				if count, g := samplesIn10s(line, 19*time.Second); count != 3 || g.Lacks != nil || g.Warnings != "" || g.Err != nil {
+					t.Errorf("deaf for %v after %d answers: %d of 3 samples, and %+v", deafFor, answers, count, g)
+				}
+			})
+		}
+	}
+}
+
+func TestNoBlockIsStarvedHoweverLongADeviceTakesNoConnection(t *testing.T) {
+	for _, deafFor := range []time.Duration{700 * time.Millisecond, 40 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &touchy{answers: 1, deafFor: deafFor}
+			line := d.connect(t, "oil,,10,,,holding 0,int16\ndoor,,1,yes,,holding 100,int16\nspare,,1,,,holding 200,int16")
+			time.Sleep(600 * time.Millisecond)
+			line.Look(func(g *directtest.Got) {
+				if len(g.Readings["oil"]) != 1 || g.Interruptions == 0 {
+					t.Errorf("while it waits: %+v", g)
+				}
+			})
+			time.Sleep(10 * deafFor)
+			line.Look(func(g *directtest.Got) {
+				isLost := func(r direct.Reading) bool { return r.Lost }
+				if len(g.Readings["oil"]) < 2 || len(g.Readings["spare"]) < 2 || !slices.ContainsFunc(g.Readings["door"], isLost) || g.Lacks == nil {
+					t.Errorf("deaf for %v: %+v", deafFor, g)
+				}
+			})
+			if d.dials.Load() > 2000 {
+				t.Errorf("deaf for %v, it was dialled %d times", deafFor, d.dials.Load())
+			}
+		})
+	}
 }

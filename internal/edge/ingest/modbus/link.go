@@ -12,8 +12,12 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// A device that has hung up has redialPatience to take a connection again.
-const redialEvery, redialPatience = 20 * time.Millisecond, 500 * time.Millisecond
+const (
+	// A device that has hung up is dialled again at once, and then less and less often.
+	soonestRedial, slowestRedial = 20 * time.Millisecond, time.Second
+	// After awayAfter it is reported, and the link's owner says whether to go on.
+	awayAfter = 500 * time.Millisecond
+)
 
 // These end a connection. Each is a request's own fault only if that was the first on its connection.
 var (
@@ -28,10 +32,13 @@ func isBreak(err error) bool {
 
 // link is a way to a device, over one connection at a time. It leaves a connection whose next answer it could not trust.
 type link struct {
-	dial   func() (Client, error)
-	client Client      // Nil between connections.
-	isUsed bool        // The connection has had a request.
-	asked  sample.Time // When the last was sent.
+	dial    func() (Client, error)
+	client  Client      // Nil between connections.
+	isUsed  bool        // The connection has had a request.
+	asked   sample.Time // When the last was sent.
+	answers int         // On this connection, or else the last.
+	// waitsFor, if set, is told once when the device is away. It reports whether to wait until that is back.
+	waitsFor func(why error) bool
 }
 
 func openLink(dial func() (Client, error)) (*link, error) {
@@ -51,14 +58,17 @@ func (l *link) close() {
 
 // read fails with a refusal, a break, or why there is no connection.
 func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
-	if err := l.connect(ctx); err != nil {
-		return nil, fmt.Errorf("the device has gone, before it gave %s: %w", b, err)
+	if err := l.connect(ctx, b); err != nil {
+		return nil, err
 	}
 	wasUsed := l.isUsed
 	l.asked = sample.Now()
 	words, err := b.read(l.client)
 	if l.isUsed = true; errors.Is(err, modbus.ErrRequestTimedOut) {
 		l.close() // The device may never answer on it again.
+	}
+	if err == nil {
+		l.answers++
 	}
 	if err == nil || isRefusal(err) {
 		return words, err
@@ -74,12 +84,21 @@ func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
 	return nil, errHungUp
 }
 
-func (l *link) connect(ctx context.Context) error {
-	for began := time.Now(); l.client == nil; {
+// connect takes the block that waits for it.
+func (l *link) connect(ctx context.Context, b *block) error {
+	for began, isAway := time.Now(), false; l.client == nil; {
 		c, err := l.dial()
 		if err == nil {
-			l.client = c
-		} else if time.Since(began) >= redialPatience || !chans.Sleep(ctx, redialEvery) {
+			l.client, l.answers = c, 0
+			break
+		}
+		err = fmt.Errorf("the device has gone, before it gave %s: %w", b, err)
+		if !isAway && time.Since(began) >= awayAfter {
+			if isAway = true; l.waitsFor == nil || !l.waitsFor(err) {
+				return err
+			}
+		}
+		if !chans.Sleep(ctx, min(max(soonestRedial, time.Since(began)/16), slowestRedial)) {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@
 package modbus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,7 @@ type poller struct {
 	states  []state
 	blocks  []*block
 	message direct.Message
+	began   sample.Time
 	isNews  bool // Some sensor's refusal has changed.
 	// The last answer came at answered, and took answeredIn. waits counts the requests that were mute, and lastMute says how the last one was.
 	answered   time.Time
@@ -109,7 +111,8 @@ func PollOver(ctx context.Context, dial func() (Client, error), sensors []direct
 	}
 	defer l.close()
 	p := &poller{link: l, prober: prober{dial: dial}, line: line, sensors: sensors, states: make([]state, len(sensors)), blocks: blocksOf(sensors)}
-	p.message.Span.From, p.answeredIn = sample.Now(), slowAnswer
+	p.began, p.message.Span.From, p.answeredIn = sample.Now(), sample.Now(), slowAnswer
+	l.waitsFor = p.waitsFor
 	if err = p.run(ctx); ctx.Err() == nil {
 		p.deliverLast()
 	}
@@ -144,6 +147,19 @@ func (p *poller) run(ctx context.Context) error {
 			began = sample.Now()
 		}
 	}
+}
+
+// waitsFor takes why the device is away. If its last connection was too short for a whole poll, the poller keeps its place for as long as it takes.
+// To begin again would be to ask for the first blocks alone, each time.
+func (p *poller) waitsFor(why error) bool {
+	if blocks := len(slices.Collect(walk(p.blocks))); p.link.answers == 0 || p.link.answers > blocks {
+		return false
+	}
+	if m := &p.message; len(m.Readings) > 0 {
+		p.deliver(max(m.Span.From+1, min(p.link.asked, p.nextDue(sample.Second)-1)), records.OnTime)
+	}
+	p.line.Interrupted(why)
+	return true
 }
 
 // wakeOne is for when all blocks are mute, so that no other waits for it. Bad registers tend to be neighbours, so each try is far from the last ones.
@@ -208,7 +224,7 @@ func (p *poller) pollDue(ctx context.Context) error {
 		}
 		if b.interval != interval {
 			interval, fasterDue = b.interval, p.nextDue(b.interval-1)
-		} else if now >= fasterDue && (b.due == 0 || now < b.due+b.interval) {
+		} else if now >= fasterDue && now < cmp.Or(b.due, p.began)+b.interval {
 			continue
 		}
 		switch err := p.pollOne(ctx, b); {
