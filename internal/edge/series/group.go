@@ -97,6 +97,7 @@ type group struct {
 	emptied     sample.Spans // Of the Void entries.
 	vacancies   []vacancy
 	refutations []refutation
+	overtakings overtakings
 	// hasStatuses says that some sample has had a status code, or a guess.
 	hasStatuses bool
 	// unverified has the end of each entry that dating has marked so.
@@ -216,7 +217,7 @@ func (g *group) addReading(l logged) {
 	case !l.IsSample():
 		g.addNotice(&l)
 	case int(l.Sensor) >= g.shape.Sensors: // The catalogue no longer has it.
-	case g.isVoided(&l):
+	case g.isVoided(&l), g.overtakings != nil && g.overtakings.takeBack(&l.Reading):
 		g.sensor(l.Sensor)
 	default:
 		s := g.sensor(l.Sensor)
@@ -395,6 +396,7 @@ func (g *group) forget(t sample.Time) {
 	t -= g.shape.memory()
 	maps.DeleteFunc(g.unverified, func(_ log.ID, end sample.Time) bool { return end < t })
 	maps.DeleteFunc(g.stalls, func(_ log.ID, stall sample.Span) bool { return stall.To < t })
+	g.overtakings.forget(t)
 	if g.shape.OnChange {
 		g.forgetNotices(t)
 	}

@@ -18,6 +18,7 @@ type Reading struct {
 	// Gateway tells apart those that send for one turbine. Periodic samples need none. A change with none counts as from any.
 	Gateway uint32
 	// Source and Traits are for report-on-change sensors. Package lastvalue explains them. Source is at most MaxSource.
+	// A periodic sample that an edge has made has its Age there.
 	Source uint32
 	// Status is a sample's OPC UA status code. Zero is plainly good, or none. A gateway's change has none: see SetSent.
 	Status uint32

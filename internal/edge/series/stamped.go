@@ -18,6 +18,7 @@ type stamped struct {
 	repeated        []logged
 	entries         []*log.Entry
 	senders         map[log.ID]uint32
+	overtakings     overtakings
 	filing          *filing  // Nil unless the kind has had other ids.
 	gateway, source []uint32 // Each sensor's last, or zero. unpack finds those.
 	// dates is what each sensor's samples in entries were left with.
@@ -38,6 +39,9 @@ func (c *corrector) read(shape Shape) *stamped {
 	}
 	s := &stamped{shape: shape, repeated: repeated, senders: c.senders, gateway: make([]uint32, shape.Sensors), source: make([]uint32, shape.Sensors), dates: make([][]dateRun, shape.Sensors)}
 	s.entries, s.filing = c.withFormer(shape.Kind, own)
+	for _, e := range c.entries {
+		s.overtakings.add(e, shape.Kind)
+	}
 	return s
 }
 
@@ -92,7 +96,9 @@ func (s *stamped) unpack(first, count int) (samples [][]dating.Sample, carried [
 	return samples, carried
 }
 
-func (s *stamped) takes(r *Reading) bool { return r.HasTime() && int(r.Sensor) < s.shape.Sensors }
+func (s *stamped) takes(r *Reading) bool {
+	return r.HasTime() && int(r.Sensor) < s.shape.Sensors && !s.overtakings.takeBack(r)
+}
 
 func datesOf(samples []dating.Sample) (runs []dateRun) {
 	for _, s := range samples {

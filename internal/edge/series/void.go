@@ -20,12 +20,18 @@ func voidOfSigns(e *log.Entry) Reading {
 	return void
 }
 
-// voidsOf ranges over an entry's voids for a kind, if it has any.
+// voidsOf ranges over an entry's voids for a kind, but for those of overtaken samples.
 func voidsOf(e *log.Entry, kind sample.KindID) iter.Seq[*Reading] {
 	if e.Flags&log.Void == 0 {
 		return func(func(*Reading) bool) {}
 	}
-	return readingsOf(e, kind)
+	return func(yield func(*Reading) bool) {
+		for r := range readingsOf(e, kind) {
+			if r.Mode != overtaken && !yield(r) {
+				return
+			}
+		}
+	}
 }
 
 // vacatedBy returns the span in which a void may open pauses in the signs of life. It is empty if that voids none.
@@ -90,8 +96,9 @@ func (g *group) addVoid(e *log.Entry) {
 	if !isRefutation(e, g.shape.Kind) {
 		g.emptied = g.emptied.Add(e.Span)
 	}
+	g.overtakings.add(e, g.shape.Kind)
 	had := len(g.voided)
-	for r := range readingsOf(e, g.shape.Kind) {
+	for r := range voidsOf(e, g.shape.Kind) {
 		if g.voided[r.voids()] = true; r.Mode == Refuted { // That names no entry, and counts as a void all the same.
 			g.refutations = append(g.refutations, refutation{r.Gateway, r.Offset})
 		}
@@ -101,7 +108,7 @@ func (g *group) addVoid(e *log.Entry) {
 	}
 	for i := range g.sensors {
 		s := &g.sensors[i]
-		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.isVoided(&l) })
+		s.kept = slices.DeleteFunc(slices.Concat(s.kept, s.resends), func(l logged) bool { return g.isVoided(&l) || g.overtakings.takeBack(&l.Reading) })
 		for j := range s.kept {
 			g.refute(&s.kept[j])
 		}

@@ -117,6 +117,7 @@ func isNews(e *log.Entry) bool { return e.Form == log.Field && e.Flags&(log.Carr
 func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 	switch {
 	case !isNews(e):
+		w.rewind(e)
 	case w.shape.OnChange:
 		w.addSigns(e, clocks, now)
 	case w.chain != nil && w.chain.cellsOf(e) != nil:
@@ -134,6 +135,7 @@ func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 // There are many, so one Watch has all of a turbine's, and goes by each periodic kind's first sensor. The zero Watch is ready for that.
 func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool), clocks []records.Clock, now sample.Time) {
 	if !isNews(e) {
+		w.rewind(e)
 		return
 	}
 	was := w.Wait

@@ -41,6 +41,10 @@ func TestSeeds(t *testing.T) {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playImports(t, seed, allowed) })
 				continue
 			}
+			if seed/1_000_000 == firstOfLaggingNodes/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playLaggingNode(t, seed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfTurbines/1_000_000 || seed/1_000_000 == firstOfLastReads/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playReading(t, seed) })
 				continue

@@ -28,6 +28,8 @@ type comparison struct {
 	restatedAt sample.Time
 	// isOvertaken says that the farm has a later change than the first.
 	isOvertaken bool
+	// isUnheard says that the farm has no sample from about that time.
+	isUnheard bool
 	// belied says that the farm would end with another value than that, which has the source time beliedAt.
 	// Either this connection has yet to sample a change, or the one before it saw the start of a pulse and not its end.
 	belied   bool
@@ -57,6 +59,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 		}
 	}
 	entries := r.gather(ctx, since, isWanted)
+	r.compareMade(ctx, entries, r.held[from:])
 	v, kinds := r.rivals(sample.Now()), r.all.Inputs.Sink.Catalog().Kinds
 	var points [][]sample.Point
 	for i := range r.Sensors {
@@ -75,6 +78,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 			c.last.flag(&kinds[s.Kind])
 		}
 		first := own[i][0]
+		c.isUnheard = len(farms) == 0
 		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
 		c.isOvertaken = first.Initial && slices.ContainsFunc(farms, func(f Reading) bool { return f.Time > first.Time && !f.agrees(first) })

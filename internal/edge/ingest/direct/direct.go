@@ -61,10 +61,12 @@ type Message struct {
 
 // Reading is one sample.
 type Reading struct {
-	Time    sample.Time
-	Value   float64
-	Sensor  int32  // Among the device's.
-	Status  uint32 // Its OPC UA status code.
+	Time   sample.Time
+	Value  float64
+	Sensor int32  // Among the device's.
+	Status uint32 // Its OPC UA status code.
+	// Age is set if the protocol has made it, on the device's word that the last reading still holds.
+	Age     series.Age
 	Quality sample.Quality
 	// Lost makes it no sample. It says that the sensor's changes after Time are missing, up to its next reading.
 	Lost bool

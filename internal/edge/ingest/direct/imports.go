@@ -131,7 +131,7 @@ func (s *Sensor) isReadAs(other *Sensor) bool {
 // refit moves all that the reader knows of its sensors to their new places. If it has a share, its next message vouches for that under the new ids.
 func (r *reader) refit(next *Device, c change) {
 	r.latest, r.lastChange = moved(r.latest, c), moved(r.lastChange, c)
-	r.disputes, r.elsewhere = moved(r.disputes, c), moved(r.elsewhere, c)
+	r.disputes, r.elsewhere, r.made = moved(r.disputes, c), moved(r.elsewhere, c), moved(r.made, c)
 	owed := maps.Clone(r.owed)
 	clear(r.owed)
 	for was, place := range c.places {

@@ -31,17 +31,18 @@ const (
 type reader struct {
 	// Device, digest and earlier change only with both its own mutex and that of all held.
 	*Device
-	all        *Readers
-	digest     uint32
-	earlier    editions
-	every      Set
-	names      [][]byte
-	isPeriodic []bool
-	memos      []field.Memo // Of the names.
-	hasChanges bool         // Some sensor reports on change.
-	line       *connection
-	hangUp     context.CancelFunc
-	place      *ingest.Place
+	all         *Readers
+	digest      uint32
+	earlier     editions
+	every       Set
+	names       [][]byte
+	isPeriodic  []bool
+	memos       []field.Memo // Of the names.
+	hasChanges  bool         // Some sensor reports on change.
+	mayBeSteady bool         // Some sensor may get made samples.
+	line        *connection
+	hangUp      context.CancelFunc
+	place       *ingest.Place
 	// isPast says that it holds only an earlier process's messages, and has no connection.
 	isPast bool
 
@@ -63,6 +64,7 @@ type reader struct {
 	lastChange []sample.Time
 	disputes   []dispute   // By sensor.
 	elsewhere  []elsewhere // The same.
+	made       []lastMade  // The same.
 	// owed has the sensors whose last change it wrote while another edge may have been the writer. That one may never see them change back.
 	owed map[int32]bool
 
@@ -91,6 +93,7 @@ func newReader(ctx context.Context, all *Readers, d *Device) *reader {
 	r := &reader{all: all, place: all.Inputs.Gate.NewPlace(), latest: make([]latest, len(d.Sensors)), placedAt: sample.Now(), owed: map[int32]bool{}}
 	r.setDevice(d)
 	r.lastChange, r.disputes, r.elsewhere = make([]sample.Time, len(d.Sensors)), make([]dispute, len(d.Sensors)), make([]elsewhere, len(d.Sensors))
+	r.made = make([]lastMade, len(d.Sensors))
 	r.line = &connection{inbox: make(chan *received, 16), rooms: make(chan []Reading, 8), heard: sample.Now(), log: all.Inputs.Log.With("turbine", d.Turbine, "address", d.Address.String())}
 	r.attended.Store(int64(sample.Now()))
 	r.line.hasClock = d.Protocol == catalog.OPCUA
@@ -119,6 +122,7 @@ func (r *reader) setDevice(d *Device) {
 		r.names, r.isPeriodic = append(r.names, []byte(s.Name)), append(r.isPeriodic, !s.OnChange)
 	}
 	r.hasChanges = slices.Contains(r.isPeriodic, false)
+	r.mayBeSteady = slices.ContainsFunc(d.Sensors, func(s Sensor) bool { return s.MayBeSteady })
 }
 
 func (r *reader) status() Status {
@@ -189,6 +193,7 @@ func (r *reader) take(ctx context.Context, m *held) {
 	m.refit(r.line.fitting.Load())
 	v := r.awaitRivals(ctx, m)
 	r.noteUnread(m, &v)
+	r.noteMade(ctx, m)
 	wasLive, isFresh := m.read-r.heard <= patience(m.Pace), sample.Now()-m.at <= patience(m.Pace)
 	r.held, r.heard = append(r.held, m), m.at
 	if !wasLive {

@@ -130,6 +130,9 @@ func (all *Readers) makeUp(ctx context.Context, run run) error {
 	last := r.held[len(r.held)-1]
 	r.version.Store(last.catalog)
 	r.isPast = true
+	for _, m := range r.held {
+		r.noteMade(ctx, m)
+	}
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.every.Has)
 	for i := range compared {
 		c := &compared[i]

@@ -175,7 +175,7 @@ func TestAMessageComesOutOfTheSpoolAsItWentIn(t *testing.T) {
 			m.Readings = append(m.Readings, Reading{
 				Time:   []sample.Time{m.Span.To, sample.Second, 9e18, sample.Time(draw.Int64())}[draw.IntN(4)],
 				Value:  []float64{0, 1.5, 0.1, 1e300, math.Inf(-1)}[draw.IntN(5)],
-				Sensor: []int32{0, 1, 2, 400}[draw.IntN(4)], Status: draw.Uint32N(2) << 31, Quality: sample.Quality(draw.IntN(3)), Lost: draw.IntN(2) == 0, Initial: draw.IntN(2) == 0,
+				Sensor: []int32{0, 1, 2, 400}[draw.IntN(4)], Status: draw.Uint32N(2) << 31, Quality: sample.Quality(draw.IntN(3)), Age: series.Age(draw.IntN(2) * 70_000), Lost: draw.IntN(2) == 0, Initial: draw.IntN(2) == 0,
 			})
 		}
 		data := m.spooled()

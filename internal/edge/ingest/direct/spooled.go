@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -46,6 +47,7 @@ const (
 	hasStatus   // A byte of quality and four of status follow.
 	isLost
 	isInitial
+	hasAge // A varint gives it.
 )
 
 var (
@@ -97,6 +99,9 @@ func (m *received) spooled() []byte {
 		if r.Quality != 0 || r.Status != 0 {
 			data, flags = be.AppendUint32(append(data, byte(r.Quality)), r.Status), flags|hasStatus
 		}
+		if r.Age != 0 {
+			data, flags = binary.AppendVarint(data, int64(r.Age)), flags|hasAge
+		}
 		if r.Lost {
 			flags |= isLost
 		}
@@ -136,6 +141,9 @@ func unspool(data []byte, sensors int) (*received, error) {
 		}
 		if flags&hasStatus != 0 {
 			r.Quality, r.Status = sample.Quality(rest.take(1)[0]), be.Uint32(rest.take(4))
+		}
+		if flags&hasAge != 0 {
+			r.Age = series.Age(rest.varint())
 		}
 		if rest.isShort || r.Sensor < 0 || int(r.Sensor) >= sensors {
 			return nil, errMalformed

@@ -119,7 +119,7 @@ func (b *batch) add(r Reading, mode field.Mode, born sample.Time) {
 		mode = field.Birth
 	}
 	if b.hasRoom() {
-		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Session: b.session})
+		b.write.Add(0, b.part, b.names[r.Sensor], field.Reading{Time: r.Time, Value: r.Value, Quality: r.Quality, Mode: mode, Born: born, Lag: b.bornLag, Status: r.Status, Age: r.Age, Session: b.session})
 	}
 }
 
@@ -145,7 +145,7 @@ func (r *reader) writeNext(ctx context.Context, m *held, v *rivals) {
 			continue
 		}
 		if one := &m.Readings[i]; !one.Lost && !one.Initial && r.isPeriodic[one.Sensor] && (b.part != nil && b.write.Len() < field.HalfFull || b.hasRoom()) {
-			usual.Time, usual.Value, usual.Quality, usual.Status = one.Time, one.Value, one.Quality, one.Status
+			usual.Time, usual.Value, usual.Quality, usual.Status, usual.Age = one.Time, one.Value, one.Quality, one.Status, one.Age
 			b.write.AddAgain(0, b.part, r.names[one.Sensor], &r.memos[one.Sensor], &usual)
 			continue
 		}
@@ -252,6 +252,9 @@ func (r *reader) takeOver(ctx context.Context, v *rivals) {
 	b, compared := r.newBatch(ctx, last), r.compare(ctx, 0, len(r.held), r.share.Has)
 	b.opensView, r.epoch, r.tookOver, r.lag = last.epoch != r.epoch, last.epoch, last.at, last.lag
 	last.isReported = true
+	for _, m := range r.held {
+		r.checkFirstValues(ctx, m, compared)
+	}
 	for i, c := range compared { // Changes go first, since signs of life move their frontier on.
 		if r.Sensors[i].OnChange && r.share.Has(i) && !b.addChanges(i, &c, last) {
 			r.mu.Lock()
@@ -319,11 +322,9 @@ func (b *batch) report(r Reading, m *held) {
 	}
 }
 
-// doubt tells the farm that a connection no longer vouches for the values that came by some times. It goes on trying until that is on two disks.
+// doubt tells the farm that a connection no longer vouches for the values that came by some times.
 func (r *reader) doubt(ctx context.Context, vouched sample.Time, unread Set, from ...sample.Time) {
-	asItIs := &reader{Device: r.Device, all: r.all, names: r.names} // It may yet follow an import.
-	write := func() (wait func() error) {
-		b := &batch{reader: asItIs, ctx: ctx}
+	r.writeUntilKept(ctx, func(b *batch) {
 		for i := range b.Sensors {
 			for _, t := range from {
 				if !unread.Has(i) {
@@ -331,6 +332,18 @@ func (r *reader) doubt(ctx context.Context, vouched sample.Time, unread Set, fro
 				}
 			}
 		}
+	})
+}
+
+// asItIs returns what it takes to write for the reader in another goroutine, since it may yet follow an import.
+func (r *reader) asItIs() *reader { return &reader{Device: r.Device, all: r.all, names: r.names} }
+
+// writeUntilKept starts a write of what a function adds, and goes on trying until that is on two disks.
+func (r *reader) writeUntilKept(ctx context.Context, add func(*batch)) {
+	asItIs := r.asItIs()
+	write := func() (wait func() error) {
+		b := &batch{reader: asItIs, ctx: ctx}
+		add(b)
 		return b.start()
 	}
 	wait := write()

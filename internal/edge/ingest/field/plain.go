@@ -61,7 +61,7 @@ func (w *Write) addPlain(p *Part, of *Memo, r *Reading) bool {
 	list := &p.readings[of.kind]
 	*list = append(*list, series.Reading{})
 	kept := &(*list)[len(*list)-1] // It is filled in place, since copying a value that was just written stalls the processor.
-	kept.Time, kept.Value, kept.Source, kept.Sensor, kept.Quality = r.Time, r.Value, r.Source.id, of.sensor, p.rows[of.kind].QualityOf(r.Value, r.Quality)
+	kept.Time, kept.Value, kept.Source, kept.Sensor, kept.Quality = r.Time, r.Value, r.Source.id|uint32(r.Age), of.sensor, p.rows[of.kind].QualityOf(r.Value, r.Quality)
 	kept.Status, kept.Session, kept.Catalog, kept.Guess = r.Status, r.Session, p.catalog, r.Guess
 	p.sources |= r.Source.id
 	return true

@@ -26,6 +26,7 @@ type Reading struct {
 	Status  uint32 // Its OPC UA status code, if it has one.
 	Session uint16 // As a series.Reading has it.
 	Guess   series.Guess
+	Age     series.Age // It has one only if it has no Source.
 	// Overflowed says that its source has dropped changes just before it.
 	Overflowed bool
 	// Born is when the birth came that it is of, or that a Doubt is about, or zero. A later birth on another connection voids the Doubt.

@@ -65,6 +65,7 @@ func (w *Write) attribute(p *Part, kind sample.KindID, r *Reading) {
 	kept.Source, p.sources = r.Source.id, p.sources|r.Source.id
 	switch {
 	case !w.index.cat.Kinds[kind].OnChange:
+		kept.Source |= uint32(r.Age)
 	case w.willOf != 0:
 		kept.Source, kept.Traits = w.willOf, lastvalue.Will
 	case r.Source.subscribed:

@@ -37,8 +37,8 @@ type item struct {
 	heard, goodAt sample.Time
 	// asked is when it was last asked for because it was quiet, and steadyAt the time of the last sample that this gave.
 	asked, steadyAt sample.Time
-	// wasOvertaken says that a change has come with an earlier time than such a sample.
-	wasOvertaken bool
+	// overtaken is the time of the latest such sample that a change has come too late for, or zero.
+	overtaken sample.Time
 }
 
 func millis(t sample.Time) float64 { return float64(t) / float64(sample.Millisecond) }
@@ -198,7 +198,7 @@ func (sub *subscription) warnings() (list []string) {
 		if it.granted.RevisedQueueSize < asked.QueueSize {
 			short = append(short, fmt.Sprintf("%s (%d, not %d)", it.Name, it.granted.RevisedQueueSize, asked.QueueSize))
 		}
-		if it.wasOvertaken {
+		if it.overtaken != 0 {
 			overtaken = append(overtaken, it.Name)
 		}
 		if it.unusable != nil {
@@ -214,7 +214,7 @@ func (sub *subscription) warnings() (list []string) {
 	add("The server samples more slowly than was asked", slow)
 	add("The server queues fewer samples than was asked, so a short stall loses some", short)
 	add("These count as bad readings", unusable)
-	add("These need yes under 'on change': a change has come so late that samples of the old value lie after it", overtaken)
+	add("These are better with yes under 'on change': a change has come so late that samples of the old value were taken back", overtaken)
 	if refused != nil && sub.user.withheld != nil {
 		list = append(list, "The edge is anonymous there, since "+sub.user.withheld.Error()+".")
 	}

@@ -173,7 +173,7 @@ func TestANodeWhoseTimesLagIsRightOnceItIsDeclared(t *testing.T) {
 				}, directtest.Device("name,unit,hz,on change,node\noil,,1,"+onChange+",i=1\npower,,5,no,i=2", "opc.tcp://plc", ""))
 				time.Sleep(15 * time.Second)
 				line.Look(func(g *directtest.Got) {
-					oil, isNamed := g.Readings["oil"], strings.Contains(g.Warnings, "These need yes under 'on change'")
+					oil, isNamed := g.Readings["oil"], strings.Contains(g.Warnings, "yes under 'on change'")
 					if isNamed != (onChange == "" && lag > 0) || onChange != "" && (len(oil) != 2 || oil[1].Time <= oil[0].Time) {
 						t.Errorf("with %q and a lag of %v s: %+v", onChange, lag, g)
 					}

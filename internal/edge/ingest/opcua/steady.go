@@ -130,6 +130,7 @@ func (sub *subscription) askForSteady(ctx context.Context) error {
 		known := min(max(timeOf(result.ServerTimestamp, 0), it.asked-series.Timely), it.asked+sample.Time(took)) - it.behind
 		r := direct.Reading{Time: it.last.Time, Value: v.number, Sensor: quiet[at], Status: v.status.OfValue(), Quality: v.status.Quality}
 		if r.Is(it.last) && known > max(it.steadyAt, it.last.Time+it.step()/2) {
+			sub.refill(it, known)
 			sub.fillQuiet(it, known)
 			sub.bridge(it, known)
 			sub.addSteady(it, known)
@@ -150,9 +151,16 @@ func (sub *subscription) bridge(it *item, next sample.Time) {
 	}
 }
 
+// refill gives an item's value, up to a time of its own clock, the samples that the farm takes back of an older one.
+func (sub *subscription) refill(it *item, until sample.Time) {
+	for t := max(it.steadyAt, it.last.Time) + it.every(); t < min(until, it.overtaken+it.every())-it.every()/2 && sub.brokenAt < it.heard && sub.message.Lacks == ""; t += it.every() {
+		sub.addSteady(it, t)
+	}
+}
+
 func (sub *subscription) addSteady(it *item, at sample.Time) {
 	r := it.last
-	r.Time, r.Initial, it.steadyAt = at, false, at
+	r.Time, r.Age, r.Initial, it.steadyAt = at, series.AgeOf(at-r.Time), false, at
 	sub.message.Readings = append(sub.message.Readings, r)
 }
 

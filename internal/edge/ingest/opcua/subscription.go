@@ -15,6 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/opcua/channel"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -323,13 +324,14 @@ func (sub *subscription) addValue(sensor int32, v *value) {
 		sub.newest = max(sub.newest, r.Time)
 	}
 	if it.MayBeSteady {
+		sub.refill(it, r.Time)
 		sub.fillQuiet(it, r.Time)
 		if it.steadyAt != 0 {
 			sub.bridge(it, r.Time)
 		}
 		steadyAt := it.steadyAt
-		if it.learn(&r, m.Span); r.Time < steadyAt && !it.wasOvertaken {
-			it.wasOvertaken, sub.isNews = true, true
+		if it.learn(&r, m.Span); it.last.Time < r.Time && r.Time < steadyAt && steadyAt-r.Time < series.MostOvertaken {
+			it.overtaken, sub.isNews = max(it.overtaken, steadyAt), sub.isNews || it.overtaken == 0
 		}
 	}
 	it.last, m.Readings = r, append(m.Readings, r)

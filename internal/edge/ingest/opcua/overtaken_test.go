@@ -1,0 +1,69 @@
+package opcua
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
+	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// keep has one edge read a plant's oil into a log, for some time.
+func (p *plant) keep(t *testing.T, length time.Duration) *ingesttest.Log {
+	sensors, layout := "name,unit,hz,on change,node\noil,,1,,i=1\npower,,5,no,i=2", "farm,turbine,address\n1,1,opc.tcp://plc"
+	farm := ingesttest.NewLog(t, must.Get(catalog.Import(nil, strings.NewReader(sensors), strings.NewReader(layout))))
+	table := &route.Table{
+		Farm: 1, Self: "a", Catalog: farm.Catalog(), View: state.View{Edges: map[string]state.Member{"a": {}}},
+		Lanes: map[int][]route.Lane{1: {{Kinds: sample.KindsOf(0, 1), Primary: "a"}}},
+	}
+	subscribe := func(ctx context.Context, d *direct.Device, line direct.Line) error {
+		sub := &subscription{session: &session{channel: p}, line: line, next: 1, pace: keepAliveCount * publishEvery}
+		must.Do(sub.monitor(ctx, d.Sensors))
+		return sub.run(ctx)
+	}
+	readers := direct.New(direct.Options{
+		Inputs: farm.OwnField(), Ledger: noLedger{}, FS: vfs.NewMem(), Spool: "/spool",
+		Table: func() *route.Table { return table }, Protocols: map[string]direct.Protocol{catalog.OPCUA: subscribe},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), length)
+	defer cancel()
+	readers.Run(ctx)
+	return farm
+}
+
+func TestALoneSteadyValueLiesBeforeItsFirstChange(t *testing.T) {
+	for _, lag := range []float64{0, 0.4, 0.9, 1.5, 2.5, 6} {
+		synctest.Test(t, func(t *testing.T) {
+			p, began := &plant{lag: lag}, sample.Now()
+			farm := p.keep(t, 30*time.Second)
+			if logged := farm.Redate(1, began); logged > 0 {
+				t.Errorf("with a lag of %v s, dating logs %d entries", lag, logged)
+			}
+			changed, last := sample.At(p.oil.SourceTimestamp), began+sample.Second
+			for _, got := range farm.Points(1, 0, 0)[1:] {
+				if (got.Value == 120) != (got.Time >= changed) || got.Incarnation == sample.Stepped || got.Time-last >= 2*sample.Second {
+					t.Errorf("with a lag of %v s, %+v lies %.1f s after the change, and %.1f s after the last", lag, got, (got.Time - changed).Seconds(), (got.Time - last).Seconds())
+				}
+				last = got.Time
+			}
+			if last < changed+20*sample.Second {
+				t.Errorf("with a lag of %v s, the samples end %.1f s after the change", lag, (last - changed).Seconds())
+			}
+		})
+	}
+}
+
+type noLedger struct{}
+
+func (noLedger) Read(look func(*state.State))                { look(new(state.State)) }
+func (noLedger) Commit(context.Context, state.Command) error { return nil }
