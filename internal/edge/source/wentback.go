@@ -15,6 +15,15 @@ import (
 // A source whose times go back may fall silent before they can be dated. Snapshots don't wait for it for long,
 // but they must not say that it sent nothing of the times to which those samples may yet move.
 
+// mayMoveInto returns the times to which a wait's samples may move. An offset is inexact, so it can put one a little after its arrival.
+func mayMoveInto(w series.Wait) sample.Span {
+	ahead := w.Ahead()
+	if !ahead.Empty() {
+		ahead.To += dating.Tolerance
+	}
+	return ahead
+}
+
 // openWaits returns those whose samples may yet move forward, into a span of a channel.
 func (c *channel) openWaits(span sample.Span) (open []series.Wait) {
 	var undated []state.Undated
@@ -26,7 +35,7 @@ func (c *channel) openWaits(span sample.Span) (open []series.Wait) {
 	}
 	for i := range undated {
 		u := &undated[i]
-		if u.Group.Turbine != c.group.Turbine || c.hasOutlived(u) || waitOf(u).Ahead().Clip(span).Empty() {
+		if u.Group.Turbine != c.group.Turbine || c.hasOutlived(u) || mayMoveInto(waitOf(u)).Clip(span).Empty() {
 			continue
 		}
 		isUnread := len(c.readers) == 0 && !c.dates.batched.Has(c.group.Kind)
@@ -40,10 +49,10 @@ func (c *channel) openWaits(span sample.Span) (open []series.Wait) {
 // hasOutlived reports whether a channel's source has since shown its times. The ledger keeps a wait that has run out, or whose edge has lost the lane.
 func (c *channel) hasOutlived(u *state.Undated) bool {
 	isOnTime := dating.OnTime(sample.At(c.hearing.last)-c.reached, 0)
-	return c.reached > u.Until || isOnTime && c.reached > waitOf(u).Ahead().To+dating.Tolerance
+	return c.reached > u.Until || isOnTime && c.reached > mayMoveInto(waitOf(u)).To
 }
 
-// aheadOf returns the times to which a wait's samples may move, as the logs show it. A watch keeps too little to know a resend.
+// aheadOf is mayMoveInto, as the logs show it. A watch keeps too little to know a resend.
 // A steady value passes for one, so it asks all the lane's kinds. It asks the channel's own first, which costs less.
 func (c *channel) aheadOf(ctx context.Context, w series.Wait) sample.Span {
 	old := c.oldSamples(ctx, w, sample.KindsOf(c.group.Kind))
@@ -55,11 +64,11 @@ func (c *channel) aheadOf(ctx context.Context, w series.Wait) sample.Span {
 	}
 	switch {
 	case !old.some:
-		return w.Ahead()
+		return mayMoveInto(w)
 	case !old.anyNew:
 		return sample.Span{}
 	}
-	return w.Ahead().Clip(old.room)
+	return mayMoveInto(w).Clip(old.room)
 }
 
 // oldSamples describes those that have come during a wait, and lie well behind what had been reached.
@@ -67,7 +76,7 @@ type oldSamples struct {
 	some bool
 	// anyNew says that some had not reached the farm by the time that the newest did.
 	anyNew bool
-	// room is the times at which they can have been taken.
+	// room is the times at which they can be dated.
 	room sample.Span
 }
 
@@ -116,6 +125,7 @@ func roomAmong(entries []log.Entry, arrivals sample.Span) sample.Span {
 			room.From = max(room.From, e.Span.From)
 		}
 	}
+	room.To += dating.Tolerance
 	return room
 }
 

@@ -179,3 +179,23 @@ func TestSamplesThatGoBackDoNotBelongBeforeWhatCameOnTime(t *testing.T) {
 		}
 	})
 }
+
+// The last that went back came at 56 s. Dating may put one of them up to 2 s after that, as when it takes it for its twin of the other run.
+func TestASourceIsNotCalledSilentJustAfterSamplesThatWentBackCame(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		story(t, func(f *farm) {
+			f.streamField(0, 40, 0)
+			f.raise()
+			f.SetRule(rule)
+			f.route(edges...)
+			f.streamField(40, 55, 0)
+			f.streamField(55, 56, -5)
+			f.runUntil(200)
+			for span, want := range map[sample.Span]records.Reason{f.span(57, 58): records.NotDated, f.span(59, 65): records.SourceSilent} {
+				if gap := f.gapIn(span); gap.Reason != want {
+					t.Errorf("with %q, it says %+v, want %s", rule, gap, want)
+				}
+			}
+		})
+	}
+}
