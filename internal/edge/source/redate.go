@@ -21,6 +21,8 @@ import (
 // logs, and moves what package dating puts elsewhere (move.go). This file says when. Steady traffic calls for no look.
 
 const (
+	// checkEvery is how often it sees whether a look is due.
+	checkEvery = sample.Second / 2
 	// Looks are leastRest apart, so that a backlog moves once. Each that changes nothing doubles the rest, up to mostRest.
 	leastRest, mostRest = sample.Second, 8 * sample.Second
 	// While the answer is unsettled, looks go on for followFor after one was last called for.
@@ -49,7 +51,8 @@ type misdated struct {
 	// agreed is the start of the last look that found nothing to change.
 	agreed sample.Time
 	// moved has the arrivals that recent looks have dated, if they changed anything.
-	moved sample.Spans
+	moved    sample.Spans
+	backlogs backlogs
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
 	copies       map[copyKey]bool // Those that are being logged.
@@ -73,8 +76,9 @@ func (m *misdated) callForLook(since, now sample.Time) {
 }
 
 // whole returns where a look is to begin, that has been called for from some arrival on.
-// It must see all that an earlier one saw of the samples which that moved, or it might move them back.
+// It must see all of a backlog, and all that an earlier one saw of the samples which that moved, or it might move them back.
 func (m *misdated) whole(since, now sample.Time) sample.Time {
+	since = m.backlogs.startOf(since)
 	m.moved = slices.DeleteFunc(m.moved, func(dated sample.Span) bool { return now-dated.From > records.LongestDoubt })
 	if i := slices.IndexFunc(m.moved, func(dated sample.Span) bool { return dated.Has(since) }); i >= 0 {
 		return m.moved[i].From
@@ -90,7 +94,7 @@ func (m *misdated) lookAgain(now sample.Time) {
 
 func (s *Stages) runRedating(ctx context.Context) {
 	var placedAt uint64
-	ticks := chans.Every(ctx, time.Second/2)
+	ticks := chans.Every(ctx, time.Duration(checkEvery))
 	for {
 		select {
 		case <-ctx.Done():
@@ -111,6 +115,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 		var due []*lane
 		for l := range s.each {
 			l.dates.noteClocks(clocks[l.turbine], now)
+			l.dates.backlogs.follow(l.turbine, undated, now)
 			if l.checkWatches(now); !led {
 				continue
 			}

@@ -107,6 +107,7 @@ func (l *lane) noteWait(g sample.Group, was, is series.Wait, now sample.Time) {
 }
 
 func (l *lane) reportWait(g sample.Group, w series.Wait) {
+	l.dates.backlogs.note(w, w.Arrived)
 	l.waits.unreported[records.Skip{Group: g, Span: w.Hole}] = unreportedWait{w, l.reports.Load() + 1}
 }
 
