@@ -6,7 +6,7 @@
 //
 //  1. Pieces whose stamps follow on are joined into chains (chain.go).
 //  2. A live piece keeps its stamps, unless they lie after its arrival, before the end of what was live
-//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go, takeover.go).
+//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go, takeover.go, inorder.go).
 //  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go, unstack.go).
 //  4. A change goes by the periodic samples whose clock it has shared (changes.go).
 //  5. What another offset would fit as well is marked (unverified.go).
@@ -51,6 +51,8 @@ type Terms struct {
 	Settled sample.Time
 	// isStepUnknown says that gaps can't be told from steps: the sensor seems slow, but may have sent only part of a shuffled backlog.
 	isStepUnknown bool
+	// hasResends says that the pieces are an outline, which lacks the values by which to leave those out.
+	hasResends bool
 }
 
 // offsetBy returns the offset that the ledger had for the sensor at some time.
@@ -106,6 +108,7 @@ type piece struct {
 	settled              bool
 	flushed              sample.Time // If set, it came then, and arrived is when a flush that ended with it would have.
 	paced                bool        // The farm decided when it came.
+	inOrder              bool        // Its gateway is declared to send oldest first.
 	worth                worth
 
 	live  bool // Its offset is its own, and not its chain's or borrowed.
@@ -158,12 +161,15 @@ type Course struct {
 	latest *piece // The last to come.
 	// unstacked is the farm times of samples that have left their runs.
 	unstacked sample.Spans
+	// showsStep says that the order of the last pieces shows a step back, unless they are resends.
+	showsStep bool
 }
 
 // date gives each piece its offset. They are in order of arrival, and their stamps are usually a step apart.
 func date(pieces []piece, step sample.Time, terms Terms) Course {
 	chains := link(pieces, step)
-	c := Course{terms: terms, step: step, proved: dateLive(pieces, chains, step, terms)}
+	c := Course{terms: terms, step: step}
+	c.proved, c.showsStep = dateLive(pieces, chains, step, terms)
 	if len(pieces) > 0 {
 		c.latest = &pieces[len(pieces)-1]
 	}

@@ -79,8 +79,8 @@ type era struct {
 	settled bool // It began with pieces that were.
 }
 
-// dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt.
-func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece) {
+// dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt, and whether their order shows a later step back.
+func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece, showsStep bool) {
 	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: FarBack + 2*step, step: step, settled: true}
 	e.chains = chains
 	for i := range pieces {
@@ -119,7 +119,11 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 		}
 	}
 	e.takeOver(pieces)
-	return proved
+	back, showsStep := e.stepInOrder(pieces)
+	if showsStep && !terms.hasResends {
+		back.date()
+	}
+	return proved, showsStep
 }
 
 // isFarBack reports whether a live source is too late for its offset to be believed.

@@ -18,6 +18,8 @@ type Sample struct {
 	Says uint64
 	// Paced says that the farm was reading its gateway more slowly than that could send.
 	Paced bool
+	// InOrder says that its gateway is declared to send each sensor's samples oldest first.
+	InOrder bool
 	// Newest, for a change, is the latest stamp among its source's changes in its message.
 	Newest sample.Time
 }
@@ -94,7 +96,7 @@ func cut(samples []Sample, step, settled sample.Time, counts func(int) bool) (pi
 			continue
 		}
 		if p == nil || s.Arrived != p.arrived || !followsOn(p.last, s.Stamp, step) || s.Stamp-p.last > step*3/2 || p.settled && s.Offset != p.offset {
-			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled, paced: s.Paced})
+			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled, paced: s.Paced, inOrder: s.InOrder})
 			p = &pieces[len(pieces)-1]
 		}
 		if p.settled {

@@ -15,7 +15,7 @@ const longestDoubt, mostPieces = records.LongestDoubt, 1024
 type Sent struct {
 	First, Last, Arrived, Offset sample.Time
 	Says                         uint64 // Of the last.
-	Paced                        bool
+	Paced, InOrder               bool
 	worth                        worth
 	unverified                   bool
 }
@@ -238,7 +238,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	if d.stirred == 0 && d.hole.From < w.Reached()-Tolerance && SteppedLately(clocks, now) {
 		d.stirred = now // Only the logs can tell a resend from before the step.
 	}
-	look = d.stirred > d.dated || w.needsLogs() && d.keepsOneLag()
+	look = d.stirred > d.dated || course.showsStep || w.needsLogs() && d.keepsOneLag()
 	d.dated, d.isStale = now, false
 	switch {
 	case now-d.began > longestDoubt || len(d.sent) > mostPieces:
@@ -304,13 +304,13 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), flushed: d.flushed, offset: b.Offset, settled: true})
 	}
 	for _, s := range d.sent {
-		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, worth: s.worth}
+		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, worth: s.worth, inOrder: s.InOrder}
 		if len(pieces) > 0 && s.Offset == d.before.Offset && s.First <= d.before.Last && s.Last > d.before.Last && OnTime(s.lag(), d.before.lag()) {
 			p.first = d.before.Last // It begins with a resend.
 		}
 		pieces = append(pieces, p)
 	}
-	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled})
+	course = date(pieces, step, Terms{Clocks: clocks, Sensor: sensor, Settled: d.settled, hasResends: true})
 	for i, p := range pieces[len(pieces)-len(d.sent):] {
 		if !agree(p.offset, d.sent[i].Offset) && !d.fitsAsWell(&p, d.sent[i].Offset) {
 			d.sent[i].Offset, differs = p.offset, true

@@ -187,7 +187,7 @@ func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now
 		}
 		last := Reading{Time: cells[n-1].at - first.offset, Offset: first.offset, Value: cells[n-1].value, Quality: cells[n-1].quality}
 		sent := last.sent(e.Arrived)
-		sent.First, sent.Paced = first.at-first.offset, e.Paced
+		sent.First, sent.Paced, sent.InOrder = first.at-first.offset, e.Paced, e.InOrder
 		w.addSent(of, sent, now)
 		cells = cells[n:]
 	}
