@@ -89,10 +89,7 @@ func (r *reader) goOnAs(ctx context.Context, next *Device, now *sheets) bool {
 
 // changeTo finds each sensor's place in a device: where one of its names still stands for what it reads, under whichever id. It is written under that name from now on.
 func (r *reader) changeTo(next *Device, now *sheets) change {
-	free, turbine := map[records.SensorID]int32{}, now.Farm(now.farm).Turbine(r.Turbine)
-	for i := range next.Sensors {
-		free[next.Sensors[i].id()] = int32(i)
-	}
+	free, turbine := next.places(), now.Farm(now.farm).Turbine(r.Turbine)
 	places, isAlike := slices.Repeat([]int32{-1}, len(r.Sensors)), make([]bool, len(next.Sensors))
 	r.names = slices.Clone(r.names)
 	for i := range r.Sensors {
@@ -109,6 +106,15 @@ func (r *reader) changeTo(next *Device, now *sheets) change {
 		}
 	}
 	return change{places, len(next.Sensors), SetOf(len(next.Sensors), func(i int) bool { return !isAlike[i] })}
+}
+
+// places returns its sensors', by their ids.
+func (d *Device) places() map[records.SensorID]int32 {
+	byID := map[records.SensorID]int32{}
+	for i := range d.Sensors {
+		byID[d.Sensors[i].id()] = int32(i)
+	}
+	return byID
 }
 
 // knownAs lists the names that stand for no other sensor in the reader's own catalogue.

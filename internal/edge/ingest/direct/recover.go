@@ -73,15 +73,15 @@ type run struct {
 	messages []*held
 }
 
-// runsOf leaves out what was read after an import that changed the device's sensors, before this edge knew of that. Their names may then have been other sensors'.
+// runsOf gives each message by the catalogue of its time, which its edge may not have heard of.
 func runsOf(table *route.Table, left *spool.Left) (runs []run, problem error) {
 	var head spooledDevice
 	if err := records.Unmarshal(left.Head, &head); err != nil {
 		return nil, err
 	}
 	var last *received
-	var d Device
-	var then route.Table
+	var then *catalog.Catalog
+	var read, fitted *fitting
 	for _, spooled := range left.Messages {
 		m, err := unspool(spooled.Body, head.Sensors)
 		if err != nil {
@@ -91,23 +91,52 @@ func runsOf(table *route.Table, left *spool.Left) (runs []run, problem error) {
 		if m.catalog > uint32(table.Catalog.Version) {
 			return nil, errLaterCatalog
 		}
-		if cat := catalogAt(table, m.read); cat != then.Catalog {
-			then, d, last = *table, Device{}, nil
-			then.Catalog = cat
-			if turbine := cat.Farm(table.Farm).Turbine(head.Turbine); turbine != nil {
-				d = deviceOf(&then, turbine, head.Protocol)
-			}
+		if cat := catalogAt(table, m.read); cat != then {
+			then, last = cat, nil
+			read, fitted = head.fitTo(*table, cat)
 		}
-		if d.digest() != head.Digest {
+		if m.fitting = read; read == nil {
 			continue
 		}
+		m.refit(fitted)
 		if m.number = spooled.Number; last == nil || m.number != last.number+1 || m.connected != last.connected {
-			runs = append(runs, run{Device: new(d)})
+			runs = append(runs, run{Device: fitted.device})
 		}
 		own := &runs[len(runs)-1]
 		own.messages, last = append(own.messages, &held{received: m, isReported: true}), m
 	}
 	return runs, problem
+}
+
+// fitTo returns the fitting of a stream's messages, and that of a catalogue. A sensor's place is where its name still stands for what it read.
+func (head *spooledDevice) fitTo(table route.Table, cat *catalog.Catalog) (read, fitted *fitting) {
+	turbine, d := cat.Farm(table.Farm).Turbine(head.Turbine), new(Device)
+	if table.Catalog = cat; turbine != nil {
+		*d = deviceOf(&table, turbine, head.Protocol)
+	}
+	if len(d.Sensors) == 0 {
+		return nil, nil
+	}
+	read, fitted = &fitting{device: d}, &fitting{device: d}
+	if d.digest() == head.Digest {
+		return read, read
+	}
+	fitted.places, fitted.sensors = slices.Repeat([]int32{-1}, head.Sensors), len(d.Sensors)
+	names, free := cat.Names(), d.places()
+	for was, s := range head.Named[:min(len(head.Named), head.Sensors)] {
+		found, isKnown := names.Lookup(turbine, s.Name)
+		id := records.SensorOf(found.Kind, uint16(found.Index))
+		if place, isFree := free[id]; isKnown && isFree && d.source(int(place)) == s.Source {
+			delete(free, id)
+			fitted.places[was] = place
+		}
+	}
+	fitted.unread = SetOf(len(d.Sensors), func(i int) bool {
+		_, isFree := free[d.Sensors[i].id()]
+		return isFree
+	})
+	read.next.Store(fitted)
+	return read, fitted
 }
 
 func catalogAt(table *route.Table, t sample.Time) *catalog.Catalog {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -197,4 +199,110 @@ func BenchmarkSpoolingAMessage(b *testing.B) {
 		b.ReportMetric(float64(len(m.spooled()))/2000, "bytes/sample")
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*2000), "ns/sample")
+}
+
+// checkTicks wants each of a span once, under the id that it has in a catalogue.
+func (f *farm) checkTicks(cat *catalog.Catalog, span sample.Span) {
+	f.t.Helper()
+	sensor, _ := cat.Names().Lookup(cat.Farm(1).Turbine(1), "ticks")
+	counts := map[float64]int{}
+	for r := range sample.Runs(f.Read(1, sensor.Kind, sample.Span{From: span.From - sample.Second, To: span.To + sample.Second}).Runs) {
+		for _, p := range r.AppendPoints(nil, 0) {
+			counts[p.Value]++
+		}
+	}
+	hasSeam := f.stampsEachReading // Where one edge's samples follow the other's, the server may have sampled a value for each.
+	for at := span.From; at < span.To; at += step {
+		if n := counts[float64(at/step)]; n == 2 && hasSeam {
+			hasSeam = false
+		} else if n != 1 {
+			f.t.Fatalf("it has %d samples of what was read %.1f s into the time that only the spool had", n, (at - span.From).Seconds())
+		}
+	}
+}
+
+func TestWhatTwoEdgesRecoverAtOnceOrOneTwiceCountsOnce(t *testing.T) {
+	for _, diesAgain := range []bool{false, true} {
+		onBothServers(t, func(f *farm) {
+			f.fallBehind()
+			unwritten := sample.Span{From: sample.Now() - sample.Second, To: sample.Now() + 3*sample.Second}
+			time.Sleep(3300 * time.Millisecond)
+			restore := f.cutPower("a", "b")
+			for _, e := range f.edges { // Neither sees the other's write, and both keep their spools.
+				e.heldUntil.Store(int64(sample.Now() + 3*sample.Second))
+				e.slowDisks.Store(true)
+			}
+			restore()
+			if time.Sleep(4 * time.Second); diesAgain {
+				restore = f.cutPower("a", "b")
+				f.Away.Store(new(func(*log.Entry) bool { return true }))
+				restore()
+			}
+			time.Sleep(20 * time.Second)
+			f.checkTicks(f.Catalog(), unwritten)
+			var last sample.Point
+			for r := range sample.Runs(f.Read(1, counter, unwritten).Runs) {
+				for _, p := range r.AppendPoints(nil, 0) {
+					if p.Quality&sample.Restated != 0 {
+						continue
+					}
+					if last.Time != 0 && p.Value != last.Value+1 {
+						f.t.Fatalf("the count %+v follows %+v", p, last)
+					}
+					last = p
+				}
+			}
+			if last.Time < unwritten.To-sample.Second {
+				f.t.Errorf("the last count is %+v", last)
+			}
+		})
+	}
+}
+
+func TestTheSpoolIsRecoveredThoughNoRuleHasKeptItsCatalogue(t *testing.T) {
+	onBothServers(t, func(f *farm) {
+		f.fallBehind()
+		unwritten := sample.Span{From: sample.Now(), To: sample.Now() + 2*sample.Second}
+		time.Sleep(2300 * time.Millisecond)
+		restore := f.cutPower("a", "b")
+		f.importSheet(sensors + "\nfan,,1,yes,i=4")
+		restore()
+		time.Sleep(15 * time.Second)
+		f.checkTicks(f.Catalog(), unwritten)
+	})
+}
+
+func TestWhatWasReadBeforeAnEdgeHeardOfAnImportIsRecovered(t *testing.T) {
+	for sheet, goesOn := range map[string]bool{
+		strings.Replace(sensors, "ticks,", "fan,,1,yes,i=4\nticks,", 1):      true,
+		strings.Replace(sensors, "counter,,10,yes,i=2", "fan,,1,yes,i=4", 1): true,
+		sensors + "\nfan,,1,yes,i=4":                                         true,
+		strings.Replace(sensors, "ticks,,", "ticks,s,", 1):                   true, // It has a new id.
+		strings.Replace(sensors, "ticks,,10,,i=1", "ticks,s,10,,i=9", 1):     false,
+	} {
+		onBothServers(t, func(f *farm) {
+			f.fallBehind()
+			time.Sleep(time.Second)
+			former := []catalog.Former{{Catalog: f.Catalog(), Through: sample.Now()}}
+			unheard := sample.Span{From: sample.Now() + step, To: sample.Now() + 2*sample.Second}
+			time.Sleep(2300 * time.Millisecond)
+			restore := f.cutPower("a", "b")
+			f.Formers.Store(&former)
+			for _, e := range f.edges {
+				e.readers.Inputs.Former = f.Former
+			}
+			f.importSheet(sheet)
+			table := *f.table.Load()
+			table.Former = former
+			f.table.Store(&table)
+			restore()
+			time.Sleep(15 * time.Second)
+			f.checkTicks(former[0].Catalog, sample.Span{From: former[0].Through - sample.Second, To: former[0].Through})
+			if cat := f.Catalog(); goesOn {
+				f.checkTicks(cat, unheard)
+			} else if sensor, _ := cat.Names().Lookup(cat.Farm(1).Turbine(1), "ticks"); len(f.Read(1, sensor.Kind, unheard).Runs) > 0 {
+				f.t.Error("one node's readings are kept as another's")
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package direct
 import (
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math"
 
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -18,10 +19,28 @@ type spooledDevice struct {
 	Protocol string `cbor:"2,keyasint"`
 	Sensors  int    `cbor:"3,keyasint"`
 	Digest   uint32 `cbor:"4,keyasint"`
+	// Named finds them again after an import. The farm may no longer have the catalogue by which they were read.
+	Named []spooledSensor `cbor:"5,keyasint"`
+}
+
+type spooledSensor struct {
+	_      struct{} `cbor:",toarray"`
+	Name   string
+	Source uint32
+}
+
+// source is a checksum of where and how a sensor is read.
+func (d *Device) source(sensor int) uint32 {
+	s := &d.Sensors[sensor]
+	return crc32.ChecksumIEEE(records.Marshal([]any{d.Address.String(), s.OnChange, s.Node, s.Register, s.Coding}))
 }
 
 func (d *Device) spooled() []byte {
-	return records.Marshal(spooledDevice{d.Turbine, d.Protocol, len(d.Sensors), d.digest()})
+	named := make([]spooledSensor, len(d.Sensors))
+	for i := range named {
+		named[i] = spooledSensor{Name: d.Sensors[i].Name, Source: d.source(i)}
+	}
+	return records.Marshal(spooledDevice{d.Turbine, d.Protocol, len(d.Sensors), d.digest(), named})
 }
 
 // spooledMessage follows its own size, and is followed by its readings.
