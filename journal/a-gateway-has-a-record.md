@@ -22,7 +22,7 @@ A gateway that has credentials needs no stored record, and its name is at first 
 | Park it until there is a declaration | That is the old refutation again: a day of samples judged anew |
 | **Keep it as uncertain, and answer as for a refusal** | Chosen. Nothing is lost, no rule uses it, and both the gateway and health are told the setting |
 
-A retained value counts, with the mark `may_be_replay`. At first it was refused, on the wrong guess that the broker would still have it. The broker keeps only a topic's last, so a pulse during a move was lost. [bridge-undeclared](bugs/bridge-undeclared.md) has the options.
+A retained value is kept in the same way, with the mark `may_be_replay` ([undeclared](bugs/undeclared.md)). At first it was refused, on the wrong guess that the broker would still have it. The broker keeps only a topic's last, so a pulse during a move was lost. [bridge-undeclared](bugs/bridge-undeclared.md) has the options.
 
 One inference stays: credentials that have sent a quality from 1 to 255 have a bad 0. It lets nothing pass for good, and working OPC Classic gateways need no step.
 

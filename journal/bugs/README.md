@@ -19,7 +19,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Open |
-| [undeclared](undeclared.md) | what a gateway's record leaves undeclared is still a guess, with a mark | Open |
+| [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |
 | [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Open |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |

@@ -14,7 +14,9 @@ The next edge refused each topic's first message, and those that equal it. MQTT 
 | Remember each topic's last retained message | One that differs is new in every world, but a repeat is still lost ([pry-2](pry-2.md)). Not built |
 | **Count it, with the mark** | Chosen. The mark is true in both worlds, and inherited credentials already had that path |
 
-**The cost.** Until the site declares `old`, a dead gateway's value can raise a marked alert at each move. It is also heard, so its silence is counted anew, with no mark, and an open alert of that can end and be raised again. That is by reading: with a limit of 5 s, the alert stayed open. Not hearing it would give a living gateway a false silence instead.
+That now holds only for inherited credentials, and no replay is heard: see [undeclared](undeclared.md).
+
+**The cost, at the time.** Until the site declares `old`, a dead gateway's value can raise a marked alert at each move. It is also heard, so its silence is counted anew, with no mark, and an open alert of that can end and be raised again. That is by reading: with a limit of 5 s, the alert stayed open. Not hearing it would give a living gateway a false silence instead.
 
 **Tests.** `TestAnUndeclaredBridgesQueuedPulseIsKept` and `TestEveryCopyThatAnUndeclaredBridgeOpensWithIsKeptAndMarked`. Both failed before.
 With Mosquitto and a killed edge, a pulse of 0.5 s during the move raised its alert, marked, and health named the setting.

@@ -8,7 +8,7 @@
 
 **Two worlds.** A gateway that restarts while its bridge is away sends the same message again, and that one must count. It has no time, and the bridge flags both as retained.
 
-**Fix.** The gateway's record says whether such values count. With no word, they count with the mark `may_be_replay` ([why](bridge-undeclared.md)), and health names the setting (`field/retained.go`). See [a gateway has a record](../a-gateway-has-a-record.md).
+**Fix.** The gateway's record says whether such values count. With no word, they are kept with the mark `may_be_replay` ([more](undeclared.md)), and health names the setting (`field/retained.go`). See [a gateway has a record](../a-gateway-has-a-record.md).
 
 **Test.** `TestARetainedValueUndoesALaterOneUnmarkedOnlyIfItIsDeclaredNew` plays both worlds, and the undeclared one.
 

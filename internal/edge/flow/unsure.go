@@ -13,8 +13,10 @@ import (
 
 // unsureOf names the values that an alert went by, and that may have been out of date. Nothing that a task could wait for would settle that.
 func (r *run) unsureOf(f *finding) (without []records.Skip) {
-	if stage.IsSilence(r.condition(), f.Severity, f.Value) && len(r.condition().While) == 0 {
-		return nil
+	if stage.IsSilence(r.condition(), f.Severity, f.Value) {
+		if without = r.replaysIn(f); len(r.condition().While) == 0 {
+			return without
+		}
 	}
 	causes := sample.Span{From: f.Time - r.condition().Leeway(f.Severity) - 1, To: f.Time}
 	for _, g := range slices.SortedFunc(maps.Keys(r.timings), compareGroups) {
@@ -23,6 +25,18 @@ func (r *run) unsureOf(f *finding) (without []records.Skip) {
 			if c.Unsure != "" && !isNamed && r.restsOn(f.Key, g.Kind) {
 				without = append(without, records.Skip{Group: g, Span: sample.Span{From: c.UnsureSince(), To: c.Span.To}, Unsure: c.Unsure})
 			}
+		}
+	}
+	return without
+}
+
+// replaysIn names the values that came during a silence, and were not heard, since they may be a broker's old ones.
+func (r *run) replaysIn(f *finding) (without []records.Skip) {
+	silence := sample.Span{From: f.Time - sample.Time(f.Value*float64(sample.Second)), To: f.Time}
+	for _, g := range slices.SortedFunc(maps.Keys(r.timings), compareGroups) {
+		i := slices.IndexFunc(r.timings[g], func(c records.Caveat) bool { return c.Unsure == records.MayBeReplay && silence.Has(c.Span.From) })
+		if i >= 0 && r.restsOn(f.Key, g.Kind) {
+			without = append(without, records.Skip{Group: g, Span: r.timings[g][i].Span.Clip(silence), Unsure: records.MayBeReplay})
 		}
 	}
 	return without

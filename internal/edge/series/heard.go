@@ -26,6 +26,9 @@ func heardAt(t, arrived sample.Time) sample.Time {
 	return min(t, arrived+Timely)
 }
 
+// isHeard reports whether a sample shows that its source is alive. A broker's replay may be a dead one's.
+func (r *Reading) isHeard() bool { return r.Guess != IsNew }
+
 // isTimely reports whether all the times of a span are.
 func isTimely(span sample.Span, arrived sample.Time) bool {
 	timely := timelyFor(arrived)
@@ -115,7 +118,7 @@ func (g *group) heardAsSent(span sample.Span) bool {
 		s := &g.sensors[i]
 		end := countThrough(s.kept, span.To)
 		for j := s.servedThrough(span.From); j < end; j++ {
-			if l := &s.kept[j]; l.nudge != 0 || s.hasRivals || !timelyFor(l.arrived).Has(l.Farm()) {
+			if l := &s.kept[j]; l.nudge != 0 || s.hasRivals || !l.isHeard() || !timelyFor(l.arrived).Has(l.Farm()) {
 				return false
 			}
 		}
@@ -169,7 +172,7 @@ func inOrder(heard [][]sample.Point) [][]sample.Point {
 // restated for a gateway that was being heard.
 func (g *group) fieldHearings(s *sensor, span sample.Span) (heard []sample.Point) {
 	for _, l := range s.kept[countThrough(s.kept, span.From):countThrough(s.kept, span.To)] {
-		if timelyFor(l.arrived).Has(l.Farm()) {
+		if l.isHeard() && timelyFor(l.arrived).Has(l.Farm()) {
 			heard = append(heard, hearing(l.Farm()))
 		}
 	}

@@ -36,7 +36,7 @@ func (c *Census) Add(e *log.Entry, section []byte) {
 		c.seeRuns(section)
 	case e.Flags&log.Carry == 0:
 		for r := range Readings(log.SectionBody(section)) {
-			if r.IsSample() {
+			if r.IsSample() && r.isHeard() {
 				c.see(int(r.Sensor))
 			}
 		}

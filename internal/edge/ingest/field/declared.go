@@ -12,7 +12,7 @@ import (
 )
 
 // Some messages have two meanings, and only the site knows which. It says so in the gateway's record. Until then health names the setting,
-// and such a sample is kept, but not used. Rules do use a bridge's retained values, and all from credentials older than records, with a mark.
+// and such a sample is kept, but not used. Rules do use those from credentials older than records, with a mark.
 
 // Undeclared is the reason for which such a sample is not used.
 const Undeclared = "undeclared"

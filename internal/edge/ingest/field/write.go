@@ -270,7 +270,7 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 	case r.Time != NoTime:
 		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
 	case w.mayBeReplay:
-		w.addReplay(p, sensors, r)
+		w.addReplay(place, p, sensors, r)
 	default:
 		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
 	}

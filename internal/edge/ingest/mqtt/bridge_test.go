@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -90,7 +91,7 @@ func TestAnUndeclaredBridgesQueuedPulseIsKept(t *testing.T) {
 		b.bridgeMoves()
 		b.retain("stop_command", "1", 101)
 		b.retain("stop_command", "0", 102)
-		b.expectSamples("; 1 may_be_replay, 0")
+		b.expectSamples("; 1 not good may_be_replay, 0")
 		b.expectAsked(true)
 	})
 }
@@ -102,7 +103,7 @@ func TestEveryCopyThatAnUndeclaredBridgeOpensWithIsKeptAndMarked(t *testing.T) {
 		b.bridgeMoves()
 		b.retain("power", "120", 101, 91)
 		b.retain("stop_command", "1", 102, 92)
-		b.expectSamples("120 may_be_replay, 120 may_be_replay; 1 may_be_replay, 1 may_be_replay")
+		b.expectSamples("120 not good may_be_replay, 120 not good may_be_replay; 1 not good may_be_replay, 1 not good may_be_replay")
 		b.expectAsked(true)
 	})
 }
@@ -113,7 +114,7 @@ func TestARetainedValueUndoesALaterOneUnmarkedOnlyIfItIsDeclaredNew(t *testing.T
 		{Retained: api.RetainedOld}: "0, 9, 9; 1, 0",
 		{Retained: api.RetainedNew}: "0, 9, 0, 9; 1, 0, 1",
 		{IsInherited: true}:         "0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay",
-		{}:                          "0, 9, 0 may_be_replay, 9; 1, 0, 1 may_be_replay",
+		{}:                          "0, 9, 0 not good may_be_replay, 9; 1, 0, 1 not good may_be_replay",
 	} {
 		withWills(t, func(b *bench) {
 			b.farm.Record.Store(&record)
@@ -130,7 +131,7 @@ func TestARetainedValueUndoesALaterOneUnmarkedOnlyIfItIsDeclaredNew(t *testing.T
 			b.deliver(packet{topic: "windsnap/1/heartbeat", payload: []byte("1")})
 			b.expectSamples(want)
 			b.expectAsked(record.Retained == "")
-			if now := b.farm.Value(stopCommand, sample.Now()); isRefused || now == "?" || strings.Contains(now, "may_be_replay") != (record.Retained == "") {
+			if now := b.farm.Value(stopCommand, sample.Now()); isRefused != (record == field.Gateway{}) || now == "?" || strings.Contains(now, "may_be_replay") != (record.Retained == "") {
 				b.Errorf("for %+v, refused is %t, and the switch is %s", record, isRefused, now)
 			}
 		})
@@ -158,4 +159,31 @@ func TestARetainedValueIsNewOnceItsBridgeHasPaused(t *testing.T) {
 		checkValues(t, port.Points(1, windSpeed, 0))
 		checkValues(t, port.Points(1, power, 0), 5)
 	})
+}
+
+func TestAnUndeclaredReplayIsNotHeard(t *testing.T) {
+	for _, isInherited := range []bool{false, true} {
+		for _, readLate := range []time.Duration{0, time.Second} {
+			withWills(t, func(b *bench) {
+				b.farm.Record.Store(&field.Gateway{IsInherited: isInherited})
+				b.will = nil
+				b.deliver(packet{topic: "windsnap/1", payload: []byte(`{"power":9,"stop_command":0}`)})
+				b.bridgeMoves()
+				moved := sample.Now()
+				w, err := b.inputs.NewWrite(protocol, ingesttest.Gateway)
+				must(t, err)
+				time.Sleep(readLate)
+				w.Arrived = sample.Now()
+				w.AddRetained(true, func() { decodeJSON(w, 0, "1", []byte(`{"power":9,"stop_command":0}`)) })
+				must(t, w.Start(b.Context())())
+				for _, kind := range []sample.KindID{power, stopCommand} {
+					shape := series.Shape{Kind: kind, Sensors: 1, Period: sample.Second, OnChange: kind == stopCommand}
+					stretch := series.Read(b.farm.Entries(1), shape, sample.Span{From: moved - sample.Second, To: moved + 10*sample.Second}, true)
+					if len(stretch.Runs) == 0 || len(stretch.Hearings()) > 0 {
+						b.Errorf("inherited %t, read %v late: kind %d is heard, or has no sample", isInherited, readLate, kind)
+					}
+				}
+			})
+		}
+	}
 }
