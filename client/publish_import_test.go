@@ -220,14 +220,25 @@ func TestASensorIsKeptUnderTheIDBetweenTwoImports(t *testing.T) {
 
 // The generator's gateway goes on too, and has no samples of the sensor.
 func TestASensorThatMovesToAnotherSourcesComponentStaysWithItsSender(t *testing.T) {
+	t.Run("with its id", func(t *testing.T) { moveOil(t, func(*probe) sample.KindID { return oilTemp }) })
+	t.Run("just after a new id", func(t *testing.T) {
+		moveOil(t, func(p *probe) sample.KindID {
+			p.site.Formers.Store(&[]catalog.Former{{Catalog: p.site.Catalog(), Through: sample.Now()}})
+			return p.replaceOil(func(*catalog.Kind) {})
+		})
+	})
+}
+
+func moveOil(t *testing.T, prepare func(*probe) sample.KindID) {
 	withProbe(t, PublishOptions{Components: []string{"gearbox"}}, func(p *probe) {
 		other, err := Publish(p.Context(), PublishOptions{Edges: p.site.Addrs, Turbine: 1, Components: []string{"generator"}, Dial: p.site.Dial, Log: slog.New(slog.DiscardHandler)})
 		must(p.T, err)
 		defer other.Close(p.Context())
 		p.send(time.Second)
+		id := prepare(p)
 		cat := catalog.Reference(1, 3)
-		cat.Version, cat.Kinds = cat.Version+1, slices.Clone(p.site.Catalog().Kinds)
-		cat.Kinds[oilTemp].Component = "generator"
+		cat.Version, cat.Kinds, cat.Models = p.site.Catalog().Version+1, slices.Clone(p.site.Catalog().Kinds), p.site.Catalog().Models
+		cat.Kinds[id].Component = "generator"
 		cat.NoteChanges(p.site.Catalog())
 		p.site.SetCatalog(cat)
 		p.send(time.Second)
@@ -241,7 +252,7 @@ func TestASensorThatMovesToAnotherSourcesComponentStaysWithItsSender(t *testing.
 		p.expectAll(0)
 		others := 0
 		for _, e := range p.site.Entries(1) {
-			if isOthers := !e.Kinds.Has(0) && e.Span.From > since; isOthers && e.Kinds.Has(oilTemp) {
+			if isOthers := !e.Kinds.Has(0) && e.Span.From > since; isOthers && e.Kinds.Meets(sample.KindsOf(oilTemp, id)) {
 				p.Errorf("the generator's gateway speaks for the sensor in %v", e.Span)
 			} else if isOthers {
 				others++

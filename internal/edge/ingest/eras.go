@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -41,17 +42,35 @@ func (s Source) lastKinds(formers []catalog.Former, farm int) (_ []catalog.Kind,
 	return nil, 0
 }
 
-// outlasting returns a batch's runs under their sensors' former ids, while earlier alerts' windows may still read those. The batch then speaks for them too.
+// stillRead yields the former ids that earlier alerts' windows may still read in a span.
+func (c *checker) stillRead(span sample.Span) iter.Seq2[sample.KindID, *former] {
+	return func(yield func(sample.KindID, *former) bool) {
+		for _, id := range c.gone {
+			if span.From >= c.leases[id].through+series.Outlasts {
+				continue
+			}
+			if f := c.former(id); f != nil && len(f.forerunners) > 0 && !yield(id, f) {
+				return
+			}
+		}
+	}
+}
+
+// withFormerIDs adds those to the kinds that a batch speaks for, but not where their heirs are left to another source.
+func (c *checker) withFormerIDs(spoken sample.Kinds, span sample.Span) sample.Kinds {
+	for id, f := range c.stillRead(span) {
+		for heir := range f.forerunners {
+			if spoken.Has(heir) {
+				spoken = spoken.Or(sample.KindsOf(id))
+			}
+		}
+	}
+	return spoken
+}
+
+// outlasting returns a batch's runs under those ids.
 func (c *checker) outlasting(runs []byte, span sample.Span) (old []byte) {
-	for _, id := range c.gone {
-		if span.From >= c.leases[id].through+series.Outlasts {
-			continue
-		}
-		f := c.former(id)
-		if f == nil || len(f.forerunners) == 0 {
-			continue
-		}
-		c.sent = append(c.sent, id)
+	for id, f := range c.stillRead(span) {
 		for r := range sample.Runs(runs) {
 			if r.Kind == id {
 				continue

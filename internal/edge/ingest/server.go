@@ -310,7 +310,7 @@ func (g *gateway) take(ctx context.Context, body []byte) error {
 
 // handOn gives the farm a batch, once that has room for it.
 func (g *gateway) handOn(ctx context.Context, b *batchproto.Batch) error {
-	kinds := g.spokenFor(sample.KindsOf(g.checker.sent...))
+	kinds := g.checker.withFormerIDs(g.spokenFor(sample.KindsOf(g.checker.sent...)), b.Span)
 	canKeep := func() bool { return g.sink.CanKeep(g.source.Turbine, kinds) }
 	if err := g.window.admit(ctx, b.Span, canKeep); err != nil {
 		return err

@@ -13,7 +13,9 @@ type Skip struct {
 
 // Numbering follows a group's sequence numbers from one batch to the next. Its zero value has seen none.
 type Numbering struct {
-	through sample.Time
+	// Batches have come up to through, and those with runs up to numberedThrough. The two differ where a source speaks for a kind that it doesn't send.
+	through, numberedThrough sample.Time
+	batch                    sample.Span // The one at hand.
 	// last has each run's last row at its first sensor, so that a step costs the same however many share it.
 	last []numbered
 }
@@ -25,20 +27,24 @@ type numbered struct {
 	time, step  sample.Time
 }
 
-// Follow takes the span of the next batch, and reports whether that is the newest. Numbers are not compared across a hole, which is listed anyway.
+// Follow takes the span of the next batch, and reports whether its runs are the newest. Numbers are not compared across a hole, which is listed anyway.
 func (n *Numbering) Follow(span sample.Span) bool {
-	if span.To <= n.through {
+	if span.To <= n.numberedThrough {
 		return false
 	}
-	if span.From != n.through {
+	if span.From > n.through {
 		clear(n.last)
 	}
-	n.through = span.To
+	n.through, n.batch = max(n.through, span.To), span
 	return true
 }
 
 // Add takes a run of that batch. It appends the skips before it, unless times alone show them.
 func (n *Numbering) Add(skips []Skip, r *sample.Run, shape Shape) []Skip {
+	if n.batch.From < n.numberedThrough && n.numberedThrough < n.batch.To { // Nor are they where batches overlap.
+		clear(n.last)
+	}
+	n.numberedThrough = n.batch.To
 	if end := r.First + r.Sensors; len(n.last) < end {
 		n.last = append(n.last, make([]numbered, end-len(n.last))...)
 	}

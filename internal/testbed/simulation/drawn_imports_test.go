@@ -29,7 +29,7 @@ func TestSensorsGoOnThroughImportsAndFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, seed := range []uint64{0, 2, 3, 4, 6, 900_002, 900_003} {
+	for _, seed := range []uint64{0, 2, 3, 4, 5, 6, 900_002, 900_003} {
 		t.Run(fmt.Sprint(firstOfImports+seed), func(t *testing.T) { playImports(t, firstOfImports+seed, allowed) })
 	}
 }
