@@ -27,12 +27,19 @@ func (rates Rates) Slowest(shape Shape) Shape {
 // Read is the package's Read, with each time's holes found by the rate and the members of that time.
 func (rates Rates) Read(entries []log.Entry, shape Shape, span sample.Span, heard bool) Stretch {
 	var parts []Stretch
+	most := 0 // Of this time and all later ones.
 	for then, count := range shape.Members.All() {
-		if part := span.Clip(then); !part.Empty() {
-			narrowed := shape.of(count)
-			narrowed.all = shape.Members
-			parts = slices.Insert(parts, 0, rates.Read(entries, narrowed, part, heard))
+		part := span.Clip(then)
+		if most = max(most, count); part.Empty() {
+			continue
 		}
+		narrowed := shape.of(count)
+		narrowed.all = shape.Members
+		stretch := rates.Read(entries, narrowed, part, heard)
+		if most > count {
+			stretch = withReturned(stretch, rates.Read(entries, shape.of(most), part, heard), shape, count)
+		}
+		parts = slices.Insert(parts, 0, stretch)
 	}
 	if parts != nil {
 		return joined(parts)

@@ -11,6 +11,7 @@ import (
 
 // A cut asks for a turbine's sensor under each id that it has had, so headquarters may have a piece which says that one had no samples.
 // An import that gives that id back gives it the sensor's past too. A later cut of that time must replace the piece.
+// So must one after an import that brings retired sensors back, since any samples of their time away are served from then on.
 
 // regained returns, by turbine, the kinds that an import gives back.
 func (a *applier) regained(was *Import, next *catalog.Catalog) map[int]sample.Kinds {
@@ -22,6 +23,19 @@ func (a *applier) regained(was *Import, next *catalog.Catalog) map[int]sample.Ki
 		}
 		if back := fittingOf(next, a.Farm, turbine).Kinds.Minus(before.Kinds).And(had); back != "" {
 			all[turbine] = back
+		}
+	}
+	var grown []sample.KindID
+	for kind, count := range was.Members {
+		if count < next.Kinds[kind].Count {
+			grown = append(grown, kind)
+		}
+	}
+	if farm := next.Farm(a.Farm); farm != nil && grown != nil {
+		for _, t := range farm.Turbines {
+			if back := fittingOf(next, a.Farm, t.ID).Kinds.And(sample.KindsOf(grown...)); back != "" {
+				all[t.ID] = all[t.ID].Or(back)
+			}
 		}
 	}
 	return all

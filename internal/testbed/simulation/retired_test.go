@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -107,4 +108,57 @@ func TestAnAlertNamesNoSampleThatWasNotDueAsASensorLeftOrCameBack(t *testing.T) 
 	if alerts != 1 {
 		t.Errorf("there are %d alerts", alerts)
 	}
+}
+
+// The gateway is cut off from before the count falls until after it has risen again, so the farm refuses nothing.
+// The first record has been sent by then, and the last covers the same time.
+func TestABacklogOfASensorThatIsBackHasTheTimeInWhichItWasRetired(t *testing.T) {
+	onProtocols(t, func(t *testing.T, h habit) {
+		s := small(hotBearing(1, 0))
+		s.turbines, s.gateways = 1, []habit{h}
+		s.trip(hotBearing(1, 2*second), 1, 1, 0)
+		s.trip(hotBearing(1, 2*second), 1, 1, 35*second)
+		s.befall(0, sim.Outage, 5*second, 25*second, 0)
+		alerts := 0
+		playWithImports(t, s, func(cat *catalog.Catalog) {
+			k := kindOf(cat, 1, bearings)
+			k.Count = 10 - k.Count
+		}, []sample.Time{10 * second, 20 * second}, func(r *run, a api.Alert) {
+			if alerts++; len(r.sent.refusals) > 0 {
+				r.Errorf("the farm has refused %v", r.sent.refusals)
+			}
+			if reasons := r.reasonsOf(a); len(reasons) > 0 || a.State != api.Complete {
+				r.Errorf("%s is %s, and lacks %v", r.describe(a), a.State, r.picture(a).Missing)
+			}
+		})
+		if alerts != 2 {
+			t.Errorf("there are %d alerts", alerts)
+		}
+	})
+}
+
+func TestABacklogOfARowThatIsBackHasTheTimeInWhichItWasOut(t *testing.T) {
+	onProtocols(t, func(t *testing.T, h habit) {
+		hot := rule{"hot", "read nacelle temp | alert if above 70 | snapshot power", rawLimit.anomaly}
+		s := small(hot)
+		s.turbines, s.gateways = 1, []habit{h}
+		s.trip(hot, 1, 1, 35*second)
+		s.befall(0, sim.Outage, 5*second, 25*second, 0)
+		var had []sample.KindID
+		playWithImports(t, s, func(cat *catalog.Catalog) {
+			m := &cat.Models[cat.Farms[0].Turbine(1).Model]
+			if had != nil {
+				m.Kinds = had
+				return
+			}
+			out := kindOf(cat, 1, "wind speed").ID
+			had, m.Kinds = m.Kinds, slices.DeleteFunc(slices.Clone(m.Kinds), func(id sample.KindID) bool { return id == out })
+		}, []sample.Time{10 * second, 20 * second}, func(r *run, _ api.Alert) {
+			asked := r.ask(0, api.SnapshotRequest{Sensors: "wind speed", Turbines: []int{1}, At: api.Time(r.origin + 15*second)})
+			r.sleepUntil(r.now() + 20*second)
+			if reasons := r.reasonsOf(asked); len(reasons) > 0 || len(r.sent.refusals) > 0 {
+				r.Errorf("the record lacks %v, and the farm has refused %v", reasons, r.sent.refusals)
+			}
+		})
+	})
 }
