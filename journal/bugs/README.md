@@ -12,8 +12,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Open |
 | [alias-races](alias-races.md) | Sparkplug values can go to the wrong sensors around a birth | Open |
 | [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
-| [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Open |
-| [import-retired-backlog](import-retired-backlog.md) | samples of a time in which a sensor was retired are acknowledged, and not shown | Open |
 | [lost-before-birth](lost-before-birth.md) | a Sparkplug switch keeps its value until an NBIRTH, across lost messages | Open |
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
@@ -54,6 +52,10 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [cable-7](cable-7.md) | a bridge's move makes Sparkplug switches unknown, though nothing is lost | No fix is possible |
 | [seed-71850548](seed-71850548.md) | a true alert is withdrawn when two wrong clocks shut its gate | No fix is possible |
 | [bridge-undeclared](bridge-undeclared.md) | an undeclared bridge's queued value is acknowledged and dropped | Mended |
+| [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Mended |
+| [import-retired-backlog](import-retired-backlog.md) | samples of a time in which a sensor was retired are acknowledged, and not shown | Mended |
+| [heading-place](heading-place.md) | a column headed `Time (Berlin)` is read as UTC | Mended |
+| [sheet-range](sheet-range.md) | a sensor sheet's `range` overrides its `min` and `max` | Mended |
 | [import-sliver](import-sliver.md) | a smaller count made alerts name input that was never due | Mended |
 | [seed-72000006](seed-72000006.md) | a leader that is cut off sends what its successor has had acknowledged | Mended |
 | [import-past-gap](import-past-gap.md) | a new id lacks samples that its old id has | Mended |
