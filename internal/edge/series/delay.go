@@ -1,6 +1,8 @@
 package series
 
 import (
+	"cmp"
+
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -39,27 +41,58 @@ func (d *delay) isSteady() bool {
 	return d.lag > records.OnTime && d.met.Len() >= steadyAfter && d.times >= 3
 }
 
-// Delay returns how late the group's samples steadily come, or zero, and the times of those that have.
-// A report-on-change value goes by its source's signs of life.
-func (f *Feed) Delay(now sample.Time) (lag sample.Time, dated sample.Span) {
-	g, d := &f.group, &f.clock.delay
-	if g.shape.OnChange {
-		d = g.longestDelay(now)
-	}
-	if d == nil || !d.isSteady() || f.isOverdue(now) {
-		return 0, sample.Span{}
-	}
-	return d.lag, sample.Span{From: d.met.From - d.lag, To: d.met.To - d.lag}
+// dated returns the times of the samples that have had it.
+func (d *delay) dated() sample.Span {
+	return sample.Span{From: d.met.From - d.lag, To: d.met.To - d.lag}
 }
 
-// longestDelay returns that of an origin of the group's values, or nil.
-func (g *group) longestDelay(now sample.Time) (longest *delay) {
+// noteBacklog takes any entry. A backlog that leads up to a steady delay may be of a slow clock too.
+func (c *clock) noteBacklog(e *log.Entry) {
+	switch {
+	case e.Form != log.Field || e.Span.To <= c.onTime:
+	case e.Arrived-e.Span.To <= records.OnTime:
+		c.onTime, c.lateFrom = e.Span.To, 0
+	default:
+		c.lateFrom = min(cmp.Or(c.lateFrom, sample.Forever), max(e.Span.From, c.onTime))
+	}
+}
+
+// Lag is how late a group's newest samples have come.
+type Lag struct {
+	By    sample.Time
+	Dated sample.Span // The times of those that have had it.
+	// Backlog is where the late samples begin that led up to those, or zero.
+	Backlog sample.Time
+	// IsDelay says that it is over records.OnTime, and steady, and that more samples are not overdue.
+	IsDelay bool
+}
+
+// NewestLag returns false if nothing has shown one. A report-on-change value goes by its source's signs of life.
+func (f *Feed) NewestLag(now sample.Time) (_ Lag, found bool) {
+	c := &f.clock
+	if f.group.shape.OnChange {
+		c = f.group.slowestClock(now)
+	}
+	if c == nil || c.delay.times == 0 {
+		return Lag{}, false
+	}
+	return Lag{By: c.delay.lag, Dated: c.delay.dated(), Backlog: c.lateFrom, IsDelay: c.delay.isSteady() && !f.isOverdue(now)}, true
+}
+
+// slowestClock returns that of an origin of the group's values, or nil. One with a steady delay comes before any other.
+func (g *group) slowestClock(now sample.Time) (slowest *clock) {
+	isSlower := func(a, b *delay) bool {
+		if a.isSteady() != b.isSteady() {
+			return a.isSteady()
+		}
+		return a.lag > b.lag
+	}
 	for origin, c := range g.clocks {
-		if d := &c.delay; d.isSteady() && now-d.met.To <= mostPatience && (longest == nil || d.lag > longest.lag) && g.hasValueOf(origin) {
-			longest = d
+		if now-c.delay.met.To <= mostPatience && (slowest == nil || isSlower(&c.delay, &slowest.delay)) && g.hasValueOf(origin) {
+			slowest = c
 		}
 	}
-	return longest
+	return slowest
 }
 
 // noteLateChanges takes an entry that its sensors have settled. With no signs of life, each change that comes late may be a slow clock's.

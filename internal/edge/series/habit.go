@@ -38,13 +38,19 @@ type clock struct {
 	newest sample.Time // The entry's end.
 	ahead  sample.Time
 	delay  delay
+	// lateFrom is where the samples begin that have come late since one that ends at onTime, or since another steady delay. It is zero if none has.
+	onTime, lateFrom sample.Time
 }
 
 func (c *clock) note(e *log.Entry) {
 	if e.Span.To > c.newest {
 		c.newest, c.ahead = e.Span.To, aheadBy(e.Span.To, e.Arrived)
-		c.delay.note(e)
+		was := c.delay
+		if c.delay.note(e); was.isSteady() && c.delay.met.From != was.met.From {
+			c.onTime, c.lateFrom = was.dated().To, 0
+		}
 	}
+	c.noteBacklog(e)
 }
 
 // aheadBy returns how fast a clock is at least, if one of its times had arrived by another.

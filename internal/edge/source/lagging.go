@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,11 +24,19 @@ func (u *untoldLagging) addTo(report *state.Report, s *Stages, number int64) {
 	}
 	s.mu.Unlock()
 	now := sample.Now()
+	var lagged map[int]bool
+	s.Ledger.Read(func(farm *state.State) { lagged = farm.LaggedTurbines() })
 	for lane := range s.each {
 		for _, c := range lane.fed {
 			u.takeLagging(c, now)
 			u.takeChanges(c)
-			report.Delays = appendDelay(report.Delays, c, now)
+			lag, found := c.feed.NewestLag(now)
+			if lag.IsDelay {
+				report.Delays = appendLag(report.Delays, c.group, lag, sample.Forever)
+			}
+			if lag.Backlog = 0; found && lagged[c.group.Turbine] {
+				report.Lags = appendLag(report.Lags, c.group, lag, sample.Second)
+			}
 		}
 	}
 	u.report = number
@@ -65,18 +75,17 @@ func (u *untoldLagging) takeChanges(c *channel) {
 	}
 }
 
-// appendDelay takes a lane's channels in a row. Those with one lag share a delay.
-func appendDelay(list []state.Delay, c *channel, now sample.Time) []state.Delay {
-	lag, dated := c.feed.Delay(now)
-	if lag == 0 {
-		return list
-	}
-	kinds := sample.KindsOf(c.group.Kind)
-	for i := len(list) - 1; i >= 0 && list[i].Turbine == c.group.Turbine; i-- {
-		if d := &list[i]; max(d.Lag-lag, lag-d.Lag) <= sample.Second {
-			d.Kinds, d.Lag, d.Dated = d.Kinds.Or(kinds), min(d.Lag, lag), d.Dated.Hull(dated)
+// appendLag takes a lane's groups in a row. Those with one lag share a place in the list, if they began to have it within some time of each other.
+func appendLag(list []state.Delay, g sample.Group, lag series.Lag, within sample.Time) []state.Delay {
+	kinds := sample.KindsOf(g.Kind)
+	isNear := func(a, b, within sample.Time) bool { return max(a-b, b-a) <= within }
+	for i := len(list) - 1; i >= 0 && list[i].Turbine == g.Turbine; i-- {
+		if d := &list[i]; isNear(d.Lag, lag.By, sample.Second) && isNear(d.Dated.From, lag.Dated.From, within) {
+			d.Kinds, d.Lag = d.Kinds.Or(kinds), min(d.Lag, lag.By)
+			d.Dated = sample.Span{From: min(d.Dated.From, lag.Dated.From), To: max(d.Dated.To, lag.Dated.To)}
+			d.Backlog = min(cmp.Or(d.Backlog, lag.Backlog), cmp.Or(lag.Backlog, d.Backlog))
 			return list
 		}
 	}
-	return append(list, state.Delay{Turbine: c.group.Turbine, Kinds: kinds, Lag: lag, Dated: dated})
+	return append(list, state.Delay{Turbine: g.Turbine, Kinds: kinds, Lag: lag.By, Dated: lag.Dated, Backlog: lag.Backlog})
 }

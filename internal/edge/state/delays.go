@@ -24,6 +24,8 @@ type Delay struct {
 	Kinds   sample.Kinds
 	Lag     sample.Time
 	Dated   sample.Span // Those samples' times.
+	// Backlog is where the late samples begin that led up to them, or zero.
+	Backlog sample.Time `cbor:",omitempty"`
 }
 
 // Delays is one edge's, when it reported them, and when they were last compared.
@@ -46,14 +48,15 @@ func (s *State) LagOf(turbine int, kinds sample.Kinds) (lag sample.Time) {
 
 func (a *applier) noteDelays(r *Report) {
 	for _, c := range r.LateChanges {
-		a.compareDelays([]Delay{{Turbine: c.Turbine, Kinds: c.Kinds, Lag: c.Span.Len(), Dated: sample.Span{From: c.Span.From, To: c.Span.From}}}, 0)
+		a.compareDelays([]Delay{{Turbine: c.Turbine, Kinds: c.Kinds, Lag: c.Span.Len(), Dated: sample.Span{From: c.Span.From, To: c.Span.From}}}, 0, nil)
 	}
+	a.noteLags(r.Lags)
 	maps.DeleteFunc(a.Delays, func(_ string, edge Delays) bool { return a.now-edge.At > delaysLast })
 	was := a.Delays[r.Edge]
 	if a.now-was.Compared >= compareEvery || len(r.Delays) < len(was.List) {
 		// Until a delay has lasted, other edges may have yet to report that their turbines share it.
 		isNew := func(d Delay) bool { return d.Dated.Len() < 2*compareEvery || d.Lag > slowestClock }
-		a.compareDelays(slices.DeleteFunc(slices.Clone(was.List), isNew), sample.Minute+compareEvery)
+		a.compareDelays(slices.DeleteFunc(slices.Clone(was.List), isNew), sample.Minute+compareEvery, a.Lags)
 		was.Compared = a.now
 	}
 	if delete(a.Delays, r.Edge); len(r.Delays) == 0 {
@@ -66,7 +69,7 @@ func (a *applier) noteDelays(r *Report) {
 }
 
 // compareDelays lists the last part of each as ambiguous, in the rules that read it beside samples with another lag. Those may be out of step.
-func (a *applier) compareDelays(list []Delay, last sample.Time) {
+func (a *applier) compareDelays(list []Delay, last sample.Time, known Lags) {
 	if len(list) == 0 {
 		return
 	}
@@ -78,7 +81,7 @@ func (a *applier) compareDelays(list []Delay, last sample.Time) {
 			differs := func(turbine int) bool {
 				for kind := range reads.All() {
 					lag, isOwn := lags[sample.Group{Turbine: turbine, Kind: kind}], turbine == d.Turbine && d.Kinds.Has(kind)
-					if max(lag-d.Lag, d.Lag-lag) > records.OnTime && !isOwn && cat.Has(cat.Farm(a.Farm).Turbine(turbine), kind) {
+					if max(lag-d.Lag, d.Lag-lag) > records.OnTime && !isOwn && cat.Has(cat.Farm(a.Farm).Turbine(turbine), kind) && !known.shares(turbine, kind, &d) {
 						return true
 					}
 				}
@@ -86,6 +89,9 @@ func (a *applier) compareDelays(list []Delay, last sample.Time) {
 			}
 			if d.Kinds.Meets(reads) && slices.Contains(turbines, d.Turbine) && !a.isBelieved(d.Turbine) && slices.ContainsFunc(readWith(&rule.Plan.Condition, d.Turbine, turbines), differs) {
 				span := sample.Span{From: max(d.Dated.From, d.Dated.To-last), To: d.Dated.To + d.Lag}
+				if d.Backlog != 0 && span.From == d.Dated.From && span.From > line.DataFrom {
+					span.From = min(span.From, d.Backlog)
+				}
 				line.Ambiguous = joinAmbiguous(line.Ambiguous, records.Ambiguous{Span: span, Turbines: []int{d.Turbine}})
 			}
 		}

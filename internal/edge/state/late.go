@@ -40,6 +40,8 @@ type Report struct {
 	// Delays is all that its lanes have now. LateChanges is from the times to the arrivals of changes whose clocks nothing shows.
 	Delays      []Delay     `cbor:",omitempty"`
 	LateChanges []Ambiguous `cbor:",omitempty"`
+	// Lags is what its lanes of the LaggedTurbines have now, steady or not.
+	Lags []Delay `cbor:",omitempty"`
 	// Heard is when its diary shows that the farm listened, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
 	// Born is when its log was begun.

@@ -62,6 +62,7 @@ type State struct {
 	LastWatch int
 	Clocks    map[int][]records.Clock // By turbine.
 	Delays    map[string]Delays       `cbor:",omitempty"` // By edge.
+	Lags      Lags                    `cbor:",omitempty"`
 	Births    Births                  `cbor:",omitempty"`
 	Notes     Notes                   `cbor:",omitempty"`
 	Outages   Outages                 `cbor:",omitempty"`

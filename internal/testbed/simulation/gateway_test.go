@@ -51,7 +51,9 @@ type habit struct {
 	most    int         // Samples in a message, which may split a moment. Zero is 1,000.
 	backlog order
 	holds   sample.Time // How long it keeps each sample back, until twice that after the origin.
-	quiet   bool        // A Sparkplug node that has nothing to send sends no pings either.
+	// holdsIn, if set, is when it does so instead.
+	holdsIn sample.Span
+	quiet   bool // A Sparkplug node that has nothing to send sends no pings either.
 	// exchanges is when the samples were taken that change places, in a backlog, with later ones that have their stamps.
 	exchanges sample.Span
 	// mislays is when the samples were taken that it sends only from findsAt on.

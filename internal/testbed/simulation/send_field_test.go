@@ -102,7 +102,8 @@ func (f *fieldSender) dequeue() (message []*reading, more bool) {
 		f.mislay()
 	}
 	ready := len(f.queue)
-	for f.holds > 0 && f.run.now() < 2*f.holds && ready > 0 && f.queue[ready-1].taken > sample.Now()-f.holds {
+	isHolding := f.holdsIn.Has(f.run.now()) || f.holdsIn.Empty() && f.run.now() < 2*f.holds
+	for f.holds > 0 && isHolding && ready > 0 && f.queue[ready-1].taken > sample.Now()-f.holds {
 		ready--
 	}
 	size := min(ready, cmp.Or(f.most, 1000))

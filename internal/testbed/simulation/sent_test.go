@@ -55,6 +55,8 @@ type reading struct {
 	at, late sample.Time
 	// marked says that the farm doubts that time.
 	marked bool
+	// isLogged says that the farm's logs have it, if the farm has to date it.
+	isLogged bool
 	// It reached the farm no sooner than sent, and no later than acked. Zero is not yet.
 	sent, acked sample.Time
 	// logged is when the farm's log says that a change first arrived, if the farm has to date it. Zero is not known.
@@ -136,13 +138,20 @@ func (s *sensor) noteRun(x *reading) {
 }
 
 // keptOverlaps is the overlaps of which the farm has both runs. The second may have gone with its gateway's power.
-func (s *sensor) keptOverlaps() sample.Spans {
+func (s *sensor) keptOverlaps() sample.Spans { return s.overlapsAmong((*reading).kept) }
+
+// loggedOverlaps also counts the readings that are in the farm's logs with no acknowledgement. Only these overlaps can show it a step back.
+func (s *sensor) loggedOverlaps() sample.Spans {
+	return s.overlapsAmong(func(x *reading) bool { return x.kept() || x.isLogged })
+}
+
+func (s *sensor) overlapsAmong(counts func(*reading) bool) sample.Spans {
 	if len(s.overlaps) == 0 {
 		return nil
 	}
 	kept := sensor{gateway: s.gateway}
 	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(a, b *reading) int { return cmp.Compare(a.taken, b.taken) }) {
-		if x.kept() {
+		if counts(x) {
 			kept.insert(new(*x))
 		}
 	}

@@ -30,7 +30,10 @@ func (e clockErrors) mayChangeAlerts() bool { return e.most-e.least > milli && !
 func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly bool, ambiguous ...api.Ambiguous) clockErrors {
 	e := clockErrors{least: never, most: -never}
 	for _, s := range a.inputs(rule, key) {
-		g := s.gateway
+		g, overlaps := s.gateway, s.overlaps
+		if g.isDatedByFarm() {
+			overlaps = s.loggedOverlaps()
+		}
 		for _, x := range s.readings {
 			at := x.at
 			if truly {
@@ -47,7 +50,7 @@ func (a *audit) errorsIn(rule *oracle.Rule, key api.Key, span sample.Span, truly
 			}
 			e.least, e.most = min(e.least, x.at-x.taken), max(e.most, x.at-x.taken)
 			e.needAMark = e.needAMark || x.needsAMark(x.at)
-			isAbsurd := x.taken-x.at > longestDelay || x.taken-x.at > 2*nearEnough && s.overlaps.Meets(instant(x.at))
+			isAbsurd := x.taken-x.at > longestDelay || x.taken-x.at > 2*nearEnough && overlaps.Meets(instant(x.at))
 			e.settleable = e.settleable || isAbsurd && s.staysLiveAfter(x) && !s.isAmbiguous(x, ambiguous)
 		}
 	}

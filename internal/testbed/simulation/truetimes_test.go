@@ -107,7 +107,7 @@ func (a *audit) dateReadings(s *sensor, stretch *dates) map[*reading]bool {
 		x, wrong := twins[0], "twice: the farm has it again"
 		if twins = slices.DeleteFunc(twins, func(x *reading) bool { return dated[x] }); len(twins) > 0 {
 			x = slices.MinFunc(twins, func(a, b *reading) int { return cmp.Compare(distance(a.taken, p.Time), distance(b.taken, p.Time)) })
-			dated[x], x.at = true, p.Time
+			dated[x], x.isLogged, x.at = true, true, p.Time
 			x.logged, x.wasMoved = stretch.arrivalOf(x)
 			x.marked = slices.ContainsFunc(stretch.Caveats, func(c records.Caveat) bool {
 				return c.Timing.IsDoubtful() && c.Has(s.Sensor-1) && c.Span.Has(p.Time)
