@@ -8,11 +8,11 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 |---|---|---|
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
 | [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Open |
-| [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Open |
-| [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Open |
 | [alias-races](alias-races.md) | Sparkplug values can go to the wrong sensors around a birth | Open |
 | [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
 | [lost-before-birth](lost-before-birth.md) | a Sparkplug switch keeps its value until an NBIRTH, across lost messages | Open |
+| [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Mended |
+| [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Two worlds |
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
