@@ -46,7 +46,7 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	}
 	// After an import, the source shows its times under its sensors' new ids.
 	isShown := slices.ContainsFunc(l.all, func(c *channel) bool {
-		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.reached > u.Until || waitOf(u).AwaitsOnlyALook()) && !isWatched(c)
+		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.hasPassed(u) || waitOf(u).AwaitsOnlyALook()) && !isWatched(c)
 	})
 	return isShown && !isWatched(l.channel(u.Group.Kind))
 }
@@ -62,7 +62,7 @@ func (l *lane) hasOutlivedBacklog(u *state.Undated) (has bool) {
 		if w.Backlog.Has(kind) {
 			return false
 		}
-		has = has || w.DatedThrough(kind) > u.Arrived+provedAfter || c.reached > u.Until
+		has = has || w.DatedThrough(kind) > u.Arrived+provedAfter || c.hasPassed(u)
 	}
 	return has
 }
@@ -76,4 +76,12 @@ func (c *channel) hasProved(u *state.Undated) bool {
 		c.onTime.From = c.onTime.To
 	}
 	return c.onTime.Len() >= provedAfter
+}
+
+// hasPassed reports whether a channel's source has got beyond a wait, on time or not. Records are partial for a backlog,
+// so they wait no longer than it takes a source that is still heard to be live. If it is not, a watch has a doubt of its own.
+func (c *channel) hasPassed(u *state.Undated) bool {
+	isHeard := sample.Now()-sample.At(c.hearing.last) < provedAfter
+	isDoubted := cmp.Or(c.watch, &c.waits.unread).Backlog.Has(c.group.Kind)
+	return c.reached > u.Until || u.Backlog != "" && isHeard && !isDoubted && c.reached > u.Arrived+provedAfter
 }

@@ -56,3 +56,18 @@ func TestALeftOverDoubtEndsOnceItsSourceIsOnTimeUnderANewID(t *testing.T) {
 		}
 	})
 }
+
+// Its clock is 8 s slow, so it is never on time.
+func TestALeftOverBacklogKeepsRecordsPartialOnlyUntilItsSourceIsLive(t *testing.T) {
+	story(t, func(f *farm) {
+		f.streamField(0, 40, -8)
+		u := state.Undated{Group: nacelle, Hole: f.span(20, 21), Settled: f.at(20), Arrived: f.at(40), Until: f.at(100), Backlog: sample.KindsOf(nacelle.Kind)}
+		f.Apply(state.Command{Report: &state.Report{Edge: "b", As: f.Table("b").Member, Undated: []state.Undated{u}}})
+		if f.streamField(40, 55, -8); !f.isInDoubt(25) {
+			t.Error("it has ended before its source was live")
+		}
+		if f.streamField(55, 70, -8); f.isInDoubt(25) {
+			t.Error("records still wait")
+		}
+	})
+}
