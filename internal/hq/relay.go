@@ -129,8 +129,8 @@ func (s *session) storeAnswers(answers []records.CutAnswer) error {
 			if err != nil {
 				return err
 			}
-			if cut := old.Value; cut != nil && cut.Rev == answer.Rev && len(cut.Unanswered) > 0 {
-				cut.Unanswered, b.If = answer.Open, append(b.If, old.Unchanged())
+			if cut := old.Value; cut != nil && cut.Rev == answer.Rev && cut.AwaitsAnswer() {
+				cut.Unanswered, cut.Doubted, b.If = answer.Open, answer.Doubted, append(b.If, old.Unchanged())
 				index.Set(b, old.Key, cut)
 			}
 		}
@@ -160,7 +160,7 @@ func (s *session) dropSettled(cat *catalog.Catalog, rows []index.Record[records.
 }
 
 func (s *session) settled(cat *catalog.Catalog, cut *records.Cut) (bool, error) {
-	if len(cut.Unanswered) > 0 {
+	if cut.AwaitsAnswer() {
 		return false, nil
 	}
 	for _, part := range cut.Parts {

@@ -30,6 +30,26 @@ func TestARecordWaitsForAnotherFarmsAnswer(t *testing.T) {
 	})
 }
 
+func TestARecordIsPartialWhileAnotherFarmDoubtsItsShare(t *testing.T) {
+	inBubble(t, 3, 2, func(r *rig) {
+		rule := r.rule("read wind speed | critical if above 50 | snapshot only power from all farms")
+		own, other := r.connected(1), r.connected(2)
+		scope := r.alert(rule, 1, 1, sample.Now())
+		own.raise(scope)
+		own.send(records.Up{Pieces: r.pieces(scope, 1, always)})
+		other.send(records.Up{Pieces: r.pieces(scope, 2, always)})
+		hasTheCut := func(d *records.Down) bool { return d.Relay != nil && len(d.Relay.Cuts) == 1 }
+		cut := other.awaitDown("a cut", hasTheCut).Relay.Cuts[0]
+		other.send(records.Up{Cuts: []records.CutAnswer{{ID: cut.ID, Rev: cut.Rev, Doubted: cut.Parts}}})
+		own.awaitVerdict(scope, records.Partial, 1, 15*time.Second)
+		other.wait(time.Minute)
+		other.forget()
+		other.awaitDown("the cut again", hasTheCut)
+		other.send(records.Up{Cuts: []records.CutAnswer{{ID: cut.ID, Rev: cut.Rev}}})
+		own.awaitVerdict(scope, records.Complete, 2, promptly)
+	})
+}
+
 func TestRelaysLeaveASlowLinkRoomForRules(t *testing.T) {
 	inBubble(t, 1, 2, func(r *rig) {
 		rule := r.rule("read wind speed | critical if above 50 | snapshot only power from all farms")

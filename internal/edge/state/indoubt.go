@@ -34,6 +34,16 @@ func meetsAny(doubts []Doubt, parts []plan.Part) bool {
 	return false
 }
 
+// Doubted returns the doubts that meet another farm's request, as parts of it.
+func Doubted(doubts []Doubt, parts []plan.Part) (met []plan.Part) {
+	for i := range doubts {
+		if d := &doubts[i]; slices.ContainsFunc(parts, d.meets) {
+			met = append(met, plan.Part{Farm: parts[0].Farm, Turbines: []int{d.Turbine}, Kinds: slices.Collect(d.Kinds.All()), Span: d.Span})
+		}
+	}
+	return met
+}
+
 // openDoubts returns those that have neither ended nor lapsed, one for each turbine and span.
 func (a *applier) openDoubts() (doubts []Doubt) {
 	for i := range a.Undated {
@@ -64,7 +74,7 @@ func (a *applier) followDoubts() {
 	if slices.Equal(doubts, a.Doubts) {
 		return
 	}
-	a.Doubts = doubts
+	a.Doubts, a.Changes.Cuts = doubts, a.Changes.Cuts || len(a.Relayed) > 0
 	earliest := sample.Forever
 	for _, d := range doubts {
 		earliest = min(earliest, d.Span.From)

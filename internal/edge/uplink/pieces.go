@@ -73,9 +73,10 @@ func (s *session) sendPieces(ctx context.Context) error {
 func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	var outdated map[records.AlertID]state.Outdated
 	var relayed map[string]int
+	var doubts []state.Doubt
 	s.Farm.Read(func(farm *state.State) {
 		outdated, moreChecks = farm.Checkable(sample.Now())
-		relayed = maps.Clone(farm.Relayed)
+		relayed, doubts = maps.Clone(farm.Relayed), farm.Doubts
 	})
 	cuts, groups := s.cuts()
 	s.mu.Lock()
@@ -83,7 +84,7 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	began := time.Now()
 	s.scheduler.setCuts(sample.Now(), cuts, groups)
 	s.scheduler.setOutdated(outdated, groups)
-	s.relayed = relayed
+	s.relayed, s.doubts = relayed, doubts
 	return moreChecks, time.Now().Add(turns.RestAfter(began))
 }
 

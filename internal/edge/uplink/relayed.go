@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -21,10 +22,13 @@ func (s *session) answerCuts(now sample.Time) error {
 			return false
 		}
 		open, shipped := s.scheduler.openGaps(c.ID, now)
-		if shipped && !reflect.DeepEqual(open, c.Unanswered) {
-			answers = append(answers, records.CutAnswer{ID: c.ID, Rev: c.Rev, Open: open})
+		if !shipped {
+			return false
 		}
-		return shipped
+		if doubted := state.Doubted(s.doubts, c.Parts); !reflect.DeepEqual(open, c.Unanswered) || !reflect.DeepEqual(doubted, c.Doubted) {
+			answers = append(answers, records.CutAnswer{ID: c.ID, Rev: c.Rev, Open: open, Doubted: doubted})
+		}
+		return true
 	})
 	s.mu.Unlock()
 	if answers == nil {
@@ -34,7 +38,7 @@ func (s *session) answerCuts(now sample.Time) error {
 }
 
 func unanswered(cuts []records.Cut) []records.Cut {
-	return slices.DeleteFunc(slices.Clone(cuts), func(c records.Cut) bool { return len(c.Unanswered) == 0 })
+	return slices.DeleteFunc(slices.Clone(cuts), func(c records.Cut) bool { return !c.AwaitsAnswer() })
 }
 
 // openGaps is like left, but exact, so that a gap holds up only the records that have it. A cut that has ended has none.

@@ -68,6 +68,7 @@ type session struct {
 	relayAt    sample.Time    // Of the latest Relay.
 	asked      []records.Cut  // Those of its cuts that still want an answer.
 	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
+	doubts     []state.Doubt  // State.Doubts, likewise.
 	learnt     state.Command  // For the ledger.
 }
 

@@ -40,7 +40,8 @@ func (job *job) awaitLateSamples(now sample.Time) {
 // awaitDates keeps a record that lacks nothing partial, while the end of a backlog may yet move its samples.
 func (job *job) awaitDates() {
 	row := job.row.Value
-	if job.isInDoubt = row.Alert.InDoubt && job.standing == whole && row.Latest().State != records.Complete; job.isInDoubt {
+	wouldBeComplete := job.standing == whole && row.Latest().State != records.Complete
+	if job.isInDoubt = wouldBeComplete && (row.Alert.InDoubt || job.hasDoubtedShare()); job.isInDoubt {
 		job.standing = mayCome
 	}
 }

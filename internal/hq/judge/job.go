@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -29,7 +28,7 @@ type job struct {
 	blocks []*block        // One for each of scope.Parts.
 	// restated counts the changes to the alert that bear on its record: to its seals, value or standing.
 	restated   int
-	unanswered map[share][]plan.Part // Its judge's.
+	unanswered map[share]*records.Cut // Its judge's.
 
 	busy     bool        // Its record is being written.
 	deriving sample.Time // Since when its steps are being recomputed, or zero.

@@ -22,7 +22,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/fair"
 	"github.com/windsnap/windsnap/internal/hq/archive"
 	"github.com/windsnap/windsnap/internal/hq/index"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -58,7 +57,7 @@ type judge struct {
 	touched   map[*job]struct{}    // Those to consider in this round.
 	next      sample.Time          // The earliest of the jobs' waking times, or before it.
 
-	unanswered map[share][]plan.Part
+	unanswered map[share]*records.Cut
 }
 
 type turbine struct{ farm, id int }
@@ -67,7 +66,7 @@ func newJudge(p *Panel, farm int) *judge {
 	return &judge{
 		Panel: p, farm: strconv.Itoa(farm), wake: make(chan struct{}, 1), next: sample.Forever,
 		jobs: map[records.AlertID]*job{}, blocks: map[string][]*block{}, byTurbine: map[turbine][]*block{},
-		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{}, unanswered: map[share][]plan.Part{},
+		dirty: map[*block]struct{}{}, damaged: map[*block]struct{}{}, touched: map[*job]struct{}{}, unanswered: map[share]*records.Cut{},
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// Only its own farm can mark an alert as Checking. So another farm's share counts once that farm has answered its cut.
+// Only its own farm can mark an alert as Checking or InDoubt. So another farm's share counts once that farm has answered its cut.
 
 // share is what one snapshot asks of another farm.
 type share struct {
@@ -21,7 +21,7 @@ type share struct {
 func (p *Panel) readCuts() error {
 	cuts, err := index.All[records.Cut](p.Archive, index.Cuts.Range())
 	for _, cut := range cuts {
-		if len(cut.Value.Unanswered) > 0 {
+		if cut.Value.AwaitsAnswer() {
 			p.judgeOf(cut.Value.Asker).cut(cut)
 		}
 	}
@@ -47,11 +47,11 @@ func (p *Panel) CutsApplied(b *archive.Batch) {
 // cut takes in the latest of a relayed cut.
 func (j *judge) cut(cut index.Record[records.Cut]) {
 	of := share{cut.Value.ID, int(index.Number(cut.Key))}
-	if j.unanswered[of] = cut.Value.Unanswered; len(cut.Value.Unanswered) == 0 {
+	if j.unanswered[of] = cut.Value; !cut.Value.AwaitsAnswer() {
 		delete(j.unanswered, of)
 	}
 	for _, job := range j.jobs {
-		if job.heldSince != 0 && job.row.Value.Alert.Snapshot == of.snapshot {
+		if (job.heldSince != 0 || job.isInDoubt) && job.row.Value.Alert.Snapshot == of.snapshot {
 			j.touched[job] = struct{}{}
 		}
 	}
@@ -59,7 +59,17 @@ func (j *judge) cut(cut index.Record[records.Cut]) {
 
 // awaitsAnswer reports whether another farm may owe late samples of the job's picture.
 func (job *job) awaitsAnswer() bool {
+	return job.meetsShares(func(cut *records.Cut) []plan.Part { return cut.Unanswered })
+}
+
+// hasDoubtedShare reports whether another farm may yet move samples of it.
+func (job *job) hasDoubtedShare() bool {
+	return job.meetsShares(func(cut *records.Cut) []plan.Part { return cut.Doubted })
+}
+
+func (job *job) meetsShares(partsOf func(*records.Cut) []plan.Part) bool {
 	return len(job.unanswered) > 0 && slices.ContainsFunc(job.scope.Parts, func(part plan.Part) bool {
-		return slices.ContainsFunc(job.unanswered[share{job.row.Value.Alert.Snapshot, part.Farm}], part.Meets)
+		cut := job.unanswered[share{job.row.Value.Alert.Snapshot, part.Farm}]
+		return cut != nil && slices.ContainsFunc(partsOf(cut), part.Meets)
 	})
 }

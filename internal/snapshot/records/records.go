@@ -203,13 +203,20 @@ type Cut struct {
 	// Unanswered is where headquarters may lack late samples, for all that the farm has said. The records of farm Asker wait for those parts.
 	Unanswered []plan.Part `cbor:",omitempty"`
 	Asker      int         `cbor:",omitempty"`
+	// Doubted is where a backlog's end may yet move samples, as the farm last said. Those records can't be complete meanwhile.
+	Doubted []plan.Part `cbor:",omitempty"`
 }
+
+// AwaitsAnswer reports whether records wait for more word from its farm.
+func (c *Cut) AwaitsAnswer() bool { return len(c.Unanswered)+len(c.Doubted) > 0 }
 
 // CutAnswer says that headquarters has acknowledged all of a relayed cut, with its late samples, but for the gaps that are Open.
 type CutAnswer struct {
 	ID   string
 	Rev  int
 	Open []plan.Part `cbor:",omitempty"`
+	// Doubted is the backlogs in it whose samples may yet move.
+	Doubted []plan.Part `cbor:",omitempty"`
 }
 
 // Reason says why data is missing.
