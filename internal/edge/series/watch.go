@@ -30,7 +30,9 @@ type Wait struct {
 	Reached          sample.Time  // The farm time that its sources had got to.
 	Arrived          sample.Time  // When the last that is in doubt came to the farm. It may have been long on its way here.
 	Kinds            sample.Kinds // Of the entries that are in doubt, if no rule reads them.
-	Backlog          sample.Kinds // Those of which a backlog is in doubt. No record that has it is complete.
+	// Backlog has those of which a backlog is in doubt. No record that has it is complete.
+	// Only Check sets it, since the entries with which a watch begins may have both a backlog and its proof.
+	Backlog sample.Kinds
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -202,7 +204,6 @@ func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time)
 		w.backFrom = max(w.backFrom, source.WentBackFrom())
 		w.wait(hole, source.Settled(), source.Reached(), source.MovesUpTo(&sent), now)
 		w.hold(now, heldUntil)
-		w.Backlog = w.withBacklogOf(source, w.Backlog)
 	}
 }
 
@@ -316,7 +317,9 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 	switch {
 	case now >= w.Until, !w.awaitsLook && left.Hole.Empty():
 		w.Wait = Wait{}
-	case !w.awaitsLook:
+	case w.awaitsLook:
+		w.Backlog = w.Backlog.Or(left.Backlog)
+	default:
 		w.HeldUntil, w.Settled, w.Backlog = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled, left.Backlog
 		if left.Hole.From > w.Hole.From {
 			w.Hole = left.Hole
