@@ -1,7 +1,13 @@
-# alias-races: Sparkplug values can go to the wrong sensors around a birth
+# alias-races: Sparkplug values went to the wrong sensors around a birth
 
-**Found by** an [independent test](../independent-0.6.0-sparkplug.md), which has the cases.
+**Found by** an [independent test](../independent-0.6.0-sparkplug.md).
 
-**Open.** Two births with other aliases that come within 20 ms and out of order are taken in the wrong order. And the first message that a connection ever has overtaken passes, if it is from before such a birth and has just the next number.
+**How it showed.** Two sessions with other aliases came within moments and out of order, or a message of one had just the next number of the other. That was so in 53 of 240 drawn stories.
 
-**Test.** None yet.
+**Cause.** A number tied a message to a birth, though each NBIRTH begins the numbers again.
+
+**Fix.** `mqtt/rivals.go`. A message whose timestamp fits two births with other aliases waits, and is then read only where they agree. If it had been read before the other birth came, its samples are made bad. See [sparkplug-births](../sparkplug-births.md).
+
+**Test.** `TestLateDataWithTheNextNumberIsNotReadByOtherAliases`, `TestDataThatOvertakesItsBirthsWithTheNextNumberIsTakenBack` and `TestBirthsThatRaceGiveNoValueToAnotherSensor`.
+
+**What is left.** Until the other birth comes, data that has overtaken it with just the next number gives the same input as any other, and passes. It goes on passing if that birth never comes, if the edge that read it stops first, or if the payloads have no timestamps.

@@ -29,6 +29,13 @@ func (guess Guess) caveat(first, count int, span sample.Span) records.Caveat {
 type refutation struct {
 	gateway uint32
 	since   sample.Time
+	// If times is not empty, it says instead that a sensor's samples with those source times are bad. See Disown.
+	sensor uint16
+	times  sample.Span
+}
+
+func refutationOf(r *Reading) refutation {
+	return refutation{r.Gateway, r.Offset, r.Sensor, r.disowned()}
 }
 
 // isRefutation reports whether a void is one. That empties nothing: what its span lacks, the logs may only have dropped.
@@ -42,7 +49,11 @@ func isRefutation(e *log.Entry, kind sample.KindID) bool {
 // refute takes a sample.
 func (g *group) refute(l *logged) {
 	for _, r := range g.refutations {
-		if l.Guess == ZeroIsGood && l.Gateway == r.gateway && l.arrived >= r.since {
+		isRefuted := l.Guess == ZeroIsGood && l.Gateway == r.gateway && l.arrived >= r.since
+		if !r.times.Empty() {
+			isRefuted = l.Sensor == r.sensor && r.times.Has(l.Time)
+		}
+		if isRefuted {
 			l.Guess, l.Quality = 0, sample.Bad
 		}
 	}

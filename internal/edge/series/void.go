@@ -100,7 +100,7 @@ func (g *group) addVoid(e *log.Entry) {
 	had := len(g.voided)
 	for r := range voidsOf(e, g.shape.Kind) {
 		if g.voided[r.voids()] = true; r.Mode == Refuted { // That names no entry, and counts as a void all the same.
-			g.refutations = append(g.refutations, refutation{r.Gateway, r.Offset})
+			g.refutations = append(g.refutations, refutationOf(r))
 		}
 	}
 	if span := vacatedBy(e, g.shape.Kind); !span.Empty() && len(g.voided) > had {

@@ -84,7 +84,7 @@ func (w *Write) homesOf(node uint64) (homes []int) {
 // Park adds a record of one of the kinds in log.ParkedKinds. Its time is the write's arrival.
 func (w *Write) Park(node uint64, kind sample.KindID, record []byte) {
 	home := w.in.homeOf(w.index.cat, node)
-	at := slices.IndexFunc(w.parking.entries, func(e log.Entry) bool { return e.Turbine == home })
+	at := slices.IndexFunc(w.parking.entries, func(e log.Entry) bool { return e.Turbine == home && e.IsParked() })
 	if at < 0 {
 		at = len(w.parking.entries)
 		w.parking.entries = append(w.parking.entries, log.Entry{Turbine: home, Form: log.Field, Arrived: w.Arrived, Span: instant(w.Arrived)})

@@ -62,7 +62,6 @@ func (n *edgeNode) noteTrust(h hand) {
 	}
 	n.book.shelf.reopen()
 	held := n.held
-	n.all.addHeld(-n.heldBytes)
 	n.held, n.heldBytes, n.book.isDue = nil, 0, true
 	for _, m := range held {
 		n.deliver(h, m)

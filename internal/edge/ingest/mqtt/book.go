@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -49,6 +50,10 @@ type book struct {
 
 	last  *recollection
 	shelf shelf
+	// counted is its share in the bytes that all the edge's books have.
+	counted    int64
+	inAll      *atomic.Int64
+	hasBacklog bool
 
 	lastWrite *field.Write
 	lastBatch *batch
@@ -71,15 +76,15 @@ func (b *book) enter(s slip, isOwn bool) {
 	if s.Waits {
 		b.lastWaiting = max(b.lastWaiting, s.Logged)
 	}
-	switch {
+	switch room := b.room(); {
 	case b.entries[id] != nil:
 		return
 	case !s.isData():
 		b.shelf.reopen()
-	case len(b.entries) >= mostEntries && waits:
+	case len(b.entries) >= room && waits:
 		b.shelf.put(&s, false)
 		return
-	case len(b.entries) >= mostEntries/2 && !waits && !isOwn && sample.Now()-s.Logged > inFlight, len(b.entries) >= mostEntries:
+	case len(b.entries) >= room/2 && !waits && !isOwn && sample.Now()-s.Logged > inFlight, len(b.entries) >= room:
 		return
 	}
 	e := &entry{slip: s, isOwn: isOwn}
@@ -142,14 +147,14 @@ func (b *book) noteDone(id uint64, isRefused bool, now sample.Time) (isNews bool
 	return isNews
 }
 
-// merge takes marks from the logs. It reports whether another edge has read something that this one parked.
-func (b *book) merge(marks []mark, now sample.Time) (isReadElsewhere bool) {
+// merge takes marks that were logged up to some time. It reports whether another edge has read something that this one parked.
+func (b *book) merge(marks []mark, logged, now sample.Time) (isReadElsewhere bool) {
 	for _, m := range marks {
 		for _, id := range m.Read {
-			isReadElsewhere = b.noteDone(id, false, now) || isReadElsewhere
+			isReadElsewhere = b.noteDone(id, false, logged) || isReadElsewhere
 		}
 		for _, id := range m.Refused {
-			b.noteDone(id, true, now)
+			b.noteDone(id, true, logged)
 		}
 		b.through = max(b.through, m.Through)
 	}
@@ -169,11 +174,12 @@ func (b *book) prune(now sample.Time) (oldest sample.Time) {
 			oldest = min(oldest, e.Logged)
 		}
 	}
-	isFull := len(b.entries) >= mostEntries || b.shelf.isDue
+	isFull := len(b.entries) >= b.room() || b.shelf.isDue
 	maps.DeleteFunc(b.entries, func(_ uint64, e *entry) bool {
 		return e.Logged < min(oldest, now)-keepSlips || isFull && e.isData() && (e.isRead || !e.Waits)
 	})
 	maps.DeleteFunc(b.early, func(_ uint64, e *entry) bool { return now-e.tried > keepSlips })
+	b.count()
 	return oldest
 }
 
@@ -188,7 +194,7 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		isReadElsewhere = b.merge(marks, now) || isReadElsewhere
+		isReadElsewhere = b.merge(marks, min(span.To, now), now) || isReadElsewhere
 		b.isWhole = b.isWhole && isWhole
 		return b.through, isWhole
 	}
@@ -215,15 +221,22 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		}
 	}
 	listed, isWhole := w.Parked(ctx, n.key, log.ParkedNodes, sample.Span{To: sample.Forever})
+	step := sample.Time(state.LateLimit)
+	if isLong := sample.Time(len(listed))*listEvery > longestRead; isLong || isReopened {
+		if n.takeBacklog(ctx); isLong {
+			step = longestRead
+		}
+	}
 	n.mu.Lock()
 	b.isWhole, b.isDue, b.looked, b.loaded, b.shelf = isWhole, true, now, now, shelf{}
 	n.mu.Unlock()
-	to := sample.Forever
+	to, isDone := sample.Forever, false
 	for _, back := range lookBacks {
-		if through, _ := read(sample.Span{From: now - back, To: to}); len(listed) == 0 || through >= now-back {
-			break
+		for to > now-back && !isDone {
+			from := max(now-back, min(to, now)-step)
+			through, _ := read(sample.Span{From: from, To: to})
+			to, isDone = from, len(listed) == 0 || through >= from
 		}
-		to = now - back
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -27,12 +27,16 @@ type device struct {
 	// refused says that some of its birth was.
 	refused bool
 	metrics *atomic.Int64 // The count of the connection that it came on.
+	// isInTail says that an NBIRTH has ended it, and its own next birth has yet to come.
+	isInTail bool
+	rivalry
 }
 
 type declared struct {
 	name            []byte
 	alias, datatype uint64
 	memo            field.Memo
+	value           float64 // The last that was read, but for history.
 	isHousekeeping  bool
 	members         map[uint64]*declared // Those of a template that have aliases.
 }
@@ -157,7 +161,9 @@ type reading struct {
 type outcome struct {
 	part *field.Part // Nil if it had no sample, or no turbine.
 	// sent is its newest source time, and history the newest historical one, or zero.
-	sent, history  sample.Time
+	sent, history sample.Time
+	// oldestByAlias is the oldest source time of a metric that had no name, or sample.Forever.
+	oldestByAlias  sample.Time
 	hasRead, waits bool
 	isUndeclared   bool // It had a metric that no birth has.
 	isBroken       bool // What was refused of it may be any sensor's.
@@ -175,6 +181,7 @@ type reader struct {
 
 func (d *device) read(h hand, m *incoming, how reading) outcome {
 	r := &reader{hand: h, reading: how, d: d, m: m}
+	r.oldestByAlias = sample.Forever
 	h.w.SentAt(timeOf(m.millis))
 	m.eachMetric(r.take)
 	h.w.SentAt(field.NoTime)
@@ -182,6 +189,9 @@ func (d *device) read(h hand, m *incoming, how reading) outcome {
 }
 
 func (r *reader) take(m *metric, unread error) {
+	if len(m.name) == 0 {
+		r.oldestByAlias = min(r.oldestByAlias, timeOf(cmp.Or(m.millis, r.m.millis)))
+	}
 	isUsual := unread == nil && m.template == nil && r.isConfirmed && !r.isAgain && r.d.identify(m, true)
 	if !isUsual && !r.identify(m, unread) || m.declared.isHousekeeping || r.part == nil && !r.findPart() {
 		return
@@ -310,6 +320,9 @@ func (d *device) add(h hand, part *field.Part, m *metric, mode field.Mode, isGue
 	var err error
 	r.Value, err = m.value()
 	if err == nil {
+		if !m.historical {
+			m.declared.value = r.Value
+		}
 		h.w.AddAgain(h.place, part, m.name, &m.declared.memo, &r)
 	} else if h.w.Knows(part, m.name) {
 		h.w.RefuseSample(h.place, part, m.name, r.Time, fmt.Errorf("%.80q: %w", m.name, err))

@@ -17,9 +17,9 @@ const (
 	// reorderPatience is that wait.
 	reorderPatience = 2 * sample.Second
 	// Beyond these limits, a node's gaps are no longer waited for. Its data stays parked until its next birth.
-	mostGaps, mostMarks = 1 << 14, 1 << 18
-	// A node may hold leastHeld bytes, or mostHeld while the edge has under mostHeldInAll.
-	leastHeld, mostHeld, mostHeldInAll = 1 << 20, 32 << 20, 256 << 20
+	mostGaps = 1 << 14
+	// These are bytes. See mostHeldInAll.
+	leastHeld, mostHeld = 1 << 20, 32 << 20
 )
 
 // gap is the numbers that one message has left out.
@@ -103,10 +103,10 @@ func (n *edgeNode) isDue(i int, now, patience sample.Time) bool {
 
 // doubtGaps logs the doubts of those that have been open for some time.
 func (n *edgeNode) doubtGaps(h hand, patience sample.Time) {
+	isFull := n.countHeld() || len(n.order.gaps) > mostGaps
 	if len(n.order.gaps) == 0 {
 		return
 	}
-	isFull := len(n.order.gaps) > mostGaps || n.marks > mostMarks || n.heldBytes > mostHeld || n.heldBytes > leastHeld && n.all.addHeld(0) > mostHeldInAll
 	if isFull {
 		patience = 0
 	}
@@ -160,8 +160,8 @@ func (n *edgeNode) giveUp(number int64) {
 
 // restart takes an order with no gaps.
 func (n *edgeNode) restart(o order) {
-	n.all.addHeld(-n.heldBytes)
 	n.order, n.held, n.heldBytes, n.marks = o, nil, 0, 0
+	n.countHeld()
 }
 
 // lose notes that a message is lost for good. Only a new birth says what holds now.
@@ -203,7 +203,6 @@ func (n *edgeNode) hold(m *incoming) {
 	own.data, own.payload, own.isLate = bytes.Clone(m.data), nil, true
 	n.held = slices.Insert(n.held, at, &own)
 	n.heldBytes += own.size()
-	n.all.addHeld(own.size())
 }
 
 func (m *incoming) size() int { return len(m.data) + answerBytes }
@@ -222,7 +221,6 @@ func (n *edgeNode) release(h hand, number int64) {
 			continue
 		}
 		n.heldBytes -= m.size()
-		n.all.addHeld(-m.size())
 		n.deliver(h, m)
 	}
 }

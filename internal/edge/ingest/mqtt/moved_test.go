@@ -54,6 +54,9 @@ func TestASwitchIsKnownThroughABridgesMoveOnlyIfNoMessageIsMissing(t *testing.T)
 	}
 }
 
+// connectAsNode gives the connection the will of turbine 1's node.
+func (b *bench) connectAsNode() { b.will = &packet{topic: "spBv1.0/farm/NDEATH/T1"} }
+
 // relay sends a message of turbine 1's node as a bridge does. A birth has the switch on.
 func (b *bench) relay(typ string, count int64, resent bool) {
 	payload := appendNumber(nil, payloadSeq, count%256)
@@ -115,7 +118,9 @@ func TestASwitchIsKnownThroughAnAbsenceThatItsConnectionOutlasts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			onBench(t, func(b *bench) {
 				b.bridgeMoves()
-				b.codec.isBridge = c.isBridge
+				if b.codec.isBridge = c.isBridge; !c.isBridge {
+					b.connectAsNode()
+				}
 				b.relay("NBIRTH", 0, false)
 				b.loseEdge()
 				during := sample.Now() - sample.Second
@@ -153,8 +158,8 @@ func TestOnlyASwitchsOwnBreaksMakeItUnknownThroughABridgesMove(t *testing.T) {
 				b.die(b.session)
 				b.bridgeMoves()
 				b.deliver(packet{topic: "spBv1.0/farm/" + c.topic, qos: 1, payload: append(appendNumber(nil, payloadSeq, 1), c.metric...)})
-				b.relay("NDATA", 2, false)
 				time.Sleep(2 * time.Second)
+				b.relay("NDATA", 2, false)
 				b.relay("NBIRTH", 0, false)
 				if got := b.farm.Value(stopCommand, sample.Now()-sample.Second); got != c.want {
 					t.Errorf("during the move, the value is %q", got)
@@ -168,6 +173,7 @@ func TestOnlyASwitchsOwnBreaksMakeItUnknownThroughABridgesMove(t *testing.T) {
 func TestABirthVoidsADoubtThatItsEdgeHasNotSeen(t *testing.T) {
 	onBench(t, func(b *bench) {
 		defer b.inputs.Stalls.Watch(b.Context())()
+		b.connectAsNode()
 		b.relay("NBIRTH", 0, false)
 		time.Sleep(time.Minute)
 		births, _ := series.Births(b.farm.Entries(1), series.Shape{Kind: stopCommand, Sensors: 1, OnChange: true})
@@ -187,6 +193,7 @@ func TestABirthVoidsADoubtThatItsEdgeHasNotSeen(t *testing.T) {
 func TestABirthThatIsReadOnWakingVoidsTheDoubtsAboutTheLast(t *testing.T) {
 	for _, again := range [][]string{{"NBIRTH/T1", "DBIRTH/T1/door"}, {"DBIRTH/T1/door"}} {
 		onBench(t, func(b *bench) {
+			b.connectAsNode()
 			var seq int64
 			beBorn := func(topics ...string) {
 				for _, topic := range topics {

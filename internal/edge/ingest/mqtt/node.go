@@ -40,8 +40,9 @@ type edgeNode struct {
 	// held has the messages that wait for a missing one, by number. They are parked too.
 	held      []*incoming
 	heldBytes int
-	marks     int  // Of its gaps.
-	needed    bool // A new birth is.
+	counted   int64 // Its share in the edge's held bytes.
+	marks     int   // Of its gaps.
+	needed    bool  // A new birth is.
 	asked     sample.Time
 	// heard is when its newest message arrived. sent is the newest source time in that, and history the newest historical one, or zero.
 	heard, sent, history sample.Time
@@ -50,14 +51,19 @@ type edgeNode struct {
 	stamps  stamps
 	// lastBirths has the earliest that each device's next birth may count from. Connections may be read out of turn.
 	lastBirths map[string]sample.Time
+	// earlier has each device's last few births that have ended, and earlierMetrics counts their metrics.
+	earlier        map[string][]*device
+	earlierMetrics int
+	hasMisread     map[string]bool // By device, until doubtMisread.
+	tail           tail
 	moves
 	book book
 }
 
 func newEdgeNode(all *nodes, key uint64, id nodeID) *edgeNode {
 	return &edgeNode{
-		nodeID: id, all: all, key: key, devices: map[string]*device{}, bdSeq: noBdSeq, standing: all.inputs.Sink.Standing(),
-		bell: bell{rung: make(chan struct{}, 1)}, book: book{entries: map[uint64]*entry{}, last: newRecollection()},
+		nodeID: id, all: all, key: key, devices: map[string]*device{}, hasMisread: map[string]bool{}, bdSeq: noBdSeq, standing: all.inputs.Sink.Standing(),
+		bell: bell{rung: make(chan struct{}, 1)}, book: book{entries: map[uint64]*entry{}, last: newRecollection(), inAll: &all.inBooks},
 	}
 }
 
@@ -122,6 +128,7 @@ func (n *edgeNode) beBorn(h hand, l *link, m *incoming) {
 		n.skipped, n.resumed, wholeUntil = true, nil, 0
 	}
 	n.outlast(h, m)
+	n.endTail(h)
 	n.forgetAll(h, h.w.Arrived)
 	if n.restart(beginAt(m)); n.born {
 		n.order.former, n.order.wholeUntil = former, wholeUntil
@@ -244,7 +251,10 @@ func (n *edgeNode) readBirth(h hand, m *incoming) {
 		n.noteBreak(m.Device)
 		h.w.Malformed(h.place, err)
 	}
+	n.weighBirth(h, m, d)
 	got := n.read(h, m, d, reading{isConfirmed: true, isBirth: true})
+	n.judgeTail(h, m.Device, d)
+	n.doubtMisread(h, m.Device)
 	_, d.refused = h.w.ProblemAt(h.place)
 	if isWhole := d.unparkOld(h, n.source(m.Device)); got.part != nil && isWhole {
 		n.carryOn(h, m, d, got.part)
@@ -258,10 +268,15 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 	if d == nil {
 		return
 	}
-	isWhole := n.isWholeUpTo(m)
-	how := reading{isConfirmed: d.born && isWhole, isAgain: m.isParked}
-	how.mayWait = !how.isConfirmed && (!h.tellsRefusals || !n.born || !isWhole)
+	isWhole, isContested := n.isWholeUpTo(m), d.isContested(m)
+	how := reading{isConfirmed: d.born && isWhole && !isContested, isAgain: m.isParked}
+	how.mayWait = !how.isConfirmed && (!h.tellsRefusals || !n.born || !isWhole || isContested)
 	got := n.read(h, m, d, how)
+	if how.isConfirmed {
+		d.noteUse(m, &got)
+	} else if isContested && got.waits { // If it is of this birth, it may have any change.
+		d.doubt(h, field.Lost, max(h.w.Arrived, d.since+birthsApart))
+	}
 	n.needed = n.needed || isWhole && (got.waits || got.isUndeclared)
 	if got.waits || !isWhole && got.history != 0 {
 		m.Waits, m.Turbine = m.Waits || got.waits, got.part.Turbine()
@@ -323,6 +338,7 @@ func (n *edgeNode) forget(h hand, name string, read sample.Time) {
 	}
 	n.doubtDevice(h, d, read)
 	d.free()
+	n.keepEarlier(name, d)
 	if delete(n.devices, name); n.isDisorderly && len(n.lastBirths) < mostBroken {
 		if n.lastBirths == nil {
 			n.lastBirths = map[string]sample.Time{}
@@ -365,6 +381,9 @@ func (n *edgeNode) letGo() {
 func (n *edgeNode) yield(h hand, birth *slip) {
 	n.dropGapsAfter(h, birth)
 	n.doubtGaps(h, 0)
+	if birth != nil {
+		n.endTail(h)
+	}
 	for name, d := range n.devices {
 		if d.born { // That edge's word for a DBIRTH that came here comes before this doubt, and voids it.
 			d.doubt(h, field.Doubt, max(cmp.Or(birth, new(slip)).Came, d.since+2*birthsApart))
@@ -372,6 +391,8 @@ func (n *edgeNode) yield(h hand, birth *slip) {
 				d.doubt(h, field.Doubt, max(n.stood, d.since))
 			}
 			d.free()
+			d.isInTail = false
+			n.keepEarlier(name, d)
 			delete(n.devices, name)
 		}
 		d.from = 0

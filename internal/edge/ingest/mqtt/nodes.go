@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -34,15 +35,17 @@ type nodes struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	clerks sync.WaitGroup
+	// These are for the bounds on memory. The sums are bytes.
+	held, inBooks atomic.Int64
+	backlog       chan struct{}
 
 	mu    sync.Mutex
 	byKey map[uint64]*edgeNode
-	held  int // The bytes of messages that wait in memory for a missing one.
 }
 
 // newNodes returns an edge's. Call stop at the end.
 func newNodes(ctx context.Context, inputs *field.Inputs) *nodes {
-	all := &nodes{inputs: inputs, byKey: map[uint64]*edgeNode{}}
+	all := &nodes{inputs: inputs, byKey: map[uint64]*edgeNode{}, backlog: make(chan struct{}, 1)}
 	all.ctx, all.cancel = context.WithCancel(ctx)
 	inputs.OnParked(all.poked)
 	all.clerks.Go(all.sweeps)
@@ -74,6 +77,8 @@ func (all *nodes) release(n *edgeNode) {
 	defer all.mu.Unlock()
 	if n.users--; n.users == 0 {
 		delete(all.byKey, n.key)
+		all.held.Add(-n.counted)
+		all.inBooks.Add(-n.book.counted)
 	}
 }
 
@@ -99,14 +104,6 @@ func (all *nodes) ofGateway(name string) []*edgeNode {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Values(all.byKey)), func(n *edgeNode) bool { return n.Who.Name != name })
-}
-
-// addHeld returns the new sum.
-func (all *nodes) addHeld(bytes int) int {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.held += bytes
-	return all.held
 }
 
 // startClerk runs a node's, unless the edge is stopping.

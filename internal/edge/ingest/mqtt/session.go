@@ -263,6 +263,9 @@ func (s *session) decode(w *field.Write, place int, p *packet) {
 		s.sparkplug.tellsRefusals = p.qos > 0 && s.codec.version == 5
 		s.sparkplug.isBridged = s.isBridge() || s.sparkplug.recalled
 		s.sparkplug.isRelayed, s.sparkplug.isResent = p.qos > 0 && s.sparkplug.isBridged, p.resent
+		if s.sparkplug.filters = s.filters; s.will != nil {
+			s.sparkplug.will = s.will.topic
+		}
 		s.sparkplug.decode(w, place, rest, p.payload)
 	case isBridgeState(p.topic):
 	default:

@@ -59,8 +59,8 @@ type settlement struct {
 type run struct {
 	*device      // Nil if it has to wait.
 	before, next *parkedBirth
-	// rivals are the births on either side by timestamps alone, or nil. They differ from those if a clock has stepped, or something has come very late.
-	rivals   [2]*parkedBirth
+	// rivals are the births that it may lie between by timestamps alone. They differ from those if a clock has stepped, or something has come very late.
+	rivals   []*parkedBirth
 	isByLast bool        // Only trust ties it to the one before.
 	newest   sample.Time // Of its samples so far, or zero.
 	gaps     int         // Before the slip that had those.
@@ -208,7 +208,7 @@ func (s *settlement) runOf(i int) *run {
 		r.next = births[at]
 	}
 	last := s.runs[e.Device]
-	if last != nil && last.before == r.before && last.next == r.next && last.rivals == r.rivals {
+	if last != nil && last.before == r.before && last.next == r.next && slices.Equal(last.rivals, r.rivals) {
 		if last.device == nil || r.next != nil || last.isByLast || s.hasDied(i, r.before) {
 			return last
 		}
@@ -225,29 +225,27 @@ func (s *settlement) runOf(i int) *run {
 		r.device, r.isByLast = s.lastBorn(e.Device, r.before), true
 	}
 	for _, rival := range r.rivals {
-		if r.device != nil && !r.isByLast && rival != nil && rival != r.before && rival != r.next {
+		if r.device != nil && !r.isByLast && rival != r.before && rival != r.next {
 			r.keepSharedWith(s.born(rival))
 		}
 	}
 	return r
 }
 
-func (s *settlement) rivalsOf(e *entry) (rivals [2]*parkedBirth) {
+// rivalsOf counts each birth that has the slip's own timestamp, or that of the one before.
+func (s *settlement) rivalsOf(e *entry) []*parkedBirth {
 	if !e.IsStamped {
-		return rivals
+		return nil
 	}
 	births := s.byStamp[e.Device]
-	at := sort.Search(len(births), func(i int) bool {
-		b := &births[i].Slip
-		return b.Stamp > e.Stamp || b.Stamp == e.Stamp && !e.isAfter(b)
-	})
-	if at > 0 {
-		rivals[0] = births[at-1]
+	since := func(t sample.Time) int {
+		return sort.Search(len(births), func(i int) bool { return births[i].Slip.Stamp >= t })
 	}
-	if at < len(births) {
-		rivals[1] = births[at]
+	from, to := since(e.Stamp), since(e.Stamp+1)
+	if from > 0 && (from == to || births[from-1].BdSeq == births[from].BdSeq) {
+		from = since(births[from-1].Slip.Stamp)
 	}
-	return rivals
+	return births[from:min(to+1, len(births))]
 }
 
 // keepSharedWith drops the aliases that stand for something else in another birth, or nothing.
@@ -317,7 +315,7 @@ func (s *settlement) events(i int) []*entry {
 }
 
 // born returns the device that a birth declares.
-func (s *settlement) born(b *parkedBirth) *device {
+func (s *desk) born(b *parkedBirth) *device {
 	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(s.w, b.Slip.Device, s.n.Node))
 	m, _ := parseMessage(b.Payload) // It has been parsed before.
 	_ = d.declareAll(&m)            // Its refusals have been told.

@@ -62,9 +62,9 @@ func (s *shelf) oldest(now sample.Time) sample.Time {
 	return oldest
 }
 
-// shelve drops the older data of a large book, unless a birth or a death has lately come.
+// shelve drops the older data of a large book, or of any among many, unless a birth or a death has lately come.
 func (b *book) shelve(now sample.Time) {
-	if len(b.entries) <= mostEntries/64 || b.isDue || now-b.lastEvent <= keepSlips {
+	if len(b.entries) <= mostEntries/64 && !b.isCrowded() || b.isDue || now-b.lastEvent <= keepSlips {
 		return
 	}
 	maps.DeleteFunc(b.entries, func(_ uint64, e *entry) bool {

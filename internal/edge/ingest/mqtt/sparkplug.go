@@ -17,6 +17,8 @@ import (
 //	node.go       what one message does to its node, which an edge's connections share
 //	order.go      the message's place among the node's numbers, and gap.go the doubt about those that are missing
 //	device.go     names, aliases and values
+//	rivals.go     births with other aliases that a message may as well be of, and tail.go what may be lost just before an NBIRTH
+//	memory.go     the bounds on what waits in memory
 //	slip.go       what is parked in the logs of a message that can't be read yet
 //	book.go       finding that again, on any edge, and settle.go reading it by the births on either side
 
@@ -53,6 +55,9 @@ type sparkplug struct {
 	isRelayed, isResent bool
 	isBridged           bool        // At any QoS.
 	askedOthers         sample.Time // When it last asked for the births of nodes that it has no link to.
+	// will is its will's topic, or empty, and filters are those that it has subscribed to.
+	will    string
+	filters []string
 }
 
 // link is a node on one connection. The node's lock guards it.
