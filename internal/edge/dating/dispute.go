@@ -18,15 +18,21 @@ func (d *doubt) fitsAsWell(p *piece, given sample.Time) bool {
 	return d.before.Arrived == 0 && given != 0 && OnTime(lag, given)
 }
 
+// dispute says when the outline has been sure of another offset than takers give. Within a flush that comes in no order,
+// it is sure of nothing. So began is the first time, and resumed is since when it has been so with no break, or zero.
+type dispute struct{ began, resumed sample.Time }
+
 func (d *doubt) noteDispute(c *Course, now sample.Time) {
-	if d.disputed = cmp.Or(d.disputed, now); !c.isSettled() || c.proved.settled || agree(c.head().offset(), d.given.Offset) {
-		d.disputed = 0
+	if !c.isSettled() || c.proved.settled || agree(c.head().offset(), d.given.Offset) {
+		d.dispute.resumed = 0
+		return
 	}
+	d.dispute = dispute{began: cmp.Or(d.dispute.began, now), resumed: cmp.Or(d.dispute.resumed, now)}
 }
 
 // Overrule takes the start of the last look that found nothing to change. That ends a doubt which has long asked for a change.
 func (w *Watch) Overrule(looked sample.Time) {
-	if d := w.doubt; d != nil && d.disputed != 0 && looked > d.disputed+sureAfter {
+	if d := w.doubt; d != nil && d.dispute.resumed != 0 && looked > max(d.dispute.began+sureAfter, d.dispute.resumed) {
 		w.doubt, w.newest, w.askedLogs = nil, d.given, true
 	}
 }

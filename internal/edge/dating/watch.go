@@ -61,9 +61,8 @@ type doubt struct {
 	heldUntil sample.Time
 	isBacklog bool // Some of it came too late to be of a flush.
 	live      liveRun
-	// disputed is since when the outline has been sure of another offset than takers give, or zero. given is the last that they gave.
-	disputed sample.Time
-	given    Sent
+	dispute   dispute
+	given     Sent // The last, with the offset that its taker gave.
 }
 
 // step is the declared period or, if the sensor is slower, its own.
@@ -360,7 +359,7 @@ func (d *doubt) moveOn(proved *piece) bool {
 	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
 	d.before, d.sent, d.began, d.settled = d.sent[i], d.sent[i+1:], proved.arrived, proved.arrived
 	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
-	d.isBacklog = false
+	d.isBacklog, d.dispute = false, dispute{}
 	for _, s := range d.sent {
 		d.hole.From = min(d.hole.From, s.First+s.Offset-1)
 	}
