@@ -42,6 +42,8 @@ Two calls for each metric were plain waste, and are gone. Their gain was within 
 
 ## Not tried, or left
 
+The bound and the three wrong answers have [since been dealt with](sparkplug-births.md).
+
 - The disks' budgets with parked data, a whole day's wait, and memory on real processes with a large backlog. The limit of 262,144 was tested by lowering it to 128.
 - When a birth comes, a node's backlog is still loaded whole, and no bound holds for all nodes together.
 - Two births with other aliases within 20 ms can fill each other's gaps. One story had that, and two values went to the wrong sensor.

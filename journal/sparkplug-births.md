@@ -14,6 +14,7 @@ A node's own connection has neither problem. Its will tells it from a relay's: t
 | **Compare the births' aliases, and make bad what was read by those that differ** | Chosen. A device keeps up to 64 spans of times. Nothing changes for a node whose aliases stay |
 
 Of 240 drawn stories, 53 had a good value of the wrong sensor. Now none of 3,000 has.
+On real processes, 60 samples that overtook their birth by 6 s became bad, and their confirmed alert was withdrawn within 80 s.
 The cost: around a birth that changes aliases behind a relay, right samples may be refused or made bad, as when data has that birth's own millisecond.
 
 ## Before an NBIRTH

@@ -51,4 +51,4 @@ Each such message is logged twice. That has not been measured, and a pool is bes
 
 - A node that can't be asked for a birth is not read by alias after a true loss, until it restarts or its site [declares its aliases fixed](bugs/wire-12.md).
 - A message of the old session that comes after the next NBIRTH is read, but a gap that it would have filled stays.
-- A gap is given up beyond 16,384 gaps or 32 MiB of held messages. The data is then read at the next birth.
+- A gap is given up beyond 16,384 gaps, 32 MiB of held messages, or [the edge's bound](sparkplug-births.md#memory). The data is then read at the next birth.
