@@ -18,6 +18,22 @@ A twin fills such a hole only within a run's stamps. Here the samples before the
 
 **Left.** In about half of its orders, some of the seed's alerts are 1 to 5 s late. Their episode is shown in time, at a stamp from after the step, and gets its true time when the backlog has moved: [clock-11](clock-11.md).
 
-## Open again
+## A look from within the backlog
 
-On 835b3df5, orders 1 and 3 of the first six confirm a backlog's alerts, withdraw them, and raise them at their true times 35 s later. Their clock had stepped back 2 s in an outage, and the backlog came in no order. Order 0 passes, and failed likewise on 6110264c. On 6faf387b, 5 of those six orders passed, so this may be new. It is not traced.
+**How it showed.** In orders 1 and 3, the backlog's alerts were confirmed at 153 s, withdrawn at 157 s, and raised again 1.5 s further on.
+
+**Cause.** A look dates all of a turbine's kinds, from the earliest arrival that any of them still doubts. The rule's kind was proved first, with its stamps kept, and its alerts were confirmed.
+The doubt of the kinds that no rule reads had begun 0.5 s into the backlog, and its last look began there. That took the first message for a source that is live and a minute late, found a step, and moved everything.
+A step of just 2 s is not needed: a right clock on a gateway that is always 3 s late was moved by 3 s in the same way.
+
+**Fix.** No look begins within a backlog that was in doubt (`source/midbacklog.go`). Every edge follows those in the ledger, so that holds for a new primary too.
+
+| Other option | Why not |
+|---|---|
+| Remember every look, as those that move samples are | A gateway that is always in doubt would have 10 minutes read at each look, and a new primary would know nothing |
+| Have dating unsettle the backlog that it finds in the logs | It may see only a part, and undo a move |
+| End a backlog at the ledger's last arrival | Tried. The report with a backlog's last messages can be replaced by the one that ends the doubt |
+
+**Test.** `TestALookFromWithinABacklogMovesNothingThatWasProved` failed before.
+
+**Left.** An edge that starts after a kind's doubt has ended does not know of that backlog. It would have to take the lane in the seconds for which another kind's doubt lasts.

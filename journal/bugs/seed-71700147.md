@@ -11,5 +11,19 @@ So the time to which those samples belonged was `source_silent`, and not `not_da
 
 The `source_restarted` was seen once, in another order of goroutines. It did not show again, and was not traced.
 
-**Open.** In some orders the seed still fails. An earlier revision calls wind speed silent from 30.109 s, and a sample that was taken at 25.158 s counts as lying there.
-It is among the first run's last, so it has probably been dated with the second. That was not traced.
+## A sample that moves beyond its arrival
+
+**How it showed.** An earlier revision called wind speed silent from 30.109 s, when the last flush had come. A sample of that flush later moved to 30.169 s.
+
+**Cause.** `not_dated` ended at the last arrival, but dating allows a sample 2 s after its own. Here both runs had five stamps in common, and the twins changed places. Both are marked `unverified`.
+
+**Fix.** `not_dated` reaches as far as dating does. Choosing better among twins would have mended only this seed, since any offset is inexact.
+`TestASourceIsNotCalledSilentJustAfterSamplesThatWentBackCame` failed before.
+
+## A doubt that outlasts its backlog
+
+**How it showed.** In one order of ten, a revision blamed a backlog that had ended 140 s before.
+
+**Cause.** A watch's outline had missed the step. Looks overrule it after 30 s of dispute, but a check within a flush in no order is sure of nothing, and began the count anew.
+
+**Fix.** The count runs from the first dispute of a doubt. The outline must still be sure of itself when the look begins. `TestALookOverrulesAWatchWhoseFlushesComeInNoOrder` failed before.
