@@ -58,8 +58,8 @@ func (e *era) measureStep(since []piece, end *piece) (_ provedStep, found bool) 
 			last, lag = p, min(lag, p.lag())
 		}
 	}
-	unbroken := e.lag + end.last + e.step - start.first // Its lag if the sensor has not paused.
-	isBacklog := end.lag() > e.lag+liveAfter+e.step || last.arrived-start.arrived > steadyWithin && start.lag() > lag+liveAfter
+	unbroken := e.last.offset + end.last + e.step - start.first // Its offset if the sensor has not paused.
+	isBacklog := end.lag() > e.last.offset+liveAfter+e.step || last.arrived-start.arrived > steadyWithin && start.lag() > lag+liveAfter
 	pause := lag - unbroken
 	if isBacklog || pause <= max(steadyWithin, e.step) { // By its arrivals, each message of a backlog would move it all.
 		lag = min(lag, unbroken)

@@ -48,9 +48,14 @@ func TestADeclaredOrderLaysABacklogsSecondRunJustAfterItsFirst(t *testing.T) {
 	all := story(after100(0, -12), always(0), sample.Span{})
 	for end, isLoose := range map[int]bool{1100: true, 1500: true, 1690: false} {
 		samples := declared(all[:900], arriving(all[900:end], 170*second))
-		Periodic(samples, period, nil, Terms{})
-		if got := samples[end-1]; distance(got.Offset, 12*second) > period || isLoose && !got.Unverified {
-			t.Errorf("up to sample %d, the last is %+v", end, got)
+		for i := range samples[1000:] {
+			samples[1000+i].Arrived += ms
+		}
+		for _, settled := range []sample.Time{0, samples[999].Arrived} {
+			Periodic(samples, period, nil, Terms{Settled: settled})
+			if got := samples[end-1]; distance(got.Offset, 12*second) > period || isLoose && !got.Unverified {
+				t.Errorf("up to sample %d, the last is %+v", end, got)
+			}
 		}
 	}
 }
