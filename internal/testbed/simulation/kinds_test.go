@@ -89,7 +89,8 @@ func (d *drawer) story(allowed []kind) {
 	// People act in farm time, which a field gateway's wrong clock is not in. Only seeds of clocks draw one beside every kind of rule.
 	drawClocks := d.wrongClocks
 	hasManners := d.seed/1_000_000 == firstOfManners/1_000_000
-	if d.seed/1_000_000 == firstOfClocks/1_000_000 || hasManners {
+	hasOrders := d.seed/1_000_000 == firstOfOrders/1_000_000
+	if d.seed/1_000_000 == firstOfClocks/1_000_000 || hasManners || hasOrders {
 		d.kinds = slices.DeleteFunc(d.kinds, func(k kind) bool { return slices.Contains([]kind{clocks, switches, edits, clears}, k) })
 		d.kinds, drawClocks = append(d.kinds, pick(d, []kind{clocks}, []kind{clocks, switches})...), d.anyClocks
 		d.addRule(brieflyHeld)
@@ -118,6 +119,9 @@ func (d *drawer) story(allowed []kind) {
 	}
 	if hasRecords {
 		d.records()
+	}
+	if hasOrders {
+		d.orders()
 	}
 }
 
