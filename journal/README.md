@@ -83,6 +83,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 
 | Entry | Question |
 |---|---|
+| [what-moved-first](what-moved-first.md) | Which of a snapshot's streams left its earlier range first? |
 | [paging](paging.md) | How is somebody woken? |
 | [access-by-farm](access-by-farm.md) | How is a person limited to farms, or signed in by the company? |
 | [archive](archive.md) | How are snapshots stored and replicated? |

@@ -77,6 +77,7 @@ func (s *Server) routes() []Route {
 		s.withQuery("GET /alerts/{alert}/spectra", api.Viewer, s.Costly(s.samples.Spectra)),
 		s.withQuery("GET /alerts/{alert}/median", api.Viewer, s.Costly(s.samples.Median)),
 		s.withQuery("GET /alerts/{alert}/extremes", api.Viewer, s.Costly(s.samples.Extremes)),
+		s.withQuery("GET /alerts/{alert}/departures", api.Viewer, s.Costly(s.samples.Departures)),
 		s.v1("POST /snapshots", api.Responder, s.alerts.TakeSnapshot),
 		s.v1("GET /snapshots/{snapshot}", api.Viewer, s.Costly(s.samples.ShowSnapshot)),
 		{"GET " + api.Prefix + "/snapshots/{snapshot}/samples", api.Viewer, s.Stream(s.samples.SnapshotSamples)},

@@ -21,6 +21,17 @@ test("an alert that compares turbines opens with its peers and their median", as
   await shows(page.locator("#other-alerts"), /marks 1 other alert/);
 });
 
+test("what moved first names the gearbox, with its earlier range", async () => {
+  const card = page.locator("#moved-first");
+  await shows(card, /Gearbox oil temp/);
+  const [moved] = (await site.api("GET", `/alerts/${first.id}/departures`)).left.filter((d) => d.stream.includes(`turbine2.kind${first.kind}.`));
+  assert.ok(moved.at < 0 && moved.at > -3.5 && moved.high < 95 && moved.furthest > 110, JSON.stringify(moved));
+  await page.route("**/departures?*", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), left: [] } }));
+  await card.getByLabel(/clocks agree/).selectOption("2");
+  await shows(card, /Nothing stands out/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("a spectrum finds the tower's frequency, and marks the rotor's", async () => {
   await drawn();
   await press("Spectrum", plot("Tower acceleration"));

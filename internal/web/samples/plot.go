@@ -95,16 +95,24 @@ func (s *Server) Extremes(c *serve.Call) (any, error) {
 	if turbine == 0 {
 		return nil, serve.BadRequest("say which turbine")
 	}
-	return s.series(c, revision, func(scope *assemble.Scope) (ids []assemble.StreamID, v view) {
-		for _, g := range scope.Groups() {
-			if g.Farm == cmp.Or(farm, scope.Alert.Farm) && g.Turbine == turbine {
-				for sensor := range scope.Catalog.Kinds[g.Kind].Count {
-					ids = append(ids, assemble.StreamID{Farm: g.Farm, Key: plan.Key{Turbine: turbine, Kind: g.Kind, Sensor: sensor + 1}})
-				}
+	return s.series(c, revision, func(scope *assemble.Scope) ([]assemble.StreamID, view) {
+		return streamsOn(scope, cmp.Or(farm, scope.Alert.Farm), turbine), view{origin: scope.Alert.Time, span: scope.Window}
+	})
+}
+
+func streamsOn(scope *assemble.Scope, farm, turbine int) []assemble.StreamID {
+	return rawStreams(scope, func(at assemble.Place) bool { return at.Farm == farm && at.Turbine == turbine })
+}
+
+func rawStreams(scope *assemble.Scope, isWanted func(assemble.Place) bool) (ids []assemble.StreamID) {
+	for _, g := range scope.Groups() {
+		if isWanted(g.Place) {
+			for sensor := range scope.Catalog.Kinds[g.Kind].Count {
+				ids = append(ids, assemble.StreamID{Farm: g.Farm, Key: plan.Key{Turbine: g.Turbine, Kind: g.Kind, Sensor: sensor + 1}})
 			}
 		}
-		return ids, view{origin: scope.Alert.Time, span: scope.Window}
-	})
+	}
+	return ids
 }
 
 func (s *Server) series(c *serve.Call, revision int, pick selection) ([]api.Series, error) {
@@ -124,6 +132,7 @@ func (s *Server) series(c *serve.Call, revision int, pick selection) ([]api.Seri
 // stream is all that a snapshot has of one. Its points last until the next is read.
 type stream struct {
 	id     assemble.StreamID
+	of     *assemble.Picture
 	points []sample.Point
 	gaps   sample.Spans
 	isHeld bool // It reports only its changes.
@@ -189,7 +198,7 @@ func (s *Server) eachStream(c *serve.Call, revision int, pick selection, visit f
 			}
 		}
 		read := streamIn(pic.Scope, id)
-		read.points, read.gaps = points, gaps
+		read.of, read.points, read.gaps = pic, points, gaps
 		visit(v, read)
 	}
 	return nil

@@ -14,6 +14,7 @@ import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
 import { TrendStrip } from "../trends/strip";
 import { useChoices } from "./choices";
+import { MovedFirst } from "./departures";
 import { CopyLink, Export } from "./export";
 import { legendColumns } from "./legend";
 import { Markers } from "./markers";
@@ -111,6 +112,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       {storm && sequence}
       <TrendStrip picture={picture} />
       {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
+      {atHQ && !!alert.revision && <MovedFirst picture={picture} choices={choices} choose={choose} />}
       {!storm && !alert.by_hand && sequence}
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />

@@ -9,12 +9,12 @@ import { useSite } from "../lib/site";
 import type { Alert } from "../lib/types";
 import { between, clock, count, duration, offset, place, valueOf, what, within } from "../lib/words";
 import { Chart, type Range, type Sheet } from "./chart";
+import { ClockError } from "./clockerror";
 import { label } from "./paint";
 
 /** An alert, and its seconds after the first. */
 interface Event { alert: Alert; at: number }
 
-const clockErrors = [0.001, 0.01, 0.1, 2];
 const inks = { warn: "var(--warn)", alert: "var(--alert)", critical: "var(--bad)" };
 
 /** The events that can't be put before or after one. */
@@ -76,13 +76,8 @@ function Events({ members, withdrawn, cut, current }: { members: Alert[]; withdr
   const [shown, more] = useMore(events, storm ? 0 : flood, 50);
   const first = events[0], turbines = new Set(members.flatMap((a) => a.turbine ?? [])).size;
   const rivals = new Set(tiedWith(events, first, error).map((e) => e.alert.turbine).filter((t) => t && t !== first.alert.turbine)).size;
-  const assumed = (
-    <label>Assume that turbine clocks agree within{" "}
-      <select value={error} onInput={(e) => setError(Number(e.currentTarget.value))}>{clockErrors.map((s) => <option value={s}>{duration(s)}</option>)}</select>
-    </label>
-  );
   return (
-    <Card title="Sequence of events" aside={turbines > 1 && assumed}>
+    <Card title="Sequence of events" aside={turbines > 1 && <ClockError whose="turbine" error={error} setError={setError} />}>
       {events.length > 1 && (
         <p class="lead">
           <b>{count(events.length, "alert")}{turbines > 0 && ` on ${count(turbines, "turbine")}`} in {duration(events.at(-1)!.at)}.</b>{" "}
