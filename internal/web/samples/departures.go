@@ -94,7 +94,7 @@ func departureOf(window sample.Span, read stream) (departure.Departure, departur
 	if wraps {
 		unwind(read.points)
 	}
-	kind := &read.of.Scope.Catalog.Kinds[read.id.Key.Kind]
+	kind := &read.of.Catalog.Kinds[read.id.Key.Kind]
 	d, verdict := departure.Find(&departure.Stream{
 		Points: read.points, Window: window, Gaps: read.gaps, IsHeld: read.isHeld, IsCode: read.isCode, Scale: max(kind.Max, -kind.Min),
 	})
