@@ -8,6 +8,7 @@ import (
 
 func TestMain(m *testing.M) {
 	quick.Without(
+		"TestADelayIsAmbiguousOnlyBesideAnotherLag",
 		"TestAnAlertIsNotRepeatedAfterTwentyThousandLaterOnes",
 		"TestLateInputFromBeforeAForgottenAlertIsDeclaredUnjudged",
 		"TestNoCommandStopsTheLedgerWhateverIsImported",
