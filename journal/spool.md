@@ -25,7 +25,10 @@ The next process drops the messages that another edge's status says are kept, co
 It never vouches. A value that it changes is in doubt from the end of its messages, and the writer is told to compare again.
 To end every value there was the first plan. That would have made switches unknown for a whole restart wherever another edge had gone on.
 
-What an outdated reader got after an import that changed its sensors is left out, since its successor was reading by then.
+A stream names its sensors, with a checksum of what each reads. Each message goes to the sensors that those names stand for at its time, if they are read alike.
+At first it had only a digest of their ids. That lost what an edge had read before it heard of an import, and everything if the ledger no longer had the old catalogue, which it keeps only for rules.
+
+Two edges that recover at one instant both write, and so does one that dies again. A test of both found each sample served once, but for one seam on a server that stamps each client's readings, as at any handover.
 
 ## What it costs
 

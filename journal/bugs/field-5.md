@@ -14,3 +14,7 @@ On a device with room for one connection, the prober could take that room while 
 To split such a block by halves on the poller's own connection, as for an exception, would cost about five round trips for each wrong register, and was not built.
 
 **Limit.** A device that takes no connection for over 0.5 s after a request counts as gone. What came before is delivered and the request is named, but later blocks are not read.
+
+**Later.** A device that took over 0.5 s to accept its next connection ended the poller, and each new one began with the first block, so the others were never read.
+If a connection was too short for a whole poll, the poller now delivers what it has, reports the wait, and keeps its place for as long as it takes. A block that has yet to be read also no longer gives way to faster ones for good.
+A connection that had lasted longer still ends after 0.5 s, and that time is listed as a gap. See `TestNoBlockIsStarvedHoweverLongADeviceTakesNoConnection`.

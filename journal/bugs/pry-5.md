@@ -22,9 +22,11 @@ Likewise, one first change with a stale time looks just like a slow clock, and d
 **So the site declares.** With `yes` or `no` under `on change`, the farm makes no sample and guesses no lag. `catalog browse` drafts `yes`. Every import asks about each node whose cell is empty, and a connection names a sensor once a change of its has been overtaken.
 `TestANodeWhoseTimesLagIsRightOnceItIsDeclared` has both worlds, and `TestAnImportAsksHowEachUndeclaredNodeReports` the question.
 
-**What stays.** An empty cell keeps its meaning, so `TestKnownALoneSteadyValueLiesBeforeItsFirstChange` still fails. To refuse the cell would break sheets and programs that work, the catalogue's own export among them. To read it as `yes` would give the sensor a new id and no past.
-
 **Not built.** Moving the change to after those samples would alter a source time, and those of all changes within the lag.
 
 **Independent reader: not ended.** A declaration parts the two worlds, so they are no excuse. With an empty cell the farm makes good samples of a value that had already changed, and keeps them once it knows that.
-A question at the import and a warning afterwards are no fix. It would take voiding those samples when the change comes, as a resend's second copy is voided, or refusing the empty cell for new nodes. The expected failure stays.
+A question at the import and a warning afterwards are no fix. It would take voiding those samples when the change comes, as a resend's second copy is voided, or refusing the empty cell for new nodes.
+
+**Ended.** A late change now [takes those samples back](../overtaken-samples.md), and an empty cell means what it did.
+The expected failure is now `TestALoneSteadyValueLiesBeforeItsFirstChange`. It used to look at the order in which the protocol gave its readings, which nothing can mend. It now looks at what the farm serves: no old value after the change, no gap, and nothing moved.
+`TestAChangeThatIsPublishedWhileNoEdgeRunsTakesBackWhatItOvertakes` has a restart, and `TestALateChangeTakesBackTheSamplesThatItOvertakes` has faults, alerts and records.

@@ -28,7 +28,7 @@ type comparison struct {
 	restatedAt sample.Time
 	// isOvertaken says that the farm has a later change than the first.
 	isOvertaken bool
-	// isUnheard says that the farm has no sample from about that time.
+	// isUnheard says that the farm has had no later sample than the first, in the seconds before these messages.
 	isUnheard bool
 	// belied says that the farm would end with another value than that, which has the source time beliedAt.
 	// Either this connection has yet to sample a change, or the one before it saw the start of a pulse and not its end.
@@ -78,7 +78,7 @@ func (r *reader) compare(ctx context.Context, from, to int, isWanted func(sensor
 			c.last.flag(&kinds[s.Kind])
 		}
 		first := own[i][0]
-		c.isUnheard = len(farms) == 0
+		c.isUnheard = !slices.ContainsFunc(farms, func(f Reading) bool { return first.Time < f.Time && f.Time < messages[0].Span.From })
 		isCovered := leads[i] || s.OnChange && first.Initial && v.haveRead(first.Sensor, sample.Span{From: first.Time - 1, To: first.Time})
 		c.lacking, c.last.Time = lacking(s, withoutLosses(own[i], messages, &v), slices.SortedStableFunc(slices.Values(farms), byTime), isCovered)
 		c.isOvertaken = first.Initial && slices.ContainsFunc(farms, func(f Reading) bool { return f.Time > first.Time && !f.agrees(first) })

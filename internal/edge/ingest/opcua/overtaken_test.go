@@ -18,10 +18,13 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// keep has one edge read a plant's oil into a log, for some time.
-func (p *plant) keep(t *testing.T, length time.Duration) *ingesttest.Log {
+func newFarm(t *testing.T) *ingesttest.Log {
 	sensors, layout := "name,unit,hz,on change,node\noil,,1,,i=1\npower,,5,no,i=2", "farm,turbine,address\n1,1,opc.tcp://plc"
-	farm := ingesttest.NewLog(t, must.Get(catalog.Import(nil, strings.NewReader(sensors), strings.NewReader(layout))))
+	return ingesttest.NewLog(t, must.Get(catalog.Import(nil, strings.NewReader(sensors), strings.NewReader(layout))))
+}
+
+// keep has a new process of one edge read a plant into a farm's log, for some time.
+func (p *plant) keep(t *testing.T, farm *ingesttest.Log, length time.Duration) {
 	table := &route.Table{
 		Farm: 1, Self: "a", Catalog: farm.Catalog(), View: state.View{Edges: map[string]state.Member{"a": {}}},
 		Lanes: map[int][]route.Lane{1: {{Kinds: sample.KindsOf(0, 1), Primary: "a"}}},
@@ -38,14 +41,13 @@ func (p *plant) keep(t *testing.T, length time.Duration) *ingesttest.Log {
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	readers.Run(ctx)
-	return farm
 }
 
 func TestALoneSteadyValueLiesBeforeItsFirstChange(t *testing.T) {
 	for _, lag := range []float64{0, 0.4, 0.9, 1.5, 2.5, 6} {
 		synctest.Test(t, func(t *testing.T) {
-			p, began := &plant{lag: lag}, sample.Now()
-			farm := p.keep(t, 30*time.Second)
+			p, farm, began := &plant{lag: lag}, newFarm(t), sample.Now()
+			p.keep(t, farm, 30*time.Second)
 			if logged := farm.Redate(1, began); logged > 0 {
 				t.Errorf("with a lag of %v s, dating logs %d entries", lag, logged)
 			}
@@ -61,6 +63,27 @@ func TestALoneSteadyValueLiesBeforeItsFirstChange(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAChangeThatIsPublishedWhileNoEdgeRunsTakesBackWhatItOvertakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		farm := newFarm(t)
+		new(plant).keep(t, farm, 7500*time.Millisecond)
+		time.Sleep(time.Minute)
+		p := &plant{lag: 64, hasChanged: true}
+		p.keep(t, farm, 5*time.Second)
+		changed, before := sample.At(p.oil.SourceTimestamp), 0
+		for _, got := range farm.Points(1, 0, 0) {
+			if (got.Value == 120) != (got.Time >= changed) {
+				t.Errorf("%+v lies %.1f s after the change", got, (got.Time - changed).Seconds())
+			} else if got.Value == 60 {
+				before++
+			}
+		}
+		if before < 3 {
+			t.Errorf("%d samples are left before the change", before)
+		}
+	})
 }
 
 type noLedger struct{}

@@ -169,6 +169,8 @@ type plant struct {
 	lag      float64
 	hasPower bool    // A second node, which is periodic.
 	powerLag float64 // Beyond the lag.
+	// hasChanged says that the oil has, just before the connection.
+	hasChanged bool
 	// slowRead is how long the first Read takes.
 	slowRead time.Duration
 	sent     uint32
@@ -194,7 +196,11 @@ func (p *plant) Call(ctx context.Context, _ *ua.NodeID, _ ua.Request, answer any
 		}
 		switch p.sent++; p.sent {
 		case 1:
-			p.oil = report(1, good(60, now-p.lag-600))
+			if p.hasChanged {
+				p.oil = report(1, good(120, now-p.lag))
+			} else {
+				p.oil = report(1, good(60, now-p.lag-600))
+			}
 		case 40:
 			p.oil = report(1, good(120, now-p.lag))
 		}
