@@ -59,6 +59,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [resting](resting.md) | How do thousands of quiet rules cost next to nothing? |
 | [a-gateway-has-a-record](a-gateway-has-a-record.md) | What does a site declare of a gateway, so that the farm need not guess? |
 | [a-change-of-quality](a-change-of-quality.md), [no-value](no-value.md) | When does a failure count from, and which values are no readings? |
+| [sparkplug-births](sparkplug-births.md) | Which birth is a message of, what was lost before one, and how much may wait in memory? |
 | [sparkplug-nodes](sparkplug-nodes.md) | How is a node followed across connections, and its parked data found? |
 | [spool](spool.md), [steady-values](steady-values.md) | How is what edges read kept at once, and a steady OPC UA value known? |
 | [moving-once](moving-once.md), [admins-offset](admins-offset.md), [hearing-fast-clocks](hearing-fast-clocks.md) | How often may a sample move, how far back does an offset reach, and when is a fast clock heard? |

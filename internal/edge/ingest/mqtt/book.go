@@ -221,7 +221,7 @@ func (n *edgeNode) readBook(ctx context.Context, w *field.Write, since sample.Ti
 		}
 	}
 	listed, isWhole := w.Parked(ctx, n.key, log.ParkedNodes, sample.Span{To: sample.Forever})
-	step := sample.Time(state.LateLimit)
+	step := state.LateLimit
 	if isLong := sample.Time(len(listed))*listEvery > longestRead; isLong || isReopened {
 		if n.takeBacklog(ctx); isLong {
 			step = longestRead
