@@ -61,7 +61,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [a-change-of-quality](a-change-of-quality.md), [no-value](no-value.md) | When does a failure count from, and which values are no readings? |
 | [sparkplug-births](sparkplug-births.md) | Which birth is a message of, what was lost before one, and how much may wait in memory? |
 | [sparkplug-nodes](sparkplug-nodes.md) | How is a node followed across connections, and its parked data found? |
-| [spool](spool.md), [steady-values](steady-values.md) | How is what edges read kept at once, and a steady OPC UA value known? |
+| [spool](spool.md), [steady-values](steady-values.md), [overtaken-samples](overtaken-samples.md) | How is what edges read kept at once, and a steady OPC UA value known? |
 | [moving-once](moving-once.md), [admins-offset](admins-offset.md), [hearing-fast-clocks](hearing-fast-clocks.md) | How often may a sample move, how far back does an offset reach, and when is a fast clock heard? |
 | [records-in-doubt](records-in-doubt.md) | When does a record wait for its samples' dates? |
 | [imports](imports.md), [keeping-ids](keeping-ids.md), [readers-and-imports](readers-and-imports.md) | What does an import do to tasks, and when does a sensor keep its id? |

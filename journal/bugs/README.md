@@ -34,7 +34,6 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Open |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
@@ -225,6 +224,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [pry-13](pry-13.md) | undoing an import leaves a hole of an instant in each switch | Mended |
 | [pry-2](pry-2.md) | a rebooted gateway's start-up message is dropped | Mended |
 | [pry-4](pry-4.md) | bad zeros outlast an import | Mended |
+| [pry-5](pry-5.md) | OPC UA changes that are published a second late lose alerts | Mended |
 | [pry-6](pry-6.md) | an import that is undone exhausts the edges' memory | Mended |
 | [pry-7](pry-7.md) | a restore revived a token whose revocation had reached a farm with no quorum | Mended |
 | [pry-8](pry-8.md) | an offset of 0 for a mended clock withdrew true alerts | Mended |
