@@ -16,7 +16,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Open |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |
-| [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Open |
+| [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |
 | [K62](K62.md) | after a blackout, alerts came seconds late | Open |
 | [K58](K58.md) | alerts that had waited for the quorum come seconds after its return | Open |
@@ -34,7 +34,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Open |
-| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Open |
+| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended in part |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
