@@ -11,6 +11,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [source-cost](source-cost.md) | What do source stages cost, and what has been taken off that? |
 | [late-input](late-input.md) | How do alerts end up right when input comes late? |
 | [dating](dating.md) | How are samples dated when a field gateway's clock is wrong? |
+| [declared-order](declared-order.md) | How is a step back dated at once, if a site declares its gateway's order? |
 | [sensors-of-the-farm](sensors-of-the-farm.md) | How does a turbine's rule go by a met mast or a substation? |
 | [reading-turbines](reading-turbines.md) | How do edges read OPC UA and Modbus, and fail over with no loss? |
 | [two-hundred-farms](two-hundred-farms.md) | What gives way first at 200 farms and 22 M alerts? |

@@ -13,20 +13,26 @@ Without asking that nothing else has come since, it moved part of a right clock'
 
 A paced gateway waited 100 s for that answer ([seed-93000813](seed-93000813.md)), and a clock that was put right 10 s ([seed-71990102](seed-71990102.md)). Every step back now has the same.
 
-**No fix is possible** for the wait until two messages have shown one lag. A flush comes at 55 s, with stamps of 10 to 15 s and a fault at 14 s.
+**Mended** for a gateway that is [declared to send oldest first](../declared-order.md): one message proves the step.
+
+**No fix is possible** for any other gateway's wait until two messages have shown one lag. A flush comes at 55 s, with stamps of 10 to 15 s and a fault at 14 s.
 In one world the clock has stepped back 40 s, and promise 7 wants an alert of 54 s by 56 s. In the other the clock is right, and those samples are late. Promise 6 then forbids any offset, since nothing is evidence of one, and the alert is of 14 s.
 Up to the next flush the input is the same, so any answer by 56 s breaks a promise in one of them. The same holds through an outage, and through a backlog, until that ends.
-
-No setting parts them. A site could say that a gateway never sends old samples after newer ones, but a retry or a second queue does that unasked, and the farm would then move right samples on no evidence.
 
 So the farm shows at once what is true in both: a provisional alert at the stamps' time, with `unverified` times. It is withdrawn, and raised at its true time, once the clock has shown itself.
 A rule that looks back may have no such alert, if the first run's samples lie among the second's.
 
 The same goes for a flush with under 0.5 s of the second run ([seed-71323058](seed-71323058.md)): a few late samples of a right clock look just so.
 
-**A reader's verdict.** The two worlds hold, and one test plays both. What the farm shows in that second is true in both.
-But **a declaration could part them.** Many gateways have one queue, and a retry repeats stamps and values, which the farm can tell. At a site that declared that, new values on old stamps would prove a step, and could be `estimated` by their arrivals at once.
-That a site may declare wrongly is so of every setting. So this is no limit that nothing can lift. It is an open delay, with right answers in the end, and the setting is not built.
+**Why no further declaration helps.** A reader found that the worlds hold, but that a declared order could part them. That is now built, and leaves these.
+
+| The gateway | Why both worlds remain |
+|---|---|
+| Can send an older sample after a newer one, as from a second queue | The same gateway, with the same true settings, gives that input in both. They differ only in what has befallen it: its clock was set, or a flush was held back. No standing declaration can say which. "Its clock never steps" leaves only the second world, for which the farm's first answer is already right |
+| Could be declared, and is not | The farm can't tell it from the first sort. To assume the order would trade a delay for a wrong answer that stays: `TestAWronglyDeclaredOrderDatesLateSamplesByTheirArrival` shows that |
+| Is declared, but its sensor paused at the step, in a backlog | The step is proved, but not its size. A step of 12 s with no pause gives the same stamps as one of 20 s with a pause of 8 s, and a backlog's arrivals say nothing. The farm takes the first, as `unverified`, until two live messages show which |
+
+A message that had its own time of sending would be other input. Line protocol has none, and nor do the worlds above. A Sparkplug payload has a time, which dates only changes of quality.
 
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
-`TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures.
+`TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures. `simulation/inorder_test.go` plays the same stories with the order declared, and they pass.

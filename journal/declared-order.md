@@ -1,0 +1,29 @@
+# A gateway's declared order
+
+**Problem.** After a step back, an alert waited until the new run had shown its pace, since late samples of a right clock look the same ([clock-11](bugs/clock-11.md)). Only the site knows that a gateway never sends such samples.
+
+**Choice.** `--order oldest-first` in the gateway's record. The taker sets a bit in each entry, so every edge dates the same samples alike, whenever it has heard of the setting.
+A look then gives a first answer to a run that begins 2 s or more before the end of the last (`edge/dating/inorder.go`). Retries are left out before that, by their values. A watch has no values, so it only calls for the look.
+
+| The second run | Its offset | Its times |
+|---|---|---|
+| Is just as long as the time since the first one's end | Lays it straight after that | `estimated` |
+| Is shorter, and nothing shows a backlog | By its arrival | `unverified`, until it has shown its pace |
+| Is of a backlog | Lays it straight after the first | The same |
+
+The farm itself can change the order, so two things prove nothing. What a frozen edge reads late follows on from earlier samples. A backlog after a Sparkplug birth goes back, but over nothing.
+
+| An alert with its true time | Undeclared | Declared |
+|---|---|---|
+| A step just after a flush of 5 s | After the next flush | 0.55 s after its own, and 0.58 s on real processes |
+| A step between two outages | 1.1 s late | In time |
+| A step in a backlog on slow disks | 4 s late | In time |
+
+**What failed.**
+
+- Going by the order of pieces missed a step within a message, since a taker sorts its runs by time. Chains don't depend on that.
+- Waiting for a backlog's end was 1.6 s late. Dating it by its arrivals was not built: each message would move all of it again.
+- Sizing the step by the last live lag gave 76 s for 12, where the backlog's start was settled. It now goes by the stamps.
+- A wrong guess: that the next live message would undo a wrong declaration. If the sensor has a pause that fits, the input is that of a clock which stepped back and forth, and the samples stay moved. So it is no default.
+
+Changes follow their gateway's periodic samples, as before. A gateway that has only changes gains nothing.
