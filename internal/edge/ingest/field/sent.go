@@ -39,8 +39,21 @@ func (w *Write) noteSent(p *Part, r *series.Reading) {
 		if w.Arrived-r.Time > records.OnTime && dating.OnTime(w.Arrived-w.sent, 0) {
 			r.Traits |= lastvalue.Current
 		}
-	} else if w.Arrived-r.Time > records.OnTime {
-		setSent(r, w.signsOf(p, r.Source).To)
+	} else if w.mayBeOld(p, r) {
+		w.dateBySign(r, w.signsOf(p, r.Source).To)
+	}
+}
+
+// mayBeOld is a quick test. A fast clock's old times may be the farm's future or, if only heartbeats show that clock, its present.
+func (w *Write) mayBeOld(p *Part, r *series.Reading) bool {
+	v := w.voices[p.entry.ID][r.Source]
+	return max(w.Arrived-r.Time, r.Time-w.Arrived) > records.OnTime || v != nil && len(v.beats) > 0
+}
+
+// dateBySign takes the source time of a sign of life, or zero. It dates a change that is old by either clock.
+func (w *Write) dateBySign(r *series.Reading, sign sample.Time) {
+	if max(w.Arrived, sign)-r.Time > records.OnTime {
+		setSent(r, sign)
 	}
 }
 
@@ -98,8 +111,8 @@ func (t *turbine) dateRest(w *Write, p *Part) {
 	for _, kind := range kinds {
 		for i := 0; isOnChange(kind) && i < len(p.readings[kind]); i++ {
 			r := &p.readings[kind][i]
-			if _, isDated := r.Sent(); !isDated && r.IsGatewaysChange() && w.Arrived-r.Time > records.OnTime {
-				setSent(r, firstSign(r.Source))
+			if _, isDated := r.Sent(); !isDated && r.IsGatewaysChange() && w.mayBeOld(p, r) {
+				w.dateBySign(r, firstSign(r.Source))
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package mqtt
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -141,5 +142,23 @@ func TestAShortFailureThatComesNewestFirstKeepsItsOrderOrIsMarked(t *testing.T) 
 		if got != c.want {
 			t.Errorf("%+v: got %q", c, got)
 		}
+	}
+}
+
+// The value's time may then seem to be old, the present, or yet to come.
+func TestAFailureThatComesNewestFirstFromAFastClockKeepsItsOrder(t *testing.T) {
+	for _, fast := range []int64{10, 29, 30, 40} {
+		withWills(t, func(b *bench) {
+			b.will = nil
+			start, stamp, format := sample.Now(), nowMillis()+1000*fast, failureFormats["json"]
+			b.deliver(format(0, stamp, stamp, true))
+			time.Sleep(30 * time.Second)
+			b.deliver(format(0, stamp+16_000, stamp, true))
+			time.Sleep(10 * time.Millisecond)
+			b.deliver(format(0, stamp+10_000, stamp, false))
+			if got := b.farm.Changes(stopCommand, start, 29*sample.Second); !strings.HasPrefix(got, "0=1 10=1! 16=1") {
+				b.Errorf("%d s fast: got %q", fast, got)
+			}
+		})
 	}
 }
