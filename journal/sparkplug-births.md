@@ -35,3 +35,7 @@ One clerk at a time loads a long backlog, five minutes of the logs at a time. Th
 With the bounds at 64 and 128 KiB, four nodes that had held 507 kB kept within them, and all 1,808 samples were read.
 
 **A wrong guess:** that the marks of what has been read should count while a backlog is loaded. They would leave its book no room.
+
+## Decoding
+
+`BenchmarkDecodeSparkplug/by-sensor/1000`, 20 alternate runs on a busy machine: the median was 157 ns a sample before and after, and the best 104 and 111. Converting each metric's time had seemed to cost 15%, so it is compared in milliseconds.

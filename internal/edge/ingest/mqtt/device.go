@@ -162,13 +162,15 @@ type outcome struct {
 	part *field.Part // Nil if it had no sample, or no turbine.
 	// sent is its newest source time, and history the newest historical one, or zero.
 	sent, history sample.Time
-	// oldestByAlias is the oldest source time of a metric that had no name, or sample.Forever.
-	oldestByAlias  sample.Time
+	// oldestByAlias is the oldest timestamp of a metric that had no name, in milliseconds, or noneByAlias.
+	oldestByAlias  uint64
 	hasRead, waits bool
 	isUndeclared   bool // It had a metric that no birth has.
 	isBroken       bool // What was refused of it may be any sensor's.
 	isGarbled      bool
 }
+
+const noneByAlias = 1<<64 - 1
 
 // reader reads one message.
 type reader struct {
@@ -181,7 +183,7 @@ type reader struct {
 
 func (d *device) read(h hand, m *incoming, how reading) outcome {
 	r := &reader{hand: h, reading: how, d: d, m: m}
-	r.oldestByAlias = sample.Forever
+	r.oldestByAlias = noneByAlias
 	h.w.SentAt(timeOf(m.millis))
 	m.eachMetric(r.take)
 	h.w.SentAt(field.NoTime)
@@ -189,8 +191,8 @@ func (d *device) read(h hand, m *incoming, how reading) outcome {
 }
 
 func (r *reader) take(m *metric, unread error) {
-	if len(m.name) == 0 {
-		r.oldestByAlias = min(r.oldestByAlias, timeOf(cmp.Or(m.millis, r.m.millis)))
+	if len(m.name) == 0 && m.millis < r.oldestByAlias {
+		r.oldestByAlias = min(r.oldestByAlias, cmp.Or(m.millis, r.m.millis))
 	}
 	isUsual := unread == nil && m.template == nil && r.isConfirmed && !r.isAgain && r.d.identify(m, true)
 	if !isUsual && !r.identify(m, unread) || m.declared.isHousekeeping || r.part == nil && !r.findPart() {

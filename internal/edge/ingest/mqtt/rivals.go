@@ -50,7 +50,7 @@ func (u use) join(other use) use {
 
 // noteUse takes a message that has been read.
 func (d *device) noteUse(m *incoming, got *outcome) {
-	if d.stamp == 0 || !m.IsStamped || got.oldestByAlias == sample.Forever {
+	if d.stamp == 0 || !m.IsStamped || got.oldestByAlias == noneByAlias {
 		return
 	}
 	if len(d.uses) == mostUses {
@@ -59,7 +59,7 @@ func (d *device) noteUse(m *incoming, got *outcome) {
 		}
 		d.uses = slices.Delete(d.uses, mostUses/4, mostUses/2)
 	}
-	d.uses = append(d.uses, use{m.Stamp, m.Stamp, m.Stamp - got.oldestByAlias, got.sent - m.Stamp})
+	d.uses = append(d.uses, use{m.Stamp, m.Stamp, m.Stamp - timeOf(got.oldestByAlias), got.sent - m.Stamp})
 }
 
 // usedIn returns the times of the samples that messages had whose timestamps are in a span.
