@@ -75,7 +75,7 @@ type Alert struct {
 	Ack       *Ack    `json:"ack,omitempty"`        // The first.
 	Notes     []Note  `json:"notes,omitempty"`      // Oldest first.
 	Review    *Review `json:"review,omitempty"`     // Only at headquarters.
-	// EndUnsure says that it has cleared while some of the rule's look-back was missing. If that comes, it may be active again.
+	// EndUnsure says that it has cleared while some of the rule's look-back was missing, or may have been misread. It may not be over.
 	EndUnsure bool `json:"end_unsure,omitempty"`
 	// WaitsForFarm says that an acknowledgement, a clear or a request for a snapshot, made at headquarters, has not reached the farm.
 	WaitsForFarm bool `json:"waits_for_farm,omitempty"`

@@ -23,7 +23,9 @@ These guesses stay until the site runs `windsnap gateways set`, and health names
 In the first world of each row, that release raises true alerts from those samples, so parking them would stop alerting that works. In the second, using them unmarked would pass a wrong value for good.
 What is left is to use them, and say only what is true in both: that the alert went by a value that may have been misread. New credentials never guess, and one command ends it for old ones.
 
-**What the mark doesn't cover.** A guessed value can also clear an alert or keep one from being raised, as it did before the upgrade. The samples have the mark in every record, but a clear has none of its own.
+**Ends.** An alert whose clear time or look-back has a guess says `end_unsure` (`flow/ending.go`). Such an end is shown without a quorum too, since no waiting settles it.
+A wrong guess can also keep an alert from being raised, as before the upgrade. Only health tells of that.
 
-**Tests.** `TestAllThatRestsOnAnInheritedGuessSaysSo` has each guess raise four alerts on a whole fleet: at once, after a `for`, through a mean, and as a gate. Each alert and its record must have the mark.
+**Tests.** `TestAllThatRestsOnAnInheritedGuessSaysSo` has each guess raise four alerts on a whole fleet: at once, after a `for`, through a mean, and as a gate. Each alert and its record must have the mark. `TestAnEndThatRestsOnAnInheritedGuessSaysSo` has each clear one.
+`TestKnownAnInheritedGatewaysBadZeroRaisesNothing` is the limit's expected failure.
 `TestADeadGatewaysReplayEndsNoSilence`, `TestAnUndeclaredReplayIsNotHeard` and `TestAnUndeclaredBridgesQueuedPulseIsKept` are for the fix. No seed draws an undeclared bridge.

@@ -58,13 +58,32 @@ func (r *run) mayReopen(f *finding, ended sample.Time) bool {
 	if len(r.holes) == 0 || r.testsOnlySilence() {
 		return false
 	}
+	return r.holes.through(r.causesOfEnd(f, ended), func(hole series.Hole) bool { return r.givesUp(hole) != 0 }) != 0
+}
+
+// endsByGuess reports whether an end rests on a sample that may have been misread. Only a wrong alias bears on a silence's.
+func (r *run) endsByGuess(f *finding, ended sample.Time) bool {
+	for g, caveats := range r.timings {
+		isGuess := func(c records.Caveat) bool {
+			return c.Unsure == records.AliasUnconfirmed || c.Unsure.IsGuess() && !r.testsOnlySilence()
+		}
+		causes := r.causesOfEnd(f, ended)
+		if causes.From--; r.restsOn(f.Key, g.Kind) && slices.ContainsFunc(caveats.Within(causes), isGuess) {
+			return true
+		}
+	}
+	return false
+}
+
+// causesOfEnd returns the clear time, and what its windows and counts reach back to.
+func (r *run) causesOfEnd(f *finding, ended sample.Time) sample.Span {
 	c, counted := r.condition(), sample.Time(0)
 	for _, test := range c.Tests {
 		counted = max(counted, test.Within)
 	}
 	bearing := c.Ending(sample.Span{From: f.Time, To: ended})
 	bearing.From = max(bearing.From, ended-c.Clear.For-counted-c.LookBack())
-	return r.holes.through(bearing, func(hole series.Hole) bool { return r.givesUp(hole) != 0 }) != 0
+	return bearing
 }
 
 func (s *spec) testsOnlySilence() bool {

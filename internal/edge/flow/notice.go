@@ -123,7 +123,7 @@ func (t *task) notices(farm *state.State, led bool, steady, cutOffUntil, wait sa
 			continue
 		}
 		ended := t.endOf(f, led)
-		if ended != 0 && (f.EndUnsure || !t.mayShowEnd(ended, now)) {
+		if ended != 0 && (f.EndUnsure && !f.isEndGuessed || !t.mayShowEnd(ended, now)) {
 			ended, more = 0, true
 		}
 		if !isNew && ended == 0 {

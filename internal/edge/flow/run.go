@@ -55,6 +55,9 @@ type run struct {
 // finding is what a run knows of one alert.
 type finding struct {
 	state.Finding
+	// isEndGuessed says that its end is unsure only for a guess, which no waiting settles.
+	isEndGuessed bool
+
 	unsure  []records.Skip // The values that it went by, and that may have been out of date.
 	id      records.AlertID
 	stopped sample.Time // When a person cleared it.
@@ -141,7 +144,7 @@ func (s *spec) startStages(from sample.Time) *stage.Task {
 // takeOn has the run follow the episode of an alert that it has not raised.
 func (r *run) takeOn(f *finding) {
 	own := *f
-	own.Ended, own.EndUnsure = 0, false
+	own.Ended, own.EndUnsure, own.isEndGuessed = 0, false, false
 	if len(f.Waited) > 0 {
 		own.setWaiting(r.since, f.WaitedAt(r.since))
 	}
@@ -287,7 +290,9 @@ func (r *run) note(e *stage.Event, raised []*finding) []*finding {
 	for _, f := range r.open[e.Key] {
 		unchecked := e.Type == stage.Unchecked
 		if e.Type == stage.Cleared {
-			f.Ended, f.EndUnsure = e.Time, r.mayReopen(f, e.Time)
+			mayReopen := r.mayReopen(f, e.Time)
+			f.isEndGuessed = !mayReopen && r.endsByGuess(f, e.Time)
+			f.Ended, f.EndUnsure = e.Time, mayReopen || f.isEndGuessed
 		} else if f.Unchecked == unchecked {
 			continue
 		}

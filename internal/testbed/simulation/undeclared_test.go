@@ -124,3 +124,38 @@ func TestAllThatRestsOnAnInheritedGuessSaysSo(t *testing.T) {
 		})
 	}
 }
+
+// Each guess clears an alert that a sure value has raised. Sure values then raise and clear another.
+func TestAnEndThatRestsOnAnInheritedGuessSaysSo(t *testing.T) {
+	for reason, guess := range map[string]func(h *handFed){
+		"quality_unknown":   func(h *handFed) { h.publish("windsnap/1", `{"quality":0,"values":{"tap position":0}}`, false) },
+		"alias_unconfirmed": func(h *handFed) { h.publish("spBv1.0/farm/NDATA/T1", aliased(2, false, 0, 0), false) },
+		"may_be_replay":     func(h *handFed) { h.moveTo(1); h.publish("windsnap/1/tap_position", "0", true) },
+	} {
+		t.Run(reason, func(t *testing.T) {
+			playHandFed(t, true, []string{"read tap position | alert if above 500 | snapshot only tap position"}, func(h *handFed) {
+				report := func(at sample.Time, value string) {
+					h.liveUntil(at - second)
+					h.sleepUntil(at)
+					h.publish("windsnap/1/tap_position", value, false)
+				}
+				if h.liveUntil(5 * second); reason == "alias_unconfirmed" {
+					h.publish("spBv1.0/farm/NBIRTH/T1", aliased(0, true, 777, 0), false)
+				} else {
+					report(5*second, "777")
+				}
+				h.liveUntil(20 * second)
+				guess(h)
+				report(90*second, "1")
+				report(100*second, "777")
+				report(110*second, "0")
+				h.liveUntil(200 * second)
+				for i, a := range h.wantAlerts("1 at 5", "1 at 100") {
+					if a.Cleared == 0 || a.EndUnsure != (i == 0) {
+						h.Errorf("alert %d has cleared at %v, and its end is unsure: %t", i, a.Cleared, a.EndUnsure)
+					}
+				}
+			})
+		})
+	}
+}

@@ -6,7 +6,7 @@ import type { Alert, Note, State } from "../lib/types";
 import { between, capital, count, duration, sentence, when } from "../lib/words";
 
 const lateSeconds = 15;
-const unsureEnd = "It cleared while some of the rule's input was missing. If those samples come, it may be active again.";
+const unsureEnd = "It cleared while some of the rule's input was missing, or may have been misread. If missing samples come, it may be active again.";
 
 export function Late({ alert: a }: { alert: Alert }): VNode | null {
   const arrived = a.received ?? a.raised, late = between(a.time, arrived);
