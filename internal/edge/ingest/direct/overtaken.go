@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -123,12 +125,22 @@ func (r *reader) checkFirstValues(ctx context.Context, m *held, compared []compa
 			for _, one := range byKind[kind] {
 				query.Span = query.Span.Hull(sample.Span{From: one.Time - 1, To: one.Time + 3*max(asItIs.Sensors[one.Sensor].Period, sample.Second)})
 			}
-			patient, cancel := context.WithTimeout(ctx, recoveryPatience)
-			entries := asItIs.all.Inputs.Sink.Gather(patient, query)
-			cancel()
-			asItIs.void(ctx, first, first.overtakings(byKind[kind], asItIs.madeIn(entries)))
+			for !asItIs.voidLogged(ctx, first, byKind[kind], query) {
+				if !chans.Sleep(ctx, time.Second) {
+					return
+				}
+			}
 		}
 	})
+}
+
+// voidLogged voids what some first values overtake in the logs. It reports false if more may be on edges that are away.
+func (r *reader) voidLogged(ctx context.Context, m *held, values []Reading, query log.Query) (isWhole bool) {
+	patient, cancel := context.WithTimeout(ctx, recoveryPatience)
+	defer cancel()
+	entries, isWhole := r.all.Inputs.Sink.GatherWhole(patient, query)
+	r.void(ctx, m, m.overtakings(values, r.madeIn(entries)))
+	return isWhole
 }
 
 // void takes the message that has the changes.

@@ -13,6 +13,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
 	"github.com/windsnap/windsnap/internal/edge/ingest/ingesttest"
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -65,25 +66,33 @@ func TestALoneSteadyValueLiesBeforeItsFirstChange(t *testing.T) {
 	}
 }
 
+// The edges that have the made samples may return later than the one that reads.
 func TestAChangeThatIsPublishedWhileNoEdgeRunsTakesBackWhatItOvertakes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		farm := newFarm(t)
-		new(plant).keep(t, farm, 7500*time.Millisecond)
-		time.Sleep(time.Minute)
-		p := &plant{lag: 64, hasChanged: true}
-		p.keep(t, farm, 5*time.Second)
-		changed, before := sample.At(p.oil.SourceTimestamp), 0
-		for _, got := range farm.Points(1, 0, 0) {
-			if (got.Value == 120) != (got.Time >= changed) {
-				t.Errorf("%+v lies %.1f s after the change", got, (got.Time - changed).Seconds())
-			} else if got.Value == 60 {
-				before++
+	for _, away := range []time.Duration{0, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			farm := newFarm(t)
+			new(plant).keep(t, farm, 7500*time.Millisecond)
+			time.Sleep(time.Minute)
+			p := &plant{lag: 64, hasChanged: true}
+			if away > 0 {
+				restarted := sample.Now()
+				farm.Away.Store(new(func(e *log.Entry) bool { return e.Arrived < restarted }))
+				time.AfterFunc(away, func() { farm.Away.Store(nil) })
 			}
-		}
-		if before < 3 {
-			t.Errorf("%d samples are left before the change", before)
-		}
-	})
+			p.keep(t, farm, 5*time.Second)
+			changed, before := sample.At(p.oil.SourceTimestamp), 0
+			for _, got := range farm.Points(1, 0, 0) {
+				if (got.Value == 120) != (got.Time >= changed) {
+					t.Errorf("%+v lies %.1f s after the change", got, (got.Time - changed).Seconds())
+				} else if got.Value == 60 {
+					before++
+				}
+			}
+			if before < 3 {
+				t.Errorf("%d samples are left before the change", before)
+			}
+		})
+	}
 }
 
 type noLedger struct{}
