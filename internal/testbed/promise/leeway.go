@@ -99,7 +99,7 @@ func (c *checker) lastAnswers(g group, death sample.Span) (lost, answered sample
 		switch {
 		case through <= death.From-sim.BatchEvery:
 			lost = death.From - through + plan.Tick
-		case furthest < through: // The last batch is cut short, so the one before it ends as near.
+		case furthest < min(through, death.From): // The last batch is cut short, so the one before it ends as near. Later ones are of other sensors.
 			furthest, lost, answered = through, 0, at-death.From+plan.Tick
 		}
 	}

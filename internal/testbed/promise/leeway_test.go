@@ -40,6 +40,7 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		value           float64
 		keepsUp, isLost bool
 		lastWaits       bool // Its last batch, of 50 ms, is answered a second after the rest.
+		goesOn          bool // Only the sensor stops, and its gateway's later batches are answered too.
 		isRight         bool
 	}{
 		{name: "as late as its answer", rule: silence, due: 10 * second, off: 2 * second, value: 10, isRight: true},
@@ -51,6 +52,8 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		{name: "counted from after its answer", rule: silence, due: 10 * second, off: 2100 * milli, since: 2050 * milli, value: 10, keepsUp: true},
 		{name: "counted from its last batch's arrival", rule: silence, due: 10 * second, off: 1300 * milli, since: 1270 * milli, value: 10, keepsUp: true, lastWaits: true, isRight: true},
 		{name: "counted from after that one's answer", rule: silence, due: 10 * second, off: 2100 * milli, since: 2050 * milli, value: 10, keepsUp: true, lastWaits: true},
+		{name: "counted from a stopped sensor's arrival", rule: silence, due: 10 * second, off: 300 * milli, since: 270 * milli, value: 10, keepsUp: true, goesOn: true, isRight: true},
+		{name: "counted from another sensor's answer", rule: silence, due: 10 * second, off: 2600 * milli, since: 2550 * milli, value: 10, keepsUp: true, goesOn: true},
 		{name: "counted from a timely arrival", rule: silence, due: 10 * second, off: 100 * milli, since: 50 * milli, value: 10, keepsUp: true},
 		{name: "late on a farm that kept up", rule: silence, due: 10 * second, off: 100 * milli, value: 10, keepsUp: true},
 		{name: "later than its answer", rule: silence, due: 10 * second, off: 3 * second, value: 10},
@@ -65,7 +68,11 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 		start := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 		rec.Schedule(start, start.Add(time.Minute))
 		death := sample.At(start) + 100*second
-		rec.Script = append(rec.Script, sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: death})
+		stop := sim.Event{Type: sim.Death, Farm: 1, Turbine: 1, At: death}
+		if try.goesOn {
+			stop.Type, stop.For = sim.Silence, 30*second
+		}
+		rec.Script = append(rec.Script, stop)
 		log := []sim.Record{{Farm: 1, At: (death - milli).UTC(), Acknowledged: map[int]time.Time{1: (death - 150*milli).UTC()}}}
 		if !try.keepsUp {
 			log = nil
@@ -79,6 +86,8 @@ func TestOnlyTheSilenceThatADeathBeganGoesByTheFarmsLag(t *testing.T) {
 			}
 			if try.lastWaits && after == second {
 				through = death - 50*milli
+			} else if try.goesOn {
+				through = death + after - 100*milli
 			}
 			line.Acknowledged = map[int]time.Time{1: through.UTC()}
 			log = append(log, line)
