@@ -105,7 +105,7 @@ func (a *audit) byStamp(s *sensor) map[sample.Time][]*reading {
 func (a *audit) identifyOne(rec *record, s *api.Sample, sameStamp []*reading, seen map[*reading]bool) (found *reading) {
 	isRestated, at := s.Quality&api.Restated != 0, sample.Time(s.Time)
 	for _, x := range sameStamp {
-		isSame := x.sent != 0 && float64(x.value) == float64(s.Value) && x.quality == s.Quality&^api.Restated
+		isSame := x.sent != 0 && float64(x.value) == float64(s.Value) && x.keptQuality() == s.Quality&^api.Restated
 		hasItsNumber := x.sensor.gateway.protocol != batch || x.boot == s.Incarnation && x.seq == s.Seq
 		if isSame && hasItsNumber && (found == nil || seen[found] != isRestated || !isRestated && x.fitsBetter(found, at)) {
 			found = x

@@ -64,7 +64,7 @@ func (a *audit) datedIn(rec *record, s *sensor) (all []dated) {
 	for _, got := range rec.samples[s.Stream] {
 		d := dated{then: sample.Time(got.Time)}
 		for _, x := range a.byStamp(s)[sample.Time(got.Source)] {
-			isSame := x.sent != 0 && float64(x.value) == float64(got.Value) && x.quality == got.Quality
+			isSame := x.sent != 0 && float64(x.value) == float64(got.Value) && x.keptQuality() == got.Quality
 			if isSame && (d.reading == nil || distance(x.at, d.then) < distance(d.at, d.then)) {
 				d.reading = x
 			}

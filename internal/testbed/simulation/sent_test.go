@@ -84,7 +84,7 @@ func (x *reading) within(span sample.Span) bool {
 
 // good returns its value as a rule sees it.
 func (x *reading) good() float64 {
-	if x.quality != 0 {
+	if x.keptQuality() != 0 {
 		return math.NaN()
 	}
 	return float64(x.value)

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -184,6 +185,9 @@ func (r *run) compareAnswers(m *machine, want *inventory) {
 // unstored are the fields that are worked out for each answer, and may be reworded.
 var unstored = []string{"headline", "detail", "timing_reason", "coverage", "check"}
 
+// statedLag finds the one stored fact that only the words of a timing's reason give.
+var statedLag = regexp.MustCompile(`came up to \S+`)
+
 // compare wants all of an old answer in a new one, which may have more fields.
 func (r *run) compare(where string, before, now any) {
 	switch before := before.(type) {
@@ -192,6 +196,8 @@ func (r *run) compare(where string, before, now any) {
 		for name, value := range before {
 			if !slices.Contains(unstored, name) {
 				r.compare(where+"."+name, value, fields[name])
+			} else if name == "timing_reason" {
+				r.compare(where+"."+name, statedLag.FindString(fmt.Sprint(value)), statedLag.FindString(fmt.Sprint(fields[name])))
 			}
 		}
 	case []any:

@@ -82,7 +82,7 @@ func (r *run) offlineTrends(farm int, until sample.Time) (values map[trendPlace]
 			return trendPlace{at - at%tenMinutes, s.Farm, s.Turbine, s.kind.SensorName(s.Sensor - 1)}
 		}
 		add := func(x *reading, at sample.Time, weight float64) {
-			if x.quality == 0 {
+			if x.keptQuality() == 0 {
 				values[placeOf(at)] = append(values[placeOf(at)], weighed{float64(x.value), weight})
 			}
 		}

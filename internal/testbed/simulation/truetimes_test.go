@@ -99,7 +99,7 @@ func (a *audit) dateReadings(s *sensor, stretch *dates) map[*reading]bool {
 	dated, faulted := map[*reading]bool{}, false
 	for _, p := range slices.DeleteFunc(points, func(p sample.Point) bool { return p.Quality&sample.Restated != 0 }) {
 		twins := slices.DeleteFunc(slices.Clone(a.byStamp(s)[p.Time-p.Offset]), func(x *reading) bool {
-			return x.sent == 0 || float64(x.value) != float64(float32(p.Value)) || x.quality != uint8(p.Quality)
+			return x.sent == 0 || float64(x.value) != float64(float32(p.Value)) || x.keptQuality() != uint8(p.Quality)
 		})
 		if len(twins) == 0 {
 			continue // The check of a record finds one that was never sent.
