@@ -61,22 +61,37 @@ func (c *clock) noteBacklog(e *log.Entry) {
 type Lag struct {
 	By    sample.Time
 	Dated sample.Span // The times of those that have had it.
-	// Backlog is where the late samples begin that led up to those, or zero.
-	Backlog sample.Time
 	// IsDelay says that it is over records.OnTime, and steady, and that more samples are not overdue.
 	IsDelay bool
 }
 
 // NewestLag returns false if nothing has shown one. A report-on-change value goes by its source's signs of life.
 func (f *Feed) NewestLag(now sample.Time) (_ Lag, found bool) {
-	c := &f.clock
-	if f.group.shape.OnChange {
-		c = f.group.slowestClock(now)
-	}
+	c := f.lagClock(now)
 	if c == nil || c.delay.times == 0 {
 		return Lag{}, false
 	}
-	return Lag{By: c.delay.lag, Dated: c.delay.dated(), Backlog: c.lateFrom, IsDelay: c.delay.isSteady() && !f.isOverdue(now)}, true
+	return Lag{By: c.delay.lag, Dated: c.delay.dated(), IsDelay: c.delay.isSteady() && !f.isOverdue(now)}, true
+}
+
+// LateFrom returns where the late samples begin that lead up to the newest, or zero. If the feed began among those, it goes by what was known before.
+func (f *Feed) LateFrom(now, known sample.Time) sample.Time {
+	switch c := f.lagClock(now); {
+	case c == nil:
+		return known
+	case c.onTime == 0:
+		return min(cmp.Or(c.lateFrom, known), cmp.Or(known, c.lateFrom))
+	default:
+		return c.lateFrom
+	}
+}
+
+// lagClock returns nil if no origin has lately been heard.
+func (f *Feed) lagClock(now sample.Time) *clock {
+	if f.group.shape.OnChange {
+		return f.group.slowestClock(now)
+	}
+	return &f.clock
 }
 
 // slowestClock returns that of an origin of the group's values, or nil. One with a steady delay comes before any other.

@@ -25,18 +25,24 @@ func (u *untoldLagging) addTo(report *state.Report, s *Stages, number int64) {
 	s.mu.Unlock()
 	now := sample.Now()
 	var lagged map[int]bool
-	s.Ledger.Read(func(farm *state.State) { lagged = farm.LaggedTurbines() })
+	var known map[sample.Group]sample.Time
+	s.Ledger.Read(func(farm *state.State) { lagged, known = farm.LaggedTurbines(), farm.LateRuns.ByGroup() })
 	for lane := range s.each {
 		for _, c := range lane.fed {
 			u.takeLagging(c, now)
 			u.takeChanges(c)
 			lag, found := c.feed.NewestLag(now)
+			backlog := c.feed.LateFrom(now, known[c.group])
 			if lag.IsDelay {
-				report.Delays = appendLag(report.Delays, c.group, lag, sample.Forever)
+				report.Delays = appendLag(report.Delays, c.group, lag, backlog, sample.Forever)
 			}
-			if lag.Backlog = 0; found && lagged[c.group.Turbine] {
-				report.Lags = appendLag(report.Lags, c.group, lag, sample.Second)
+			if found && lagged[c.group.Turbine] {
+				report.Lags = appendLag(report.Lags, c.group, lag, 0, sample.Second)
 			}
+			if lag.IsDelay && lag.Dated.Len() > state.ComparedWithin {
+				backlog = 0
+			}
+			report.LateRuns = state.AppendLateRun(report.LateRuns, c.group, known[c.group], backlog)
 		}
 	}
 	u.report = number
@@ -76,16 +82,16 @@ func (u *untoldLagging) takeChanges(c *channel) {
 }
 
 // appendLag takes a lane's groups in a row. Those with one lag share a place in the list, if they began to have it within some time of each other.
-func appendLag(list []state.Delay, g sample.Group, lag series.Lag, within sample.Time) []state.Delay {
+func appendLag(list []state.Delay, g sample.Group, lag series.Lag, backlog, within sample.Time) []state.Delay {
 	kinds := sample.KindsOf(g.Kind)
 	isNear := func(a, b, within sample.Time) bool { return max(a-b, b-a) <= within }
 	for i := len(list) - 1; i >= 0 && list[i].Turbine == g.Turbine; i-- {
 		if d := &list[i]; isNear(d.Lag, lag.By, sample.Second) && isNear(d.Dated.From, lag.Dated.From, within) {
 			d.Kinds, d.Lag = d.Kinds.Or(kinds), min(d.Lag, lag.By)
 			d.Dated = sample.Span{From: min(d.Dated.From, lag.Dated.From), To: max(d.Dated.To, lag.Dated.To)}
-			d.Backlog = min(cmp.Or(d.Backlog, lag.Backlog), cmp.Or(lag.Backlog, d.Backlog))
+			d.Backlog = min(cmp.Or(d.Backlog, backlog), cmp.Or(backlog, d.Backlog))
 			return list
 		}
 	}
-	return append(list, state.Delay{Turbine: g.Turbine, Kinds: kinds, Lag: lag.By, Dated: lag.Dated, Backlog: lag.Backlog})
+	return append(list, state.Delay{Turbine: g.Turbine, Kinds: kinds, Lag: lag.By, Dated: lag.Dated, Backlog: backlog})
 }

@@ -51,6 +51,7 @@ func (a *applier) noteDelays(r *Report) {
 		a.compareDelays([]Delay{{Turbine: c.Turbine, Kinds: c.Kinds, Lag: c.Span.Len(), Dated: sample.Span{From: c.Span.From, To: c.Span.From}}}, 0, nil)
 	}
 	a.noteLags(r.Lags)
+	a.noteLateRuns(r.LateRuns)
 	maps.DeleteFunc(a.Delays, func(_ string, edge Delays) bool { return a.now-edge.At > delaysLast })
 	was := a.Delays[r.Edge]
 	if a.now-was.Compared >= compareEvery || len(r.Delays) < len(was.List) {

@@ -42,6 +42,8 @@ type Report struct {
 	LateChanges []Ambiguous `cbor:",omitempty"`
 	// Lags is what its lanes of the LaggedTurbines have now, steady or not.
 	Lags []Delay `cbor:",omitempty"`
+	// LateRuns is those of its lanes that have begun or ended.
+	LateRuns []LateRun `cbor:",omitempty"`
 	// Heard is when its diary shows that the farm listened, though the ledger stood still.
 	Heard sample.Spans `cbor:",omitempty"`
 	// Born is when its log was begun.

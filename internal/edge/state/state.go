@@ -63,6 +63,7 @@ type State struct {
 	Clocks    map[int][]records.Clock // By turbine.
 	Delays    map[string]Delays       `cbor:",omitempty"` // By edge.
 	Lags      Lags                    `cbor:",omitempty"`
+	LateRuns  LateRuns                `cbor:",omitempty"`
 	Births    Births                  `cbor:",omitempty"`
 	Notes     Notes                   `cbor:",omitempty"`
 	Outages   Outages                 `cbor:",omitempty"`
