@@ -169,3 +169,19 @@ The first three were judged by somebody who did not write them.
 | `hidingAFastClock` | Gone. No story may now revise a complete record for a fast clock |
 | `not_dated` with an empty span | New, and only in a revision that another has replaced. One of its field sources must have had a backlog, and not been live for 20 s since |
 | `tookItsTwinsPlace` | **Looser,** for the newest samples of a shuffled backlog ([seed-71700199](bugs/seed-71700199.md)) |
+
+## The last of 0.6.0
+
+Read by somebody who wrote none of them. The repairs in this table have had no second reader.
+
+| Test or check | Verdict |
+|---|---|
+| `awaitPausedRevisions`, `errorsIn` | As strict: [seed-74600264](bugs/seed-74600264.md), [seed-74600958](bugs/seed-74600958.md) |
+| `tookItsTwinsPlace`, and a false silence with no budgets | Looser, and can't be otherwise: [seed-71700199](bugs/seed-71700199.md), [unproven-silence](bugs/unproven-silence.md) |
+| `lastAnswers` | Was **looser.** When only a sensor stopped, it took its gateway's later answers for the last batch's, so a silence that was counted from 2.5 s too late passed. It now stops at the first answer that covers the stop |
+| `timing_reason` in `TestEveryReleasesFoldersOpen` | Was **looser:** only those words show an alert's stored lag. That is compared again |
+| [pry-3](bugs/pry-3.md)'s undeclared case | As strict. It has the same samples, and exact qualities, marks and refusals |
+| [pry-5](bugs/pry-5.md)'s test | Stricter |
+| `mqtt/moved_test.go` | As strict. Three tests are of a node's own connection, and now have its will. The fourth still looks after the break that it is about |
+| A Sparkplug birth may withdraw a confirmed alert | The promise is no weaker. Nothing shows such a birth's absence, and the alert had stood falsely |
+| Simulation: a sample's quality | The check was wrong. Seed 72000102 draws a power of -999.9, which is a [mark for no value](../docs/catalogue.md#no-value). A mark must now be kept as bad, and nothing else may be. The reader wrote that from the manual |

@@ -30,3 +30,6 @@ A question at the import and a warning afterwards are no fix. It would take void
 **Ended.** A late change now [takes those samples back](../overtaken-samples.md), and an empty cell means what it did.
 The expected failure is now `TestALoneSteadyValueLiesBeforeItsFirstChange`. It used to look at the order in which the protocol gave its readings, which nothing can mend. It now looks at what the farm serves: no old value after the change, no gap, and nothing moved.
 `TestAChangeThatIsPublishedWhileNoEdgeRunsTakesBackWhatItOvertakes` has a restart, and `TestALateChangeTakesBackTheSamplesThatItOvertakes` has faults, alerts and records.
+
+**A second reading: ended.** The test is stricter than the one that it replaces: six lags, and values as well as order. Only the source knows the two cases that are left.
+The look at the logs after a first value was one try of 2 s, so old samples stayed if their edges returned later. It now goes on until it has seen a copy of every entry, and the test of a restart has that case.

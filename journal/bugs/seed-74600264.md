@@ -10,3 +10,5 @@ Earlier audits download no samples, so they took that one for lost, and found no
 **Fix.** While a record lacks a sample that the farm may have, a story goes on until 17 s after any record's last revision. The last audit is unchanged, and still fails if the revision has not come by then.
 
 **Test.** The seed, in `once_failed.txt`.
+
+**A reader's verdict: ended.** Only the wait before the last audit is longer, and under the same cap. No assertion has changed.

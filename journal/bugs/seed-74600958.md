@@ -15,3 +15,7 @@ The check counts an overlap only if the farm has both runs: acknowledged, in a r
 **Two worlds.** The alert itself can't be had: moving these samples would misdate those of a gateway that is only late. An admin's offset moves them, and raises it.
 
 **Test.** `TestABacklogThatLeadsUpToASteadyDelayIsAmbiguousInBothWorlds` plays both, and the seed.
+
+**A reader's verdict: ended, after one more fix.** The check is rightly replaced, since an acknowledged first run counts whether or not the farm kept it. The worlds are those of [seed-71850548](seed-71850548.md), whose expected failure stays.
+But if the lane moved between the backlog and the steady delay, its new edge knew only its own look-back. Coverage began at 48 s and not at 18 s, so the alert was still missed with no word.
+The ledger now keeps where each run of late samples began (`state/lateruns.go`), and edges report only changes to that. To read the logs back was not built: a clock that is always slow would have no end to find. The test has each edge die at that time.

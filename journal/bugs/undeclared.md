@@ -29,3 +29,6 @@ A wrong guess can also keep an alert from being raised, as before the upgrade. O
 **Tests.** `TestAllThatRestsOnAnInheritedGuessSaysSo` has each guess raise four alerts on a whole fleet: at once, after a `for`, through a mean, and as a gate. Each alert and its record must have the mark. `TestAnEndThatRestsOnAnInheritedGuessSaysSo` has each clear one.
 `TestKnownAnInheritedGatewaysBadZeroRaisesNothing` is the limit's expected failure.
 `TestADeadGatewaysReplayEndsNoSilence`, `TestAnUndeclaredReplayIsNotHeard` and `TestAnUndeclaredBridgesQueuedPulseIsKept` are for the fix. No seed draws an undeclared bridge.
+
+**A reader's verdict: ended.** For inherited credentials this is no case of two worlds that nothing can part, since the record parts them. It is the most that both halves of the rule allow.
+At first a guess still passed for good when it cleared an alert. That now says `end_unsure`.

@@ -31,3 +31,5 @@ The check now lets a false silence pass only if it is `unjudged`, was raised whi
 Two worlds give that input. In one, a gateway moves to an edge out of reach, and a sensor of it goes on sending. In the other it moves likewise, and that sensor stops.
 The edge that it left must show the silence within 3 s in both. The other edge's samples would part them, but the site has allowed no byte beyond the last 40 s, and all that is left is that it had entries of that kind.
 To withdraw the alert would be false in the second world, and to confirm it false in the first. `unjudged` is true in both.
+
+**A reader's verdict.** That holds, and the check can't be stricter. Any budget above zero parts the worlds, and then no false silence passes.
