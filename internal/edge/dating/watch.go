@@ -60,6 +60,7 @@ type doubt struct {
 	leastLag  sample.Time // Under the offsets given.
 	heldUntil sample.Time
 	isBacklog bool // Some of it came too late to be of a flush.
+	stalls    int  // How often that has paused for long, and gone on.
 	live      liveRun
 	dispute   dispute
 	given     Sent // The last, with the offset that its taker gave.
@@ -98,7 +99,7 @@ func (w *Watch) Recall(s Sent) {
 func (w *Watch) Add(s Sent, now sample.Time) {
 	before, reached := w.newest, w.newest.Last+w.newest.Offset
 	isFirst, sameOffset := before.Arrived == 0, s.Offset == before.Offset
-	if w.doubt != nil && now-w.doubt.heard > longestDoubt {
+	if w.doubt != nil && !w.resumes(now) && now-w.doubt.heard > longestDoubt {
 		w.doubt = nil
 	}
 	if s.repeats(&before) && (w.doubt == nil || len(w.doubt.sent) > 0 && s.repeats(&w.doubt.sent[len(w.doubt.sent)-1])) {

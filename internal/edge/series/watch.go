@@ -33,6 +33,7 @@ type Wait struct {
 	// Backlog has those of which a backlog is in doubt. No record that has it is complete.
 	// Only Check sets it, since the entries with which a watch begins may have both a backlog and its proof.
 	Backlog sample.Kinds
+	Leapt   sample.Kinds // Those of them whose times have leapt since they were on time.
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -306,7 +307,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 		}
 		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts && w.awaits(source, now) {
 			left.HeldUntil, left.Settled = max(left.HeldUntil, heldUntil), min(left.Settled, source.Settled())
-			left.Backlog = w.withBacklogOf(source, left.Backlog)
+			w.addBacklogOf(source, &left)
 			if hole.From < left.Hole.From {
 				left.Hole = hole
 			}
@@ -318,9 +319,10 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 	case now >= w.Until, !w.awaitsLook && left.Hole.Empty():
 		w.Wait = Wait{}
 	case w.awaitsLook:
-		w.Backlog = w.Backlog.Or(left.Backlog)
+		w.Backlog, w.Leapt = w.Backlog.Or(left.Backlog), w.Leapt.Or(left.Leapt)
 	default:
-		w.HeldUntil, w.Settled, w.Backlog = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled, left.Backlog
+		w.HeldUntil, w.Settled = min(w.HeldUntil, max(now, left.HeldUntil)), left.Settled
+		w.Backlog, w.Leapt = left.Backlog, left.Leapt
 		if left.Hole.From > w.Hole.From {
 			w.Hole = left.Hole
 		}
@@ -334,16 +336,18 @@ func (w *Watch) awaits(source *dating.Watch, now sample.Time) bool {
 	return now-source.Heard() < alertsWait || isUnread && source.DoubtsABacklog() && now-source.Settled() < records.LongestDoubt
 }
 
-// withBacklogOf adds a source's kind to some, if it doubts a backlog.
-func (w *Watch) withBacklogOf(source *dating.Watch, kinds sample.Kinds) sample.Kinds {
+// addBacklogOf adds a source's kind to a wait's, if it doubts a backlog.
+func (w *Watch) addBacklogOf(source *dating.Watch, to *Wait) {
 	kind := w.shape.Kind
 	if source.Sensor != noSensor {
 		kind, _ = source.Sensor.Split()
 	}
-	if !source.DoubtsABacklog() || kinds.Has(kind) {
-		return kinds
+	if source.DoubtsABacklog() && !to.Backlog.Has(kind) {
+		to.Backlog = to.Backlog.Or(sample.KindsOf(kind))
 	}
-	return kinds.Or(sample.KindsOf(kind))
+	if source.HasLeapt() && !to.Leapt.Has(kind) {
+		to.Leapt = to.Leapt.Or(sample.KindsOf(kind))
+	}
 }
 
 // DatedThrough is dating.Watch's, for the sensors that it follows of a periodic kind.

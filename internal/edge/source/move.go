@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A look reads what arrived in longestLook at most, and for lookBefore before that, which is settled.
+	// A look reads what arrived in longestLook, unless it spans a stall, and for lookBefore before that, which is settled.
 	longestLook, lookBefore = 12 * sample.Minute, 20 * sample.Second
 	// keepPatience bounds a wait for two disks, or for the ledger.
 	keepPatience = 10 * time.Second
@@ -41,7 +41,7 @@ type copyKey struct {
 
 // take reports whether it has done all that is needed for now.
 func (l *look) take(ctx context.Context) (done bool) {
-	through, isLast := l.since+longestLook, l.since+longestLook >= sample.Now()
+	through, isLast := l.reach(ctx)
 	if !l.mend(ctx) {
 		return false
 	}
@@ -65,6 +65,24 @@ func (l *look) take(ctx context.Context) (done bool) {
 		l.since = through - sample.Minute
 	}
 	return isLast
+}
+
+// reach returns the arrival up to which it reads. Only a backlog's end can date its start, so a look spans a stall,
+// which it knows by how little came between its first longestLook and its last.
+func (l *look) reach(ctx context.Context) (through sample.Time, isLast bool) {
+	const mostBytes = 8 << 20
+	all, _ := l.kindsOf(l.table, l.turbine)
+	first, now, bytes := l.since+longestLook, sample.Now(), 0
+	for from := first; from < now-longestLook; from += longestLook {
+		between := sample.Span{From: from, To: min(from+longestLook, now-longestLook)}
+		for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: all, Span: between, Arrived: true}).Entries {
+			bytes += len(e.Data)
+		}
+		if bytes > mostBytes {
+			return first, false
+		}
+	}
+	return max(first, now+2*sample.Minute), true
 }
 
 // correct returns nil if ctx ends.

@@ -117,7 +117,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	c.dropPlainSilences(&piece)
 	var causes []cause
 	if piece.HasGaps() {
-		causes = []cause{c.undatedIn(ctx, &piece), c.takenApart(ctx, &piece), c.brokenOff()}
+		causes = []cause{c.undatedIn(ctx, &piece), c.leaptIn(ctx, &piece), c.takenApart(ctx, &piece), c.brokenOff()}
 	}
 	piece.Gaps = append(piece.Gaps, c.neighbourNotes(ctx, piece.Span, taken.Runs)...)
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }

@@ -17,6 +17,8 @@ type cause struct {
 	IsRough bool `cbor:",omitempty"`
 	// OfSensors says that it speaks for single sensors too. Only headquarters finds their silences, so it needs a note.
 	OfSensors bool `cbor:",omitempty"`
+	// IsOpen says that it will end, so the silence must be looked at again, however old it is.
+	IsOpen bool `cbor:",omitempty"`
 }
 
 // rankedReasons has first the one that stands where several are true.
@@ -60,7 +62,7 @@ func (c *cause) split(gap records.Gap, now sample.Time) (parts []records.Gap) {
 	for _, gap.Span = range explained.Holes(gap.Span) {
 		parts = append(parts, gap)
 	}
-	gap.Reason, gap.Detail, gap.Open = c.Reason, c.Detail, gap.Open || c.Reason == records.EdgesAway
+	gap.Reason, gap.Detail, gap.Open = c.Reason, c.Detail, gap.Open || c.IsOpen || c.Reason == records.EdgesAway
 	for _, gap.Span = range explained {
 		parts = append(parts, gap)
 	}

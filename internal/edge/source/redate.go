@@ -55,6 +55,7 @@ type misdated struct {
 	backlogs backlogs
 	// due says that one has been called for and not begun, and looking that such a one is under way.
 	due, looking bool
+	goesOn       bool             // The last look was too long, and has left its rest to the next.
 	copies       map[copyKey]bool // Those that are being logged.
 	mend         mending
 }
@@ -121,6 +122,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 			}
 			l.endLeftOver(listed, now)
 			if l.takeOverLooks(undated, table.PlacedAt != placedAt, now); l.dates.open != 0 && now >= l.dates.next {
+				l.spanStalls(listed)
 				due = append(due, l)
 			}
 		}
@@ -185,7 +187,7 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 	open := m.open
 	m.open, m.due, m.looking = 0, false, m.due
 	for _, u := range undated {
-		if u.Group.Turbine == l.turbine {
+		if u.Group.Turbine == l.turbine && !m.goesOn {
 			open = earlier(open, u.Settled)
 		}
 	}
@@ -199,7 +201,7 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 	l.lock()
 	defer l.unlock()
 	now := sample.Now()
-	m.looking, m.due, m.copies = false, m.due || !done, nil
+	m.looking, m.due, m.copies, m.goesOn = false, m.due || !done, nil, one.since > open
 	if done && !one.changed {
 		m.agreed = began
 	}

@@ -22,7 +22,7 @@ func (c *channel) isUnsent(ctx context.Context) bool {
 	inDoubt := sample.Span{From: sample.Now(), To: sample.Now()}
 	c.Ledger.Read(func(farm *state.State) {
 		for _, u := range farm.Undated {
-			if u.Group.Turbine == c.turbine {
+			if u.Group.Turbine == c.turbine && (u.IsMove() || u.Until >= inDoubt.To-state.UndatedKeptFor) {
 				inDoubt.From = earlier(inDoubt.From, u.Settled)
 			}
 		}

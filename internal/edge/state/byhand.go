@@ -30,6 +30,7 @@ func (a *applier) takeByHand(asked records.Alert) {
 	a.MarkUnsent(id)
 	a.Changes.Alerts = append(a.Changes.Alerts, AlertChange{After: alert})
 	parts := partsByHand(asked.ByHand)
+	alert.InDoubt = a.isInDoubt(alert, parts)
 	if alert.Checking && a.logic >= Logic5 || !alert.Checking && a.owesLate(parts) { // A cut with only open gaps is not settled for long.
 		alert.Checking = true
 		a.outdate(id, parts)

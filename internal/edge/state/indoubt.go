@@ -11,7 +11,9 @@ import (
 
 // A backlog's samples may move when its end shows their clock to be fast. A snapshot can't wait long for that, and takes
 // them as they are. So its alert is InDoubt meanwhile, and headquarters calls no record of it complete.
-// A snapshot by hand goes by the times as they are, and says that they are unverified: a site that uploads some history, and stops, asks for just those.
+// If the times of a source that was on time have leapt, that lasts until the source shows them, however long it takes.
+// Any other backlog may be all that will ever come, as when a site uploads some history. Like a slow clock's samples, it is
+// then taken by its unverified times: at once by hand, and by an alert after LongestDoubt.
 
 // Doubt is the samples of an Undated backlog: those of some kinds of a turbine, in a span.
 type Doubt struct {
@@ -19,6 +21,7 @@ type Doubt struct {
 	Turbine int
 	Kinds   sample.Kinds
 	Span    sample.Span
+	Leapt   sample.Kinds // Some of Kinds.
 }
 
 func (d *Doubt) meets(part plan.Part) bool {
@@ -32,6 +35,17 @@ func meetsAny(doubts []Doubt, parts []plan.Part) bool {
 		}
 	}
 	return false
+}
+
+// isInDoubt takes an alert's parts. One by hand stays in doubt while its backlog passes the present, since a move may follow.
+func (a *applier) isInDoubt(alert *Alert, parts []plan.Part) bool {
+	if alert.ByHand == nil || alert.InDoubt {
+		return meetsAny(a.Doubts, parts)
+	}
+	return slices.ContainsFunc(a.Doubts, func(d Doubt) bool {
+		d.Kinds = d.Leapt
+		return slices.ContainsFunc(parts, d.meets)
+	})
 }
 
 // Doubted returns the doubts that meet another farm's request, as parts of it.
@@ -48,15 +62,18 @@ func Doubted(doubts []Doubt, parts []plan.Part) (met []plan.Part) {
 func (a *applier) openDoubts() (doubts []Doubt) {
 	for i := range a.Undated {
 		u := &a.Undated[i]
-		if u.Backlog == "" || a.now >= u.Settled+records.LongestDoubt {
+		d := Doubt{Turbine: u.Group.Turbine, Kinds: u.Backlog, Span: sample.Span{From: u.Hole.From, To: sample.Forever}, Leapt: u.Leapt}
+		if a.now >= u.Arrived+records.LongestDoubt {
+			d.Kinds = u.Leapt
+		}
+		if d.Kinds == "" {
 			continue
 		}
-		d := Doubt{Turbine: u.Group.Turbine, Kinds: u.Backlog, Span: sample.Span{From: u.Hole.From, To: sample.Forever}}
 		if a.now >= u.Until { // It has stalled, so its end no longer moves with each report.
 			d.Span.To = u.Arrived
 		}
 		if at, found := slices.BinarySearchFunc(doubts, d, compareDoubts); found {
-			doubts[at].Kinds = doubts[at].Kinds.Or(d.Kinds)
+			doubts[at].Kinds, doubts[at].Leapt = doubts[at].Kinds.Or(d.Kinds), doubts[at].Leapt.Or(d.Leapt)
 		} else {
 			doubts = slices.Insert(doubts, at, d)
 		}
@@ -82,10 +99,14 @@ func (a *applier) followDoubts() {
 	for _, id := range a.Order {
 		alert := a.Alerts[id]
 		var parts []plan.Part
-		if !alert.Trial && alert.ByHand == nil && alert.State != records.Complete && plan.Window(alert.Time).To > earliest {
+		switch {
+		case alert.Trial || alert.State == records.Complete:
+		case alert.ByHand != nil:
+			parts = partsByHand(alert.ByHand)
+		case plan.Window(alert.Time).To > earliest:
 			parts, _ = a.partsOf(alert, alert.Lead)
 		}
-		if is := meetsAny(doubts, parts); is != alert.InDoubt {
+		if is := a.isInDoubt(alert, parts); is != alert.InDoubt {
 			a.revise(id, func(alert *Alert) { alert.InDoubt = is })
 		}
 	}

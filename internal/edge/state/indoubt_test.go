@@ -34,11 +34,24 @@ func TestAnAlertIsInDoubtUntilItsBacklogIsProvedOrLapses(t *testing.T) {
 		if isProved {
 			l.doubt(records.LongestDoubt+second, state.Undated{Group: u.Group, Hole: u.Hole})
 		} else {
-			l.doubt(records.LongestDoubt + 100*second)
+			l.doubt(records.LongestDoubt + 110*second)
 		}
 		if l.alert(before).InDoubt || l.alert(during).InDoubt {
 			t.Errorf("proved: %t, and they are %+v and %+v", isProved, l.alert(before), l.alert(during))
 		}
+	}
+}
+
+func TestABacklogThatLeaptIsInDoubtUntilItIsProved(t *testing.T) {
+	l, f, u := newLedger(t, hot, "a"), found(1, 50*second), backlogOf(1)
+	u.Leapt = u.Backlog
+	l.doubt(110*second, u)
+	l.tell(111*second, f)
+	if l.doubt(3 * state.LateLimit); !l.alert(f).InDoubt {
+		t.Errorf("it is %+v", l.alert(f))
+	}
+	if l.doubt(3*state.LateLimit+second, state.Undated{Group: u.Group, Hole: u.Hole}); l.alert(f).InDoubt {
+		t.Errorf("once proved, it is %+v", l.alert(f))
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// undatedKeptFor is how long an Undated that was never resolved is remembered.
-const undatedKeptFor = 15 * sample.Minute
+// UndatedKeptFor is how long an Undated that was never resolved is remembered, unless it is of a backlog.
+const UndatedKeptFor = 15 * sample.Minute
 
 // Undated says that a field source's clock may have stepped in a hole, and that it has not been heard live since.
 // If it has, the samples from there on will move.
@@ -26,10 +26,23 @@ type Undated struct {
 	Kinds sample.Kinds `cbor:",omitempty"`
 	// Backlog has the kinds whose samples came so late that more may follow, and move them. That keeps records partial (indoubt.go).
 	Backlog sample.Kinds `cbor:",omitempty"`
+	// Leapt has those of Backlog whose source had been on time, and whose times have since leapt forward.
+	Leapt sample.Kinds `cbor:",omitempty"`
 }
 
 // IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.
 func (u *Undated) IsMove() bool { return u.HeldUntil == sample.Forever }
+
+// isForgotten reports whether it has gone unresolved for too long. A backlog's end is of use whenever it comes.
+func (u *Undated) isForgotten(now sample.Time) bool {
+	switch {
+	case u.Leapt != "":
+		return false
+	case u.Backlog != "":
+		return u.Until < now-LateLimit
+	}
+	return u.Until < now-UndatedKeptFor
+}
 
 // Span returns the times that may be wrong.
 func (u *Undated) Span() sample.Span { return sample.Span{From: u.Hole.From, To: u.Until} }
@@ -80,7 +93,7 @@ func (a *applier) noteUndated(reported []Undated) {
 	a.Undated = slices.DeleteFunc(slices.Clone(a.Undated), func(old Undated) bool {
 		isSame := func(u Undated) bool { return u.Group == old.Group && u.Hole == old.Hole }
 		isOfAnotherClock := old.Until > a.now+2*sample.Minute // The edges' were ahead.
-		hasLapsed := !old.IsMove() && (old.Until < a.now-undatedKeptFor || isOfAnotherClock)
+		hasLapsed := !old.IsMove() && (old.isForgotten(a.now) || isOfAnotherClock)
 		return hasLapsed || slices.ContainsFunc(reported, isSame)
 	})
 	proved := map[records.Skip]bool{}

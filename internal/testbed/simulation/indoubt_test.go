@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 
@@ -11,21 +12,60 @@ import (
 )
 
 // hadUnprovedBacklog reports whether a record's field source had sent a backlog before that was saved, and by some time
-// had not been live for long since. A farm waits 10 minutes for that.
+// had not been live for long since. A farm waits 10 minutes for that, unless the source's times had leapt.
 func (a *audit) hadUnprovedBacklog(p *api.Picture, by sample.Time) bool {
-	const backlog, proving = 10 * second, 20 * second
 	saved := sample.Time(p.Alert.Saved)
 	isUnproved := func(s *sensor) bool {
-		var last sample.Time
-		for _, x := range s.readings {
-			if x.sent != 0 && x.sent <= saved && x.arrived() > min(x.taken, x.stamp)+backlog {
-				last = max(last, x.arrived())
-			}
-		}
-		proves := func(x *reading) bool { return x.isPrompt() && x.acked > last && x.acked < by-proving }
-		return s.gateway.protocol != batch && last > by-records.LongestDoubt && !slices.ContainsFunc(s.readings, proves)
+		last := s.unprovedBacklog(saved, by)
+		return last != 0 && (last > by-records.LongestDoubt || len(s.leaps(saved, by)) > 0)
 	}
 	return slices.ContainsFunc(p.Raw, func(part api.Part) bool { return slices.ContainsFunc(a.sensorsOf(part), isUnproved) })
+}
+
+// unprovedBacklog returns the last arrival of what a field sensor had sent over 10 s late by one time.
+// It is zero if it had been live for long since, by another time.
+func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
+	const backlog, proving = 10 * second, 20 * second
+	for _, x := range s.readings {
+		if x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog {
+			last = max(last, x.arrived())
+		}
+	}
+	proves := func(x *reading) bool { return x.isPrompt() && x.acked > last && x.acked < by-proving }
+	if s.gateway.protocol == batch || slices.ContainsFunc(s.readings, proves) {
+		return 0
+	}
+	return last
+}
+
+// leaps returns the times that the stamps of such a backlog had passed over, after the sensor had been on time.
+func (s *sensor) leaps(sent, by sample.Time) (spans sample.Spans) {
+	last := s.unprovedBacklog(sent, by)
+	had := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return last == 0 || x.sent == 0 || x.sent > sent })
+	slices.SortFunc(had, func(x, y *reading) int { return cmp.Compare(x.stamp, y.stamp) })
+	for i := slices.IndexFunc(had, (*reading).isPrompt) + 1; 0 < i && i < len(had); i++ {
+		if before, x := had[i-1], had[i]; !x.isPrompt() && x.stamp-before.stamp > second {
+			spans = spans.Add(sample.Span{From: min(before.stamp, before.at), To: max(x.stamp, x.at)})
+		}
+	}
+	return spans
+}
+
+// unlessUndated says why a gap of a record is not rightly not_dated, by what its farm knew at some time or later.
+func (a *audit) unlessUndated(p *api.Picture, m api.Missing, stream api.Stream, sent, by sample.Time) string {
+	span := spanOf(m.Span)
+	if span.Empty() {
+		return unless(m.Open && a.hadUnprovedBacklog(p, by), "none of its sources had a backlog whose end was to come")
+	}
+	if from := a.sent.sensors[stream]; from != nil && m.Open && from.leaps(sent, by).Meets(span) {
+		return ""
+	}
+	return a.unlessWentBack(stream, span, sent)
+}
+
+// hasDeadGateway reports whether one of a farm's has died, so that its backlog may never end.
+func (r *run) hasDeadGateway(farm int) bool {
+	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool { return m.Type == sim.Death && m.Farm == farm && m.At < r.now() })
 }
 
 // wasPartialInDoubt wants every record to end complete, and one to have been partial before, only for its times.

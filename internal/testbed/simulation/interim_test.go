@@ -45,10 +45,7 @@ func (a *audit) wasUntrue(earlier *record, m api.Missing, stream api.Stream) str
 	case "not_arrived":
 		return unless(len(faults) > 0 || saved < window(p.Alert).To+a.lagOfGateways() || a.mayAwaitDates(stream, saved), "nothing had held it up")
 	case "not_dated":
-		if span.Empty() {
-			return unless(m.Open && a.hadUnprovedBacklog(p, lately.From), "none of its sources had a backlog whose end was to come")
-		}
-		return a.unlessWentBack(stream, span, saved)
+		return a.unlessUndated(p, m, stream, saved, lately.From)
 	case "farm_unreachable":
 		return unless(slices.ContainsFunc(faults, fault.mayBreakALink), "its link was up")
 	case "digest_mismatch":

@@ -5,7 +5,6 @@ package simulation
 import (
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
@@ -24,35 +23,6 @@ func TestKnownAnAlertOutlastsMostDisks(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 30*second)
 	s.befall(0, sim.Reboot, 49*second, 2*second, 0)
 	s.add(away(linkDown, 0, 20_000, 52_000), away(wipe, 1, 50_000, 52_000), away(wipe, 2, 50_000, 52_000), away(wipe, 3, 50_000, 52_000))
-	play(t, s, nil, nil)
-}
-
-// The farm stops waiting for a backlog's end after 10 minutes, and keeps its times though the rest then comes.
-func TestKnownARecordOfABacklogThatStallsForLongHasItsTrueWindow(t *testing.T) {
-	play(t, stalledBacklog(11*minute), func(r *run) {
-		r.at(18*minute, func() {
-			for _, a := range r.list(r.groups[0]) {
-				if stands(a) && a.State == "complete" && sample.Time(a.Time) > r.origin+48*second {
-					r.Fatalf("%s is complete at its fast clock's time", r.describe(a))
-				}
-			}
-		})
-	}, nil)
-}
-
-// Only an alert's own farm can say that it is in doubt.
-func TestKnownAnotherFarmsStalledBacklogKeepsARecordPartial(t *testing.T) {
-	s := stalledBacklog(2 * minute)
-	s.farms, s.rules, s.events = 2, []rule{otherFarms}, nil
-	s.trip(otherFarms, 2, 1, 52*second)
-	play(t, s, nil, wasPartialInDoubt)
-}
-
-// The window has the clock's step, which passes for the source's own pause until the backlog ends.
-func TestKnownAStalledBacklogsJumpIsNotCalledSilence(t *testing.T) {
-	s := stalledBacklog(2 * minute)
-	s.farms, s.rules, s.events = 2, []rule{otherFarms}, nil
-	s.trip(otherFarms, 2, 1, 45*second)
 	play(t, s, nil, nil)
 }
 

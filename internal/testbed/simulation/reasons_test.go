@@ -104,6 +104,9 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if x := from.keptIn(m, sample.Forever); x != nil {
 		return "promise 10, lost", "a disk that took it survives: " + a.tell(x)
 	}
+	if m.Reason == "not_dated" && a.hasDeadGateway(stream.Farm) {
+		return falseReason, a.unlessUndated(rec.Picture, m, stream, sample.Forever, sample.Now())
+	}
 	if m.Reason == "not_dated" {
 		return falseReason, a.unlessWentBack(stream, span, sample.Forever)
 	}

@@ -37,6 +37,10 @@ func TestSeeds(t *testing.T) {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playOffset(t, seed) })
 				continue
 			}
+			if seed/1_000_000 == firstOfStalls/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playStall(t, seed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfImports/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playImports(t, seed, allowed) })
 				continue

@@ -1,0 +1,27 @@
+package dating
+
+import "github.com/windsnap/windsnap/internal/sample"
+
+// A backlog has stalled after a pause of stalledAfter. A source that does so more than mostStalls times is one that uploads now and then, and will never be live.
+const stalledAfter, mostStalls = sample.Minute, 3
+
+// resumes reports whether a stalled backlog goes on. Its doubt then has its time again, since only its end can date it.
+func (w *Watch) resumes(now sample.Time) bool {
+	d := w.doubt
+	if now-d.heard <= stalledAfter || !w.isBehind() || d.stalls == mostStalls {
+		return false
+	}
+	d.stalls, d.began, d.heard = d.stalls+1, now, now-stalledAfter/2 // Resends may come first, and are not heard.
+	return true
+}
+
+// isBehind reports whether a backlog that is in doubt has yet to reach the present.
+func (w *Watch) isBehind() bool {
+	return w.DoubtsABacklog() && !OnTime(w.newest.lag(), w.newest.Offset)
+}
+
+// HasLeapt reports whether such a backlog is of a sensor that has been on time, and whose times have since broken off and gone on later.
+// It has either paused, or its clock has stepped forward.
+func (w *Watch) HasLeapt() bool {
+	return w.isBehind() && !w.allLate && w.doubt.before.Arrived != 0 && w.doubt.hole.From >= w.Reached()-Tolerance
+}

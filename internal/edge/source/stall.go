@@ -1,0 +1,56 @@
+package source
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const leaptWords = "The farm has nothing dated here. The source's times leap over it, in a backlog that has yet to show whether the source paused, or its clock stepped forward."
+
+// leaptIn returns the times of a piece to which a backlog's samples may yet move back: those that it has got beyond.
+func (c *channel) leaptIn(ctx context.Context, piece *records.Piece) cause {
+	var undated []state.Undated
+	c.Ledger.Read(func(farm *state.State) { undated = farm.Undated })
+	leapt := cause{Reason: records.NotDated, Detail: leaptWords, IsOpen: true}
+	for _, u := range undated {
+		if u.Group.Turbine == c.turbine && u.Leapt.Has(c.group.Kind) && u.Hole.From < piece.Span.To && piece.Span.From < u.Arrived {
+			leapt.Spans = leapt.Spans.Add(sample.Span{From: u.Hole.From, To: min(c.backlogEnd(ctx, &u), u.Arrived)})
+		}
+	}
+	return leapt
+}
+
+// backlogEnd returns how far a wait's source has got. Only the logs know, if an earlier primary heard it last.
+func (c *channel) backlogEnd(ctx context.Context, u *state.Undated) sample.Time {
+	c.lock()
+	end, isHeard := c.reached, !c.hearing.last.IsZero()
+	c.unlock()
+	if isHeard {
+		return end
+	}
+	for _, e := range c.entries(ctx, sample.Span{From: u.Settled, To: u.Arrived}, true).Entries {
+		if e.Form == log.Field && e.Flags&(log.Carry|log.Void) == 0 {
+			end = max(end, e.Span.To)
+		}
+	}
+	return end
+}
+
+// spanStalls has a look that is due go back to the start of each backlog that has stalled and gone on. Another edge may have watched that. It needs the lane's lock.
+func (l *lane) spanStalls(undated []state.Undated) {
+	for i := range undated {
+		u := &undated[i]
+		if u.Group.Turbine != l.turbine || l.dates.goesOn {
+			continue
+		}
+		for kind := range u.Backlog.All() {
+			if c := l.channel(kind); c != nil && !c.hearing.last.IsZero() && sample.At(c.hearing.last) > u.Until {
+				l.dates.open = earlier(l.dates.open, u.Settled)
+			}
+		}
+	}
+}
