@@ -8,6 +8,6 @@
 Some of the gateway's sensors were still in doubt, and at 182 s the ledger had a new hold, until 195 s. The open gap was pulled again just then, and was answered as `not_arrived`.
 
 **The check is wrong.** That is the manual's wait of two minutes at most, and its reason. `mayAwaitDates` counts the wait from the end of the reboot, at 56 s, which no edge was running to see.
-It should count from the end of the farm's absence, if the mishap ended during that. This would be looser for such mishaps alone.
+It now counts from the end of the farm's absence, if the mishap ended during that. The wait's length is the same.
 
-**Open** until that is changed, and read by somebody else.
+**A reader's verdict: ended.** At 119bc725, order 1 fails without that change, and passes with it.

@@ -121,8 +121,19 @@ func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 		isItsTurbines := m.Farm == stream.Farm && (m.Turbine == 0 || m.Turbine == stream.Turbine)
 		isItsGateways := m.gateway == 0 && !from.gateway.steady || from.gateway.addr == gatewayAddr(stream.Farm, stream.Turbine, m.gateway)
 		since := at - r.origin - m.At
-		return isItsTurbines && isItsGateways && m.Type != badQuality && since > 0 && since-longestWait < m.For
+		return isItsTurbines && isItsGateways && m.Type != badQuality && since > 0 && since-longestWait-r.unseenFor(m) < m.For
 	})
+}
+
+// unseenFor returns how long after a mishap's end its farm had no edge to see that. A wait for dates begins only then.
+func (r *run) unseenFor(m mishap) sample.Time {
+	ended := r.origin + m.At + m.For%never
+	for _, away := range r.allAway(m.Farm) {
+		if away.Has(ended) && away.To-r.origin < never {
+			return away.To - ended
+		}
+	}
+	return 0
 }
 
 // lagOfGateways is how long after a window's end a healthy farm may still be waiting for its gateways.
