@@ -15,7 +15,7 @@ A paced gateway waited 100 s for that answer ([seed-93000813](seed-93000813.md))
 
 **Mended** for a gateway that is [declared to send oldest first](../declared-order.md): one message proves the step.
 
-**No fix is possible** for any other gateway's wait until two messages have shown one lag. A flush comes at 55 s, with stamps of 10 to 15 s and a fault at 14 s.
+**No fix is possible** for another gateway's wait until two messages have shown one lag, if the farm has nothing for those stamps. A flush comes at 55 s, with stamps of 10 to 15 s and a fault at 14 s.
 In one world the clock has stepped back 40 s, and promise 7 wants an alert of 54 s by 56 s. In the other the clock is right, and those samples are late. Promise 6 then forbids any offset, since nothing is evidence of one, and the alert is of 14 s.
 Up to the next flush the input is the same, so any answer by 56 s breaks a promise in one of them. The same holds through an outage, and through a backlog, until that ends.
 
@@ -24,7 +24,7 @@ A rule that looks back may have no such alert, if the first run's samples lie am
 
 The same goes for a flush with under 0.5 s of the second run ([seed-71323058](seed-71323058.md)): a few late samples of a right clock look just so.
 
-**Why no further declaration helps.** A reader found that the worlds hold, but that a declared order could part them. That is now built, and leaves these.
+**Why no further declaration helps there.** A reader found that the worlds hold, but that a declared order could part them. That is now built, and leaves these.
 
 | The gateway | Why both worlds remain |
 |---|---|
@@ -33,6 +33,11 @@ The same goes for a flush with under 0.5 s of the second run ([seed-71323058](se
 | Is declared, but its sensor paused at the step, in a backlog | The step is proved, but not its size. A step of 12 s with no pause gives the same stamps as one of 20 s with a pause of 8 s, and a backlog's arrivals say nothing. The farm takes the first, as `unverified`, until two live messages show which |
 
 A message that had its own time of sending would be other input. Line protocol has none, and nor do the worlds above. A Sparkplug payload has a time, which dates only changes of quality.
+
+**Open, as a delay.** A second reader agreed with that, and found two cases that it doesn't cover. Both are provisional and `unverified` meanwhile, and right in the end.
+
+- New values on stamps that the farm has already. The other world is then a gateway that corrects its samples, and one that sends in any order could declare that it never does. That is not built: in a shuffled flush, the first run's end is not known, and so nor is the step's size. The expected failures are of this sort.
+- A declared gateway that has only changes. It goes by its heartbeats, after 3 s.
 
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
 `TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures. `simulation/inorder_test.go` plays the same stories with the order declared, and they pass.
