@@ -29,12 +29,26 @@ So snapshots wait for 2 minutes at most. The record then has the samples, calls 
 **A reader's verdict on the earlier argument.** That record once said `complete`, and this was held to be true in both worlds. It was not: a related stream lacked the end of its window in one of them.
 Promise 4 was held to forbid a partial record that lacks nothing. But `not_checked` already made such records, and promise 12 comes first. So the argument did not end the bug.
 
-**Left.** None of these is a case of two worlds, so all are open.
+**Four later cases,** each fixed ([records in doubt](../records-in-doubt.md)). A backlog has *leapt* if its sensor had been on time, its stamps then broke off and went on later, and it has yet to reach the present.
 
-- After 10 minutes the record is complete by its own `unverified` times. Up to the gateway's return that is all that can be said, as of any slow clock. But the rest of the backlog does then part the worlds, and the farm no longer uses it.
-  `TestKnownARecordOfABacklogThatStallsForLongHasItsTrueWindow` is the expected failure.
-- A snapshot by hand is not held partial, and is complete by its `unverified` times. At first it was held too. Four scripts that upload some history, stop and save it by hand then waited 10 minutes for a record that lacked nothing. It has no expected failure.
-- Another farm's share can be complete in such a doubt, and is then revised. Only an alert's own farm can mark it.
-  `TestKnownAnotherFarmsStalledBacklogKeepsARecordPartial` is the expected failure.
-- A partial revision whose window has the step lists that as an open `source_silent`, though the farm has those samples at later times. `not_dated` would be true in both worlds.
-  `TestKnownAStalledBacklogsJumpIsNotCalledSilence` is the expected failure.
+| Case | Now | Test |
+|---|---|---|
+| A stall of over 10 minutes | A doubt and its look span the stall, so the backlog's end moves its start. If it has leapt, records are partial until then, or for ever | `TestARecordOfABacklogThatStallsForLongHasItsTrueWindow`, `TestARecordStaysPartialIfItsBacklogNeverEnds` |
+| A snapshot by hand | Partial too, if the backlog has leapt | `TestASnapshotByHandIsPartialWhileABacklogThatLeaptStalls` |
+| Another farm's share | That farm's answer to the cut lists its doubts | `TestAnotherFarmsStalledBacklogKeepsARecordPartial` |
+| The leap was `source_silent` | It is an open `not_dated` | `TestAStalledBacklogsLeapIsNotCalledSilence` |
+
+Seeds from 911,000,000 on draw such stalls. Seed 911000007 showed that the leap became final with age, and then kept that reason.
+
+**Two worlds: a backlog that has not leapt.** A sensor that was never on time sends some old samples, and stops. It may be a site that has uploaded history, a slow clock, or a fast clock's backlog that has stalled.
+The farm has the same stamps and arrivals in all three. In the first two nothing more need ever come, and no declaration gives a clock's error. So a wait would end only by a timeout, and make each upload partial for ever.
+The record has every sample that is dated in its window, and calls those times `unverified`, which is documented to allow a slow clock and, in a backlog, a fast one. That is true in all three, and is just what promise 6 and the row for a slow clock say.
+It differs from the earlier argument in what the farm has seen. There, a live source's stamps had leapt, which is the very mark of a step, and a live source is expected back. Here there is no mark, and no earlier time to compare with.
+A snapshot by hand is complete at once, and an alert's record 10 minutes after the last message. If the rest does come within a day, it moves the samples, and the records get a revision.
+
+**Limits that stay.** In each, the samples keep their `unverified` times, and a record becomes complete once the source is live.
+
+- The log has dropped the backlog's start, within its budgets, before the end comes.
+- A fourth stall of one backlog gets no more time, since a source that uploads now and then is never live. Nor does one that takes over 10 minutes with no stall.
+- A look spans a stall of over 24 minutes only if the turbine's other gateways have sent under 8 MiB in the time beyond that.
+- If another gateway sends other sensors of the same kind, records wait only a minute for the stalled one. Its end still moves its samples.
