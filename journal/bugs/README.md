@@ -7,7 +7,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | Bug | What goes wrong | State |
 |---|---|---|
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
-| [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Open |
+| [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Mended |
 | [fast-limit](fast-limit.md) | a limit beside a `silent` test waits for the farm's clock | Open |
 | [seed-74600947](seed-74600947.md) | coverage calls a time ambiguous that is not | Mended |
 | [seed-74600958](seed-74600958.md) | an alert is missed after a field clock's step back and a blackout | Two worlds |
@@ -31,7 +31,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Open |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended in part |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
