@@ -29,6 +29,21 @@ func (k *Kind) StateNames() []StateName {
 	return k.States
 }
 
+// IsCode reports whether the kind's numbers only name things, so that nothing lies between two of them.
+func (k *Kind) IsCode() bool { return k.Class == State || k.Class != Switch && len(k.States) > 0 }
+
+// HasEvents reports whether each change of its sensors goes in the event log.
+func (k *Kind) HasEvents() bool { return k.Class == Switch || k.IsCode() }
+
+// WordFor returns the kind's word for a value, or "".
+func (k *Kind) WordFor(v float64) string {
+	names := k.StateNames()
+	if at, found := slices.BinarySearchFunc(names, v, func(s StateName, v float64) int { return cmp.Compare(float64(s.Value), v) }); found {
+		return names[at].Name
+	}
+	return ""
+}
+
 // states reads a cell such as "0=stopped; 7=producing; 8=producing".
 func (s *sheet) states() []StateName {
 	var out []StateName

@@ -15,15 +15,16 @@ import (
 // An encoded row leaves out its kind and period, which its Cell gives. It is the uvarints of its size, turbine, version,
 // base and scale, and then each sensor's Stat: a uvarint of 4 × count + flags, the mean unless the count is zero,
 // and the minimum, maximum and deviation unless it is steady. Those are little-endian float32s.
-// If it has Earlier, then earlierMark follows, and the uvarint of how far each is below the version before it.
+// If it has Earlier or Events, then endMark follows, and the uvarint of how far each of Earlier is below the version before it.
+// Its Events come last, after a second endMark.
 const (
 	isSteady = 1 << iota
 	isImported
 	countShift = iota
 )
 
-// earlierMark is too great for a uvarint, so a reader that doesn't know it takes the row to end there.
-var earlierMark = []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02")
+// endMark is too great for a uvarint, so a reader that doesn't know it takes the row to end there.
+var endMark = []byte("\xff\xff\xff\xff\xff\xff\xff\xff\xff\x02")
 
 var le = binary.LittleEndian
 
@@ -89,12 +90,15 @@ func (r *Row) Append(dst []byte) []byte {
 	for _, s := range r.Stats {
 		body = s.append(body)
 	}
-	if len(r.Earlier) > 0 {
-		body = append(body, earlierMark...)
+	if len(r.Earlier) > 0 || r.Events != nil {
+		body = append(body, endMark...)
 	}
 	above := r.Version
 	for _, version := range r.Earlier {
 		body, above = binary.AppendUvarint(body, above-version), version
+	}
+	if r.Events != nil {
+		body = append(append(body, endMark...), r.Events...)
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
 }
@@ -137,8 +141,8 @@ func (e *Encoded) Decode(cell Cell, r *Row) {
 	}
 	for rest := e.stats; len(rest) > 0; {
 		head, n := binary.Uvarint(rest)
-		if n < 0 && bytes.HasPrefix(rest, earlierMark) {
-			r.decodeEarlier(rest[len(earlierMark):])
+		if n < 0 && bytes.HasPrefix(rest, endMark) {
+			r.decodeTail(rest[len(endMark):])
 		}
 		s, size := Stat{Count: uint32(head >> countShift), Imported: head&isImported != 0}, 16
 		if s.Count == 0 {
@@ -160,14 +164,17 @@ func (e *Encoded) Decode(cell Cell, r *Row) {
 	}
 }
 
-func (r *Row) decodeEarlier(data []byte) {
+func (r *Row) decodeTail(data []byte) {
 	for version := r.Version; len(r.Earlier) < mostEarlier; {
 		below, n := binary.Uvarint(data)
 		if n <= 0 {
-			return
+			break
 		}
 		version -= below
 		r.Earlier, data = append(r.Earlier, version), data[n:]
+	}
+	if events, found := bytes.CutPrefix(data, endMark); found && len(events) > 0 {
+		r.Events = events
 	}
 }
 

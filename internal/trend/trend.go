@@ -102,6 +102,8 @@ type Row struct {
 	Earlier []uint64
 	Scale   Scale
 	Stats   []Stat // By sensor.
+	// Events is an encoded events.Log, or nil. Its bytes never change.
+	Events []byte
 }
 
 // Source gives one farm's rows of a kind, from one period up to but not including another. A row is good only during its visit.
@@ -125,7 +127,7 @@ func (r *Row) IsEmpty() bool {
 	return !slices.ContainsFunc(r.Stats, func(s Stat) bool { return s.Count > 0 })
 }
 
-// SaysTheSame reports whether two rows have the same values.
+// SaysTheSame reports whether two rows have the same values and events.
 func (r *Row) SaysTheSame(other *Row) bool {
 	var a, b []byte
 	for sensor := range max(len(r.Stats), len(other.Stats)) {
@@ -133,5 +135,5 @@ func (r *Row) SaysTheSame(other *Row) bool {
 			return false
 		}
 	}
-	return true
+	return slices.Equal(r.Events, other.Events)
 }

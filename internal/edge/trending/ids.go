@@ -85,7 +85,7 @@ func (t *tally) addOwn(entries, all []log.Entry, span sample.Span) {
 		for row := range r.Count {
 			for column := range min(r.Sensors, len(t.sums)-r.First) {
 				if at := r.Time(row); !shared[instant{r.First + column, at}] && !t.ceded.Meets(sample.Span{From: at - 1, To: at}) {
-					t.add(r.First+column, r.Value(row, column), r.QualityAt(row, column))
+					t.add(r.First+column, at, r.Value(row, column), r.QualityAt(row, column))
 				}
 			}
 		}

@@ -76,7 +76,7 @@ func (m *Maker) revise(ctx context.Context, t *tally) (row trend.Row, stored uin
 			row.Stats[sensor] = was
 		}
 	}
-	if row.SaysTheSame(&old) {
+	if row.Events = t.eventsAfter(&old, mayShrink); row.SaysTheSame(&old) {
 		return old, old.Version, err
 	}
 	row.Version = max(uint64(made/sample.Millisecond), old.Version+1)

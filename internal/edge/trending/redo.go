@@ -78,11 +78,11 @@ func (m *Maker) resume(ctx context.Context, table *route.Table, id rowID, asked 
 	if t.rest = restOf(table, id, &stored, sample.Now()); t.rest != nil {
 		m.Read(func(farm *state.State) { t.rest.isLostEverywhere = !farm.PutBack.Clip(id.period.Span()).Empty() })
 	}
-	if err != nil || p.tally == nil || p.stored != stored.Version || p.tally.shape != t.shape || t.shape.OnChange {
+	if err != nil || p.tally == nil || p.stored != stored.Version || p.tally.shape != t.shape || p.tally.hold != t.hold || t.shape.OnChange {
 		t.spoilt = allMinutes
 		return proof{}, t
 	}
-	t.byMinute, t.mayShrink, t.spoilt = p.tally.byMinute, p.tally.mayShrink, p.tally.spoilt|asked
+	t.byMinute, t.logs, t.mayShrink, t.spoilt = p.tally.byMinute, p.tally.logs, p.tally.mayShrink, p.tally.spoilt|asked
 	return p, t
 }
 

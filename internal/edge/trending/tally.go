@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/events"
 )
 
 // tally sums one group's samples of one period, from its start on. One goroutine works on it.
@@ -24,6 +25,10 @@ type tally struct {
 	byMinute [minutesAPeriod][]trend.Sum
 	sums     []trend.Sum
 	spoilt   minutes
+	// logs and log are the same for the event log (events.go), if hold is set.
+	logs [minutesAPeriod]events.Log
+	log  *events.Log
+	hold sample.Time
 	// mayShrink says that samples have been moved away, or values called into doubt. Otherwise a count that
 	// has fallen shows that the logs no longer have all that they had.
 	mayShrink bool
@@ -41,6 +46,7 @@ type tally struct {
 
 func newTally(table *route.Table, id rowID) *tally {
 	t := &tally{rowID: id, shape: table.Shape(id.group(id.kind)), scale: trend.ScaleOf(&table.Catalog.Kinds[id.kind]), through: id.period.Span().From}
+	t.hold = holdOf(table, t.shape)
 	t.findElders(table)
 	t.cede(table)
 	return t
@@ -56,8 +62,11 @@ func (t *tally) turnToMinute() {
 	minute := minuteOf(t.period, t.through+1)
 	if t.byMinute[minute] == nil {
 		t.byMinute[minute] = make([]trend.Sum, t.shape.Sensors)
+		if t.hold != 0 {
+			t.logs[minute] = events.NewLog(t.hold, t.shape.Sensors)
+		}
 	}
-	t.sums = t.byMinute[minute]
+	t.sums, t.log = t.byMinute[minute], &t.logs[minute]
 }
 
 func (t *tally) row() trend.Row {
@@ -74,7 +83,10 @@ func (t *tally) row() trend.Row {
 	return row
 }
 
-func (t *tally) add(sensor int, v float64, q sample.Quality) {
+func (t *tally) add(sensor int, at sample.Time, v float64, q sample.Quality) {
+	if t.hold != 0 {
+		t.log.Note(sensor, at, v, sightOf(v, q))
+	}
 	switch {
 	case !trend.IsGood(v, q) || q&sample.Restated != 0:
 	case t.scale == trend.Line:
@@ -89,10 +101,11 @@ func (t *tally) addRun(r *sample.Run) {
 	if sensors <= 0 {
 		return
 	}
-	if t.scale != trend.Line || r.Wide || r.Quality != nil {
+	if t.scale != trend.Line || r.Wide || r.Quality != nil || t.hold != 0 {
 		for row := range r.Count {
+			at := r.Time(row)
 			for column := range sensors {
-				t.add(r.First+column, r.Value(row, column), r.QualityAt(row, column))
+				t.add(r.First+column, at, r.Value(row, column), r.QualityAt(row, column))
 			}
 		}
 		return
@@ -113,6 +126,7 @@ func (t *tally) addRun(r *sample.Run) {
 // Each value weighs by how long it was known to stand within some spans.
 func (t *tally) addHeld(stretch *series.Stretch, within sample.Spans) {
 	t.turnToMinute()
+	t.noteHeld(stretch, within)
 	within = within.Clip(sample.Span{From: t.period.Start(), To: t.period.End()})
 	last := make([]sample.Point, len(t.sums))
 	end := func(sensor int, at sample.Time) {
@@ -141,6 +155,7 @@ type pass struct {
 	*tally
 	span    sample.Span
 	before  []trend.Sum
+	logged  events.Log
 	tangled bool
 	latest  []sample.Time // The time of each sensor's last sample.
 }
@@ -166,7 +181,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	passes := make([]pass, tallies[len(tallies)-1].kind+1)
 	for _, t := range tallies {
 		t.turnToMinute()
-		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums)}
+		passes[t.kind] = pass{tally: t, span: sample.Span{From: t.through, To: through}, before: slices.Clone(t.sums), logged: t.log.Clone()}
 		passes[t.kind].tangled = t.ceded != nil || t.elders != nil && slices.ContainsFunc(entries, t.isOfElder)
 	}
 	var taken sample.Kinds // Of the entry at hand, from earlier copies of it.
@@ -186,6 +201,7 @@ func advance(tallies []*tally, through sample.Time, entries []log.Entry) {
 	for _, t := range tallies {
 		if p := &passes[t.kind]; p.tangled {
 			copy(t.sums, p.before)
+			*t.log = p.logged
 			t.addOwn(entries, entries, p.span)
 			t.mayShrink = t.mayShrink || slices.ContainsFunc(entries, t.isVoid)
 		}
@@ -244,7 +260,7 @@ func (p *pass) takeReadings(body []byte) {
 			return
 		}
 		if p.span.Has(r.Farm()) {
-			p.add(int(r.Sensor), r.Value, r.Quality)
+			p.add(int(r.Sensor), r.Farm(), r.Value, r.Quality)
 		}
 	}
 }

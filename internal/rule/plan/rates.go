@@ -23,8 +23,8 @@ func Interval(cat *catalog.Catalog, t *catalog.Turbine, kind sample.KindID) samp
 	return sample.Time(math.Round(min(1000/hz, 1000*longestInterval.Seconds()))) * sample.Millisecond
 }
 
-// staleAt is the age at which a value becomes unknown, if samples come at an interval.
-func staleAt(interval sample.Time) sample.Time { return max(Stale, interval*3/2) }
+// StaleAt is the age at which a value becomes unknown, if samples come at an interval.
+func StaleAt(interval sample.Time) sample.Time { return max(Stale, interval*3/2) }
 
 // StaleOn is the age at which the sensors' values on one turbine become unknown.
 func (s *Sensors) StaleOn(cat *catalog.Catalog, t *catalog.Turbine) sample.Time {
@@ -32,7 +32,7 @@ func (s *Sensors) StaleOn(cat *catalog.Catalog, t *catalog.Turbine) sample.Time 
 	if !s.ByTurbine {
 		return slowest
 	}
-	return min(slowest, staleAt(Interval(cat, t, s.Kind)))
+	return min(slowest, StaleAt(Interval(cat, t, s.Kind)))
 }
 
 // Samplers returns a watched turbine, or a station that it goes by, of each model and rate. Between them, they have all of the rule's rates.
@@ -98,7 +98,7 @@ func (s *Sensors) allowForRates(cat *catalog.Catalog, turbines []*catalog.Turbin
 	var ages []sample.Time
 	for _, t := range turbines {
 		if cat.Has(t, s.Kind) {
-			ages = append(ages, staleAt(Interval(cat, t, s.Kind)))
+			ages = append(ages, StaleAt(Interval(cat, t, s.Kind)))
 		}
 	}
 	s.Stale, s.ByTurbine = 0, false

@@ -17,10 +17,14 @@ func (s *Store) choose(cell trend.Cell, later, earlier trend.Encoded) trend.Enco
 	}
 	var counts, other trend.Row
 	later.Decode(cell, &counts)
-	if earlier.Decode(cell, &other); counts.Base == other.Version || counts.SaysTheSame(&other) {
+	earlier.Decode(cell, &other)
+	isBare := counts.Events == nil && other.Events != nil // A machine that doesn't know of events has revised it.
+	if counts.Base == other.Version && !isBare || counts.SaysTheSame(&other) {
 		return later
 	}
-	hasChanged := !counts.Knows(other.Version) && takeFuller(&counts, &other)
+	isNews := !counts.Knows(other.Version)
+	hasChanged := (isNews || isBare) && takeEvents(&counts, &other)
+	hasChanged = isNews && takeFuller(&counts, &other) || hasChanged
 	if hasChanged || counts.Base < other.Version {
 		s.Clash(counts.Group, counts.Period)
 	}

@@ -48,7 +48,7 @@ func TestAStepKeepsTheExtremesThatItHas(t *testing.T) {
 			return nil
 		}))
 		b := s.booksOf(1)[0]
-		if must.Do(b.summarise(t.Context(), b.digest.Load())); got != "50 99 NaN NaN" || b.summary(0) == nil {
+		if must.Do(b.summarise(t.Context(), b.digest.Load())); got != "50 99 NaN NaN" || b.summary(t.Context(), Query{}) == nil {
 			t.Errorf("from %s, got %s", from, got)
 		}
 	}

@@ -18,6 +18,8 @@ type Query struct {
 	Sensors  []int // Nil is all. The others may have no values.
 	// Step divides a day. From and To are multiples of it, and To is left out.
 	From, To, Step trend.Period
+	// Events asks for rows with their events, at the Step EventStep. A turbine's step may then come as its ten-minute rows, after the other turbines'.
+	Events bool
 }
 
 // Read gives visit a row for each step and turbine that has any, in that order. The row is good only during the call.
@@ -28,25 +30,39 @@ func (s *Store) Read(ctx context.Context, q Query, visit func(*trend.Row) error)
 		if day.From >= day.To {
 			continue
 		}
-		var summary map[trend.Period][]trend.Encoded
-		if q.Step%summaryStep == 0 {
-			summary = b.summary(q.Kind)
+		read := b.read
+		if q.Events {
+			read = b.readEvents
 		}
-		rowsOf := func(cell trend.Cell) ([]trend.Encoded, error) { return summary[cell.Period], ctx.Err() }
-		if summary == nil {
-			rowsOf = func(cell trend.Cell) ([]trend.Encoded, error) { return s.Rows(ctx, q.Farm, cell) }
-		}
-		if err := day.sum(rowsOf, visit); err != nil {
+		if err := read(ctx, day, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// read is Read for the part of a query that lies in one book.
+func (b *book) read(ctx context.Context, q Query, visit func(*trend.Row) error) error {
+	if q.Step%summaryStep == 0 {
+		if summary := b.summary(ctx, q); summary != nil {
+			return q.sum(summary, visit)
+		}
+	}
+	return q.sum(b.stored(ctx), visit)
+}
+
+// cellReader gives a cell's rows.
+type cellReader func(trend.Cell) ([]trend.Encoded, error)
+
+func (b *book) stored(ctx context.Context) cellReader {
+	return func(cell trend.Cell) ([]trend.Encoded, error) { return b.store.Rows(ctx, b.farm, cell) }
+}
+
 // total is what one turbine's rows of a step come to.
 type total struct {
-	scale trend.Scale
-	sums  []stepSum
+	scale  trend.Scale
+	sums   []stepSum
+	events stepEvents
 }
 
 // stepSum keeps the extremes that some of a step's rows have, even if others have none. Those count with their means.
@@ -80,7 +96,7 @@ func (s *stepSum) stat(scale trend.Scale) trend.Stat {
 }
 
 // sum adds up the rows of each step.
-func (q *Query) sum(rowsOf func(trend.Cell) ([]trend.Encoded, error), visit func(*trend.Row) error) error {
+func (q *Query) sum(rowsOf cellReader, visit func(*trend.Row) error) error {
 	var row trend.Row
 	totals := map[int]*total{}
 	for p := q.From; p < q.To; p++ {
@@ -118,6 +134,9 @@ func (q *Query) add(totals map[int]*total, row *trend.Row) {
 			t.sums[sensor].add(t.scale, stat)
 		}
 	}
+	if q.Events {
+		t.events.add(row.Events)
+	}
 }
 
 // give visits a step's totals, and empties them.
@@ -125,7 +144,7 @@ func (q *Query) give(totals map[int]*total, step trend.Period, row *trend.Row, v
 	defer clear(totals)
 	for _, turbine := range slices.Sorted(maps.Keys(totals)) {
 		t := totals[turbine]
-		*row = trend.Row{Group: sample.Group{Turbine: turbine, Kind: q.Kind}, Period: step, Version: 1, Scale: t.scale, Stats: row.Stats[:0]}
+		*row = trend.Row{Group: sample.Group{Turbine: turbine, Kind: q.Kind}, Period: step, Version: 1, Scale: t.scale, Stats: row.Stats[:0], Events: t.events.encode()}
 		for i := range t.sums {
 			row.Stats = append(row.Stats, t.sums[i].stat(t.scale))
 		}

@@ -16,10 +16,10 @@ const summaryStep = 6 * trend.Hour
 // summaryEdition is the side of that entry. Release 0.4.0 wrote zero, and gave a step no extremes if any of its rows had none.
 const summaryEdition = 1
 
-// summary returns a kind's rows by step, or nil if the book has no good summary.
-func (b *book) summary(kind sample.KindID) map[trend.Period][]trend.Encoded {
+// summary gives the rows of a query's kind, each at its step's start. It is nil if the book has no good summary.
+func (b *book) summary(ctx context.Context, q Query) cellReader {
 	head, err := b.entryAt(summarySuffix, false)
-	if err != nil || head.side != summaryEdition || head.dayDigest != b.digest.Load() {
+	if err != nil || head.side != summaryEdition || head.dayDigest != b.digest.Load() || q.Events && head.cell.Kind != hasEvents {
 		return nil
 	}
 	f, err := b.store.FS.Open(b.path(summarySuffix))
@@ -34,7 +34,7 @@ func (b *book) summary(kind sample.KindID) map[trend.Period][]trend.Encoded {
 	steps := map[trend.Period][]trend.Encoded{}
 	for data := range slices.Chunk(entries, entrySize) {
 		e, _ := parseEntry(data) // They have passed a checksum together.
-		if e.cell.Kind != kind {
+		if e.cell.Kind != q.Kind {
 			continue
 		}
 		e.offset += head.offset + int64(head.size)
@@ -43,14 +43,14 @@ func (b *book) summary(kind sample.KindID) map[trend.Period][]trend.Encoded {
 			return nil
 		}
 	}
-	return steps
+	return func(cell trend.Cell) ([]trend.Encoded, error) { return steps[cell.Period], ctx.Err() }
 }
 
 // summarise writes the summary of a book that has some digest, unless that changes meanwhile.
 func (b *book) summarise(ctx context.Context, digest uint64) error {
 	var chunks []trend.Chunk
 	if err := b.eachKind(ctx, func(o *openBook, kind sample.KindID) error {
-		q := Query{Kind: kind, From: b.day, To: b.day + trend.Day, Step: summaryStep}
+		q := Query{Kind: kind, From: b.day, To: b.day + trend.Day, Step: summaryStep, Events: true}
 		return q.sum(o.rows, func(row *trend.Row) error {
 			if n := len(chunks); n == 0 || chunks[n-1].Cell != row.Cell() {
 				chunks = append(chunks, trend.Chunk{Cell: row.Cell()})
@@ -67,7 +67,7 @@ func (b *book) summarise(ctx context.Context, digest uint64) error {
 	for _, c := range chunks {
 		entries, data = ix.appendNext(entries, c.Cell, c.Rows, 0), append(data, c.Rows...)
 	}
-	head := entry{place: place{entrySize, uint32(len(entries)), checksum(entries)}, side: summaryEdition, dayDigest: digest}
+	head := entry{place: place{entrySize, uint32(len(entries)), checksum(entries)}, cell: trend.Cell{Kind: hasEvents}, side: summaryEdition, dayDigest: digest}
 	return b.replace(summarySuffix, slices.Concat(head.append(nil), entries, data))
 }
 

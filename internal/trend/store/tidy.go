@@ -146,7 +146,7 @@ func (b *book) eachCell(ctx context.Context, f func(trend.Cell, []trend.Encoded)
 // scrub reads all of the book from disk, which brings any damage to light.
 func (b *book) scrub(ctx context.Context) error {
 	b.index.Store(nil)
-	return b.eachCell(ctx, func(trend.Cell, []trend.Encoded) error { return nil })
+	return errors.Join(b.eachCell(ctx, func(trend.Cell, []trend.Encoded) error { return nil }), b.addEventsToSummary(ctx))
 }
 
 // pack writes the book again, with each kind in one place and no row that has been replaced. It gives up if rows come meanwhile.
