@@ -20,7 +20,7 @@ import (
 // Commands returns the verbs.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), catalogCommand(), fleetCommand(), openCommand(),
+		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), openCommand(),
 		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}

@@ -51,6 +51,7 @@ type Job struct {
 	Status  api.Manifest // It describes Picture.
 	Picture *assemble.Picture
 	Streams []assemble.StreamID // Some or all of Picture's, in its order.
+	Events  *api.EventLog       // Of their turbines, or nil.
 	// Full adds reviews, notes, and the layout of every farm.
 	Full bool
 	// Cores gives a turn for each table. Jobs share them, to leave the machine's other cores free.
@@ -84,12 +85,15 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	out, gaps := newArchive(w, m), indexGaps(m)
 
 	front := &bundle{}
-	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m, j.Picture.Catalog) })
+	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m, j.Picture.Catalog, j.Events != nil) })
 	if len(m.contents().Missing) > 0 {
 		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
 	}
 	if j.Picture.Trends() != nil {
 		front.text(trendsFile, func(w io.Writer) { writeTrendCauses(w, j.Picture) })
+	}
+	if j.Events != nil {
+		front.text(EventsFile, func(w io.Writer) { _ = WriteEvents(w, j.Options, j.Events) }) // Writing to a bundle never fails.
 	}
 	if err := front.json(catalogFile, cat); err != nil {
 		return err

@@ -54,7 +54,7 @@ func (m *Manifest) Status() string {
 	return text
 }
 
-func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog) {
+func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog, hasEvents bool) {
 	say(w, "%s", m.headline())
 	say(w, "%s", m.Status())
 	for _, remark := range slices.Concat(m.about(cat), m.Remarks) {
@@ -70,6 +70,9 @@ func writeReadme(w io.Writer, m *Manifest, cat *catalog.Catalog) {
 	}
 	entry("parquet/", "Every sample exactly, a row each, with its sequence number and quality.")
 	entry(streamsFile, "Each stream's name, unit and table, and the site's tag for it.")
+	if hasEvents {
+		entry(EventsFile, "The turbines' codes, states and switches in the window and the day before, as far as those had arrived.")
+	}
 	entry(catalogFile, "The fleet and its sensors, as the rule knew them.")
 	entry(manifestFile, "The rule, the alerts, the streams, the gaps, and each file's SHA-256.")
 	say(w, "")

@@ -90,6 +90,7 @@ func (s *Server) routes() []Route {
 
 		{"GET " + api.Prefix + "/trends", api.Viewer, s.Stream(trends.Server{Core: s.Core}.List)},
 		s.v1("POST /trends", api.Admin, s.atHQ(trends.Server{Core: s.Core}.Import)),
+		{"GET " + api.Prefix + "/events", api.Viewer, s.Stream(trends.Server{Core: s.Core}.Events)},
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
 		s.withQuery("DELETE /machines/{name}", api.Admin, s.retire),

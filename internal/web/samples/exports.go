@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web/alerts"
 	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/serve"
+	"github.com/windsnap/windsnap/internal/web/trends"
 )
 
 // exportOptionsOf reads the format, of which the first is the default, and the decimal mark.
@@ -61,6 +62,7 @@ func (s *Server) export(c *serve.Call, p *serve.Params, open func(*export.Job) e
 		return serve.NotFound("no stream of the snapshot passes all of those filters")
 	}
 	job.Status.Filtered = len(job.Streams) < len(all)
+	job.Events = trends.Server{Core: s.Core}.EventsBefore(c, job.Streams, job.Window())
 	var release func()
 	if job.Cores, release, err = s.reserve(c, job.Picture, job.Streams, tableBytes); err != nil {
 		return err

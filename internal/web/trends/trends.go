@@ -1,4 +1,4 @@
-// Package trends serves the ten-minute values of sensors, and takes imports of old ones.
+// Package trends serves the ten-minute values of sensors and the event log that comes with them, and takes imports of old values.
 package trends
 
 import (
@@ -97,11 +97,24 @@ func timesOf(p *serve.Params) store.Query {
 
 // queries returns one for each farm and kind.
 func (s Server) queries(config *records.Config, q store.Query, names []string, farm int, turbines []string) (all []store.Query, err error) {
-	cat := config.Catalog
-	sensors, err := s.sensors(cat, names)
+	sensors, err := s.sensors(config.Catalog, names)
 	if err != nil {
 		return nil, err
 	}
+	places, err := s.places(config, farm, turbines)
+	for _, place := range places {
+		q.Farm, q.Turbines = place.Farm, place.Turbines
+		for _, q.Kind = range slices.Sorted(maps.Keys(sensors)) {
+			q.Sensors = sensors[q.Kind]
+			all = append(all, q)
+		}
+	}
+	return all, err
+}
+
+// places returns a query for each farm, with only that and its turbines.
+func (s Server) places(config *records.Config, farm int, turbines []string) (all []store.Query, err error) {
+	cat := config.Catalog
 	farms := s.Farms(cat)
 	if farm = cmp.Or(farm, s.FarmOfNames(cat, turbines...)); farm != 0 || len(turbines) > 0 {
 		if farm, err = s.FindFarm(config, farm); err != nil {
@@ -118,16 +131,13 @@ func (s Server) queries(config *records.Config, q store.Query, names []string, f
 		wanted[turbine.ID] = true
 	}
 	for _, f := range farms {
-		q.Farm, q.Turbines = f.ID, []int{}
+		q := store.Query{Farm: f.ID, Turbines: []int{}}
 		for _, t := range f.Turbines {
 			if len(wanted) == 0 || wanted[t.ID] {
 				q.Turbines = append(q.Turbines, t.ID)
 			}
 		}
-		for _, q.Kind = range slices.Sorted(maps.Keys(sensors)) {
-			q.Sensors = sensors[q.Kind]
-			all = append(all, q)
-		}
+		all = append(all, q)
 	}
 	return all, nil
 }
@@ -183,10 +193,22 @@ func (s Server) read(c *serve.Call, cat *catalog.Catalog, q store.Query) (rows [
 		for i, sensor := range q.Sensors {
 			if stat := r.Stat(sensor); stat.Count > 0 {
 				rows = append(rows, api.TrendRow{Time: api.Time(r.Period.Start()), Farm: q.Farm, Turbine: r.Group.Turbine, Sensor: names[i], Unit: kind.Unit})
-				stat.Show(&rows[len(rows)-1])
+				if stat.Show(&rows[len(rows)-1]); kind.IsCode() {
+					dropAverages(&rows[len(rows)-1], q.Step)
+				}
 			}
 		}
 		return nil
 	})
 	return rows, err
+}
+
+// dropAverages leaves a code's row a mean only if that is a code: the one that stood throughout, or a file's lone number for ten minutes.
+func dropAverages(r *api.TrendRow, step trend.Period) {
+	isSteady := r.Min != nil && r.Max != nil && *r.Min == *r.Max
+	if r.Deviation = nil; isSteady {
+		r.Mean = r.Min
+	} else if r.Min != nil || r.Max != nil || step > 1 {
+		r.Mean = nil
+	}
 }

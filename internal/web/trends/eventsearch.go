@@ -1,0 +1,256 @@
+package trends
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/events"
+	"github.com/windsnap/windsnap/internal/trend/store"
+)
+
+// A search reads the last day of its span, and then furtherBy times as much, until it has filled its page.
+const furtherBy = 8
+
+type (
+	visitor   = func(*trend.Row) error
+	rowReader func(store.Query, visitor) error
+)
+
+// eventSearch asks for a page of events.
+type eventSearch struct {
+	cat     *catalog.Catalog
+	places  []store.Query // Only their farms and turbines.
+	sensors map[sample.KindID][]bool
+	codes   map[sample.KindID][]float64 // Nil is all.
+	span    sample.Span
+	limit   int
+	after   eventID // The last of the page before.
+}
+
+type eventID struct {
+	time sample.Time
+	farm int
+	sample.Group
+	sensor int
+}
+
+func (a eventID) compare(b eventID) int {
+	return cmp.Or(cmp.Compare(b.time, a.time), a.farm-b.farm, a.Turbine-b.Turbine, cmp.Compare(a.Kind, b.Kind), a.sensor-b.sensor)
+}
+
+// A page's name has the span's start too, since that may have been reckoned from now.
+const pageName = "%d.%d.%d.%d.%d.%d"
+
+func (q *eventSearch) nextPage(last eventID) string {
+	return fmt.Sprintf(pageName, q.span.From, last.time, last.farm, last.Turbine, last.Kind, last.sensor)
+}
+
+func (q *eventSearch) turnTo(page string) bool {
+	a := &q.after
+	_, err := fmt.Sscanf(page, pageName, &q.span.From, &a.time, &a.farm, &a.Turbine, &a.Kind, &a.sensor)
+	q.span.To = min(q.span.To, a.time)
+	return err == nil && q.nextPage(*a) == page && q.span.From >= 0 && !q.span.Empty() && q.span.Len() <= longestSpan.Start()+1
+}
+
+func (q *eventSearch) find(read rowReader) (api.EventLog, error) {
+	for length := dayBefore + sample.Hour; ; length *= furtherBy {
+		s := newSweep(q, sample.Span{From: max(q.span.From, q.span.To-length), To: q.span.To})
+		for _, place := range q.places {
+			if err := s.readFarm(place, read); err != nil {
+				return api.EventLog{}, err
+			}
+		}
+		if s.found.trim(); s.found.isOver || s.span == q.span {
+			return s.page(), nil
+		}
+	}
+}
+
+type foundEvent struct {
+	eventID
+	events.Change
+}
+
+// gapID is what the gaps of a kind's sensors share, if they are listed as one.
+type gapID struct {
+	span    sample.Span
+	farm    int
+	group   sample.Group
+	reason  string
+	changes int
+}
+
+type foundGap struct {
+	gapID
+	sensors []int
+}
+
+func (a *gapID) compare(b *gapID) int {
+	return cmp.Or(cmp.Compare(b.span.To, a.span.To), a.farm-b.farm, a.group.Turbine-b.group.Turbine, cmp.Compare(b.span.From, a.span.From),
+		cmp.Compare(a.reason, b.reason), a.changes-b.changes, cmp.Compare(a.group.Kind, b.group.Kind))
+}
+
+// newest keeps the first few of all that it is given.
+type newest[T any] struct {
+	list    []T
+	limit   int
+	compare func(a, b T) int
+	// next is the first that it has not kept, if isOver.
+	next   T
+	isOver bool
+}
+
+func (n *newest[T]) add(item T) {
+	if n.list = append(n.list, item); len(n.list) > 2*n.limit {
+		n.trim()
+	}
+}
+
+func (n *newest[T]) trim() {
+	if slices.SortFunc(n.list, n.compare); len(n.list) <= n.limit {
+		return
+	}
+	if next := n.list[n.limit]; !n.isOver || n.compare(next, n.next) < 0 {
+		n.next = next
+	}
+	n.list, n.isOver = n.list[:n.limit], true
+}
+
+// sweep is one pass through a search's rows, from the start of a span to its end.
+type sweep struct {
+	*eventSearch
+	span     sample.Span
+	from, to trend.Period // What is read for that.
+	found    newest[foundEvent]
+	gaps     newest[foundGap]
+
+	at        eventID // The sensor at hand, with no time.
+	followers map[sample.Group][]events.Follower
+	log       events.Log
+	open      map[gapID][]int // The gaps of the row at hand.
+}
+
+func newSweep(q *eventSearch, span sample.Span) *sweep {
+	return &sweep{
+		eventSearch: q, span: span, open: map[gapID][]int{},
+		from: trend.PeriodOf(span.From - events.LookBack).Floor(store.EventStep), to: trend.PeriodOf(span.To).Floor(store.EventStep) + store.EventStep,
+		found: newest[foundEvent]{limit: q.limit, compare: func(a, b foundEvent) int { return a.compare(b.eventID) }},
+		gaps:  newest[foundGap]{limit: max(q.limit, usualEvents), compare: func(a, b foundGap) int { return a.compare(&b.gapID) }},
+	}
+}
+
+func (s *sweep) readFarm(q store.Query, read rowReader) error {
+	s.at.farm, s.followers = q.Farm, map[sample.Group][]events.Follower{}
+	q.Step, q.Events = store.EventStep, true
+	for _, q.Kind = range slices.Sorted(maps.Keys(s.sensors)) {
+		for q.From = s.from; q.From < s.to; q.From = q.To {
+			q.To = min(s.to, q.From+daysATurn)
+			if err := read(q, s.take); err != nil {
+				return err
+			}
+		}
+	}
+	for kind := range s.sensors {
+		otherIDs := s.cat.OtherIDs(kind)
+		for _, turbine := range q.Turbines {
+			s.end(sample.Group{Turbine: turbine, Kind: kind}, otherIDs)
+		}
+	}
+	return nil
+}
+
+func (s *sweep) take(r *trend.Row) error {
+	wanted := s.sensors[r.Group.Kind]
+	if s.followers[r.Group] == nil {
+		s.followers[r.Group] = make([]events.Follower, len(wanted))
+	}
+	followers := s.followers[r.Group]
+	s.at.Group = r.Group
+	s.log.Decode(r.Events)
+	for sensor, track := range s.log.Tracks[:min(len(s.log.Tracks), len(wanted))] {
+		for i := 0; i < len(track) && wanted[sensor]; i++ {
+			s.at.sensor = sensor
+			followers[sensor].Take(&track[i], s.log.Hold, s)
+		}
+	}
+	s.closeGaps()
+	return nil
+}
+
+// end adds the times before a group's first samples and after its last, if its turbine has it. Its sensors may then have had other ids.
+func (s *sweep) end(g sample.Group, otherIDs []catalog.Forerunner) {
+	s.at.Group = g
+	isFitted := s.cat.Has(s.cat.Farm(s.at.farm).Turbine(g.Turbine), g.Kind)
+	for sensor, isWanted := range s.sensors[g.Kind] {
+		own := s.follower(g, sensor)
+		s.at.sensor = sensor
+		if own.End(s); !isWanted || !isFitted || sensor >= s.cat.Kinds[g.Kind].Count {
+			continue
+		}
+		span, hold := own.Seen()
+		seen := sample.Spans{}.Add(span)
+		for _, other := range otherIDs {
+			span, longer := s.follower(sample.Group{Turbine: g.Turbine, Kind: other.Kind}, other.Places[sensor]).Seen()
+			seen, hold = seen.Add(span), max(hold, longer)
+		}
+		for _, hole := range seen.Holes(sample.Span{From: s.from.Start() - 1, To: s.to.Start() - 1}) {
+			if hole.Len() > hold || hasWholePeriod(hole) {
+				s.Gap(events.Gap{Span: hole})
+			}
+		}
+	}
+	s.closeGaps()
+}
+
+func (s *sweep) follower(g sample.Group, sensor int) *events.Follower {
+	if all := s.followers[g]; 0 <= sensor && sensor < len(all) {
+		return &all[sensor]
+	}
+	return new(events.Follower)
+}
+
+func hasWholePeriod(span sample.Span) bool {
+	return (trend.PeriodOf(span.From) + 1).Span().To <= span.To
+}
+
+// Change implements events.Listener. A switch that is first seen off is no news.
+func (s *sweep) Change(c events.Change) {
+	id, codes := s.at, s.codes[s.at.Kind]
+	switch id.time = c.Time; {
+	case !s.span.Has(c.Time) || s.after.time != 0 && id.compare(s.after) <= 0:
+	case c.IsFirst && c.Value == 0 && s.cat.Kinds[id.Kind].Class == catalog.Switch:
+	case codes == nil || slices.Contains(codes, c.Value) || !c.IsFirst && slices.Contains(codes, c.Was):
+		s.found.add(foundEvent{id, c})
+	}
+}
+
+var gapReasons = [...]string{events.Good: api.GapUnseen, events.Unsure: api.GapUnsure, events.Bad: api.GapBadQuality, events.LeftOut: api.GapLeftOut}
+
+// Gap implements events.Listener. Whole seconds let sensors with their own times share one.
+func (s *sweep) Gap(g events.Gap) {
+	if g.Span.Clip(s.span).Empty() {
+		return
+	}
+	id := gapID{span: g.Span, farm: s.at.farm, group: s.at.Group, reason: gapReasons[g.Sight], changes: g.Changes}
+	if g.Sight == events.Good && hasWholePeriod(g.Span) {
+		id.reason = api.GapNoRecord
+	}
+	id.span.From -= max(0, id.span.From) % sample.Second
+	if id.span.To += (sample.Second - id.span.To%sample.Second) % sample.Second; g.Sight != events.LeftOut {
+		id.span = id.span.Clip(s.span)
+	}
+	s.open[id] = append(s.open[id], s.at.sensor)
+}
+
+func (s *sweep) closeGaps() {
+	for id, sensors := range s.open {
+		s.gaps.add(foundGap{id, slices.Compact(sensors)})
+	}
+	clear(s.open)
+}
