@@ -75,6 +75,7 @@ func (a *applier) report(r *Report) {
 	a.noteDisk(r)
 	a.noteHeard(r)
 	a.noteLife(r)
+	a.notePastBacklogs(r.Undated)
 	a.noteUndated(r.Undated)
 	if a.Config == nil {
 		return

@@ -73,6 +73,8 @@ type State struct {
 	Undated   []Undated               `cbor:",omitempty"`
 	Doubts    []Doubt                 `cbor:",omitempty"` // Those by which alerts are InDoubt.
 
+	PastBacklogs []PastBacklog `cbor:",omitempty"`
+
 	// Usual is, by edge, the waiver of all its tasks but those on the turbines in Unusual, and those in Waivers.
 	Usual   map[string]Waiver
 	Unusual map[string]map[int]Waiver
