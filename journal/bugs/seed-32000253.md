@@ -36,4 +36,5 @@ A step of just 2 s is not needed: a right clock on a gateway that is always 3 s 
 
 **Test.** `TestALookFromWithinABacklogMovesNothingThatWasProved` failed before.
 
-**Left.** An edge that starts after a kind's doubt has ended does not know of that backlog. It would have to take the lane in the seconds for which another kind's doubt lasts.
+**After a restart.** An edge that started after a kind's doubt had ended did not know of that backlog, and any new offset on the turbine had it look from within. In the test, a restart of all edges misdated samples so.
+The ledger now keeps such backlogs for ten minutes (`state/backlogs.go`).

@@ -25,18 +25,30 @@ func (b *backlogs) follow(turbine int, undated []state.Undated, now sample.Time)
 	*b = slices.DeleteFunc(*b, func(doubted sample.Span) bool { return now-doubted.From > records.LongestDoubt })
 }
 
+// recall takes those that have ended, which an edge that has just started has not followed.
+func (b *backlogs) recall(turbine int, past []state.PastBacklog) {
+	for _, one := range past {
+		if one.Turbine == turbine {
+			b.add(one.Arrivals)
+		}
+	}
+}
+
 // note takes a wait that lasts through some time.
 func (b *backlogs) note(w series.Wait, through sample.Time) {
-	if w.Backlog == "" {
-		return
+	if w.Backlog != "" {
+		b.add(sample.Span{From: w.Settled, To: through})
 	}
+}
+
+func (b *backlogs) add(arrivals sample.Span) {
 	for i, doubted := range slices.Backward(*b) {
-		if doubted.From == w.Settled {
-			(*b)[i].To = max(doubted.To, through)
+		if doubted.From == arrivals.From {
+			(*b)[i].To = max(doubted.To, arrivals.To)
 			return
 		}
 	}
-	*b = append(*b, sample.Span{From: w.Settled, To: through})
+	*b = append(*b, arrivals)
 }
 
 // startOf returns that of the earliest which has some arrival, or else the arrival.

@@ -2,6 +2,7 @@ package source_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -12,7 +13,7 @@ import (
 // Another sensor's clock then calls for a look at what has come since 81 s.
 func TestALookFromWithinABacklogMovesNothingThatWasProved(t *testing.T) {
 	for _, rule := range withAndWithoutReader {
-		for _, primaryDies := range []bool{false, true} {
+		for _, fault := range []string{"none", "the primary dies", "all restart"} {
 			story(t, func(f *farm) {
 				f.SetRule(rule)
 				f.route(edges...)
@@ -34,7 +35,11 @@ func TestALookFromWithinABacklogMovesNothingThatWasProved(t *testing.T) {
 					}
 				}
 				streamLate(79, 105)
-				if primaryDies {
+				switch fault {
+				case "all restart":
+					time.Sleep(100 * time.Millisecond) // The last message is acknowledged.
+					f.restart()
+				case "the primary dies":
 					f.machines["a"].Stop()
 					f.Evict("a")
 					f.route("b", "c")
@@ -44,7 +49,7 @@ func TestALookFromWithinABacklogMovesNothingThatWasProved(t *testing.T) {
 				f.Apply(state.Command{Clock: &records.Clock{Turbine: 1, Sensors: other, From: f.at(100), Offset: 40 * second, At: f.at(116)}})
 				streamLate(113, 130)
 				if f.wantTrueTimes(128); t.Failed() {
-					f.t.Fatalf("that was with %q, and a primary that dies: %t", rule, primaryDies)
+					f.t.Fatalf("that was with %q, and the fault: %s", rule, fault)
 				}
 			})
 		}

@@ -104,8 +104,10 @@ func (s *Stages) runRedating(ctx context.Context) {
 		}
 		var clocks map[int][]records.Clock
 		var listed, undated []state.Undated
+		var past []state.PastBacklog
 		s.Ledger.Read(func(farm *state.State) {
 			clocks, listed, undated = maps.Clone(farm.Clocks), farm.Undated, farm.Unproved(sample.Now())
+			past = farm.PastBacklogs
 		})
 		led := s.Ledger.Led()
 		s.mu.Lock()
@@ -116,6 +118,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 		var due []*lane
 		for l := range s.each {
 			l.dates.noteClocks(clocks[l.turbine], now)
+			l.dates.backlogs.recall(l.turbine, past)
 			l.dates.backlogs.follow(l.turbine, undated, now)
 			if l.checkWatches(now); !led {
 				continue

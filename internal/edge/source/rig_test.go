@@ -62,14 +62,7 @@ func story(t *testing.T, play func(f *farm)) {
 		f.SetRule("read nacelle temp | rolling mean 5s | alert if above 70")
 		f.world = memnet.New(1)
 		for _, edge := range edges {
-			m := edgetest.NewMachine(t, f.world, edge, vfs.NewCrashableMem())
-			stages := source.New(source.Options{
-				Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1), Dating: turns.New(1),
-				Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
-			})
-			stages.SetReader(f)
-			m.Arrived, m.Led = stages.Arrived, f.Led
-			f.machines[edge], f.stages[edge] = m, stages
+			f.open(edge, vfs.NewCrashableMem())
 		}
 		f.route(edges...)
 		f.Changed = f.follow
@@ -78,6 +71,32 @@ func story(t *testing.T, play func(f *farm)) {
 		}
 		play(f)
 	})
+}
+
+func (f *farm) open(edge string, disk *vfs.MemFS) {
+	m := edgetest.NewMachine(f.t, f.world, edge, disk)
+	stages := source.New(source.Options{
+		Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1), Dating: turns.New(1),
+		Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
+	})
+	stages.SetReader(f)
+	m.Arrived, m.Led = stages.Arrived, f.Led
+	f.machines[edge], f.stages[edge] = m, stages
+}
+
+// restart has all the edges begin again with their disks.
+func (f *farm) restart() {
+	disks := map[string]*vfs.MemFS{}
+	for edge, m := range f.machines {
+		disks[edge] = m.Stop()
+	}
+	for edge, disk := range disks {
+		f.open(edge, disk)
+	}
+	f.route(edges...)
+	for edge, m := range f.machines {
+		m.Start(f.t, edges, f.stages[edge].Run)
+	}
 }
 
 func (f *farm) Led() bool { return !f.unled.Load() }
