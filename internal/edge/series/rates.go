@@ -39,6 +39,9 @@ func (rates Rates) Read(entries []log.Entry, shape Shape, span sample.Span, hear
 		if most > count {
 			stretch = withReturned(stretch, rates.Read(entries, shape.of(most), part, heard), shape, count)
 		}
+		if beyond := batchesBeyond(entries, shape, most); len(beyond) > 0 {
+			stretch = withReturned(stretch, rates.Read(beyond, shape.of(shape.Sensors), part, heard), shape, most)
+		}
 		parts = slices.Insert(parts, 0, stretch)
 	}
 	if parts != nil {

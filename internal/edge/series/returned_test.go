@@ -36,3 +36,20 @@ func TestAHoleInWhichOnlyASensorThatIsBackHasSamplesIsRecorded(t *testing.T) {
 		t.Errorf("the holes are %+v", got.Holes)
 	}
 }
+
+// A batch is acknowledged whole. A resend that overlaps it has the span read sample by sample.
+func TestABatchsSamplesOfARetiredSensorAreServedHoweverTheyAreRead(t *testing.T) {
+	for _, isResent := range []bool{false, true} {
+		s := story{shape: Shape{Kind: kind, Sensors: 3, Period: 100 * ms, Members: Memberships("").AndBefore(2, t0+10*second).AndBefore(3, -sample.Forever)}}
+		s.batch(20*second, between(5*second, 20*second), 1, "")
+		if isResent {
+			s.batch(21*second, between(12*second, 20*second), 1, "")
+		}
+		got := Rates(nil).Read(s.entries, s.shape, between(8*second, 19*second), false)
+		for sensor := range 3 {
+			if n := len(pointsOf(got.Runs, sensor)); n != 110 || len(got.Holes) > 0 {
+				t.Errorf("resent %v: sensor %d has %d samples, and the holes are %+v", isResent, sensor, n, got.Holes)
+			}
+		}
+	}
+}
