@@ -10,8 +10,21 @@
 
 **Test.** `TestLateDataWithTheNextNumberIsNotReadByOtherAliases`, `TestDataThatOvertakesItsBirthsWithTheNextNumberIsTakenBack` and `TestBirthsThatRaceGiveNoValueToAnotherSensor`.
 
-**What is left.** Until the other birth comes, data that has overtaken it with just the next number gives the same input as any other, and passes. It goes on passing if that birth never comes, if the edge that read it stops first, or if the payloads have no timestamps.
+**What is left.** Until the other birth comes, data that has overtaken it with just the next number gives the same input as any other, and passes. It goes on passing if that birth never comes, or if the payloads have no timestamps.
 
-**A reader's verdict: not ended.** If the birth never comes, or the payloads have no timestamps, only the source knows, as in [K20](K20.md). That is a limit, and the value has no mark.
-But if the edge that read the data stops, the birth still parts the worlds, and a value stays good under the wrong sensor. What was read by which aliases is only in that edge's memory. The edge that takes the birth would have to find it in the logs.
-The expected failures are in `mqtt/known_races_test.go`.
+**A reader's verdict.** If the birth never comes, or the payloads have no timestamps, only the source knows, as in [K20](K20.md). That is a limit, and the value has no mark. Its expected failure is in `mqtt/known_races_test.go`.
+
+## If the edge that read the data stops
+
+The reader found this not ended: the birth parts the worlds, but what had been read was known only in one edge's memory.
+
+**Fix.** `mqtt/orphaned.go`. The edge that takes a birth with other aliases than the last finds in the logs the samples that came before it and may have been sent after it, and makes them bad.
+
+| Other option | Why not |
+|---|---|
+| Log each message's timestamp | A second entry in each write. A mark is logged only where samples are older than their message: one in five minutes, or one a message for history and beyond 1 s |
+| Make bad all that arrived after the birth's time | It would spoil a backlog that came in order |
+
+The cost: where aliases change behind a relay and the birth goes to another edge, up to 1 s more of right samples may be made bad.
+
+**Test.** `TestDataThatOvertakesItsBirthsIsTakenBackThoughItsEdgeHasStopped` failed before, for live data, earlier samples and history.

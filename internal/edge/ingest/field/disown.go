@@ -1,6 +1,9 @@
 package field
 
 import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -22,4 +25,27 @@ func (w *Write) Disown(p *Part, names [][]byte, times sample.Span) {
 		shape := series.Shape{Kind: kind, OnChange: w.index.cat.Kinds[kind].OnChange}
 		w.parking.entries = append(w.parking.entries, series.Disown(p.entry.ID, shape, list, times, dated, w.Arrived))
 	}
+}
+
+// Logged returns the part of a span of source times in which some sensors have samples that count, by their arrivals and source times.
+// isWhole is false if others may be on edges that are away.
+func (w *Write) Logged(ctx context.Context, p *Part, names [][]byte, times sample.Span, counts func(arrived, at sample.Time) bool) (logged sample.Span, isWhole bool) {
+	sensors, clocks := map[sample.KindID][]uint16{}, w.in.turbine(p.entry.ID).currentClocks()
+	query := log.Query{Turbine: p.entry.ID, Span: sample.Span{From: min(times.From, w.Arrived), To: sample.Forever}}
+	for _, name := range names {
+		for _, s := range w.sensorsFor(nil, p, name, Reading{Time: times.From + 1}) {
+			sensors[s.Kind], query.Kinds = append(sensors[s.Kind], uint16(s.Index)), query.Kinds.Or(sample.KindsOf(s.Kind))
+			query.Span.From = min(query.Span.From, times.From+offsetAt(clocks, idOf(s), times.From+1))
+		}
+	}
+	if len(sensors) == 0 {
+		return sample.Span{}, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	entries, isWhole := w.in.Sink.GatherWhole(ctx, query)
+	for kind, list := range sensors {
+		logged = logged.Hull(series.TimesOf(entries, kind, list, times, counts))
+	}
+	return logged, isWhole
 }

@@ -110,6 +110,7 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	d := &desk{hand: hand{&sparkplug{all: n.all}, w.Next(), noPacket}, ctx: ctx, n: n}
 	n.followParked(d, isReadElsewhere)
 	isUnweighed := n.weighParked(d)
+	isUnweighed = n.weighLogged(d) || isUnweighed
 	n.settle(d)
 
 	n.mu.Lock()

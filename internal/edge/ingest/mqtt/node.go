@@ -55,6 +55,7 @@ type edgeNode struct {
 	earlier        map[string][]*device
 	earlierMetrics int
 	hasMisread     map[string]bool // By device, until doubtMisread.
+	unweighed      []slip          // The births for weighLogged.
 	tail           tail
 	moves
 	book book
@@ -273,7 +274,7 @@ func (n *edgeNode) readData(h hand, m *incoming) {
 	how.mayWait = !how.isConfirmed && (!h.tellsRefusals || !n.born || !isWhole || isContested)
 	got := n.read(h, m, d, how)
 	if how.isConfirmed {
-		d.noteUse(m, &got)
+		n.noteUse(h, d, m, &got)
 	} else if isContested && got.waits { // If it is of this birth, it may have any change.
 		d.doubt(h, field.Lost, max(h.w.Arrived, d.since+birthsApart))
 	}

@@ -33,6 +33,7 @@ type rivalry struct {
 	// Data is contested if its timestamp is up to contestedUntil, or from contestedFrom on. Either may be zero.
 	contestedUntil, contestedFrom sample.Time
 	uses                          []use
+	reach                         reach // The last that the logs have, of those that do for a while.
 	// weighed has the ids of the births in the book that it has been held against.
 	weighed map[uint64]bool
 }
@@ -49,7 +50,7 @@ func (u use) join(other use) use {
 }
 
 // noteUse takes a message that has been read.
-func (d *device) noteUse(m *incoming, got *outcome) {
+func (n *edgeNode) noteUse(h hand, d *device, m *incoming, got *outcome) {
 	if d.stamp == 0 || !m.IsStamped || got.oldestByAlias == noneByAlias {
 		return
 	}
@@ -59,7 +60,9 @@ func (d *device) noteUse(m *incoming, got *outcome) {
 		}
 		d.uses = slices.Delete(d.uses, mostUses/4, mostUses/2)
 	}
-	d.uses = append(d.uses, use{m.Stamp, m.Stamp, m.Stamp - timeOf(got.oldestByAlias), got.sent - m.Stamp})
+	back := m.Stamp - timeOf(got.oldestByAlias)
+	d.uses = append(d.uses, use{m.Stamp, m.Stamp, back, got.sent - m.Stamp})
+	n.logReach(h, d, m, back, got.history != 0)
 }
 
 // usedIn returns the times of the samples that messages had whose timestamps are in a span.
@@ -131,15 +134,20 @@ func (n *edgeNode) weigh(h hand, name string, d, other *device) bool {
 		d.contestedFrom = other.stamp
 	}
 	if times := d.usedIn(stamps); len(times) > 0 {
-		if part := h.w.Turbine(noPacket, d.turbine); part != nil {
-			h.w.Disown(part, names, sample.Span{From: times[0].From, To: times[len(times)-1].To})
-			h.w.Malformed(noPacket, errRivalBirth)
-		}
-		// Any switch's change may have been taken for something else.
-		d.doubt(h, field.LostAfter, times[0].From)
-		n.needed, n.hasMisread[name] = true, true
+		n.disown(h, name, d, names, sample.Span{From: times[0].From, To: times[len(times)-1].To})
 	}
 	return true
+}
+
+// disown makes bad what a device's aliases have given some names in a span of source times.
+func (n *edgeNode) disown(h hand, name string, d *device, names [][]byte, times sample.Span) {
+	if part := h.w.Turbine(noPacket, d.turbine); part != nil {
+		h.w.Disown(part, names, times)
+		h.w.Malformed(noPacket, errRivalBirth)
+	}
+	// Any switch's change may have been taken for something else.
+	d.doubt(h, field.LostAfter, times.From)
+	n.needed, n.hasMisread[name] = true, true
 }
 
 // weighBirth takes a device that has just been declared.

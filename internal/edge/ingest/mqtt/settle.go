@@ -68,7 +68,7 @@ type run struct {
 
 // settle reads the data that births and deaths have made readable.
 func (n *edgeNode) settle(d *desk) {
-	s := &settlement{desk: d, births: map[string][]*parkedBirth{}, byStamp: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
+	s := &settlement{desk: d, byStamp: map[string][]*parkedBirth{}, runs: map[string]*run{}, done: map[uint64]bool{}}
 	n.mu.Lock()
 	last := n.book.last
 	s.trust = n.trust(d.w)
@@ -114,16 +114,25 @@ func (n *edgeNode) settle(d *desk) {
 	}
 }
 
-func (s *settlement) readBirths() {
-	found, isWhole := s.w.Parked(s.ctx, s.n.key, log.ParkedBirths, sample.Span{To: sample.Forever})
-	s.isWhole = s.isWhole && isWhole
+// parkedBirths returns each device's that the logs have, as they came.
+func (d *desk) parkedBirths() (births map[string][]*parkedBirth, isWhole bool) {
+	found, isWhole := d.w.Parked(d.ctx, d.n.key, log.ParkedBirths, sample.Span{To: sample.Forever})
+	births = map[string][]*parkedBirth{}
 	for _, record := range found {
 		b := unmarshal[parkedBirth](record)
-		s.births[b.Slip.Device] = append(s.births[b.Slip.Device], &b)
+		births[b.Slip.Device] = append(births[b.Slip.Device], &b)
 	}
-	for device, list := range s.births {
+	for device, list := range births {
 		slices.SortFunc(list, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Came, b.Slip.Came) })
-		s.births[device] = slices.CompactFunc(list, func(a, b *parkedBirth) bool { return a.Slip.id() == b.Slip.id() })
+		births[device] = slices.CompactFunc(list, func(a, b *parkedBirth) bool { return a.Slip.id() == b.Slip.id() })
+	}
+	return births, isWhole
+}
+
+func (s *settlement) readBirths() {
+	births, isWhole := s.parkedBirths()
+	s.births, s.isWhole = births, s.isWhole && isWhole
+	for device := range births {
 		stamped := slices.DeleteFunc(slices.Clone(s.births[device]), func(b *parkedBirth) bool { return !b.Slip.IsStamped })
 		slices.SortStableFunc(stamped, func(a, b *parkedBirth) int { return cmp.Compare(a.Slip.Stamp, b.Slip.Stamp) })
 		s.byStamp[device] = stamped
@@ -315,11 +324,11 @@ func (s *settlement) events(i int) []*entry {
 }
 
 // born returns the device that a birth declares.
-func (s *desk) born(b *parkedBirth) *device {
-	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(s.w, b.Slip.Device, s.n.Node))
+func (d *desk) born(b *parkedBirth) *device {
+	born := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(d.w, b.Slip.Device, d.n.Node))
 	m, _ := parseMessage(b.Payload) // It has been parsed before.
-	_ = d.declareAll(&m)            // Its refusals have been told.
-	return d
+	_ = born.declareAll(&m)         // Its refusals have been told.
+	return born
 }
 
 // between returns the device of a birth, with only the aliases that the one before has too. That may be nil.

@@ -41,6 +41,7 @@ type mark struct {
 	Refused []uint64 `cbor:"3,keyasint,omitempty"`
 	// Through says that nothing waits which was logged up to then.
 	Through sample.Time `cbor:"4,keyasint,omitempty"`
+	Reach   *reach      `cbor:"5,keyasint,omitempty"`
 }
 
 // parkedPayload is a record of log.ParkedPayloads.
@@ -114,6 +115,9 @@ func (n *edgeNode) park(h hand, m *incoming) {
 	}
 	if source := n.source(m.Device); m.isBirth() {
 		w.Park(n.key, log.ParkedBirths, records.Marshal(parkedBirth{m.slip, m.payload, n.bdSeq, w.Declared(source), w.DeclaredDigest(source)}))
+		if m.IsStamped && !n.isOwn(h) {
+			n.unweighed = append(n.unweighed, m.slip)
+		}
 	}
 	b.enter(m.slip, true)
 	if b.lastWrite != w {

@@ -67,8 +67,12 @@ func (d *device) digest() (sum uint64) {
 
 // summarised returns a device as the ledger has it, with names only for its sensors.
 func (n *edgeNode) summarised(w *field.Write, name string) *device {
+	return n.deviceOf(w, name, w.Declared(n.source(name)))
+}
+
+func (n *edgeNode) deviceOf(w *field.Write, name string, summary []byte) *device {
 	d := newDevice(hand{sparkplug: new(sparkplug)}, turbineOf(w, name, n.Node))
-	for alias, a := range lastBirth(w.Declared(n.source(name))).Aliases {
+	for alias, a := range lastBirth(summary).Aliases {
 		if a.Datatype != typeTemplate {
 			m := &declared{name: w.NameOf(a.Sensor), alias: alias, datatype: a.Datatype, isHousekeeping: a.Sensor == nil}
 			d.byName[string(m.name)], d.byAlias[alias] = m, m
