@@ -34,7 +34,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
-| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended in part |
+| [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
 | [clock-11](clock-11.md) | alerts wait after a field clock's step back | Mended for a declared order. The rest is late only, and for part of that no fix is possible |
@@ -52,6 +52,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [bridge-undeclared](bridge-undeclared.md) | an undeclared bridge's queued value is acknowledged and dropped | Mended |
 | [import-moved-sequence](import-moved-sequence.md) | a record lists a jump in the numbers of a kind that has moved to another gateway's component | Mended |
 | [import-retired-backlog](import-retired-backlog.md) | samples of a time in which a sensor was retired are acknowledged, and not shown | Mended |
+| [retired-batch](retired-batch.md) | a batch's samples of a retired sensor were served, unless it was resent | Mended |
 | [heading-place](heading-place.md) | a column headed `Time (Berlin)` is read as UTC | Mended |
 | [sheet-range](sheet-range.md) | a sensor sheet's `range` overrides its `min` and `max` | Mended |
 | [import-sliver](import-sliver.md) | a smaller count made alerts name input that was never due | Mended |

@@ -28,3 +28,5 @@ The reader found this not ended: the birth parts the worlds, but what had been r
 The cost: where aliases change behind a relay and the birth goes to another edge, up to 1 s more of right samples may be made bad.
 
 **Test.** `TestDataThatOvertakesItsBirthsIsTakenBackThoughItsEdgeHasStopped` failed before, for live data, earlier samples and history.
+
+**Left, by reading.** The birth's edge may stop too, in the moment before it has looked. The first edge may read more after the birth has come elsewhere, and stop before it hears of that. Data in the same write and millisecond as an earlier birth passes for that birth's own values.
