@@ -11,7 +11,8 @@ type GatewayRecord struct {
 	Retained string `json:"retained,omitempty"`
 	// Aliases is "fixed" if each of its Sparkplug aliases stands for the same metric in every birth, "changing" if not, or "undeclared".
 	Aliases string `json:"aliases,omitempty"`
-	// Order is "oldest-first" if it sends each sensor's samples in the order in which it took them, but for exact retries, "any" if not, or "undeclared".
+	// Order is "oldest-first" if it sends each sensor's samples in the order in which it took them, but for exact retries.
+	// It is "never-corrects" if it may send them in any order, but never changes or fills in a stretch that it has sent. Otherwise it is "any", or "undeclared".
 	Order string `json:"order,omitempty"`
 	// Tokens and Certificates name its credentials.
 	Tokens       []string `json:"tokens,omitempty"`
@@ -20,13 +21,14 @@ type GatewayRecord struct {
 
 // The values of a GatewayRecord's settings.
 const (
-	Undeclared        = "undeclared"
-	QualityOPCUA      = "opc-ua"
-	QualityOPCClassic = "opc-classic"
-	RetainedNew       = "new"
-	RetainedOld       = "old"
-	AliasesFixed      = "fixed"
-	AliasesChanging   = "changing"
-	OrderOldestFirst  = "oldest-first"
-	OrderAny          = "any"
+	Undeclared         = "undeclared"
+	QualityOPCUA       = "opc-ua"
+	QualityOPCClassic  = "opc-classic"
+	RetainedNew        = "new"
+	RetainedOld        = "old"
+	AliasesFixed       = "fixed"
+	AliasesChanging    = "changing"
+	OrderOldestFirst   = "oldest-first"
+	OrderNeverCorrects = "never-corrects"
+	OrderAny           = "any"
 )

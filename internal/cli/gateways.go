@@ -24,7 +24,7 @@ func gatewaysCommand() *cobra.Command {
 	set.Flags().StringVar(&req.Quality, "quality", "", "opc-ua if its quality 0 is good, opc-classic if that is bad, or undeclared")
 	set.Flags().StringVar(&req.Retained, "retained", "", "new if the retained values with no time that its bridge opens with count, old if they don't, or undeclared")
 	set.Flags().StringVar(&req.Aliases, "aliases", "", "fixed if each Sparkplug alias stands for the same metric in every birth, changing if not, or undeclared")
-	set.Flags().StringVar(&req.Order, "order", "", "oldest-first if it sends each sensor's samples from one queue, in the order in which it took them, any if not, or undeclared")
+	set.Flags().StringVar(&req.Order, "order", "", "oldest-first if it sends each sensor's samples from one queue, in the order in which it took them, never-corrects if it only never changes or fills in a stretch that it has sent, any if neither, or undeclared")
 	remove := Command("remove NAME --farm NUMBER", "Forget a gateway that has no credentials left", cobra.ExactArgs(1), func(s *Session) error {
 		return s.done(s.RemoveGateway(s.Ctx, req.Farm, s.Args[0]), "Removed %s.", s.Args[0])
 	})

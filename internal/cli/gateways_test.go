@@ -11,6 +11,7 @@ func TestAGatewayOutlastsItsTokens(t *testing.T) {
 	sh.run("gateways,set,scada,--farm,1,--retained,old", "quality opc-ua, retained values old")
 	sh.run("gateways,set,scada,--farm,1,--aliases,Fixed", "retained values old, aliases fixed")
 	sh.run("gateways,set,scada,--farm,1,--aliases,yes", "error:", "fixed if they are the same in every birth")
+	sh.run("gateways,set,scada,--farm,1,--order,never-corrects", "order never-corrects")
 	sh.run("gateways,set,scada,--farm,1,--order,Oldest-First", "aliases fixed, order oldest-first")
 	sh.run("gateways,set,scada,--farm,1,--order,fifo", "error:", "oldest-first if it never sends")
 	sh.run("gateways,set,scada,--farm,1,--quality,classic", "error:", "opc-classic if 0 is bad")

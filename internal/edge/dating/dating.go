@@ -6,7 +6,7 @@
 //
 //  1. Pieces whose stamps follow on are joined into chains (chain.go).
 //  2. A live piece keeps its stamps, unless they lie after its arrival, before the end of what was live
-//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go, takeover.go, inorder.go).
+//     earlier, or far back. Then it is placed by its arrival. Its chain goes with it (live.go, takeover.go, inorder.go, final.go).
 //  3. Any other run borrows the offset of a live neighbour, if that leaves it room (borrow.go, unstack.go).
 //  4. A change goes by the periodic samples whose clock it has shared (changes.go).
 //  5. What another offset would fit as well is marked (unverified.go).
@@ -109,6 +109,8 @@ type piece struct {
 	flushed              sample.Time // If set, it came then, and arrived is when a flush that ended with it would have.
 	paced                bool        // The farm decided when it came.
 	inOrder              bool        // Its gateway is declared to send oldest first.
+	final                bool        // Its gateway is declared never to correct a sample.
+	overwrites           bool        // It is final, and has a stamp of an earlier piece.
 	worth                worth
 
 	live  bool // Its offset is its own, and not its chain's or borrowed.
@@ -161,7 +163,7 @@ type Course struct {
 	latest *piece // The last to come.
 	// unstacked is the farm times of samples that have left their runs.
 	unstacked sample.Spans
-	// showsStep says that the order of the last pieces shows a step back, unless they are resends.
+	// showsStep says that the last pieces of a declared gateway show a step back, as far as an outline can.
 	showsStep bool
 }
 

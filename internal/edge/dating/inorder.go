@@ -26,7 +26,13 @@ func (e *era) stepInOrder(pieces []piece) (_ provedStep, found bool) {
 		// What an edge has held up is no start of a chain, since it follows on from earlier samples.
 		if start := &pieces[at]; start.place == 0 && start.chain.lastLive == nil {
 			if end := endBefore(pieces, start); end != nil && e.goesOver(end, start) {
-				return e.measureStep(pieces[at:], end)
+				var second run
+				for i := at; i < len(pieces); i++ {
+					if i == at || pieces[i].chain != end.chain {
+						second = append(second, &pieces[i])
+					}
+				}
+				return e.measureStep(second, end)
 			}
 		}
 	}
@@ -50,15 +56,15 @@ func (e *era) goesOver(end, start *piece) bool {
 		(e.last.last-start.first >= Tolerance || end.chain.pieces[0].first <= start.first)
 }
 
-// measureStep takes the pieces from the second run's start on, and the first run's end.
-func (e *era) measureStep(since []piece, end *piece) (_ provedStep, found bool) {
-	start, last, lag := &since[0], &since[0], since[0].lag()
-	for i := range since {
-		if p := &since[i]; p.chain != end.chain {
-			last, lag = p, min(lag, p.lag())
-		}
-	}
-	unbroken := e.last.offset + end.last + e.step - start.first // Its offset if the sensor has not paused.
+// unbroken returns the offset that lays a second run's start straight after the first one's end.
+func (e *era) unbroken(end, start *piece) sample.Time {
+	return e.last.offset + end.last + e.step - start.first
+}
+
+// measureStep takes the second run, and the first one's end.
+func (e *era) measureStep(second run, end *piece) (_ provedStep, found bool) {
+	start, last, lag := second[0], second[len(second)-1], second.leastLag()
+	unbroken := e.unbroken(end, start)
 	isBacklog := end.lag() > e.last.offset+liveAfter+e.step || last.arrived-start.arrived > steadyWithin && start.lag() > lag+liveAfter
 	pause := lag - unbroken
 	if isBacklog || pause <= max(steadyWithin, e.step) { // By its arrivals, each message of a backlog would move it all.

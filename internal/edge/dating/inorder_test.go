@@ -59,3 +59,37 @@ func TestADeclaredOrderLaysABacklogsSecondRunJustAfterItsFirst(t *testing.T) {
 		}
 	}
 }
+
+func final(samples []Sample) []Sample {
+	samples = slices.Clone(samples)
+	for i := range samples {
+		samples[i].Final = true
+	}
+	return samples
+}
+
+func TestOneNewValueOnAFinalStampDatesAStepBack(t *testing.T) {
+	for _, errors := range [][2]float64{{0, -3}, {0, -40}} {
+		for count := 1; count <= 50; count++ {
+			all := story(after100(errors[0], errors[1]), always(0), sample.Span{})
+			samples := final(slices.Concat(all[:1000], arriving(all[1000:1000+count], 100*second+sample.Time(count)*period+10*ms)))
+			Periodic(samples, period, nil, Terms{})
+			if bad := misdated(samples); len(bad) > 0 || samples[1000].Unverified {
+				t.Fatalf("with %v and %d samples, %d are misdated: %+v", errors, count, len(bad), samples[1000])
+			}
+		}
+	}
+}
+
+// A look may come at any point of a backlog.
+func TestFinalSamplesOfARightClockNeverMove(t *testing.T) {
+	eachDrawn(func(seed uint64, g *gateway) {
+		for end := len(g.samples); g.kind() == "right" && end > 0; end -= 397 {
+			samples := final(g.samples[:end])
+			Periodic(samples, period, nil, Terms{})
+			if i := slices.IndexFunc(samples, func(s Sample) bool { return s.Offset != 0 }); i >= 0 {
+				t.Fatalf("seed %d: of %d samples, one is moved: %+v", seed, end, samples[i])
+			}
+		}
+	})
+}

@@ -79,7 +79,7 @@ type era struct {
 	settled bool // It began with pieces that were.
 }
 
-// dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt, and whether their order shows a later step back.
+// dateLive marks the live pieces, and gives them their offsets. It returns the last that is beyond doubt, and whether a declaration shows a later step back.
 func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (proved *piece, showsStep bool) {
 	e := era{clocks: terms.Clocks, admin: records.LastAdminClock(terms.Clocks), prior: terms.offsetBy(terms.Settled), far: FarBack + 2*step, step: step, settled: true}
 	e.chains = chains
@@ -120,6 +120,9 @@ func dateLive(pieces []piece, chains []*chain, step sample.Time, terms Terms) (p
 	}
 	e.takeOver(pieces)
 	back, showsStep := e.stepInOrder(pieces)
+	if !showsStep {
+		back, showsStep = e.stepOverFinal(pieces, terms)
+	}
 	if showsStep && !terms.hasResends {
 		back.date()
 	}

@@ -20,6 +20,8 @@ type Sample struct {
 	Paced bool
 	// InOrder says that its gateway is declared to send each sensor's samples oldest first.
 	InOrder bool
+	// Final says that it is declared never to change or fill in a stretch of them that it has sent.
+	Final bool
 	// Newest, for a change, is the latest stamp among its source's changes in its message.
 	Newest sample.Time
 }
@@ -41,6 +43,7 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 		return !resent && samples[i].Arrived > admin
 	}
 	pieces, pieceOf := cut(samples, step, settled, isNew)
+	markOverwrites(samples, pieces, pieceOf, isNew)
 	course := date(pieces, step, terms)
 	for i := range samples {
 		if isNew(i) && samples[i].Arrived > settled {
@@ -96,7 +99,7 @@ func cut(samples []Sample, step, settled sample.Time, counts func(int) bool) (pi
 			continue
 		}
 		if p == nil || s.Arrived != p.arrived || !followsOn(p.last, s.Stamp, step) || s.Stamp-p.last > step*3/2 || p.settled && s.Offset != p.offset {
-			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled, paced: s.Paced, inOrder: s.InOrder})
+			pieces = append(pieces, piece{first: s.Stamp, arrived: s.Arrived, settled: s.Arrived <= settled, paced: s.Paced, inOrder: s.InOrder, final: s.Final})
 			p = &pieces[len(pieces)-1]
 		}
 		if p.settled {

@@ -15,7 +15,7 @@ const longestDoubt, mostPieces = records.LongestDoubt, 1024
 type Sent struct {
 	First, Last, Arrived, Offset sample.Time
 	Says                         uint64 // Of the last.
-	Paced, InOrder               bool
+	Paced, InOrder, Final        bool
 	worth                        worth
 	unverified                   bool
 }
@@ -304,7 +304,7 @@ func (d *doubt) date(sensor records.SensorID, step sample.Time, clocks []records
 		pieces = append(pieces, piece{first: b.First, last: b.Last, arrived: min(b.Arrived, d.sent[0].Arrived), flushed: d.flushed, offset: b.Offset, settled: true})
 	}
 	for _, s := range d.sent {
-		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, worth: s.worth, inOrder: s.InOrder}
+		p := piece{first: s.First, last: s.Last, arrived: s.Arrived, worth: s.worth, inOrder: s.InOrder, final: s.Final}
 		if len(pieces) > 0 && s.Offset == d.before.Offset && s.First <= d.before.Last && s.Last > d.before.Last && OnTime(s.lag(), d.before.lag()) {
 			p.first = d.before.Last // It begins with a resend.
 		}

@@ -59,6 +59,8 @@ type Entry struct {
 	Paced bool
 	// InOrder says that its gateway was declared to send each sensor's samples oldest first.
 	InOrder bool
+	// Final says that it was declared to send them in any order, but never to correct them.
+	Final bool
 	// Unawaited tells its taker that its gateway gets no answer. It is not kept.
 	Unawaited bool
 	Arrived   sample.Time // By the clock of the edge that took it.
@@ -126,7 +128,7 @@ func (e *Entry) Only(kinds sample.Kinds) Entry {
 // An encoded entry is this header, its kinds and its data. Numbers are little-endian:
 //
 //	taker u64, number u64, arrived i64, from i64, to i64, turbine u32,
-//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced + 4 × belated + 8 × in order u8, size of the kinds u32, size of the data u32
+//	form u8, flags u8, before + 16 × timing u8, copied + 2 × paced + 4 × belated + 8 × in order + 16 × final u8, size of the kinds u32, size of the data u32
 const entryHeader = 56
 
 var beforeCodes = [...]records.Reason{"", records.SourceSilent, records.SourceDropped}
@@ -150,6 +152,9 @@ func (e *Entry) Append(dst []byte) []byte {
 	}
 	if e.InOrder {
 		copied |= 8
+	}
+	if e.Final {
+		copied |= 16
 	}
 	for code, reason := range beforeCodes {
 		if reason == e.Before {
@@ -197,6 +202,7 @@ func Parse(encoded []byte) (e Entry, rest []byte, err error) {
 		Paced:   encoded[47]&2 != 0,
 		Belated: encoded[47]&4 != 0,
 		InOrder: encoded[47]&8 != 0,
+		Final:   encoded[47]&16 != 0,
 		Kinds:   sample.Kinds(encoded[entryHeader:data]),
 		Data:    encoded[data:end:end],
 	}, encoded[end:], nil

@@ -303,7 +303,7 @@ func (c *corrector) voidSamples(shape Shape, entries []*log.Entry) {
 func (c *corrector) copyTo(which copyOf, old *log.Entry, kind sample.KindID, readings []Reading) {
 	e := c.moved[which]
 	if e == nil {
-		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: which.flags, Arrived: old.Arrived, Paced: old.Paced, InOrder: old.InOrder}
+		e = &log.Entry{Turbine: old.Turbine, Form: log.Field, Flags: which.flags, Arrived: old.Arrived, Paced: old.Paced, InOrder: old.InOrder, Final: old.Final}
 		if c.moved[which] = e; which.unverified {
 			e.Timing = records.Unverified
 		}

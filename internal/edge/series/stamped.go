@@ -88,7 +88,7 @@ func (s *stamped) unpack(first, count int) (samples [][]dating.Sample, carried [
 		carried[i] = len(samples[i])
 	}
 	for _, e := range s.entries {
-		as, sender := dating.Sample{Arrived: e.Arrived, Paced: e.Paced, InOrder: e.InOrder, Unverified: e.Timing != ""}, s.senders[e.ID]
+		as, sender := dating.Sample{Arrived: e.Arrived, Paced: e.Paced, InOrder: e.InOrder, Final: e.Final, Unverified: e.Timing != ""}, s.senders[e.ID]
 		for r := range readingsOf(e, s.shape.Kind) {
 			add(r, as, sender)
 		}

@@ -44,7 +44,7 @@ func (s *Succession) IsMissedBy(e *log.Entry) bool {
 // It leaves out what some twins have already. Otherwise two ids that have succeeded each other would hand a sample to and fro.
 func Inherited(e *log.Entry, successions []Succession, twins []log.Entry) log.Entry {
 	heir := log.Entry{
-		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & (log.Recalled | log.Changes), Paced: e.Paced, InOrder: e.InOrder,
+		Turbine: e.Turbine, Form: e.Form, Flags: e.Flags & (log.Recalled | log.Changes), Paced: e.Paced, InOrder: e.InOrder, Final: e.Final,
 		Arrived: e.Arrived, Span: e.Span, Before: e.Before, Timing: e.Timing,
 	}
 	for i := range successions {

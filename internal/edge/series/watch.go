@@ -190,7 +190,7 @@ func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now
 		}
 		last := Reading{Time: cells[n-1].at - first.offset, Offset: first.offset, Value: cells[n-1].value, Quality: cells[n-1].quality}
 		sent := last.sent(e.Arrived)
-		sent.First, sent.Paced, sent.InOrder = first.at-first.offset, e.Paced, e.InOrder
+		sent.First, sent.Paced, sent.InOrder, sent.Final = first.at-first.offset, e.Paced, e.InOrder, e.Final
 		w.addSent(of, sent, now)
 		cells = cells[n:]
 	}

@@ -7,16 +7,31 @@ import (
 	"testing/synctest"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/edge/ingest/field"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
-// A million seeds from this one on are like those of clocks, but their field gateways send oldest first, and are declared to.
+// A million seeds from this one on are like those of clocks, but their field gateways' orders are declared.
+// In the first half they send oldest first. In the second they send in any order, and never correct.
 const firstOfOrders = 86_000_000
 
 func (d *drawer) orders() {
 	d.manners()
-	declareOrders(d.script)
+	if d.seed < firstOfOrders+500_000 {
+		declareOrders(d.script)
+	} else {
+		declareFinal(d.script)
+	}
+}
+
+func declareFinal(s *script) *script {
+	for i := range s.gateways {
+		if h := &s.gateways[i]; h.protocol != batch {
+			h.declared = gatewayRecord{quality: api.QualityOPCUA, order: api.OrderNeverCorrects}
+		}
+	}
+	return s
 }
 
 func declareOrders(s *script) *script {
@@ -90,15 +105,8 @@ func TestAStepBackIsProvedAcrossAFailover(t *testing.T) {
 	}
 }
 
-// The clock is right, but samples of 10 to 15 s come alone at 55 s, just after a pause as long as they are.
 func TestAWronglyDeclaredOrderDatesLateSamplesByTheirArrival(t *testing.T) {
-	s := declareOrders(loneTurbine(mqttJSON, oldestFirst))
-	old := sample.Span{From: 10*second + 100*milli, To: 15*second + 100*milli}
-	s.gateways[0].every, s.gateways[0].mislays, s.gateways[0].findsAt = 5*second, old, 55*second
-	s.befall(0, sim.Silence, old.From-3*second, 3*second, 0)
-	s.befall(0, sim.Silence, old.To, 3*second, 0)
-	s.befall(0, sim.Silence, old.From+40*second, old.Len(), 0)
-	s.trip(rawLimit, 1, 1, 14*second)
+	s := declareOrders(lateSamplesInAPause())
 	synctest.Test(t, func(t *testing.T) { // The checks would rightly call that a broken promise.
 		r, finish := newRun(t, s)
 		defer finish()
@@ -116,4 +124,45 @@ func TestAWronglyDeclaredOrderMovesNothingThatFollowsOn(t *testing.T) {
 	s.gateways[0].mislays, s.gateways[0].findsAt = sample.Span{From: 10 * second, To: 15 * second}, 55*second
 	s.trip(rawLimit, 1, 1, 14*second)
 	play(t, s, nil, oneAlertNear(14*second))
+}
+
+// A gateway has only a switch, and a heartbeat each second. After 20 s its heartbeats go back, and the switch trips.
+func TestAChangeFollowsItsHeartbeatsAtOnceIfTheOrderIsDeclared(t *testing.T) {
+	for name, c := range map[string]struct{ back, moves sample.Time }{
+		"a step back": {12*second + 300*milli, 12*second + 300*milli},
+		"a retry":     {4 * second, 0}, // The change is new, if the farm could not keep it the first time.
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := small(tapIsHigh)
+			s.turbines, s.taps = 1, []tap{{-minute, 1}}
+			s.gateways = []habit{{protocol: line, components: []string{tapComponent}}, {protocol: line, components: components}}
+			play(t, declareOrders(s), nil, func(r *run) {
+				start, who := r.now(), r.sent.gateways[0].identity()
+				who.Name = "scada-1-1"
+				send := func(at, back sample.Time, value float64) sample.Time {
+					r.sleepUntil(start + at)
+					w, err := r.groups[1].machines[0].process.edge.Inputs().NewWrite("influx", who)
+					r.check(err)
+					reading, part := field.Reading{Time: r.origin + start + at - back, Value: value}, w.Turbine(0, []byte("1"))
+					if w.AddText(0, part, []byte(field.Heartbeat), reading); value != 0 {
+						w.Add(0, part, []byte(switchName), reading)
+					}
+					_, _, err = w.Commit(r.ctx)
+					r.check(err)
+					return reading.Time
+				}
+				send(0, 0, 1)
+				for at := second; at <= 20*second; at += second {
+					send(at, 0, 0)
+				}
+				want := send(21*second, c.back, 3) + c.moves
+				for at := 22 * second; at <= 80*second; at += second {
+					send(at, c.moves, 0)
+					if got := r.list(r.groups[1]); len(got) != 1 || got[0].Standing == api.Withdrawn || distance(sample.Time(got[0].Time), want) > 100*milli {
+						r.Fatalf("after %v s, the farm shows %+v, and not one alert at %s", at.Seconds(), got, r.when(want))
+					}
+				}
+			})
+		})
+	}
 }

@@ -151,8 +151,9 @@ func (s *State) putGateway(g Gateway) error {
 		return fmt.Errorf("retained values are %s if they count, %s if they don't, or %s; not %.40q", api.RetainedNew, api.RetainedOld, api.Undeclared, g.Retained)
 	case !slices.Contains([]string{"", api.AliasesFixed, api.AliasesChanging}, g.Aliases):
 		return fmt.Errorf("aliases are %s if they are the same in every birth, %s if not, or %s; not %.40q", api.AliasesFixed, api.AliasesChanging, api.Undeclared, g.Aliases)
-	case !slices.Contains([]string{"", api.OrderOldestFirst, api.OrderAny}, g.Order):
-		return fmt.Errorf("the order is %s if it never sends a sensor's older sample after a newer one, %s if it may, or %s; not %.40q", api.OrderOldestFirst, api.OrderAny, api.Undeclared, g.Order)
+	case !slices.Contains([]string{"", api.OrderOldestFirst, api.OrderNeverCorrects, api.OrderAny}, g.Order):
+		return fmt.Errorf("the order is %s if it never sends a sensor's older sample after a newer one, %s if it may but never changes or fills in a stretch that it has sent, %s if it may do both, or %s; not %.40q",
+			api.OrderOldestFirst, api.OrderNeverCorrects, api.OrderAny, api.Undeclared, g.Order)
 	case old != nil:
 		*old = g
 	case len(s.Gateways) >= maxHolders:

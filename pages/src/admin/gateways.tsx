@@ -9,7 +9,7 @@ const settings = {
   quality: { label: "Its quality 0", words: { undeclared: "Undeclared", "opc-ua": "Is good, as in OPC UA", "opc-classic": "Is bad, as in OPC Classic" } },
   retained: { label: "Retained values with no time, as its bridge connects", words: { undeclared: "Undeclared", new: "Are new, and count", old: "Are old, and don't count" } },
   aliases: { label: "Its Sparkplug aliases", words: { undeclared: "Undeclared", fixed: "Are the same in every birth", changing: "May change" } },
-  order: { label: "It sends each sensor's samples", words: { undeclared: "Undeclared", "oldest-first": "Oldest first, from one queue", any: "In any order" } },
+  order: { label: "It sends each sensor's samples", words: { undeclared: "Undeclared", "oldest-first": "Oldest first, from one queue", "never-corrects": "In any order, but never corrects them", any: "In any order" } },
 } as Record<"quality" | "retained" | "aliases" | "order", { label: string; words: Record<string, string> }>;
 
 const keys = ["quality", "retained", "aliases", "order"] as const;

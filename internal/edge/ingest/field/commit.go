@@ -56,7 +56,8 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 	kept, paced := make(chan struct{}, len(entries)), w.Paced || w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
-		entries[i].Paced, entries[i].Unawaited, entries[i].InOrder = paced, w.Unawaited, w.declared.Order == api.OrderOldestFirst
+		entries[i].Paced, entries[i].Unawaited = paced, w.Unawaited
+		entries[i].InOrder, entries[i].Final = w.declared.Order == api.OrderOldestFirst, w.declared.Order == api.OrderNeverCorrects
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}
 	w.place.Leave(entries[:sampled]...)

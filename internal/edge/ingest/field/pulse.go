@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -26,6 +27,25 @@ type pulse struct {
 	stepped bool
 	// undecided has source times that count only if they prove to be a backlog's.
 	undecided []sample.Time
+
+	// The rest is kept only if they are declared to come oldest first, and no periodic samples show their clock.
+	recent []sample.Time // The source times of the last.
+	came   sample.Time   // When those did.
+	proved sample.Time   // The arrival of the last that proved a step back.
+}
+
+// hearInOrder goes before hear. Times that go back, and are no retry, prove a step. They show its size too if the
+// first run was live, and the second is about as long as the time since.
+func (p *pulse) hearInOrder(beats []sample.Time, came sample.Time) {
+	const deepestRetry = 256 // A deeper one has changes that the farm has kept, and those keep their times.
+	first, last := slices.Min(beats), slices.Max(beats)
+	wasLive := p.since != 0 && p.came-p.since >= series.AliveGap && dating.OnTime(p.lag, p.offset)
+	isRetry := slices.Contains(p.recent, first)
+	if wasLive && !isRetry && first < p.newest && !p.pause.Has(first) && came-p.came <= last-first+tolerance {
+		p.proved = came
+	}
+	p.recent, p.came = append(p.recent, beats...), came
+	p.recent = p.recent[max(0, len(p.recent)-deepestRetry):]
 }
 
 // hear takes the source times of one message's, and reports whether their lag is steady.
@@ -34,12 +54,12 @@ func (p *pulse) hear(times sample.Span, came sample.Time) (isSteady bool) {
 		p.pause = sample.Span{From: p.newest, To: times.From}
 	}
 	if lag := came - times.To; p.since == 0 || !dating.OnTime(lag, p.lag) {
-		p.lag, p.since, p.wentBack = lag, came, times.To < p.newest && !p.pause.Has(times.To)
+		p.lag, p.since, p.wentBack = lag, came, times.To < p.newest && !p.pause.Has(times.To) || p.proved == came
 	} else {
 		p.lag = min(p.lag, lag)
 	}
 	p.newest = times.To
-	return came-p.since >= series.AliveGap
+	return came-p.since >= series.AliveGap || p.proved == p.since
 }
 
 // dateBeats gives a part's heartbeats their farm times.
@@ -67,6 +87,9 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	defer t.mu.Unlock()
 	s, v, came := signer{turbine: t, p: p}, w.voices[t.id][source], cmp.Or(w.heard, w.Arrived)
 	gateway, pulse := s.origin(0), &s.origin(source).pulse
+	if w.declared.Order == api.OrderOldestFirst && gateway.signs == "" {
+		pulse.hearInOrder(v.beats, came)
+	}
 	v.isSteady = pulse.hear(sample.Span{From: slices.Min(v.beats), To: slices.Max(v.beats)}, came)
 	admins := records.LastAdminClock(clocks).Offset
 	// Samples that are on time show that the gateway has no delay.
