@@ -43,11 +43,15 @@ func declareOrders(s *script) *script {
 	return s
 }
 
+func (r *run) shownAtFarm() []api.Alert {
+	return slices.DeleteFunc(r.list(r.groups[1]), func(a api.Alert) bool { return a.Standing == api.Withdrawn })
+}
+
 // showsAt wants the farm to show one alert at some time, which is dated near another, and has some word on that.
 func showsAt(at, near sample.Time, timing string) func(*run) {
 	return func(r *run) {
 		r.at(at, func() {
-			got := slices.DeleteFunc(r.list(r.groups[1]), func(a api.Alert) bool { return a.Standing == api.Withdrawn })
+			got := r.shownAtFarm()
 			if len(got) != 1 || got[0].Timing != timing || distance(sample.Time(got[0].Time), r.origin+near) > second {
 				r.Errorf("at %v s, the farm shows %+v", at.Seconds(), got)
 			}
@@ -126,11 +130,15 @@ func TestAWronglyDeclaredOrderMovesNothingThatFollowsOn(t *testing.T) {
 	play(t, s, nil, oneAlertNear(14*second))
 }
 
-// A gateway has only a switch, and a heartbeat each second. After 20 s its heartbeats go back, and the switch trips.
+// A gateway has only a switch, and a heartbeat each second. Its times go back at some second, and the switch trips at another.
 func TestAChangeFollowsItsHeartbeatsAtOnceIfTheOrderIsDeclared(t *testing.T) {
-	for name, c := range map[string]struct{ back, moves sample.Time }{
-		"a step back": {12*second + 300*milli, 12*second + 300*milli},
-		"a retry":     {4 * second, 0}, // The change is new, if the farm could not keep it the first time.
+	const step = 12*second + 300*milli
+	for name, c := range map[string]struct{ every, backAt, tripsAt, back, moves sample.Time }{
+		"a step back":             {1, 21, 21, step, step},
+		"early in the next flush": {5, 21, 21, step, step},
+		"within a flush":          {5, 23, 24, step, step},
+		"before it in that flush": {5, 23, 21, step, 0},
+		"a retry":                 {1, 21, 21, 4 * second, 0}, // The change is new, if the farm could not keep it the first time.
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := small(tapIsHigh)
@@ -139,27 +147,28 @@ func TestAChangeFollowsItsHeartbeatsAtOnceIfTheOrderIsDeclared(t *testing.T) {
 			play(t, declareOrders(s), nil, func(r *run) {
 				start, who := r.now(), r.sent.gateways[0].identity()
 				who.Name = "scada-1-1"
-				send := func(at, back sample.Time, value float64) sample.Time {
-					r.sleepUntil(start + at)
+				stamp := func(n sample.Time) sample.Time {
+					if n < c.backAt || n > c.backAt && c.back != step {
+						return r.origin + start + n*second
+					}
+					return r.origin + start + n*second - c.back
+				}
+				for end := c.every; end <= 80; end += c.every {
+					r.sleepUntil(start + end*second)
 					w, err := r.groups[1].machines[0].process.edge.Inputs().NewWrite("influx", who)
 					r.check(err)
-					reading, part := field.Reading{Time: r.origin + start + at - back, Value: value}, w.Turbine(0, []byte("1"))
-					if w.AddText(0, part, []byte(field.Heartbeat), reading); value != 0 {
-						w.Add(0, part, []byte(switchName), reading)
+					for n, part := end-c.every+1, w.Turbine(0, []byte("1")); n <= end; n++ {
+						w.AddText(0, part, []byte(field.Heartbeat), field.Reading{Time: stamp(n)})
+						if value := map[sample.Time]float64{1: 1, c.tripsAt: 3}[n]; value != 0 {
+							w.Add(0, part, []byte(switchName), field.Reading{Time: stamp(n), Value: value})
+						}
 					}
 					_, _, err = w.Commit(r.ctx)
 					r.check(err)
-					return reading.Time
-				}
-				send(0, 0, 1)
-				for at := second; at <= 20*second; at += second {
-					send(at, 0, 0)
-				}
-				want := send(21*second, c.back, 3) + c.moves
-				for at := 22 * second; at <= 80*second; at += second {
-					send(at, c.moves, 0)
-					if got := r.list(r.groups[1]); len(got) != 1 || got[0].Standing == api.Withdrawn || distance(sample.Time(got[0].Time), want) > 100*milli {
-						r.Fatalf("after %v s, the farm shows %+v, and not one alert at %s", at.Seconds(), got, r.when(want))
+					r.sleepUntil(start + end*second + 900*milli)
+					got, want := r.shownAtFarm(), stamp(c.tripsAt)+c.moves
+					if end >= c.tripsAt && (len(got) != 1 || distance(sample.Time(got[0].Time), want) > 100*milli) {
+						r.Fatalf("after %d s, the farm shows %+v, and not one alert at %s", end, got, r.when(want))
 					}
 				}
 			})

@@ -151,12 +151,12 @@ func (t *turbine) examine(p *Part, clocks []records.Clock, arrived sample.Time) 
 			}
 		}
 		var beside sample.Span
-		var step sample.Time
+		var step stepBack
 		if i := slices.IndexFunc(readings, func(r series.Reading) bool { return r.HasTime() }); i >= 0 && readings[i].Gateway != 0 {
 			beside, step = changed[readings[i].Source], p.steps[readings[i].Source]
 		}
 		c, found := measure(clocks, sensor, times, beside, arrived)
-		if !found && step != 0 {
+		if !found && step.offset != 0 {
 			c, found = followStep(clocks, sensor, times, step, arrived)
 		}
 		if found {
@@ -181,10 +181,10 @@ func (p *Part) changesAhead(arrived sample.Time) map[uint32]sample.Span {
 }
 
 // followStep returns a new clock for changes that have come since their source's heartbeats stepped back, and now need some offset.
-func followStep(clocks []records.Clock, sensor records.SensorID, times []sample.Time, offset, arrived sample.Time) (records.Clock, bool) {
-	offset = dating.Shared(clocks, offset)
+func followStep(clocks []records.Clock, sensor records.SensorID, times []sample.Time, step stepBack, arrived sample.Time) (records.Clock, bool) {
+	offset := dating.Shared(clocks, step.offset)
 	for _, t := range times {
-		if dating.OnTime(arrived-t, offset) && offsetAt(clocks, sensor, t) < offset-tolerance {
+		if lag := arrived - t; !dating.InFuture(lag, offset) && lag <= offset+step.flush+tolerance && offsetAt(clocks, sensor, t) < offset-tolerance {
 			return records.Clock{From: t, Offset: offset}, true
 		}
 	}

@@ -42,8 +42,8 @@ type Part struct {
 	replayed []sample.Time
 	losses   []loss
 	breaks   []series.Reading // Notices for each report-on-change kind.
-	// steps has, by source, the offset that its heartbeats need since they stepped back.
-	steps map[uint32]sample.Time
+	// steps has, by source, the step back that its heartbeats have shown.
+	steps map[uint32]stepBack
 	// Room for a section's body, and for an entry's data.
 	body, data []byte
 

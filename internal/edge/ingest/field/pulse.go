@@ -31,21 +31,31 @@ type pulse struct {
 	// The rest is kept only if they are declared to come oldest first, and no periodic samples show their clock.
 	recent []sample.Time // The source times of the last.
 	came   sample.Time   // When those did.
+	flush  sample.Time   // How long their last run was.
 	proved sample.Time   // The arrival of the last that proved a step back.
 }
 
-// hearInOrder goes before hear. Times that go back, and are no retry, prove a step. They show its size too if the
-// first run was live, and the second is about as long as the time since.
-func (p *pulse) hearInOrder(beats []sample.Time, came sample.Time) {
+// stepBack is the offset that a source's heartbeats need, and how much longer than they its changes may have waited.
+type stepBack struct{ offset, flush sample.Time }
+
+// hearInOrder goes before hear, and returns those of a message's heartbeats that show the clock as it is now.
+// Times that go back, and are no retry, prove a step. They show its size too, if the runs fill the time since the last live message.
+// The second must end well before the first, or a change could be of either.
+func (p *pulse) hearInOrder(beats []sample.Time, came sample.Time) (current []sample.Time) {
 	const deepestRetry = 256 // A deeper one has changes that the farm has kept, and those keep their times.
-	first, last := slices.Min(beats), slices.Max(beats)
-	wasLive := p.since != 0 && p.came-p.since >= series.AliveGap && dating.OnTime(p.lag, p.offset)
-	isRetry := slices.Contains(p.recent, first)
-	if wasLive && !isRetry && first < p.newest && !p.pause.Has(first) && came-p.came <= last-first+tolerance {
-		p.proved = came
+	start := len(beats) - 1
+	for start > 0 && beats[start-1] <= beats[start] {
+		start--
 	}
-	p.recent, p.came = append(p.recent, beats...), came
+	second, filled := sample.Span{From: beats[start], To: beats[len(beats)-1]}, max(0, beats[max(0, start-1)]-p.newest)
+	wasLive := p.since != 0 && p.came-p.since >= series.AliveGap && dating.OnTime(p.lag, p.offset)
+	isNew := !slices.Contains(p.recent, second.From) && !p.pause.Has(second.From)
+	if current = beats; wasLive && isNew && second.To <= p.newest-tolerance && came-p.came <= filled+second.Len()+tolerance {
+		current, p.proved = beats[start:], came
+	}
+	p.recent, p.came, p.flush = append(p.recent, beats...), came, second.Len()
 	p.recent = p.recent[max(0, len(p.recent)-deepestRetry):]
+	return current
 }
 
 // hear takes the source times of one message's, and reports whether their lag is steady.
@@ -54,7 +64,7 @@ func (p *pulse) hear(times sample.Span, came sample.Time) (isSteady bool) {
 		p.pause = sample.Span{From: p.newest, To: times.From}
 	}
 	if lag := came - times.To; p.since == 0 || !dating.OnTime(lag, p.lag) {
-		p.lag, p.since, p.wentBack = lag, came, times.To < p.newest && !p.pause.Has(times.To) || p.proved == came
+		p.lag, p.since, p.wentBack = lag, came, times.To < p.newest && !p.pause.Has(times.To)
 	} else {
 		p.lag = min(p.lag, lag)
 	}
@@ -76,9 +86,9 @@ func (t *turbine) dateBeats(w *Write, p *Part) {
 			continue
 		}
 		if p.steps == nil {
-			p.steps = map[uint32]sample.Time{}
+			p.steps = map[uint32]stepBack{}
 		}
-		p.steps[id.Source] = o.pulse.offset
+		p.steps[id.Source] = stepBack{o.pulse.offset, o.pulse.flush}
 	}
 }
 
@@ -87,10 +97,11 @@ func (t *turbine) dateBeatsOf(w *Write, p *Part, source uint32, clocks []records
 	defer t.mu.Unlock()
 	s, v, came := signer{turbine: t, p: p}, w.voices[t.id][source], cmp.Or(w.heard, w.Arrived)
 	gateway, pulse := s.origin(0), &s.origin(source).pulse
+	current := v.beats
 	if w.declared.Order == api.OrderOldestFirst && gateway.signs == "" {
-		pulse.hearInOrder(v.beats, came)
+		current = pulse.hearInOrder(v.beats, came)
 	}
-	v.isSteady = pulse.hear(sample.Span{From: slices.Min(v.beats), To: slices.Max(v.beats)}, came)
+	v.isSteady = pulse.hear(sample.Span{From: slices.Min(current), To: slices.Max(current)}, came)
 	admins := records.LastAdminClock(clocks).Offset
 	// Samples that are on time show that the gateway has no delay.
 	isPrompt := dating.OnTime(came-p.times.To, 0) || !gateway.live.Empty() && came-gateway.live.To <= series.AliveGap
