@@ -37,7 +37,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
 | [K1](K1.md) | an alert that only one cut-off edge has shown is lost with that edge's disk | No fix is possible |
-| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Mended for a declared order. The rest is late only, and for part of that no fix is possible |
+| [clock-11](clock-11.md) | alerts wait after a field clock's step back | Mended for a declared order. For the rest no fix is possible |
 | [K2](K2.md) | after a clock steps back, samples that equal earlier ones are taken for resends | No fix is possible |
 | [K6](K6.md) | alerts that had not reached HQ are lost when a farm's ledger is begun again | No fix is possible |
 | [K20](K20.md) | with irregular times, a sample that is lost before its gateway can go unnoticed | No fix is possible |

@@ -34,10 +34,22 @@ The same goes for a flush with under 0.5 s of the second run ([seed-71323058](se
 
 A message that had its own time of sending would be other input. Line protocol has none, and nor do the worlds above. A Sparkplug payload has a time, which dates only changes of quality.
 
-**Open, as a delay.** A second reader agreed with that, and found two cases that it doesn't cover. Both are provisional and `unverified` meanwhile, and right in the end.
+**Two more cases** were found by a second reader, and are now built.
 
-- New values on stamps that the farm has already. The other world is then a gateway that corrects its samples, and one that sends in any order could declare that it never does. That is not built: in a shuffled flush, the first run's end is not known, and so nor is the step's size. The expected failures are of this sort.
-- A declared gateway that has only changes. It goes by its heartbeats, after 3 s.
+- New values on stamps that the farm has prove a step, if the gateway is declared `never-corrects`.
+- Heartbeats that are declared `oldest-first` prove one for a gateway that has only changes.
+
+These remain beside them. The expected failures declare nothing, so their other world is a gateway that corrects.
+
+| The input | The other world |
+|---|---|
+| `never-corrects`: a shuffled backlog whose pieces don't yet make two runs | The step is proved. But what is still to come may lengthen either run, so steps of many sizes give the same pieces |
+| `never-corrects`: within 10 minutes of an earlier step | They are a backlog from before that one. The two runs of one step share stamps, and either may come first |
+| Only changes: heartbeats that repeat earlier times exactly | A retry of messages that the farm could not keep, whose changes are new and must keep their times |
+| Only changes: heartbeats that go back after an outage, or into a pause | The backlog of a smaller step, or of none |
+| Only changes: heartbeats that go back by less than their flush and 2 s | The step is proved, but both runs have the change's stamp in that flush |
+| Only changes: a change before the next heartbeat, or with none | It was held up, since the order is each sensor's own. If it lies before its sensor's last, that is a step of 40 s with no delay, or of 30 s with one of 10 s |
+| Only changes, and `never-corrects` | Changes and heartbeats cover no stretch, so any new one may be late |
 
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
-`TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures. `simulation/inorder_test.go` plays the same stories with the order declared, and they pass.
+`TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures. `simulation/inorder_test.go` and `final_test.go` play the same stories with each declaration, and they pass.
