@@ -22,6 +22,7 @@ import (
 func playUnchecked(t *testing.T, s *script, before, after func(*run)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Duration(s.startsAt))
 		r, finish := newRun(t, s)
 		defer finish()
 		r.build()

@@ -52,6 +52,8 @@ type script struct {
 	taps []tap
 	// tapsApart makes each turbine's changes come so much later than the last one's.
 	tapsApart sample.Time
+	// hasCodes gives each turbine sensors with an event log.
+	hasCodes bool
 	// kinds names what a seed has drawn.
 	kinds  []kind
 	faults []fault
@@ -73,6 +75,9 @@ func (s *script) catalog() *catalog.Catalog {
 		for i := range farm.Turbines {
 			farm.Turbines[i].Hz = cmp.Or(s.hz, 10)
 		}
+	}
+	if s.hasCodes {
+		addStates(cat)
 	}
 	if s.substation {
 		addSubstations(cat)

@@ -29,6 +29,10 @@ func TestSeeds(t *testing.T) {
 			t.Fatalf("-seeds has %q, which is not a seed or a range of them", part)
 		}
 		for seed := first; seed <= last; seed++ {
+			if seed/1_000_000 == firstOfEvents/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playEvents(t, seed, allowed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfBridges/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playBridges(t, seed, allowed) })
 				continue

@@ -35,6 +35,9 @@ func (s *script) wholeCatalog() *catalog.Catalog {
 		id := sample.KindID(len(cat.Kinds))
 		cat.Kinds = append(cat.Kinds, catalog.Kind{ID: id, Name: switchName, Component: tapComponent, Count: 1, Hz: 1, Max: 1000, OnChange: true})
 		cat.Models[0].Kinds = append(cat.Models[0].Kinds, id)
+		if s.hasCodes {
+			cat.Kinds[id].States = []catalog.StateName{{Value: 3, Name: "high"}}
+		}
 	}
 	return cat
 }

@@ -39,9 +39,11 @@ func TestTrendsOfDrawnScripts(t *testing.T) {
 }
 
 // playTrends plays a script that begins just before a period's end, and checks that period's trends.
-func playTrends(t *testing.T, s *script) {
-	s.startsAt = tenMinutes - periodEnds - setUp
-	play(t, s, nil, func(r *run) { r.violated(r.awaitTrends(r.origin + periodEnds)) })
+func playTrends(t *testing.T, s *script) { playTrendsUntil(t, s, periodEnds) }
+
+func playTrendsUntil(t *testing.T, s *script, end sample.Time) {
+	s.startsAt = tenMinutes - end - setUp
+	play(t, s, nil, func(r *run) { r.violated(r.awaitTrends(r.origin + end)) })
 }
 
 // awaitTrends waits until the trends up to some time are right on every machine that runs, and returns what is wrong.
@@ -51,7 +53,7 @@ func (r *run) awaitTrends(until sample.Time) (wrong []string) {
 		for _, g := range r.groups {
 			for _, m := range g.machines {
 				if m.process != nil && !m.retiring && len(wrong) == 0 {
-					wrong = r.checkTrends(m, until)
+					wrong = append(r.checkTrends(m, until), r.checkEvents(m, until)...)
 				}
 			}
 		}
@@ -133,6 +135,9 @@ func statsOf(values []weighed) [5]float64 {
 	return [...]float64{mean, slices.MinFunc(values, byValue).value, slices.MaxFunc(values, byValue).value, math.Sqrt(variance), math.Round(count)}
 }
 
+// withheld stands for what a code's row must lack.
+var withheld = float32(math.MaxFloat32)
+
 func (r *run) checkTrends(m *machine, until sample.Time) (wrong []string) {
 	due, kinds, doubts := r.offlineTrends(m.farm, until)
 	if len(due) == 0 {
@@ -144,8 +149,14 @@ func (r *run) checkTrends(m *machine, until sample.Time) (wrong []string) {
 	}
 	for _, row := range got.Rows {
 		place := trendPlace{sample.Time(row.Time), row.Farm, row.Turbine, row.Sensor}
+		if kind := &r.whole.Kinds[r.whole.Names().Find(row.Sensor)[0].Kind]; kind.IsCode() {
+			if row.Deviation != nil || (row.Mean != nil) != (*row.Min == *row.Max) {
+				wrong = append(wrong, fmt.Sprintf("trends, averaged: %s has a mean or a deviation of the codes of %+v", m.name, place))
+			}
+			row.Mean, row.Deviation = cmp.Or(row.Mean, &withheld), &withheld
+		}
 		has := [...]float64{float64(*row.Mean), float64(*row.Min), float64(*row.Max), float64(*row.Deviation), float64(row.Count)}
-		isClose := func(a, b float64) bool { return math.Abs(a-b) <= 0x1p-23*math.Abs(b)+1e-9 }
+		isClose := func(a, b float64) bool { return a == float64(withheld) || math.Abs(a-b) <= 0x1p-23*math.Abs(b)+1e-9 }
 		if doubts[place] > 0 && math.Abs(has[4]-float64(len(due[place]))) <= doubts[place] {
 			delete(due, place)
 			continue
