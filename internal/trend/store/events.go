@@ -8,9 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/trend/events"
 )
 
-// EventStep is the most that one row has, when events are read.
-const EventStep = summaryStep
-
 // hasEvents is the kind of a summary's first entry, if its rows have their events.
 const hasEvents = 1
 
@@ -56,10 +53,10 @@ func (b *book) readEvents(ctx context.Context, q Query, visit func(*trend.Row) e
 		return q.sum(b.stored(ctx), visit)
 	}
 	for end := q.To; q.From < end; q.From = q.To {
-		q.To = min(end, q.From+summaryStep)
-		busy := q
-		busy.Turbines = nil
-		err := q.sum(summary, func(r *trend.Row) error {
+		q.To = min(end, q.From.Floor(summaryStep)+summaryStep)
+		quiet, busy := q, q
+		quiet.From, busy.Turbines = q.From.Floor(summaryStep), nil
+		err := quiet.sum(summary, func(r *trend.Row) error {
 			if !bytes.Equal(r.Events, tooBusy) {
 				return visit(r)
 			}

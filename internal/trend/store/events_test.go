@@ -59,7 +59,7 @@ func TestASummaryGivesTheSameEventsInFewerRows(t *testing.T) {
 	check := func(want string) {
 		t.Helper()
 		logs, counts := map[int]*events.Log{1: {}, 2: {}}, map[int]int{}
-		must.Do(s.Read(t.Context(), Query{Farm: 1, From: day, To: day + trend.Day, Step: EventStep, Events: true}, func(r *trend.Row) error {
+		must.Do(s.Read(t.Context(), Query{Farm: 1, From: day, To: day + trend.Day, Events: true}, func(r *trend.Row) error {
 			var l events.Log
 			l.Decode(r.Events)
 			logs[r.Group.Turbine].Extend(&l)

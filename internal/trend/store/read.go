@@ -18,7 +18,7 @@ type Query struct {
 	Sensors  []int // Nil is all. The others may have no values.
 	// Step divides a day. From and To are multiples of it, and To is left out.
 	From, To, Step trend.Period
-	// Events asks for rows with their events, at the Step EventStep. A turbine's step may then come as its ten-minute rows, after the other turbines'.
+	// Events asks for rows with their events, at any Step. Each turbine's come in order, and one may have all of the six hours that it begins.
 	Events bool
 }
 

@@ -14,8 +14,12 @@ import (
 	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
-// A search reads the last day of its span, and then furtherBy times as much, until it has filled its page.
-const furtherBy = 8
+const (
+	// A search reads the last hour of its span, and then furtherBy times as much, until it has filled its page.
+	furtherBy = 8
+	// usualLookBack shows each sensor's earlier value, unless it was not seen then.
+	usualLookBack = 2 * trend.Step
+)
 
 type (
 	visitor   = func(*trend.Row) error
@@ -59,10 +63,13 @@ func (q *eventSearch) turnTo(page string) bool {
 }
 
 func (q *eventSearch) find(read rowReader) (api.EventLog, error) {
-	for length := dayBefore + sample.Hour; ; length *= furtherBy {
-		s := newSweep(q, sample.Span{From: max(q.span.From, q.span.To-length), To: q.span.To})
+	for length := sample.Hour; ; length *= furtherBy {
+		s := newSweep(q, q.span)
+		if length < q.span.Len()/4 {
+			s.span.From = q.span.To - length
+		}
 		for _, place := range q.places {
-			if err := s.readFarm(place, read); err != nil {
+			if err := s.addFarm(place, read); err != nil {
 				return api.EventLog{}, err
 			}
 		}
@@ -107,8 +114,20 @@ type newest[T any] struct {
 }
 
 func (n *newest[T]) add(item T) {
+	if n.isOver && n.compare(item, n.next) > 0 {
+		return
+	}
 	if n.list = append(n.list, item); len(n.list) > 2*n.limit {
 		n.trim()
+	}
+}
+
+func (n *newest[T]) merge(other *newest[T]) {
+	if other.isOver { // It can't be among the first few, but may be the next.
+		n.add(other.next)
+	}
+	for _, item := range other.list {
+		n.add(item)
 	}
 }
 
@@ -127,6 +146,7 @@ type sweep struct {
 	*eventSearch
 	span     sample.Span
 	from, to trend.Period // What is read for that.
+	hasFirst bool         // Some value in the span has none before it.
 	found    newest[foundEvent]
 	gaps     newest[foundGap]
 
@@ -139,18 +159,31 @@ type sweep struct {
 func newSweep(q *eventSearch, span sample.Span) *sweep {
 	return &sweep{
 		eventSearch: q, span: span, open: map[gapID][]int{},
-		from: trend.PeriodOf(span.From - events.LookBack).Floor(store.EventStep), to: trend.PeriodOf(span.To).Floor(store.EventStep) + store.EventStep,
 		found: newest[foundEvent]{limit: q.limit, compare: func(a, b foundEvent) int { return a.compare(b.eventID) }},
 		gaps:  newest[foundGap]{limit: max(q.limit, usualEvents), compare: func(a, b foundGap) int { return a.compare(&b.gapID) }},
 	}
 }
 
-func (s *sweep) readFarm(q store.Query, read rowReader) error {
+// addFarm reads a farm again from further back, if that may show what a sensor said before.
+func (s *sweep) addFarm(q store.Query, read rowReader) error {
+	farm := newSweep(s.eventSearch, s.span)
+	err := farm.readFarm(q, usualLookBack, read)
+	if err == nil && farm.hasFirst {
+		farm = newSweep(s.eventSearch, s.span)
+		err = farm.readFarm(q, events.LookBack, read)
+	}
+	s.found.merge(&farm.found)
+	s.gaps.merge(&farm.gaps)
+	return err
+}
+
+func (s *sweep) readFarm(q store.Query, lookBack sample.Time, read rowReader) error {
+	s.from, s.to = trend.PeriodOf(s.span.From-lookBack), trend.PeriodOf(s.span.To)+2 // One more shows how long a last gap is.
 	s.at.farm, s.followers = q.Farm, map[sample.Group][]events.Follower{}
-	q.Step, q.Events = store.EventStep, true
+	q.Events = true
 	for _, q.Kind = range slices.Sorted(maps.Keys(s.sensors)) {
 		for q.From = s.from; q.From < s.to; q.From = q.To {
-			q.To = min(s.to, q.From+daysATurn)
+			q.To = min(s.to, q.From.Floor(trend.Day)+daysATurn)
 			if err := read(q, s.take); err != nil {
 				return err
 			}
@@ -222,6 +255,7 @@ func hasWholePeriod(span sample.Span) bool {
 // Change implements events.Listener. A switch that is first seen off is no news.
 func (s *sweep) Change(c events.Change) {
 	id, codes := s.at, s.codes[s.at.Kind]
+	s.hasFirst = s.hasFirst || c.IsFirst && s.span.Has(c.Time)
 	switch id.time = c.Time; {
 	case !s.span.Has(c.Time) || s.after.time != 0 && id.compare(s.after) <= 0:
 	case c.IsFirst && c.Value == 0 && s.cat.Kinds[id.Kind].Class == catalog.Switch:
