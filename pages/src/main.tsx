@@ -5,6 +5,7 @@ import { PasswordDialog } from "./admin/accounts";
 import { AdminPage } from "./admin/page";
 import { AlertsPage } from "./alerts/page";
 import { ByHandPage } from "./byhand/list";
+import { EventsPage } from "./events/page";
 import { FleetPage, troubles } from "./fleet";
 import { call, query, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
@@ -43,6 +44,7 @@ function Page({ section, id, search }: { section: string; id?: string; search: U
   if (section === "admin") return <AdminPage />;
   if (section === "fleet") return <FleetPage />;
   if (section === "trends") return <TrendsPage search={search} />;
+  if (section === "events") return <EventsPage search={search} />;
   if (section === "sensors") return <SensorsPage search={search} />;
   if (section === "rules") return id ? <RulePage key={id} id={id} search={search} /> : <RulesPage search={search} />;
   if (section === "snapshots") return id ? <FirstAlert snapshot={id} /> : <ByHandPage />;
@@ -82,7 +84,7 @@ function Frame({ node }: { node: Node }) {
       <div class="top" ref={measure}>
         <nav>
           <Brand />
-          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
+          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("events", "Events")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
           <span class="who">

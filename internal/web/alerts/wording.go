@@ -49,12 +49,7 @@ func valueWord(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 	if a.SensorName == "" || a.Silent || len(p.Steps) > 0 {
 		return ""
 	}
-	for _, state := range cat.Kinds[a.Kind].StateNames() {
-		if api.Float(state.Value) == a.Value {
-			return state.Name
-		}
-	}
-	return ""
+	return cat.Kinds[a.Kind].WordFor(float64(a.Value))
 }
 
 // Headline gives, for example, "Farm 3, turbine 41: gearbox bearing temp, rolling

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"github.com/windsnap/windsnap/api"
-	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
@@ -146,7 +145,7 @@ func streamIn(scope *assemble.Scope, id assemble.StreamID) stream {
 		return stream{id: id}
 	}
 	kind := &scope.Catalog.Kinds[id.Key.Kind]
-	return stream{id: id, isHeld: kind.OnChange, isCode: kind.Class == catalog.State || kind.Class == catalog.Switch, scale: trend.ScaleOf(kind)}
+	return stream{id: id, isHeld: kind.OnChange, isCode: kind.HasEvents(), scale: trend.ScaleOf(kind)}
 }
 
 // eachStream reads some streams of the alert in the path, and nothing else of it.

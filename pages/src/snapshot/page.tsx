@@ -6,6 +6,7 @@ import { Handling } from "../alerts/handling";
 import { ReviewForm } from "../alerts/review";
 import { AskButton } from "../byhand/ask";
 import { Asked } from "../byhand/list";
+import { EventsBefore } from "../events/before";
 import { query, useLoad } from "../lib/api";
 import { Card, Problem, SeverityMark, Tag } from "../lib/parts";
 import { go, useTitle } from "../lib/router";
@@ -114,6 +115,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
       {atHQ && !!alert.revision && <MovedFirst picture={picture} choices={choices} choose={choose} />}
       {!storm && !alert.by_hand && sequence}
+      <EventsBefore picture={picture} />
       {!picture.at_hq && <Picker picture={picture} choices={choices} choose={choose} />}
       <Provenance picture={picture} />
       <Markers picture={picture} />

@@ -40,6 +40,9 @@ const palette = ["#1f77b4", "#d9730d", "#2a9d6f", "#9a5fc4", "#c9486b", "#16a2b8
 const colour = (i: number) => palette[i % palette.length];
 
 export const kindOf = (p: Picture, id = 0) => p.kinds.find((k) => k.id === id)!;
+/** Its numbers only name things, so they are never averaged. */
+export const isCode = (kind?: Kind): boolean => kind?.class === "state" || (kind?.class !== "switch" && !!kind?.states?.length);
+export const hasEvents = (kind?: Kind): boolean => kind?.class === "switch" || isCode(kind);
 export const sensorName = (kind: Kind, sensor: number) => (kind.count > 1 ? `${kind.name} ${sensor}` : kind.name);
 export const streamName = (c: Omit<Choice, "sensors">, sensor: number) => `farm${c.farm}.turbine${c.turbine}.kind${c.kind}.sensor${sensor}`;
 export const sameGroup = (a: Choice, b: Choice) => a.farm === b.farm && a.turbine === b.turbine && a.kind === b.kind;

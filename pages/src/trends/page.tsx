@@ -9,13 +9,13 @@ import { TurbineSelect } from "../lib/turbines";
 import type { Catalog, CatalogFarm, Kind } from "../lib/types";
 import { capital, clock, day, duration, millis, number, shortTurbine } from "../lib/words";
 import type { Range } from "../snapshot/chart";
-import { sensorName, upTo } from "../snapshot/streams";
+import { hasEvents, isCode, sensorName, upTo } from "../snapshot/streams";
 import { linesOf, TrendPlot, type Lines } from "./plot";
 import { average, daySeconds, less, statistics, trendsPath, useTable, utc } from "./table";
 
 const lengths = { 1: "Day", 7: "Week", 30: "30 days", 90: "90 days", 365: "Year", 730: "Two years" };
 const statisticNames = { mean: "Mean", min: "Lowest", max: "Highest", deviation: "Standard deviation" };
-const shownAs = (v?: number): string => (v === undefined || Number.isNaN(v) ? "–" : number(v, 4));
+const shownAs = (v?: number, digits = 4): string => (v === undefined || Number.isNaN(v) ? "–" : number(v, digits));
 const signed = (v: number): string => (v > 0 ? "+" : "") + (Number.isNaN(v) ? "–" : number(v, 3));
 const moment = (seconds: number): string => `${day(utc(seconds))} ${clock(utc(seconds)).slice(0, 5)}`;
 /** A time with no zone is in UTC, as everywhere. */
@@ -61,13 +61,14 @@ function Ranking({ lines, unit, chosen, choose, farm }: { lines: Lines; unit: st
 }
 
 function Readout({ lines, at, farm, chosen }: { lines: Lines; at?: number; farm: number; chosen: number }): VNode {
+  const hasMedian = lines.median.length > 0, own = lines.shown.get(chosen)?.[at ?? 0];
   if (at === undefined) {
-    return <span class="readout quiet">A point is {duration(lines.table.step)}. Dashed: the farm's median. Click a line to choose its turbine, drag to zoom, and double-click to go back.</span>;
+    return <span class="readout quiet">A point is {duration(lines.table.step)}. {hasMedian && "Dashed: the farm's median. "}Click a line to choose its turbine, drag to zoom, and double-click to go back.</span>;
   }
   return (
     <span class="readout">
       <b>{moment(lines.table.first + at * lines.table.step)} UTC</b>
-      {chosen > 0 && `${shortTurbine(farm, chosen)} ${shownAs(lines.shown.get(chosen)?.[at])}, `}median {shownAs(lines.median[at])}
+      {[chosen > 0 && `${shortTurbine(farm, chosen)} ${shownAs(own, hasMedian ? 4 : 9)}`, hasMedian && `median ${shownAs(lines.median[at])}`].filter(Boolean).join(", ")}
     </span>
   );
 }
@@ -77,12 +78,13 @@ function FarmTrends({ search, catalog, farm }: { search: Record<string, string>;
   const sensors = useMemo(() => sensorsOn(catalog, farm), [catalog, farm]);
   const sensor = [...sensors.keys()].find((name) => name.toLowerCase() === (search.sensor ?? name).trim().toLowerCase()) ?? search.sensor;
   const kind = sensors.get(sensor), chosen = Number(search.turbine) || 0;
-  const statistic = statistics.find((s) => s === search.show) ?? "mean", days = Number(search.days) || 30;
+  const offered = isCode(kind) ? (["max", "min"] as const) : statistics;
+  const statistic = offered.find((s) => s === search.show) ?? offered[0], days = Number(search.days) || 30;
   const now = useMemo(() => millis((fleet ?? node).now) / 1000, [sensor, days, farm]);
   const until = secondsOf(search.until) || now, span: Range = [secondsOf(search.since) || until - days * daySeconds, until];
   const asked = { farm: farm.id, sensor, span };
   const { table, error } = useTable(kind && asked, 400);
-  const lines = useMemo(() => (table?.turbines.size ? linesOf(table, statistic, kind?.class === "direction", !!search.relative) : undefined), [table, statistic, search.relative]);
+  const lines = useMemo(() => (table?.turbines.size ? linesOf(table, statistic, kind, !!search.relative) : undefined), [table, kind, statistic, search.relative]);
   const [at, hover] = useState<number>();
   const set = (changes: Record<string, string | number>) => go(`/trends${query({ ...Object.fromEntries(new URLSearchParams(location.search)), farm: farm.id, sensor, ...changes })}`);
   const choose = (turbine: number) => set({ turbine: turbine || "" });
@@ -102,8 +104,8 @@ function FarmTrends({ search, catalog, farm }: { search: Record<string, string>;
               <option value="" hidden>As zoomed</option>{Object.entries(lengths).map(([value, name]) => <option value={value}>{name}</option>)}
             </select>
           </Field>
-          <Field label="Show"><select value={statistic} onInput={(e) => set({ show: e.currentTarget.value })}>{statistics.map((s) => <option value={s}>{statisticNames[s]}</option>)}</select></Field>
-          <Field label="As"><select value={search.relative ?? ""} onInput={(e) => set({ relative: e.currentTarget.value })}><option value="">Measured</option><option value="true">Less the farm's median</option></select></Field>
+          <Field label="Show"><select value={statistic} onInput={(e) => set({ show: e.currentTarget.value })}>{offered.map((s) => <option value={s}>{statisticNames[s]}</option>)}</select></Field>
+          {!isCode(kind) && <Field label="As"><select value={search.relative ?? ""} onInput={(e) => set({ relative: e.currentTarget.value })}><option value="">Measured</option><option value="true">Less the farm's median</option></select></Field>}
           <span class="buttons last">{kind && ["CSV", "Parquet"].map((name) => <a class="button" href={prefix + trendsPath(asked, 600, name.toLowerCase())} download>{name}</a>)}</span>
         </div>
       </div>
@@ -114,11 +116,14 @@ function FarmTrends({ search, catalog, farm }: { search: Record<string, string>;
             {lines && <p><Readout lines={lines} at={at} farm={farm.id} chosen={chosen} /></p>}
             {lines && <TrendPlot lines={lines} span={span} chosen={chosen} height={380} label={`Trend of ${sensor}`} zoom={zoom} choose={choose} hover={hover} />}
             {table && !lines && <p>This machine has no trends of it for that time. Each ten minutes' values come a minute or two after they are over, once the farm's link is up. A farm keeps its last 32 days.</p>}
-            {lines && lines.shown.size < 3 && <p class="quiet">A median needs three turbines.</p>}
+            {lines && !isCode(kind) && lines.shown.size < 3 && <p class="quiet">A median needs three turbines.</p>}
+            {hasEvents(kind) && (
+              <p><span>{isCode(kind) && "Codes are never averaged. "}<a href={`/events${query({ farm: farm.id, turbine: chosen || "", sensor, since: utc(span[0]), until: utc(span[1]) })}`}>List its changes</a></span></p>
+            )}
           </div>
         </Card>
       )}
-      {lines && lines.shown.size >= 3 && <Ranking lines={lines} unit={kind!.unit} farm={farm.id} chosen={chosen} choose={choose} />}
+      {lines && lines.apart.size >= 3 && <Ranking lines={lines} unit={kind!.unit} farm={farm.id} chosen={chosen} choose={choose} />}
     </>
   );
 }

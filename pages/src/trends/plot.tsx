@@ -1,15 +1,24 @@
 // Draws a farm's turbines faintly, their median dashed, and one of them in full.
 import type { VNode } from "preact";
 import { useCallback } from "preact/hooks";
+import type { Kind } from "../lib/types";
 import { Chart, type Range, type Sheet } from "../snapshot/chart";
 import { rule } from "../snapshot/paint";
+import { isCode } from "../snapshot/streams";
 import { less, medianLine, type Statistic, type Table } from "./table";
 
 /** What is drawn of a table. apart has each turbine's line less the median. */
 export interface Lines { table: Table; shown: Map<number, Float64Array>; apart: Map<number, Float64Array>; median: Float64Array; hasBands: boolean; wraps: boolean }
 
-export function linesOf(table: Table, statistic: Statistic, isDirection: boolean, relative = false): Lines {
-  const wraps = isDirection && statistic !== "deviation", own = new Map([...table.turbines].map(([id, lines]) => [id, lines[statistic]]));
+/** Codes have only their highest and lowest, and no median. */
+function codeLines(table: Table, statistic: Statistic): Lines {
+  const shown = new Map([...table.turbines].map(([id, lines]) => [id, lines[statistic === "min" ? "min" : "max"].map((v, i) => (Number.isNaN(v) ? lines.mean[i] : v))]));
+  return { table, shown, apart: new Map(), median: new Float64Array(), hasBands: false, wraps: false };
+}
+
+export function linesOf(table: Table, statistic: Statistic, kind?: Kind, relative = false): Lines {
+  if (isCode(kind)) return codeLines(table, statistic);
+  const wraps = kind?.class === "direction" && statistic !== "deviation", own = new Map([...table.turbines].map(([id, lines]) => [id, lines[statistic]]));
   const median = medianLine([...own.values()], wraps);
   const apart = new Map([...own].map(([id, line]) => [id, line.map((v, i) => less(v, median[i], wraps))]));
   return { table, apart, wraps, shown: relative ? apart : own, median: relative ? median.map((v) => v * 0) : median, hasBands: statistic === "mean" && !relative && !wraps };

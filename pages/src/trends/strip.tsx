@@ -6,7 +6,7 @@ import { go } from "../lib/router";
 import type { Picture } from "../lib/types";
 import { millis, shortTurbine } from "../lib/words";
 import type { Range } from "../snapshot/chart";
-import { home, kindOf, kindsOn, parse, sensorName } from "../snapshot/streams";
+import { home, isCode, kindOf, kindsOn, parse, sensorName } from "../snapshot/streams";
 import { linesOf, TrendPlot } from "./plot";
 import { daySeconds, useTable, utc } from "./table";
 
@@ -23,7 +23,7 @@ export function TrendStrip({ picture }: { picture: Picture }): VNode | null {
   const [picked, pick] = useState<string>(), sensor = picked ?? sensors.keys().next().value;
   const at = millis(time) / 1000, span: Range = [at - 30 * daySeconds, at + daySeconds / 2];
   const { table, error } = useTable(sensor ? { farm, sensor, span } : undefined, 130);
-  const lines = useMemo(() => (table?.turbines.size ? linesOf(table, "mean", sensors.get(sensor!)?.class === "direction") : undefined), [table]);
+  const lines = useMemo(() => (table?.turbines.size ? linesOf(table, "mean", sensors.get(sensor!)) : undefined), [table]);
   if (!lines && !picked) return null;
   const address = ([since, until]: Range) => `/trends${query({ farm, turbine, sensor, since: utc(since), until: utc(until) })}`;
   return (
@@ -31,7 +31,7 @@ export function TrendStrip({ picture }: { picture: Picture }): VNode | null {
       <div>
         <h3>The 30 days before <span class="quiet">{sensors.get(sensor!)?.unit}</span></h3>
         {sensors.size > 1 ? <select aria-label="Sensor of the trend" value={sensor} onInput={(e) => pick(e.currentTarget.value)}>{[...sensors.keys()].map((name) => <option>{name}</option>)}</select> : <p>{sensor}</p>}
-        <p class="quiet">{turbine && `Thick: ${shortTurbine(farm, turbine)}. `}Dashed: the farm's median.</p>
+        <p class="quiet">{turbine && `Thick: ${shortTurbine(farm, turbine)}. `}{isCode(sensors.get(sensor!)) ? "Each point is the highest code of its time." : "Dashed: the farm's median."}</p>
         <a href={address(span)}>Open in Trends</a>
       </div>
       {lines ? <TrendPlot lines={lines} span={span} chosen={turbine} mark={at} height={110} label={`Trend of ${sensor}`} zoom={(to) => go(address(to ?? span))} />
