@@ -3,12 +3,13 @@ package dating
 import "github.com/windsnap/windsnap/internal/sample"
 
 // A backlog has stalled after a pause of stalledAfter. A source that does so more than mostStalls times is one that uploads now and then, and will never be live.
+// That is not so of one that has leapt, since it has been live.
 const stalledAfter, mostStalls = sample.Minute, 3
 
 // resumes reports whether a stalled backlog goes on. Its doubt then has its time again, since only its end can date it.
 func (w *Watch) resumes(now sample.Time) bool {
 	d := w.doubt
-	if now-d.heard <= stalledAfter || !w.isBehind() || d.stalls == mostStalls {
+	if now-d.heard <= stalledAfter || !w.isBehind() || d.stalls >= mostStalls && !w.HasLeapt() {
 		return false
 	}
 	d.stalls, d.began, d.heard = d.stalls+1, now, now-stalledAfter/2 // Resends may come first, and are not heard.

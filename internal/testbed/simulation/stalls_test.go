@@ -87,6 +87,15 @@ func TestARecordOfABacklogThatStallsForLongHasItsTrueWindow(t *testing.T) {
 	}
 }
 
+func TestABacklogThatLeaptIsDatedHoweverOftenItStalls(t *testing.T) {
+	s, resumes := stalledBacklog(3*minute), 190*second+3*minute
+	for range 6 {
+		s.befall(0, sim.Outage, resumes+10*second, 3*minute, 0)
+		resumes += 10*second + 3*minute
+	}
+	play(t, s, outlast(resumes-190*second), oneAlertNear(45*second))
+}
+
 func TestAnotherFarmsStalledBacklogKeepsARecordPartial(t *testing.T) {
 	s := stalledBacklog(2 * minute)
 	s.farms, s.rules, s.events = 2, []rule{otherFarms}, nil
