@@ -117,6 +117,11 @@ func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 	if r.allAway(stream.Farm).Meets(sample.Span{From: at - longestWait, To: at}) && slices.ContainsFunc(from.readings, wasBacklog) {
 		return true
 	}
+	// A leapt backlog's samples move as it ends, however long it has taken.
+	endsIt := func(x *reading) bool { return x.isPrompt() && x.acked > at-proving && x.acked <= at+clockTolerance }
+	if from.gateway.hasWrongClock() && slices.ContainsFunc(from.readings, wasBacklog) && slices.ContainsFunc(from.readings, endsIt) {
+		return true
+	}
 	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {
 		isItsTurbines := m.Farm == stream.Farm && (m.Turbine == 0 || m.Turbine == stream.Turbine)
 		isItsGateways := m.gateway == 0 && !from.gateway.steady || from.gateway.addr == gatewayAddr(stream.Farm, stream.Turbine, m.gateway)
