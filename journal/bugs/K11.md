@@ -49,6 +49,10 @@ A snapshot by hand is complete at once, and an alert's record 10 minutes after t
 **Limits that stay.** In each, the samples keep their `unverified` times, and a record becomes complete once the source is live.
 
 - The log has dropped the backlog's start, within its budgets, before the end comes.
-- A fourth stall of one backlog gets no more time, since a source that uploads now and then is never live. Nor does one that takes over 10 minutes with no stall.
+- A fourth stall of a backlog that has not leapt gets no more time, since a source that uploads now and then is never live. Nor does any backlog that takes over 10 minutes with no stall.
 - A look spans a stall of over 24 minutes only if the turbine's other gateways have sent under 8 MiB in the time beyond that.
 - If another gateway sends other sensors of the same kind, records wait only a minute for the stalled one. Its end still moves its samples.
+
+**A reader's verdict.** The four cases are ended. The worlds of a backlog that has not leapt hold, as for any slow clock.
+But in the last three limits the backlog's end parts the worlds, so they are **open**. With five stalls, a leapt backlog's record became complete 8 s off. That cap is gone (`TestABacklogThatLeaptIsDatedHoweverOftenItStalls`).
+The rest is by reading. A stall of 30 minutes beside a live gateway came out right, even with a bound of 8 KiB. So did a backlog that short outages held up until the 14th minute. Two gateways of one kind were not tried.

@@ -30,3 +30,5 @@ The cost: where aliases change behind a relay and the birth goes to another edge
 **Test.** `TestDataThatOvertakesItsBirthsIsTakenBackThoughItsEdgeHasStopped` failed before, for live data, earlier samples and history.
 
 **Left, by reading.** The birth's edge may stop too, in the moment before it has looked. The first edge may read more after the birth has come elsewhere, and stop before it hears of that. Data in the same write and millisecond as an earlier birth passes for that birth's own values.
+
+**A second reading.** The case of an edge that has stopped is ended. One of those left is reproduced, and **open**: a relay has connections to two edges, and one reads data after the birth has come to the other, and stops before it hears of that.

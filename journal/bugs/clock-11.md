@@ -53,3 +53,5 @@ These remain beside them. The expected failures declare nothing, so their other 
 
 **Tests.** `TestAnAlertInTheFlushOfAStepBackIsPrompt`, and `TestAnAlertOnOldStampsIsProvisionalAndUnverifiedInBothWorlds`, which plays both.
 `TestKnownAnAlertJustAfterAStepBackIsPrompt` and `TestKnownNoAlertWaitsForAClock` are the expected failures. `simulation/inorder_test.go` and `final_test.go` play the same stories with each declaration, and they pass.
+
+**A reader's verdict: ended.** What a declaration can part is built. In the rest the farm shows a provisional, `unverified` alert, which is true in both worlds. The second table was judged by reading, and no test plays its worlds.

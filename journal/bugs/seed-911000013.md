@@ -4,5 +4,7 @@
 
 An earlier revision lists the leap as an open `not_arrived`, over 3 minutes after the gateway's return. The last records are right.
 
-**Open,** and not traced. By their times, most were saved near the backlog's end, when snapshots may wait for its samples to be dated. The check allows that wait only for 130 s after an outage, and these backlogs take longer.
-So either such a pull should go on saying `not_dated`, or the check should count from the backlog's end. Giving a backlog that has leapt no second hold did not mend 911000008.
+**The check was wrong.** That revision is saved just as the backlog ends and its samples move into the leap, so `not_arrived` is true. The check allowed that wait only for 130 s after an outage, and these backlogs take longer.
+It now also allows it for a wrong clock whose sensor has had both its backlog and a prompt sample acknowledged in the last 30 s. It still allows none earlier in such a backlog.
+
+**A reader** who had not traced it agreed, and wrote that. Of the five seeds, only 911000013 was played again.
