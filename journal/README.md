@@ -19,6 +19,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [listening](listening.md) | How does a farm know when it could have heard a gateway, and whether it is well? |
 | [without-a-quorum](without-a-quorum.md) | How does a farm with no quorum clear alerts, judge backlogs and count silence? |
 | [markers](markers.md) | How do markers decide what is in a snapshot? |
+| [slow-faults](slow-faults.md) | Who follows a fault beyond its window, and how does that reach headquarters? |
 | [timings](timings.md) | Who says how far a time can be trusted, and how is that checked against the truth? |
 | [true-reasons](true-reasons.md) | Why did records give stale or false reasons, and how is each revision checked? |
 | [naming-silences](naming-silences.md) | How does headquarters know which sensor was silent? |

@@ -166,7 +166,7 @@ func Start(opts Options) (*Edge, error) {
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
-		e.runDiary, e.runControl, e.runTakingBack, e.runCuts,
+		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.followFaults,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

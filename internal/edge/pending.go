@@ -21,7 +21,7 @@ type pending struct {
 // shown returns an alert as people see it. Either the ledger's record or the notice may be nil.
 func shown(committed *state.Alert, p *pending) (alert model.Alert) {
 	if committed != nil {
-		alert = model.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved}
+		alert = model.Alert{Alert: committed.Alert, State: committed.State, Revision: committed.Revision, Saved: committed.Saved, Course: committed.Course}
 	} else {
 		alert.Alert = *cmp.Or(p.notice.Committed, &p.notice.Alert)
 	}

@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -95,17 +96,21 @@ type sweep struct {
 	*HQ
 	cutoff        sample.Time
 	kept, deleted map[int]sample.Spans
+	// linked has the linked snapshots of the alerts that stay.
+	linked map[records.AlertID]bool
 }
 
 // expireAlerts deletes the alerts that were saved before cutoff, unless they are on
 // hold, active or still being revised. Then it deletes the samples that no other alert
 // needs. In that order, a crash leaves spare samples, and never a snapshot without them.
 func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
-	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}}
-	if err := index.Each(h.archive, index.Every, cutoff+nearby, func(rows []index.Record[index.Row]) error {
-		return s.rows(ctx, rows)
-	}); err != nil {
-		return err
+	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}, map[records.AlertID]bool{}}
+	for _, list := range []index.Term{index.Every, index.ByHand} { // Linked snapshots come last, when it is known which alerts stay.
+		if err := index.Each(h.archive, list, cutoff+nearby, func(rows []index.Record[index.Row]) error {
+			return s.rows(ctx, slices.DeleteFunc(rows, func(row index.Record[index.Row]) bool { return row.Value.Alert.IsLinked() != (list == index.ByHand) }))
+		}); err != nil {
+			return err
+		}
 	}
 	for {
 		if err := s.dropSamples(ctx); !errors.Is(err, archive.ErrConflict) {
@@ -160,6 +165,7 @@ func (s *sweep) keepByHand(rows []index.Record[index.Row]) error {
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
 	var b archive.Batch
 	var going []*assemble.Scope
+	var links []records.Link // Of those.
 	for i, record := range rows {
 		if b.RecordBytes() >= rowBytesPerBatch {
 			if err := s.rows(ctx, rows[i:]); err != nil {
@@ -182,9 +188,11 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		if row.Review == nil && ofSnapshot.Value != nil {
 			a.Review = *ofSnapshot.Value
 		}
-		recent := max(a.Time, a.Saved) > s.cutoff
-		if a.Review.Hold || row.Open || a.Cleared == 0 || recent {
+		own := cmp.Or(row.Course, &records.Course{}).Links
+		recent := max(a.Time, a.Saved) > s.cutoff || slices.ContainsFunc(own, func(l records.Link) bool { return l.Time > s.cutoff })
+		if a.Review.Hold || row.Open || a.Cleared == 0 || recent || s.linked[a.ID()] {
 			addSpans(s.kept, scope)
+			s.keepLinked(own)
 			continue
 		}
 		b.If = append(b.If, ofSnapshot.Unchanged())
@@ -192,7 +200,7 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		if a.Review.Verdict != "" || a.Review.Note != "" {
 			index.Set(&b, index.Remains.Key(index.Number(record.Key)), a.Review)
 		}
-		going = append(going, scope)
+		going, links = append(going, scope), append(links, own...)
 	}
 	if last, err := s.lastCutoff(); err != nil {
 		return err
@@ -202,6 +210,7 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 	into := s.deleted
 	if err := s.write(ctx, &b); errors.Is(err, archive.ErrConflict) {
 		into = s.kept // Someone has just touched one of them. They wait for the next pass.
+		s.keepLinked(links)
 	} else if err != nil {
 		return err
 	}
@@ -209,6 +218,12 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		addSpans(into, scope)
 	}
 	return nil
+}
+
+func (s *sweep) keepLinked(links []records.Link) {
+	for _, link := range links {
+		s.linked[link.To] = true
+	}
 }
 
 func addSpans(byFarm map[int]sample.Spans, scope *assemble.Scope) {

@@ -245,6 +245,9 @@ func (s *session) handle(data []byte, cost int64) error {
 	if err := s.storeAlerts(up.Alerts); err != nil {
 		return fmt.Errorf("store alerts: %w", err)
 	}
+	if err := s.storeCourses(up.Courses); err != nil {
+		return fmt.Errorf("store courses: %w", err)
+	}
 	if err := s.takeEdgesAccounts(up.Accounts); err != nil {
 		return fmt.Errorf("compare accounts: %w", err)
 	}

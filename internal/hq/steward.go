@@ -51,6 +51,7 @@ type steward struct {
 	actions delivery
 	shelved map[string]delivery
 	relay   relayState
+	budget  records.Budget // As last sent.
 }
 
 // lastWord is when a farm last owed no alert. A session writes that only now and then, and not at all once it is replaced.
@@ -255,6 +256,7 @@ func (s *session) supply() error {
 		s.supplyConfig(v, now)
 	}
 	s.supplyShelves(v.shelves, now)
+	s.supplyBudget(v, now)
 	if err := s.supplyActions(now); err != nil {
 		return err
 	}

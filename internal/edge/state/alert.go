@@ -36,6 +36,9 @@ type Alert struct {
 	// Overruled is set if headquarters has handed back a later judgement than the ledger's.
 	Overruled *Overruled `cbor:",omitempty"`
 
+	// Course is set once its curve has been read. A change of that makes no revision.
+	Course *records.Course `cbor:",omitempty"`
+
 	AtHQ     bool          `cbor:",omitempty"` // Headquarters has some Rev of it.
 	State    records.State `cbor:",omitempty"`
 	Revision int           `cbor:",omitempty"`

@@ -18,7 +18,7 @@ func (s *State) Freeze() func() *State {
 		Config: s.Config, Catalogs: maps.Clone(s.Catalogs), Rules: maps.Clone(s.Rules), Waivers: maps.Clone(s.Waivers),
 		Alerts: maps.Clone(s.Alerts), Order: slices.Clone(s.Order), Unsent: maps.Clone(s.Unsent), Unsealed: maps.Clone(s.Unsealed),
 		Outdated: maps.Clone(s.Outdated), Forgotten: maps.Clone(s.Forgotten), Cuts: maps.Clone(s.Cuts), Past: slices.Clone(s.Past),
-		Folds: slices.Clone(s.Folds),
+		Folds: slices.Clone(s.Folds), Following: maps.Clone(s.Following),
 	}
 	for i, past := range s.Past {
 		large.Past[i] = new(*past)
@@ -48,4 +48,5 @@ func (s *State) takeLarge(from *State) {
 	s.Config, s.Catalogs, s.Rules, s.Tasks, s.Waivers = from.Config, from.Catalogs, from.Rules, from.Tasks, from.Waivers
 	s.Alerts, s.Order, s.Unsent, s.Unsealed = from.Alerts, from.Order, from.Unsent, from.Unsealed
 	s.Outdated, s.Forgotten, s.Cuts, s.Past, s.Folds = from.Outdated, from.Forgotten, from.Cuts, from.Past, from.Folds
+	s.Following = from.Following
 }

@@ -68,6 +68,7 @@ func (a *applier) pruneAlerts() {
 		}
 		count--
 		delete(a.Alerts, id)
+		delete(a.Following, id)
 		a.Forgotten[id] = a.Index
 		a.ForgotThrough = max(a.ForgotThrough, alert.Cleared)
 		if t := a.Tasks[alert.Slot]; t != nil {
@@ -93,7 +94,7 @@ func (s *State) finished(id records.AlertID) bool {
 	alert := s.Alerts[id]
 	_, unsealed := s.Unsealed[id]
 	recorded := alert.Trial || alert.State != "" && !s.Unsent[id] && s.Cuts[alert.Snapshot] == nil
-	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && !unsealed && s.judgedThrough(alert.Slot, alert.Cleared) &&
+	return alert.Cleared != 0 && alert.Standing != records.Provisional && recorded && !unsealed && !s.owesCourse(id) && s.judgedThrough(alert.Slot, alert.Cleared) &&
 		s.judgedThrough(s.slotAt(alert, alert.Cleared), alert.Cleared)
 }
 

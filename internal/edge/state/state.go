@@ -109,6 +109,11 @@ type State struct {
 	// Clears has the alerts that people have cleared, by the time from which that counts.
 	Clears map[sample.Time][]records.AlertID `cbor:",omitempty"`
 
+	// Following has the alerts whose courses have been opened. Those that had ended by FollowsFrom get none.
+	Following   map[records.AlertID]Following `cbor:",omitempty"`
+	FollowsFrom sample.Time                   `cbor:",omitempty"`
+	Spending    Spending                      `cbor:",omitzero"`
+
 	Open         cut.Open
 	LastSnapshot int
 	Cuts         map[string]*cut.Cut
@@ -160,6 +165,10 @@ type Command struct {
 	Shelves  []records.Shelf   `cbor:",omitempty"`
 	ByHand   []records.Alert   `cbor:",omitempty"`
 	Trends   *TrendFindings    `cbor:",omitempty"`
+	Follow   *Follow           `cbor:",omitempty"`
+	Budget   *int64            `cbor:",omitempty"` // For Spending.
+	// Follows comes with a view whose proposer's release follows faults.
+	Follows bool `cbor:",omitempty"`
 	// AskedHere is a snapshot by hand that headquarters has not counted.
 	AskedHere *records.Alert `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
@@ -270,6 +279,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	}
 	a.outdateUnfinished()
 	a.hearFromHQ(c)
+	a.keepCourses(c)
 	if a.unfolded {
 		a.placeTasks()
 	}

@@ -74,6 +74,7 @@ func (s *session) recall(ctx context.Context, down *records.Down) {
 	ids := slices.Sorted(maps.Keys(revs))
 	if len(ids) > 0 {
 		s.work.Go(func() error { return s.resend(ids, revs) })
+		s.work.Go(func() error { return s.resendCourses(ctx, ids, revs) })
 	}
 	named := slices.Clone(ids)
 	for _, action := range down.Actions {

@@ -83,6 +83,7 @@ func (s *session) take(down *records.Down) {
 		}
 	}
 	s.learnConfig(down.Config)
+	s.learnBudget(down.Budget)
 	if down.Accounts != nil && s.Heard != nil {
 		s.Heard(down.Accounts)
 	}

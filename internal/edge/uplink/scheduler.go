@@ -217,6 +217,9 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			if j.ByHand {
 				j.rank += int64(byHandLast)
 			}
+			if records.IsLinkedSnapshot(c.ID) { // And those behind what people wait for.
+				j.rank += int64(byHandLast)
+			}
 			isRelayed := j.Rule == 0 && !j.ByHand // Its way through headquarters has been its pause.
 			if j.Weight >= cut.Heavy && j.Span.To-now > plan.After/2 && !isRelayed {
 				j.wakeAt = now + stormPause

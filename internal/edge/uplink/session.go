@@ -66,6 +66,7 @@ type session struct {
 	greeted    sample.Spans   // Hello.Wanted.
 	queued     int            // The bytes that waited for the link at the last status.
 	relayAt    sample.Time    // Of the latest Relay.
+	budgetAt   sample.Time    // Of the latest Budget.
 	asked      []records.Cut  // Those of its cuts that still want an answer.
 	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
 	doubts     []state.Doubt  // State.Doubts, likewise.
@@ -104,7 +105,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 	}
 	u.connected(s)
 	defer u.disconnected(s)
-	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.tellLedger, s.briefDeputy} {
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.sendCourses, s.tellLedger, s.briefDeputy} {
 		work.Go(func() error { return run(ctx) })
 	}
 	work.Go(func() error { return s.sendCopies(ctx, w) })

@@ -42,6 +42,8 @@ type Row struct {
 	EndPending bool `cbor:"55,keyasint,omitempty"`
 	// Retold is what webhooks add to the alert's Rev, so that this rises each time that the alert is raised again.
 	Retold int `cbor:"66,keyasint,omitempty"`
+	// Course is as the farm last sent it, if the alert has one.
+	Course *records.Course `cbor:"162,keyasint,omitempty"`
 }
 
 // Revision is one saved record of an alert. Its number is its place in Row.Revisions, from 1.
@@ -93,7 +95,7 @@ func (r *Row) Latest() Revision {
 // View is the alert as people see it, with their own actions already applied.
 func (r *Row) View() listing.Alert {
 	latest := r.Latest()
-	a := listing.Alert{Alert: r.Alert, State: latest.State, Revision: len(r.Revisions), Saved: latest.Saved, Received: r.Received}
+	a := listing.Alert{Alert: r.Alert, State: latest.State, Revision: len(r.Revisions), Saved: latest.Saved, Received: r.Received, Course: r.Course}
 	for _, action := range r.Actions {
 		a.Take(action)
 	}

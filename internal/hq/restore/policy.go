@@ -22,7 +22,7 @@ import (
 // doesn't undo their changes, farms keep a deposit: a copy that only the archive's key opens.
 
 // The parts in model.Policy.Changed, besides each webhook's id.
-const providerPart, trendsPart = "/provider", "/trends"
+const providerPart, trendsPart, budgetPart = "/provider", "/trends", "/budget"
 
 // removalsKept bounds the removed webhooks that a policy remembers.
 const removalsKept = 1000
@@ -32,7 +32,7 @@ func lockOf(key string) cipher.AEAD {
 }
 
 func partsOf(p *model.Policy) map[string][]byte {
-	parts := map[string][]byte{providerPart: nil, trendsPart: records.Marshal(p.TrendsKept)}
+	parts := map[string][]byte{providerPart: nil, trendsPart: records.Marshal(p.TrendsKept), budgetPart: records.Marshal(p.BudgetMB)}
 	if p.Provider != nil {
 		grants := *p.Provider
 		grants.Unconfirmed = false // To confirm the backup's is not to overrule a later one.
@@ -124,6 +124,8 @@ func regainPolicy(from index.Reader, p *model.Policy, d access.Deposit) (isLost 
 			if p.Provider = later.Provider; p.Provider != nil { // A yet later change may have reached no farm.
 				p.Provider.Unconfirmed = true
 			}
+		case budgetPart:
+			p.BudgetMB = later.BudgetMB
 		case trendsPart:
 			p.TrendsKept, p.Stopped.Trends = later.TrendsKept, 0
 			stopTrends(p)

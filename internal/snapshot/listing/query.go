@@ -24,7 +24,8 @@ type Alert struct {
 	Received sample.Time // When headquarters first had the alert. Zero at a farm.
 	// WaitsForFarm says that it shows an action or a request, made at headquarters, that the farm has not confirmed.
 	WaitsForFarm bool
-	Review       Review // Zero if it has none, and at a farm.
+	Review       Review          // Zero if it has none, and at a farm.
+	Course       *records.Course // Nil unless its fault is being followed, or has been.
 }
 
 // Review is an engineer's judgement of an alert and its snapshot.
@@ -49,6 +50,8 @@ type Query struct {
 	NoVerdict              bool
 	// ByHand selects snapshots by hand, in place of alerts. A search for one snapshot finds either.
 	ByHand bool
+	// Linked, with ByHand, selects the linked snapshots among those, or the others.
+	Linked *bool
 	// ByPeople leaves out those that windsnap has asked for itself.
 	ByPeople bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
@@ -79,7 +82,7 @@ func (q *Query) Match(a *Alert) bool {
 		(q.Rule == 0 || q.Rule == a.Rule) && (q.Snapshot == "" || q.Snapshot == a.Snapshot) &&
 		a.Severity >= q.Severity && (q.Since == 0 || a.Time >= q.Since) && (q.Until == 0 || a.Time <= q.Until) &&
 		(q.State == "" || q.State == a.ShownState()) && (q.Standing == "" || q.Standing == a.Stands()) &&
-		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) && (!q.NoVerdict || a.Review.Verdict == "") &&
+		is(q.Active, a.Cleared == 0) && is(q.Acked, a.Ack != nil) && is(q.Shelved, a.Shelved) && is(q.Linked, a.IsLinked()) && (!q.NoVerdict || a.Review.Verdict == "") &&
 		(q.Before.Time == 0 || a.Time < q.Before.Time || a.Time == q.Before.Time && a.ID() < q.Before.ID)
 }
 

@@ -24,6 +24,10 @@ type ByHand struct {
 	Window   sample.Span
 	// Parts is its whole scope. The first stands for a rule's causes, and is empty.
 	Parts []plan.Part
+	// Reason is set if it is a linked snapshot: one that its farm has taken of its own accord.
+	Reason LinkReason `cbor:",omitempty"`
+	// Sensors are those for whose sake it was taken. Parts may have others too.
+	Sensors []plan.Key `cbor:",omitempty"`
 }
 
 // MostUnsavedByHand is how many of people's snapshots a farm may have that are not yet saved.
@@ -34,9 +38,17 @@ const ByWindsnap = "windsnap"
 
 // Alert returns the record of a request that was made at one time, about another.
 func (h *ByHand) Alert(farm, turbine int, asked, about sample.Time) Alert {
+	sort := "hand"
+	if h.Reason != "" {
+		sort = "link"
+	}
 	return Alert{
 		Farm: farm, Key: plan.Key{Turbine: turbine}, Time: about, Raised: asked, Cleared: about,
-		Snapshot: fmt.Sprintf("f%d-hand-%016x", farm, h.Number), ByHand: h,
+		Snapshot: snapshotByHand(farm, sort, h.Number), ByHand: h,
 		Checking: h.Window.From < asked-checkedAfter,
 	}
+}
+
+func snapshotByHand(farm int, sort string, number uint64) string {
+	return fmt.Sprintf("f%d-%s-%016x", farm, sort, number)
 }

@@ -53,6 +53,8 @@ type Up struct {
 	Copy []byte `cbor:"91,keyasint,omitempty"`
 	// Trends stands alone, and is never acknowledged. It is a message of package share. Headquarters speaks first.
 	Trends []byte `cbor:"110,keyasint,omitempty"`
+	// Courses go once headquarters has their alerts.
+	Courses []Course `cbor:"162,keyasint,omitempty"`
 	// Storm stands for Alerts, and is decoded as those. A machine of 0.3.0 would acknowledge it unread.
 	Storm *Storm[Alert] `cbor:"120,keyasint,omitempty"`
 }
@@ -261,6 +263,8 @@ type Down struct {
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 	// Trends is as in Up.
 	Trends []byte `cbor:"110,keyasint,omitempty"`
+	// Budget goes with each connection, and on a change, once an admin has set one.
+	Budget *Budget `cbor:"162,keyasint,omitempty"`
 	// Accounts has only the Version and Access of a configuration that the farm can't take whole.
 	Accounts *Config `cbor:"97,keyasint,omitempty"`
 }

@@ -89,14 +89,15 @@ func (f *Feed) Publish(before *Alert, after Alert) {
 	}
 	add(before == nil, api.EventRaised)
 	if before == nil {
-		before = &Alert{Alert: after.Alert}
+		before = &Alert{Alert: after.Alert, Course: after.Course}
 		before.Cleared = 0
 	}
 	add(before.Snapshot == "" && after.Snapshot != "", api.EventAssigned)
 	ends := before.Cleared == 0 && after.Cleared != 0
 	add(ends, api.EventCleared)
 	endMoves := !ends && (before.Cleared != after.Cleared || before.ClearedBy != after.ClearedBy)
-	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without) || before.Timing != after.Timing, api.EventUpdated)
+	add(endMoves || handlingOf(before) != handlingOf(&after) || !slices.Equal(before.Without, after.Without) || before.Timing != after.Timing ||
+		!before.Course.ShowsSame(after.Course), api.EventUpdated)
 	add(HasRecord(&after) && (before.State != after.State || before.Revision != after.Revision), api.EventSnapshot)
 }
 

@@ -16,6 +16,8 @@ type Policy struct {
 	Provider      *access.Provider `cbor:",omitempty"`
 	RetentionDays int              // Zero keeps snapshots for ever.
 	TrendsKept    *int             `cbor:",omitempty"`
+	// BudgetMB, if set, replaces records.DefaultBudget. Each farm is told of it.
+	BudgetMB *int64 `cbor:",omitempty"`
 	// Stopped has the days for which snapshots and trends were kept until a restore. Each is zero once an admin has set it again.
 	Stopped struct{ Snapshots, Trends int } `cbor:",omitzero"`
 	// Changed says when each part was last set or removed. Headquarters fills it in.

@@ -1,0 +1,123 @@
+// Package course follows the faults that don't fit in their alerts' windows.
+//
+// It is off the path of samples and alerts: it reads the logs afterwards, and nothing waits for it. It keeps nothing that a successor needs.
+//
+//  1. Once an alert's window is over, the leader opens a course for it, if its fault may have begun before that or has outlasted it.
+//  2. The edge that has the alert's task reads the tested value, from the onset on, and commits that curve (read.go).
+//     It carries the curve on while the alert is active, and reads again what the ledger lists as late.
+//  3. The leader asks for linked snapshots of the onset and the end. Alerts of about one time share those (link.go).
+//
+// A linked snapshot is a snapshot by hand that has a reason, so it is cut, sent, checked and kept as those are.
+package course
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+const (
+	roundEvery = 5 * time.Second
+	// settled is how long after a window's end its picture has normally been saved, and its samples have come.
+	settled = 5 * sample.Second
+	// A ledger entry has so many of each at most.
+	opensACommand, curvesACommand = 2000, 50
+)
+
+// Options are what a Follower needs of its edge.
+type Options struct {
+	Self string
+	// Read calls f with the ledger's state.
+	Read   func(f func(*state.State))
+	Commit func(context.Context, state.Command) error
+	// Leader returns the ledger's leader, or "".
+	Leader func() string
+	// Fetch is that of the source stages.
+	Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
+	// Do calls work in its turn on a processor.
+	Do func(ctx context.Context, work func())
+}
+
+// Follower is one edge's part in following its farm's faults.
+type Follower struct {
+	Options
+	// failedAt has when each course could last not be read.
+	failedAt map[records.AlertID]sample.Time
+}
+
+// New returns one that does nothing until it is run.
+func New(opts Options) *Follower {
+	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}}
+}
+
+// Run works until ctx ends. Whatever fails is tried again in a later round.
+func (f *Follower) Run(ctx context.Context) {
+	leading := make(chan struct{})
+	go func() { // A long reading must not hold up the farm's other courses.
+		defer close(leading)
+		for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
+			if f.Leader() == f.Self {
+				f.lead(ctx)
+			}
+		}
+	}()
+	for chans.Sleep(ctx, chans.UntilNext(roundEvery)+roundEvery/5) {
+		if f.Leader() != "" {
+			f.readDue(turns.Patiently(ctx))
+		}
+	}
+	<-leading
+}
+
+func (f *Follower) lead(ctx context.Context) {
+	var slow []records.AlertID
+	var wishes []wish
+	var farmID int
+	now := sample.Now()
+	f.Read(func(farm *state.State) { slow, wishes, farmID = unopened(farm, now), wishesOf(farm, now), farm.Farm })
+	for some := range slices.Chunk(slow, opensACommand) {
+		if f.commit(ctx, state.Follow{Open: some}) != nil {
+			return
+		}
+	}
+	for _, together := range merge(wishes) {
+		if f.commit(ctx, state.Follow{Links: []state.Linking{linking(farmID, together, now)}}) != nil {
+			return
+		}
+	}
+}
+
+func (f *Follower) commit(ctx context.Context, follow state.Follow) error {
+	return f.Commit(ctx, state.Command{Follow: &follow})
+}
+
+// unopened lists the alerts that need a course, and have none.
+func unopened(farm *state.State, now sample.Time) (ids []records.AlertID) {
+	for id, alert := range farm.Alerts {
+		if _, isOpen := farm.Following[id]; !isOpen && isSlow(farm, alert, now) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// isSlow reports whether an alert's window is over, and may not hold all of its fault.
+func isSlow(farm *state.State, alert *state.Alert, now sample.Time) bool {
+	window := plan.Window(alert.Time)
+	isOfNow := farm.FollowsFrom != 0 && (alert.Cleared == 0 || max(alert.Cleared, alert.Raised) > farm.FollowsFrom)
+	if !isOfNow || alert.ByHand != nil || alert.Trial || alert.OnTrends || alert.Stands() != records.Confirmed || now < window.To+settled {
+		return false
+	}
+	rule := farm.Rules[alert.Watch]
+	outlasts := alert.Cleared == 0 || alert.Cleared > window.To
+	return !rule.Test && (outlasts || rule.Plan.Patience(alert.Severity) > plan.Before) && farm.Tasks[alert.Slot] != nil
+}

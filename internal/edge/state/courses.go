@@ -1,0 +1,262 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/rule/lang"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// Package course follows the faults that don't fit in their alerts' windows. The ledger keeps what that finds, and the day's budget.
+
+const (
+	day = 24 * sample.Hour
+	// courseBytes and pointBytes are about what a course takes of the link.
+	courseBytes, pointBytes = 150, 20
+	// mostStale bounds a course's list of late spans.
+	mostStale = 8
+)
+
+// Follow is a command about courses.
+type Follow struct {
+	Open   []records.AlertID `cbor:",omitempty"`
+	Curves []ReadCurve       `cbor:",omitempty"`
+	Links  []Linking         `cbor:",omitempty"`
+	Sent   []SentCourse      `cbor:",omitempty"`
+	// Lost has the alerts of which headquarters has lost some word.
+	Lost []records.AlertID `cbor:",omitempty"`
+}
+
+// ReadCurve is an alert's curve, as an edge has read it.
+type ReadCurve struct {
+	Alert records.AlertID
+	After sample.Time // The Following.ReadAt of the curve that it carries on.
+	Seen  uint64      // It has all that is late up to this ledger index.
+	Curve records.Curve
+	Away  sample.Spans `cbor:",omitempty"`
+}
+
+// Linking asks for one linked snapshot, for some alerts.
+type Linking struct {
+	Request records.Alert
+	For     []Dated // Each with its own moment of interest.
+}
+
+// SentCourse says that headquarters has acknowledged one revision of a course.
+type SentCourse struct {
+	_     struct{} `cbor:",toarray"`
+	Alert records.AlertID
+	Rev   sample.Time
+}
+
+// Following is what only the farm needs of a course. Its slices are replaced, never changed.
+type Following struct {
+	// ReadAt is when its curve was last committed, and is zero until then.
+	OpenedAt, ReadAt sample.Time
+	// Reads is the input that its curve may rest on.
+	Reads sample.Span
+	// Stale is what has come late of that, and Away what was on edges that were away.
+	Stale  []Stale      `cbor:",omitempty"`
+	Away   sample.Spans `cbor:",omitempty"`
+	Unsent bool         `cbor:",omitempty"`
+}
+
+// Stale is a span that was listed as late, at a ledger index.
+type Stale struct {
+	_     struct{} `cbor:",toarray"`
+	Index uint64
+	Span  sample.Span
+}
+
+// Spending is the daily budget, and how much of it has been used on one day of UTC.
+type Spending struct {
+	Budget *int64      `cbor:",omitempty"` // Nil means records.DefaultBudget.
+	Day    sample.Time `cbor:",omitempty"`
+	Bytes  int64       `cbor:",omitempty"`
+}
+
+// spend charges some bytes to the day's budget, if that has room for them.
+func (a *applier) spend(bytes int64) bool {
+	s := &a.Spending
+	if today := a.now / day * day; today != s.Day {
+		s.Day, s.Bytes = today, 0
+	}
+	if s.Bytes+bytes > *cmp.Or(s.Budget, new(int64(records.DefaultBudget))) {
+		return false
+	}
+	s.Bytes += bytes
+	return true
+}
+
+// TaskAt returns the task that follows an alert's episode at some time, or nil.
+func (s *State) TaskAt(alert *Alert, at sample.Time) *Task { return s.Tasks[s.slotAt(alert, at)] }
+
+// keepCourses applies the parts of a command that are about those.
+func (a *applier) keepCourses(c *Command) {
+	if c.Follows || c.TurnBack && a.FollowsFrom != 0 {
+		a.FollowsFrom = min(cmp.Or(a.FollowsFrom, a.now), a.now)
+	}
+	if c.Budget != nil {
+		a.Spending.Budget = c.Budget
+	}
+	for _, id := range c.Unsaved {
+		a.unsendCourse(id)
+	}
+	if c.Follow != nil {
+		a.follow(c.Follow)
+	}
+}
+
+func (a *applier) follow(f *Follow) {
+	for _, id := range f.Open {
+		a.openCourse(id)
+	}
+	for i := range f.Curves {
+		a.takeCurve(&f.Curves[i])
+	}
+	for i := range f.Links {
+		a.link(&f.Links[i])
+	}
+	for _, sent := range f.Sent {
+		a.sentCourse(sent)
+	}
+	for _, id := range f.Lost {
+		if a.unsendCourse(id) {
+			a.revise(id, func(*Alert) {}) // A course goes only once headquarters has its alert.
+		}
+	}
+}
+
+func (a *applier) openCourse(id records.AlertID) {
+	alert := a.Alerts[id]
+	if _, isOpen := a.Following[id]; isOpen || alert == nil || a.Rules[alert.Watch] == nil {
+		return
+	}
+	if a.Following == nil {
+		a.Following = map[records.AlertID]Following{}
+	}
+	a.Following[id] = Following{OpenedAt: a.now, Reads: sample.Span{From: alert.Time - a.Rules[alert.Watch].Plan.WarmUp(), To: sample.Forever}}
+}
+
+func (a *applier) takeCurve(read *ReadCurve) {
+	f, isOpen := a.Following[read.Alert]
+	if !isOpen || f.ReadAt != read.After {
+		return
+	}
+	cleared := a.Alerts[read.Alert].Cleared
+	isFirst, isLast := f.ReadAt == 0, cleared != 0 && read.Curve.Span.To >= cleared
+	f.Stale = slices.DeleteFunc(slices.Clone(f.Stale), func(s Stale) bool { return s.Index <= read.Seen })
+	if unwatched := (sample.Span{From: f.Reads.To, To: read.Curve.Span.To}); !unwatched.Empty() && a.LateAt > read.Seen { // Its end has been taken back.
+		f.Stale = append(f.Stale, Stale{Index: a.LateAt, Span: unwatched})
+	}
+	f.ReadAt, f.Away, f.Reads.To = max(a.now, 1), read.Away, sample.Forever
+	if f.ReadAt == read.After {
+		f.ReadAt++
+	}
+	if isLast {
+		f.Reads.To = cleared
+	}
+	a.Following[read.Alert] = f
+	if have := a.Alerts[read.Alert].Course; have != nil && string(records.Marshal(&have.Curve)) == string(records.Marshal(&read.Curve)) {
+		return
+	}
+	a.changeCourse(read.Alert, func(c *records.Course) { c.Curve = read.Curve })
+	if a.spend(courseBytes+pointBytes*int64(len(read.Curve.Points))) || isFirst || isLast {
+		a.unsendCourse(read.Alert)
+	}
+}
+
+func (a *applier) changeCourse(id records.AlertID, change func(*records.Course)) {
+	a.update(id, func(alert *Alert) {
+		alert.Course = new(*cmp.Or(alert.Course, &records.Course{Alert: id}))
+		alert.Course.Rev = max(alert.Course.Rev+1, a.now)
+		change(alert.Course)
+	})
+}
+
+// unsendCourse notes that headquarters lacks an alert's course, and reports whether it has one.
+func (a *applier) unsendCourse(id records.AlertID) bool {
+	f, isOpen := a.Following[id]
+	if !isOpen || a.Alerts[id].Course == nil {
+		return false
+	}
+	f.Unsent = true
+	a.Following[id] = f
+	return true
+}
+
+func (a *applier) sentCourse(sent SentCourse) {
+	f, alert := a.Following[sent.Alert], a.Alerts[sent.Alert]
+	if !f.Unsent || alert.Course.Rev != sent.Rev {
+		return
+	}
+	f.Unsent = false
+	a.Following[sent.Alert] = f
+	if alert.Cleared != 0 { // A headquarters that has been restored compares only this. An active alert has a revision to come.
+		a.revise(sent.Alert, func(*Alert) {})
+	}
+}
+
+// link takes a linked snapshot, if the day's budget has room for it, and tells its alerts either way.
+func (a *applier) link(l *Linking) {
+	asked, id := l.Request.ByHand, l.Request.ID()
+	members := slices.DeleteFunc(slices.Clone(l.For), func(member Dated) bool {
+		alert := a.Alerts[member.ID]
+		if alert == nil || alert.Course == nil {
+			return true
+		}
+		have := alert.Course.Link(asked.Reason)
+		return have != nil && have.Time == member.Time
+	})
+	cat := a.Catalogs[asked.Catalog]
+	if len(members) == 0 || cat == nil {
+		return
+	}
+	if a.Alerts[id] == nil && a.spend(cut.Weigh(cat, asked.Parts)*lang.LinkBitsPerSample/8) {
+		a.takeByHand(l.Request)
+	}
+	if a.Alerts[id] == nil {
+		id = 0
+	}
+	for _, member := range members {
+		a.changeCourse(member.ID, func(c *records.Course) {
+			others := slices.DeleteFunc(slices.Clone(c.Links), func(have records.Link) bool { return have.Reason == asked.Reason })
+			c.Links = append(others, records.Link{Reason: asked.Reason, Time: member.Time, To: id})
+		})
+		a.unsendCourse(member.ID)
+	}
+}
+
+// outdateCourses has the curves read again that may rest on a late span.
+func (a *applier) outdateCourses(late *Late) {
+	for id, f := range a.Following {
+		if f.Reads.Clip(late.Span).Empty() || !a.mayRead(a.Alerts[id], late) {
+			continue
+		}
+		stale := Stale{Index: a.Index, Span: late.Span}
+		kept := slices.Clone(f.Stale)
+		if len(kept) >= mostStale {
+			stale.Span, kept = stale.Span.Hull(kept[len(kept)-1].Span), kept[:len(kept)-1]
+		}
+		f.Stale = append(kept, stale)
+		a.Following[id] = f
+	}
+}
+
+// mayRead reports whether an alert's rule may have read some late groups for it.
+func (s *State) mayRead(alert *Alert, late *Late) bool {
+	p := &s.Rules[alert.Watch].Plan
+	isItsTurbine := alert.Slot.Turbine == 0 || alert.Slot.Turbine == late.Turbine || p.UsesStations()
+	return isItsTurbine && slices.ContainsFunc(p.InputKinds(plan.Key{}, len(p.Steps)), late.Kinds.Has)
+}
+
+// owesCourse reports whether an alert that has cleared has a course which is still to be finished, or sent.
+func (s *State) owesCourse(id records.AlertID) bool {
+	f, isOpen := s.Following[id]
+	alert := s.Alerts[id]
+	return isOpen && (f.Unsent || f.Reads.To == sample.Forever && alert.Standing != records.Withdrawn && alert.Cleared > s.Now-keptFor)
+}
