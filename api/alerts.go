@@ -42,7 +42,7 @@ type Alert struct {
 	RuleName    string `json:"rule_name,omitempty"`
 	Message     string `json:"message,omitempty"` // The rule's instruction to the operator.
 	Test        bool   `json:"test,omitempty"`    // Raised by "windsnap doctor --test-alert".
-	// ByHand is set for a snapshot by hand. Only a search by_hand, or for its snapshot, lists one, and no feed does.
+	// ByHand is set for a snapshot by hand, or a linked one. Only a search by_hand or linked, or for its snapshot, lists one, and no feed does.
 	ByHand   *ByHand `json:"by_hand,omitempty"`
 	Severity string  `json:"severity"` // "warn", "alert" or "critical"; "none" with ByHand.
 	Value    Float   `json:"value"`
@@ -58,6 +58,14 @@ type Alert struct {
 	Received Time `json:"received,omitempty"` // When headquarters first had it.
 	// SilentSince, for a silence, is when the last sample arrived, or when the count began afresh after that.
 	SilentSince Time `json:"silent_since,omitempty"`
+
+	// These are set for a fault that began before the alert's window, or has outlasted it. The alert's course has the values between them.
+	Onset  Time         `json:"onset,omitempty"`  // When the value began to meet the rule's test.
+	Worst  *TestedValue `json:"worst,omitempty"`  // The value furthest beyond its limit, so far.
+	Latest *TestedValue `json:"latest,omitempty"` // The last that the farm has read, up to the alert's end.
+	// Unread is where the farm lacked the rule's input, so that a worse value may have been missed.
+	Unread []Span `json:"unread,omitempty"`
+	Linked []Link `json:"linked,omitempty"` // By rising time.
 
 	// Timing is the least trusted word among the samples that raised it, if Time may be over 2 s from the truth.
 	Timing       string `json:"timing,omitempty"`

@@ -50,4 +50,8 @@ type ByHand struct {
 	MoreOf   string `json:"more_of,omitempty"`
 	Window   Span   `json:"window"`
 	Turbines []int  `json:"turbines"`
+	// Reason is set for a linked snapshot, as in Link. MoreOf is then the first of its alerts.
+	Reason string `json:"reason,omitempty"`
+	// Sensors are those for whose sake a linked snapshot was taken. It may have others too.
+	Sensors []Key `json:"sensors,omitempty"`
 }

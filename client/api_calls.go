@@ -196,6 +196,7 @@ type AlertSearch struct {
 	Active, Acked, Shelved *bool
 	NoVerdict              bool
 	ByHand                 bool // Snapshots by hand, in place of alerts.
+	Linked                 bool // Linked snapshots, likewise.
 	Limit                  int  // Zero for all.
 }
 
@@ -205,6 +206,9 @@ func (s AlertSearch) search(more ...any) url.Values {
 	}
 	if s.ByHand {
 		more = append(more, "by_hand", true)
+	}
+	if s.Linked {
+		more = append(more, "linked", true)
 	}
 	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "standing", s.Standing,
 		"active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)

@@ -21,7 +21,7 @@ const floodSize = 10
 
 func alertsCommand() *cobra.Command {
 	return group("alerts", "List, watch and handle alerts",
-		alertsList(), alertsWatch(), alertsShelve(),
+		alertsList(), alertsWatch(), alertsCourse(), alertsShelve(),
 		alertsAction("ack", "Acknowledge alerts, or all of a snapshot's", "Acknowledged", (*client.API).Acknowledge),
 		alertsAction("clear", "Clear alerts by hand, or all of a snapshot's", "Cleared", (*client.API).Clear),
 		Command("shelves", "List what is shelved", cobra.NoArgs, listShelves),
@@ -120,9 +120,13 @@ func (r *row) what() string {
 
 func (r *row) describe() string {
 	if r.ByHand != nil {
-		return "a snapshot by hand, and no alert"
+		return fmt.Sprintf("a %s, and no alert", r.ByHand.What())
 	}
-	return fmt.Sprintf("%s (%s)", r.NamedReading(), cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule)))
+	reading := r.NamedReading()
+	if outcome := r.Outcome(); outcome != "" {
+		reading += "; " + outcome
+	}
+	return fmt.Sprintf("%s (%s)", reading, cmp.Or(r.RuleName, fmt.Sprint("rule ", r.Rule)))
 }
 
 // tally says how a row's alerts divide: "cleared", or "12 active; 3 cleared".

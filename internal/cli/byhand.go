@@ -143,7 +143,9 @@ func (s *Session) byHand(a *api.Alert) {
 	s.field("Snapshot", "%s: %s", a.Snapshot, stateByHand(a))
 	s.field("Asked", "by %s at %s", asked.By, when(a.Raised))
 	s.field("Window", "%s before and %s after %s", between(asked.Window.After, a.Time), between(a.Time, asked.Window.Through), exactly(a.Time))
-	if asked.MoreOf != "" {
+	if asked.Reason != "" {
+		s.field("Linked", "to alert %s, and any others of that time", asked.MoreOf)
+	} else if asked.MoreOf != "" {
 		s.field("More of", "%s", asked.MoreOf)
 	}
 	if asked.Note != "" {
@@ -155,20 +157,25 @@ func (s *Session) byHand(a *api.Alert) {
 }
 
 func snapshotList() *cobra.Command {
-	search := client.AlertSearch{ByHand: true}
+	var search client.AlertSearch
 	cmd := Command("list", "List the snapshots by hand, newest first; \"alerts list\" has the others", cobra.NoArgs, func(s *Session) error {
 		if search.Limit < 1 {
 			return errors.New("--limit must be 1 or more")
 		}
+		none := "There is no snapshot by hand."
+		if search.ByHand = !search.Linked; search.Linked {
+			none = "There is no linked snapshot."
+		}
 		found, err := s.Alerts(s.Ctx, search)
 		return s.show(found, err, func() {
-			columns(s, found, "There is no snapshot by hand.", "TIME|SNAPSHOT|WHERE|LENGTH|STATE|BY|NOTE", func(a *api.Alert) []any {
+			columns(s, found, none, "TIME|SNAPSHOT|WHERE|LENGTH|STATE|BY|NOTE", func(a *api.Alert) []any {
 				asked := a.ByHand
-				return []any{when(a.Time), a.Snapshot, a.PlaceIn(s.forNames()), between(asked.Window.After, asked.Window.Through), stateByHand(a), asked.By, cmp.Or(asked.Note, asked.MoreOf)}
+				return []any{when(a.Time), a.Snapshot, a.PlaceIn(s.forNames()), between(asked.Window.After, asked.Window.Through), stateByHand(a), asked.By, cmp.Or(asked.Note, strings.TrimSpace(asked.Reason+" "+asked.MoreOf))}
 			})
 		})
 	})
 	cmd.Flags().IntVar(&search.Farm, "farm", 0, "only this farm")
+	cmd.Flags().BoolVar(&search.Linked, "linked", false, "list those that farms have taken of their own accord, in place of those by hand")
 	cmd.Flags().IntVar(&search.Limit, "limit", 50, "the most rows to show")
 	return cmd
 }

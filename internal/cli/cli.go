@@ -21,7 +21,7 @@ import (
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), openCommand(),
-		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), auditCommand(),
+		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), budgetCommand(), auditCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}
 }

@@ -146,6 +146,7 @@ func (s *Session) picture(p *api.Picture) {
 		state += fmt.Sprintf(", saved %s after the alert (revision %d)", between(a.Time, a.Saved), a.Revision)
 	}
 	s.field("Snapshot", "%s: %s", cmp.Or(a.Snapshot, "no id yet"), state)
+	s.course(a, nil)
 	s.contents(&p.Contents, p.Review, a.Time)
 }
 

@@ -52,6 +52,7 @@ type Job struct {
 	Picture *assemble.Picture
 	Streams []assemble.StreamID // Some or all of Picture's, in its order.
 	Events  *api.EventLog       // Of their turbines, or nil.
+	Course  *api.Course         // Of Status's one alert, if that has one.
 	// Full adds reviews, notes, and the layout of every farm.
 	Full bool
 	// Cores gives a turn for each table. Jobs share them, to leave the machine's other cores free.
@@ -94,6 +95,9 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	}
 	if j.Events != nil {
 		front.text(EventsFile, func(w io.Writer) { _ = WriteEvents(w, j.Options, j.Events) }) // Writing to a bundle never fails.
+	}
+	if j.Course != nil {
+		front.text(courseFile, func(w io.Writer) { writeCourse(w, m.Options, j.Course) })
 	}
 	if err := front.json(catalogFile, cat); err != nil {
 		return err

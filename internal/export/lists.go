@@ -14,7 +14,9 @@ import (
 
 func (m *Manifest) headline() string {
 	a := m.alert()
-	if asked := a.ByHand; asked != nil {
+	if asked := a.ByHand; asked != nil && asked.Reason != "" {
+		return fmt.Sprintf("Snapshot %s of farm %d at %s: a %s. See alert %s.", a.Snapshot, a.Farm, a.Time, asked.What(), asked.MoreOf)
+	} else if asked != nil {
 		return strings.TrimSpace(fmt.Sprintf("Snapshot %s of farm %d at %s, asked for by %s. %s", a.Snapshot, a.Farm, a.Time, asked.By, asked.Note))
 	}
 	if m.Picture != nil && a.Standing != "" && a.Standing != api.Confirmed {
@@ -145,7 +147,8 @@ func NewAlertSheet(w io.Writer, o Options) AlertSheet {
 	l := newLines(w, o)
 	l.text(strings.Split("time (UTC),farm,feeder,turbine,sensor,severity,value,unit,rule,rule version,rule name,message,"+
 		"active,cleared (UTC),cleared by,shelved,acknowledged (UTC),acknowledged by,note,alert,snapshot,snapshot state,saved (UTC),"+
-		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name,farm name,value word,timing", ",")...)
+		"value is,standing,standing reason,all notes,verdict,review note,never delete,turbine name,farm name,value word,timing,"+
+		"onset (UTC),worst value,worst at (UTC),latest value,latest at (UTC),linked snapshots", ",")...)
 	l.end()
 	return AlertSheet{l}
 }
@@ -168,6 +171,7 @@ func (s AlertSheet) Add(alerts []api.Alert) error {
 		l.time(a.Saved)
 		review := cmp.Or(a.Review, &api.Review{})
 		l.text(a.ValueName, a.Standing, a.StandingReason, allNotes(a.Notes), review.Verdict, review.Note, yes(review.Hold), a.TurbineName, a.FarmName, a.ValueWord, a.Timing)
+		l.course(&a)
 		l.end()
 	}
 	return s.l.err

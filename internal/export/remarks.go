@@ -33,6 +33,9 @@ func (m *Manifest) about(cat *catalog.Catalog) (lines []string) {
 		text := strings.Join(strings.FieldsFunc(rule.Text, func(r rune) bool { return r == '\r' || r == '\n' }), "\r\n    ")
 		lines = append(lines, fmt.Sprintf("Rule %d, version %d: %s", rule.ID, rule.Version, text))
 	}
+	if m.Picture != nil {
+		lines = append(lines, courseRemarks(a)...)
+	}
 	return lines
 }
 

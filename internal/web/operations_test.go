@@ -29,7 +29,7 @@ const (
 
 const (
 	filters  = "farm turbine rule snapshot severity "
-	searches = filters + "since until standing state active acked shelved verdict by_hand "
+	searches = filters + "since until standing state active acked shelved verdict by_hand linked "
 	narrows  = "format stream farm turbine kind component only "
 )
 
@@ -66,6 +66,7 @@ var operations = []operation{
 	{id: "reviewAlerts", route: "PATCH /alerts/review", summary: "Give alerts a verdict, note or hold", where: atHQ, takes: api.AlertsReview{}, gives: api.Done{}, body: `{"alerts":["$alert"],"hold":true}`},
 	{id: "showAlert", route: "GET /alerts/{alert}", summary: "One alert", gives: api.Alert{}, path: "/alerts/$alert"},
 	{id: "alertCatalog", route: "GET /alerts/{alert}/catalog", summary: "The catalogue of an alert's record", gives: api.Catalog{}, path: "/alerts/$alert/catalog"},
+	{id: "alertCourse", route: "GET /alerts/{alert}/course", summary: "A slow fault's tested value from its onset to its end, and its linked snapshots", gives: api.Course{}, path: "/alerts/$alert/course"},
 	{id: "feed", route: "GET /feed", summary: "Changes to alerts as they happen. Each event's data is a Batch", query: filters + "cursor", media: "text/event-stream"},
 	{id: "shelve", route: "POST /shelves", summary: "Shelve alerts", takes: api.Shelf{}, gives: api.Shelf{}, body: `{"farm":1,"turbine":1,"reason":"service","until":"$tomorrow"}`},
 	{id: "listShelves", route: "GET /shelves", summary: "The shelves", gives: []api.Shelf{}},
@@ -129,6 +130,8 @@ var operations = []operation{
 	{id: "testWebhook", route: "POST /webhooks/{id}/test", summary: "Send a webhook a test message", where: atHQ, path: "/webhooks/$addWebhook/test"},
 	{id: "removeWebhook", route: "DELETE /webhooks/{id}", summary: "Remove a webhook", where: atHQ, path: "/webhooks/$addWebhook"},
 	{id: "setRetention", route: "PUT /retention", summary: "Set how long snapshots are kept", where: atHQ, takes: api.Retention{}, gives: api.Retention{}, body: `{"days":30}`},
+	{id: "setBudget", route: "PUT /budget", summary: "Set how much each farm may send of linked snapshots in a day", where: atHQ, takes: api.Budget{}, gives: api.Budget{}, body: `{"daily_mb":500}`},
+	{id: "showBudget", route: "GET /budget", summary: "How much each farm may send of linked snapshots in a day", where: atHQ, gives: api.Budget{}},
 	{id: "showRetention", route: "GET /retention", summary: "How long snapshots are kept", where: atHQ, gives: api.Retention{}},
 }
 
@@ -168,6 +171,7 @@ var parameters = map[string]parameter{
 	"rule":         {"integer", "A rule's id."},
 	"rule_version": {"integer", "A version of that rule."},
 	"severity":     {"string", "The lowest: warn, alert or critical."},
+	"linked":       {"boolean", "Linked snapshots, in place of alerts."},
 	"by_hand":      {"boolean", "Snapshots by hand, in place of alerts."},
 	"shelved":      {"boolean", "A shelf covers it."},
 	"since":        {"string", "An instant, or a day in UTC."},

@@ -64,6 +64,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/alerts", api.Viewer, s.Stream(s.alerts.ListAlerts)},
 		s.v1("GET /alerts/{alert}", api.Viewer, s.alerts.ShowAlert),
 		s.v1("GET /alerts/{alert}/catalog", api.Viewer, s.Costly(s.alerts.ShowCatalog)),
+		s.v1("GET /alerts/{alert}/course", api.Viewer, s.alerts.ShowCourse),
 		s.v1("POST /alerts/ack", api.Responder, s.alerts.Acknowledge),
 		s.v1("POST /alerts/clear", api.Responder, s.alerts.Clear),
 		{"GET " + api.Prefix + "/feed", api.Viewer, s.Stream(s.alerts.Feed)},
@@ -132,6 +133,8 @@ func (s *Server) routes() []Route {
 		s.v1("DELETE /webhooks/{id}", api.Admin, s.atHQ(s.removeWebhook)),
 		s.v1("GET /retention", api.Viewer, s.atHQ(s.showRetention)),
 		s.v1("PUT /retention", api.Admin, s.atHQ(s.setRetention)),
+		s.v1("GET /budget", api.Viewer, s.atHQ(s.showBudget)),
+		s.v1("PUT /budget", api.Admin, s.atHQ(s.setBudget)),
 
 		{serve.AnyOtherPath, signin.Public, s.Stream(noRoute)},
 	}

@@ -42,7 +42,7 @@ func ailing(turbine int, at float64) string {
 }
 
 // sendLines sends three turbines' readings at 20 Hz, to whichever edge takes them.
-func sendLines(ctx context.Context, layout *launch.Layout, token string, faults time.Time) {
+func sendLines(ctx context.Context, layout *launch.Layout, token string, faults time.Time, readings func(turbine int, at float64) string) {
 	edges := layout.Find(launch.Edge, 1)
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must.Get(layout.Profile(edges...).Options()).RootCAs}}
 	defer transport.CloseIdleConnections()
@@ -50,7 +50,7 @@ func sendLines(ctx context.Context, layout *launch.Layout, token string, faults 
 	for next, edge := time.Now().Truncate(time.Second), 0; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		for ; next.Before(time.Now()); next = next.Add(50 * time.Millisecond) {
 			for turbine := 1; turbine <= 3; turbine++ {
-				lines = fmt.Appendf(lines, "scada,turbine=%d %s %d\n", turbine, ailing(turbine, next.Sub(faults).Seconds()), next.UnixNano())
+				lines = fmt.Appendf(lines, "scada,turbine=%d %s %d\n", turbine, readings(turbine, next.Sub(faults).Seconds()), next.UnixNano())
 			}
 		}
 		request := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+edges[edge].Influx.Dial+"/write", bytes.NewReader(lines)))
@@ -90,7 +90,7 @@ func TestRulesOfEventsBandsAndCurvesFindTheirOwnFaults(t *testing.T) {
 	var gateway sync.WaitGroup
 	t.Cleanup(gateway.Wait)
 	faults := time.Now().Add(50 * time.Second).Truncate(time.Second)
-	gateway.Go(func() { sendLines(t.Context(), layout, token.Secret, faults) })
+	gateway.Go(func() { sendLines(t.Context(), layout, token.Secret, faults, ailing) })
 	time.Sleep(time.Until(faults) + time.Second)
 	must.Do(cluster.Do("kill f1-edge-2"))
 

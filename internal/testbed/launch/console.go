@@ -6,12 +6,13 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Commands says what Do takes.
 const Commands = "kill, power-off, restart, pause, resume, wipe, cut-off or reconnect, and a node's name;\n" +
-	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number and a turbine's;\n" +
+	"link-down, link-up or grid-fault, and a farm's number; overheat, a farm's number, a turbine's and perhaps seconds;\n" +
 	"or an event of a script, as JSON"
 
 // Do carries out a command that a person typed.
@@ -43,8 +44,8 @@ func (c *Cluster) Do(line string) error {
 	}
 	switch {
 	case len(numbers) != len(words)-1:
-	case verb == "overheat" && len(numbers) == 2:
-		return c.Inject(sim.Event{Type: sim.Overheat, Farm: numbers[0], Turbine: numbers[1]})
+	case verb == "overheat" && (len(numbers) == 2 || len(numbers) == 3):
+		return c.Inject(sim.Event{Type: sim.Overheat, Farm: numbers[0], Turbine: numbers[1], For: sample.Time(append(numbers, 0)[2]) * sample.Second})
 	case verb == "grid-fault" && len(numbers) == 1:
 		return c.Inject(sim.Event{Type: sim.GridFault, Farm: numbers[0]})
 	case (verb == "link-down" || verb == "link-up") && len(numbers) == 1:

@@ -231,7 +231,7 @@ func (a *audit) checkGateways(last bool) {
 
 // checkMachines checks that every machine that runs has recovered, and that farms owe nothing.
 func (a *audit) checkMachines() {
-	byHand, _ := a.groups[0].api.Alerts(a.ctx, client.AlertSearch{ByHand: true}) // Without them, the check is only stricter.
+	byHand, _ := a.groups[0].api.Alerts(a.ctx, client.AlertSearch{ByHand: true, Linked: true}) // Without them, the check is only stricter.
 	whole := !slices.ContainsFunc(slices.Concat(a.listed, byHand), func(alert api.Alert) bool { return alert.State != api.Complete })
 	for _, g := range a.groups {
 		for _, m := range g.machines {

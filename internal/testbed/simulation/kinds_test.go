@@ -99,6 +99,9 @@ func (d *drawer) story(allowed []kind) {
 		d.plain = d.IntN(2) == 0
 	}
 	d.storyRules()
+	if d.seed/1_000_000 == firstOfCourses/1_000_000 {
+		d.slowFaults()
+	}
 	for _, part := range []struct {
 		kind
 		draw func()

@@ -37,6 +37,10 @@ func TestSeeds(t *testing.T) {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playBridges(t, seed, allowed) })
 				continue
 			}
+			if seed/1_000_000 == firstOfCourses/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playCourses(t, seed, allowed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfOffsets/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playOffset(t, seed) })
 				continue

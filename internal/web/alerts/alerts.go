@@ -66,6 +66,7 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 		out.ByHand, out.Value, out.Cleared = byHandOf(a.ByHand), api.Float(math.NaN()), 0
 		return out
 	}
+	addCourse(&out, a.Course)
 	if a.Snapshot == "" && s.HQ == nil {
 		out.StandingReason = strings.TrimSpace(out.StandingReason + " The farm has not recorded it yet, so it may be on one machine only.")
 	}
@@ -180,8 +181,10 @@ func SearchOf(p *serve.Params) model.Query {
 	q.State = p.Choice("state", api.Pending, api.Collecting, api.Partial, api.Complete)
 	q.NoVerdict = p.Choice("verdict", "none") != ""
 	q.Active, q.Acked, q.Shelved = p.Flag("active"), p.Flag("acked"), p.Flag("shelved")
-	byHand := p.Flag("by_hand")
-	q.ByHand = byHand != nil && *byHand
+	byHand, linked := *cmp.Or(p.Flag("by_hand"), new(bool)), *cmp.Or(p.Flag("linked"), new(bool))
+	if q.ByHand = byHand || linked; byHand != linked {
+		q.Linked = &linked
+	}
 	return q
 }
 
@@ -206,7 +209,7 @@ func (s *Server) act(c *serve.Call, clear bool) (any, error) {
 	}
 	for _, a := range alerts {
 		if a.ByHand != nil {
-			return nil, serve.Conflict("%s is a snapshot by hand, so there is no alert to acknowledge or clear", a.Snapshot)
+			return nil, serve.Conflict("%s is a %s, so there is no alert to acknowledge or clear", a.Snapshot, byHandOf(a.ByHand).What())
 		}
 		action := records.Action{Alert: a.ID(), Clear: clear, Ack: ack}
 		if a.HasLike(action) {

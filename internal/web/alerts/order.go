@@ -24,7 +24,11 @@ const savingSeconds = 2
 
 // byHandOf describes a request for a snapshot.
 func byHandOf(asked *records.ByHand) *api.ByHand {
-	return &api.ByHand{By: asked.By, Note: asked.Note, MoreOf: asked.MoreOf, Window: serve.SpanOf(asked.Window), Turbines: turbinesOf(asked.Parts)}
+	out := &api.ByHand{By: asked.By, Note: asked.Note, MoreOf: asked.MoreOf, Window: serve.SpanOf(asked.Window), Turbines: turbinesOf(asked.Parts), Reason: string(asked.Reason)}
+	for _, key := range asked.Sensors {
+		out.Sensors = append(out.Sensors, serve.KeyOf(key))
+	}
+	return out
 }
 
 // costOf estimates parts that don't overlap, on one farm.

@@ -56,7 +56,7 @@ func valueWord(a *api.Alert, p *plan.Plan, cat *catalog.Catalog) string {
 // mean 10s, was 96.2 °C (limit 95)".
 func Headline(a *api.Alert, scope *assemble.Scope) string {
 	if a.ByHand != nil {
-		return fmt.Sprintf("F%s: snapshot by hand", a.PlaceIn(scope.Catalog)[1:])
+		return fmt.Sprintf("F%s: %s", a.PlaceIn(scope.Catalog)[1:], a.ByHand.What())
 	}
 	p := &scope.Rule.Plan
 	subject := subjectOf(a, p, scope.Catalog)
@@ -89,6 +89,9 @@ func Headline(a *api.Alert, scope *assemble.Scope) string {
 			event = "fell silent"
 		}
 		break
+	}
+	if outcome := a.Outcome(); outcome != "" {
+		event += "; " + outcome
 	}
 	if a.Standing == api.Withdrawn {
 		event = "raised an alert that was withdrawn"

@@ -24,8 +24,15 @@ func exportOptionsOf(p *serve.Params, formats ...string) export.Options {
 func (s *Server) ExportAlert(c *serve.Call) error {
 	p := c.Params()
 	revision := p.Number("revision", math.MaxInt32)
-	return s.export(c, p, func(j *export.Job) (err error) {
-		j.Status.Picture, j.Picture, err = s.openPicture(c, revision)
+	return s.export(c, p, func(j *export.Job) error {
+		a, err := s.alerts.FindAlert(c, c.PathValue("alert"))
+		if err == nil && a.Course != nil && len(a.Course.Curve.Points) > 0 {
+			j.Course = new(api.Course)
+			*j.Course, err = s.alerts.CourseOf(c, &a)
+		}
+		if err == nil {
+			j.Status.Picture, j.Picture, err = s.openPicture(c, revision)
+		}
 		return err
 	})
 }

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The reasons for a linked snapshot.
+const (
+	LinkOnset = "onset" // The minute around the start of a fault that began before its alert's window.
+	LinkEnd   = "end"   // The minute around the end of one that outlasted that.
+)
+
+// OverBudget is why a Link was left out: its farm's Budget for the day had no room for it.
+const OverBudget = "over_budget"
+
+// TestedValue is a value that a rule has tested, in its alert's unit.
+type TestedValue struct {
+	Time  Time  `json:"time"`
+	Value Float `json:"value"`
+}
+
+// Link ties an alert to a snapshot that its farm has taken of its own accord. Other alerts may share that.
+type Link struct {
+	Reason string `json:"reason"` // "onset" or "end".
+	Time   Time   `json:"time"`   // The moment of interest.
+	// ID is for every route under /alerts/{id}. It and Snapshot are empty if LeftOut says why there is none.
+	ID       string `json:"id,omitempty"`
+	Snapshot string `json:"snapshot,omitempty"`
+	LeftOut  string `json:"left_out,omitempty"`
+}
+
+// Course is the whole story of an alert's fault. An alert whose window holds all of that has no span, points or snapshots.
+type Course struct {
+	Alert Alert `json:"alert"`
+	// Span is how much the farm has read: from the onset, or else the alert, up to the alert's end at most.
+	Span *Span `json:"span,omitempty"`
+	// Points has one for each step in which the rule tested a value, by rising time. Steps end at multiples of their length.
+	Points      []CoursePoint `json:"points"`
+	StepSeconds float64       `json:"step_s,omitempty"`
+	// HoldsSeconds is how long a value counts for, when no other follows it.
+	HoldsSeconds float64 `json:"holds_s,omitempty"`
+	Limits       []Float `json:"limits,omitempty"` // Those of the alert's severity.
+	// Snapshots has the record of each of the alert's links, unless this machine lacks it.
+	Snapshots []Alert `json:"snapshots"`
+}
+
+// CoursePoint is the range of the values in one step. Time is that of the worst of them, or else of the first.
+type CoursePoint struct {
+	Time Time  `json:"time"`
+	Low  Float `json:"low"`
+	High Float `json:"high"`
+}
+
+// Budget is how much each farm may send of linked snapshots and courses, in a day of UTC.
+type Budget struct {
+	DailyMB int64 `json:"daily_mb"`
+}
+
+// What says which sort of snapshot it is: "snapshot by hand", or "linked snapshot of a fault's onset".
+func (b *ByHand) What() string {
+	if b.Reason == "" {
+		return "snapshot by hand"
+	}
+	return "linked snapshot of a fault's " + b.Reason
+}
+
+// Words says what became of a link: its snapshot's id, or why it has none.
+func (l Link) Words() string {
+	if l.LeftOut != "" {
+		return "left out, since the farm had used up its budget for the day"
+	}
+	return l.Snapshot
+}
+
+// Outcome gives, for example, "worst 80.1 °C, latest 79.6 °C". It is empty if the alert has neither.
+func (a *Alert) Outcome() string {
+	var parts []string
+	if a.Worst != nil {
+		parts = append(parts, "worst "+a.ReadingOf(a.Worst.Value))
+	}
+	if a.Latest != nil && a.Active {
+		parts = append(parts, "latest "+a.ReadingOf(a.Latest.Value))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// ReadingOf gives one of the alert's tested values with its unit.
+func (a *Alert) ReadingOf(value Float) string {
+	return strings.TrimSpace(fmt.Sprintf("%s %s", value, a.Unit))
+}
