@@ -4,7 +4,7 @@ import { useLoad } from "../lib/api";
 import { Problem, SeverityMark, Twisty, useAction, useMore } from "../lib/parts";
 import { useSite } from "../lib/site";
 import type { Alert, Picture, State } from "../lib/types";
-import { between, clock, count, duration, place, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
+import { between, clock, count, duration, place, reading, ruleName, turbinesOf, valueOf, what, when, within } from "../lib/words";
 import { Condition, Late, Notes, notesOf, SnapshotState, StandingReason } from "./condition";
 import { isNews, type Row, thatStand } from "./fold";
 import { changeAlerts, Handling } from "./handling";
@@ -13,7 +13,15 @@ import { ReviewDialog, Reviews } from "./review";
 import { tied } from "./ties";
 
 /** A withdrawn alert's value has been disproved. */
-const Value = ({ alert: a }: { alert: Alert }): VNode => (a.standing === "withdrawn" ? <s class="quiet">{valueOf(a)}</s> : <>{valueOf(a)}</>);
+const Value = ({ alert: a }: { alert: Alert }): VNode => (a.standing === "withdrawn" ? <s class="quiet">{valueOf(a)}</s> : <>{valueOf(a)}<Outcome alert={a} /></>);
+
+/** What has become of a slow fault's value since. */
+const Outcome = ({ alert: { worst, latest, active, unit } }: { alert: Alert }): VNode => (
+  <>
+    {worst && <p class="quiet nowrap" title={`At ${when(worst.time)} UTC`}>worst {reading(worst.value, unit)}</p>}
+    {latest && active && <p class="quiet nowrap">{reading(latest.value, unit)} at {when(latest.time)}</p>}
+  </>
+);
 
 function Members({ row }: { row: Row }) {
   const [shown, more] = useMore(row, 10);

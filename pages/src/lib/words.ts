@@ -19,7 +19,7 @@ export function number(value: Float, digits = 6): string {
   return String(Number(Number(value).toPrecision(Math.max(digits, whole))));
 }
 
-const reading = (value: Float, unit?: string) => number(value) + (unit && value !== "NaN" ? ` ${unit}` : "");
+export const reading = (value: Float, unit?: string): string => number(value) + (unit && value !== "NaN" ? ` ${unit}` : "");
 
 export function bytes(n: number): string {
   const power = Math.min(4, Math.floor(Math.log10(Math.max(1, n)) / 3));

@@ -15,6 +15,7 @@ import type { Alert, AlertPage, Picture } from "../lib/types";
 import { capital, clock, day, millis } from "../lib/words";
 import { TrendStrip } from "../trends/strip";
 import { useChoices } from "./choices";
+import { FaultCourse } from "./course";
 import { MovedFirst } from "./departures";
 import { CopyLink, Export } from "./export";
 import { legendColumns } from "./legend";
@@ -111,6 +112,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
       </header>
       <Status picture={picture} />
       {storm && sequence}
+      <FaultCourse picture={picture} />
       <TrendStrip picture={picture} />
       {!picture.at_hq && <Plots picture={picture} choices={choices} choose={choose} />}
       {atHQ && !!alert.revision && <MovedFirst picture={picture} choices={choices} choose={choose} />}

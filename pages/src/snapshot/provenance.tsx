@@ -7,7 +7,7 @@ import { clockOffset, kindOf, sensorsOf, spanIn } from "./streams";
 
 function causeCheck({ alert, derived, missing = [], provenance }: Picture): string {
   const unproved = new Set(missing.filter((m) => m.stream.startsWith("step")).map((m) => m.stream)).size;
-  if (alert.by_hand) return "Nothing is calculated in a snapshot by hand.";
+  if (alert.by_hand) return `Nothing is calculated in a ${alert.by_hand.reason ? "linked snapshot" : "snapshot by hand"}.`;
   if (provenance.trends) {
     const { sensors, turbines, since, until } = provenance.trends, again = provenance.recomputed_value;
     const outcome = again === undefined ? "Headquarters checks its value as it saves the record." : `Calculated again from those at headquarters, its value ${again === alert.value ? "is the same" : "differs"}.`;

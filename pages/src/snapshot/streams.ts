@@ -100,14 +100,14 @@ export function placesOf(p: Picture): Place[] {
 export const catalogPath = ({ alert }: Picture): string => `/alerts/${alert.id}/catalog`;
 
 /** What a picture's times are counted from. */
-export const zeroName = (p: Picture): string => (p.alert.by_hand ? "chosen time" : "alert");
+export const zeroName = (p: Picture): string => (p.alert.by_hand ? (p.alert.by_hand.reason ?? "chosen time") : "alert");
 
 export function turbineIn(catalog: Catalog | undefined, at: Place): Turbine | undefined {
   return catalog?.farms.find((f) => f.id === at.farm)?.turbines.find((t) => t.id === at.turbine);
 }
 
 /** The turbine that the page opens on. */
-export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? (p.alert.by_hand ?? p.raw[0]).turbines[0] });
+export const home = (p: Picture) => ({ farm: p.alert.farm, turbine: p.alert.turbine ?? p.alert.by_hand?.sensors?.[0].turbine ?? (p.alert.by_hand ?? p.raw[0]).turbines[0] });
 
 export const choiceOf = (at: Place, kind: Kind): Choice => ({ ...at, kind: kind.id, sensors: upTo(Math.min(kind.count, sensorsAtFirst)) });
 
@@ -126,7 +126,9 @@ export function firstChoices(p: Picture): Choice[] {
   const first = (k: Kind): Choice => (k.id === compared?.kind ? { ...choiceOf(at, k), sensors: [compared.sensor!], neighbours: peersOf(p, at, k) } : choiceOf(at, k));
   const own = kinds.filter((k) => kinds.length <= plotsAtFirst || order(k) < rest).sort((a, b) => order(a) - order(b)).map(first);
   const { causes = [], others = [] } = Object.groupBy(ofFarm, (c) => (p.raw[0].kinds.includes(c.kind) ? "causes" : "others"));
-  return [...causes, ...own, ...others].slice(0, plotsAtFirst);
+  const named = [...Map.groupBy(p.alert.by_hand?.sensors ?? [], (s) => s.kind ?? 0)].map(([kind, some]): Choice => ({ ...at, kind, sensors: some.map((s) => s.sensor!) }));
+  const usual = [...causes, ...own, ...others].filter((c) => !named.some((other) => sameGroup(c, other)));
+  return [...named, ...usual].slice(0, Math.max(named.length, plotsAtFirst));
 }
 
 /** The farm's other turbines of which a kind was saved. */
