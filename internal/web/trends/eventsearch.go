@@ -233,6 +233,9 @@ func (s *sweep) end(g sample.Group, otherIDs []catalog.Forerunner) {
 			seen, hold = seen.Add(span), max(hold, longer)
 		}
 		for _, hole := range seen.Holes(sample.Span{From: s.from.Start() - 1, To: s.to.Start() - 1}) {
+			if end := trend.PeriodOf(hole.From).Span().To; end-hole.From <= hold {
+				hole.From = end // The row that has the last sample answers for the rest of its period.
+			}
 			if hole.Len() > hold || hasWholePeriod(hole) {
 				s.Gap(events.Gap{Span: hole})
 			}
