@@ -19,6 +19,7 @@ func TestMain(m *testing.M) {
 		"TestAlertsAsCSV",
 		"TestAnEditIsTriedOnVerdicts",
 		"TestAnEditThatWasGivenUpOnIsRefusedAfterALaterOne",
+		"TestAnExportHasItsTurbinesDayBefore",
 		"TestAnExportThatFailsHalfWayIsBrokenOff",
 		"TestClientLeavesDeadFrozenAndLaggingMachines",
 		"TestDownloadIsWhatWasSentWithItsCauses",
