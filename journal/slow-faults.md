@@ -38,3 +38,17 @@ Alerts whose windows hold their whole fault are left alone. Following them would
 
 Seeds from 62,000,000 hold each point, worst value and onset against the checker's own arithmetic, and each linked snapshot against what was sent.
 `TestAWarmingBearingShowsItsOnsetWorstValueAndEnd` does the same on real processes, with an edge killed and the link down. `-warms 10m` gives it the full length.
+
+## A longer log
+
+Three hours of log is no use on Monday, so with no `hold_mb` it takes half of what the outbox's budget and other files leave of the disk. That is 234 GB of the 480 GB disk that the install guide asks for, or 15,000 segments.
+Measured on a disk in memory, with 40 turbines in each segment:
+
+| Segments | Memory | Opening | A read of the newest | `Holds` | The roll of files |
+|---|---|---|---|---|---|
+| 1,000 | 8 MB | 0.12 s | 12 µs | 0.15 ms | 20 kB |
+| 5,000 | 44 MB | 0.40 s | 32 µs | 1.5 ms | 104 kB |
+
+Memory grows by 0.55 MB for each GB, and the roll is written twice for each segment, so the default stops at 250 GB: 140 MB of memory, and 4% more writing.
+`Holds` is called for each part in a census, and looked at a part of every segment. It now passes over segments by their arrivals.
+Not measured: a full log of that size on a real disk, and how long its census takes.

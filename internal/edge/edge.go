@@ -36,7 +36,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web"
 )
 
-// The disk budgets where the settings give none, for a 32 GB disk. The log raises the first if an hour takes more.
+// The disk budgets where the settings give none, for a 32 GB disk. The log raises the first on a larger one, or if an hour takes more.
 const (
 	defaultHoldMB   = 16_000
 	defaultOutboxMB = 12_000

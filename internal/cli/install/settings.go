@@ -35,7 +35,7 @@ hq = {{template "list" .HQ}}
 # link_mbps = 2  # Caps the farm's use of its link. Set the same on every edge.
 
 # Disk budgets: for the log of all samples, and for older ones that unsent snapshots and slow rules need.
-# hold_mb   = 16000  # If not set, it grows to what an hour takes.
+# hold_mb   = 16000  # If not set, it grows to half of the disk that is left.
 # outbox_mb = 12000
 {{else}}
 # UDP for farms, and TCP for headquarters' other machines. Machines join and renew

@@ -12,12 +12,15 @@ const (
 	measuredAfter = 10 * time.Minute
 	// A budget grows only while one part of the disk in so many stays free.
 	spareShare = 10
+	// mostSpread bounds a budget that goes by the disk's size. The log's indexes take about 0.6 MB of memory for each GB.
+	mostSpread = 250e9
 )
 
 // hourSize returns the bytes that an hour of entries takes, with a twentieth to spare. Until it can tell, it counts those that it has.
 // The caller holds l.mu.
 func (l *Log) hourSize() (size int64) {
 	var oldest time.Time
+	hourAgo := time.Now().Add(-enough)
 	for _, s := range l.segments {
 		if s.isRemnant() {
 			continue
@@ -25,7 +28,7 @@ func (l *Log) hourSize() (size int64) {
 		if oldest.IsZero() {
 			oldest = time.Unix(0, int64(s.first))
 		}
-		if time.Since(s.touched) < enough {
+		if s.touched.After(hourAgo) {
 			size += s.size
 		}
 	}
@@ -40,6 +43,9 @@ func (l *Log) budget(u *Usage) (budget, room int64) {
 	budget, room = l.opts.Budget, u.Kept+int64(l.disk.AvailBytes)
 	if l.opts.Grows {
 		budget = max(budget, min(u.Hour, room-max(lowSpace, int64(l.disk.TotalBytes)/spareShare)))
+	}
+	if l.opts.Grows && l.disk != unmeasured {
+		budget = max(budget, min((room+u.Pinned-l.opts.PinBudget)/2, mostSpread))
 	}
 	return budget, max(0, min(budget, room-lowSpace))
 }

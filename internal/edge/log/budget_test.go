@@ -72,3 +72,22 @@ func TestTheBudgetCountsWhatTheFilesTake(t *testing.T) {
 		}
 	})
 }
+
+func TestAGrowingBudgetTakesHalfOfWhatIsLeftAndGivesItBack(t *testing.T) {
+	const outbox = memdisk.Capacity / 4
+	inBubble(t, 6<<10, outbox, func(r *rig) {
+		r.stop()
+		r.grows = true
+		r.start(r.disk)
+		r.Pin(nil)
+		entries := r.trickle(80)
+		if u := r.Usage(); u.Dropped || (u.Budget-(memdisk.Capacity-outbox)/2)/1e6 != 0 {
+			r.t.Errorf("on an empty disk, its usage is %+v", u)
+		}
+		r.disk.SetFree(outbox / 2)
+		r.trickle(2)
+		if found := r.readAll(); has(found.Entries, entries[10], 0) || !has(found.Entries, entries[30], 0) {
+			r.t.Errorf("once others have filled the disk it should keep an hour, and its usage is %+v", r.Usage())
+		}
+	})
+}

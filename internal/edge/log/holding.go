@@ -83,8 +83,8 @@ func (l *Log) Load(headers []Header) (entries []Header) {
 	l.mu.Lock()
 	var v *view
 	for _, s := range l.segments {
-		if p := s.parts[headers[0].Turbine]; p != nil && s.first <= headers[0].Stamp && headers[0].Stamp <= s.last {
-			v = viewOf(s, p)
+		if s.first <= headers[0].Stamp && headers[0].Stamp <= s.last && s.parts[headers[0].Turbine] != nil {
+			v = viewOf(s, s.parts[headers[0].Turbine])
 		}
 	}
 	l.mu.Unlock()
@@ -187,6 +187,9 @@ func (l *Log) viewsAround(entries []Entry) (views []*view) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.segments {
+		if !s.mayHaveArrivals(arrived) {
+			continue
+		}
 		p := s.parts[entries[0].Turbine]
 		if p != nil && meet(p.Arrived, arrived) && slices.ContainsFunc(p.Spans, spans.Meets) {
 			views = append(views, viewOf(s, p))

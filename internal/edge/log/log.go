@@ -54,7 +54,7 @@ type Options struct {
 	Dir string
 	// Budget is the bytes of disk for entries as they came. PinBudget is for those that pins keep beyond that.
 	Budget, PinBudget int64
-	// Grows raises Budget to what an hour takes, as far as the disk has room.
+	// Grows raises Budget to half of what PinBudget and other files leave of the disk, or to what an hour takes, as far as the disk has room.
 	Grows bool
 	Log   *slog.Logger
 	// Synced, if set, is told whenever more has been synced. It must be quick. It may call the log.

@@ -3,6 +3,7 @@ package log
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -51,8 +52,8 @@ func (l *Log) enrol(s *segment) {
 // callRoll notes as lost the blocks that Open has not found, or could not read.
 func (l *Log) callRoll() {
 	for _, r := range l.about.Roll {
-		isHere := slices.ContainsFunc(l.segments, func(s *segment) bool { return s.first <= r.First && r.First <= s.last })
-		if isHere {
+		i := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].last >= r.First })
+		if i < len(l.segments) && l.segments[i].first <= r.First {
 			continue
 		}
 		l.trouble(records.DiskFailed, "a file of the sample log is missing or unreadable", "from", sample.Time(r.First).UTC())

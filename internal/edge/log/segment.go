@@ -50,7 +50,8 @@ type segment struct {
 	round  int  // How often it has been sifted.
 	bodyAt int64
 
-	damaged []spot // What this process has failed to read.
+	arrived sample.Span // Of all its parts, once mayHaveArrivals has worked that out.
+	damaged []spot      // What this process has failed to read.
 
 	begun, touched time.Time // When it took its first and last entries.
 	checked        time.Time // When a remnant was last held against the pins.
@@ -59,6 +60,16 @@ type segment struct {
 
 func newSegment(first Stamp, now time.Time) *segment {
 	return &segment{first: first, last: first, parts: map[int]*part{}, begun: now, touched: now}
+}
+
+// mayHaveArrivals is far quicker than a look at a part. A large log has some 15,000 segments.
+func (s *segment) mayHaveArrivals(span sample.Span) bool {
+	if s.packed && s.arrived.Empty() {
+		for _, p := range s.parts {
+			s.arrived = s.arrived.Hull(p.Arrived)
+		}
+	}
+	return !s.packed || meet(s.arrived, span)
 }
 
 func (s *segment) isRemnant() bool { return s.round > 0 }

@@ -17,6 +17,9 @@ import (
 	"github.com/windsnap/windsnap/internal/web/access"
 )
 
+// sharedHoldMB caps each edge's log, since a cluster's edges share one disk.
+const sharedHoldMB = 16_000
+
 // The files of a cluster's folder, and of each node's.
 const (
 	adminDir     = "admin"
@@ -120,7 +123,7 @@ func (l *Layout) settings(n *Node) any {
 	if n.Role == HQ {
 		return settings.HQ{Node: node}
 	}
-	edge := settings.Edge{Node: node, Farm: n.Farm, Ingest: n.Ingest.Bind, HoldMB: l.Fleet.HoldMB, Faults: l.Fleet.Faults}
+	edge := settings.Edge{Node: node, Farm: n.Farm, Ingest: n.Ingest.Bind, HoldMB: cmp.Or(l.Fleet.HoldMB, new(int64(sharedHoldMB))), Faults: l.Fleet.Faults}
 	if n.Influx != (Port{}) {
 		edge.Influx, edge.MQTT = n.Influx.Bind, n.MQTT.Bind
 	}
