@@ -34,6 +34,8 @@ type Wait struct {
 	// Only Check sets it, since the entries with which a watch begins may have both a backlog and its proof.
 	Backlog sample.Kinds
 	Leapt   sample.Kinds // Those of them whose times have leapt since they were on time.
+	// Laggards is who must be heard, before a kind's other sensors can show that its backlog has ended.
+	Laggards Laggards
 }
 
 // Ahead returns the times to which its samples may move, if they have gone back over what their sources had reached.
@@ -55,6 +57,7 @@ type Watch struct {
 	chain    *steady // Its feed's, if it has one.
 	cells    []cell  // A buffer.
 	sensors  []dating.Watch
+	apart    []apart // By kind, as sensors then is, for AddUnread.
 	gateways []*gatewayWatch
 	changes  map[records.SensorID]Reading // Each sensor's latest.
 
@@ -135,7 +138,8 @@ func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 }
 
 // AddUnread is Add for the kinds that no rule reads, where shapeOf gives a shape. Snapshots have those too.
-// There are many, so one Watch has all of a turbine's, and goes by each periodic kind's first sensor. The zero Watch is ready for that.
+// There are many, so one Watch has all of a turbine's, and goes by each periodic kind's first sensor, and by those that come apart from it.
+// The zero Watch is ready for that.
 func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool), clocks []records.Clock, now sample.Time) {
 	if !isNews(e) {
 		w.rewind(e)
@@ -149,14 +153,17 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 	}()
 	for kind, section := range e.FieldSections {
 		if missing := int(kind) + 1 - len(w.sensors); missing > 0 {
-			w.sensors = append(w.sensors, make([]dating.Watch, missing)...)
+			w.sensors, w.apart = append(w.sensors, make([]dating.Watch, missing)...), append(w.apart, make([]apart, missing)...)
 		}
 		switch shape, isUnread := shapeOf(kind); {
 		case !isUnread:
-			w.sensors[kind] = dating.Watch{} // Another may have taken it over.
+			w.Forget(kind) // Another may have taken it over.
 		case !shape.OnChange:
 			w.sensors[kind].Sensor, w.sensors[kind].Period = records.SensorOf(kind, 0), shape.Period
 			w.addSamples(w.sensors[kind:kind+1], section, e, now)
+			if shape.Sensors > 1 {
+				w.addApart(shape, section, e, now)
+			}
 		case e.Flags&log.Changes != 0:
 			for in := openBody(log.SectionBody(section)); in.next(); {
 				w.addChange(kind, &in.Reading, e.Arrived, clocks, now)
@@ -168,7 +175,7 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 // Forget drops what AddUnread has seen of a kind, whose entries have since gone elsewhere.
 func (w *Watch) Forget(kind sample.KindID) {
 	if int(kind) < len(w.sensors) {
-		w.sensors[kind] = dating.Watch{}
+		w.sensors[kind], w.apart[kind] = dating.Watch{}, apart{}
 	}
 }
 
@@ -300,6 +307,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 		settled, w.wantsLook = w.Settled, false
 	}
 	left := Wait{Hole: sample.Span{From: sample.Forever}, Settled: sample.Forever}
+	var behind []*dating.Watch
 	for source, counts := range w.sources {
 		from, wanted := source.Check(clocks, now)
 		if wanted && counts {
@@ -308,10 +316,16 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 		if hole, heldUntil := source.Doubt(); !hole.Empty() && counts && w.awaits(source, now) {
 			left.HeldUntil, left.Settled = max(left.HeldUntil, heldUntil), min(left.Settled, source.Settled())
 			w.addBacklogOf(source, &left)
+			if source.DoubtsABacklog() && source.Sensor != noSensor {
+				behind = append(behind, source)
+			}
 			if hole.From < left.Hole.From {
 				left.Hole = hole
 			}
 		}
+	}
+	if len(behind) > 0 {
+		w.Laggards = laggardsOf(behind)
 	}
 	look = settled != sample.Forever
 	w.awaitsLook = look || w.awaitsLook && looking
@@ -332,8 +346,8 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (se
 
 // awaits reports whether a source that is in doubt may yet show its times. Only records wait long for a backlog that has stalled.
 func (w *Watch) awaits(source *dating.Watch, now sample.Time) bool {
-	isUnread := w.Kinds != ""
-	return now-source.Heard() < alertsWait || isUnread && source.DoubtsABacklog() && now-source.Settled() < records.LongestDoubt
+	hasFellows := w.Kinds != "" || len(w.sensors) > 1 // Those may keep the wait from running out, and then end it.
+	return now-source.Heard() < alertsWait || hasFellows && source.DoubtsABacklog() && now-source.Settled() < records.LongestDoubt
 }
 
 // addBacklogOf adds a source's kind to a wait's, if it doubts a backlog.
@@ -369,6 +383,13 @@ func (w *Watch) sources(yield func(*dating.Watch, bool) bool) {
 	for i := range w.sensors {
 		if !yield(&w.sensors[i], true) {
 			return
+		}
+	}
+	for _, a := range w.apart {
+		for i := range a.watches {
+			if !yield(&a.watches[i], true) {
+				return
+			}
 		}
 	}
 	for _, g := range w.gateways {

@@ -46,7 +46,7 @@ func (l *lane) isLeftOver(u *state.Undated) bool {
 	}
 	// After an import, the source shows its times under its sensors' new ids.
 	isShown := slices.ContainsFunc(l.all, func(c *channel) bool {
-		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.hasPassed(u) || waitOf(u).AwaitsOnlyALook()) && !isWatched(c)
+		return l.table.Forebears(c.group).Has(u.Group.Kind) && (c.hasProved(u) || c.hasPassed(u) || waitOf(u).AwaitsOnlyALook()) && !isWatched(c) && !c.awaitsLaggard(u)
 	})
 	return isShown && !isWatched(l.channel(u.Group.Kind))
 }
@@ -59,12 +59,23 @@ func (l *lane) hasOutlivedBacklog(u *state.Undated) (has bool) {
 			continue
 		}
 		w := cmp.Or(c.watch, &l.waits.unread)
-		if w.Backlog.Has(kind) {
+		if w.Backlog.Has(kind) || c.awaitsLaggard(u) {
 			return false
 		}
 		has = has || w.DatedThrough(kind) > u.Arrived+provedAfter || c.hasPassed(u)
 	}
 	return has
+}
+
+// awaitsLaggard reports whether a wait's backlog is of a sensor that has not been heard since, or is in doubt again.
+// The group's others say nothing of it, since another gateway may send those.
+func (c *channel) awaitsLaggard(u *state.Undated) bool {
+	sensor, found := series.Laggards(u.Laggards).Of(c.group.Kind)
+	if present := c.shape.Present().Sensors; !found || !u.Backlog.Has(c.group.Kind) || present == 1 || sensor >= present {
+		return false
+	}
+	isHeard := sensor < len(c.roll.sensors) && c.roll.sensors[sensor].last.After((u.Arrived + provedAfter).UTC())
+	return !isHeard || cmp.Or(c.watch, &c.waits.unread).Backlog.Has(c.group.Kind)
 }
 
 // hasProved follows the sources of a wait, and reports whether they have since been on time for long enough.

@@ -226,11 +226,17 @@ func (s *Stages) undated() (list []state.Undated) {
 }
 
 func undatedOf(g sample.Group, w series.Wait) state.Undated {
-	return state.Undated{Group: g, Hole: w.Hole, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached, Arrived: w.Arrived, Kinds: w.Kinds, Backlog: w.Backlog, Leapt: w.Leapt}
+	return state.Undated{
+		Group: g, Hole: w.Hole, Until: w.Until, HeldUntil: w.HeldUntil, Settled: w.Settled, Reached: w.Reached, Arrived: w.Arrived,
+		Kinds: w.Kinds, Backlog: w.Backlog, Leapt: w.Leapt, Laggards: []byte(w.Laggards),
+	}
 }
 
 func waitOf(u *state.Undated) series.Wait {
-	return series.Wait{Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached, Arrived: u.Arrived, Kinds: u.Kinds, Backlog: u.Backlog, Leapt: u.Leapt}
+	return series.Wait{
+		Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached, Arrived: u.Arrived,
+		Kinds: u.Kinds, Backlog: u.Backlog, Leapt: u.Leapt, Laggards: series.Laggards(u.Laggards),
+	}
 }
 
 // noteReported forgets what a report has told.

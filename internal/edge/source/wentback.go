@@ -49,7 +49,7 @@ func (c *channel) openWaits(span sample.Span) (open []series.Wait) {
 // hasOutlived reports whether a channel's source has since shown its times. The ledger keeps a wait that has run out, or whose edge has lost the lane.
 func (c *channel) hasOutlived(u *state.Undated) bool {
 	isOnTime := dating.OnTime(sample.At(c.hearing.last)-c.reached, 0)
-	return c.reached > u.Until || isOnTime && c.reached > mayMoveInto(waitOf(u)).To
+	return (c.reached > u.Until || isOnTime && c.reached > mayMoveInto(waitOf(u)).To) && !c.awaitsLaggard(u)
 }
 
 // aheadOf is mayMoveInto, as the logs show it. A watch keeps too little to know a resend.

@@ -28,6 +28,8 @@ type Undated struct {
 	Backlog sample.Kinds `cbor:",omitempty"`
 	// Leapt has those of Backlog whose source had been on time, and whose times have since leapt forward.
 	Leapt sample.Kinds `cbor:",omitempty"`
+	// Laggards is series.Laggards. Only source stages read it.
+	Laggards []byte `cbor:",omitempty"`
 }
 
 // IsMove reports whether samples are being moved. Some are then there twice, so snapshots wait until that is done, however long it takes.
