@@ -51,8 +51,11 @@ A snapshot by hand is complete at once, and an alert's record 10 minutes after t
 - The log has dropped the backlog's start, within its budgets, before the end comes.
 - A fourth stall of a backlog that has not leapt gets no more time, since a source that uploads now and then is never live. Nor does any backlog that takes over 10 minutes with no stall.
 - A look spans a stall of over 24 minutes only if the turbine's other gateways have sent under 8 MiB in the time beyond that.
-- If another gateway sends other sensors of the same kind, records wait only a minute for the stalled one. Its end still moves its samples.
 
 **A reader's verdict.** The four cases are ended. The worlds of a backlog that has not leapt hold, as for any slow clock.
 But in the last three limits the backlog's end parts the worlds, so they are **open**. With five stalls, a leapt backlog's record became complete 8 s off. That cap is gone (`TestABacklogThatLeaptIsDatedHoweverOftenItStalls`).
-The rest is by reading. A stall of 30 minutes beside a live gateway came out right, even with a bound of 8 KiB. So did a backlog that short outages held up until the 14th minute. Two gateways of one kind were not tried.
+The rest is by reading. A stall of 30 minutes beside a live gateway came out right, even with a bound of 8 KiB. So did a backlog that short outages held up until the 14th minute.
+
+**Two gateways of one kind** did show, and that is fixed. The live one's samples passed for the end of the other's stalled backlog. And of a kind that no rule reads, only the first sensor was watched, so the other gateway was never doubted.
+A doubt now names the sensor that was heard longest ago, and ends only once that one is heard, on whichever edge. A sensor that comes apart from its kind's first is watched too (`series/apart.go`).
+`TestABacklogStaysInDoubtThoughAnotherGatewayOfItsKindIsLive` failed in all 8 of its cases. It goes by the ledger's doubts, since the simulation gives each kind one gateway.
