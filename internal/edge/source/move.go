@@ -29,6 +29,7 @@ type look struct {
 	stages *Stages
 	since  sample.Time  // All that had arrived by then is settled.
 	table  *route.Table // The lane's, as the look began.
+	kinds  sample.Kinds // Those of the turbine that it looks at.
 	// changed says that it has set an offset or moved a sample, and mayChange that later samples may have it do so.
 	changed, mayChange bool
 }
@@ -41,10 +42,37 @@ type copyKey struct {
 
 // take reports whether it has done all that is needed for now.
 func (l *look) take(ctx context.Context) (done bool) {
+	all, _ := l.kindsOf(l.table, l.turbine)
+	l.kinds = all
 	through, isLast := l.reach(ctx)
 	if !l.mend(ctx) {
 		return false
 	}
+	if !isLast {
+		if live := l.ofLiveKinds(ctx); live.kinds != "" {
+			l.kinds = all.Minus(live.kinds)
+			if end, spans := l.reach(ctx); !spans {
+				l.kinds = all
+			} else if through, isLast = end, true; !live.date(ctx, through, isLast) {
+				return false
+			}
+			l.changed, l.mayChange = live.changed, live.mayChange
+		}
+	}
+	if !l.date(ctx, through, isLast) {
+		return false
+	}
+	if !l.dates.mend.resumes {
+		l.endMoves(l.table.PlacedAt, through-sample.Minute)
+	}
+	if !isLast {
+		l.since = through - sample.Minute
+	}
+	return isLast
+}
+
+// date moves what has arrived up to some time, and reports whether it could.
+func (l *look) date(ctx context.Context, through sample.Time, isLast bool) bool {
 	c := l.correct(ctx, through)
 	// Offsets go first. Takers then misdate no more, and if another lane's primary has measured the same error, its figure stands.
 	if c != nil && len(c.Clocks) > 0 && isLast {
@@ -57,32 +85,38 @@ func (l *look) take(ctx context.Context) (done bool) {
 	if c == nil || !l.move(ctx, c) {
 		return false
 	}
-	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, c.Unsettled
-	if !l.dates.mend.resumes {
-		l.endMoves(l.table.PlacedAt, through-sample.Minute)
-	}
-	if !isLast {
-		l.since = through - sample.Minute
-	}
-	return isLast
+	l.changed, l.mayChange = l.changed || len(c.Voids) > 0, l.mayChange || c.Unsettled
+	return true
 }
 
 // reach returns the arrival up to which it reads. Only a backlog's end can date its start, so a look spans a stall,
 // which it knows by how little came between its first longestLook and its last.
 func (l *look) reach(ctx context.Context) (through sample.Time, isLast bool) {
 	const mostBytes = 8 << 20
-	all, _ := l.kindsOf(l.table, l.turbine)
 	first, now, bytes := l.since+longestLook, sample.Now(), 0
-	for from := first; from < now-longestLook; from += longestLook {
+	for from := first; from < now-longestLook && l.kinds != ""; from += longestLook {
 		between := sample.Span{From: from, To: min(from+longestLook, now-longestLook)}
-		for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: all, Span: between, Arrived: true}).Entries {
-			bytes += len(e.Data)
+		for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: l.kinds, Span: between, Arrived: true}).Entries {
+			bytes += len(e.Only(l.kinds).Data)
 		}
 		if bytes > mostBytes {
 			return first, false
 		}
 	}
 	return max(first, now+2*sample.Minute), true
+}
+
+// ofLiveKinds returns a look at the kinds that came on time during a stall, from then on. What their gateways sent before
+// has no bearing on the backlog, and must not keep a look from spanning that.
+func (l *look) ofLiveKinds(ctx context.Context) *look {
+	live := &look{lane: l.lane, stages: l.stages, table: l.table, since: sample.Now() - 2*longestLook}
+	before := sample.Span{From: live.since - sample.Minute, To: live.since}
+	for _, e := range l.Keeper.Gather(ctx, log.Query{Turbine: l.turbine, Kinds: l.kinds, Span: before, Arrived: true}).Entries {
+		if e.Form == log.Batch || e.Flags == 0 && dating.OnTime(e.Arrived-e.Span.To, 0) {
+			live.kinds = live.kinds.Or(e.Kinds.And(l.kinds))
+		}
+	}
+	return live
 }
 
 // correct returns nil if ctx ends.
@@ -97,8 +131,9 @@ type corrector func([]log.Entry, []series.Shape, series.Lineages, sample.Kinds, 
 
 // workOut returns the correction of this edge's lanes, for the entries that read gives of some kinds.
 func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) (c *series.Correction) {
-	all, own := l.kindsOf(l.table, l.turbine)
-	if own == "" {
+	_, own := l.kindsOf(l.table, l.turbine)
+	all := l.kinds
+	if own = own.And(all); own == "" {
 		return new(series.Correction)
 	}
 	var shapes []series.Shape

@@ -1,0 +1,52 @@
+package source_test
+
+import (
+	"math"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sendBusily has another gateway send the last second of another kind. Its 15th and 16th minutes come to over 8 MiB.
+func (f *farm) sendBusily() {
+	const kind = 53
+	now, rate := sample.Now(), sample.Time(10)
+	if f.span(14*60, 16*60).Has(now) {
+		rate = 5000
+	}
+	readings := make([]series.Reading, rate)
+	for i := range readings {
+		readings[i] = series.Reading{Time: now - (rate-1-sample.Time(i))*second/rate, Value: math.Sin(float64(i))}
+	}
+	f.keep("c", log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: now, Kinds: sample.KindsOf(kind), Span: sample.Span{From: readings[0].Time - 1, To: now},
+		Data: log.AppendSection(nil, kind, series.AppendReadings(nil, readings)),
+	})
+}
+
+// The clock steps forward by 8 s at 10 s, in an outage. The backlog's first minute comes at 100 s, and its rest 28 minutes later.
+func TestABacklogsEndDatesItsStartBesideABusyGateway(t *testing.T) {
+	const resumes = 30 * 60
+	story(t, func(f *farm) {
+		sent := sample.Time(0)
+		sendUpTo := func(end sample.Time) {
+			for ; sent < end; sent++ {
+				f.sendField(sent, 8*min(1, sent/10))
+			}
+		}
+		for s := sample.Time(1); s < resumes+120; s++ {
+			f.runUntil(s)
+			switch f.sendBusily(); {
+			case s <= 5:
+				sendUpTo(s)
+			case s >= 100 && s < 110:
+				sendUpTo(sent + 6)
+			case s >= resumes:
+				sendUpTo(min(s, sent+100))
+			}
+		}
+		f.wantTrueTimes(resumes + 100)
+	})
+}
