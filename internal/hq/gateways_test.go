@@ -41,8 +41,9 @@ func TestAFarmGivesBackWhatWasDeclaredOfItsOwnGatewaysAfterTheBackup(t *testing.
 		ran := r.any().Config()
 		time.Sleep(time.Minute)
 		goBack()
-		if got := fmt.Sprint(must.Get(access.Decode(r.gets(1, ran).Access)).ListGateways()); got != "[{1 scada opc-classic old undeclared [scada scada-2] []}]" {
-			r.Errorf("the farm gets %s", got)
+		got := must.Get(access.Decode(r.gets(1, ran).Access)).ListGateways()
+		if len(got) != 1 || fmt.Sprintf("%d %s %s %s %s %v %v", got[0].Farm, got[0].Name, got[0].Quality, got[0].Retained, got[0].Aliases, got[0].Tokens, got[0].Certificates) != "1 scada opc-classic old undeclared [scada scada-2] []" {
+			r.Errorf("the farm gets %v", got)
 		}
 	})
 }
