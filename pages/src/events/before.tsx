@@ -8,7 +8,10 @@ import { instant, millis } from "../lib/words";
 import { daySeconds } from "../trends/table";
 import { entriesOf, EventTable, Hidden } from "./table";
 
-const mostEvents = 200, refreshMs = 15_000;
+const mostEvents = 200;
+
+/** It is asked for more often while its last minutes have yet to arrive. */
+const refreshMs = ({ gaps, until }: EventLog): number => (gaps.some((g) => g.reason === "no_record" && g.through === until) ? 30_000 : 300_000);
 
 /** It takes no room if no sensor has events. */
 export function EventsBefore({ picture: { alert, window } }: { picture: Picture }): VNode | null {
