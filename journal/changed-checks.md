@@ -185,3 +185,15 @@ Read by somebody who wrote none of them. The repairs in this table have had no s
 | `mqtt/moved_test.go` | As strict. Three tests are of a node's own connection, and now have its will. The fourth still looks after the break that it is about |
 | A Sparkplug birth may withdraw a confirmed alert | The promise is no weaker. Nothing shows such a birth's absence, and the alert had stood falsely |
 | Simulation: a sample's quality | The check was wrong. Seed 72000102 draws a power of -999.9, which is a [mark for no value](../docs/catalogue.md#no-value). A mark must now be kept as bad, and nothing else may be. The reader wrote that from the manual |
+
+## Their repairs
+
+Judged by reading, by somebody who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `lastAnswers` | Stricter. Its table has a right and a wrong case of a stopped sensor |
+| `timing_reason` | Stricter. The lag is one word, with its unit |
+| `keptQuality` | As strict, in both directions. It knows only the manual's marks of 16 bits and its nines, so another mark would fail a right run, and pass no wrong one |
+| `mayAwaitDates`: a mishap that ends while all edges are away | Looser by just that absence, in which no wait could begin. The wait's length is the same |
+| `mayAwaitDates`: a wrong clock's backlog | Looser for the 30 s after a backlog's last sample, which the wait for its dates needs. **Too wide:** it took a clock that only went wrong later. It must have done so by then |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Promise 4 for the revisions that a later one has replaced: each reason was true when it was saved,
@@ -119,7 +120,8 @@ func (r *run) mayAwaitDates(stream api.Stream, at sample.Time) bool {
 	}
 	// A leapt backlog's samples move as it ends, however long it has taken.
 	endsIt := func(x *reading) bool { return x.isPrompt() && x.acked > at-proving && x.acked <= at+clockTolerance }
-	if from.gateway.hasWrongClock() && slices.ContainsFunc(from.readings, wasBacklog) && slices.ContainsFunc(from.readings, endsIt) {
+	hasLeapt := func(e sim.Event) bool { return e.Type == sim.Clock && e.At < at }
+	if slices.ContainsFunc(from.gateway.events, hasLeapt) && slices.ContainsFunc(from.readings, wasBacklog) && slices.ContainsFunc(from.readings, endsIt) {
 		return true
 	}
 	return slices.ContainsFunc(r.allMishaps(), func(m mishap) bool {
