@@ -31,6 +31,7 @@ type World struct {
 	hosts   map[string]*Host
 	paths   map[[2]string]*path
 	usual   *lane
+	slow    map[string]*bottleneck // By address.
 	changed signal
 }
 
@@ -53,6 +54,7 @@ func New(seed uint64) *World {
 		rng:   rand.New(rand.NewPCG(seed, 0)),
 		hosts: map[string]*Host{},
 		paths: map[[2]string]*path{},
+		slow:  map[string]*bottleneck{},
 		usual: &lane{Conditions: Conditions{Delay: 100 * time.Microsecond}},
 	}
 }

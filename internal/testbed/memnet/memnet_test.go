@@ -62,3 +62,27 @@ func TestPacketsMeetRateDelayAndLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamsTakeTurnsAtASlowMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := New(1)
+		a, b := w.Host("a", trust.Identity{}), w.Host("b", trust.Identity{})
+		l := b.Listen("s/1")
+		w.Slow([]string{"b"}, Slowness{Turn: time.Second, Bits: 8 * mostServed})
+		took, began := make(chan time.Duration), time.Now()
+		for _, size := range []int{3 * mostServed, mostServed} {
+			go func() {
+				conn, _ := a.Dial(t.Context(), "b", "s/1")
+				_, _ = conn.Write(make([]byte, size))
+			}()
+			conn, _ := l.Accept()
+			go func() {
+				_, _ = io.ReadFull(conn, make([]byte, size))
+				took <- time.Since(began).Round(time.Second)
+			}()
+		}
+		if short, long := <-took, <-took; short != 4*time.Second || long != 8*time.Second {
+			t.Errorf("they took %v and %v", short, long)
+		}
+	})
+}

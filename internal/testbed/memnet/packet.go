@@ -60,6 +60,7 @@ func (c *packetConn) WriteTo(p []byte, to net.Addr) (int, error) {
 		return len(p), nil
 	}
 	at, lost := w.transit(way, len(p), true)
+	at = at.Add(w.slow[c.host.addr].wait() + w.slow[to.String()].wait())
 	if peer := w.hosts[to.String()]; !lost && peer != nil && peer.packets != nil && len(peer.packets.inbox) < maxPackets {
 		dst := peer.packets
 		i := sort.Search(len(dst.inbox), func(i int) bool { return dst.inbox[i].at.After(at) })

@@ -36,6 +36,9 @@ type conn struct {
 	readable, room  signal
 	// On a starved path, nothing is read before flows, and the next stall is due at stalls.
 	flows, stalls time.Time
+	// Its last turn at a bottleneck ends at turnEnds, and has so many bytes left.
+	turnEnds time.Time
+	turnHas  int
 }
 
 func (c *conn) Peer() trust.Identity { return c.other.host.id }
@@ -58,6 +61,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		var at time.Time
 		if cut := c.other.out.cut; len(c.inbox) > 0 && !c.host.paused && (cut.IsZero() || !c.inbox[0].at.After(cut)) {
 			if at = c.due(); !at.After(time.Now()) {
+				at = c.served()
+			}
+			if !at.After(time.Now()) {
 				return c.take(p)
 			}
 		}
@@ -85,7 +91,11 @@ func (c *conn) take(p []byte) (int, error) {
 	if first.data == nil {
 		return 0, io.EOF
 	}
+	if c.turnHas > 0 {
+		p = p[:min(len(p), c.turnHas)]
+	}
 	n := copy(p, first.data)
+	c.turnHas = max(0, c.turnHas-n)
 	if first.data = first.data[n:]; len(first.data) == 0 {
 		c.inbox[0] = segment{}
 		c.inbox = c.inbox[1:]

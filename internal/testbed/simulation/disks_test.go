@@ -172,7 +172,7 @@ func (r *run) wentWithItsDisks(stream api.Stream, span sample.Span) bool {
 func (r *run) hasMadeUpFor(loss fault, by sample.Time) bool {
 	var troubled sample.Spans
 	for _, f := range r.faults {
-		if f.farm != loss.farm || !f.is(ofOneEdge...) && !f.is(blackout, starve, stutter) {
+		if f.farm != loss.farm || !f.is(ofOneEdge...) && !f.is(blackout, starve, stutter, overload) {
 			continue
 		}
 		length := f.length

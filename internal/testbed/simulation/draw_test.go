@@ -49,6 +49,10 @@ func draw(seed uint64, allowed []kind) *script {
 		d.twoLinksStory(allowed)
 		return d.script
 	}
+	if seed/1_000_000 == firstOfSlowness/1_000_000 {
+		d.slowStory(allowed)
+		return d.script
+	}
 	if seed >= firstOfKinds {
 		d.story(allowed)
 		return d.script

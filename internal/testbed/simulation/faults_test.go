@@ -62,7 +62,7 @@ type fault struct {
 	at, length sample.Time
 	farm       int     // Zero for headquarters.
 	machine    int     // From 1.
-	value      float64 // Bits a second, a share of packets, seconds of a sync or of the longest stall, or how far into its log a stop damages a byte.
+	value      float64 // Bits a second, a share of packets, seconds of a sync, of a turn or of the longest stall, or how far into its log a stop damages a byte.
 	paths      paths   // Those that are starved.
 
 	rule, turbine   int
@@ -117,6 +117,8 @@ func (r *run) strike(f *fault) (undo []func()) {
 		}
 	case starve:
 		return r.starve(f)
+	case slowProcessor, slowNetwork, overload:
+		return r.slowDown(f)
 	case stutter, lateGateway: // Their stalls are planned before the run.
 	case editRule:
 		text := fmt.Sprintf("%s | message \"edited at %d\"", r.rules[f.rule-1].text, f.at/milli)

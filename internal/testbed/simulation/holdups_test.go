@@ -80,7 +80,7 @@ func (a *audit) holdUps(rule *oracle.Rule, alert api.Alert) sample.Spans {
 		if f.is(stallRule, stallChannels) && len(a.troubles(f.farm, instant(lasts.From+1))) > 1 {
 			lasts.To += auditWaits
 		}
-		if f.is(stallRule, stallChannels, starve, stutter) {
+		if f.is(stallRule, stallChannels, starve, stutter, overload) {
 			spans = spans.Add(lasts)
 		}
 	}
@@ -109,7 +109,7 @@ func (a *audit) stallsOthers(f fault, rule *oracle.Rule, alert api.Alert) bool {
 }
 
 func (r *run) mayLackQuorum(farm int) sample.Spans {
-	return r.severalAway(farm).Union(r.lasting(farm, starve, stutter))
+	return r.severalAway(farm).Union(r.lasting(farm, starve, stutter, overload))
 }
 
 // lasting returns when a farm has some kinds of fault.

@@ -21,7 +21,7 @@ func (a *audit) checkReachedInTime(alert api.Alert, h *history) {
 	})
 	due := h.atFarm + crossing
 	for _, f := range met {
-		if len(met) == 1 && f.is(kill, powerOff, pause, isolate, wipe) && (f.farm != 0 && a.edges >= 3 || f.farm == 0 && a.hq >= 3) {
+		if len(met) == 1 && f.is(kill, powerOff, pause, isolate, wipe, slowProcessor, slowNetwork) && (f.farm != 0 && a.edges >= 3 || f.farm == 0 && a.hq >= 3) {
 			due = max(due, a.spanOfFault(f).From+handover)
 		} else {
 			due = max(due, a.spanOfFault(f).To+redial)

@@ -15,13 +15,13 @@ const recovery = 15 * second
 
 // hurts are the faults that a machine of a group suffers, and ofOneEdge those of them that leave the others sound.
 var (
-	ofOneEdge = []faultKind{kill, powerOff, wipe, oldDisk, retire, pause, isolate, deaf, mute, cutPair, slowDisk, fullDisk, addEdge}
-	hurts     = slices.Concat(ofOneEdge, []faultKind{blackout, starve, stutter})
+	ofOneEdge = []faultKind{kill, powerOff, wipe, oldDisk, retire, pause, isolate, deaf, mute, cutPair, slowDisk, slowProcessor, slowNetwork, fullDisk, addEdge}
+	hurts     = slices.Concat(ofOneEdge, []faultKind{blackout, starve, stutter, overload})
 )
 
 // hidesAnEdge reports whether a fault can keep from the others what an edge has taken.
 func (f fault) hidesAnEdge() bool {
-	return f.is(kill, powerOff, pause, isolate, deaf, mute, cutPair, stutter)
+	return f.is(kill, powerOff, pause, isolate, deaf, mute, cutPair, stutter, slowProcessor, slowNetwork)
 }
 
 func (f fault) troubles(farm int) bool {
