@@ -49,8 +49,8 @@ A snapshot by hand is complete at once, and an alert's record 10 minutes after t
 **Limits that stay.** In each, the samples keep their `unverified` times, and a record becomes complete once the source is live.
 
 - The log has dropped the backlog's start, within its budgets, before the end comes.
-- A fourth stall of a backlog that has not leapt gets no more time, since a source that uploads now and then is never live. Nor does any backlog that takes over 10 minutes with no stall.
-- A look spans a stall of over 24 minutes only if the turbine's other gateways have sent under 8 MiB in the time beyond that.
+- A fourth stall of a backlog that has not leapt gets no more time, since a source that uploads now and then is never live. Nor does one that has not leapt and takes over 10 minutes, or that has gained under 10 s on the clock in that time.
+- A look spans over 24 minutes only if the backlog's own kinds have brought under 8 MiB in the time beyond that. That bounds an edge's memory, and is among the [stated limits](../../docs/promises.md#limits). It is no case of two worlds, and no reader has agreed that it ends there.
 
 **A reader's verdict.** The four cases are ended. The worlds of a backlog that has not leapt hold, as for any slow clock.
 But in the last three limits the backlog's end parts the worlds, so they are **open**. With five stalls, a leapt backlog's record became complete 8 s off. That cap is gone (`TestABacklogThatLeaptIsDatedHoweverOftenItStalls`).
@@ -59,3 +59,7 @@ The rest is by reading. A stall of 30 minutes beside a live gateway came out rig
 **Two gateways of one kind** did show, and that is fixed. The live one's samples passed for the end of the other's stalled backlog. And of a kind that no rule reads, only the first sensor was watched, so the other gateway was never doubted.
 A doubt now names the sensor that was heard longest ago, and ends only once that one is heard, on whichever edge. A sensor that comes apart from its kind's first is watched too (`series/apart.go`).
 `TestABacklogStaysInDoubtThoughAnotherGatewayOfItsKindIsLive` failed in all 8 of its cases. It goes by the ledger's doubts, since the simulation gives each kind one gateway.
+
+**A stall beside a busy gateway** showed too, at 28 minutes. A look now leaves out the kinds that were live meanwhile (`TestABacklogsEndDatesItsStartBesideABusyGateway`).
+
+**A slow backlog** also showed: one that took 15 or 30 minutes with no stall left 80 samples 8 s off. One that has leapt now stays in doubt for as long as it gains on the clock (`TestABacklogsEndDatesItsStartHoweverSlowlyItComes`).

@@ -16,6 +16,17 @@ func (w *Watch) resumes(now sample.Time) bool {
 	return true
 }
 
+// gain is when a backlog last came clearly nearer to the present, and its worst lag since.
+type gain struct{ at, lag sample.Time }
+
+// noteGain gives a backlog that has leapt its time again for as long as it gains on the clock.
+func (w *Watch) noteGain(now sample.Time) {
+	g, lag := &w.doubt.gained, w.newest.lag()
+	if g.lag = max(g.lag, lag); g.lag-lag > liveAfter && w.HasLeapt() {
+		*g = gain{now, lag}
+	}
+}
+
 // isBehind reports whether a backlog that is in doubt has yet to reach the present.
 func (w *Watch) isBehind() bool {
 	return w.DoubtsABacklog() && !OnTime(w.newest.lag(), w.newest.Offset)

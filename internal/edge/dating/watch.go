@@ -61,6 +61,7 @@ type doubt struct {
 	heldUntil sample.Time
 	isBacklog bool // Some of it came too late to be of a flush.
 	stalls    int  // How often that has paused for long, and gone on.
+	gained    gain
 	live      liveRun
 	dispute   dispute
 	given     Sent // The last, with the offset that its taker gave.
@@ -139,6 +140,7 @@ func (w *Watch) Add(s Sent, now sample.Time) {
 		d.stirred = now
 	}
 	d.add(s, w.step(), now)
+	w.noteGain(now)
 }
 
 func (w *Watch) needsLogs() bool { return w.allLate && !w.askedLogs }
@@ -241,7 +243,7 @@ func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.T
 	look = d.stirred > d.dated || course.showsStep || w.needsLogs() && d.keepsOneLag()
 	d.dated, d.isStale = now, false
 	switch {
-	case now-d.began > longestDoubt || len(d.sent) > mostPieces:
+	case now-max(d.began, d.gained.at) > longestDoubt || len(d.sent) > mostPieces:
 		w.doubt = nil
 	case d.stirred != 0 && now-d.stirred < liveAfter/2:
 		return settled, look

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -49,4 +50,24 @@ func TestABacklogsEndDatesItsStartBesideABusyGateway(t *testing.T) {
 		}
 		f.wantTrueTimes(resumes + 100)
 	})
+}
+
+// The same step, in a backlog that never stalls, and gains on the clock so slowly that it takes many minutes.
+func TestABacklogsEndDatesItsStartHoweverSlowlyItComes(t *testing.T) {
+	for _, minutes := range []sample.Time{15, 30} {
+		t.Run(fmt.Sprint(int(minutes), " minutes"), func(t *testing.T) {
+			const returns = 300
+			story(t, func(f *farm) {
+				sent, ends := sample.Time(0), returns+60*minutes
+				for s := sample.Time(1); s < ends+120; s++ {
+					f.runUntil(s)
+					for (s <= 5 || s >= returns) && sent < min(s, max(5, 5+(s-returns)*ends/(ends-returns))) {
+						f.sendField(sent, 8*min(1, sent/10))
+						sent++
+					}
+				}
+				f.wantTrueTimes(ends + 100)
+			})
+		})
+	}
 }
