@@ -13,6 +13,7 @@ type EventSearch struct {
 	Farm            int
 	Turbines        []string // Numbers or names.
 	Sensors, Except []string // Such as "alarm code", or "status bit 7".
+	Only            string   // "codes", which has states too, or "switches".
 	// Codes are numbers or their words. An event matches if it is to or from one of them.
 	Codes        []string
 	Since, Until api.Time
@@ -21,7 +22,7 @@ type EventSearch struct {
 }
 
 func (s EventSearch) query(format string) url.Values {
-	return apiQuery("farm", s.Farm, "turbine", s.Turbines, "sensor", s.Sensors, "except", s.Except, "code", s.Codes,
+	return apiQuery("farm", s.Farm, "turbine", s.Turbines, "sensor", s.Sensors, "except", s.Except, "only", s.Only, "code", s.Codes,
 		"since", s.Since, "until", s.Until, "limit", s.Limit, "page", s.Page, "format", format)
 }
 

@@ -39,6 +39,7 @@ func eventsCommand() *cobra.Command {
 	flags.StringSliceVar(&search.Turbines, "turbine", nil, "only these turbines, by `number` or name")
 	flags.StringArrayVar(&search.Sensors, "sensor", nil, "only the sensors of this `name`; it may be repeated")
 	flags.StringArrayVar(&search.Except, "except", nil, "leave out the sensors of this `name`; it may be repeated")
+	flags.StringVar(&search.Only, "only", "", "codes, which has states too, or switches")
 	flags.StringArrayVar(&search.Codes, "code", nil, "only changes to or from this `number` or word; it may be repeated")
 	flags.StringVar(&since, "since", "", "a `time`, or how long ago; a week before --until by default")
 	flags.StringVar(&until, "until", "", "a `time`, the last day, or how long ago; now by default")

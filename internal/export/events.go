@@ -14,11 +14,19 @@ const EventsFile = "events.csv"
 // Window is the span of the alert or snapshot.
 func (j *Job) Window() sample.Span { return spanOf((&Manifest{Manifest: j.Status}).contents().Window) }
 
-// WriteEvents writes a page of the event log as CSV, the newest first. A gap has its place by its end. A last line says if there is more.
-func WriteEvents(w io.Writer, o Options, page *api.EventLog) error {
+// WriteEvents writes pages of the event log as CSV.
+func WriteEvents(w io.Writer, o Options, pages ...api.EventLog) error {
 	l := newLines(w, o)
 	l.text("time", "after", "farm", "turbine", "sensor", "type", "value", "word", "was", "was_word", "text")
 	l.end()
+	for i := range pages {
+		writeEventPage(l, &pages[i])
+	}
+	return l.err
+}
+
+// writeEventPage has the newest first. A gap has its place by its end. A last line says if there is more.
+func writeEventPage(l *lines, page *api.EventLog) {
 	writeGap := func(g *api.EventGap) {
 		l.time(g.Through, g.After)
 		l.id(g.Farm, g.Turbine)
@@ -41,7 +49,6 @@ func WriteEvents(w io.Writer, o Options, page *api.EventLog) error {
 	if page.Next != "" {
 		writeGap(&api.EventGap{Span: api.Span{Through: page.Since}, Reason: "more", Text: "There are more events up to this time than fit. Search with it as until."})
 	}
-	return l.err
 }
 
 func writeEvent(l *lines, e *api.TurbineEvent) {

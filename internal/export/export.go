@@ -51,7 +51,7 @@ type Job struct {
 	Status  api.Manifest // It describes Picture.
 	Picture *assemble.Picture
 	Streams []assemble.StreamID // Some or all of Picture's, in its order.
-	Events  *api.EventLog       // Of their turbines, or nil.
+	Events  []api.EventLog      // Of their turbines.
 	Course  *api.Course         // Of Status's one alert, if that has one.
 	// Full adds reviews, notes, and the layout of every farm.
 	Full bool
@@ -94,7 +94,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 		front.text(trendsFile, func(w io.Writer) { writeTrendCauses(w, j.Picture) })
 	}
 	if j.Events != nil {
-		front.text(EventsFile, func(w io.Writer) { _ = WriteEvents(w, j.Options, j.Events) }) // Writing to a bundle never fails.
+		front.text(EventsFile, func(w io.Writer) { _ = WriteEvents(w, j.Options, j.Events...) }) // Writing to a bundle never fails.
 	}
 	if j.Course != nil {
 		front.text(courseFile, func(w io.Writer) { writeCourse(w, m.Options, j.Course) })

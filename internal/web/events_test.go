@@ -79,6 +79,7 @@ func TestEventsAreSearchedByTurbineCodeAndTime(t *testing.T) {
 	const faulted, stopped = "600 turbine state went from 0 (stopped) to 4 (faulted)", "700 turbine state went from 4 (faulted) to 0 (stopped)"
 	for want, search := range map[string]client.EventSearch{
 		stopped + "\n" + faulted: {Codes: []string{"Faulted"}, Since: at(0), Until: at(800)},
+		stopped:                  {Only: "codes", Since: at(650), Until: at(800)},
 		faulted:                  {Sensors: []string{"turbine state"}, Since: at(600), Until: at(600)},
 		"1000 turbine state went from 0 (stopped) to 62003, at some time after " + at(899).UTC().Format("2006-01-02 15:04:05Z") +
 			"\n1799 2000 [turbine state]no_record\n899 1000 [turbine state]unseen": {Codes: []string{"62003"}, Sensors: []string{"WTUR_TurSt"}, Since: at(0), Until: at(2000)},
@@ -180,15 +181,18 @@ func TestAnExportHasItsTurbinesDayBefore(t *testing.T) {
 	for _, turbine := range []int{alert.Key.Turbine, alert.Key.Turbine%90 + 1} {
 		putEvents(t, b, 1, turbine, kindNamed(b, "turbine state"), start, 12, func(_, second int) float64 { return map[int]float64{1: 3, 10: 4}[second/600] })
 	}
+	putEvents(t, b, 1, alert.Key.Turbine, kindNamed(b, "status bit"), start+23*sample.Hour, 1, func(_, second int) float64 { return float64(second / 5 % 2) })
 	body := must.Get(site.Export(t.Context(), client.SampleRequest{Alert: alert.ID().String()}, client.ExportOptions{Format: "csv"}))
 	defer body.Close()
 	data := must.Get(io.ReadAll(body))
 	file := must.Get(must.Get(zip.NewReader(bytes.NewReader(data), int64(len(data)))).Open("events.csv"))
 	var got []string
-	for _, cells := range must.Get(csv.NewReader(file).ReadAll())[1:] {
+	lines := must.Get(csv.NewReader(file).ReadAll())
+	for _, cells := range lines[1 : len(lines)-1] {
 		if equal(t, "a line's turbine", cells[3], fmt.Sprint(alert.Key.Turbine)); cells[4] == "turbine state" {
 			got = append(got, strings.Join(cells[5:10], ","))
 		}
 	}
+	equal(t, "its last line, of the switches that did not fit", lines[len(lines)-1][5], "more")
 	equal(t, "its lines", strings.Join(got, " "), "no_record,,,, change,0,stopped,4,faulted change,4,faulted,0,stopped")
 }

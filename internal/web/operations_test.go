@@ -88,7 +88,7 @@ var operations = []operation{
 
 	{id: "importTrends", route: "POST /trends", summary: "Add ten-minute values from before windsnap", where: atHQ, takes: api.TrendImport{}, gives: api.TrendsImported{}, body: `{"rows":[{"time":"` + yesterday + `T00:10:00Z","farm":1,"turbine":1,"sensor":"power","mean":1500}]}`},
 	{id: "listTrends", route: "GET /trends", summary: "Sensors' mean, extremes, deviation and count in each step of some time", query: "sensor farm turbine since until step format decimal", gives: api.Trends{}, path: "/trends?sensor=power"},
-	{id: "listEvents", route: "GET /events", summary: "Changes of turbines' codes, states and switches, newest first, and the times that may have had others", query: "farm turbine sensor except code since until limit page format decimal", gives: api.EventLog{}},
+	{id: "listEvents", route: "GET /events", summary: "Changes of turbines' codes, states and switches, newest first, and the times that may have had others", query: "farm turbine sensor except only code since until limit page format decimal", gives: api.EventLog{}},
 
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
 	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", query: "lose_data", path: "/machines/hq2"},
@@ -161,7 +161,7 @@ var parameters = map[string]parameter{
 	"limit":        {"integer", "How many to give: 100 by default."},
 	"lose_data":    {"boolean", "Go ahead although the machine may have the only copy of some samples."},
 	"name":         {"string", "A name for the rule, in place of the one that it had."},
-	"only":         {"string", "raw, or derived."},
+	"only":         {"string", "raw, or derived. For events, codes or switches."},
 	"page":         {"string", "The next of an earlier answer."},
 	"quick":        {"boolean", "A farm checks only the causes, if there are over 200 other streams."},
 	"remove":       {"boolean", "With version, go ahead although that removes the rule."},

@@ -5,7 +5,7 @@ import { request } from "node:https";
 import { join } from "node:path";
 import { after } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { alerts, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
+import { alerts, amend, newPage, page, press, see, setUp, shows, signIn, site, soon, test, watching } from "./shift.js";
 import { apiOf, until } from "./site.js";
 
 setUp('turbines = 2\ngenerators = 0\nwiring = "site"\n');
@@ -72,6 +72,15 @@ test("a snapshot lists the day before in words, with what was left out or not se
   await shows(rowsOf("went from").first(), new RegExp(`${shown(400)}.000\\s+Alarm code went from 62003 \\(<b>hot</b> bearing\\) to 0 \\(no alarm\\)`));
   await shows(rowsOf("went from").last(), new RegExp(`${shown(100)}.000\\s+Alarm code went from 0 \\(no alarm\\) to 3130 \\(pitch fault\\)`));
   assert.equal(await rowsOf("went from").count(), 3);
+});
+
+test("switches that change often crowd out no code", async () => {
+  const tab = await newPage();
+  await amend(/\/api\/v1\/events\?(?!.*only=)/, (log) => (log.next = "more"), tab);
+  await signIn(tab, page.url(), "vic");
+  await see("so this leaves out the switches", tab);
+  await soon(async () => assert.equal(await tab.locator("#events tbody tr", { hasText: "went from" }).count(), 3));
+  await tab.close();
 });
 
 test("events are searched by code, turbine and time", async () => {

@@ -21,6 +21,8 @@ const (
 	usualEvents    = 100
 	usualEventSpan = 7 * dayBefore
 	dayBefore      = 24 * sample.Hour
+
+	onlyCodes, onlySwitches = "codes", "switches"
 )
 
 // Events writes a page of the turbines' event log.
@@ -29,7 +31,7 @@ func (s Server) Events(c *serve.Call) error {
 	farm, turbines, sensors, except, codes := p.Number("farm", catalog.MaxNumber), p.List("turbine"), p.List("sensor"), p.List("except"), p.List("code")
 	options := export.Options{Format: p.Choice("format", "json", export.CSV, export.Excel), DecimalComma: p.Choice("decimal", "point", "comma") == "comma"}
 	isFile := mediaTypes[options.Format] != ""
-	search := eventSearchOf(p, isFile)
+	search, only := eventSearchOf(p, isFile), p.Choice("only", onlyCodes, onlySwitches)
 	if err := p.Done(); err != nil {
 		return err
 	}
@@ -47,13 +49,14 @@ func (s Server) Events(c *serve.Call) error {
 	if err := search.setCodes(codes, len(sensors) > 0); err != nil {
 		return err
 	}
+	search.keepOnly(only)
 	found, err := s.findEvents(c, &search)
 	if err != nil {
 		return err
 	}
 	if isFile {
 		c.Attach(mediaTypes[options.Format], export.EventsFile)
-		return export.WriteEvents(c, options, &found)
+		return export.WriteEvents(c, options, found)
 	}
 	answer, err := json.Marshal(found)
 	if err != nil {
@@ -63,8 +66,8 @@ func (s Server) Events(c *serve.Call) error {
 }
 
 // EventsBefore returns those of some streams' turbines, in a window and the day before it. What can't be had is a gap.
-// It returns nil if no sensor has events.
-func (s Server) EventsBefore(c *serve.Call, streams []assemble.StreamID, window sample.Span) *api.EventLog {
+// If they don't fit a page, codes have one and switches another, since switches would crowd out the codes.
+func (s Server) EventsBefore(c *serve.Call, streams []assemble.StreamID, window sample.Span) []api.EventLog {
 	search := eventSearch{span: sample.Span{From: window.From - dayBefore, To: window.To}, limit: api.MaxEvents}
 	turbines := map[int][]int{}
 	for _, id := range streams {
@@ -75,18 +78,32 @@ func (s Server) EventsBefore(c *serve.Call, streams []assemble.StreamID, window 
 	for _, farm := range slices.Sorted(maps.Keys(turbines)) {
 		search.places = append(search.places, store.Query{Farm: farm, Turbines: turbines[farm]})
 	}
-	var found api.EventLog
 	config, err := s.Config()
-	if err == nil {
-		if search.cat, search.sensors = config.Catalog, allEventSensors(config.Catalog); len(search.sensors) == 0 {
-			return nil
+	find := func(only string) (page api.EventLog) {
+		if err == nil {
+			search.cat, search.sensors = config.Catalog, allEventSensors(config.Catalog)
+			search.keepOnly(only)
+			page, err = s.findEvents(c, &search)
 		}
-		found, err = s.findEvents(c, &search)
+		if err != nil {
+			page.Gaps = []api.EventGap{{Span: publicSpan(search.span), Reason: api.GapNoRecord, Text: "The event log could not be read: " + err.Error()}}
+		}
+		return page
 	}
-	if err != nil {
-		found.Gaps = []api.EventGap{{Span: publicSpan(search.span), Reason: api.GapNoRecord, Text: "The event log could not be read: " + err.Error()}}
+	switch all := find(""); {
+	case all.Next != "":
+		return []api.EventLog{find(onlyCodes), find(onlySwitches)}
+	case err != nil || len(search.sensors) > 0:
+		return []api.EventLog{all}
 	}
-	return &found
+	return nil
+}
+
+// keepOnly narrows a search to onlyCodes or onlySwitches, or with "" leaves it.
+func (q *eventSearch) keepOnly(only string) {
+	maps.DeleteFunc(q.sensors, func(id sample.KindID, _ []bool) bool {
+		return only != "" && q.cat.Kinds[id].IsCode() != (only == onlyCodes)
+	})
 }
 
 func (s Server) findEvents(c *serve.Call, search *eventSearch) (api.EventLog, error) {

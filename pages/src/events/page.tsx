@@ -10,7 +10,7 @@ import { clock, day, turbinesOf } from "../lib/words";
 import { hasEvents } from "../snapshot/streams";
 import { entriesOf, EventTable, Hidden } from "./table";
 
-const filters = ["farm", "turbine", "sensor", "except", "code", "since", "until"];
+const filters = ["farm", "turbine", "sensor", "except", "only", "code", "since", "until"];
 
 function Choices({ catalog }: { catalog?: Catalog }): VNode {
   const inUse = new Set(catalog?.models.flatMap((m) => m.kinds)), kinds = catalog?.kinds.filter((k) => inUse.has(k.id) && hasEvents(k)) ?? [];
@@ -52,6 +52,11 @@ export function EventsPage({ search }: { search: URLSearchParams }): VNode {
               farms={farm ? [farm] : undefined} none={turbines.length > 1 ? turbinesOf(farm, turbines) : "All"} value={{ farm, turbine: turbines.length === 1 ? turbines[0] : 0 }}
               choose={(to) => go(address({ farm: to.farm || farm || "", turbine: to.turbine || "" }))}
             />
+          </Field>
+          <Field label="Show">
+            <select value={asked.only.join()} onInput={(e) => go(address({ only: e.currentTarget.value }))}>
+              <option value="">All</option><option value="codes">Codes and states</option><option value="switches">Switches</option>
+            </select>
           </Field>
           <Field label="Sensor">{input("sensor", { list: "event-sensors", placeholder: "All" })}</Field>
           <Field label="Code or word">{input("code", { list: "event-codes", placeholder: "Any" })}</Field>
