@@ -37,15 +37,15 @@ const (
 	GapNoRecord   = "no_record"   // This machine has nothing of ten minutes or more. That may yet come.
 )
 
-// EventGap is a time in which some of a turbine's sensors may have had other changes than are listed. It is widened to whole seconds.
+// EventGap is a time in which some sensors of some turbines may have had other changes than are listed. It is widened to whole seconds.
 type EventGap struct {
 	Span
-	Farm    int      `json:"farm"`
-	Turbine int      `json:"turbine"`
-	Sensors []string `json:"sensors"` // A kind's name stands for all of its sensors.
-	Reason  string   `json:"reason"`
-	Changes int      `json:"changes,omitempty"` // Those left out, of each sensor.
-	Text    string   `json:"text"`
+	Farm     int      `json:"farm"`
+	Turbines []int    `json:"turbines"`
+	Sensors  []string `json:"sensors"` // A kind's name stands for all of its sensors.
+	Reason   string   `json:"reason"`
+	Changes  int      `json:"changes,omitempty"` // Those left out, of each sensor.
+	Text     string   `json:"text"`
 }
 
 // MaxEvents is the most that one page may have.

@@ -54,8 +54,8 @@ func (s *Session) listEvents(search client.EventSearch) error {
 		return err
 	}
 	cat, _ := s.Catalog(s.Ctx) // Without it, turbines go by their numbers.
-	where := func(farm, turbine int) string {
-		return fmt.Sprintf("farm %d, %s", farm, api.Turbines(cat, farm, turbine))
+	where := func(farm int, turbines ...int) string {
+		return fmt.Sprintf("farm %d, %s", farm, api.Turbines(cat, farm, turbines...))
 	}
 	defer s.noteUnlinked(search.Farm, "Its latest events are not here")
 	return s.show(page, nil, func() {
@@ -70,7 +70,7 @@ func (s *Session) listEvents(search client.EventSearch) error {
 		}
 		s.say("\nThese times may have had others:")
 		columns(s, page.Gaps, "", "FROM|TO|WHERE|WHY", func(g *api.EventGap) []any {
-			return []any{when(g.After), when(g.Through), where(g.Farm, g.Turbine), g.Text}
+			return []any{when(g.After), when(g.Through), where(g.Farm, g.Turbines...), g.Text}
 		})
 		if page.MoreGaps {
 			s.note("There are older gaps: raise --limit, or narrow the search.")

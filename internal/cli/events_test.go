@@ -18,8 +18,9 @@ func TestEvents(t *testing.T) {
 	must.Do(sh.backend.Trends.Put(t.Context(), 1, trend.Chunks([]trend.Row{row})))
 
 	const faulted = "turbine state went from 1 (producing) to 4 (faulted)"
-	sh.run("events,--turbine,2,--code,faulted,--since,"+day, day+" 00:01:00.000Z  farm 1, turbine 2  "+faulted, "may have had others", day+" 00:02:00Z", "no record")
+	sh.run("events,--turbine,2,--code,faulted,--since,"+day, day+" 00:01:00.000Z  farm 1, turbine 2  "+faulted, "may have had others", day+" 00:02:00Z", "nothing was seen")
 	sh.run("events,--limit,1", faulted, "There are older events")
+	sh.run("events,--only,switches", "farm 1, turbines 1-90  generator fan command, yaw command, stop command, status bit: nothing was seen")
 	sh.run("events,--turbine,3", "No event is listed")
 	sh.run("events,--except,turbine state,--turbine,2", "No event is listed")
 	sh.run("events,--format,csv,--until,"+day, "time,after,farm", ",1,2,turbine state,change,4,faulted,1,producing,"+faulted)

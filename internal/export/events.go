@@ -25,13 +25,19 @@ func WriteEvents(w io.Writer, o Options, pages ...api.EventLog) error {
 	return l.err
 }
 
-// writeEventPage has the newest first. A gap has its place by its end. A last line says if there is more.
+// writeEventPage has the newest first. A gap has its place by its end, and a line for each turbine. A last line says if there is more.
 func writeEventPage(l *lines, page *api.EventLog) {
 	writeGap := func(g *api.EventGap) {
-		l.time(g.Through, g.After)
-		l.id(g.Farm, g.Turbine)
-		l.text(strings.Join(g.Sensors, ", "), g.Reason, "", "", "", "", g.Text)
-		l.end()
+		turbines := g.Turbines
+		if turbines == nil {
+			turbines = []int{0}
+		}
+		for _, turbine := range turbines {
+			l.time(g.Through, g.After)
+			l.id(g.Farm, turbine)
+			l.text(strings.Join(g.Sensors, ", "), g.Reason, "", "", "", "", g.Text)
+			l.end()
+		}
 	}
 	gaps := page.Gaps
 	for i := range page.Events {

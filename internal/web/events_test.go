@@ -121,6 +121,20 @@ func TestPagesOfEventsLoseAndRepeatNone(t *testing.T) {
 	equal(t, "those of all pages", textsOf(api.EventLog{Events: paged}, 0), textsOf(api.EventLog{Events: whole.Events}, 0))
 }
 
+func TestTheNewestGapsAreWholeWhenNotAllFit(t *testing.T) {
+	c, start := withEvents(t)
+	for turbine := 1; turbine <= 3; turbine++ {
+		for _, name := range []string{"yaw command", "stop command"} {
+			putEvents(t, c.backend, 1, turbine, kindNamed(c.backend, name), start, 12, func(_, second int) float64 { return float64(min(0, second%10-5)) })
+		}
+	}
+	got := must.Get(c.Events(t.Context(), client.EventSearch{Farm: 1, Sensors: []string{"yaw command", "stop command"}, Since: api.Time(start), Until: api.Time(start + 7199*sample.Second)}))
+	equal(t, "the gaps", fmt.Sprint(len(got.Gaps), got.MoreGaps), "100 true")
+	for i, g := range got.Gaps {
+		equal(t, "a gap", fmt.Sprint((sample.Time(g.Through)-start).Seconds(), g.Turbines, g.Sensors), fmt.Sprint(7195-10*i, " [1 2 3] [yaw command stop command]"))
+	}
+}
+
 func TestEventsAreHeldToAPersonsFarms(t *testing.T) {
 	c, _ := withEvents(t)
 	own := webtest.Client(t, c.token, c.URL)

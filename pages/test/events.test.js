@@ -55,7 +55,7 @@ test("codes reach headquarters through a dead edge and a link that is down", asy
     while (!hasEnded) await Promise.all([flush(), sleep(1000)]);
   })().catch(() => {}); // The cluster's folder goes as the last test ends.
   const search = `/events?since=${new Date(start).toISOString()}&until=${new Date(start + period - 1).toISOString()}`;
-  assert.deepEqual((await site.api("GET", search)).gaps.map((g) => g.reason), ["no_record", "no_record"]);
+  assert.deepEqual((await site.api("GET", search)).gaps.map((g) => [g.reason, g.turbines]), [["no_record", [1, 2]]]);
   const atFarm = () => apiOf(`http://${edges[1].web.dial}`, site.token)("GET", search).catch(() => {});
   const whole = await until("the farm's own log", () => atFarm().then((log) => log?.gaps.every((g) => g.reason !== "no_record") && log), 180);
   await site.command("link-up 1");
@@ -66,8 +66,8 @@ test("codes reach headquarters through a dead edge and a link that is down", asy
 test("a snapshot lists the day before in words, with what was left out or not seen", async () => {
   heat = 99;
   await signIn(page, `${site.hq}/alerts/${(await until("the alert", async () => (await alerts("rule=1"))[0])).id}`, "vic");
-  await shows(rowsOf("Not seen"), new RegExp(`${shown(500)} to ${shown(520)}.*Alarm code, tower door: not seen`));
-  await shows(rowsOf("Left out"), new RegExp(`${shown(200)} to ${shown(239)}.*Tower door: chattering: 38 changes counted`));
+  await shows(rowsOf("Not seen"), new RegExp(`${shown(500)} to ${shown(520)}.*Alarm code, tower door: no samples came`));
+  await shows(rowsOf("Left out"), new RegExp(`${shown(200)} to ${shown(239)}.*Tower door: chattering, with 38 changes counted`));
   await press("Hide it");
   await shows(rowsOf("went from").first(), new RegExp(`${shown(400)}.000\\s+Alarm code went from 62003 \\(<b>hot</b> bearing\\) to 0 \\(no alarm\\)`));
   await shows(rowsOf("went from").last(), new RegExp(`${shown(100)}.000\\s+Alarm code went from 0 \\(no alarm\\) to 3130 \\(pitch fault\\)`));

@@ -47,7 +47,7 @@ func (r *run) checkEventLog(got *api.EventLog, farm int, until sample.Time) (wro
 			}
 		}
 		for _, g := range got.Gaps {
-			if g.Farm == s.Farm && g.Turbine == s.Turbine && (slices.Contains(g.Sensors, name) || slices.Contains(g.Sensors, s.kind.Name)) {
+			if g.Farm == s.Farm && slices.Contains(g.Turbines, s.Turbine) && (slices.Contains(g.Sensors, name) || slices.Contains(g.Sensors, s.kind.Name)) {
 				c.gaps = append(c.gaps, g)
 			}
 		}

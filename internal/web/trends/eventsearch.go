@@ -84,23 +84,21 @@ type foundEvent struct {
 	events.Change
 }
 
-// gapID is what the gaps of a kind's sensors share, if they are listed as one.
+// gapID is what the gaps of a farm's sensors share, if they are listed as one.
 type gapID struct {
 	span    sample.Span
 	farm    int
-	group   sample.Group
 	reason  string
 	changes int
 }
 
 type foundGap struct {
 	gapID
-	sensors []int
+	sensors map[sample.Group][]int
 }
 
 func (a *gapID) compare(b *gapID) int {
-	return cmp.Or(cmp.Compare(b.span.To, a.span.To), a.farm-b.farm, a.group.Turbine-b.group.Turbine, cmp.Compare(b.span.From, a.span.From),
-		cmp.Compare(a.reason, b.reason), a.changes-b.changes, cmp.Compare(a.group.Kind, b.group.Kind))
+	return cmp.Or(cmp.Compare(b.span.To, a.span.To), a.farm-b.farm, cmp.Compare(b.span.From, a.span.From), cmp.Compare(a.reason, b.reason), a.changes-b.changes)
 }
 
 // newest keeps the first few of all that it is given.
@@ -113,8 +111,10 @@ type newest[T any] struct {
 	isOver bool
 }
 
+func (n *newest[T]) rulesOut(item T) bool { return n.isOver && n.compare(item, n.next) >= 0 }
+
 func (n *newest[T]) add(item T) {
-	if n.isOver && n.compare(item, n.next) > 0 {
+	if n.rulesOut(item) {
 		return
 	}
 	if n.list = append(n.list, item); len(n.list) > 2*n.limit {
@@ -153,12 +153,13 @@ type sweep struct {
 	at        eventID // The sensor at hand, with no time.
 	followers map[sample.Group][]events.Follower
 	log       events.Log
-	open      map[gapID][]int // The gaps of the row at hand.
+	open      map[gapID][]int                  // The gaps of the row at hand.
+	shared    map[gapID]map[sample.Group][]int // The sensors of each of gaps.
 }
 
 func newSweep(q *eventSearch, span sample.Span) *sweep {
 	return &sweep{
-		eventSearch: q, span: span, open: map[gapID][]int{},
+		eventSearch: q, span: span, open: map[gapID][]int{}, shared: map[gapID]map[sample.Group][]int{},
 		found: newest[foundEvent]{limit: q.limit, compare: func(a, b foundEvent) int { return a.compare(b.eventID) }},
 		gaps:  newest[foundGap]{limit: max(q.limit, usualEvents), compare: func(a, b foundGap) int { return a.compare(&b.gapID) }},
 	}
@@ -274,7 +275,7 @@ func (s *sweep) Gap(g events.Gap) {
 	if g.Span.Clip(s.span).Empty() {
 		return
 	}
-	id := gapID{span: g.Span, farm: s.at.farm, group: s.at.Group, reason: gapReasons[g.Sight], changes: g.Changes}
+	id := gapID{span: g.Span, farm: s.at.farm, reason: gapReasons[g.Sight], changes: g.Changes}
 	if g.Sight == events.Good && hasWholePeriod(g.Span) {
 		id.reason = api.GapNoRecord
 	}
@@ -285,9 +286,21 @@ func (s *sweep) Gap(g events.Gap) {
 	s.open[id] = append(s.open[id], s.at.sensor)
 }
 
+// closeGaps joins those of the group at hand to the others' that are alike.
 func (s *sweep) closeGaps() {
 	for id, sensors := range s.open {
-		s.gaps.add(foundGap{id, slices.Compact(sensors)})
+		if s.gaps.rulesOut(foundGap{gapID: id}) {
+			continue
+		}
+		if s.shared[id] == nil {
+			s.shared[id] = map[sample.Group][]int{}
+			s.gaps.add(foundGap{id, s.shared[id]})
+		}
+		sensors = append(sensors, s.shared[id][s.at.Group]...)
+		slices.Sort(sensors)
+		s.shared[id][s.at.Group] = slices.Compact(sensors)
 	}
-	clear(s.open)
+	if clear(s.open); len(s.shared) > 4*s.gaps.limit {
+		maps.DeleteFunc(s.shared, func(id gapID, _ map[sample.Group][]int) bool { return s.gaps.rulesOut(foundGap{gapID: id}) })
+	}
 }

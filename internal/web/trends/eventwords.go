@@ -1,7 +1,9 @@
 package trends
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -14,10 +16,10 @@ import (
 const arrivesWithin = 15 * sample.Minute
 
 var gapTexts = map[string]string{
-	api.GapUnseen:     "not seen: no samples came, or the farm lost them",
-	api.GapBadQuality: "not known: the samples were bad or uncertain",
-	api.GapUnsure:     "not sure: the last report may have been out of date",
-	api.GapNoRecord:   "no record: nothing was seen or logged, or that has yet to reach this machine",
+	api.GapUnseen:     "no samples came, or the farm lost them",
+	api.GapBadQuality: "the samples were bad or uncertain",
+	api.GapUnsure:     "the last report may have been out of date",
+	api.GapNoRecord:   "nothing was seen or logged, or that has yet to reach this machine",
 }
 
 // page words what a sweep has found.
@@ -33,24 +35,33 @@ func (s *sweep) page() api.EventLog {
 	}
 	s.gaps.trim()
 	page.MoreGaps = s.gaps.isOver && s.gaps.next.span.To > covered.From
-	var last gapID
 	for _, g := range s.gaps.list {
-		names := sensorNames(&s.cat.Kinds[g.group.Kind], g.sensors)
-		switch g.group.Kind = 0; {
-		case g.span.To <= covered.From:
-		case g.gapID == last:
-			page.Gaps[len(page.Gaps)-1].Sensors = append(page.Gaps[len(page.Gaps)-1].Sensors, names...)
-		default:
-			if last = g.gapID; g.reason != api.GapLeftOut {
-				g.span = g.span.Clip(covered)
-			}
-			page.Gaps = append(page.Gaps, api.EventGap{Span: publicSpan(g.span), Farm: g.farm, Turbine: g.group.Turbine, Sensors: names, Reason: g.reason, Changes: g.changes})
+		if g.span.To <= covered.From {
+			break
+		} else if g.reason != api.GapLeftOut {
+			g.span = g.span.Clip(covered)
 		}
-	}
-	for i := range page.Gaps {
-		page.Gaps[i].Text = gapText(&page.Gaps[i])
+		page.Gaps = append(page.Gaps, g.inWords(s.cat, g.span.To == covered.To && covered.To > sample.Now()-arrivesWithin)...)
 	}
 	return page
+}
+
+// inWords returns one for each set of sensors that some turbines have in it.
+func (g *foundGap) inWords(cat *catalog.Catalog, isRecent bool) (gaps []api.EventGap) {
+	names := map[int][]string{}
+	for _, group := range slices.SortedFunc(maps.Keys(g.sensors), func(a, b sample.Group) int { return cmp.Compare(a.Kind, b.Kind) }) {
+		names[group.Turbine] = append(names[group.Turbine], sensorNames(&cat.Kinds[group.Kind], g.sensors[group])...)
+	}
+	for _, turbine := range slices.Sorted(maps.Keys(names)) {
+		if at := slices.IndexFunc(gaps, func(like api.EventGap) bool { return slices.Equal(like.Sensors, names[turbine]) }); at >= 0 {
+			gaps[at].Turbines = append(gaps[at].Turbines, turbine)
+			continue
+		}
+		gap := api.EventGap{Span: publicSpan(g.span), Farm: g.farm, Turbines: []int{turbine}, Sensors: names[turbine], Reason: g.reason, Changes: g.changes}
+		gap.Text = gapText(&gap, isRecent)
+		gaps = append(gaps, gap)
+	}
+	return gaps
 }
 
 func publicSpan(s sample.Span) api.Span {
@@ -67,11 +78,11 @@ func sensorNames(kind *catalog.Kind, sensors []int) (names []string) {
 	return names
 }
 
-func gapText(g *api.EventGap) string {
+func gapText(g *api.EventGap, isRecent bool) string {
 	text := gapTexts[g.Reason]
 	if g.Reason == api.GapLeftOut {
-		text = fmt.Sprintf("chattering: %s counted, and not listed", api.Count(g.Changes, "change"))
-	} else if g.Reason == api.GapNoRecord && sample.Time(g.Through) > sample.Now()-arrivesWithin {
+		text = fmt.Sprintf("chattering, with %s counted and not listed", api.Count(g.Changes, "change"))
+	} else if g.Reason == api.GapNoRecord && isRecent {
 		text += ". Each ten minutes' events come about two minutes after those are over"
 	}
 	const mostNamed = 6

@@ -2,7 +2,7 @@
 import type { VNode } from "preact";
 import { Tag } from "../lib/parts";
 import type { EventGap, EventLog, Time, TurbineEvent } from "../lib/types";
-import { capital, clock, day, place } from "../lib/words";
+import { capital, clock, day, place, turbinesOf } from "../lib/words";
 
 export type Entry = { time: Time; event: TurbineEvent; gap?: undefined } | { time: Time; gap: EventGap; event?: undefined };
 
@@ -31,7 +31,7 @@ export function EventTable({ entries, hasPlaces, hide }: Props): VNode | null {
         {entries.map(({ event, gap }) => (
           <tr class={gap && "quiet"}>
             <td>{event ? moment(event.time, true) : spanOf(gap)}</td>
-            {hasPlaces && <td>{place(event ?? gap)}</td>}
+            {hasPlaces && <td>{event ? place(event) : `Farm ${gap.farm}, ${turbinesOf(gap.farm, gap.turbines)}`}</td>}
             <td>
               {gap && <><Tag tone={gap.reason === "no_record" ? "plain" : "warn"}>{reasons[gap.reason]}</Tag>{" "}</>}
               {capital((event ?? gap).text)}
