@@ -32,3 +32,19 @@ The cost: where aliases change behind a relay and the birth goes to another edge
 **Left, by reading.** The birth's edge may stop too, in the moment before it has looked. The first edge may read more after the birth has come elsewhere, and stop before it hears of that. Data in the same write and millisecond as an earlier birth passes for that birth's own values.
 
 **A second reading.** The case of an edge that has stopped is ended. One of those left is reproduced, and **open**: a relay has connections to two edges, and one reads data after the birth has come to the other, and stops before it hears of that.
+
+## If any edge stops
+
+**Cause.** The duty to look was in one edge's memory, and was done once, for samples that had come before the birth.
+
+**Fix.** `mqtt/claims.go` and `mqtt/orphaned.go`. An edge logs by which birth it reads a device, and when that ends. Each entry names its process, so any edge can tell what was read by the old aliases, whenever that was.
+The duty is logged with the birth. Its edge looks at once and at growing intervals for 75 s. Whoever has it in its log looks again after any edge has come or gone, and every ten minutes. What has been made bad is logged, so nothing is done twice.
+
+| Other option | Why not |
+|---|---|
+| Done once each edge has heard or gone | An edge may hear, end its node and stop before it has taken anything back. And "gone" needs the ledger |
+| Suspect every sample whose edge has not heard | It would spoil what another protocol sends of the same sensor |
+
+**Test.** `TestDataIsTakenBackThoughItsEdgeNeverHearsOfItsBirths` and `TestDataIsTakenBackThoughBothEdgesStop` failed before. `TestAStoppedEdgesClaimSpoilsNothingThatAnotherReads` guards the cost.
+
+**Left, by reading.** The duty lasts as long as the logs keep the birth. Data in the same write and millisecond as a birth passes for that birth's own values.

@@ -11,10 +11,12 @@ const (
 	ParkedNodes
 	// ParkedResends is package field's.
 	ParkedResends
+	ParkedReadings
+	ParkedRelayed
 )
 
 // ParkedKinds has them all.
-var ParkedKinds = sample.KindsOf(ParkedMarks, ParkedPayloads, ParkedBirths, ParkedNodes, ParkedResends)
+var ParkedKinds = sample.KindsOf(ParkedMarks, ParkedPayloads, ParkedBirths, ParkedNodes, ParkedResends, ParkedReadings, ParkedRelayed)
 
 // IsParked reports whether an entry is of those.
 func (e *Entry) IsParked() bool { return AreParked(e.Kinds) }

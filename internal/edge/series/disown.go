@@ -30,12 +30,12 @@ func (r *Reading) disowned() sample.Span {
 	return sample.Span{From: r.Offset, To: r.Offset + sample.Time(r.Value)}
 }
 
-// TimesOf returns the part of a span of source times in which some sensors have samples that count, by their arrivals and source times.
-func TimesOf(entries []log.Entry, kind sample.KindID, sensors []uint16, times sample.Span, counts func(arrived, at sample.Time) bool) (part sample.Span) {
+// TimesOf returns the part of a span of source times in which some sensors have samples that count, by their entries and source times.
+func TimesOf(entries []log.Entry, kind sample.KindID, sensors []uint16, times sample.Span, counts func(e *log.Entry, at sample.Time) bool) (part sample.Span) {
 	for i := range entries {
 		if e := &entries[i]; isNews(e) {
 			for r := range readingsOf(e, kind) {
-				if r.Mode == Timed && times.Has(r.Time) && counts(e.Arrived, r.Time) && slices.Contains(sensors, r.Sensor) {
+				if r.Mode == Timed && times.Has(r.Time) && counts(e, r.Time) && slices.Contains(sensors, r.Sensor) {
 					part = part.Hull(sample.Span{From: r.Time - 1, To: r.Time})
 				}
 			}

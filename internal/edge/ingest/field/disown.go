@@ -27,9 +27,9 @@ func (w *Write) Disown(p *Part, names [][]byte, times sample.Span) {
 	}
 }
 
-// Logged returns the part of a span of source times in which some sensors have samples that count, by their arrivals and source times.
+// Logged returns the part of a span of source times in which some sensors have samples that count, by their entries and source times.
 // isWhole is false if others may be on edges that are away.
-func (w *Write) Logged(ctx context.Context, p *Part, names [][]byte, times sample.Span, counts func(arrived, at sample.Time) bool) (logged sample.Span, isWhole bool) {
+func (w *Write) Logged(ctx context.Context, p *Part, names [][]byte, times sample.Span, counts func(e *log.Entry, at sample.Time) bool) (logged sample.Span, isWhole bool) {
 	sensors, clocks := map[sample.KindID][]uint16{}, w.in.turbine(p.entry.ID).currentClocks()
 	query := log.Query{Turbine: p.entry.ID, Span: sample.Span{From: min(times.From, w.Arrived), To: sample.Forever}}
 	for _, name := range names {

@@ -3,7 +3,6 @@ package field
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -99,19 +98,18 @@ func (w *Write) Park(node uint64, kind sample.KindID, record []byte) {
 // WhenKept has a function called once all of the write is on two disks.
 func (w *Write) WhenKept(kept func()) { w.parking.kept = append(w.parking.kept, kept) }
 
-// recordsIn ranges over those of a kind, with their nodes, and each entry's once.
-func recordsIn(entries []log.Entry, kind sample.KindID) func(func(uint64, []byte) bool) {
-	return func(yield func(uint64, []byte) bool) {
-		seen := map[log.ID]bool{}
-		for i := range entries {
-			if seen[entries[i].ID] {
-				continue
-			}
-			seen[entries[i].ID] = true
-			for of, section := range entries[i].FieldSections {
-				if body := log.SectionBody(section); of == kind && !yield(binary.LittleEndian.Uint64(body), body[8:]) {
-					return
-				}
+// eachRecord visits those of a kind, with their entries and nodes, and each entry's once.
+func eachRecord(entries []log.Entry, kind sample.KindID, visit func(e *log.Entry, node uint64, record []byte)) {
+	seen := map[log.ID]bool{}
+	for i := range entries {
+		e := &entries[i]
+		if seen[e.ID] {
+			continue
+		}
+		seen[e.ID] = true
+		for of, section := range e.FieldSections {
+			if body := log.SectionBody(section); of == kind {
+				visit(e, binary.LittleEndian.Uint64(body), body[8:])
 			}
 		}
 	}
@@ -119,19 +117,25 @@ func recordsIn(entries []log.Entry, kind sample.KindID) func(func(uint64, []byte
 
 // Parked returns a node's records of a kind and a span, in any order. isWhole is false if others may be on edges that are away.
 func (w *Write) Parked(ctx context.Context, node uint64, kind sample.KindID, span sample.Span) (found [][]byte, isWhole bool) {
+	isWhole = w.EachParked(ctx, node, kind, span, func(_ *log.Entry, record []byte) { found = append(found, record) })
+	return found, isWhole
+}
+
+// EachParked visits those, with their entries.
+func (w *Write) EachParked(ctx context.Context, node uint64, kind sample.KindID, span sample.Span, visit func(*log.Entry, []byte)) (isWhole bool) {
 	isWhole = true
 	for _, home := range w.homesOf(node) {
 		ctx, cancel := context.WithTimeout(ctx, commitPatience)
 		entries, ok := w.in.Sink.GatherWhole(ctx, log.Query{Turbine: home, Kinds: sample.KindsOf(kind), Span: span})
 		cancel()
 		isWhole = isWhole && ok
-		for of, record := range recordsIn(entries, kind) {
+		eachRecord(entries, kind, func(e *log.Entry, of uint64, record []byte) {
 			if of == node {
-				found = append(found, record)
+				visit(e, record)
 			}
-		}
+		})
 	}
-	return found, isWhole
+	return isWhole
 }
 
 // ParkedHere returns, for each node, one of the records of a kind that this edge's own log has.
@@ -145,7 +149,8 @@ func (in *Inputs) ParkedHere(kind sample.KindID) map[uint64][]byte {
 		}
 	}
 	for turbine := range turbines {
-		maps.Insert(found, recordsIn(in.Sink.Local(log.Query{Turbine: turbine, Kinds: sample.KindsOf(kind), Span: sample.Span{To: sample.Forever}}), kind))
+		entries := in.Sink.Local(log.Query{Turbine: turbine, Kinds: sample.KindsOf(kind), Span: sample.Span{To: sample.Forever}})
+		eachRecord(entries, kind, func(_ *log.Entry, node uint64, record []byte) { found[node] = record })
 	}
 	return found
 }

@@ -25,19 +25,3 @@ func TestKnownDataThatOvertakesBirthsWhichNeverComeIsNotGood(t *testing.T) {
 		b.expectOwnValues()
 	})
 }
-
-// A relay has connections to two edges. One reads data just after its births have come to the other, and stops before it hears of them.
-func TestKnownDataIsTakenBackThoughItsEdgeNeverHearsOfItsBirths(t *testing.T) {
-	onBench(t, func(b *bench) {
-		var s site
-		b.pool(1, 2)
-		first := b.session
-		b.deliverEvery(time.Second, s.births(0)...)
-		b.sparkplug.all.stop()
-		b.pool(1, 2)
-		b.deliverEvery(50*time.Millisecond, s.births(1)...)
-		b.session = first
-		b.deliver(s.data(1, 1, true))
-		b.expectOwnValues()
-	})
-}

@@ -55,7 +55,7 @@ type edgeNode struct {
 	earlier        map[string][]*device
 	earlierMetrics int
 	hasMisread     map[string]bool // By device, until doubtMisread.
-	unweighed      []slip          // The births for weighLogged.
+	duties         duties
 	tail           tail
 	moves
 	book book
@@ -339,7 +339,7 @@ func (n *edgeNode) forget(h hand, name string, read sample.Time) {
 	}
 	n.doubtDevice(h, d, read)
 	d.free()
-	n.keepEarlier(name, d)
+	n.keepEarlier(h, name, d)
 	if delete(n.devices, name); n.isDisorderly && len(n.lastBirths) < mostBroken {
 		if n.lastBirths == nil {
 			n.lastBirths = map[string]sample.Time{}
@@ -393,7 +393,7 @@ func (n *edgeNode) yield(h hand, birth *slip) {
 			}
 			d.free()
 			d.isInTail = false
-			n.keepEarlier(name, d)
+			n.keepEarlier(h, name, d)
 			delete(n.devices, name)
 		}
 		d.from = 0

@@ -15,7 +15,7 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// An edge looks in its own log for nodes that have parked data, soon after it starts or the farm changes, and every so often.
+// An edge looks in its own log for nodes that have parked data or relayed births, soon after it starts or the farm changes, and every so often.
 // Whoever else knew of that may be gone. It then looks for resends that were counted twice, too.
 const sweepAfter, sweepEvery = 3 * time.Second, 10 * time.Minute
 
@@ -139,6 +139,12 @@ func (all *nodes) sweeps() {
 			swept, last = time.Now(), epoch
 			for key, record := range all.inputs.ParkedHere(log.ParkedNodes) {
 				all.with(key, unmarshal[nodeID](record), func(n *edgeNode) { n.wake(sample.Now()) })
+			}
+			for key, record := range all.inputs.ParkedHere(log.ParkedRelayed) {
+				all.with(key, unmarshal[nodeID](record), func(n *edgeNode) {
+					n.duties.isAllDue = true
+					n.wake(sample.Now())
+				})
 			}
 			all.inputs.DropCopies(all.ctx)
 		} else if all.inputs.HasSuspects() {

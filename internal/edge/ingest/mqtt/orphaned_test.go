@@ -78,3 +78,86 @@ func TestOtherAliasesAtAnotherEdgeSpoilNoBacklogThatCameInOrder(t *testing.T) {
 		}
 	})
 }
+
+// A relay has connections to two edges. One reads data just after its births have come to the other, and stops before it hears of them.
+func TestDataIsTakenBackThoughItsEdgeNeverHearsOfItsBirths(t *testing.T) {
+	onBench(t, func(b *bench) {
+		var s site
+		b.pool(1, 2)
+		first := b.session
+		b.deliverEvery(time.Second, s.births(0)...)
+		b.sparkplug.all.stop()
+		b.pool(1, 2)
+		b.deliverEvery(50*time.Millisecond, s.births(1)...)
+		b.session = first
+		b.deliver(s.data(1, 1, true))
+		b.expectOwnValues()
+	})
+}
+
+// A third edge has the logs, and sees the farm change.
+func TestDataIsTakenBackThoughBothEdgesStop(t *testing.T) {
+	for _, order := range []string{"data first", "births first", "old births last"} {
+		for _, late := range []time.Duration{time.Millisecond, 20 * time.Minute} {
+			t.Run(fmt.Sprint(order, late), func(t *testing.T) {
+				onBench(t, func(b *bench) {
+					var s site
+					pool := b.pool(3, 1)
+					time.Sleep(10 * time.Second)
+					send := func(edge int, list ...packet) {
+						b.session = pool[edge]
+						b.sparkplug.all.stop()
+						b.deliverEvery(time.Millisecond, list...)
+					}
+					old := s.births(0)
+					time.Sleep(time.Second)
+					births := s.births(1)
+					time.Sleep(10 * time.Millisecond)
+					data := s.data(1, 1, true)
+					switch order {
+					case "data first":
+						send(0, append(old, data)...)
+						time.Sleep(late)
+						send(1, births...)
+					case "births first":
+						send(0, old...)
+						send(1, births...)
+						time.Sleep(late)
+						send(0, data)
+					default:
+						send(1, births...)
+						send(0, append(old, data)...)
+					}
+					b.farm.Rejoins.Add(1)
+					b.expectOwnValues()
+					if got := b.farm.Marked(power); strings.Count(got, "not good") != 1 {
+						t.Errorf("the powers are %s", got)
+					}
+					entries := len(b.farm.Entries(1))
+					b.farm.Rejoins.Add(1)
+					if time.Sleep(time.Hour); len(b.farm.Entries(1)) != entries {
+						t.Errorf("later sweeps have logged %d entries", len(b.farm.Entries(1))-entries)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAStoppedEdgesClaimSpoilsNothingThatAnotherReads(t *testing.T) {
+	onBench(t, func(b *bench) {
+		var s site
+		pool := b.pool(2, 1)
+		b.session = pool[0]
+		b.deliverEvery(time.Second, s.births(0)...)
+		b.sparkplug.all.stop()
+		b.session = pool[1]
+		b.deliverEvery(time.Millisecond, s.births(1)...)
+		for range 100 {
+			b.deliverEvery(10*time.Second, s.data(1, 1, false))
+		}
+		if got := b.farm.Marked(power); strings.Contains(got, "not good") || strings.Count(got, ",") != 101 {
+			t.Errorf("the powers are %s", got)
+		}
+	})
+}

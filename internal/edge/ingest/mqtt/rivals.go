@@ -34,6 +34,8 @@ type rivalry struct {
 	contestedUntil, contestedFrom sample.Time
 	uses                          []use
 	reach                         reach // The last that the logs have, of those that do for a while.
+	// came is its birth's, and claimed when the logs were last told that it is read by that.
+	came, claimed sample.Time
 	// weighed has the ids of the births in the book that it has been held against.
 	weighed map[uint64]bool
 }
@@ -62,6 +64,7 @@ func (n *edgeNode) noteUse(h hand, d *device, m *incoming, got *outcome) {
 	}
 	back := m.Stamp - timeOf(got.oldestByAlias)
 	d.uses = append(d.uses, use{m.Stamp, m.Stamp, back, got.sent - m.Stamp})
+	n.claim(h, m.Device, d)
 	n.logReach(h, d, m, back, got.history != 0)
 }
 
@@ -163,6 +166,8 @@ func (n *edgeNode) weighBirth(h hand, m *incoming, d *device) {
 		return
 	}
 	d.stamp, d.sameSince, d.bdSeq, d.weighed = m.Stamp, m.Stamp, n.bdSeq, map[uint64]bool{m.id(): true}
+	d.came = m.Came
+	n.claim(h, m.Device, d)
 	for i, was := range slices.Backward(earlier) {
 		isRival := n.weigh(h, m.Device, was, d)
 		if was.weighed != nil {
@@ -188,10 +193,11 @@ func (n *edgeNode) isOwn(h hand) bool {
 }
 
 // keepEarlier takes a device that has ended.
-func (n *edgeNode) keepEarlier(name string, d *device) {
+func (n *edgeNode) keepEarlier(h hand, name string, d *device) {
 	if !d.born {
 		return
 	}
+	n.endClaim(h, name, d)
 	if n.earlierMetrics += len(d.byName) + 1; n.earlier == nil || n.earlierMetrics > mostEarlier*maxMetrics {
 		n.earlier, n.earlierMetrics = map[string][]*device{}, len(d.byName)+1
 	}

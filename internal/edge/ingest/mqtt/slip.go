@@ -59,6 +59,8 @@ type parkedBirth struct {
 	// Before and Digest are what the ledger had of the device's last birth, which the logs may no longer have.
 	Before []byte `cbor:"4,keyasint,omitempty"`
 	Digest uint64 `cbor:"5,keyasint,omitempty"`
+	// IsRelayed says that data may have overtaken it, so that the logs have to be searched for that (orphaned.go).
+	IsRelayed bool `cbor:"6,keyasint,omitempty"`
 }
 
 // unmarshal reads what an edge wrote and the log has checked.
@@ -113,11 +115,9 @@ func (n *edgeNode) park(h hand, m *incoming) {
 	if m.hasPayload() {
 		w.Park(n.key, log.ParkedPayloads, records.Marshal(parkedPayload{ID: m.id(), Payload: m.payload}))
 	}
+	isRelayed := m.isBirth() && m.IsStamped && !n.isOwn(h)
 	if source := n.source(m.Device); m.isBirth() {
-		w.Park(n.key, log.ParkedBirths, records.Marshal(parkedBirth{m.slip, m.payload, n.bdSeq, w.Declared(source), w.DeclaredDigest(source)}))
-		if m.IsStamped && !n.isOwn(h) {
-			n.unweighed = append(n.unweighed, m.slip)
-		}
+		w.Park(n.key, log.ParkedBirths, records.Marshal(parkedBirth{m.slip, m.payload, n.bdSeq, w.Declared(source), w.DeclaredDigest(source), isRelayed}))
 	}
 	b.enter(m.slip, true)
 	if b.lastWrite != w {
@@ -126,6 +126,12 @@ func (n *edgeNode) park(h hand, m *incoming) {
 		w.WhenKept(func() { n.all.with(n.key, n.nodeID, func(n *edgeNode) { n.noteKept(batch, logged) }) })
 	}
 	b.lastBatch.isUrgent = b.lastBatch.isUrgent || !m.isData()
+	if isRelayed {
+		if n.duties.due = append(n.duties.due, duty{slip: m.slip}); !b.lastBatch.isRelayed {
+			b.lastBatch.isRelayed = true
+			w.Park(n.key, log.ParkedRelayed, records.Marshal(nodeID{w.Who(), n.Group, n.Node}))
+		}
+	}
 	if m.Waits && !b.lastBatch.isListed && w.Arrived-b.listed > listEvery {
 		b.lastBatch.isListed = true
 		w.Park(n.key, log.ParkedNodes, records.Marshal(nodeID{w.Who(), n.Group, n.Node}))
@@ -137,7 +143,7 @@ const listEvery = sample.Minute
 
 // batch is what one write parks of a node.
 type batch struct {
-	isUrgent, isListed bool
+	isUrgent, isListed, isRelayed bool
 }
 
 func (n *edgeNode) noteKept(parked *batch, logged sample.Time) {
