@@ -506,7 +506,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [trace-6](trace-6.md) | a lone edge's true alert was withdrawn if that edge was away when the others returned | Mended |
 | [trace-7](trace-7.md) | a shown alert vanished if its rule was put on trial | Mended |
 | [trace-9](trace-9.md) | a person's clear showed as a recovery once late input moved the alert | Mended |
-| [alias-races](alias-races.md) | Sparkplug values went to the wrong sensors around a birth | Mended in part |
+| [alias-races](alias-races.md) | Sparkplug values went to the wrong sensors around a birth | Mended, but for a limit |
 | [lost-before-birth](lost-before-birth.md) | a Sparkplug switch kept its value until an NBIRTH, across lost messages | Mended |
 | [unkept-notification](unkept-notification.md) | OPC UA samples were lost a second after they had arrived | Mended |
 | [upkeep-10](upkeep-10.md) | a new HQ machine served a part of the trends as the whole | Mended |
