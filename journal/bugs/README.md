@@ -32,7 +32,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
-| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended in part |
+| [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended, up to a stated limit |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
 | [left-204](left-204.md) | A true silence can be withdrawn, and raised again with another id | No fix is possible |
