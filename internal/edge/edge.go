@@ -26,6 +26,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/receivers"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/trending"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
@@ -59,6 +60,8 @@ type Options struct {
 	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
 	Cores       int
 	MemoryLimit int64
+	// Crowd is that of sched.New.
+	Crowd func() int
 }
 
 // Edge is a running edge machine.
@@ -71,6 +74,7 @@ type Edge struct {
 	work    sync.WaitGroup
 	disk    *slowDisk
 
+	sched    *sched.Scheduler
 	replica  *replica
 	ledger   *ledger.Group
 	log      *log.Log
@@ -135,7 +139,8 @@ func Start(opts Options) (*Edge, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log of samples: %w", err)
 	}
-	ctx, stop := context.WithCancel(context.Background())
+	e.sched = sched.New(opts.Cores, opts.Crowd)
+	ctx, stop := context.WithCancel(sched.With(context.Background(), e.sched))
 	e.stop = stop
 	e.wire(ctx)
 	if err := e.openTrends(); err != nil {

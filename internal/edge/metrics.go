@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -32,6 +33,12 @@ func (b backend) Measure(m model.Meter) {
 	live, sent := b.prefixes.Usage()
 	m.Gauge("prefix_stages", "Leading steps of rules across turbines that this edge calculates, one for each turbine.", float64(live))
 	m.Counter("prefix_sent_bytes_total", "The size of their outputs that went to other edges.", float64(sent))
+	for i, usage := range b.sched.Usage() {
+		class := sched.Class(i).String()
+		m.Counter("work_seconds_total", "How long each class of work has had turns on a processor.", usage.Worked.Seconds(), "class", class)
+		m.Counter("work_waited_seconds_total", "How long it has waited for those.", usage.Waited.Seconds(), "class", class)
+		m.Gauge("work_waiting", "Its pieces that are waiting for one.", float64(usage.Waiting), "class", class)
+	}
 	for counter, n := range b.counters.Read() {
 		m.Counter("ingest_refused_total", "What this edge has refused from gateways.", float64(n), "protocol", counter.Protocol, "reason", counter.Reason)
 	}

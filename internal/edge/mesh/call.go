@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
-// A request is a call number, a kind and a record. A reply is the number and an outcome.
+// A request is a call number, a kind, the class of its work, how soon that is due, and a record. A reply is the number and an outcome.
 const (
 	callHeader  = 8
+	needSize    = 9
 	callTimeout = 10 * time.Second
 )
 
@@ -59,7 +61,7 @@ func (method *Method[Request, Reply]) behindMessages() *Method[Request, Reply] {
 // Call asks one edge, which may be this one.
 func (method *Method[Request, Reply]) Call(ctx context.Context, to string, request Request) (Reply, error) {
 	if to == method.mesh.self {
-		return method.answer(ctx, request)
+		return method.answer(sched.Like(ctx, ctx), request) // All its turns are due together, as on another edge.
 	}
 	var out outcome[Reply]
 	body, err := method.mesh.call(ctx, to, method.lane, method.kind, records.Marshal(request))
@@ -88,8 +90,10 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 	if !p.reachable.Load() {
 		return nil, ErrUnreachable
 	}
+	need := sched.NeedOf(ctx)
 	p.lanes[lane].add(kindRequest, Now, func(dst []byte) []byte {
-		return append(append(binary.LittleEndian.AppendUint64(dst, number), byte(kind)), request...)
+		dst = append(binary.LittleEndian.AppendUint64(dst, number), byte(kind), byte(need.Class))
+		return append(binary.LittleEndian.AppendUint64(dst, uint64(time.Until(need.Due))), request...)
 	})
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -106,8 +110,10 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 
 func (m *Mesh) answer(ctx context.Context, from *peer, request []byte) {
 	var reply []byte
-	if method := m.methods[request[callHeader]]; method != nil {
-		reply = method(ctx, request[callHeader+1:])
+	method, rest := m.methods[request[callHeader]], request[callHeader+1:]
+	if method != nil && len(rest) >= needSize && sched.Class(rest[0]) < sched.Classes {
+		due := time.Now().Add(time.Duration(binary.LittleEndian.Uint64(rest[1:])))
+		reply = method(sched.By(ctx, sched.Class(rest[0]), due), rest[needSize:])
 	}
 	from.lanes[1].add(kindReply, Now, func(dst []byte) []byte { return append(append(dst, request[:callHeader]...), reply...) })
 }

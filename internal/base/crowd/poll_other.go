@@ -1,0 +1,7 @@
+//go:build !linux
+
+package crowd
+
+import "runtime"
+
+func awaitPoll() { runtime.Gosched() }

@@ -1,0 +1,73 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Job is work that other work may come to wait for. It is safe for concurrent use.
+type Job struct {
+	within work
+	raised atomic.Pointer[Need]
+}
+
+// NewJob makes one of all that is done under the context which it returns.
+func NewJob(ctx context.Context) (context.Context, *Job) {
+	w := workOf(ctx)
+	w.job = &Job{within: w}
+	return w.in(ctx), w.job
+}
+
+// Raise makes the rest of a job as urgent as some work that waits for it. Calls to other edges that are under way stay as they were.
+func (j *Job) Raise(waiting context.Context) {
+	now := time.Now()
+	need := workOf(waiting).need(now)
+	for isSet := false; !isSet; {
+		old := j.raised.Load()
+		if !need.isBefore(j.within.need(now)) || old != nil && !need.isBefore(*old) {
+			return
+		}
+		isSet = j.raised.CompareAndSwap(old, &need)
+	}
+	if s := j.within.scheduler; s != nil {
+		s.step((*queue).reorder)
+	}
+}
+
+// Lock is one that may be held across turns and waits. Its holder is as urgent as any that waits for it. The zero Lock is free.
+type Lock struct {
+	mu       sync.Mutex
+	holder   *Job
+	released chan struct{}
+}
+
+// Hold waits for the lock, and returns the context to work under. It fails if ctx ends first.
+func (l *Lock) Hold(ctx context.Context) (context.Context, error) {
+	held, job := NewJob(ctx)
+	for {
+		l.mu.Lock()
+		holder, released := l.holder, l.released
+		if holder == nil {
+			l.holder, l.released = job, make(chan struct{})
+		}
+		if l.mu.Unlock(); holder == nil {
+			return held, nil
+		}
+		holder.Raise(ctx)
+		select {
+		case <-released:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// Release frees it.
+func (l *Lock) Release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holder = nil
+	close(l.released)
+}

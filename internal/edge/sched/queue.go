@@ -1,0 +1,191 @@
+package sched
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+)
+
+const (
+	// slice is how long work goes on before it yields. After half of one, the lower classes look at Go's queues again.
+	slice = 5 * time.Millisecond
+	// lapse is how long a turn holds a processor against others.
+	lapse = 4 * slice
+	// A class may save its share for saveFor, and pays for a long turn for oweFor at most, since that may have been a freeze.
+	saveFor, oweFor = 50 * time.Millisecond, 2 * time.Second
+)
+
+// leastShares are parts of all the processors. Snapshots' is more than it takes to fill a link. They use no more than that needs.
+var leastShares = [Classes]float64{Past: 0.15, Snapshots: 0.15, Upkeep: 0.02}
+
+// Usage is one class's.
+type Usage struct {
+	Worked, Waited time.Duration // By the turns that have ended, and those that have begun.
+	Waiting        int
+}
+
+// queue decides whose turn it is.
+type queue struct {
+	cores   int
+	now     time.Time
+	asked   uint64
+	waiting [Classes]line
+	held    []*Turn
+	// credit is what is left of each class's least share.
+	credit [Classes]time.Duration
+	// unlooked is how long the lower classes have worked since one found a processor to spare.
+	unlooked time.Duration
+	lastLeft Class
+	usage    [Classes]Usage
+}
+
+// advance must come before each of the other methods.
+func (q *queue) advance(now time.Time) {
+	passed := min(max(0, now.Sub(q.now)), oweFor)
+	q.now = now
+	for _, t := range q.held {
+		if t.isOwed {
+			q.credit[t.need.Class] -= passed
+		}
+	}
+	for class := Past; class < Classes; class++ {
+		earned := func(in time.Duration) time.Duration { return time.Duration(q.shareOf(class) * float64(in)) }
+		q.credit[class] = min(max(q.credit[class]+earned(passed), -earned(oweFor)), earned(saveFor))
+	}
+}
+
+// shareOf is in processors.
+func (q *queue) shareOf(class Class) float64 { return leastShares[class] * float64(q.cores) }
+
+func (q *queue) join(t *Turn) {
+	q.asked++
+	t.number, t.askedAt, t.need = q.asked, q.now, t.work.need(q.now)
+	heap.Push(&q.waiting[t.need.Class], t)
+}
+
+func (q *queue) withdraw(t *Turn) { heap.Remove(&q.waiting[t.need.Class], t.index) }
+
+// reorder moves up the turns whose work has been raised.
+func (q *queue) reorder() {
+	var raised []*Turn
+	for _, waiting := range q.waiting {
+		for _, t := range waiting {
+			if t.work.job != nil && t.work.need(t.askedAt).isBefore(t.need) {
+				raised = append(raised, t)
+			}
+		}
+	}
+	for _, t := range raised {
+		q.withdraw(t)
+		t.need = t.work.need(t.askedAt)
+		heap.Push(&q.waiting[t.need.Class], t)
+	}
+}
+
+func (q *queue) hasWaiting() bool {
+	return slices.ContainsFunc(q.waiting[:], func(l line) bool { return len(l) > 0 })
+}
+
+func (q *queue) count(test func(*Turn) bool) (n int) {
+	for _, t := range q.held {
+		if test(t) {
+			n++
+		}
+	}
+	return n
+}
+
+func (q *queue) hasLapsed(t *Turn) bool { return !t.isLooking && q.now.Sub(t.began) >= lapse }
+
+func (q *queue) hasRoom(class Class) bool {
+	return q.count(func(t *Turn) bool { return t.need.Class <= class && !q.hasLapsed(t) }) < q.cores
+}
+
+func (q *queue) isOwed(class Class) bool {
+	atWork := func(t *Turn) bool { return t.need.Class == class && !t.isLooking && !q.hasLapsed(t) }
+	return q.credit[class] > 0 && float64(q.count(atWork)) < q.shareOf(class)
+}
+
+// mustLook holds after a higher class's turn too, since its work probably goes on, and will soon ask for another.
+func (q *queue) mustLook(class Class) bool {
+	return q.unlooked >= slice/2 || q.lastLeft < class || q.count(q.hasLapsed) > 0
+}
+
+// next returns a turn that is held from now on, or nil. If it isLooking, it must be given to looked before it works.
+func (q *queue) next() *Turn {
+	for class := range Classes {
+		if len(q.waiting[class]) == 0 {
+			continue
+		}
+		isOwed := q.isOwed(class)
+		if !isOwed && !q.hasRoom(class) {
+			continue
+		}
+		t := heap.Pop(&q.waiting[class]).(*Turn)
+		t.isOwed, t.isLooking = isOwed, class >= Past && !isOwed && q.mustLook(class)
+		if q.held = append(q.held, t); !t.isLooking {
+			q.begin(t)
+		}
+		return t
+	}
+	return nil
+}
+
+func (q *queue) begin(t *Turn) {
+	t.isLooking, t.began = false, q.now
+	q.usage[t.need.Class].Waited += q.now.Sub(t.askedAt)
+}
+
+// looked takes how many other goroutines want a processor, and reports whether the turn has begun. If not, it waits in its old place.
+func (q *queue) looked(t *Turn, crowd int) bool {
+	lower := q.count(func(other *Turn) bool { return other.need.Class > t.need.Class && !other.isLooking })
+	if crowd-lower < q.cores {
+		q.unlooked = 0
+		q.begin(t)
+		return true
+	}
+	q.leave(t)
+	t.need = t.work.need(t.askedAt)
+	heap.Push(&q.waiting[t.need.Class], t)
+	return false
+}
+
+func (q *queue) leave(t *Turn) {
+	place := slices.Index(q.held, t)
+	q.held = slices.Delete(q.held, place, place+1)
+	if t.isLooking {
+		return
+	}
+	worked := q.now.Sub(t.began)
+	q.lastLeft = t.need.Class
+	if q.usage[t.need.Class].Worked += worked; t.need.Class >= Past {
+		q.unlooked += worked
+	}
+}
+
+// line is a heap of one class's turns.
+type line []*Turn
+
+func (l line) Len() int { return len(l) }
+
+func (l line) Less(i, j int) bool {
+	order := l[i].need.Due.Compare(l[j].need.Due)
+	return order < 0 || order == 0 && l[i].number < l[j].number
+}
+
+func (l line) Swap(i, j int) {
+	l[i], l[j] = l[j], l[i]
+	l[i].index, l[j].index = i, j
+}
+
+func (l *line) Push(t any) {
+	t.(*Turn).index = len(*l)
+	*l = append(*l, t.(*Turn))
+}
+
+func (l *line) Pop() any {
+	last := len(*l) - 1
+	t := (*l)[last]
+	(*l)[last], *l = nil, (*l)[:last]
+	return t
+}
