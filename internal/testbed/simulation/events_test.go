@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -42,6 +44,12 @@ func playEvents(t *testing.T, seed uint64, allowed []kind) {
 		d.giveCode(pick(d, 0, d.turbine()), 1+d.IntN(2), d.between(milli, busy), d.length(), pick(d, 0, 0, 0, 200*milli, 3*second), pick(d, 4.0, 3130, 62003))
 	}
 	playTrendsUntil(t, d.script, d.between(20*second, 100*second))
+}
+
+func TestSeedsOfEvents(t *testing.T) {
+	for seed := uint64(firstOfEvents + 1); seed <= firstOfEvents+3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playEvents(t, seed, must.Get(parseKinds(""))) })
+	}
 }
 
 // withCodes has a brief code, a lasting one, and chatter with another code in it, on both sides of a period's end.
@@ -91,6 +99,15 @@ func TestEventsFollowACorrectedClock(t *testing.T) {
 		s.giveCode(1, 1, 50*second, 2*second, 0, 62003)
 		playTrends(t, s)
 	})
+}
+
+// The rows have reached headquarters by the time that the admin moves their samples, some of them into the next period.
+func TestAnAdminsOffsetMovesTheEvents(t *testing.T) {
+	s := slowWithASwitch(line, 20*second, 30*second)
+	s.giveCode(1, 1, 10*second, 2*second, 0, 3130)
+	s.giveCode(1, 1, 40*second, 2*second, 0, 62003)
+	s.startsAt = tenMinutes - periodEnds - setUp
+	play(t, s, func(r *run) { r.setOffsetAt(150*second, 20*time.Second, 20*second) }, func(r *run) { r.violated(r.awaitTrends(r.origin + periodEnds + tenMinutes)) })
 }
 
 func TestTheRunbooksOperationsKeepTheEvents(t *testing.T) {
