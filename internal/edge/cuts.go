@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -23,7 +24,7 @@ const (
 
 // runCuts tells the source stages of the ledger's cuts at once, and the log what it must keep for them.
 func (e *Edge) runCuts(ctx context.Context) {
-	ctx = turns.Patiently(ctx)
+	ctx = sched.As(ctx, sched.Snapshots)
 	pins := chans.Every(ctx, pinEvery)
 	var wanting state.Wanting
 	var noticed noticePins
@@ -43,7 +44,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 			if cuts == nil {
 				continue // A cut is read by the routing that came with it, which signals again.
 			}
-			e.background.Do(ctx, func() { wanted = wanting.Of(cuts) })
+			sched.Do(ctx, func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
 			chans.Sleep(ctx, cutsPause+turns.RestAfter(began))
 		case <-pins:
@@ -111,7 +112,7 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 		}
 	})
 	var ranks []map[sample.Group]sample.Spans
-	e.background.Do(ctx, func() {
+	sched.Do(ctx, func() {
 		ranked := cuts.Ranked()
 		ranked[0].Join(others)
 		for _, pins := range ranked {

@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
@@ -41,8 +42,10 @@ type Machine struct {
 	// Syncs counts those.
 	Syncs atomic.Int64
 
-	host *memnet.Host
-	stop func()
+	sched *sched.Scheduler
+	clogs atomic.Int64
+	host  *memnet.Host
+	stop  func()
 }
 
 // NewMachine opens a machine's log. Its boot is that of Live.
@@ -54,6 +57,7 @@ func NewMachine(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS)
 func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *vfs.MemFS, budget int64) *Machine {
 	m := &Machine{Disk: disk, Arrived: func(*log.Entry) {}, host: world.Host(name, trust.Identity{Role: trust.Edge, Farm: 1, Name: name})}
 	m.Commit = func(context.Context, state.Command) error { return nil }
+	m.sched = sched.New(1, m.crowd)
 	m.Led = func() bool { return true }
 	quiet, boot := slog.New(slog.DiscardHandler), Live(name).Boot
 	var err error
@@ -80,6 +84,26 @@ func NewMachineWithBudget(t *testing.T, world *memnet.World, name string, disk *
 	return m
 }
 
+// Clog has work of some class keep the machine's one processor busy, until it is freed.
+func (m *Machine) Clog(t *testing.T, class sched.Class) (free func()) {
+	turn, err := sched.Take(sched.As(sched.With(t.Context(), m.sched), class))
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.clogs.Add(1)
+	return func() {
+		m.clogs.Add(-1)
+		turn.Leave()
+	}
+}
+
+func (m *Machine) crowd() int {
+	if m.clogs.Load() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return int(m.clogs.Load())
+}
+
 func (m *Machine) delaySync(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
 		m.Syncs.Add(1)
@@ -94,7 +118,7 @@ func (m *Machine) Start(t *testing.T, edges []string, parts ...func(context.Cont
 	for _, edge := range edges {
 		addresses[edge] = edge
 	}
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(sched.With(t.Context(), m.sched))
 	var work sync.WaitGroup
 	work.Go(func() { m.Mesh.Run(ctx, func() map[string]string { return addresses }) })
 	for _, run := range append(parts, m.Log.Run, m.Keeper.Run, m.runLooks) {

@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -60,6 +61,7 @@ type pass struct {
 
 // runCensus keeps every entry of this log on a second disk, and tells the ledger when all edges have done so.
 func (k *Keeper) runCensus(ctx context.Context) {
+	ctx = sched.As(ctx, sched.Upkeep)
 	current := &pass{}
 	for rest := pollEvery; chans.Sleep(ctx, rest); {
 		rest = pollEvery
@@ -118,7 +120,7 @@ func (k *Keeper) walk(ctx context.Context, table *route.Table, p *pass) error {
 		var parts [][]log.Header
 		var next log.Stamp
 		if len(table.View.Edges) > 1 {
-			parts, next = k.log.Before(p.before)
+			sched.Do(ctx, func() { parts, next = k.log.Before(p.before) })
 		}
 		for _, part := range parts {
 			part = slices.DeleteFunc(part, func(h log.Header) bool { return h.Stamp <= p.after })

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -16,7 +17,7 @@ import (
 const (
 	// One call asks about mostAsked entries, or gives about mostGiven bytes, so that it holds up no alert's.
 	mostAsked, mostGiven = 2048, 256 << 10
-	// One edge's census sends so many bytes a second. Asking costs far more processor time for each.
+	// One edge's census sends so many bytes a second, which leaves the disks to live samples.
 	askRate, giveRate = 2 << 20, 4 << 20
 	// adoptedFor is how long an entry that a census has brought is told from those that came the usual way.
 	adoptedFor = time.Minute
@@ -136,8 +137,8 @@ func (p *pass) pace(ctx context.Context, bytes int, rate time.Duration) {
 
 // answerAsk names only entries that survive a power cut.
 func (k *Keeper) answerAsk(ctx context.Context, encoded []byte) (log.Holding, error) {
-	entries := appendParsed(nil, encoded)
-	holding := k.log.Holds(entries)
+	var holding log.Holding
+	sched.Do(ctx, func() { holding = k.log.Holds(appendParsed(nil, encoded)) })
 	return holding, k.awaitSync(ctx, holding.Newest)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -37,7 +38,9 @@ func (l *Log) scrub(ctx context.Context, s *segment) {
 	l.mu.Unlock()
 	for _, v := range views {
 		if ctx.Err() == nil {
-			chans.Sleep(ctx, time.Duration(l.check(v))*time.Second/scrubRate)
+			var read int64
+			sched.Do(sched.As(ctx, sched.Upkeep), func() { read = l.check(v) })
+			chans.Sleep(ctx, time.Duration(read)*time.Second/scrubRate)
 		}
 	}
 }

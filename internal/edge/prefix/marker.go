@@ -6,9 +6,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -239,7 +239,7 @@ func (s *Stages) passWith(ctx context.Context, in *instance, w *window, causes s
 	defer func() { p.busy, p.wantedAt = false, sample.Now() }()
 	for p.done < causes.To {
 		in.mu.Unlock()
-		short, err := s.replay(turns.Patiently(ctx), in, p, causes.To)
+		short, err := s.replay(source.ForRecords(sched.As(ctx, sched.Snapshots)), in, p, causes.To)
 		in.mu.Lock()
 		if short {
 			err = source.ErrNotYet

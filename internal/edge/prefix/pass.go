@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -139,16 +140,7 @@ func (in *instance) stretch(p *pass, span sample.Span, holesFrom sample.Time) se
 // replay fetches one stride of a busy pass's input, no further than to, and works through it.
 // It reports whether some channel has not come as far as was asked.
 func (s *Stages) replay(ctx context.Context, in *instance, p *pass, to sample.Time) (short bool, err error) {
-	room := s.replays
-	if p.forSeals {
-		room = s.sealReplays
-	}
-	select {
-	case room <- struct{}{}:
-		defer func() { <-room }()
-	case <-ctx.Done():
-		return false, ctx.Err()
-	}
+	ctx = sched.Like(ctx, ctx) // The step's turns are all due together.
 	in.mu.Lock()
 	cursors := slices.Clone(p.cursors)
 	to, err = min(to, p.done+in.stride), in.guard.Failure
@@ -165,10 +157,12 @@ func (s *Stages) replay(ctx context.Context, in *instance, p *pass, to sample.Ti
 		if err != nil {
 			return false, err
 		}
-		in.mu.Lock()
-		p.feed(i, g.Kind, &stretch)
-		s.advance(in, p)
-		in.mu.Unlock()
+		sched.Do(ctx, func() {
+			in.mu.Lock()
+			defer in.mu.Unlock()
+			p.feed(i, g.Kind, &stretch)
+			s.advance(in, p)
+		})
 		short = short || stretch.Span.To < to
 	}
 	return short, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -160,7 +161,7 @@ func (c *channel) logCarry(ctx context.Context, span sample.Span, now sample.Tim
 	c.revise(had)
 	c.addSigns(ctx, had, span)
 	var section []byte
-	c.Background.Do(ctx, func() {
+	sched.Do(ctx, func() {
 		if at, isOvertaken := overtakenCarry(had.Entries, c.group.Kind, span); isOvertaken {
 			section = series.Carry(had.Entries, c.shape, at)
 		}

@@ -3,7 +3,7 @@ package source_test
 import (
 	"testing"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 )
 
 // No rule reads the group any more, and snapshots' work has every turn of its new primary.
@@ -13,9 +13,7 @@ func TestAWindowsEndWaitsForNoOtherWorkAfterAFailover(t *testing.T) {
 		f.raise()
 		f.SetRule(withAndWithoutReader[1])
 		f.stream(40, 66)
-		free := make(chan struct{})
-		defer close(free)
-		go f.stages["b"].Background.Do(turns.Patiently(f.t.Context()), func() { <-free })
+		defer f.machines["b"].Clog(f.t, sched.Snapshots)()
 		f.machines["a"].Stop()
 		f.Evict("a")
 		f.route("b", "c")

@@ -9,6 +9,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -19,12 +20,12 @@ import (
 var ErrNotYet = errors.New("the source stage has not got that far")
 
 type fetchRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Group   sample.Group
-	Span    sample.Span
-	Heard   bool
-	Seen    uint64
-	Patient bool // It is for a snapshot, and not for an alert.
+	_          struct{} `cbor:",toarray"`
+	Group      sample.Group
+	Span       sample.Span
+	Heard      bool
+	Seen       uint64
+	ForRecords bool
 }
 
 // Fetch returns a span of a group's channel, or as much of its start as the channel has brought, which may be none.
@@ -34,7 +35,7 @@ func (s *Stages) Fetch(ctx context.Context, g sample.Group, span sample.Span, he
 	if primary == "" {
 		return series.Stretch{}, ErrNotYet
 	}
-	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, Patient: turns.IsPatient(ctx)})
+	return s.fetch.Call(ctx, primary, fetchRequest{Group: g, Span: span, Heard: heard, Seen: seen, ForRecords: isForRecords(ctx)})
 }
 
 func (s *Stages) primary(g sample.Group) string {
@@ -45,8 +46,8 @@ func (s *Stages) primary(g sample.Group) string {
 }
 
 func (s *Stages) answerFetch(ctx context.Context, request fetchRequest) (series.Stretch, error) {
-	if request.Patient {
-		ctx = turns.Patiently(ctx)
+	if request.ForRecords {
+		ctx = ForRecords(ctx)
 	}
 	s.feedFor(ctx, request.Group, request.Span.To)
 	span, c := request.Span, s.channel(request.Group)
@@ -89,7 +90,7 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 
 // inTurn gives a query the place among the logs' reads that its work has.
 func inTurn(ctx context.Context, q log.Query) log.Query {
-	q.InTurn, q.Hurried = !turns.IsPatient(ctx), turns.IsHurried(ctx)
+	q.InTurn, q.Hurried = !isForRecords(ctx), turns.IsHurried(ctx)
 	return q
 }
 
@@ -143,7 +144,7 @@ func (c *channel) read(ctx context.Context, span sample.Span, heard bool) series
 		}
 	}
 	had := c.entries(ctx, span, heard)
-	had.isForRules = !turns.IsPatient(ctx)
+	had.isForRules = !isForRecords(ctx)
 	return c.readFrom(ctx, had, span, heard)
 }
 
@@ -163,7 +164,7 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 	}
 	c.addSigns(ctx, had, span)
 	var stretch series.Stretch
-	c.Background.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
+	sched.Do(ctx, func() { stretch = c.rates.Read(had.Entries, c.shape, span, heard) })
 	if len(stretch.Caveats) > 0 {
 		c.lock()
 		c.creditAdmins(&stretch)

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -36,6 +37,6 @@ func (c *channel) takeBequest(ctx context.Context, b *series.Bequest) (isDone bo
 		return false
 	}
 	var notices, values []log.Entry
-	c.Background.Do(ctx, func() { notices, values = b.Entries(old.Entries, had.Entries, c.turbine, c.shape) })
+	sched.Do(ctx, func() { notices, values = b.Entries(old.Entries, had.Entries, c.turbine, c.shape) })
 	return ctx.Err() == nil && c.keepAll(ctx, notices) && c.keepAll(ctx, values)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -79,7 +80,7 @@ func (c *channel) logLapse(ctx context.Context, lapse series.Reading, isSpared f
 	}
 	had := c.entries(ctx, sample.Span{From: at - 1, To: at}, false)
 	var notices []series.Reading
-	c.Background.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
+	sched.Do(ctx, func() { notices = series.Lapsed(had.Entries, c.shape, lapse) })
 	if c.logNotices(ctx, slices.DeleteFunc(notices, isSpared)) == nil && !had.unsure {
 		c.lapsesLogged = append(c.lapsesLogged, at)
 	}

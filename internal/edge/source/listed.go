@@ -16,9 +16,6 @@ import (
 // repairsTogether bounds the channels that take in late spans at once. Most of that is waiting for other edges and disks.
 const repairsTogether = 16
 
-// These bound the pause between two rounds of that: for each carry, since the round may only have waited for another edge, and in all.
-const longestCarryRest, longestRepairRest = 100 * time.Millisecond, 3 * time.Second
-
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
 
@@ -30,26 +27,16 @@ func (s *Stages) runListed(ctx context.Context) {
 			return
 		case <-s.listed:
 		}
-		began := time.Now()
-		carries := s.takeListed(ctx)
-		// A carry reads from a late span up to the frontier, however short that span is. So while backlogs come, more of them share one.
-		if len(s.Backlogs.Unread()) > 0 {
-			chans.Sleep(ctx, min(3*time.Since(began), time.Duration(carries)*longestCarryRest, longestRepairRest))
-		}
+		s.takeListed(ctx)
 	}
 }
 
 // takeListed is one round of repairs.
-func (s *Stages) takeListed(ctx context.Context) (carries int) {
+func (s *Stages) takeListed(ctx context.Context) {
 	round := s.noteListed(ctx, true)
 	var work errgroup.Group
 	work.SetLimit(repairsTogether)
 	for _, c := range round.channels {
-		c.lock()
-		if c.shape.OnChange && c.owed != nil && c.owed.needsCarry {
-			carries++
-		}
-		c.unlock()
 		work.Go(func() error {
 			s.repair(ctx, c)
 			return nil
@@ -72,7 +59,6 @@ func (s *Stages) takeListed(ctx context.Context) (carries int) {
 			c.wake()
 		}
 	}
-	return carries
 }
 
 // Seen returns the ledger index up to which this edge's source stages have taken in what is late.
@@ -98,7 +84,7 @@ func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 		if c.needsNoRepair(seen, index) {
 			return true
 		}
-		if !turns.IsPatient(ctx) && c.isWorthRepairing(index) {
+		if !isForRecords(ctx) && c.isWorthRepairing(index) {
 			c.askForRepair(ctx)
 		}
 		select {
@@ -128,7 +114,7 @@ func (c *channel) askForRepair(ctx context.Context) {
 }
 
 // isWorthRepairing reports whether a rule that waits for a channel should have it repaired ahead of the next round.
-// The rest between two rounds is for switches whose own backlog is still coming.
+// A switch whose own backlog is still coming would need that again at once.
 func (c *channel) isWorthRepairing(index uint64) (isListed bool) {
 	c.Ledger.Read(func(farm *state.State) { isListed = farm.LateAt >= index })
 	return isListed && (!c.shape.OnChange || c.Backlogs.Unread().From(c.group) == sample.Forever)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -68,7 +69,7 @@ type orphans struct {
 
 func (c *channel) findOrphans(ctx context.Context, had []log.Entry) (found orphans) {
 	var births []series.Birth
-	c.Background.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
+	sched.Do(ctx, func() { births, found.carried = series.Births(had, c.shape) })
 	if len(births) == 0 {
 		return found
 	}

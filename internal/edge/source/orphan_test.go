@@ -6,6 +6,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -180,11 +181,11 @@ func TestADoubtIsLateThoughItsCarryRepeatsIt(t *testing.T) {
 		if _, err := f.stages["a"].Fetch(f.t.Context(), nacelle, f.span(20, 34), false, 0); err != nil {
 			f.t.Fatal(err)
 		}
-		f.stages["a"].Background.Do(f.t.Context(), func() { // The carry waits for its turn.
-			f.Evict("c")
-			f.route("a", "b")
-			time.Sleep(1500 * time.Millisecond)
-		})
+		free := f.machines["a"].Clog(f.t, sched.Past) // The carry waits for its turn.
+		f.Evict("c")
+		f.route("a", "b")
+		time.Sleep(1500 * time.Millisecond)
+		free()
 		f.runUntil(60)
 		if late, _ := f.late(); !late.Covers(f.span(31, 34)) {
 			f.t.Errorf("from %v on, the ledger lists %v", f.t0, late)

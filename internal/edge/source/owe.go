@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -16,7 +17,7 @@ import (
 // This file works out which marks each channel owes. In a storm that is much work, so it is
 // done on a goroutine of its own, which holds no lock for longer than one channel takes.
 
-// After each thousand marks, that work rests for restPerThousand, up to longestRest. A storm's seals change it with every commit.
+// After each thousand marks, changes gather for restPerThousand, up to longestRest. A storm's seals bring one with every commit.
 const restPerThousand, longestRest = 5 * time.Millisecond, time.Second
 
 // unsealed is an alert whose stages await markers.
@@ -42,6 +43,7 @@ func (s *Stages) SetUnsealed(farm *state.State) {
 
 // runOwing keeps the channels' marks in step with SetUnsealed.
 func (s *Stages) runOwing(ctx context.Context) {
+	ctx = sched.As(ctx, sched.Snapshots)
 	var known causes
 	for {
 		select {
@@ -54,7 +56,7 @@ func (s *Stages) runOwing(ctx context.Context) {
 			continue
 		}
 		var owed map[sample.Group][]mark
-		owed, known = s.findOwed(*s.unsealed.Load(), table, known)
+		sched.Do(ctx, func() { owed, known = s.findOwed(*s.unsealed.Load(), table, known) })
 		if thousands := s.setOwed(owed) / 1000; thousands > 0 {
 			chans.Sleep(ctx, min(time.Duration(thousands)*restPerThousand, longestRest))
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -19,7 +20,7 @@ func (c *channel) withPast(ctx context.Context, stretch series.Stretch, heard bo
 		for _, from := range s.From {
 			past = append(past, c.readerOf(from.Shape.Kind).read(ctx, span, heard))
 		}
-		c.Background.Do(ctx, func() { stretch = s.Fill(&stretch, c.shape, past) })
+		sched.Do(ctx, func() { stretch = s.Fill(&stretch, c.shape, past) })
 	}
 	return stretch
 }

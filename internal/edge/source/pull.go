@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
@@ -15,11 +15,12 @@ import (
 const (
 	// pullPatience is how long a pull waits for a span that is about to end.
 	pullPatience = 400 * time.Millisecond
-	// A pull of more than largePull samples takes turns with others, and is refused if that takes turnPatience.
-	// Its caller would otherwise have given up before the work was done, and asked for the same again.
-	largePull    = 16_000
+	// A pull of more than largePull samples lets others overtake it for largeWaits.
+	largePull  = 16_000
+	largeWaits = time.Second
+	// A pull is refused if its first turn takes turnPatience. Its caller would else give up before the work was done, and ask again.
 	turnPatience = 3 * time.Second
-	// A pull that is not large, and begins within tailWithin of the clock, is a window's end. It doesn't wait behind patient work.
+	// A pull that is not large, and begins within tailWithin of the clock, is a window's end, which is live work.
 	tailWithin = 12 * sample.Second
 	// A piece of up to smallPiece bytes, such as the end of a window, is compressed without waiting for a turn.
 	smallPiece = 32 << 10
@@ -85,9 +86,8 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if part.Empty() {
 		return s.notYetSent(request.Group, request.Span, request.Edition), nil
 	}
-	if request.Span = part; !s.isTail(request) {
-		ctx = turns.Patiently(ctx)
-	}
+	request.Span = part
+	ctx = s.classify(ctx, request)
 	s.feedFor(ctx, request.Group, part.To)
 	c, err := s.awaitSpan(ctx, request)
 	if err != nil {
@@ -96,11 +96,9 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if c.awaitsDates(request.Span) {
 		return pullReply{}, ErrNotYet
 	}
-	done, err := s.awaitTurn(ctx, request)
-	if err != nil {
-		return pullReply{}, err
+	if s.isLarge(request) && !canBegin(ctx) {
+		return pullReply{}, ErrNotYet
 	}
-	defer done()
 	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
 	if taken == nil {
 		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
@@ -123,7 +121,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	encode := func() { piece.Data = codec.Encode(taken.Runs) }
 	switch {
 	case len(taken.Runs) > smallPiece:
-		s.Background.Do(ctx, encode)
+		sched.Do(ctx, encode)
 	case len(taken.Runs) > 0:
 		encode()
 	}
@@ -161,7 +159,7 @@ func (s *Stages) awaitSpan(ctx context.Context, request pullRequest) (*channel, 
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
 	for {
-		c, moved := s.awaited(request)
+		c, moved := s.awaited(ctx, request)
 		switch {
 		case c == nil:
 			return nil, ErrNotYet
@@ -177,7 +175,7 @@ func (s *Stages) awaitSpan(ctx context.Context, request pullRequest) (*channel, 
 }
 
 // awaited returns a group's channel and, unless that has brought the span and the disk has it, something to wait on.
-func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
+func (s *Stages) awaited(ctx context.Context, request pullRequest) (*channel, <-chan struct{}) {
 	c := s.channel(request.Group)
 	if c == nil {
 		return nil, nil
@@ -189,7 +187,7 @@ func (s *Stages) awaited(request pullRequest) (*channel, <-chan struct{}) {
 	}
 	c.hurry(request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
-	if brought && c.seen >= request.Edition && !c.isReading(request.Span) && !c.stalled() {
+	if brought && c.seen >= request.Edition && !c.awaitsRead(ctx, request.Span) && !c.stalled() {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}
@@ -201,23 +199,27 @@ func (s *Stages) isLarge(request pullRequest) bool {
 	return table != nil && table.Rate(request.Group)*request.Span.Len().Seconds() > largePull
 }
 
-func (s *Stages) isTail(request pullRequest) bool {
-	return sample.Now()-request.Span.From <= tailWithin && !s.isLarge(request)
+// classify gives a pull its class.
+func (s *Stages) classify(ctx context.Context, request pullRequest) context.Context {
+	switch now := time.Now(); {
+	case s.isLarge(request):
+		return ForRecords(sched.By(ctx, sched.Snapshots, now.Add(largeWaits)))
+	case sample.At(now)-request.Span.From <= tailWithin:
+		return sched.By(ctx, sched.Live, now)
+	default:
+		return ForRecords(sched.By(ctx, sched.Snapshots, now))
+	}
 }
 
-// awaitTurn lets large pulls go one at a time, so that they leave a core for alerts. Call done after the work.
-func (s *Stages) awaitTurn(ctx context.Context, request pullRequest) (done func(), err error) {
-	if !s.isLarge(request) {
-		return func() {}, nil
-	}
+// canBegin reports whether some work gets a turn within turnPatience. Its next ones then come before those of all later work.
+func canBegin(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, turnPatience)
 	defer cancel()
-	select {
-	case s.encoding <- struct{}{}:
-		return func() { <-s.encoding }, nil
-	case <-ctx.Done():
-		return nil, ErrNotYet
+	turn, err := sched.Take(ctx)
+	if err == nil {
+		turn.Leave()
 	}
+	return err == nil
 }
 
 // Preview returns what the farm has of a span so far, for its own pages. It is no part of any record.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/recorder"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -19,9 +19,8 @@ const (
 	// eagerFor is how old a window may be, and still be recorded as soon as it is wanted. An older one
 	// belongs to a backlog, whose markers wait until the link has room for it.
 	eagerFor = 2 * sample.Minute
-	// A past of stormSamples or more waits for stormPause, unless it is pulled. A storm's alerts need the processors until then.
-	stormSamples = 1_000_000
-	stormPause   = 2 * time.Second
+	// Related streams that are recorded in advance let pulls and seals overtake them for aheadWaits.
+	aheadWaits = 2 * time.Second
 	// historySamples bounds one read of a window's past.
 	historySamples = 500_000
 	// A gap stays open for awayLimit if an edge may return with it.
@@ -35,8 +34,8 @@ type recording struct {
 	// tape is the number under which live data is being recorded, or zero. tapeAt is its last marker's position.
 	tape   uint64
 	tapeAt sample.Time
-	// reading has a span for each read of a window's past that is under way.
-	reading []sample.Span
+	// reading has the reads of a window's past that are under way.
+	reading []pastRead
 	// eagerFrom is when the stage took over. The one before has shipped most of what is older, so that waits to be pulled.
 	eagerFrom sample.Time
 	// recordedThrough is the furthest that it has recorded, or is about to.
@@ -45,8 +44,20 @@ type recording struct {
 	isNumbering     bool // The entry at hand is its newest batch.
 }
 
-func (r *recording) isReading(span sample.Span) bool {
-	return slices.ContainsFunc(r.reading, func(other sample.Span) bool { return !other.Clip(span).Empty() })
+type pastRead struct {
+	span sample.Span
+	job  *sched.Job
+}
+
+// awaitsRead reports whether some of a span is being read, and makes that as urgent as the work that asks.
+func (r *recording) awaitsRead(ctx context.Context, span sample.Span) (awaits bool) {
+	for _, read := range r.reading {
+		if !read.span.Clip(span).Empty() {
+			read.job.Raise(ctx)
+			awaits = true
+		}
+	}
+	return awaits
 }
 
 // hasRecorded reports whether the stage has recorded all that it will of a window up to some time, unless that is pulled.
@@ -226,49 +237,32 @@ func gapsOf(holes []series.Hole, span sample.Span, now sample.Time) (gaps []reco
 // runRecording records the part of each new window that its channel had brought before the cut, and starts its feed.
 // There may be thousands, so they go one at a time. Once the recorder is crowded, all but causes wait to be pulled.
 func (s *Stages) runRecording(ctx context.Context) {
-	ctx = turns.Patiently(ctx)
-	var pauseEnds <-chan time.Time
-	for hasPaused := false; ; {
+	ctx = ForRecords(ctx)
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.pastDue:
-		case <-pauseEnds:
-			pauseEnds, hasPaused = nil, true
 		}
 		unread := s.Backlogs.Unread()
 		now := sample.Now()
 		isBehind := func(c *channel) bool { return c.needsFeedForCut(now) || len(c.unmarked(now, unread)) > 0 }
-		causes := s.channels(func(c *channel) bool { return len(c.marks) > 0 && isBehind(c) })
-		var samples float64
-		others := s.channels(func(c *channel) bool {
-			isOther := len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c)
-			if isOther {
-				samples += c.pastSamples(now)
-			}
-			return isOther
-		})
-		if samples < stormSamples {
-			pauseEnds, hasPaused = nil, false
-		} else if !hasPaused {
-			if others = nil; pauseEnds == nil {
-				pauseEnds = time.After(stormPause)
-			}
-		}
-		for i, c := range append(causes, others...) {
-			if i >= len(causes) && s.recorder.Crowded() || ctx.Err() != nil {
-				break
-			}
+		record := func(c *channel, waits time.Duration) {
+			ctx := sched.By(ctx, sched.Snapshots, time.Now().Add(waits))
 			s.feedFor(ctx, c.group, sample.Forever)
 			c.recordPast(ctx, func() sample.Spans { return c.unmarked(sample.Now(), unread) })
 		}
+		for _, c := range s.channels(func(c *channel) bool { return len(c.marks) > 0 && isBehind(c) }) {
+			if ctx.Err() == nil {
+				record(c, 0)
+			}
+		}
+		for _, c := range s.channels(func(c *channel) bool { return len(c.marks) == 0 && len(c.wanted) > 0 && isBehind(c) }) {
+			if ctx.Err() == nil && !s.recorder.Crowded() {
+				record(c, aheadWaits)
+			}
+		}
 	}
-}
-
-// pastSamples returns about how many the stage has yet to record of its own accord.
-func (c *channel) pastSamples(now sample.Time) float64 {
-	recent := sample.Span{From: max(now-eagerFor, c.eagerFrom), To: now}
-	return c.table.Rate(c.group) * c.wanted.Clip(recent).Minus(c.marked).Len().Seconds()
 }
 
 func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
@@ -282,6 +276,7 @@ func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
 // recordPast sends spans that lie behind a channel's frontier to the recorder, from the stage's history.
 // It calls choose for them with the lane's lock held, and returns the bytes of their samples.
 func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (bytes int) {
+	ctx, job := sched.NewJob(ctx)
 	c.lock()
 	if c.hasEnded() {
 		c.unlock()
@@ -294,7 +289,7 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 	for _, span := range spans {
 		all = all.Hull(span)
 	}
-	c.reading, c.recordedThrough = append(c.reading, all), max(c.recordedThrough, all.To)
+	c.reading, c.recordedThrough = append(c.reading, pastRead{all, job}), max(c.recordedThrough, all.To)
 	if c.feed == nil {
 		c.serve(all.To)
 	}
@@ -305,7 +300,8 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 			span := sample.Span{From: rest.From, To: min(rest.To, rest.From+step)}
 			had := c.entries(ctx, span, false)
 			stretch := c.readFrom(ctx, had, span, false)
-			p := c.partOf(&stretch, span) // Not under the lock, for which live entries wait.
+			var p part
+			sched.Do(ctx, func() { p = c.partOf(&stretch, span) }) // Not under the lock, for which live entries wait.
 			p.gaps = append(p.gaps, c.skipNotes(had.Entries, span)...)
 			c.lock()
 			if ctx.Err() == nil && !c.hasEnded() { // If ctx has ended, every other edge has seemed to be away.
@@ -317,7 +313,7 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 	}
 	c.lock()
 	defer c.unlock()
-	done := slices.Index(c.reading, all)
+	done := slices.Index(c.reading, pastRead{all, job})
 	c.reading = slices.Delete(c.reading, done, done+1)
 	c.markPassed()
 	c.wake()

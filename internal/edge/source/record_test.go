@@ -3,6 +3,7 @@ package source_test
 import (
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -17,13 +18,15 @@ func (f *farm) wantEverything() {
 	f.stages["a"].SetWanted(wanted, 0)
 }
 
-func TestAStormsPastIsRecordedOnlyAfterItsAlerts(t *testing.T) {
+func TestAStormsPastIsRecordedInTheTurnsOfSnapshots(t *testing.T) {
 	story(t, func(f *farm) {
+		free := f.machines["a"].Clog(f.t, sched.Snapshots)
 		f.wantEverything()
 		f.stream(70, 71)
 		if bytes := f.stages["a"].RecorderBytes(); bytes > 0 {
 			t.Errorf("after 1 s it has recorded %d bytes", bytes)
 		}
+		free()
 		f.stream(71, 75)
 		if f.stages["a"].RecorderBytes() == 0 {
 			t.Error("after 5 s it has recorded nothing")

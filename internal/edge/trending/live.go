@@ -2,10 +2,9 @@ package trending
 
 import (
 	"context"
-	"time"
 
-	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
@@ -49,16 +48,8 @@ func (m *Maker) beginTally(table *route.Table, id pageID, a *account, minute int
 func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 	var done []*tally
 	for _, id := range m.pageIDs() {
-		began := time.Now()
 		for due := m.nextDue(table, id); len(due) > 0 && ctx.Err() == nil; due = m.nextDue(table, id) {
-			through := id.sliceAfter(due[0].through)
-			found := m.Keeper.Local(query(due, through))
-			for _, t := range due {
-				if t.cede(table); len(found.Lost) > 0 || t.through < t.sharedThrough {
-					t.spoilt |= 1 << minuteOf(id.period, through)
-				}
-			}
-			advance(due, through, found.Entries)
+			sched.Do(ctx, func() { m.sumSlice(table, id, due) })
 		}
 		for _, t := range m.ripe(id) {
 			if t.shape.OnChange && m.sumHeld(ctx, t, m.lateAt()) != nil {
@@ -67,10 +58,20 @@ func (m *Maker) sumLive(ctx context.Context, table *route.Table) {
 				done = append(done, t)
 			}
 		}
-		chans.Sleep(ctx, min(time.Since(began), roundEvery)) // Live samples get their processor back.
 	}
 	proofs, _ := m.publish(ctx, done) // Those that have failed are summed again when somebody asks.
 	m.endTallies(done, proofs)
+}
+
+func (m *Maker) sumSlice(table *route.Table, id pageID, due []*tally) {
+	through := id.sliceAfter(due[0].through)
+	found := m.Keeper.Local(query(due, through))
+	for _, t := range due {
+		if t.cede(table); len(found.Lost) > 0 || t.through < t.sharedThrough {
+			t.spoilt |= 1 << minuteOf(id.period, through)
+		}
+	}
+	advance(due, through, found.Entries)
 }
 
 func (m *Maker) lateAt() (index uint64) {

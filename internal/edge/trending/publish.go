@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -20,7 +20,7 @@ var errNotYet = errors.New("the source stage has not reached the period's end")
 func (m *Maker) sumHeld(ctx context.Context, t *tally, lateAt uint64) error {
 	span := t.period.Span()
 	span.From -= plan.Stale
-	stretch, err := m.Fetch(turns.Patiently(ctx), t.group(t.kind), span, false, lateAt)
+	stretch, err := m.Fetch(source.ForRecords(ctx), t.group(t.kind), span, false, lateAt)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package trending
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,10 +9,10 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/trend"
-	"github.com/windsnap/windsnap/internal/trend/store"
 )
 
 // gatherSamples is about how many are read from the farm's logs at one go.
@@ -135,7 +134,6 @@ func (m *Maker) gather(ctx context.Context, table *route.Table, tallies []*tally
 		t.byMinute[minute], t.through, t.spoilt = nil, span.From, t.spoilt&^(1<<minute)
 	}
 	for !span.Empty() {
-		began := time.Now()
 		span.From = min(span.From+sample.Time(gatherSamples/rate*float64(sample.Second)), span.To)
 		found := m.Keeper.Gather(ctx, query(tallies, span.From))
 		for _, edge := range found.Away {
@@ -147,8 +145,8 @@ func (m *Maker) gather(ctx context.Context, table *route.Table, tallies []*tally
 				t.rest.take(sample.Span{From: t.through, To: span.From}, &found.Found)
 			}
 		}
-		advance(tallies, span.From, found.Entries)
-		if err := store.Rest(ctx, began); err != nil {
+		sched.Do(ctx, func() { advance(tallies, span.From, found.Entries) })
+		if err := ctx.Err(); err != nil {
 			return err
 		}
 	}
@@ -161,8 +159,7 @@ func (m *Maker) sumOnwards(ctx context.Context, table *route.Table, t *tally, la
 		return []*tally{t}, nil // The catalogue has dropped it, so it has no source stage. Its row stays as it is.
 	}
 	for isNews := true; isNews && t.period < trend.PeriodOf(sample.Now()-slack); {
-		began := time.Now()
-		if err := errors.Join(m.sumHeld(ctx, t, lateAt), store.Rest(ctx, began)); err != nil {
+		if err := m.sumHeld(ctx, t, lateAt); err != nil {
 			return nil, err
 		}
 		row, stored, err := m.revise(ctx, t)

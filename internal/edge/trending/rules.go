@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/ontrends"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -105,11 +106,15 @@ func (m *Maker) cases() (all []*ruleCase) {
 
 // judge brings the ledger up to date with a rule, in some periods, given the rows that are known to have changed. If that fails, the verdict has no period.
 func (m *Maker) judge(ctx context.Context, c *ruleCase, first, last trend.Period, changed sample.Span) *verdict {
-	v, began := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}, time.Now()
+	v := &verdict{status: records.RuleStatus{Rule: c.rule.ID, Version: c.rule.Version, Blind: map[string][]int{}}}
 	c.Source = store.Source(ctx, m.Store.Read, m.Farm)
 	m.Read(c.recall)
+	turn, err := sched.Take(ctx)
+	if err != nil {
+		return v
+	}
 	findings, lines, err := c.find(first, last)
-	_ = store.Rest(ctx, began) // If ctx has ended, so does the commit.
+	turn.Leave()
 	if len(findings) > 0 {
 		m.awaitSecondCopy(ctx)
 	}

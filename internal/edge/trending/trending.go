@@ -28,6 +28,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -101,6 +102,7 @@ func New(opts Options) (*Maker, error) {
 
 // Run works until ctx ends.
 func (m *Maker) Run(ctx context.Context) {
+	ctx = sched.As(ctx, sched.Upkeep)
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { m.Store.Run(ctx, func() trend.Period { return trend.FarmKeeps }) })
@@ -110,7 +112,7 @@ func (m *Maker) Run(ctx context.Context) {
 	work.Go(func() { m.runRules(ctx) })
 	for chans.Sleep(ctx, chans.UntilNext(roundEvery)) {
 		if table := m.Table(); table != nil {
-			m.enterNew(ctx, table)
+			sched.Do(ctx, func() { m.enterNew(ctx, table) })
 			m.sumLive(ctx, table)
 		}
 	}

@@ -1,0 +1,19 @@
+package source
+
+import (
+	"context"
+
+	"github.com/windsnap/windsnap/internal/base/turns"
+)
+
+type forRecordsKey struct{}
+
+// ForRecords says that what is fetched under a context is for snapshots or trends, and not for rules. Those get no
+// changes from a span of which edges that are away may have more. This is apart from the work's class, which can change no answer.
+func ForRecords(ctx context.Context) context.Context {
+	return context.WithValue(ctx, forRecordsKey{}, true)
+}
+
+func isForRecords(ctx context.Context) bool {
+	return ctx.Value(forRecordsKey{}) != nil || turns.IsPatient(ctx)
+}
