@@ -1,5 +1,7 @@
 package api
 
+import "fmt"
+
 // GatewayRecord is what lasts of a gateway, whichever token or certificate it uses. It says what its messages can't show.
 // In a change, what is left out stays.
 type GatewayRecord struct {
@@ -14,6 +16,8 @@ type GatewayRecord struct {
 	// Order is "oldest-first" if it sends each sensor's samples in the order in which it took them, but for exact retries.
 	// It is "never-corrects" if it may send them in any order, but never changes or fills in a stretch that it has sent. Otherwise it is "any", or "undeclared".
 	Order string `json:"order,omitempty"`
+	// Twin is "yes" if it sends everything to two edges, with its source's times. Otherwise it is "no", or "undeclared".
+	Twin string `json:"twin,omitempty"`
 	// Tokens and Certificates name its credentials.
 	Tokens       []string `json:"tokens,omitempty"`
 	Certificates []string `json:"certificates,omitempty"`
@@ -31,4 +35,11 @@ const (
 	OrderOldestFirst   = "oldest-first"
 	OrderNeverCorrects = "never-corrects"
 	OrderAny           = "any"
+	TwinYes            = "yes"
+	TwinNo             = "no"
 )
+
+// Settings says what is declared, in words.
+func (g *GatewayRecord) Settings() string {
+	return fmt.Sprintf("quality %s, retained values %s, aliases %s, order %s, twin %s", g.Quality, g.Retained, g.Aliases, g.Order, g.Twin)
+}

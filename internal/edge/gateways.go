@@ -63,5 +63,8 @@ func (g *gateways) ofToken(token string) (trust.Identity, bool) {
 func (g *gateways) record(who trust.Identity) field.Gateway {
 	k, name := g.known(), cmp.Or(who.Gateway, who.Name)
 	declared, isListed := k.listed[name]
-	return field.Gateway{Name: name, Quality: declared.Quality, Retained: declared.Retained, Aliases: declared.Aliases, Order: declared.Order, IsInherited: who.Gateway == "", IsUnlisted: !isListed}
+	return field.Gateway{
+		Name: name, Quality: declared.Quality, Retained: declared.Retained, Aliases: declared.Aliases, Order: declared.Order, IsTwin: declared.Twin == api.TwinYes,
+		IsInherited: who.Gateway == "", IsUnlisted: !isListed,
+	}
 }

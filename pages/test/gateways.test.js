@@ -29,5 +29,5 @@ test("a new token is for the same gateway", async () => {
   await dialog().getByPlaceholder("One with the token's name").fill("Scada");
   await press("Make it");
   await row().getByText("token scada, token scada-2").waitFor();
-  assert.deepEqual(await stored(), { farm: 1, name: "scada", quality: "opc-classic", retained: "old", aliases: "fixed", order: "oldest-first", tokens: ["scada", "scada-2"] });
+  assert.deepEqual(await stored(), { farm: 1, name: "scada", quality: "opc-classic", retained: "old", aliases: "fixed", order: "oldest-first", twin: "undeclared", tokens: ["scada", "scada-2"] });
 });

@@ -50,6 +50,9 @@ type held struct {
 	number  uint64
 	place   *list.Element
 	settled chan struct{}
+	// followers are twins' entries that repeat some of it. One of those is not logged, and awaits so many others.
+	followers []*held
+	awaits    int
 }
 
 // answer is a call to make, or else an acknowledgement to send, once k.mu is free.
@@ -65,7 +68,8 @@ func (k *Keeper) receiveOffer(from string, body []byte) {
 	}
 	e, rest, err := log.Parse(body[8:])
 	if err == nil && len(rest) == 1 {
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil, patience(rest[0]))
+		e.Twin = rest[0]&twinBit != 0
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, nil, patience(rest[0]&^twinBit))
 	}
 }
 
@@ -76,7 +80,7 @@ func (k *Keeper) receiveCopy(from string, body []byte) {
 	e, rest, err := log.Parse(body[24:])
 	if err == nil && len(rest) == 1 {
 		first := origin{edge: from, stamp: log.Stamp(le.Uint64(body[8:])), placedAt: le.Uint64(body[16:])}
-		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, patience(rest[0]))
+		k.hold(&e, sender{edge: from, ticket: le.Uint64(body)}, &first, patience(rest[0]&^twinBit))
 	}
 }
 
@@ -97,23 +101,32 @@ func (k *Keeper) hold(e *log.Entry, from sender, copyOf *origin, p patience) {
 		pace: pace, patience: p, arrived: e.Arrived, from: from, primary: laneOf(table, e).Primary == k.Self,
 		copied: copyOf != nil || len(table.View.Edges) == 1,
 	}
-	needsCopy := !h.copied
 	if len(table.View.Edges) == 1 {
 		defer k.recountIfGrown(table)
 	}
+	if e.Twin && e.Flags == 0 && h.primary {
+		k.holdTwin(e, h)
+	} else {
+		k.logAndCopy(e, h, copyOf)
+	}
+}
 
+// logAndCopy reports whether the log has the entry.
+func (k *Keeper) logAndCopy(e *log.Entry, h *held, copyOf *origin) bool {
+	needsCopy := !h.copied
 	if !k.takeRepeat(h, e.Data) && !k.logAndFeed(e, h, copyOf) {
-		return
+		return false
 	}
 	stamp := h.stamp
 	if needsCopy {
-		k.issue(&ticket{entry: *e, held: h, patience: p})
+		k.issue(&ticket{entry: *e, held: h, patience: h.patience})
 	}
 	if k.log.Synced() >= stamp {
 		k.Synced(stamp) // The sync came before the entry was listed.
 	} else {
-		k.sync(pace)
+		k.sync(h.pace)
 	}
+	return true
 }
 
 // isFromPrimary reports whether an entry is a copy from an edge that has been its lane's primary since it logged that.
@@ -206,11 +219,19 @@ func (k *Keeper) settle(h *held, answers []answer) []answer {
 	if h.settled != nil {
 		close(h.settled)
 	}
-	if !h.safe {
+	if answers = k.settleFollowers(h, answers); !h.safe {
 		return answers
 	}
 	delete(k.repeats.logged, h.content)
-	if h.from.edge == k.Self {
+	return k.acknowledge(h, answers)
+}
+
+// acknowledge adds the answer for an entry's sender, if it has one. The caller holds k.mu.
+func (k *Keeper) acknowledge(h *held, answers []answer) []answer {
+	switch h.from.edge {
+	case "":
+		return answers
+	case k.Self:
 		return k.acknowledged(h.from.ticket, answers)
 	}
 	return append(answers, answer{to: h.from, pace: k.answerPace(h)})

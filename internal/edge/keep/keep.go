@@ -67,6 +67,7 @@ type Keeper struct {
 	// arriving is held for reading from an entry's append until Arrived has returned, and so is its turbine's one of inTurn.
 	arriving sync.RWMutex
 	inTurn   [256]sync.Mutex
+	twins    twins
 
 	mu         sync.Mutex
 	lastTicket uint64
@@ -94,6 +95,7 @@ func New(opts Options, l *log.Log) *Keeper {
 		placed: make(chan struct{}), moved: make(chan struct{}, 1), tickets: map[uint64]*ticket{}, holding: map[sender]bool{}, urgent: map[string]log.Stamp{},
 	}
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
+	k.twins.byTurbine = map[int]*firsts{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
 	k.openedAt, k.reading = l.Last(), turns.NewRanked(max(1, opts.Cores/2))
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)

@@ -179,6 +179,9 @@ func (k *Keeper) send(number uint64, t *ticket, to string) {
 }
 
 func (t *ticket) appendEntry(dst []byte) []byte {
+	if t.entry.Twin {
+		return append(t.outgoing().Append(dst), byte(t.patience)|twinBit)
+	}
 	return append(t.outgoing().Append(dst), byte(t.patience))
 }
 

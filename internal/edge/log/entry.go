@@ -61,6 +61,8 @@ type Entry struct {
 	InOrder bool
 	// Final says that it was declared to send them in any order, but never to correct them.
 	Final bool
+	// Twin tells its primary that its gateway sends everything to two edges. It is not kept.
+	Twin bool
 	// Unawaited tells its taker that its gateway gets no answer. It is not kept.
 	Unawaited bool
 	Arrived   sample.Time // By the clock of the edge that took it.

@@ -132,6 +132,11 @@ func (r *Run) setUp(ctx context.Context) error {
 		return err
 	}
 	r.say("Headquarters is up, and has the catalogue.")
+	if r.Record.Story.Twin {
+		if err := r.declareTwins(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.addRules(ctx, false); err != nil {
 		return err
 	}

@@ -64,6 +64,7 @@ type habit struct {
 	// renewsAt, if set, is when it gets credentials of another name, and connects again with those.
 	renewsAt sample.Time
 	declared gatewayRecord
+	twin     *secondFeed // Set if it sends everything to two edges.
 	// forgetful doesn't report its switch again after a silence.
 	forgetful bool
 	roams     bool // Each message goes to the next edge.
@@ -78,6 +79,9 @@ func (h habit) String() string {
 	}
 	if h.atMostOnce || h.exactlyOnce || h.renewsAt != 0 {
 		text += fmt.Sprintf("; QoS 0 %t; QoS 2 %t; new credentials at %v s", h.atMostOnce, h.exactlyOnce, h.renewsAt.Seconds())
+	}
+	if h.twin != nil {
+		text += fmt.Sprintf("; twin %+v", *h.twin)
 	}
 	if h.declared.quality != "" {
 		text += fmt.Sprintf("; declared %v", h.declared)
@@ -125,7 +129,8 @@ type gateway struct {
 	sender sender // Nil while it is down.
 	// isRenewed says that it has new credentials, and has yet to report its switch with those.
 	isRenewed atomic.Bool
-	stays     stays // Of a Sparkplug node.
+	connected [2]atomic.Int64 // The edges of a twin's connections.
+	stays     stays           // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {
@@ -236,8 +241,12 @@ func (g *gateway) step(span sample.Span) error {
 func (g *gateway) start(first sample.Span) error {
 	g.boot, g.booted = g.boot+1, first.From
 	g.host = g.run.net.Host(g.addr, g.identity())
+	if g.twin != nil {
+		g.sender = g.startTwin()
+		return nil
+	}
 	if g.protocol != batch {
-		g.sender = g.startField()
+		g.sender = g.startField(g.habit, 0)
 		return nil
 	}
 	started, err := g.startBatch(first)

@@ -126,6 +126,9 @@ func (d *drawer) story(allowed []kind) {
 	if hasOrders {
 		d.orders()
 	}
+	if d.seed/1_000_000 == firstOfTwins/1_000_000 {
+		d.twins()
+	}
 }
 
 func (d *drawer) layOut(spoken []kind) {

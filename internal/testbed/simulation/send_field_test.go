@@ -35,11 +35,13 @@ type wire interface {
 // fieldSender queues readings, and sends one message at a time until some edge takes it.
 type fieldSender struct {
 	*gateway
-	own    *memnet.Host
-	config *tls.Config
-	rng    *rand.Rand
-	cancel func()
-	done   chan struct{}
+	habit      // The gateway's, or that of its second connection.
+	connection int
+	own        *memnet.Host
+	config     *tls.Config
+	rng        *rand.Rand
+	cancel     func()
+	done       chan struct{}
 
 	mu      sync.Mutex
 	queue   []*reading // Oldest first.
@@ -47,10 +49,10 @@ type fieldSender struct {
 	wrote   sample.Time // When it last wrote to an edge.
 }
 
-func (g *gateway) startField() *fieldSender {
+func (g *gateway) startField(h habit, connection int) *fieldSender {
 	ctx, cancel := context.WithCancel(g.run.ctx)
 	f := &fieldSender{
-		gateway: g, own: g.host, cancel: cancel, done: make(chan struct{}),
+		gateway: g, habit: h, connection: connection, own: g.host, cancel: cancel, done: make(chan struct{}),
 		config: g.creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: g.farm}),
 		rng:    rand.New(rand.NewPCG(g.run.seed, uint64(g.booted)+uint64(g.turbine))),
 	}
@@ -121,7 +123,8 @@ func (f *fieldSender) dequeue() (message []*reading, more bool) {
 
 func (f *fieldSender) work(ctx context.Context, w wire) {
 	defer w.hangUp()
-	edge := f.turbine + f.kinds[0][0].Kind
+	edge := f.turbine + f.kinds[0][0].Kind + f.connection
+	f.connected[f.connection].Store(int64(edge))
 	every := cmp.Or(f.every, 100*milli)
 	isRenewed := f.renewsAt == 0
 	for ctx.Err() == nil {
@@ -135,7 +138,7 @@ func (f *fieldSender) work(ctx context.Context, w wire) {
 				message = f.again(message)
 			}
 			f.enqueue(w.hangUp())
-			edge++
+			edge = f.nextEdge(edge)
 			chans.Sleep(ctx, 100*time.Millisecond)
 		}
 		if f.roams {

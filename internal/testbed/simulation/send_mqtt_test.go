@@ -37,7 +37,7 @@ func (b *broker) open(ctx context.Context, addr string) (isNew bool, err error) 
 	}
 	b.addr = addr
 	b.stays.begin(addr)
-	hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, KeepAlive: 60, ClientID: b.gateway.addr, Properties: &packets.Properties{}}
+	hello := &packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, KeepAlive: 60, ClientID: b.gateway.addr + []string{"", "'s twin"}[b.connection], Properties: &packets.Properties{}}
 	b.introduce(hello)
 	answer, err := b.ask(ctx, hello)
 	if err != nil {

@@ -16,10 +16,10 @@ import (
 
 // Gateway is what a site has declared of one. An empty setting is undeclared.
 type Gateway struct {
-	Farm                              int
-	Name                              string
-	Quality, Retained, Aliases, Order string `cbor:",omitempty"`
-	Changed                           sample.Time
+	Farm                                    int
+	Name                                    string
+	Quality, Retained, Aliases, Order, Twin string `cbor:",omitempty"`
+	Changed                                 sample.Time
 }
 
 // Credential is a gateway's token or certificate.
@@ -75,14 +75,14 @@ func (s *State) ListGateways() []api.GatewayRecord {
 	of := func(farm int, name string) *api.GatewayRecord {
 		if _, isListed := places[key{farm, name}]; !isListed {
 			places[key{farm, name}] = len(list)
-			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared, Aliases: api.Undeclared, Order: api.Undeclared})
+			list = append(list, api.GatewayRecord{Farm: farm, Name: name, Quality: api.Undeclared, Retained: api.Undeclared, Aliases: api.Undeclared, Order: api.Undeclared, Twin: api.Undeclared})
 		}
 		return &list[places[key{farm, name}]]
 	}
 	for _, g := range s.Gateways {
 		listed := of(g.Farm, g.Name)
 		listed.Quality, listed.Retained, listed.Aliases = cmp.Or(g.Quality, api.Undeclared), cmp.Or(g.Retained, api.Undeclared), cmp.Or(g.Aliases, api.Undeclared)
-		listed.Order = cmp.Or(g.Order, api.Undeclared)
+		listed.Order, listed.Twin = cmp.Or(g.Order, api.Undeclared), cmp.Or(g.Twin, api.Undeclared)
 	}
 	for _, c := range s.Credentials() {
 		if listed := of(c.Farm, c.Of); c.IsToken {
@@ -126,8 +126,8 @@ func (s *State) Declare(change api.GatewayRecord, now sample.Time) error {
 		g = *old
 	}
 	g.Quality, g.Retained, g.Aliases = cmp.Or(change.Quality, g.Quality), cmp.Or(change.Retained, g.Retained), cmp.Or(change.Aliases, g.Aliases)
-	g.Order = cmp.Or(change.Order, g.Order)
-	for _, setting := range [...]*string{&g.Quality, &g.Retained, &g.Aliases, &g.Order} {
+	g.Order, g.Twin = cmp.Or(change.Order, g.Order), cmp.Or(change.Twin, g.Twin)
+	for _, setting := range [...]*string{&g.Quality, &g.Retained, &g.Aliases, &g.Order, &g.Twin} {
 		if *setting == api.Undeclared {
 			*setting = ""
 		}
@@ -154,6 +154,8 @@ func (s *State) putGateway(g Gateway) error {
 	case !slices.Contains([]string{"", api.OrderOldestFirst, api.OrderNeverCorrects, api.OrderAny}, g.Order):
 		return fmt.Errorf("the order is %s if it never sends a sensor's older sample after a newer one, %s if it may but never changes or fills in a stretch that it has sent, %s if it may do both, or %s; not %.40q",
 			api.OrderOldestFirst, api.OrderNeverCorrects, api.OrderAny, api.Undeclared, g.Order)
+	case !slices.Contains([]string{"", api.TwinYes, api.TwinNo}, g.Twin):
+		return fmt.Errorf("twin is %s if it sends everything to two edges, %s if not, or %s; not %.40q", api.TwinYes, api.TwinNo, api.Undeclared, g.Twin)
 	case old != nil:
 		*old = g
 	case len(s.Gateways) >= maxHolders:

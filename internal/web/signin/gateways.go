@@ -35,8 +35,8 @@ func (s *Server) ChangeGateway(c *serve.Call) (any, error) {
 	if err := c.Read(&req); err != nil {
 		return nil, err
 	}
-	if req.Quality == "" && req.Retained == "" && req.Aliases == "" && req.Order == "" {
-		return nil, serve.BadRequest("give the gateway's quality or order, or what its retained values or its aliases are")
+	if req.Quality == "" && req.Retained == "" && req.Aliases == "" && req.Order == "" && req.Twin == "" {
+		return nil, serve.BadRequest("give the gateway's quality or order, what its retained values or its aliases are, or whether it is a twin")
 	}
 	var g *api.GatewayRecord
 	err := s.EditAccess(c, func(state *access.State) (err error) {
@@ -44,9 +44,10 @@ func (s *Server) ChangeGateway(c *serve.Call) (any, error) {
 			return err
 		}
 		if req.Farm != 0 && req.Farm != g.Farm || req.Name != "" && !strings.EqualFold(strings.TrimSpace(req.Name), g.Name) || req.Tokens != nil || req.Certificates != nil {
-			return serve.BadRequest("only a gateway's quality, retained values, aliases and order can change: give it a new token or certificate instead")
+			return serve.BadRequest("only a gateway's quality, retained values, aliases, order and twin can change: give it a new token or certificate instead")
 		}
-		if err := state.Declare(api.GatewayRecord{Farm: g.Farm, Name: g.Name, Quality: req.Quality, Retained: req.Retained, Aliases: req.Aliases, Order: req.Order}, sample.Now()); err != nil {
+		req.Farm, req.Name = g.Farm, g.Name
+		if err := state.Declare(req, sample.Now()); err != nil {
 			return serve.BadRequest("%s", err)
 		}
 		g = state.FindGateway(g.Farm, g.Name)
@@ -55,7 +56,7 @@ func (s *Server) ChangeGateway(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Audit(c, "declared of gateway %s of farm %d: quality %s, retained values %s, aliases %s, order %s", g.Name, g.Farm, g.Quality, g.Retained, g.Aliases, g.Order)
+	s.Audit(c, "declared of gateway %s of farm %d: %s", g.Name, g.Farm, g.Settings())
 	return g, nil
 }
 

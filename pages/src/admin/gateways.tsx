@@ -10,9 +10,10 @@ const settings = {
   retained: { label: "Retained values with no time, as its bridge connects", words: { undeclared: "Undeclared", new: "Are new, and count", old: "Are old, and don't count" } },
   aliases: { label: "Its Sparkplug aliases", words: { undeclared: "Undeclared", fixed: "Are the same in every birth", changing: "May change" } },
   order: { label: "It sends each sensor's samples", words: { undeclared: "Undeclared", "oldest-first": "Oldest first, from one queue", "never-corrects": "In any order, but never corrects them", any: "In any order" } },
-} as Record<"quality" | "retained" | "aliases" | "order", { label: string; words: Record<string, string> }>;
+  twin: { label: "It sends everything to two edges", words: { undeclared: "Undeclared", yes: "Yes, with its source's times", no: "No" } },
+} as Record<"quality" | "retained" | "aliases" | "order" | "twin", { label: string; words: Record<string, string> }>;
 
-const keys = ["quality", "retained", "aliases", "order"] as const;
+const keys = ["quality", "retained", "aliases", "order", "twin"] as const;
 const pathOf = (g: GatewayRecord): string => `/gateways/${g.farm}/${encodeURIComponent(g.name!)}`;
 
 /** Sends only what was changed, so that it undoes nobody else's other setting. */
@@ -46,7 +47,7 @@ export function Gateways(): VNode {
     return (
       <tr key={pathOf(g)}>
         <td>{g.name}</td>
-        <td class="wide">Farm {g.farm}; quality {g.quality}; retained values {g.retained}; aliases {g.aliases}; order {g.order} <span class="quiet">{credentials.join(", ") || "No credentials"}</span></td>
+        <td class="wide">Farm {g.farm}; quality {g.quality}; retained values {g.retained}; aliases {g.aliases}; order {g.order}; twin {g.twin} <span class="quiet">{credentials.join(", ") || "No credentials"}</span></td>
         <td class="num"><button class="small" onClick={() => showDialog(<Declare gateway={g} done={reload} />)}>Declare…</button></td>
         <td class="num">{!credentials.length && <button class="small" onClick={() => remove(g)}>Remove…</button>}</td>
       </tr>

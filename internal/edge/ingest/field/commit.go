@@ -56,7 +56,7 @@ func (w *Write) Start(ctx context.Context) (wait func() error) {
 	kept, paced := make(chan struct{}, len(entries)), w.Paced || w.place.IsPaced()
 	var err error
 	for i := 0; i < len(entries) && err == nil; i++ {
-		entries[i].Paced, entries[i].Unawaited = paced, w.Unawaited
+		entries[i].Paced, entries[i].Unawaited, entries[i].Twin = paced, w.Unawaited, i < sampled && w.declared.IsTwin
 		entries[i].InOrder, entries[i].Final = w.declared.Order == api.OrderOldestFirst, w.declared.Order == api.OrderNeverCorrects
 		err = w.in.Sink.Add(ctx, w.who.Name, entries[i], func() { kept <- struct{}{} })
 	}

@@ -21,6 +21,8 @@ const Undeclared = "undeclared"
 type Gateway struct {
 	Name                              string
 	Quality, Retained, Aliases, Order string
+	// IsTwin says that it sends everything to two edges.
+	IsTwin bool
 	// IsInherited says that the credentials in hand were made before gateways had records.
 	IsInherited bool
 	// IsUnlisted says that the farm's accounts have nothing of it, as when its last token has been revoked.
@@ -34,6 +36,9 @@ func (in *Inputs) gatewayOf(who trust.Identity) Gateway {
 	}
 	return in.Gateway(who)
 }
+
+// IsTwin reports whether the gateway sends everything to two edges.
+func (w *Write) IsTwin() bool { return w.declared.IsTwin }
 
 // question is a setting that a gateway's messages need.
 type question struct {

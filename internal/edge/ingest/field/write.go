@@ -271,6 +271,11 @@ func (w *Write) addAny(place int, p *Part, name []byte, r Reading) {
 		w.addStamped(p, sensors, r, stamp{r.Time, series.Timed})
 	case w.mayBeReplay:
 		w.addReplay(place, p, sensors, r)
+	case w.declared.IsTwin && w.willOf == 0:
+		lose(NoTime)
+		w.Refuse(place, Malformed, func() string {
+			return fmt.Sprintf("%.80q has no time. Gateway %s is declared a twin, so it would count twice: send its source's time", name, w.who.Name)
+		})
 	default:
 		w.addStamped(p, sensors, r, w.stampFor(p, sensors[0]))
 	}

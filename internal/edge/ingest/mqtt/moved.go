@@ -74,7 +74,7 @@ func (n *edgeNode) handOver(w *field.Write) *field.Handover {
 		n.broken = nil
 		return nil
 	}
-	return w.Handover(n.name(), func(numbers []uint64) (place int, isSure bool) {
+	return w.Handover(n.own(), func(numbers []uint64) (place int, isSure bool) {
 		place = len(numbers) - 1
 		for i, number := range numbers {
 			if from.resent && number == n.number(from.first, from.hash) {
@@ -149,7 +149,7 @@ func (n *edgeNode) carryOn(h hand, m *incoming, d *device, part *field.Part) {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.byName)) {
-		if n.numbers = h.w.NumbersBeside(part, []byte(name), n.name()); n.numbers != nil {
+		if n.numbers = h.w.NumbersBeside(part, []byte(name), n.own()); n.numbers != nil {
 			return
 		}
 	}

@@ -23,11 +23,21 @@ const sweepAfter, sweepEvery = 3 * time.Second, 10 * time.Minute
 type nodeID struct {
 	Who         trust.Identity // Its gateway.
 	Group, Node string
+	// Client is set for a twin, each of whose clients brings all of a node's messages, and is followed by itself.
+	Client string `cbor:",omitempty"`
 }
 
 func (id *nodeID) name() string { return id.Group + "/" + id.Node }
 
-func (id *nodeID) source(device string) string { return id.name() + "/" + device }
+// own is the name under which the farm remembers it. No topic has a NUL.
+func (id *nodeID) own() string {
+	if id.Client == "" {
+		return id.name()
+	}
+	return id.name() + "\x00" + id.Client
+}
+
+func (id *nodeID) source(device string) string { return id.own() + "/" + device }
 
 // nodes holds those of an edge for as long as a connection or a clerk has them. Take its lock after a node's.
 type nodes struct {

@@ -83,11 +83,13 @@ func (s *session) admit() packet {
 	if err := s.identify(); err != nil {
 		return packet{typ: v5.CONNACK, code: badCredentials, reason: err.Error()}
 	}
+	answer := packet{typ: v5.CONNACK}
 	if s.hello.clientID == "" {
 		s.hello.clientID = rand.Text()
-		return packet{typ: v5.CONNACK, clientID: s.hello.clientID}
+		answer.clientID = s.hello.clientID
 	}
-	return packet{typ: v5.CONNACK}
+	s.sparkplug.client = s.hello.clientID
+	return answer
 }
 
 // identify is asked again for each commit, so that a revoked token ends the connection.

@@ -129,12 +129,12 @@ func (n *edgeNode) park(h hand, m *incoming) {
 	if isRelayed {
 		if n.duties.due = append(n.duties.due, duty{slip: m.slip}); !b.lastBatch.isRelayed {
 			b.lastBatch.isRelayed = true
-			w.Park(n.key, log.ParkedRelayed, records.Marshal(nodeID{w.Who(), n.Group, n.Node}))
+			w.Park(n.key, log.ParkedRelayed, records.Marshal(nodeID{w.Who(), n.Group, n.Node, n.Client}))
 		}
 	}
 	if m.Waits && !b.lastBatch.isListed && w.Arrived-b.listed > listEvery {
 		b.lastBatch.isListed = true
-		w.Park(n.key, log.ParkedNodes, records.Marshal(nodeID{w.Who(), n.Group, n.Node}))
+		w.Park(n.key, log.ParkedNodes, records.Marshal(nodeID{w.Who(), n.Group, n.Node, n.Client}))
 	}
 }
 

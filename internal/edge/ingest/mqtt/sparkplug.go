@@ -38,6 +38,7 @@ const (
 // sparkplug is one connection's share in its gateway's nodes.
 type sparkplug struct {
 	all       *nodes
+	client    string
 	connected sample.Time
 	links     map[[2]string]*link // By group and name.
 	// metrics counts those that it has declared. Any connection may end them.
@@ -166,8 +167,11 @@ func (sp *sparkplug) link(w *field.Write, group, name string) (*link, error) {
 	case sp.links == nil:
 		sp.links = map[[2]string]*link{}
 	}
-	id := nodeID{w.Who(), group, name}
-	l := &link{node: sp.all.acquire(w.NodeKey(id.name()), id), connected: sp.connected}
+	id := nodeID{Who: w.Who(), Group: group, Node: name}
+	if w.IsTwin() {
+		id.Client = sp.client
+	}
+	l := &link{node: sp.all.acquire(w.NodeKey(id.own()), id), connected: sp.connected}
 	sp.links[key] = l
 	l.node.mu.Lock()
 	defer l.node.mu.Unlock()

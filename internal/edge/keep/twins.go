@@ -1,0 +1,170 @@
+package keep
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A twin gateway sends everything to two edges, so a lane's primary is offered each sample twice. It logs the first, and
+// acknowledges the second once that is on two disks. This only saves work: a repeat that it has forgotten is logged, and read as a resend.
+
+// A turbine's entries are remembered for twinsFor, up to mostTwinBytes.
+const twinsFor, mostTwinBytes = 30 * sample.Second, 8 << 20
+
+// twinBit is set in an offer's patience if its entry is a twin's.
+const twinBit = 0x80
+
+// twins has the turbines' memories.
+type twins struct {
+	mu        sync.Mutex
+	byTurbine map[int]*firsts
+	swept     sample.Time
+}
+
+// firsts is the entries of one turbine's twins that this edge has logged as their primary, oldest first.
+type firsts struct {
+	mu     sync.Mutex // Held from a look at those until what is new has joined them.
+	logged []first
+	bytes  int
+}
+
+type first struct {
+	entry *log.Entry
+	held  *held
+}
+
+// of also forgets the turbines whose lanes have gone elsewhere.
+func (t *twins) of(turbine int, now sample.Time) *firsts {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now-t.swept > twinsFor {
+		t.swept = now
+		for _, f := range t.byTurbine {
+			if f.mu.TryLock() {
+				f.forget(now)
+				f.mu.Unlock()
+			}
+		}
+	}
+	if t.byTurbine[turbine] == nil {
+		t.byTurbine[turbine] = new(firsts)
+	}
+	return t.byTurbine[turbine]
+}
+
+func (f *firsts) forget(now sample.Time) {
+	for len(f.logged) > 0 && (f.bytes > mostTwinBytes || sample.Time(f.logged[0].held.stamp) < now-twinsFor) {
+		f.bytes -= len(f.logged[0].entry.Data)
+		f.logged[0], f.logged = first{}, f.logged[1:]
+	}
+}
+
+// holdTwin is hold for a twin's periodic entry, at its primary.
+func (k *Keeper) holdTwin(e *log.Entry, h *held) {
+	now := sample.Now()
+	f := k.twins.of(e.Turbine, now)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.forget(now)
+	rest, awaited := withoutRepeats(e, k.near(f, e))
+	if rest != nil {
+		rest = new(*rest) // Its ticket may be this edge's own.
+		f.keepInOrder(rest)
+		own := h
+		if awaited != nil { // Its sender waits for those too.
+			own = new(*h)
+			own.from, own.kinds, awaited = sender{}, rest.Kinds, append(awaited, own)
+		}
+		if !k.logAndCopy(rest, own, nil) {
+			return
+		}
+		f.logged, f.bytes = append(f.logged, first{rest, own}), f.bytes+len(rest.Data)
+	}
+	if awaited != nil {
+		k.answer(k.follow(h, awaited))
+	}
+}
+
+// keepInOrder has an entry arrive no earlier than the samples that it follows. Its edge may have read it first, and been slower to offer it.
+// Samples that arrive out of their order look like a clock's step.
+func (f *firsts) keepInOrder(e *log.Entry) {
+	for _, one := range slices.Backward(f.logged) {
+		if one.entry.Kinds.Meets(e.Kinds) {
+			if one.entry.Span.To < e.Span.To {
+				e.Arrived = max(e.Arrived, one.entry.Arrived+1)
+			}
+			return
+		}
+	}
+}
+
+// near returns the entries that may have some of another's samples, and are on two disks or on their way there.
+func (k *Keeper) near(f *firsts, e *log.Entry) (near []first) {
+	for _, one := range f.logged {
+		if !one.held.span.Clip(e.Span).Empty() && one.held.kinds.Meets(e.Kinds) {
+			near = append(near, one)
+		}
+	}
+	if near == nil {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.DeleteFunc(near, func(one first) bool { return one.held.abandoned })
+}
+
+// withoutRepeats returns what is new in an entry, or nil, and the entries that have the rest.
+func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held) {
+	if len(near) == 0 {
+		return e, nil
+	}
+	earlier := make([]*log.Entry, len(near))
+	for i, one := range near {
+		if earlier[i] = one.entry; series.Repeats(e, one.entry) {
+			return nil, []*held{one.held}
+		}
+	}
+	rest, used := series.WithoutRepeats(e, earlier)
+	for _, i := range used {
+		having = append(having, near[i].held)
+	}
+	return rest, having
+}
+
+// follow has an entry that is not logged acknowledged once some others are safe. If one of those is given up, its sender tries again.
+func (k *Keeper) follow(h *held, awaited []*held) []answer {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if slices.ContainsFunc(awaited, func(other *held) bool { return other.abandoned }) {
+		return nil
+	}
+	for _, other := range awaited {
+		if h.stamp = max(h.stamp, other.stamp); !other.safe {
+			other.followers, h.awaits = append(other.followers, h), h.awaits+1
+		}
+	}
+	if h.awaits == 0 {
+		return k.acknowledge(h, nil)
+	}
+	k.holding[h.from] = true
+	return nil
+}
+
+// settleFollowers adds the answers for those of an entry that has settled. The caller holds k.mu.
+func (k *Keeper) settleFollowers(h *held, answers []answer) []answer {
+	for _, follower := range h.followers {
+		follower.abandoned = follower.abandoned || !h.safe
+		if follower.awaits--; follower.awaits > 0 {
+			continue
+		}
+		if delete(k.holding, follower.from); !follower.abandoned {
+			answers = k.acknowledge(follower, answers)
+		}
+	}
+	h.followers = nil
+	return answers
+}

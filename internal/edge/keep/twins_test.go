@@ -1,0 +1,67 @@
+package keep_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sendTwin gives an edge a twin's samples of turbine 1, one for each of some milliseconds from an origin.
+func (f *farm) sendTwin(taker string, origin, from, to sample.Time) *sent {
+	var readings []series.Reading
+	for at := from; at <= to; at++ {
+		readings = append(readings, series.Reading{Time: origin + at*sample.Millisecond, Value: float64(at)})
+	}
+	s := &sent{Entry: log.Entry{
+		Turbine: 1, Form: log.Field, Twin: true, Arrived: sample.Now(), Kinds: sample.KindsOf(0),
+		Span: sample.Span{From: readings[0].Time - 1, To: readings[len(readings)-1].Time}, Data: log.AppendSection(nil, 0, series.AppendReadings(nil, readings)),
+	}}
+	if err := f.machines[taker].Keeper.Keep(f.t.Context(), s.Entry, func() { s.acks.Add(1) }); err != nil {
+		f.t.Fatal(err)
+	}
+	time.Sleep(10 * time.Millisecond)
+	return s
+}
+
+func (f *farm) samplesOn(edge string) (count int) {
+	for _, e := range f.machines[edge].Log.Read(log.Query{Turbine: 1, Kinds: sample.KindsOf(0), Span: sample.Span{To: sample.Forever}}).Entries {
+		for _, section := range e.FieldSections {
+			for range series.Readings(log.SectionBody(section)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestATwinsSamplesAreLoggedOnceAndAcknowledgedFromTwoDisks(t *testing.T) {
+	// It waits for less and for more than an entry does for its second disk.
+	for _, parted := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		story(t, func(f *farm) {
+			origin := sample.Now() - sample.Second
+			f.world.Partition([]string{"a", "c"}, []string{"b"})
+			all := []*sent{f.sendTwin("c", origin, 1, 10), f.sendTwin("a", origin, 1, 10), f.sendTwin("a", origin, 6, 15), f.sendTwin("c", origin, 11, 12)}
+			if got := f.samplesOn("a"); got != 15 {
+				t.Errorf("the primary has logged %d samples", got)
+			}
+			wantAcks := func(want int32) {
+				for i, s := range all {
+					if got := s.acks.Load(); got != want {
+						t.Errorf("after %v, entry %d has %d acknowledgements", parted, i, got)
+					}
+				}
+			}
+			time.Sleep(parted)
+			wantAcks(0)
+			f.Evict("b")
+			f.route("a", "c")
+			time.Sleep(20 * time.Second)
+			if wantAcks(1); f.samplesOn("c") < 15 {
+				t.Errorf("the new standby has %d samples", f.samplesOn("c"))
+			}
+		})
+	}
+}

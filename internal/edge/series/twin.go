@@ -1,0 +1,137 @@
+package series
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A twin gateway sends everything to two edges, which need not cut it into the same entries.
+
+// Repeats reports whether an entry has just the samples of another.
+func Repeats(e, other *log.Entry) bool {
+	return e.Span == other.Span && e.Kinds == other.Kinds && bytes.Equal(e.Data, other.Data)
+}
+
+// earlierSample is one of an earlier entry, and that entry's place.
+type earlierSample struct {
+	Reading
+	of int
+}
+
+func bySensorAndTime(a, b *Reading) int {
+	if a.Sensor != b.Sensor {
+		return int(a.Sensor) - int(b.Sensor)
+	}
+	return cmp.Compare(a.Time, b.Time)
+}
+
+func isSameSample(a, b Reading) bool {
+	isSameValue := math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	a.Value, b.Value = 0, 0
+	return isSameValue && a == b
+}
+
+// WithoutRepeats takes out of a periodic entry the samples that some earlier ones have, and says which of those it has gone by.
+// The rest is nil if nothing is left. If they differ on any sample, all of the entry is left, since its clock may have stepped back.
+func WithoutRepeats(e *log.Entry, earlier []*log.Entry) (rest *log.Entry, used []int) {
+	own := sieves.Get().(*sieve)
+	defer sieves.Put(own)
+	own.used, own.left, own.data, own.hasNews = nil, own.left[:0], own.data[:0], false
+	for kind, section := range e.FieldSections {
+		if own.had = appendEarlier(own.had[:0], earlier, kind, e.Span); !own.sift(kind, section) {
+			return e, nil
+		}
+	}
+	if own.used == nil {
+		return e, nil
+	}
+	var signed sample.Kinds // The same samples have given those the same signs of life.
+	for _, of := range own.used {
+		signed = signed.Or(earlier[of].Kinds)
+	}
+	rest = new(*e)
+	if rest.Kinds = sample.KindsOf(own.left...); !own.hasNews && rest.Kinds.Within(signed) {
+		return nil, own.used
+	}
+	rest.Data = slices.Clone(own.data)
+	return rest, own.used
+}
+
+// sieve is the work on one entry.
+type sieve struct {
+	had      []earlierSample // Of the kind at hand.
+	readings []Reading       // The same, of what is new.
+	used     []int
+	left     []sample.KindID
+	data     []byte
+	hasNews  bool // More is left than signs of life.
+}
+
+var sieves = sync.Pool{New: func() any { return new(sieve) }}
+
+// sift adds what is new in a section. It reports false if that contradicts an earlier sample.
+func (s *sieve) sift(kind sample.KindID, section []byte) bool {
+	s.readings = s.readings[:0]
+	hasRepeats, next := false, 0
+	for in := openBody(log.SectionBody(section)); in.next(); {
+		var same []earlierSample
+		if in.Mode == Timed {
+			next, same = atTimeOf(s.had, next, &in.Reading)
+		}
+		if len(same) == 0 {
+			s.readings, s.hasNews = append(s.readings, in.Reading), s.hasNews || in.Mode != Alive && in.Mode != Stalled
+			if len(s.had) == 0 && s.hasNews {
+				break
+			}
+			continue
+		}
+		i := slices.IndexFunc(same, func(one earlierSample) bool { return isSameSample(one.Reading, in.Reading) })
+		if i < 0 {
+			return false
+		}
+		if hasRepeats = true; !slices.Contains(s.used, same[i].of) {
+			s.used = append(s.used, same[i].of)
+		}
+	}
+	switch {
+	case !hasRepeats:
+		s.left, s.data = append(s.left, kind), append(s.data, section...)
+	case len(s.readings) > 0:
+		s.left, s.data = append(s.left, kind), log.AppendSection(s.data, kind, AppendReadings(nil, s.readings))
+	}
+	return true
+}
+
+// appendEarlier appends the samples of a kind in a span that came with times, by sensor and time.
+func appendEarlier(had []earlierSample, earlier []*log.Entry, kind sample.KindID, span sample.Span) []earlierSample {
+	for of, e := range earlier {
+		for r := range readingsOf(e, kind) {
+			if r.Mode == Timed && span.Has(r.Farm()) {
+				had = append(had, earlierSample{*r, of})
+			}
+		}
+	}
+	slices.SortFunc(had, func(a, b earlierSample) int { return bySensorAndTime(&a.Reading, &b.Reading) })
+	return had
+}
+
+// atTimeOf returns the place of a sample among others, and those that have its sensor and time. It looks from some place on, as samples come in that order.
+func atTimeOf(had []earlierSample, from int, r *Reading) (place int, same []earlierSample) {
+	if place = from; place > 0 && bySensorAndTime(&had[place-1].Reading, r) >= 0 {
+		place, _ = slices.BinarySearchFunc(had, r, func(one earlierSample, r *Reading) int { return bySensorAndTime(&one.Reading, r) })
+	}
+	for place < len(had) && bySensorAndTime(&had[place].Reading, r) < 0 {
+		place++
+	}
+	end := place
+	for end < len(had) && bySensorAndTime(&had[end].Reading, r) == 0 {
+		end++
+	}
+	return place, had[place:end]
+}
