@@ -41,6 +41,8 @@ type pullRequest struct {
 	Edition uint64
 	// OnlyBatched says that the turbine's field samples may be about to move.
 	OnlyBatched bool
+	// Through is how far the piece may go on beyond Span, with what has come by then.
+	Through sample.Time
 }
 
 type pullReply struct {
@@ -54,16 +56,26 @@ type pullReply struct {
 // Pull takes a span from the recorder of a group, in at least some edition, and has that edge compress it.
 // The piece is of only the start of a span that has too many samples.
 func (s *Stages) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
+	return s.PullOn(ctx, g, span, span.To, edition)
+}
+
+// PullOn is Pull, for a piece that also has what has come after the span, up to some time.
+func (s *Stages) PullOn(ctx context.Context, g sample.Group, span sample.Span, through sample.Time, edition uint64) (records.Piece, records.Mark, error) {
 	primary := s.primary(g)
 	var dates state.DatesWait
-	s.Ledger.Read(func(farm *state.State) { dates = farm.AwaitsDates(g, span, sample.Now()) })
+	s.Ledger.Read(func(farm *state.State) {
+		dates = farm.AwaitsDates(g, span, sample.Now())
+		if through > span.To && farm.AwaitsDates(g, sample.Span{From: span.From, To: through}, sample.Now()) != dates {
+			through = span.To
+		}
+	})
 	if primary == "" {
 		return records.Piece{}, records.Mark{}, ErrNotYet
 	}
 	unreadBefore := s.Backlogs.Unread().From(g)
 	reply, err := pullReply{}, ErrNotYet
 	if !dates.IsOwn {
-		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits})
+		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits, Through: through})
 	}
 	// Headquarters may have been told that the source is silent, and must not go on saying so once samples have come.
 	if hasLateSamples := edition != 0; err != nil && dates.Waits && (dates.IsNew || hasLateSamples) {
@@ -96,6 +108,7 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 	if c.awaitsDates(request.Span) {
 		return pullReply{}, ErrNotYet
 	}
+	request.Span = s.withWhatFollows(ctx, c, request)
 	if s.isLarge(request) && !canBegin(ctx) {
 		return pullReply{}, ErrNotYet
 	}
