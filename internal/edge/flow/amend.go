@@ -97,7 +97,7 @@ func (t *task) amend(v *review, farm *state.State, spoken sample.Span) {
 		}
 		front.changed[id] = f
 	}
-	t.staleThrough = max(t.staleThrough, t.reviewing.To)
+	t.staleThrough, front.fetchedThrough = max(t.staleThrough, t.reviewing.To), max(front.fetchedThrough, v.fetchedThrough)
 }
 
 // find returns the run's own finding of an alert, if it still has one.

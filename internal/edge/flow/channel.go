@@ -19,7 +19,8 @@ type channel struct {
 	runner *Runner
 
 	mu      sync.Mutex
-	head    sample.Time // The end of the last push.
+	head    sample.Time // The end of the last push that was not ahead.
+	ahead   *ahead      // Nil unless it is parked.
 	readers []*reader
 	awake   []*reader // Those that are not asleep.
 
@@ -47,6 +48,9 @@ type reader struct {
 	unread []*series.Stretch
 	// wakesAfter says which push has the task work through those.
 	wakesAfter sample.Time
+	// goesOn says that it gets the pushes that are ahead, in place of parked ones. It has had those up to aheadThrough.
+	goesOn       bool
+	aheadThrough sample.Time
 
 	// While it rests, calm holds for seen, which covers all that its guard has had.
 	guard *guard
@@ -117,27 +121,40 @@ func without[T comparable](list []T, gone T) []T {
 	return slices.DeleteFunc(list, func(x T) bool { return x == gone })
 }
 
-// record takes a push.
-func (c *channel) record(stretch *series.Stretch) {
+// record takes a push that is not ahead.
+func (c *channel) record(stretch *series.Stretch, isParked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.settling != 0 && !stretch.Span.Empty() {
 		c.watch(stretch)
 	}
-	if c.head = stretch.Span.To; len(c.awake) == 0 {
+	if c.head = stretch.Span.To; c.ahead != nil {
+		c.followParked(isParked)
+	}
+	if len(c.awake) == 0 {
 		return
 	}
 	shared := new(*stretch)
 	for _, r := range c.awake {
-		if len(r.unread) < maxUnread {
-			r.unread = append(r.unread, shared)
-		} else {
-			r.unread[maxUnread-1] = shared
+		if !r.goesOn {
+			r.take(shared)
 		}
-		if c.head > r.wakesAfter {
-			r.wakesAfter = sample.Forever
-			c.runner.schedule(r.task)
-		}
+	}
+}
+
+// take needs the channel's mutex held.
+func (r *reader) take(stretch *series.Stretch) {
+	if len(r.unread) < maxUnread {
+		r.unread = append(r.unread, stretch)
+	} else {
+		r.unread[len(r.unread)-1] = stretch
+	}
+	if r.goesOn {
+		r.aheadThrough = stretch.Span.To
+	}
+	if stretch.Span.To > r.wakesAfter {
+		r.wakesAfter = sample.Forever
+		r.channel.runner.schedule(r.task)
 	}
 }
 
@@ -250,5 +267,5 @@ func (r *reader) wakeAfter(at sample.Time) {
 func (r *reader) pushedThrough() sample.Time {
 	r.channel.mu.Lock()
 	defer r.channel.mu.Unlock()
-	return r.channel.head
+	return max(r.channel.head, r.aheadThrough)
 }

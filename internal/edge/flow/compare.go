@@ -148,7 +148,7 @@ func (t *task) waiver() state.Waiver {
 		}
 		return w
 	}
-	w.Through = min(t.secured, t.until)
+	w.Through = min(max(t.secured, t.waitedThrough()), t.until)
 	w.Doubts = w.Doubts.Union(t.front.blind)
 	// A successor must look again at the alerts that are not final.
 	var unsure sample.Span

@@ -23,7 +23,12 @@ type spanRange struct {
 
 // check takes a guard's next range, and rouses those who are not calm on it.
 func (c *channel) check(g *guard, next spanRange) {
-	if g.note(next, c.settling+maxLead); g.safe.Covers(next.Range) {
+	g.note(next, c.settling+maxLead)
+	c.rouseBeyond(g, next.Range)
+}
+
+func (c *channel) rouseBeyond(g *guard, values stage.Range) {
+	if g.safe.Covers(values) {
 		return
 	}
 	g.safe = stage.AllValues()
@@ -31,7 +36,7 @@ func (c *channel) check(g *guard, next spanRange) {
 		if r.guard != g {
 			continue
 		}
-		if r.seen = r.seen.Hull(next.Range); r.tests && !r.calm.Holds(r.seen) {
+		if r.seen = r.seen.Hull(values); r.tests && !r.calm.Holds(r.seen) {
 			c.rouse(r)
 		} else {
 			g.narrow(r.seen)
@@ -83,6 +88,9 @@ func (r *reader) rest(cursor, since sample.Time, fetched *prelude) bool {
 	c := r.channel
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.ahead != nil && (r.goesOn || c.isQuiet() || c.isLiveAhead()) { // No guard has checked that for it.
+		return false
+	}
 	if c.tape == nil || cursor < c.tape.span.From || cursor > c.tape.span.To || since < c.tape.span.To-c.settling-maxLead {
 		return false
 	}

@@ -21,7 +21,7 @@ type prelude struct {
 // noteFetched takes a stretch that the run is about to be fed.
 func (r *run) noteFetched(input int, stretch *series.Stretch) {
 	span := sample.Span{From: r.cursors[input], To: stretch.Span.To}
-	if r.calm == nil || span.Empty() {
+	if r.fetchedThrough = max(r.fetchedThrough, span.To); r.calm == nil || span.Empty() {
 		return
 	}
 	p, sensors := &r.preludes[input], r.catalog.Kinds[r.inputs[input].Kind].Count

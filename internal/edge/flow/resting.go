@@ -122,6 +122,14 @@ func (r *Runner) tend(t *task) {
 		return
 	}
 	t.endSleep()
+	if r.takePushes(t); t.chooseFrontiers() {
+		r.takePushes(t)
+	}
+	t.nudge()
+	r.catchUp(t)
+}
+
+func (r *Runner) takePushes(t *task) {
 	for i := range t.channels {
 		t.channels[i].taken = t.channels[i].collect(t.channels[i].taken)
 	}
@@ -137,12 +145,13 @@ func (r *Runner) tend(t *task) {
 		clear(in.taken)
 		in.taken, someEarly = in.taken[:0], someEarly || len(in.early) > 0
 	}
-	if r.advance(t); someEarly && t.front != nil {
-		t.rouse()
+	r.advance(t)
+	for before := -sample.Forever; someEarly && t.front != nil && t.front.done > before; {
+		if before = t.front.done; t.hasMissedPushes() {
+			t.rouse()
+		}
 		r.takeAllEarly(t, deaf)
 	}
-	t.nudge()
-	r.catchUp(t)
 }
 
 // arm has a task scheduled when its input may have got to where it has something to say.

@@ -48,6 +48,8 @@ type run struct {
 	pin, kept sample.Time
 
 	preludes []prelude // By input, if it can rest.
+	// fetchedThrough is the end of the last span that it, or a review that it has taken in, has fetched.
+	fetchedThrough sample.Time
 	// emptyThrough is a time up to which it has had no sample at all.
 	emptyThrough sample.Time
 }

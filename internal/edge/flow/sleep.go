@@ -71,7 +71,7 @@ func (t *task) tryToSleep(now sample.Time) {
 func (r *reader) maySleep(done sample.Time) bool {
 	c, evenSince := r.channel, done-r.task.settling
 	r.keepFrom(done - r.task.reach)
-	isEven := c.survey.Uneven <= evenSince && (!r.gates || c.survey.Changed <= evenSince)
+	isEven := c.ahead == nil && c.survey.Uneven <= evenSince && (!r.gates || c.survey.Changed <= evenSince)
 	return isEven && r.kept == c.tape.first && c.tape.crowdedOut <= done-r.task.reach-restLag && !r.task.isRoused.Load()
 }
 
@@ -136,7 +136,7 @@ func (t *task) restsThrough() (_ sample.Time, ok bool) {
 		return 0, false
 	}
 	front := t.front
-	return t.secured, len(t.dirty)+len(t.blind)+len(t.reread)+len(front.blind)+len(front.holes)+len(front.unjudged)+len(front.changed) == 0
+	return max(t.secured, t.waitedThrough()), len(t.dirty)+len(t.blind)+len(t.reread)+len(front.blind)+len(front.holes)+len(front.unjudged)+len(front.changed) == 0
 }
 
 // sleepsSoundly reports whether a task that is asleep can do without its place in the roster.

@@ -77,7 +77,7 @@ func (t *task) coverage(now sample.Time, isFarmBehind bool) (list []watch) {
 	}
 	var reason string
 	switch {
-	case now-t.front.done > behindAfter && !t.isAsleep():
+	case now-max(t.front.done, t.quietUntil()) > behindAfter && !t.isAsleep():
 		reason = "the rule is more than 30 s behind its data"
 	case isFarmBehind && t.lag(now) >= mesh.Far:
 		reason = "the farm is behind, and the rule has yet to reach the present"
@@ -103,8 +103,9 @@ func (t *task) watching() (list []watch) {
 		return t.rest.watching
 	}
 	sensors := records.SensorCounts{}
-	t.front.stages.CountSensors(sensors)
-	watched, byReason := t.front.stages.Coverage()
+	stages := t.front.stages.Unfed(t.quietUntil())
+	stages.CountSensors(sensors)
+	watched, byReason := stages.Coverage()
 	byReason[""] = watched
 	for reason, turbines := range byReason {
 		for _, turbine := range turbines {
@@ -128,7 +129,9 @@ func (r *Runner) Lag() (lag sample.Time) {
 	return lag
 }
 
-func (t *task) lag(now sample.Time) sample.Time { return now - max(t.calmThrough(), t.front.since) }
+func (t *task) lag(now sample.Time) sample.Time {
+	return now - max(t.calmThrough(), t.front.since, t.quietUntil())
+}
 
 // calmThrough returns how far the task has come, with the input that it would have been scheduled for.
 func (t *task) calmThrough() sample.Time {

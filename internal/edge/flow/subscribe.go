@@ -72,8 +72,12 @@ func (r *Runner) subscribeTask(t *task, channels map[channelID]*channel, leaving
 func (r *Runner) Push(from string, p source.Push) {
 	channels, id := *r.channels.Load(), channelOf(&p)
 	deliver := func(c *channel) {
-		if c != nil && isFromPlacedStage(from, &p, r.placed.Load().table) {
-			c.record(&p.Stretch)
+		switch {
+		case c == nil || !isFromPlacedStage(from, &p, r.placed.Load().table):
+		case p.Frontier == source.Ahead && !id.forSilence:
+			c.recordAhead(&p.Stretch)
+		default:
+			c.record(&p.Stretch, p.Frontier == source.Parked)
 		}
 	}
 	if p.For != source.OnlySilence {

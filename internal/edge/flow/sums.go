@@ -38,7 +38,7 @@ func (r *Runner) sumOutputs(a *sealing, seals []records.Seal) summing {
 	if t.front.guard.Failure != nil {
 		return notKept
 	}
-	if t.front.done < window.To && (t.rest != nil || t.quietThrough > t.front.done) {
+	if t.sealsThrough = max(t.sealsThrough, window.To); t.front.done < window.To && (t.rest != nil || t.quietThrough > t.front.done) {
 		r.tend(t)
 	}
 	if t.front.done < window.To {

@@ -23,7 +23,7 @@ func TestATapeStaysWithinWhatAdmissionAllowsFor(t *testing.T) {
 		for at := sample.Time(0); at < 300*second; at += plan.Tick {
 			step := plan.Tick / sample.Time(rows)
 			run := sample.Run{Sensors: sensors, Count: rows, Seq: uint64(at / step), Start: at + step, Step: step, Values: make([]byte, 4*rows*sensors)}
-			c.record(&series.Stretch{Span: sample.Span{From: at, To: at + plan.Tick}, Runs: run.Append(nil)})
+			c.record(&series.Stretch{Span: sample.Span{From: at, To: at + plan.Tick}, Runs: run.Append(nil)}, false)
 		}
 		if allowed := stage.SharedTapeBytes(sensors, rate) + headersRoom; float64(c.tape.size) > allowed || (c.tape.span.Len() >= 100*second) != (rows == 1) {
 			t.Errorf("with %d rows a tick it has %v s in %d bytes, of %v", rows, c.tape.span.Len().Seconds(), c.tape.size, allowed)

@@ -19,8 +19,8 @@ import (
 const (
 	// maxLead bounds a run's queues: an input is taken only this far beyond the slowest.
 	maxLead = 40 * sample.Second
-	// maxEarly is how many pushes an input keeps while it fetches what came before them.
-	maxEarly = 50
+	// maxEarly is how many pushes an input keeps while it fetches what came before them. It keeps maxHeld while it only waits for a slower one.
+	maxEarly, maxHeld = 50, 2048
 	// A task whose waiver is older than farBehind starts at the present, and leaves the past to a review.
 	farBehind = sample.Minute
 	// A waiver that is farAhead of the clock was given under another one, and says nothing of the samples that are still to come.
@@ -118,6 +118,7 @@ type task struct {
 	shown map[records.AlertID]bool
 
 	securing
+	waits
 	leisure
 }
 
@@ -156,7 +157,7 @@ func newTask(ctx context.Context, farm *state.State, table *route.Table, slot st
 		t.skipped = sample.Span{From: since, To: recent + farBehind/2}
 		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
 	}
-	t.secured = since
+	t.secured, t.wentOnThrough = since, since
 	t.noteAlerts(farm)
 	if since < t.until {
 		believed := t.believed(farm)
@@ -231,6 +232,7 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 		return false
 	}
 	t.followSleep()
+	t.wentOnThrough = sample.Now() + series.MostLead
 	// What the old source stage gave, and did not get onto two disks, may be gone.
 	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
 	for i := range t.channels {
@@ -270,6 +272,10 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 			span.From -= series.MostLead
 		}
 		t.mu.Lock()
+		if !named && t.isSpared(late) {
+			t.mu.Unlock()
+			continue
+		}
 		t.dirty = t.dirty.Add(span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
 		t.peeked = t.peeked.Minus(sample.Spans{}.Add(span))
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
@@ -291,20 +297,29 @@ func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled b
 	case len(in.early) == 0 && t.front.canTake(i, stretch):
 		t.front.feed(i, stretch, deaf)
 	default:
-		in.keep(stretch)
+		in.keep(stretch, t.front.cursors[i])
 		t.takeEarly(i, deaf)
 	}
 }
 
 // keep holds on to the latest few pushes. Without them, a task whose fetches take longer
 // than the time between two pushes would never be in time for one again.
-func (in *input) keep(stretch *series.Stretch) {
-	if n := len(in.early); n > 0 && in.early[n-1].Span.To != stretch.Span.From {
+func (in *input) keep(stretch *series.Stretch, cursor sample.Time) {
+	if n := len(in.early); n > 0 && in.early[n-1].Span.To < stretch.Span.From {
 		in.early = nil
-	} else if n == maxEarly {
-		in.early = slices.Delete(in.early, 0, 1)
+	} else if n >= maxHeld || n >= maxEarly && in.early[0].Span.From > cursor {
+		in.early = slices.Delete(in.early, 0, n-maxEarly+1)
 	}
 	in.early = append(in.early, stretch)
+}
+
+func (t *task) hasMissedPushes() bool {
+	for i := range t.channels {
+		if early := t.channels[i].early; len(early) > 0 && early[0].Span.From > t.front.cursors[i] {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *task) takeEarly(i int, deaf sample.Spans) {

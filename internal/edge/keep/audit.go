@@ -128,7 +128,7 @@ func AddLate(list []state.Late, late state.Late) []state.Late {
 	near := sample.Span{From: late.Span.From - sample.Second, To: late.Span.To + sample.Second}
 	for i := range list {
 		have := &list[i]
-		isAlike := have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray
+		isAlike := have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray && have.Spares == late.Spares
 		if isAlike && !have.Span.Clip(near).Empty() && (late.Stray || !widens(have, &late) && !widens(&late, have)) {
 			have.Kinds, have.Span, have.Field = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span), have.Field || late.Field
 			return list

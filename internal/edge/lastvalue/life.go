@@ -228,6 +228,14 @@ func (all *Lives) Followed(t sample.Time) (count int) {
 	return count
 }
 
+// MayBridge reports whether a sign that is heard from some time on could close a pause that began before another.
+func (all *Lives) MayBridge(heard, before sample.Time) bool {
+	return slices.ContainsFunc(all.list, func(l *life) bool {
+		n := l.heard.endedBefore(heard)
+		return n < len(l.heard) && l.heard[n].To-AliveGap < before
+	})
+}
+
 // Alive returns each origin's signs up to a time, joined into one list for comparing.
 func (all *Lives) Alive(through sample.Time) (spans sample.Spans) {
 	for _, l := range all.list {

@@ -190,7 +190,7 @@ func (in *instance) doubt(listed []state.Late, seen uint64) {
 func (s *Stages) Push(from string, p source.Push) {
 	s.Tasks.Push(from, p)
 	placed := s.placed.Load()
-	if p.For == source.OnlySilence || placed.readers[p.Group] == nil || placed.table.LaneOf(p.Group).Primary != from {
+	if p.For == source.OnlySilence || p.Frontier == source.Parked || placed.readers[p.Group] == nil || placed.table.LaneOf(p.Group).Primary != from {
 		return
 	}
 	s.mu.Lock()

@@ -81,6 +81,8 @@ func (t *Table) addReader(groups []sample.Group, edge string, onTheClock bool) {
 		}
 		if onTheClock {
 			t.OnTheClock[g] = true
+		} else {
+			t.Patient[g] = true
 		}
 	}
 }

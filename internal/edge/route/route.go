@@ -48,6 +48,8 @@ type Table struct {
 	Readers map[sample.Group][]string
 	// OnTheClock has those of them that a rule reads which must not wait for one gateway: it tests for silence, or works across turbines.
 	OnTheClock map[sample.Group]bool
+	// Patient has those that some other rule reads, which may wait for a backlog.
+	Patient map[sample.Group]bool
 	// Stages is where the prefixes of the rules that are split run.
 	Stages map[StageID]*Stage
 
@@ -81,7 +83,7 @@ func New(s *state.State, self string, boot uint64, usable map[string]uint64) *Ta
 		Self: self, Member: s.View.Edges[self], View: s.View, Farm: s.Farm, Catalog: s.Catalog(), Since: map[string]sample.Time{}, Deaf: s.Deaf,
 		Retired: s.Retired, Census: s.Census, RoutingAt: s.RoutingAt, PlacedAt: s.PlacedAt,
 		Lanes: map[int][]Lane{}, Claimed: map[int]sample.Kinds{}, duties: s.Duties(), owners: map[state.Share]string{}, Readers: map[sample.Group][]string{},
-		OnTheClock: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
+		OnTheClock: map[sample.Group]bool{}, Patient: map[sample.Group]bool{}, Stages: map[StageID]*Stage{}, Former: s.FormerCatalogs(), Imports: s.Imports, Dropped: s.Dropped,
 	}
 	t.successions, t.marks = sync.OnceValue(t.findSuccessions), t.findMarks()
 	for edge := range s.View.Edges {
@@ -178,7 +180,10 @@ func (t *Table) subscribe(s *state.State, share state.Share, duty *state.Duty) {
 		return
 	}
 	for kind, reading := range duty.Reads {
-		t.addReader([]sample.Group{{Turbine: share.Turbine, Kind: kind}}, t.owners[share], reading.Silence)
+		g := []sample.Group{{Turbine: share.Turbine, Kind: kind}}
+		if t.addReader(g, t.owners[share], reading.Silence); reading.Values {
+			t.addReader(g, t.owners[share], false)
+		}
 	}
 	for _, slot := range s.Unsummed(share, duty) {
 		task, reader := s.Tasks[slot], t.owners[share]

@@ -50,6 +50,7 @@ type Feed struct {
 	lagging        lagging
 	lateChanges    map[lastvalue.Origin]sample.Span
 	waiting
+	passing
 }
 
 // IsOutdated reports whether signs of life have been voided that it may have counted. Only a new feed can leave those out.
@@ -80,6 +81,7 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 		return false
 	}
 	f.noteArrival(e)
+	f.noteHeardFrom(e)
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if sign && e.Span.To > f.spanned {
@@ -89,10 +91,16 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 		f.spans.note(e.Arrived, max(e.Span.From, f.spanned))
 		f.spanned = e.Span.To
 	}
+	if f.passes(part{e, sections}) {
+		return true
+	}
+	if f.hasWaited { // With no hearing times to give, a resend need not keep the backlog behind it from being steady.
+		f.steady.outside.arrived = 0
+	}
 	wasSteady, known := f.isSteady(), f.steady.known
 	first, extends := f.steady.add(part{e, sections})
 	if extends && !known.Empty() {
-		f.confined = sample.Span{From: e.Span.From - g.shape.margin(), To: e.Span.To + g.shape.longestClearance()}
+		f.confined = g.shape.reachedBy(e)
 	}
 	if extends && first > f.steady.outside.end && (wasSteady || first <= f.through) {
 		f.unread.add(part{e, sections})
@@ -220,26 +228,35 @@ func (f *Feed) Take(now sample.Time, goOn bool) (Stretch, bool) {
 	}
 	to := f.whole(now, waited)
 	if goOn {
-		patience := f.Patience()
-		if f.isOverdue(now) {
-			patience = leastPatience
-		}
-		to = max(to, min(now+f.clock.ahead-patience, f.furthestHole()), f.heldTooLong(now))
+		to = max(to, f.byClock(now), f.heldTooLong(now))
 	}
 	if to <= f.through {
 		return Stretch{}, false
 	}
-	isHeard := f.heard == f.through && f.lead() == 0
+	return f.give(to, now, f.heard == f.through && f.lead() == 0), true
+}
+
+// byClock returns how far the frontier may go on without its source.
+func (f *Feed) byClock(now sample.Time) sample.Time {
+	patience := f.Patience()
+	if f.isOverdue(now) {
+		patience = leastPatience
+	}
+	return min(now+f.clock.ahead-patience, f.furthestHole())
+}
+
+// give moves the frontier, with or without that of hearings.
+func (f *Feed) give(to, now sample.Time, isHeard bool) Stretch {
 	stretch := f.read(sample.Span{From: f.through, To: to}, isHeard)
 	f.through = to
 	if n := len(stretch.Holes); n > 0 {
 		f.holed = stretch.Holes[n-1].Span.To
 	}
-	if isHeard {
+	if f.noteGaps(stretch.Holes, now); isHeard {
 		f.heard, f.heardCaveats = to, f.steady.hadCaveats
 	}
 	f.forget()
-	return stretch, true
+	return stretch
 }
 
 // IdleUntil is for a feed whose Take has just given nothing. It gives no more by that time, unless it gets an entry.
@@ -273,11 +290,12 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 }
 
 func (f *Feed) read(span sample.Span, heard bool) Stretch {
-	if f.steady.covers(span) {
-		return f.steady.read(span, heard && !f.hasWaited)
+	heard = heard && !f.hasWaited
+	if f.steady.covers(span) && (!heard || f.passedAt <= span.From) {
+		return f.steady.read(span, heard)
 	}
 	f.readUnread()
-	return f.group.read(span, heard && !f.hasWaited)
+	return f.group.read(span, heard)
 }
 
 // forget drops what no longer bears on the time after either frontier.

@@ -18,6 +18,7 @@ type steady struct {
 	entries []part
 	// cells is their samples, decoded once. newest is those of the last entry, until any are forgotten.
 	cells, newest []cell
+	decoded       []cell // If set, those of the entry that it is about to take.
 	sensors       []progress
 	session       uint16 // Of all its samples.
 	guess         Guess  // The same.
@@ -134,8 +135,9 @@ func (s *steady) follow(e part) bool {
 	}
 	s.earliest = sample.Forever
 	had := len(s.cells)
+	s.cells = append(s.cells, s.decoded...)
 	for kind, section := range (&log.Entry{Data: e.data}).FieldSections {
-		if kind == s.shape.Kind && plain {
+		if kind == s.shape.Kind && plain && s.decoded == nil {
 			s.cells, plain = appendCells(s.cells, section, len(s.sensors))
 		}
 	}

@@ -54,8 +54,8 @@ func (w Wait) AwaitsOnlyALook() bool { return w.Settled == w.Reached-changesReve
 type Watch struct {
 	Wait
 	shape    Shape
-	chain    *steady // Its feed's, if it has one.
-	cells    []cell  // A buffer.
+	feed     *Feed  // Nil for AddUnread.
+	cells    []cell // A buffer.
 	sensors  []dating.Watch
 	apart    []apart // By kind, as sensors then is, for AddUnread.
 	gateways []*gatewayWatch
@@ -76,7 +76,7 @@ type gatewayWatch struct {
 // NewWatch returns one that has seen nothing.
 func (f *Feed) NewWatch() *Watch {
 	shape := f.group.shape
-	w := &Watch{shape: shape, chain: &f.steady}
+	w := &Watch{shape: shape, feed: f}
 	if !shape.OnChange {
 		for i := range shape.Sensors {
 			w.sensors = append(w.sensors, dating.Watch{Sensor: records.SensorOf(shape.Kind, uint16(i)), Period: shape.Period})
@@ -126,8 +126,8 @@ func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
 		w.rewind(e)
 	case w.shape.OnChange:
 		w.addSigns(e, clocks, now)
-	case w.chain != nil && w.chain.cellsOf(e) != nil:
-		w.addCells(w.sensors, w.chain.cellsOf(e), e, now)
+	case w.feed != nil && w.feed.cellsOf(e) != nil:
+		w.addCells(w.sensors, w.feed.cellsOf(e), e, now)
 	default:
 		for kind, section := range e.FieldSections {
 			if kind == w.shape.Kind {

@@ -13,9 +13,21 @@ import (
 
 // landing is the kinds behind whose frontiers one entry has landed.
 type landing struct {
+	spares state.Spares
 	// It has changed the plain ones only in span. What it has done to the unsure ones must be sifted out.
 	plain, unsure []sample.KindID
 	span          sample.Span
+}
+
+// landings is one entry's, by whom they spare.
+type landings []landing
+
+func (all *landings) sparing(spares state.Spares) *landing {
+	i := slices.IndexFunc(*all, func(one landing) bool { return one.spares == spares })
+	if i < 0 {
+		i, *all = len(*all), append(*all, landing{spares: spares})
+	}
+	return &(*all)[i]
 }
 
 // Arrived takes an entry that this edge has logged.
@@ -36,9 +48,9 @@ func (s *Stages) Arrived(e *log.Entry) {
 
 // arrive is a lane's step for an entry, which all its feeds share.
 func (l *lane) arrive(now time.Time, e *log.Entry) {
-	var behind landing
+	var behind landings
 	if e.Span.From < l.unfedServed {
-		behind.unsure = l.servedUnfed(e)
+		behind = landings{{unsure: l.servedUnfed(e)}}
 	}
 	at, isWatched := sample.At(now), l.dates.note(e)
 	if isWatched {
@@ -51,7 +63,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 			continue
 		}
 		isWatched := isWatched && c.beginWatch()
-		c.take(e, &behind)
+		c.take(e, at, &behind)
 		if isWatched {
 			c.watchJump(e, at)
 		}
@@ -62,8 +74,8 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 	if e.Flags&(log.Carry|log.Unsent) == 0 {
 		l.noteHeard(now, e)
 	}
-	if e.Flags&log.Carry == 0 {
-		l.noteLanding(e, &behind)
+	for i := 0; i < len(behind) && e.Flags&log.Carry == 0; i++ {
+		l.noteLanding(e, &behind[i])
 	}
 }
 
@@ -102,16 +114,18 @@ func (l *lane) share(e *log.Entry) {
 }
 
 // take gives a channel's feed its share of an entry.
-func (c *channel) take(e *log.Entry, behind *landing) {
+func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	if heard := c.feed.HeardBehind(e); !heard.Empty() && c.table.OnTheClock[c.group] {
+		behind := all.sparing(state.Spares{})
 		behind.plain, behind.span = append(behind.plain, c.group.Kind), behind.span.Hull(heard)
 	}
 	isBehind := c.feed.AddPart(e, c.data)
+	isInOrder := c.parked != nil && c.parked.Add(e, c.data, c.feed, isBehind, now)
 	c.data, c.idleUntil = nil, 0
 	if !isBehind && !c.bearsOnServed(e) {
 		return
 	}
-	span := c.feed.Confined()
+	behind, span := all.sparing(c.spares(isInOrder)), c.feed.Confined()
 	if span.Empty() {
 		behind.unsure = append(behind.unsure, c.group.Kind)
 		return
@@ -124,12 +138,12 @@ func (c *channel) take(e *log.Entry, behind *landing) {
 // noteLanding has what came late reported.
 func (l *lane) noteLanding(e *log.Entry, behind *landing) {
 	if len(behind.plain) > 0 {
-		late := state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(behind.plain...), Span: behind.span, Replaces: true}
+		late := state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(behind.plain...), Span: behind.span, Replaces: true, Spares: behind.spares}
 		l.plainlyLate = keep.AddLate(l.plainlyLate, late)
 		l.oweReport()
 	}
 	if len(behind.unsure) > 0 {
-		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...)})
+		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...), behind.spares})
 		l.oweReport()
 	}
 	if e.Flags&log.Changes == 0 {

@@ -39,6 +39,9 @@ type channel struct {
 
 	// feed is nil unless a task or a cut reads the group as it happens.
 	feed *series.Feed
+	// parked is nil unless that has gone on without its source, and some tasks may be waiting. isUnread says that the farm is behind with the source.
+	parked   *series.Parked
+	isUnread bool
 	// Until idleUntil, a beat has nothing to do for the feed.
 	idleUntil sample.Time
 	watch     *series.Watch // Of the feed's entries. It is nil unless a task reads them.
@@ -127,7 +130,7 @@ func (s *Stages) beat(number int) {
 func (l *lane) beat(now time.Time, hasTurn bool, farm presence.Verdict, unread mesh.Unread) {
 	at := sample.At(now)
 	for _, c := range l.fed {
-		if at <= c.idleUntil && len(unread) == 0 {
+		if at <= c.idleUntil && len(unread) == 0 && c.parked == nil && !c.isUnread {
 			continue
 		}
 		c.waitForUnread(unread)
@@ -147,6 +150,7 @@ func (l *lane) beat(now time.Time, hasTurn bool, farm presence.Verdict, unread m
 // advance sends what a channel's feed has ready.
 func (c *channel) advance(now sample.Time, goOn bool) {
 	for !c.needsFreshFeed() {
+		c.tendParked(now, goOn)
 		stretch, ok := c.feed.Take(now, goOn)
 		if !ok {
 			if c.feed.HeardThrough() < c.feed.Through() {
@@ -155,12 +159,12 @@ func (c *channel) advance(now sample.Time, goOn bool) {
 			c.idleUntil = c.feed.IdleUntil()
 			return
 		}
-		c.qualify(&stretch)
+		c.qualify(c.feed, &stretch)
 		audience := Everybody
 		if c.feed.HeardThrough() < stretch.Span.To {
 			audience = AllButSilence
 		}
-		c.push(c.forTasks(&stretch), audience)
+		c.push(c.forTasks(&stretch), audience, c.leading())
 		c.recordLive(&stretch)
 		c.markPassed()
 		c.wake()
@@ -173,19 +177,19 @@ func (c *channel) advanceHearings(now sample.Time) {
 	if !c.table.OnTheClock[c.group] {
 		c.feed.SkipHeard(now)
 	} else if stretch, ok := c.feed.TakeHeard(now); ok {
-		c.qualify(&stretch)
-		c.push(c.forTasks(&stretch), OnlySilence)
+		c.qualify(c.feed, &stretch)
+		c.push(c.forTasks(&stretch), OnlySilence, Only)
 	}
 }
 
 // qualify adds to a feed's stretch what only the stage knows.
-func (c *channel) qualify(stretch *series.Stretch) {
+func (c *channel) qualify(feed *series.Feed, stretch *series.Stretch) {
 	c.outOfReach(stretch.Holes, c.blind)
-	if c.blind && c.feed.HoldsOlder(c.blindThrough) {
+	if c.blind && feed.HoldsOlder(c.blindThrough) {
 		mistrust(stretch, stretch.Span, series.Hole{})
 	}
 	if stops := c.unsureStops(); stops != nil {
-		stretch.Caveats = append(stretch.Caveats, c.feed.Unreported(stops, stretch.Span)...).Joined()
+		stretch.Caveats = append(stretch.Caveats, feed.Unreported(stops, stretch.Span)...).Joined()
 	}
 	c.creditAdmins(stretch)
 }

@@ -100,7 +100,7 @@ func (c *channel) needsFeedForCut(now sample.Time) bool {
 func (c *channel) stopFeed() {
 	c.serve(c.feed.Through())
 	c.closeTape()
-	c.feed, c.watch = nil, nil
+	c.feed, c.parked, c.watch = nil, nil, nil
 	c.fed = slices.DeleteFunc(c.fed, func(other *channel) bool { return other == c })
 }
 
@@ -176,7 +176,7 @@ func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, 
 	c.blind, c.blindThrough = had.unsure, min(had.staleThrough(), began)
 	c.fed = append(c.fed, c)
 	// The frontier has jumped, and may not move again for long. An empty push tells readers how far they can now fetch.
-	c.push(&series.Stretch{Span: sample.Span{From: feed.Through(), To: feed.Through()}}, Everybody)
+	c.push(&series.Stretch{Span: sample.Span{From: feed.Through(), To: feed.Through()}}, Everybody, Only)
 	c.advance(sample.Now(), false)
 	c.wake()
 	chans.Signal(c.pastDue)

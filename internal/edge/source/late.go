@@ -31,8 +31,9 @@ const (
 
 // suspect is an entry that has landed behind the frontier of some kinds. It may only be a resend.
 type suspect struct {
-	entry log.Entry
-	kinds sample.Kinds
+	entry  log.Entry
+	kinds  sample.Kinds
+	spares state.Spares
 }
 
 // lateInput is what has landed behind a lane's frontiers, and no report has taken yet.
@@ -199,7 +200,7 @@ func (l *lane) addUnsifted(late []state.Late, one *suspect) []state.Late {
 			span.To = sample.Forever
 		}
 		span.To = min(span.To, read[i])
-		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: true})
+		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: true, Spares: one.spares})
 	}
 	return late
 }
@@ -228,7 +229,7 @@ func (l *lane) plainNews(one *suspect) (span sample.Span, isPlain bool) {
 func (l *lane) siftOne(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
 	if span, isPlain := l.plainNews(one); isPlain {
-		return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: span})
+		return keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: one.kinds, Span: span, Spares: one.spares})
 	}
 	shapes, read := l.readSoFar(one.kinds)
 	var around sample.Span
@@ -250,7 +251,7 @@ func (l *lane) siftOne(late []state.Late, one *suspect) []state.Late {
 		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })
 		// Or a note that some of several sensors were silent.
 		replaces = replaces || e.Form == log.Field && (lost || shape.OnChange || shape.Sensors > 1 || mayLack)
-		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces})
+		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: replaces, Spares: one.spares})
 	}
 	return late
 }

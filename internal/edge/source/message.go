@@ -14,8 +14,21 @@ import (
 type Push struct {
 	Group sample.Group
 	series.Stretch
-	For Audience
+	For      Audience
+	Frontier Frontier
 }
+
+// Frontier says which of a channel's a push has moved (park.go).
+type Frontier uint8
+
+// The frontiers.
+const (
+	// Only is that of a channel which has no other.
+	Only Frontier = iota
+	// Ahead goes on by the clock, beyond one that is Parked.
+	Ahead
+	Parked
+)
 
 // Audience is the readers that a push is for. Tasks that test silence get a fast clock's samples later than the others do.
 type Audience uint8
@@ -39,6 +52,7 @@ type pushExtra struct {
 	HeardApart bool
 	Caveats    records.Caveats
 	For        Audience
+	Frontier   Frontier
 }
 
 var le = binary.LittleEndian
@@ -50,8 +64,8 @@ func (p *Push) append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, uint64(p.Span.To))
 	dst = le.AppendUint32(dst, uint32(len(p.Runs)))
 	var extra []byte
-	if len(p.Holes)+len(p.Caveats) > 0 || p.HeardApart || p.For != Everybody {
-		extra = records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, For: p.For})
+	if len(p.Holes)+len(p.Caveats) > 0 || p.HeardApart || p.For != Everybody || p.Frontier != Only {
+		extra = records.Marshal(pushExtra{Holes: p.Holes, Heard: p.Heard, HeardApart: p.HeardApart, Caveats: p.Caveats, For: p.For, Frontier: p.Frontier})
 	}
 	return append(append(le.AppendUint32(dst, uint32(len(extra))), p.Runs...), extra...)
 }
@@ -74,7 +88,7 @@ func parsePush(body []byte) (p Push, rest []byte, ok bool) {
 	}
 	var extra pushExtra
 	err := records.Unmarshal(body[runsEnd:end], &extra)
-	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.For = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.For
+	p.Holes, p.Heard, p.HeardApart, p.Caveats, p.For, p.Frontier = extra.Holes, extra.Heard, extra.HeardApart, extra.Caveats, extra.For, extra.Frontier
 	return p, body[end:], err == nil
 }
 
@@ -87,8 +101,8 @@ type addressed struct {
 }
 
 // push sends a stretch down a channel, to each edge whose tasks read it.
-func (c *channel) push(stretch *series.Stretch, audience Audience) {
-	p := Push{Group: c.group, Stretch: *stretch, For: audience}
+func (c *channel) push(stretch *series.Stretch, audience Audience, frontier Frontier) {
+	p := Push{Group: c.group, Stretch: *stretch, For: audience, Frontier: frontier}
 	for _, edge := range c.readers {
 		if c.stalled() {
 			held := p

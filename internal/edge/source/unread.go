@@ -12,7 +12,8 @@ import (
 // waitForUnread needs the lane's lock.
 func (c *channel) waitForUnread(unread mesh.Unread) {
 	from := unread.From(c.group)
-	if from != sample.Forever && (c.table.OnTheClock[c.group] || c.shape.OnChange && !c.isLaneUnread(c.group, unread)) {
+	c.isUnread = from != sample.Forever && (!c.shape.OnChange || c.isLaneUnread(c.group, unread))
+	if !c.isUnread || c.table.OnTheClock[c.group] {
 		from = sample.Forever
 	}
 	c.feed.WaitFor(from)

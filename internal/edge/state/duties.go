@@ -38,6 +38,7 @@ type slotted struct {
 type Reading struct {
 	Reach   sample.Time // How far before its waiver any may have to read again.
 	Silence bool        // Some test for that.
+	Values  bool        // Some don't.
 }
 
 // CompareSlots orders tasks by line, and then by turbine.
@@ -114,7 +115,8 @@ type inputs struct {
 
 func (s *State) inputsOf(watch int) *inputs {
 	rule, cat := s.RuleOf(watch)
-	return &inputs{Reading{rereach(&rule.Plan), rule.Plan.LongestSilence() > 0}, rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps)), cat, rule.Plan.UsesStations()}
+	testsSilence := rule.Plan.LongestSilence() > 0
+	return &inputs{Reading{rereach(&rule.Plan), testsSilence, !testsSilence}, rule.Plan.InputKinds(plan.Key{}, len(rule.Plan.Steps)), cat, rule.Plan.UsesStations()}
 }
 
 // rereach is how far before its waiver a task may have to read again.
@@ -156,7 +158,7 @@ func (s *State) dutiesOf(tasks iter.Seq2[Slot, *Task]) map[Share]*Duty {
 func (d *Duty) read(in *inputs, turbine *catalog.Turbine) {
 	for _, kind := range in.kinds {
 		if have := d.Reads[kind]; in.catalog.Has(turbine, kind) {
-			d.Reads[kind] = Reading{max(have.Reach, in.Reach), have.Silence || in.Silence}
+			d.Reads[kind] = Reading{max(have.Reach, in.Reach), have.Silence || in.Silence, have.Values || in.Values}
 		}
 	}
 }

@@ -27,6 +27,16 @@ type Late struct {
 	Deaf bool `cbor:",omitempty"`
 	// Lost says that headquarters has samples here which the farm no longer has. They never reached a second disk.
 	Lost bool `cbor:",omitempty"`
+	// Spares says which tasks that have passed the span need not judge it again. The ledger only passes that on.
+	Spares Spares `cbor:",omitzero"`
+}
+
+// Spares is what a source stage knows of some late samples.
+type Spares struct {
+	// ParkedBy, if set, is the boot of an edge whose parked frontier had not passed them. Tasks that waited with that get them in order.
+	ParkedBy uint64 `cbor:"1,keyasint,omitempty"`
+	// Silence says that they are heard on arrival, which no test of silence had passed.
+	Silence bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Report is what has come late into one edge's log.

@@ -259,3 +259,15 @@ func (g *Gauge) bound(key int, sure, maybe *sum) Range {
 	}
 	return means.widened(slack)
 }
+
+// Clone returns a gauge that can take other pushes than this one does.
+func (g *Gauge) Clone() *Gauge {
+	own := *g
+	own.blocks, own.head.sums, own.spare = slices.Clone(g.blocks), slices.Clone(g.head.sums), nil
+	for i := range own.blocks {
+		own.blocks[i].sums = slices.Clone(own.blocks[i].sums)
+	}
+	own.sure, own.fading, own.push = slices.Clone(g.sure), slices.Clone(g.fading), slices.Clone(g.push)
+	own.latest, own.earlier = slices.Clone(g.latest), slices.Clone(g.earlier)
+	return &own
+}

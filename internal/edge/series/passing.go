@@ -1,0 +1,92 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Most of a backlog lies too far behind a frontier to bear on anything that is still to be given, but for when it was heard.
+// A feed lets that pass by, in a chain of its own. So it is decoded once, and doesn't disturb the live samples that come between.
+
+// passing is a feed's dealings with such entries.
+type passing struct {
+	gaps sample.Spans // The latest holes in which it has given nothing at all.
+	past *steady      // It keeps only its last entry.
+	// passedAt is the latest arrival of one that has passed. Only the group has those hearings.
+	passedAt sample.Time
+	// heardFrom is the time up to which the last entry has changed no hearing.
+	heardFrom sample.Time
+}
+
+// noteGaps takes the holes of a stretch that is given at some time.
+func (p *passing) noteGaps(holes []Hole, now sample.Time) {
+	const most, forgetAfter = 8, sample.Minute
+	for _, hole := range holes {
+		if !hole.Some {
+			p.gaps = p.gaps.Add(hole.Span)
+			p.gaps = p.gaps[max(0, len(p.gaps)-most):]
+		}
+	}
+	if p.past != nil && now-p.past.all.arrived > forgetAfter {
+		p.past = nil
+	}
+}
+
+// passes reports whether an entry carries on such a backlog. The feed has then done with it.
+func (f *Feed) passes(e part) bool {
+	shape := &f.group.shape
+	if len(f.gaps) == 0 || e.Form != log.Field || shape.OnChange || e.Span.To >= f.heard-shape.memory()-shape.margin() {
+		return false
+	}
+	if f.past == nil {
+		f.past = &steady{shape: *shape}
+	}
+	past := f.past
+	past.entries, past.cells, past.outside.arrived = slices.Delete(past.entries, 0, max(0, len(past.entries)-1)), past.cells[:0], 0
+	hadBegun := !past.known.Empty()
+	first, extends := past.add(e)
+	if !extends || first <= past.outside.end || past.guess != 0 || !f.gaps.Covers(sample.Span{From: first - 1, To: e.Span.To}) {
+		return false
+	}
+	if hadBegun {
+		f.confined = shape.reachedBy(e.Entry)
+	}
+	if first > f.steady.all.end {
+		f.samples.note(e.Arrived, first)
+	}
+	for i := 0; i < len(past.newest) && !f.hasWaited; i++ {
+		if sensor := past.newest[i].sensor; i == 0 || sensor != past.newest[i-1].sensor {
+			f.group.hearUntimely(int(sensor), e.Arrived)
+		}
+	}
+	f.passedAt = max(f.passedAt, e.Arrived)
+	return true
+}
+
+// reachedBy returns the span outside which an entry that extends a chain changes nothing.
+func (shape Shape) reachedBy(e *log.Entry) sample.Span {
+	return sample.Span{From: e.Span.From - shape.margin(), To: e.Span.To + shape.longestClearance()}
+}
+
+// cellsOf returns an entry's samples if one of the feed's chains has just taken it, and else nil.
+func (f *Feed) cellsOf(e *log.Entry) []cell {
+	if f.past != nil && f.past.cellsOf(e) != nil {
+		return f.past.newest
+	}
+	return f.steady.cellsOf(e)
+}
+
+// noteHeardFrom takes an entry that the feed is about to.
+func (f *Feed) noteHeardFrom(e *log.Entry) {
+	f.heardFrom = e.Arrived - Timely - 1
+	g := &f.group
+	endsRestating := e.Form == log.Batch && g.sensors != nil
+	if e.Flags != 0 || g.shape.OnChange && (endsRestating || g.origins.MayBridge(f.heardFrom, f.heard)) {
+		f.heardFrom = 0
+	}
+}
+
+// IsHeardAhead reports whether all that the last entry has added to the hearings lies beyond their frontier, and beyond some other time.
+func (f *Feed) IsHeardAhead(served sample.Time) bool { return f.heardFrom >= max(f.heard, served) }
