@@ -62,6 +62,8 @@ type Options struct {
 	MemoryLimit int64
 	// Crowd is that of sched.New.
 	Crowd func() int
+	// ProcessorTime, if set, gives all that the process has had. It tells a busy edge from a slow one.
+	ProcessorTime func() time.Duration
 }
 
 // Edge is a running edge machine.
@@ -157,6 +159,7 @@ func Start(opts Options) (*Edge, error) {
 		stop()
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
+	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.ProcessorTime}
 	e.replica.showOld()
 	e.loadEarlyAccounts()
 	if err := e.notices.load(); err != nil {

@@ -87,7 +87,7 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 	p.calls[number] = replies
 	p.mu.Unlock()
 	defer p.forget(number)
-	if !p.reachable.Load() {
+	if !p.reachable.Load() || m.shuns(to) {
 		return nil, ErrUnreachable
 	}
 	need := sched.NeedOf(ctx)

@@ -209,6 +209,9 @@ func (l *lane) write(ctx context.Context, conn net.Conn) {
 	frame := appendMessage(nil, kindStatus, l.mesh.appendStatus)
 	chans.Signal(l.wake)
 	for {
+		if l == l.peer.lanes[0] {
+			frame = l.peer.trips.finish(frame, l.mesh.uptime())
+		}
 		if len(frame) == 0 {
 			frame = append(frame, make([]byte, frameHeader)...)
 		}
@@ -272,6 +275,10 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 			if before != nil && before.Boot != status.Boot {
 				from.lanes[1].drop(nil) // A reply on the connection to its last process would be lost.
 			}
+		case kind == kindProbe && len(body) == 8:
+			from.trips.takeProbe(body, m.uptime())
+		case kind == kindEcho && len(body) == 16:
+			from.trips.takeEcho(body, m.uptime())
 		case kind == kindRequest && len(body) > callHeader:
 			m.work.Go(func() { m.answer(ctx, from, body) })
 		case kind == kindReply && len(body) >= callHeader:

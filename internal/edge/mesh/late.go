@@ -7,5 +7,5 @@ const lateAfter = 2
 // so it is a reason to do something twice, and never to give up.
 func (m *Mesh) IsLate(name string) bool {
 	p := (*m.peers.Load())[name]
-	return name != m.self && (p == nil || p.missed.Load() >= lateAfter || !p.reachable.Load())
+	return name != m.self && (p == nil || p.missed.Load() >= lateAfter || !p.reachable.Load() || m.shuns(name))
 }

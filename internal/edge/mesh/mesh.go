@@ -54,6 +54,8 @@ const (
 	kindWorkedOff
 	kindUnread
 	kindBrokenOff
+	kindProbe
+	kindEcho
 )
 
 // The kinds of the mesh's users, by the package that handles them.
@@ -101,6 +103,9 @@ const (
 
 // Mesh is one edge's end. Register all handlers before Run.
 type Mesh struct {
+	Gauges Gauges
+
+	started  time.Time
 	self     string
 	net      mtls.Network
 	log      *slog.Logger
@@ -115,6 +120,9 @@ type Mesh struct {
 	lastCall    atomic.Uint64
 	messages    atomic.Uint64
 	work        sync.WaitGroup
+	allowed     atomic.Int32 // Beats of silence, besides deafAfter.
+	shunned     atomic.Pointer[string]
+	usages      [coresOver]usage
 
 	mu      sync.Mutex
 	status  presence.Status
@@ -130,6 +138,7 @@ type peer struct {
 	reachable  atomic.Bool
 	generation atomic.Uint64
 	status     atomic.Pointer[presence.Status]
+	trips      trips
 
 	mu    sync.Mutex
 	calls map[uint64]chan []byte
@@ -137,7 +146,7 @@ type peer struct {
 
 // New returns a mesh that reaches nobody yet.
 func New(self string, boot uint64, net mtls.Network, log *slog.Logger) *Mesh {
-	m := &Mesh{self: self, net: net, log: log, status: presence.Status{Boot: boot}, changed: make(chan struct{}, 1)}
+	m := &Mesh{started: time.Now(), self: self, net: net, log: log, status: presence.Status{Boot: boot}, changed: make(chan struct{}, 1)}
 	m.peers.Store(&map[string]*peer{})
 	m.lastCall.Store(boot)
 	m.step = time.AfterFunc(step, m.takeStep)
@@ -184,10 +193,10 @@ func (m *Mesh) Run(ctx context.Context, members func() map[string]string) {
 		if time.Since(last) > Beat*3/2 {
 			strain++
 		}
-		status := m.judge(min(deafAfter+int32(strain/2), deafAtMost))
+		status := m.judge(max(min(deafAfter+int32(strain/2), deafAtMost), deafAfter+m.allowed.Load()))
 		last = time.Now()
 		tell := beat%statusEvery == 0 || status.Filled != told.Filled || status.Stalled != told.Stalled || status.Voteless != told.Voteless ||
-			status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf)
+			status.Hearing != told.Hearing || !slices.Equal(status.Deaf, told.Deaf) || status.Pace.Sync != told.Pace.Sync || !maps.Equal(status.Pace.Trips, told.Pace.Trips)
 		told = status
 		for _, p := range *m.peers.Load() {
 			if tell && p.name != m.self {
@@ -267,9 +276,10 @@ func (m *Mesh) judge(patience int32) presence.Status {
 		}
 	}
 	slices.Sort(deaf)
+	pace := m.pace()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.status.Deaf = deaf
+	m.status.Deaf, m.status.Pace = deaf, pace
 	if changed {
 		chans.Signal(m.changed)
 	}

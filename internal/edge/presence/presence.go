@@ -7,6 +7,8 @@
 //	lead.go     Is it led, in touch and up to date?
 //	calm.go     May frontiers go on without a source?
 //	place.go    Which edges may be given work, and when may one be dropped?
+//	pace.go     Which machines are slow?
+//	ease.go     How much work do those give up, and when do they take it back?
 //	diary.go    When did each edge run, and hear anybody?
 //	listened.go Which times count towards a silence?
 //
@@ -40,7 +42,8 @@ type Status struct {
 	// Unrouted says that it has alerts for headquarters, and has failed to get through.
 	Unrouted bool `cbor:",omitempty"`
 	// Catalog is the version by which it reads gateways' names.
-	Catalog int `cbor:",omitempty"`
+	Catalog int  `cbor:",omitempty"`
+	Pace    Pace `cbor:",omitzero"`
 }
 
 // Sight is what an edge sees at one moment.
@@ -55,6 +58,8 @@ type Sight struct {
 	InReach map[string]Status
 	// HearsPeer holds whether or not that one hears this edge.
 	HearsPeer, HearsHQ bool
+	// Eased is the ledger's.
+	Eased Eased
 }
 
 // Verdict is how things stand for an edge.
@@ -79,6 +84,10 @@ type Verdict struct {
 	CutOffUntil sample.Time
 	// MayGoOn says that frontiers may go on by the clock. Just after a disturbance, a source's silence is likely the farm's own.
 	MayGoOn bool
+	// SlowSince is since when gateways should prefer another edge because this one is slow, or zero.
+	SlowSince time.Time
+	// UsualWait is how long the edges have lately been waiting for one another.
+	UsualWait time.Duration
 }
 
 // Judge is one process's. It is safe for concurrent use.
@@ -97,6 +106,8 @@ type Judge struct {
 	calm    calm
 	placing placing
 	diarist diarist
+	pacer   Pacer
+	relief  relief
 }
 
 // New returns the judge of a process that starts now, with the diary that its edge has on disk.
@@ -125,6 +136,10 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 		j.calm.cutOffUntil = at
 	}
 	j.diarist.step(at, j.freezes.WokeFromLong(now), arrived, led || sight.HearsPeer || sight.HearsHQ)
+	if sight.Beat {
+		j.pacer.Step(sight.InReach, sight.Eased)
+		j.relief.step(now, j.pacer.Crawls(j.self), sight.Eased[j.self])
+	}
 	j.sight, j.woke = sight, woke
 }
 
@@ -135,7 +150,7 @@ func (j *Judge) Verdict(now time.Time) Verdict {
 	v := Verdict{
 		Leader: j.lead.leader, Lead: j.lead.state(), InTouch: j.lead.inTouch, Current: now.Sub(j.lead.currentAt) < CurrentFor,
 		SteadySince: j.calm.steadySince, Calm: j.calm.at, Listening: j.calm.listening, ListenedUntil: j.calm.listenedUntil, MayGoOn: j.calm.mayGoOn,
-		CutOffUntil: j.calm.cutOffUntil,
+		CutOffUntil: j.calm.cutOffUntil, SlowSince: j.relief.since, UsualWait: j.pacer.Usual(),
 	}
 	v.Woken = sample.At(now)-j.freezes.WokeFromLong(now) < Roaming
 	if j.freezes.Last(now).To != j.woke {

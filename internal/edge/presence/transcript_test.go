@@ -49,6 +49,12 @@ type farm struct {
 	ledTill time.Time
 	// These list the edges that are cut off from the others, and that hear gateways and headquarters.
 	cutOff, gateways, hq []string
+	// The leader has made eased and benched. lacking lists the edges that have yet to take up their work.
+	eased   presence.Eased
+	benched string
+	lacking []string
+	// apart lists the pairs that don't hear each other, such as ab.
+	apart []string
 }
 
 type edge struct {
@@ -58,6 +64,7 @@ type edge struct {
 	disk            presence.Diary
 	asked           time.Time // For a proof, in spell.
 	spell           int
+	delay           time.Duration // What it adds to each trip.
 }
 
 func (f *farm) do(verb string, words []string) error {
@@ -81,6 +88,14 @@ func (f *farm) do(verb string, words []string) error {
 		f.gateways = words
 	case "hq":
 		f.hq = words
+	case "apart":
+		f.apart = words
+	case "lacking":
+		f.lacking = words
+	case "delay", "sync", "cores":
+		for _, name := range words[1:] {
+			f.edges[name].set(verb, must.Get(strconv.ParseFloat(words[0], 64)))
+		}
 	case "until":
 		for end := origin.Add(must.Get(time.ParseDuration(words[0] + "s"))); f.now.Before(end); {
 			f.beat()
@@ -93,6 +108,17 @@ func (f *farm) do(verb string, words []string) error {
 		}
 	}
 	return nil
+}
+
+func (e *edge) set(what string, value float64) {
+	switch d := time.Duration(value * float64(time.Second)); what {
+	case "delay":
+		e.delay = d
+	case "sync":
+		e.status.Pace.Sync = d
+	default:
+		e.status.Pace.Cores = float32(value)
+	}
 }
 
 func (f *farm) befall(verb, name string) {
@@ -127,7 +153,7 @@ func (f *farm) start(name string, disk presence.Diary) {
 func (f *farm) runs(name string) bool { return !f.edges[name].stopped && !f.edges[name].frozen }
 
 func (f *farm) reaches(a, b string) bool {
-	return a == b || f.runs(b) && !slices.Contains(f.cutOff, a) && !slices.Contains(f.cutOff, b)
+	return a == b || !slices.Contains(f.apart, a+b) && !slices.Contains(f.apart, b+a) && f.runs(b) && !slices.Contains(f.cutOff, a) && !slices.Contains(f.cutOff, b)
 }
 
 func (f *farm) beat() {
@@ -136,13 +162,17 @@ func (f *farm) beat() {
 	}
 	for name, e := range f.edges {
 		e.status.Deaf = slices.DeleteFunc(slices.Clone(f.names), func(other string) bool { return f.reaches(name, other) })
+		e.status.Pace.Trips = map[string]time.Duration{}
+		for other, peer := range f.edges {
+			e.status.Pace.Trips[other] = e.delay + peer.delay
+		}
 	}
 	for _, name := range f.names {
 		if !f.runs(name) {
 			continue
 		}
 		e := f.edges[name]
-		sight := presence.Sight{Beat: true, Leader: f.leader, Members: f.names, Ready: true, HearsHQ: slices.Contains(f.hq, name)}
+		sight := presence.Sight{Beat: true, Leader: f.leader, Members: f.names, Ready: true, HearsHQ: slices.Contains(f.hq, name), Eased: f.eased}
 		sight.InReach = map[string]presence.Status{name: e.status}
 		var told presence.Diary
 		for _, other := range f.names {
@@ -157,6 +187,13 @@ func (f *farm) beat() {
 		e.Step(f.now, sight)
 		e.status.Lives = e.Trade(told)
 		e.Forget(sample.At(f.ledTill))
+	}
+	if f.leader != "" && f.runs(f.leader) {
+		f.eased, f.benched = f.edges[f.leader].Relieve(presence.Crew{
+			Members: f.names, Eased: f.eased, Sheds: true,
+			Works: func(name string) bool { return name != f.benched && f.runs(name) },
+			Lacks: func(name string) bool { return slices.Contains(f.lacking, name) },
+		})
 	}
 }
 
@@ -177,6 +214,17 @@ func (f *farm) fact(e *edge, name string) any {
 		return cmp.Or(strings.Join(slices.Sorted(maps.Keys(e.Usable(f.live))), ","), "view")
 	case "may-drop-1", "may-drop-2", "may-drop-1-fading":
 		return e.MayDrop(f.now, must.Get(strconv.Atoi(strings.Split(name, "-")[2])), strings.HasSuffix(name, "fading"))
+	case "eased":
+		var each []string
+		for _, name := range slices.Sorted(maps.Keys(f.eased)) {
+			each = append(each, fmt.Sprint(name, f.eased[name]))
+		}
+		return cmp.Or(strings.Join(each, ","), "none")
+	case "heirs", "deputy-only":
+		heirs, deputyOnly := e.Heirs(f.leader)
+		return map[string]any{"heirs": cmp.Or(strings.Join(heirs, ","), "none"), "deputy-only": deputyOnly}[name]
+	case "may-mishear-c":
+		return e.MayMishear([]string{"c"})
 	case "deaf": // Since the farm last had a leader.
 		still := sample.Span{From: sample.At(f.ledTill), To: sample.At(f.now)}
 		var spans []string
@@ -189,6 +237,7 @@ func (f *farm) fact(e *edge, name string) any {
 		"lead": []string{"led", "unsound", "unled", "leaderless", "stranded", "long-unled"}[v.Lead], "in-touch": v.InTouch, "current": v.Current,
 		"steady-since": seconds(sample.At(v.SteadySince)), "calm": seconds(v.Calm), "listening": v.Listening, "go-on": v.MayGoOn,
 		"a-lived": seconds(e.Diary(f.now).LivedThrough(f.live["a"])), "cut-off-until": seconds(v.CutOffUntil),
+		"benched": cmp.Or(f.benched, "none"), "sends-away": !v.SlowSince.IsZero(), "usual-wait": v.UsualWait.Round(beat).Seconds(),
 	}[name]
 }
 

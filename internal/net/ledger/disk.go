@@ -32,6 +32,9 @@ type diskQueue struct {
 	commit   uint64    // The commit index in the last fsync.
 	since    time.Time // When the fsync that is under way began.
 	err      error
+	// took is how long the last two fsyncs did. The second ended at syncedAt.
+	took     [2]time.Duration
+	syncedAt time.Time
 }
 
 // write is one turn of the disk's goroutine.
@@ -165,6 +168,9 @@ func (g *Group) wrote(w *write, err error) {
 	defer g.mu.Unlock()
 	if err != nil && g.disk.err == nil {
 		g.log.Error("the ledger cannot be written to disk", "error", err)
+	}
+	if w.sync {
+		g.disk.took, g.disk.syncedAt = [...]time.Duration{g.disk.took[1], age(g.disk.since)}, time.Now()
 	}
 	g.disk.since, g.disk.err = time.Time{}, err
 	switch {

@@ -52,6 +52,7 @@ type life struct {
 
 	candidacy candidacy
 	handover  handover
+	deposal   deposal
 
 	assigned      uint64 // To the Machine. The roster has got that far.
 	applied       uint64 // By the Machine.
@@ -141,7 +142,7 @@ func (g *Group) step(m *pb.Message) { _ = g.node.Step(m) }
 // deliver takes a message from another member.
 func (g *Group) deliver(m *pb.Message) {
 	switch t := m.GetType(); {
-	case !g.active() || m.GetTo() != g.self.ID:
+	case !g.active() || m.GetTo() != g.self.ID || g.passesOver(m):
 	case t == pb.MsgHeartbeat && m.GetCommit() > must(g.store.LastIndex()):
 		g.rejoin("the leader knows of entries that this log has lost")
 	case g.backedUp() && (t == pb.MsgApp || t == pb.MsgSnap || t == pb.MsgProp):
@@ -262,6 +263,7 @@ func (g *Group) tick() {
 	if g.active() && (g.leads() || age(g.disk.since) < tick && g.disk.err == nil && !g.awaitsSlowVote()) {
 		g.node.Tick()
 		g.renewOffer()
+		g.standForHeir()
 	}
 	if g.leads() && behind >= stuckAfter && time.Since(g.yieldedAt) > stuckAfter {
 		g.yield()

@@ -1,0 +1,157 @@
+package presence
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// A machine is late if its fellows wait lateFrom for it, and timesUsual as long as for one another. They must be well themselves.
+	lateFrom, wellUpTo = 250 * time.Millisecond, 150 * time.Millisecond
+	timesUsual         = 4
+	// It crawls after so many late beats. If it is only busy, or only its disk is late, it gets longer.
+	crawlsAfter, busyAfter, slowDiskAfter = 3, 20, 4
+	// One that is late counts as busy if it gets busyCores, and as much as its fellows do.
+	busyCores = 0.5
+	// LeastJudged is the fewest machines among which a slow one shows. Two only wait for each other.
+	LeastJudged = 3
+)
+
+// Pace is what a machine tells the others of its speed and theirs.
+type Pace struct {
+	// Trips is how long each peer takes to get through the messages that are sent to it, and to answer. Quick ones are left out.
+	Trips map[string]time.Duration `cbor:",omitempty"`
+	// Sync is how long its disk keeps taking.
+	Sync time.Duration `cbor:",omitempty"`
+	// Cores is the processor time that it has just been getting.
+	Cores float32 `cbor:",omitempty"`
+}
+
+// Pacer judges each machine of a group by its progress against its fellows'. Every machine has one, and they go by the same statuses.
+// The zero Pacer is ready for use.
+type Pacer struct {
+	courses map[string]*course
+	// usual is a moving mean of the wait for the median machine.
+	usual time.Duration
+}
+
+// course is how one process has been doing. Its counts are in beats.
+type course struct {
+	boot    uint64
+	inReach bool
+	// wait is the present one, and peak the longest of the last second or two.
+	wait, peak time.Duration
+	peakSync   time.Duration
+	// These rise while it is late, late without being busy, and late with its disk. They fall while it is not.
+	late, slow, lateDisk int
+	// calm counts since any of that was more than a blip.
+	calm int
+	easing
+}
+
+func (c *course) crawls() bool { return c.inReach && c.slow >= crawlsAfter }
+
+// Step takes, at each beat, the machines in reach and the parts of its work that each has given up.
+func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
+	if p.courses == nil {
+		p.courses = map[string]*course{}
+	}
+	for _, c := range p.courses {
+		c.inReach = false
+	}
+	var waits []time.Duration
+	for name, status := range inReach {
+		c := p.courseOf(name, status.Boot)
+		c.inReach, c.wait = true, waitFor(name, inReach)
+		c.peak, waits = max(c.wait, c.peak*9/10), append(waits, c.wait)
+		c.peakSync = max(status.Pace.Sync, c.peakSync*9/10)
+		c.follow(eased[name])
+	}
+	p.usual += (lowerMedian(waits) - p.usual) / 10
+	for name := range inReach {
+		p.judge(name, inReach)
+	}
+}
+
+func (p *Pacer) courseOf(name string, boot uint64) *course {
+	c := p.courses[name]
+	if c == nil {
+		c = &course{boot: boot}
+	} else if c.boot != boot {
+		c = &course{boot: boot, calm: firstRest} // It may have been mended.
+	}
+	p.courses[name] = c
+	return c
+}
+
+// waitFor returns how long over half of the others wait for a machine. One that is slow itself waits for all, and is outvoted.
+func waitFor(name string, inReach map[string]Status) time.Duration {
+	return lowerMedian(ofOthers(name, inReach, func(other string) time.Duration { return inReach[other].Pace.Trips[name] }))
+}
+
+func (p *Pacer) judge(name string, inReach map[string]Status) {
+	c, own := p.courses[name], inReach[name].Pace
+	wait := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peak }))
+	sync := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peakSync }))
+	cores := upperMedian(ofOthers(name, inReach, func(other string) float32 { return inReach[other].Pace.Cores }))
+	mayJudge := len(inReach) >= LeastJudged && wait <= wellUpTo
+	isLate, isBusy := mayJudge && c.wait >= max(lateFrom, timesUsual*wait), own.Cores >= max(busyCores, cores)
+	c.late, c.slow = tally(c.late, isLate), tally(c.slow, isLate && !isBusy)
+	c.lateDisk = tally(c.lateDisk, mayJudge && own.Sync >= max(lateFrom, timesUsual*sync))
+	switch {
+	case c.late > 1 || c.lateDisk > 1:
+		c.calm = 0
+	case c.wait <= max(wellUpTo, wait):
+		c.calm++
+	}
+}
+
+// tally counts a beat. A good one takes half away, so that a machine which is late by fits is found too.
+func tally(beats int, isLate bool) int {
+	if isLate {
+		return beats + 1
+	}
+	return beats / 2
+}
+
+// Crawls reports whether a machine keeps its fellows waiting, and gets less done than they do.
+func (p *Pacer) Crawls(name string) bool { return p.courses[name] != nil && p.courses[name].crawls() }
+
+// Usual returns how long the machines have lately been waiting for one another.
+func (p *Pacer) Usual() time.Duration { return p.usual }
+
+// Heirs returns the machines to which a leader should give way, or none. One that is only spared gives way to a deputy alone,
+// since it may be the only one with a route.
+func (p *Pacer) Heirs(leader string) (heirs []string, deputyOnly bool) {
+	c := p.courses[leader]
+	if c == nil || !c.crawls() && (c.parts < AllParts || c.calm >= c.rest()) {
+		return nil, false
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.courses)) {
+		if other := p.courses[name]; other.inReach && other.parts < AllParts && !other.crawls() {
+			heirs = append(heirs, name)
+		}
+	}
+	return heirs, !c.crawls()
+}
+
+func ofOthers[T any](name string, inReach map[string]Status, of func(other string) T) (values []T) {
+	for other := range inReach {
+		if other != name {
+			values = append(values, of(other))
+		}
+	}
+	return values
+}
+
+func lowerMedian[T time.Duration | float32](values []T) T { return nth(values, (len(values)-1)/2) }
+func upperMedian[T time.Duration | float32](values []T) T { return nth(values, len(values)/2) }
+
+func nth[T time.Duration | float32](values []T, n int) T {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[n]
+}
