@@ -140,7 +140,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]
 			health.Name, health.State, health.Since, health.Clock = name, string(member.Role), member.Since, statuses[name].Clock
-			health.Addr = addresses[name]
+			health.Addr, health.Problems = addresses[name], withEasing(health.Problems, s.Eased[name])
 			if !answered && member.Role != state.Down { // The ledger has yet to say since when.
 				health.State, health.Since = string(state.Down), 0
 			}

@@ -62,6 +62,9 @@ func (h *HQ) problems() []string {
 	if misread := h.misread.Load(); misread != nil {
 		problems = append(problems, *misread...)
 	}
+	if h.slowness.isSpared(h.opts.Settings.Name) {
+		problems = append(problems, slowProblem)
+	}
 	return append(problems, h.backups.Problems()...)
 }
 

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/windsnap/windsnap/internal/base/cputime"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -59,6 +60,8 @@ type Options struct {
 	WebListener net.Listener
 	// Hooks carries webhooks. Nil uses the real network.
 	Hooks http.RoundTripper
+	// ProcessorTime, if set, gives all that the process has had. It tells a busy machine from a slow one.
+	ProcessorTime func() time.Duration
 }
 
 // HQ is a running machine. It implements model.Backend and model.Headquarters.
@@ -78,6 +81,7 @@ type HQ struct {
 	pieceWriter pieceWriter
 	lists       fleetLists
 	trends      trends
+	slowness    slowness
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -139,7 +143,9 @@ func runOnce(ctx context.Context, s settings.HQ) error {
 		return err
 	}
 	guard := enrol.Guard{Creds: creds}
-	h, err := Start(Options{Settings: s, FS: vfs.Default, Net: guard.Network(network), Listener: guard.Listener(listener), Creds: creds, Log: slog.Default()})
+	h, err := Start(Options{
+		Settings: s, FS: vfs.Default, Net: guard.Network(network), Listener: guard.Listener(listener), Creds: creds, Log: slog.Default(), ProcessorTime: cputime.Used,
+	})
 	if err != nil {
 		return err
 	}

@@ -61,10 +61,10 @@ func (h *HQ) awaitWatch() bool {
 	return h.ctx.Err() == nil
 }
 
-// nameSuccessor has elections favour the first machine that doesn't lead, so that they take the least time.
+// nameSuccessor has elections favour the first machine that doesn't lead and is not slow, so that they take the least time.
 func (h *HQ) nameSuccessor(leader string) {
 	for _, m := range h.archive.Members() {
-		if leader != "" && m.Voter && m.Name != leader {
+		if leader != "" && m.Voter && m.Name != leader && !h.slowness.isSpared(m.Name) {
 			h.archive.SetEager(m.Name == h.opts.Settings.Name)
 			return
 		}

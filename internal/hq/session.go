@@ -86,7 +86,7 @@ func (h *HQ) accept() {
 			return
 		}
 		// The farm is whoever the certificate says, and nothing in a message can change that.
-		if peer := conn.Peer(); peer.Role != trust.Edge || peer.Farm <= 0 || h.Ready() != nil {
+		if peer := conn.Peer(); peer.Role != trust.Edge || peer.Farm <= 0 || h.Ready() != nil || h.slowness.refuses() {
 			_ = conn.Close()
 			continue
 		}

@@ -50,6 +50,9 @@ type Options struct {
 	Stalls *Stalls
 	// Gate, if set, is run by the caller.
 	Gate *Gate
+	// SlowSince, if set, gives the time since which this edge has been too slow for gateways, or zero.
+	// Those that were connected then are sent away. One that comes back has found no better edge, and stays.
+	SlowSince func() time.Time
 }
 
 // Serve speaks the batch protocol on a listener until ctx ends. Then it closes the
@@ -62,6 +65,9 @@ func Serve(ctx context.Context, l net.Listener, sink Sink, options Options) {
 	if options.Stalls == nil {
 		options.Stalls = new(Stalls)
 		defer options.Stalls.Watch(ctx)()
+	}
+	if options.SlowSince == nil {
+		options.SlowSince = func() time.Time { return time.Time{} }
 	}
 	var open atomic.Int32
 	mtls.Serve(ctx, l, func(conn net.Conn) {
@@ -126,6 +132,8 @@ type gateway struct {
 type ping struct{ number, came sample.Time }
 
 func (g *gateway) uptime() sample.Time { return sample.Time(time.Since(g.started)) }
+
+func (g *gateway) isHealthy() bool { return g.sink.Healthy() && g.SlowSince().IsZero() }
 
 func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err error) {
 	g.started = time.Now()
@@ -264,7 +272,7 @@ func (g *gateway) welcome(cat *catalog.Catalog) error {
 		g.refill.learn(g.kinds)
 	}
 	return g.write(batchproto.AppendJSON(nil, batchproto.TypeWelcome, batchproto.Welcome{
-		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.sink.Healthy(), Catalogue: cat.Version, Kinds: kinds, Timings: true,
+		Version: batchproto.Version, Clock: sample.Now(), Healthy: g.isHealthy(), Catalogue: cat.Version, Kinds: kinds, Timings: true,
 	}))
 }
 
@@ -363,14 +371,14 @@ func (g *gateway) beat() {
 		g.refill.notice()
 	}
 	now := g.uptime()
-	s := batchproto.Status{Acked: g.window.ackedCount(), Clock: sample.Now(), Healthy: g.sink.Healthy()}
+	s := batchproto.Status{Acked: g.window.ackedCount(), Clock: sample.Now(), Healthy: g.isHealthy()}
 	if p := g.ping.Load(); p != nil {
 		s.Ping, s.Held = p.number, now-p.came
 	}
 	g.told.Store(int64(now))
 	g.out = s.Append(g.out[:0])
 	hasGoneQuiet := now-sample.Time(g.heard.Load()) > sample.Time(patience)
-	if hasGoneQuiet || g.window.needsResend() || g.send(g.out) != nil {
+	if hasGoneQuiet || g.started.Before(g.SlowSince()) || g.window.needsResend() || g.send(g.out) != nil {
 		g.conn.Close()
 	}
 }

@@ -14,8 +14,8 @@ import (
 const endsSoon = 3 * sample.Second
 
 // holderOf returns the edge that a share is to have, given the process that has had it.
-func (a *applier) holderOf(share Share, order []string, edge string, as Member) string {
-	if a.View.Works(edge, as) && (a.released == nil || *a.released != share) {
+func (a *applier) holderOf(share Share, order []string, part int, edge string, as Member) string {
+	if a.View.Works(edge, as) && part >= a.Eased[edge] && (a.released == nil || *a.released != share) {
 		return edge
 	}
 	first, _ := Pick(order, a.live)

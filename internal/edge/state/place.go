@@ -100,15 +100,26 @@ func (a *applier) placeLanes() {
 		}
 		for i := range lanes {
 			first := slices.Index(edges, order[i%len(order)])
-			a.placeLane(Share{Turbine: turbine, Lane: i}, &lanes[i], deal(edges, n-n%len(edges)+first))
+			a.placeLane(Share{Turbine: turbine, Lane: i}, &lanes[i], deal(edges, a.roundOf(n, i)*len(edges)+first), partOf(n, i, len(edges)))
 		}
 		a.Lanes[turbine] = lanes
 	}
 }
 
-func (a *applier) placeLane(share Share, lane *Lane, order []string) {
-	lane.Order = order
-	primary := a.holderOf(share, order, lane.Primary, lane.As)
+// roundOf returns the round of deal in which a lane of the n-th turbine counts. An edge has one of each lane in each round of
+// turbines. The busiest turbines share a round, so their lanes must not all have the same second choice.
+func (s *State) roundOf(n, lane int) int {
+	const usualLanes = 3
+	edges := len(s.View.Edges)
+	if !s.FansOut {
+		return n / edges
+	}
+	return n/edges + lane*max(1, (edges-1)/usualLanes)
+}
+
+func (a *applier) placeLane(share Share, lane *Lane, order []string, part int) {
+	lane.Order = a.spare(order, part)
+	primary := a.holderOf(share, lane.Order, part, lane.Primary, lane.As)
 	if primary == lane.Primary && a.View.Edges[primary] == lane.As {
 		return
 	}
@@ -142,7 +153,7 @@ func (s *State) OrderOf(share Share) []string {
 	case len(s.View.Edges) == 0:
 		return nil
 	case share.Line != 0:
-		return deal(slices.Sorted(maps.Keys(s.View.Edges)), share.Line)
+		return s.spare(deal(slices.Sorted(maps.Keys(s.View.Edges)), share.Line), s.partOfLine(share))
 	}
 	return s.Lanes[share.Turbine][share.Lane].Order
 }
@@ -170,7 +181,7 @@ func (a *applier) placeTasks() {
 
 func (a *applier) ownerOf(share Share, first *Task) string {
 	if share.Line != 0 {
-		return a.holderOf(share, a.OrderOf(share), first.Owner, first.As)
+		return a.holderOf(share, a.OrderOf(share), a.partOfLine(share), first.Owner, first.As)
 	}
 	return a.Lanes[share.Turbine][share.Lane].Primary
 }

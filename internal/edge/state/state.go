@@ -7,6 +7,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -30,7 +31,11 @@ type State struct {
 	Deaf        sample.Spans
 	Standstills []Standstill `cbor:",omitempty"`
 
-	View   View
+	View View
+	// Eased is how much of its work each slow edge has given up, since the index EasedAt.
+	Eased   presence.Eased `cbor:",omitempty"`
+	EasedAt uint64         `cbor:",omitempty"`
+
 	Joined map[string]sample.Time // When each edge was first in a view.
 	// Retired is when edges were retired.
 	Retired []sample.Time
@@ -49,6 +54,8 @@ type State struct {
 	Era     Era            `cbor:",omitzero"`
 	Leaving *Leaving       `cbor:",omitempty"`
 	Lanes   map[int][]Lane // By turbine.
+	// FansOut says that the lanes of turbines that are dealt out together have different second choices.
+	FansOut bool `cbor:",omitempty"`
 	// PlacedAt is the last index at which a lane moved, RoutingAt at which anything in Changes.Routing
 	// changed, and CutsAt at which the cuts did.
 	PlacedAt, RoutingAt, CutsAt uint64
@@ -142,6 +149,7 @@ func New(farm int) *State {
 type Command struct {
 	Now      sample.Time       // The proposer's clock.
 	View     *ViewChange       `cbor:",omitempty"`
+	Easing   *Easing           `cbor:",omitempty"`
 	Config   *records.Config   `cbor:",omitempty"`
 	Census   *Census           `cbor:",omitempty"`
 	Leave    *Leave            `cbor:",omitempty"`
@@ -169,6 +177,8 @@ type Command struct {
 	Budget   *int64            `cbor:",omitempty"` // For Spending.
 	// Follows comes with a view whose proposer's release follows faults.
 	Follows bool `cbor:",omitempty"`
+	// FansOut comes with a view, and sets the state's.
+	FansOut bool `cbor:",omitempty"`
 	// AskedHere is a snapshot by hand that headquarters has not counted.
 	AskedHere *records.Alert `cbor:",omitempty"`
 	// Ambiguous comes from the edge that is about to log such samples.
@@ -302,6 +312,10 @@ func (s *State) trustsClockOf(c *Command) bool {
 func (a *applier) route(c *Command) {
 	if c.View != nil {
 		a.changeView(c.View)
+		a.FansOut = a.FansOut || c.FansOut && a.Changes.Routing
+	}
+	if c.Easing != nil {
+		a.ease(c.Easing)
 	}
 	if c.Config != nil {
 		a.configure(c.Config)
