@@ -9,10 +9,15 @@ import (
 const (
 	LinkOnset = "onset" // The minute around the start of a fault that began before its alert's window.
 	LinkEnd   = "end"   // The minute around the end of one that outlasted that.
+	// LinkOddest is for the sensors of an alert's turbine that stand out, among those that its rule does not save.
+	LinkOddest = "oddest"
 )
 
-// OverBudget is why a Link was left out: its farm's Budget for the day had no room for it.
-const OverBudget = "over_budget"
+// Why a Link was left out.
+const (
+	OverBudget = "over_budget" // Its farm's Budget for the day had no room for it.
+	TooMany    = "too_many"    // Only for a Look: its farm had just taken as many as it may.
+)
 
 // TestedValue is a value that a rule has tested, in its alert's unit.
 type TestedValue struct {
@@ -22,7 +27,7 @@ type TestedValue struct {
 
 // Link ties an alert to a snapshot that its farm has taken of its own accord. Other alerts may share that.
 type Link struct {
-	Reason string `json:"reason"` // "onset" or "end".
+	Reason string `json:"reason"` // "onset", "end" or "oddest".
 	Time   Time   `json:"time"`   // The moment of interest.
 	// ID is for every route under /alerts/{id}. It and Snapshot are empty if LeftOut says why there is none.
 	ID       string `json:"id,omitempty"`
@@ -30,7 +35,7 @@ type Link struct {
 	LeftOut  string `json:"left_out,omitempty"`
 }
 
-// Course is the whole story of an alert's fault. An alert whose window holds all of that has no span, points or snapshots.
+// Course is the whole story of an alert's fault. An alert whose window holds all of that has no span or points.
 type Course struct {
 	Alert Alert `json:"alert"`
 	// Span is how much the farm has read: from the onset, or else the alert, up to the alert's end at most.
@@ -41,8 +46,20 @@ type Course struct {
 	// HoldsSeconds is how long a value counts for, when no other follows it.
 	HoldsSeconds float64 `json:"holds_s,omitempty"`
 	Limits       []Float `json:"limits,omitempty"` // Those of the alert's severity.
-	// Snapshots has the record of each of the alert's links, unless this machine lacks it.
+	// Oddest is set once the farm has come to the look at the other sensors of the alert's turbine.
+	Oddest *Look `json:"oddest,omitempty"`
+	// Snapshots has the record of each of the alert's links, and of Oddest, unless this machine lacks it.
 	Snapshots []Alert `json:"snapshots"`
+}
+
+// Look is a farm's at the sensors of an alert's turbine that its rule does not save. If none is Odd, there is no snapshot.
+type Look struct {
+	Link
+	Judged   int `json:"judged"`
+	Odd      int `json:"odd"`      // Those of Judged that left their earlier range.
+	Unjudged int `json:"unjudged"` // They had too few good samples.
+	// Words says all of that.
+	Words string `json:"words"`
 }
 
 // CoursePoint is the range of the values in one step. Time is that of the worst of them, or else of the first.
@@ -59,8 +76,11 @@ type Budget struct {
 
 // What says which sort of snapshot it is: "snapshot by hand", or "linked snapshot of a fault's onset".
 func (b *ByHand) What() string {
-	if b.Reason == "" {
+	switch b.Reason {
+	case "":
 		return "snapshot by hand"
+	case LinkOddest:
+		return "linked snapshot of the oddest sensors"
 	}
 	return "linked snapshot of a fault's " + b.Reason
 }

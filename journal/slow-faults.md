@@ -30,13 +30,22 @@ The leader merges, and not each task's edge, since a storm's alerts are on all e
 
 Alerts whose windows hold their whole fault are left alone. Following them would have added a ledger entry and a message for each of a storm's 6,000, to say what their snapshots show.
 
+## The ten oddest
+
+The edge of an alert's task reads the turbine's other sensors for that minute, and judges each as headquarters' ranking does. For a slow fault it is the onset's minute, since a cause lies there.
+The ten with the highest oddness would be a trip's loudest effects, so the first three kinds to move are always among them. A kind counts once, and is saved whole.
+The snapshot also has the alert's own streams of that turbine, which cost the link nothing, so one ranking has causes and effects.
+
+At first only the daily budget bounded looks. On `site` with 30 turbines, whose 200 lone alerts come in 4.5 minutes, they took 80 of the edges' 774 processor seconds: 55 to read the log, 14 to judge and 8 to sort samples by sensor.
+No tuning would make that 3%, so a farm takes 12 in any 5 minutes, and lists the rest as left out.
+
 ## The budget
 
 200 MB a day is 0.5% of a 4 Mbps link, and at most 1 TB a year for 14 farms. It is charged in the ledger by declared rates, and not by bytes sent, so that every replica decides alike and a snapshot is whole or absent.
 
 ## Checks
 
-Seeds from 62,000,000 hold each point, worst value and onset against the checker's own arithmetic, and each linked snapshot against what was sent.
+Seeds from 620,000,000 hold each point, worst value and onset against the checker's own arithmetic, and each linked snapshot against what was sent.
 `TestAWarmingBearingShowsItsOnsetWorstValueAndEnd` does the same on real processes, with an edge killed and the link down. `-warms 10m` gives it the full length.
 
 ## A longer log

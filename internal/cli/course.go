@@ -12,7 +12,7 @@ import (
 )
 
 func alertsCourse() *cobra.Command {
-	return Command("course (ALERT | latest)", "Show a slow fault from its onset to its end, with its linked snapshots", cobra.ExactArgs(1), func(s *Session) error {
+	return Command("course (ALERT | latest)", "Show an alert's linked snapshots, and a slow fault from its onset to its end", cobra.ExactArgs(1), func(s *Session) error {
 		alert, snapshot, err := s.target(false)
 		if err != nil {
 			return err
@@ -23,11 +23,12 @@ func alertsCourse() *cobra.Command {
 		return s.show(course, err, func() {
 			a := &course.Alert
 			s.field("Alert", "%s at %s, %s: %s; %s", a.ID, exactly(a.Time), a.Place(), a.NamedReading(), status(a))
+			s.course(a, course.Snapshots)
+			s.oddest(&course)
 			if course.Span == nil {
-				s.say("It has no course. A farm follows a fault that began over 30 s before its alert or outlasts it by 30 s, from then on, unless the rule is on trends.")
-				return
+				s.say("\nIt has no onset or end of its own. A farm follows a fault that began over 30 s before its alert or outlasts it by 30 s, from then on, unless the rule is on trends.")
 			}
-			if s.course(a, course.Snapshots); len(course.Points) == 0 {
+			if len(course.Points) == 0 {
 				return
 			}
 			s.say("\nThe tested value, in steps of %g s:", course.StepSeconds)
@@ -58,6 +59,17 @@ func (s *Session) course(a *api.Alert, linked []api.Alert) {
 			words += ", " + linked[i].State
 		}
 		s.field("Linked", "%s at %s: %s", link.Reason, when(link.Time), words)
+	}
+}
+
+func (s *Session) oddest(course *api.Course) {
+	look := course.Oddest
+	if look == nil {
+		return
+	}
+	s.field("Others", "%s", look.Words)
+	if i := slices.IndexFunc(course.Snapshots, func(record api.Alert) bool { return record.ID == look.ID }); i >= 0 {
+		s.field("Linked", "%s at %s: %s, %s", look.Reason, when(look.Time), look.Snapshot, course.Snapshots[i].State)
 	}
 }
 

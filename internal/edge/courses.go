@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"github.com/windsnap/windsnap/internal/edge/course"
+	"github.com/windsnap/windsnap/internal/edge/source"
 )
 
 // followFaults runs this edge's part in the farm's courses.
 func (e *Edge) followFaults(ctx context.Context) {
 	course.New(course.Options{
-		Self: e.name, Read: e.Read, Commit: e.Commit, Fetch: e.sources.Fetch, Do: e.background.Do,
+		Self: e.name, Read: e.Read, Commit: e.Commit, Fetch: e.sources.Fetch,
 		Leader: func() string { return e.verdict().Leader },
-	}).Run(ctx)
+	}).Run(source.ForRecords(ctx))
 }

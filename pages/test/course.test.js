@@ -18,9 +18,9 @@ test("a slow fault shows its onset, its worst value and its end", async () => {
   await site.command("kill f1-edge-2");
   await until("the fault to be over", async () => Date.now() > Date.parse((await alerts("rule=1"))[0].time) + 50_000);
   await site.command("link-up 1");
-  course = await until("both linked snapshots", async () => {
+  course = await until("its linked snapshots", async () => {
     const got = await site.api("GET", `/alerts/${id}/course`);
-    return got.snapshots.filter((s) => s.state === "complete").length === 2 && got.span.through === got.alert.cleared && got;
+    return got.snapshots.filter((s) => s.state === "complete").length === 3 && got.span.through === got.alert.cleared && got;
   });
   assert.equal((await alerts("")).length, 1, "a linked snapshot passed for an alert");
   const worst = String(Number(course.alert.worst.value.toPrecision(6)));
@@ -32,7 +32,6 @@ test("a slow fault shows its onset, its worst value and its end", async () => {
   await shows(moment("Worst"), new RegExp(`${course.alert.worst.time.slice(11, 23)}.*${worst} °C`, "s"));
   await shows(moment("End"), /after.*Complete/s);
   await card().getByRole("img", { name: "The fault from its onset to its end" }).waitFor();
-  if (process.env.WINDSNAP_SHOT) await page.screenshot({ path: process.env.WINDSNAP_SHOT, fullPage: true });
 });
 
 test("a linked snapshot opens from the line, and leads back to its alert", async () => {
@@ -45,10 +44,19 @@ test("a linked snapshot opens from the line, and leads back to its alert", async
   await page.waitForURL(new RegExp(course.alert.id));
 });
 
+test("sensors that the rule doesn't save are found, saved and ranked", async () => {
+  await shows(page.locator("#other-sensors"), /looked at 99\d other sensors of the turbine, and \d+ stood out/);
+  await page.locator("#other-sensors").getByRole("link").click();
+  await shows(page.locator("h1"), /turbine 2: linked snapshot of the oddest sensors/);
+  await shows(page.locator("#moved-first"), /Gearbox bearing temp/);
+  await page.getByRole("img", { name: "Plot of Gearbox bearing temp", exact: true }).waitFor();
+});
+
 test("the Snapshots page lists linked ones apart", async () => {
   await page.goto(`${site.hq}/snapshots`);
   await shows(page.locator("#by-hand"), /None yet/);
   await shows(page.locator("#linked"), /The end of .*The onset of /s);
+  await shows(page.locator("#linked"), /The oddest other sensors/);
 });
 
 test("what the budget left out, and what the farm could not read, are said", async () => {

@@ -7,6 +7,8 @@
 //     It carries the curve on while the alert is active, and reads again what the ledger lists as late.
 //  3. The leader asks for linked snapshots of the onset and the end. Alerts of about one time share those (link.go).
 //
+// Any alert's edge also looks at the other sensors of its turbine, and asks for a linked snapshot of the oddest (oddest.go).
+//
 // A linked snapshot is a snapshot by hand that has a reason, so it is cut, sent, checked and kept as those are.
 package course
 
@@ -16,7 +18,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -42,8 +44,6 @@ type Options struct {
 	Leader func() string
 	// Fetch is that of the source stages.
 	Fetch func(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
-	// Do calls work in its turn on a processor.
-	Do func(ctx context.Context, work func())
 }
 
 // Follower is one edge's part in following its farm's faults.
@@ -71,7 +71,8 @@ func (f *Follower) Run(ctx context.Context) {
 	}()
 	for chans.Sleep(ctx, chans.UntilNext(roundEvery)+roundEvery/5) {
 		if f.Leader() != "" {
-			f.readDue(turns.Patiently(ctx))
+			f.readDue(sched.As(ctx, sched.Upkeep))
+			f.lookAtDue(sched.As(ctx, sched.Upkeep))
 		}
 	}
 	<-leading
@@ -102,7 +103,7 @@ func (f *Follower) commit(ctx context.Context, follow state.Follow) error {
 // unopened lists the alerts that need a course, and have none.
 func unopened(farm *state.State, now sample.Time) (ids []records.AlertID) {
 	for id, alert := range farm.Alerts {
-		if _, isOpen := farm.Following[id]; !isOpen && isSlow(farm, alert, now) {
+		if farm.Following[id].OpenedAt == 0 && isSlow(farm, alert, now) {
 			ids = append(ids, id)
 		}
 	}
@@ -113,11 +114,16 @@ func unopened(farm *state.State, now sample.Time) (ids []records.AlertID) {
 // isSlow reports whether an alert's window is over, and may not hold all of its fault.
 func isSlow(farm *state.State, alert *state.Alert, now sample.Time) bool {
 	window := plan.Window(alert.Time)
-	isOfNow := farm.FollowsFrom != 0 && (alert.Cleared == 0 || max(alert.Cleared, alert.Raised) > farm.FollowsFrom)
-	if !isOfNow || alert.ByHand != nil || alert.Trial || alert.OnTrends || alert.Stands() != records.Confirmed || now < window.To+settled {
+	isOfNow := alert.Cleared == 0 || max(alert.Cleared, alert.Raised) > farm.FollowsFrom
+	if !isOfNow || alert.ByHand != nil || now < window.To+settled {
 		return false
 	}
-	rule := farm.Rules[alert.Watch]
 	outlasts := alert.Cleared == 0 || alert.Cleared > window.To
-	return !rule.Test && (outlasts || rule.Plan.Patience(alert.Severity) > plan.Before) && farm.Tasks[alert.Slot] != nil
+	return (outlasts || farm.Rules[alert.Watch].Plan.Patience(alert.Severity) > plan.Before) && isFollowable(farm, alert)
+}
+
+// isFollowable reports whether an alert is a task's, and stands.
+func isFollowable(farm *state.State, alert *state.Alert) bool {
+	isTasks := alert.ByHand == nil && !alert.OnTrends && farm.Tasks[alert.Slot] != nil
+	return isTasks && farm.FollowsFrom != 0 && !alert.Trial && alert.Stands() == records.Confirmed && !farm.Rules[alert.Watch].Test
 }

@@ -37,14 +37,12 @@ type wish struct {
 func wishesOf(farm *state.State, now sample.Time) (wishes []wish) {
 	for id, was := range farm.Following {
 		alert := farm.Alerts[id]
-		if alert.Standing == records.Withdrawn {
+		if was.OpenedAt == 0 || alert.Standing == records.Withdrawn {
 			continue
 		}
 		add := func(reason records.LinkReason, at sample.Time, isEarly bool) {
-			if alert.Course != nil {
-				if have := alert.Course.Link(reason); have != nil && max(have.Time-at, at-have.Time) <= together {
-					return
-				}
+			if have := alert.Course.Link(reason); have != nil && max(have.Time-at, at-have.Time) <= together {
+				return
 			}
 			watch := alert.Watch
 			if task := farm.TaskAt(alert, at); task != nil && at > alert.Time {
@@ -53,7 +51,7 @@ func wishesOf(farm *state.State, now sample.Time) (wishes []wish) {
 			rule, cat := farm.RuleOf(watch)
 			wishes = append(wishes, wish{state.Dated{Time: at, ID: id}, reason, isEarly, alert.Key, &rule.Plan, cat})
 		}
-		window, cond, isRead := plan.Window(alert.Time), &farm.Rules[alert.Watch].Plan, alert.Course != nil
+		window, cond, isRead := plan.Window(alert.Time), &farm.Rules[alert.Watch].Plan, was.ReadAt != 0
 		if !isRead && now >= was.OpenedAt+longestWait {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -85,7 +86,7 @@ func (f *Follower) due(farm *state.State, now sample.Time) (jobs []*job) {
 
 // isFinished reports whether nothing that the ledger knows can change a curve.
 func isFinished(alert *state.Alert, was *state.Following) bool {
-	return alert.Standing == records.Withdrawn || hasEnd(alert) && len(was.Stale)+len(was.Away) == 0
+	return was.OpenedAt == 0 || alert.Standing == records.Withdrawn || hasEnd(alert) && len(was.Stale)+len(was.Away) == 0
 }
 
 // hasEnd reports whether an alert's curve ends where the alert does.
@@ -207,7 +208,7 @@ func (f *Follower) play(ctx context.Context, j *job, drafts []*draft, span sampl
 			}
 			got.To = min(got.To, stretches[i].Span.To)
 		}
-		f.Do(ctx, func() {
+		sched.Do(ctx, func() {
 			for i, g := range inputs {
 				trace.FeedAll(g.Turbine, stretches[i].Runs, got)
 				noteHoles(drafts, stretches[i].Holes, got)

@@ -67,7 +67,7 @@ func (r *rig) span(from, to sample.Time) sample.Span {
 func (r *rig) readAt(at sample.Time) records.Curve {
 	r.Helper()
 	time.Sleep(time.Duration(r.t0 + at - sample.Now()))
-	f := New(Options{Fetch: r.fetch, Do: func(_ context.Context, work func()) { work() }})
+	f := New(Options{Fetch: r.fetch})
 	j := r.job
 	j.drafts = []*draft{newDraft(1, new(r.alert), r.was, j.cond)}
 	read := f.read(r.Context(), &j)

@@ -17,6 +17,10 @@ const (
 	day = 24 * sample.Hour
 	// courseBytes and pointBytes are about what a course takes of the link.
 	courseBytes, pointBytes = 150, 20
+	// A look at 1,000 sensors takes half a second of a processor. With no bound, a busy farm spent a tenth of its time on them.
+	mostLooks, looksIn = 12, 5 * sample.Minute
+	// lookBytes is less than any snapshot that a look would ask for.
+	lookBytes = 20_000
 	// mostStale bounds a course's list of late spans.
 	mostStale = 8
 )
@@ -44,6 +48,9 @@ type ReadCurve struct {
 type Linking struct {
 	Request records.Alert
 	For     []Dated // Each with its own moment of interest.
+	// These are as in records.Link. A look whose Request names no Sensors takes no snapshot.
+	Looked  *records.Looked `cbor:",omitempty"`
+	Crowded bool            `cbor:",omitempty"`
 }
 
 // SentCourse says that headquarters has acknowledged one revision of a course.
@@ -55,7 +62,7 @@ type SentCourse struct {
 
 // Following is what only the farm needs of a course. Its slices are replaced, never changed.
 type Following struct {
-	// ReadAt is when its curve was last committed, and is zero until then.
+	// OpenedAt is zero unless it is to have a curve. ReadAt is when that was last committed, and is zero until then.
 	OpenedAt, ReadAt sample.Time
 	// Reads is the input that its curve may rest on.
 	Reads sample.Span
@@ -77,19 +84,39 @@ type Spending struct {
 	Budget *int64      `cbor:",omitempty"` // Nil means records.DefaultBudget.
 	Day    sample.Time `cbor:",omitempty"`
 	Bytes  int64       `cbor:",omitempty"`
+	// Looks has the times of the last at turbines' other sensors.
+	Looks []sample.Time `cbor:",omitempty"`
+}
+
+// hasRoom reports whether the day's budget has room for some bytes. Looks get only its first half, so that a rule which chatters costs no slow fault its onset.
+func (s *Spending) hasRoom(bytes int64, isLook bool, now sample.Time) bool {
+	budget := *cmp.Or(s.Budget, new(int64(records.DefaultBudget)))
+	if isLook {
+		budget /= 2
+	}
+	if now/day*day == s.Day {
+		bytes += s.Bytes
+	}
+	return bytes <= budget
 }
 
 // spend charges some bytes to the day's budget, if that has room for them.
-func (a *applier) spend(bytes int64) bool {
+func (a *applier) spend(bytes int64, isLook bool) bool {
 	s := &a.Spending
+	if !s.hasRoom(bytes, isLook, a.now) {
+		return false
+	}
 	if today := a.now / day * day; today != s.Day {
 		s.Day, s.Bytes = today, 0
 	}
-	if s.Bytes+bytes > *cmp.Or(s.Budget, new(int64(records.DefaultBudget))) {
-		return false
-	}
 	s.Bytes += bytes
 	return true
+}
+
+// RoomToLook reports whether the day's budget has room for a look at a turbine, and whether the farm has just had too many.
+func (s *State) RoomToLook(now sample.Time) (hasRoom, isCrowded bool) {
+	looks := s.Spending.Looks
+	return s.Spending.hasRoom(lookBytes, true, now), len(looks) == mostLooks && sample.Span{From: now - looksIn, To: now}.Has(looks[0])
 }
 
 // TaskAt returns the task that follows an alert's episode at some time, or nil.
@@ -132,19 +159,24 @@ func (a *applier) follow(f *Follow) {
 }
 
 func (a *applier) openCourse(id records.AlertID) {
-	alert := a.Alerts[id]
-	if _, isOpen := a.Following[id]; isOpen || alert == nil || a.Rules[alert.Watch] == nil {
+	f, alert := a.Following[id], a.Alerts[id]
+	if f.OpenedAt != 0 || alert == nil || a.Rules[alert.Watch] == nil {
 		return
 	}
+	f.OpenedAt, f.Reads = a.now, sample.Span{From: alert.Time - a.Rules[alert.Watch].Plan.WarmUp(), To: sample.Forever}
+	a.setFollowing(id, f)
+}
+
+func (a *applier) setFollowing(id records.AlertID, f Following) {
 	if a.Following == nil {
 		a.Following = map[records.AlertID]Following{}
 	}
-	a.Following[id] = Following{OpenedAt: a.now, Reads: sample.Span{From: alert.Time - a.Rules[alert.Watch].Plan.WarmUp(), To: sample.Forever}}
+	a.Following[id] = f
 }
 
 func (a *applier) takeCurve(read *ReadCurve) {
-	f, isOpen := a.Following[read.Alert]
-	if !isOpen || f.ReadAt != read.After {
+	f := a.Following[read.Alert]
+	if f.OpenedAt == 0 || f.ReadAt != read.After {
 		return
 	}
 	cleared := a.Alerts[read.Alert].Cleared
@@ -165,7 +197,7 @@ func (a *applier) takeCurve(read *ReadCurve) {
 		return
 	}
 	a.changeCourse(read.Alert, func(c *records.Course) { c.Curve = read.Curve })
-	if a.spend(courseBytes+pointBytes*int64(len(read.Curve.Points))) || isFirst || isLast {
+	if a.spend(courseBytes+pointBytes*int64(len(read.Curve.Points)), false) || isFirst || isLast {
 		a.unsendCourse(read.Alert)
 	}
 }
@@ -180,12 +212,12 @@ func (a *applier) changeCourse(id records.AlertID, change func(*records.Course))
 
 // unsendCourse notes that headquarters lacks an alert's course, and reports whether it has one.
 func (a *applier) unsendCourse(id records.AlertID) bool {
-	f, isOpen := a.Following[id]
-	if !isOpen || a.Alerts[id].Course == nil {
+	if alert := a.Alerts[id]; alert == nil || alert.Course == nil {
 		return false
 	}
+	f := a.Following[id]
 	f.Unsent = true
-	a.Following[id] = f
+	a.setFollowing(id, f)
 	return true
 }
 
@@ -206,7 +238,7 @@ func (a *applier) link(l *Linking) {
 	asked, id := l.Request.ByHand, l.Request.ID()
 	members := slices.DeleteFunc(slices.Clone(l.For), func(member Dated) bool {
 		alert := a.Alerts[member.ID]
-		if alert == nil || alert.Course == nil {
+		if alert == nil {
 			return true
 		}
 		have := alert.Course.Link(asked.Reason)
@@ -216,7 +248,12 @@ func (a *applier) link(l *Linking) {
 	if len(members) == 0 || cat == nil {
 		return
 	}
-	if a.Alerts[id] == nil && a.spend(cut.Weigh(cat, asked.Parts)*lang.LinkBitsPerSample/8) {
+	isLook := asked.Reason == records.OfOddest
+	if l.Looked != nil {
+		looks := append(slices.Clone(a.Spending.Looks), a.now)
+		a.Spending.Looks = looks[max(0, len(looks)-mostLooks):]
+	}
+	if a.Alerts[id] == nil && (!isLook || len(asked.Sensors) > 0) && a.spend(cut.Weigh(cat, asked.Parts)*lang.LinkBitsPerSample/8, isLook) {
 		a.takeByHand(l.Request)
 	}
 	if a.Alerts[id] == nil {
@@ -225,7 +262,7 @@ func (a *applier) link(l *Linking) {
 	for _, member := range members {
 		a.changeCourse(member.ID, func(c *records.Course) {
 			others := slices.DeleteFunc(slices.Clone(c.Links), func(have records.Link) bool { return have.Reason == asked.Reason })
-			c.Links = append(others, records.Link{Reason: asked.Reason, Time: member.Time, To: id})
+			c.Links = append(others, records.Link{Reason: asked.Reason, Time: member.Time, To: id, Looked: l.Looked, Crowded: l.Crowded})
 		})
 		a.unsendCourse(member.ID)
 	}

@@ -91,3 +91,24 @@ func TestAReadingFromAnOlderCurveIsDropped(t *testing.T) {
 		t.Errorf("the curve goes through %v s", (span.To - t0).Seconds())
 	}
 }
+
+func TestLooksAreFewAtATimeAndLeaveHalfOfTheBudget(t *testing.T) {
+	l, id := followed(t)
+	for i := range sample.Time(12) {
+		if _, isCrowded := l.RoomToLook(t0 + (100+i)*second); isCrowded {
+			t.Fatalf("it is crowded after %d looks", i)
+		}
+		asked := records.ByHand{Reason: records.OfOddest, Catalog: l.Catalog().Version}
+		l.follow((100+i)*second, state.Follow{Links: []state.Linking{{Request: asked.Alert(1, 1, t0, t0), For: []state.Dated{{Time: t0 + i, ID: id}}, Looked: &records.Looked{}}}})
+	}
+	for at, want := range map[sample.Time]bool{399 * second: true, 400 * second: false} {
+		if _, isCrowded := l.RoomToLook(t0 + at); isCrowded != want {
+			t.Errorf("at %v s, crowded is %t", at.Seconds(), isCrowded)
+		}
+	}
+	l.apply(500*second, state.Command{Budget: new(int64(1.42e6))})
+	l.link(501*second, id)
+	if hasRoom, _ := l.RoomToLook(t0 + 502*second); hasRoom || l.link(503*second, id).To == 0 {
+		t.Errorf("with half of the budget spent, there is room for a look: %t, and the course is %+v", hasRoom, l.Alerts[id].Course)
+	}
+}

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -16,7 +17,8 @@ type Budget struct {
 	Bytes int64
 }
 
-// Course is what became of an alert whose fault does not fit in its window. It is replaced, never changed.
+// Course is what a farm has found out about an alert afterwards. Its Curve is empty if the fault fits in the alert's window.
+// It is replaced, never changed.
 // It crosses the link apart from its alert, and behind all else.
 type Course struct {
 	Alert AlertID
@@ -61,18 +63,31 @@ type LinkReason string
 const (
 	OfOnset LinkReason = "onset"
 	OfEnd   LinkReason = "end"
+	// OfOddest is for the sensors of an alert's turbine that stand out, among those that its rule does not save.
+	OfOddest LinkReason = "oddest"
 )
 
 // Link ties an alert to a linked snapshot. Other alerts may share that.
 type Link struct {
 	Reason LinkReason
 	Time   sample.Time // The moment of interest, for this alert.
-	// To is the id of the snapshot's record. It is zero if the day's budget had no room for it.
+	// To is the id of the snapshot's record. It is zero if the day's budget had no room for it, or if nothing was odd.
 	To AlertID `cbor:",omitempty"`
+	// Looked is set for OfOddest, unless the budget had no room for a look, or the farm was Crowded with them.
+	Looked  *Looked `cbor:",omitempty"`
+	Crowded bool    `cbor:",omitempty"`
 }
 
-// Link returns the course's link for a reason, or nil.
+// Looked counts the sensors that a farm has looked at. Odd is those of Judged that left their earlier range.
+type Looked struct {
+	Judged, Odd, Unjudged int
+}
+
+// Link returns the course's link for a reason, or nil. The course may be nil.
 func (c *Course) Link(reason LinkReason) *Link {
+	if c == nil {
+		return nil
+	}
 	if i := slices.IndexFunc(c.Links, func(l Link) bool { return l.Reason == reason }); i >= 0 {
 		return &c.Links[i]
 	}
@@ -85,9 +100,20 @@ func (a *Alert) IsLinked() bool { return a.ByHand != nil && a.ByHand.Reason != "
 // LinkedSnapshot returns the snapshot id of a farm's linked snapshot.
 func LinkedSnapshot(farm int, id AlertID) string { return snapshotByHand(farm, "link", uint64(id)) }
 
-// ShowsSame reports whether two courses, either of which may be nil, are one revision.
+// ShowsSame reports whether two courses, either of which may be nil, add the same to their alert. A look at the oddest sensors adds nothing.
 func (c *Course) ShowsSame(other *Course) bool {
-	return c == other || c != nil && other != nil && c.Rev == other.Rev
+	if c == other {
+		return true
+	}
+	shown := func(c *Course) (curve Curve, links [2]*Link) {
+		if c != nil {
+			curve = Curve{Onset: c.Curve.Onset, Worst: c.Curve.Worst, Latest: c.Curve.Latest, Unread: c.Curve.Unread}
+		}
+		return curve, [...]*Link{c.Link(OfOnset), c.Link(OfEnd)}
+	}
+	curve, links := shown(c)
+	otherCurve, otherLinks := shown(other)
+	return reflect.DeepEqual(curve, otherCurve) && reflect.DeepEqual(links, otherLinks)
 }
 
 // IsLinkedSnapshot reports whether a snapshot id is one of those.

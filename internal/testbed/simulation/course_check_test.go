@@ -47,6 +47,7 @@ func (a *audit) checkCourse(c *api.Course, checked map[string]*record) {
 	text, own := picture.Provenance.Rule.Text, window(alert)
 	cond := &a.planOf(text).Condition
 	outlasts := alert.Active && sample.Now() > own.To+minute || sample.Time(alert.Cleared) > own.To
+	a.checkLook(c, picture, checked)
 	if c.Span == nil {
 		if outlasts || cond.Patience(severityOf(alert)) > plan.Before {
 			a.fail("course, missing: %s has none", a.describe(alert))
@@ -91,18 +92,9 @@ func (a *audit) checkLink(c *api.Course, own api.Picture, reason string, at samp
 		}
 		return
 	}
-	i = slices.IndexFunc(c.Snapshots, func(s api.Alert) bool { return s.ID == link.ID && s.Snapshot == link.Snapshot && s.Revision > 0 })
-	if i < 0 {
-		a.fail("link, late: %s, the %s of %s, is not saved", link.Snapshot, reason, a.describe(c.Alert))
-		return
-	}
-	rec := checked[link.ID]
+	rec := a.checkLinked(c, link, checked)
 	if rec == nil {
-		rec = a.checkByHand(c.Snapshots[i])
-		a.sent.mu.Lock()
-		a.checkReasons(rec)
-		a.sent.mu.Unlock()
-		checked[link.ID] = rec
+		return
 	}
 	around := plan.Window(sample.Time(link.Time))
 	a.sent.mu.Lock()
@@ -118,6 +110,50 @@ func (a *audit) checkLink(c *api.Course, own api.Picture, reason string, at samp
 			if s.Farm == c.Alert.Farm && !slices.Contains(has, s) {
 				a.fail("link, scope: %s lacks the minute around the %s of %s, for %v", link.Snapshot, reason, a.describe(c.Alert), s)
 			}
+		}
+	}
+}
+
+// checkLinked holds a link's record against what was sent. It returns nil if there is none yet.
+func (a *audit) checkLinked(c *api.Course, link api.Link, checked map[string]*record) *record {
+	i := slices.IndexFunc(c.Snapshots, func(s api.Alert) bool { return s.ID == link.ID && s.Snapshot == link.Snapshot && s.Revision > 0 })
+	if i < 0 {
+		a.fail("link, late: %s, the %s of %s, is not saved", link.Snapshot, link.Reason, a.describe(c.Alert))
+		return nil
+	}
+	if checked[link.ID] == nil {
+		checked[link.ID] = a.checkByHand(c.Snapshots[i])
+		a.sent.mu.Lock()
+		defer a.sent.mu.Unlock()
+		a.checkReasons(checked[link.ID])
+	}
+	return checked[link.ID]
+}
+
+// checkLook wants one for an alert that is alone in its snapshot, with true counts, and a snapshot of the sensors that it names.
+func (a *audit) checkLook(c *api.Course, own api.Picture, checked map[string]*record) {
+	alert, look := c.Alert, c.Oddest
+	if look == nil {
+		isAlone := !slices.ContainsFunc(a.listed, func(other api.Alert) bool { return other.Snapshot == alert.Snapshot && other.ID != alert.ID })
+		if isAlone && alert.Turbine != 0 {
+			a.fail("look, missing: %s has none", a.describe(alert))
+		}
+		return
+	}
+	if hasSnapshot := look.ID != ""; look.Judged+look.Unjudged > sensorsEach+1 || look.Odd > look.Judged || look.LeftOut == "" && hasSnapshot != (look.Odd > 0) {
+		a.fail("look, counts: %s has %+v", a.describe(alert), look)
+	}
+	if look.ID == "" {
+		return
+	}
+	rec := a.checkLinked(c, look.Link, checked)
+	for i := 0; rec != nil && i < len(rec.Alert.ByHand.Sensors); i++ {
+		key := rec.Alert.ByHand.Sensors[i]
+		has := func(part api.Part) bool {
+			return slices.Contains(part.Turbines, key.Turbine) && slices.Contains(part.Kinds, key.Kind)
+		}
+		if !slices.ContainsFunc(rec.Raw, has) || rec.Alert.ByHand.MoreOf == alert.ID && slices.ContainsFunc(own.Raw, has) {
+			a.fail("look, scope: %s lacks %+v, or %s has that already", look.Snapshot, key, a.describe(alert))
 		}
 	}
 }
@@ -221,9 +257,9 @@ func (a *audit) checkOnset(alert api.Alert, test *plan.Test, members [][]oracle.
 	}
 }
 
-// linked lists headquarters' linked snapshots.
+// linked lists headquarters' linked snapshots of onsets and ends.
 func (r *run) linked() []api.Alert {
 	found, err := r.groups[0].api.Alerts(r.ctx, client.AlertSearch{Linked: true})
 	r.check(err)
-	return found
+	return slices.DeleteFunc(found, func(a api.Alert) bool { return a.ByHand.Reason == api.LinkOddest })
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // A million seeds from this one on have faults that don't fit in their alerts' windows, and check their courses and linked snapshots.
-const firstOfCourses = 62_000_000
+const firstOfCourses = 620_000_000
 
 var (
 	warming = rule{"warming", "read gearbox oil temp | alert if above 95 for 40s | snapshot only power",
@@ -165,3 +165,45 @@ func TestACourseOutlivesARestore(t *testing.T) {
 
 // isAbout allows for a sensor's noise.
 func isAbout(v, want api.Float) bool { return want-1 < v && v < want+1 }
+
+// The slip ring, which the rule does not save, jumps 8 s before the fault begins.
+func TestACauseThatNobodyChoseIsSaved(t *testing.T) {
+	for _, tripped := range []rule{rawLimit, warming} {
+		t.Run(tripped.name, func(t *testing.T) {
+			s := small(tripped)
+			s.trip(tripped, 1, 2, 20*second)
+			s.events = append(s.events, sim.Event{Type: sim.Step, Kind: "slip ring temp", Farm: 1, Turbine: 2, At: 12 * second, For: minute, Value: 90})
+			s.add(fault{kind: linkDown, at: 15 * second, length: 2 * minute, farm: 1}, fault{kind: kill, at: 55 * second, length: 20 * second, farm: 1, machine: leader})
+			play(t, s, nil, func(r *run) {
+				r.auditCourses()
+				look := must.Get(r.groups[0].api.Course(r.ctx, r.alerts[0].ID)).Oddest
+				left := must.Get(r.groups[0].api.Departures(r.ctx, look.ID)).Left
+				if len(left) < 2 || r.whole.Kinds[left[0].Stream.Kind].Name != "slip ring temp" || !isAbout(api.Float(left[0].At), -8) {
+					r.Errorf("%s What moved first is %+v", look.Words, left)
+				}
+			})
+		})
+	}
+}
+
+func TestAStormGetsThreeLooksAndACalmTurbineNoSnapshot(t *testing.T) {
+	s := small(storm, rawLimit)
+	s.turbines = 5
+	s.trip(storm, 1, 0, 5*second)
+	s.trip(rawLimit, 1, 1, 80*second)
+	play(t, s, nil, func(r *run) {
+		r.auditCourses()
+		looked := map[int]bool{}
+		for _, a := range r.alerts {
+			switch look := must.Get(r.groups[0].api.Course(r.ctx, a.ID)).Oddest; {
+			case a.Rule == 1 && look != nil:
+				looked[a.Turbine] = true
+			case a.Rule == 2 && (look.ID != "" || look.LeftOut != "" || look.Judged != sensorsEach-3):
+				r.Errorf("the lone alert has %+v", look)
+			}
+		}
+		if len(looked) != 3 {
+			r.Errorf("the farm looked at the turbines %v of the storm", looked)
+		}
+	})
+}

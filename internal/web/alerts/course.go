@@ -3,6 +3,7 @@ package alerts
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -23,13 +24,49 @@ func addCourse(out *api.Alert, course *records.Course) {
 		out.Unread = append(out.Unread, serve.SpanOf(span))
 	}
 	for _, l := range course.Links {
-		link := api.Link{Reason: string(l.Reason), Time: api.Time(l.Time), LeftOut: api.OverBudget}
-		if l.To != 0 {
-			link.ID, link.Snapshot, link.LeftOut = l.To.String(), records.LinkedSnapshot(out.Farm, l.To), ""
+		if l.Reason != records.OfOddest {
+			out.Linked = append(out.Linked, linkOf(out.Farm, l))
 		}
-		out.Linked = append(out.Linked, link)
 	}
 	slices.SortStableFunc(out.Linked, func(a, b api.Link) int { return cmp.Compare(a.Time, b.Time) })
+}
+
+func linkOf(farm int, l records.Link) api.Link {
+	link := api.Link{Reason: string(l.Reason), Time: api.Time(l.Time)}
+	if l.To != 0 {
+		link.ID, link.Snapshot = l.To.String(), records.LinkedSnapshot(farm, l.To)
+	} else if l.Looked == nil || l.Looked.Odd > 0 {
+		link.LeftOut = api.OverBudget
+	}
+	return link
+}
+
+func lookOf(farm int, l *records.Link) *api.Look {
+	if l == nil {
+		return nil
+	}
+	look := &api.Look{Link: linkOf(farm, *l), Words: "The farm did not look at the turbine's other sensors, since it had used up its budget for the day."}
+	if l.Crowded {
+		look.LeftOut, look.Words = api.TooMany, "The farm did not look at the turbine's other sensors, since it had just done that for many other alerts."
+	}
+	if l.Looked == nil {
+		return look
+	}
+	look.Judged, look.Odd, look.Unjudged = l.Looked.Judged, l.Looked.Odd, l.Looked.Unjudged
+	switch others := api.Count(look.Judged, "other sensor"); {
+	case look.Judged+look.Unjudged == 0:
+		look.Words = "The rule saves all of the turbine's sensors."
+	case look.Odd == 0:
+		look.Words = fmt.Sprintf("The farm looked at %s of the turbine, and nothing stood out.", others)
+	case look.LeftOut != "":
+		look.Words = fmt.Sprintf("The farm looked at %s of the turbine, and %d stood out. It saved none, since it had used up its budget for the day.", others, look.Odd)
+	default:
+		look.Words = fmt.Sprintf("The farm looked at %s of the turbine, and %d stood out. It saved the oddest.", others, look.Odd)
+	}
+	if look.Unjudged > 0 {
+		look.Words += fmt.Sprintf(" %s had too few good samples to tell.", api.Count(look.Unjudged, "sensor"))
+	}
+	return look
 }
 
 func testedValueOf(v records.TestedValue) *api.TestedValue {
@@ -55,14 +92,20 @@ func (s *Server) CourseOf(c *serve.Call, a *model.Alert) (api.Course, error) {
 		return out, nil
 	}
 	curve := &a.Course.Curve
-	out.Span, out.StepSeconds = new(serve.SpanOf(curve.Span)), curve.Step.Seconds()
+	if !curve.Span.Empty() {
+		out.Span, out.StepSeconds = new(serve.SpanOf(curve.Span)), curve.Step.Seconds()
+	}
 	for _, p := range curve.Points {
 		out.Points = append(out.Points, api.CoursePoint{Time: api.Time(p.At), Low: api.Float(p.Low), High: api.Float(p.High)})
 	}
 	if rule, _ := s.Backend.RuleOf(&a.Alert); rule != nil && len(out.Points) > 0 {
 		out.HoldsSeconds, out.Limits = plan.StaleAfter(rule.Plan.Read).Seconds(), limitsOf(rule.Plan.Tests, a.Severity)
 	}
-	for _, link := range out.Alert.Linked {
+	links := slices.Clone(out.Alert.Linked)
+	if out.Oddest = lookOf(a.Farm, a.Course.Link(records.OfOddest)); out.Oddest != nil {
+		links = append(links, out.Oddest.Link)
+	}
+	for _, link := range links {
 		id, isTaken := parseAlertID(link.ID)
 		if !isTaken {
 			continue

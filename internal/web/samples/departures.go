@@ -45,7 +45,7 @@ func (s *Server) Departures(c *serve.Call) (any, error) {
 		if out.Judged+out.Unjudged == 0 {
 			timings = timingsOf(read.of)
 		}
-		d, verdict := departureOf(v.span, read)
+		d, verdict := trend.DepartureOf(&read.of.Catalog.Kinds[read.id.Key.Kind], read.points, v.span, read.gaps)
 		if verdict == departure.Unknown {
 			out.Unjudged++
 			return
@@ -87,22 +87,6 @@ func toRank(scope *assemble.Scope, asked *api.Departures) []assemble.StreamID {
 	}
 	asked.Farm = cmp.Or(asked.Farm, scope.Alert.Farm)
 	return streamsOn(scope, asked.Farm, asked.Turbine)
-}
-
-func departureOf(window sample.Span, read stream) (departure.Departure, departure.Verdict) {
-	wraps := read.scale == trend.Compass || read.scale == trend.Signed
-	if wraps {
-		unwind(read.points)
-	}
-	kind := &read.of.Catalog.Kinds[read.id.Key.Kind]
-	d, verdict := departure.Find(&departure.Stream{
-		Points: read.points, Window: window, Gaps: read.gaps, IsHeld: read.isHeld, IsCode: read.isCode, Scale: max(kind.Max, -kind.Min),
-	})
-	if wraps && d.High-d.Low >= 360 { // It had been all the way round.
-		return departure.Departure{}, departure.Usual
-	}
-	d.Low, d.High, d.Furthest = read.scale.Wrap(d.Low), read.scale.Wrap(d.High), read.scale.Wrap(d.Furthest)
-	return d, verdict
 }
 
 // doubtOf returns how far a stream's times in a span can be wrong, by what its record says of them.

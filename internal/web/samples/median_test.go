@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
+	"github.com/windsnap/windsnap/internal/trend"
 )
 
 func TestAMedianLeavesOutWhatIsBadOrMissing(t *testing.T) {
@@ -36,7 +37,7 @@ func TestAMedianGoesByTheSensorsKind(t *testing.T) {
 
 func TestADirectionCrossesNorthWithNoJump(t *testing.T) {
 	points := []sample.Point{{Value: 358}, {Value: 180, Quality: sample.Bad}, {Value: 2}}
-	if unwind(points); points[2].Value-points[0].Value != 4 {
+	if trend.Unwind(points); points[2].Value-points[0].Value != 4 {
 		t.Errorf("got %v", points)
 	}
 }

@@ -22,7 +22,7 @@ func (s *Server) Spectra(c *serve.Call) (any, error) {
 	err = s.eachStream(c, revision, pick, func(v view, read stream) {
 		one := api.Spectrum{Stream: streamOf(read.id)}
 		if read.scale != trend.Line {
-			unwind(read.points)
+			trend.Unwind(read.points)
 		}
 		switch found, err := spectrum.Of(slices.DeleteFunc(read.points, func(p sample.Point) bool { return !v.span.Has(p.Time) })); {
 		case read.isHeld:
@@ -38,15 +38,4 @@ func (s *Server) Spectra(c *serve.Call) (any, error) {
 		out = append(out, one)
 	})
 	return out, err
-}
-
-// unwind has a direction go the short way round from each good sample to the next.
-func unwind(points []sample.Point) {
-	last := 0.0
-	for i, p := range points {
-		if p.IsGood() {
-			last += trend.Signed.Wrap(p.Value - last)
-			points[i].Value = last
-		}
-	}
 }

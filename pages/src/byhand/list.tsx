@@ -14,6 +14,7 @@ const tones: Record<State, Tone> = { pending: "busy", collecting: "busy", partia
 /** Says who asked for a snapshot, and what it adds to. */
 export function Asked({ alert, asked }: { alert: Alert; asked: ByHand }): VNode {
   const source = asked.more_of && `/${asked.more_of.startsWith("a") ? "alerts" : "snapshots"}/${asked.more_of}`;
+  if (asked.reason === "oddest") return <span>The oddest other sensors around <a href={source}>an alert</a></span>;
   if (asked.reason) return <span>The {asked.reason} of <a href={source}>an alert's fault</a></span>;
   return <span>Asked for by {asked.by} at {when(alert.raised)} UTC{source && <>, as more of <a href={source}>an earlier snapshot</a></>}</span>;
 }

@@ -16,7 +16,7 @@ const windowSeconds = 30;
 interface Minute { id: string; name: string; from: number; to: number }
 
 function minutesOf({ alert, snapshots }: Course): Minute[] {
-  const linked = snapshots.map(({ id, by_hand: asked }) => ({
+  const linked = snapshots.filter((s) => s.by_hand!.reason !== "oddest").map(({ id, by_hand: asked }) => ({
     id, name: capital(asked!.reason!), from: between(alert.time, asked!.window.after), to: between(alert.time, asked!.window.through),
   }));
   return [{ id: alert.id, name: "Alert", from: -windowSeconds, to: windowSeconds }, ...linked];
@@ -124,6 +124,19 @@ function Moments({ course, current }: { course: Course; current: string }): VNod
         })}
       </tbody>
     </table>
+  );
+}
+
+/** What the farm has found among the sensors of an alert's turbine that its rule doesn't save. */
+export function OtherSensors({ alert }: { alert: Alert }): VNode | null {
+  const { data } = useLoad<Course>(alert.by_hand ? undefined : `/alerts/${alert.id}/course`, { every: 5000 });
+  if (!data?.oddest) return null;
+  const { oddest } = data, record = data.snapshots.find((s) => s.id === oddest.id);
+  return (
+    <p class="lead" id="other-sensors">
+      {oddest.time !== alert.time && `Around ${clock(oddest.time)}: `}{oddest.words}{" "}
+      {record && <><a href={`/alerts/${record.id}`}>Open them, ranked with this alert's</a> <SnapshotState state={record.state} /></>}
+    </p>
   );
 }
 

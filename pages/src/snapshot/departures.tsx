@@ -8,6 +8,7 @@ import type { Place } from "../lib/turbines";
 import type { Departure, Departures, Kind } from "../lib/types";
 import { capital, count, duration, number, offset, place } from "../lib/words";
 import { ClockError } from "./clockerror";
+import { OtherSensors } from "./course";
 import { stateName } from "./paint";
 import type { Choosing } from "./picker";
 import { kindOf, parse, placesOf, sameGroup, sensorName, zeroName } from "./streams";
@@ -80,6 +81,7 @@ export function MovedFirst(props: Choosing): VNode {
         </table>
       )}
       {more}
+      <OtherSensors alert={alert} />
     </Card>
   );
 }

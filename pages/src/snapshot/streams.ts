@@ -100,7 +100,7 @@ export function placesOf(p: Picture): Place[] {
 export const catalogPath = ({ alert }: Picture): string => `/alerts/${alert.id}/catalog`;
 
 /** What a picture's times are counted from. */
-export const zeroName = (p: Picture): string => (p.alert.by_hand ? (p.alert.by_hand.reason ?? "chosen time") : "alert");
+export const zeroName = (p: Picture): string => (p.alert.by_hand ? (["onset", "end"].find((reason) => reason === p.alert.by_hand!.reason) ?? "chosen time") : "alert");
 
 export function turbineIn(catalog: Catalog | undefined, at: Place): Turbine | undefined {
   return catalog?.farms.find((f) => f.id === at.farm)?.turbines.find((t) => t.id === at.turbine);
