@@ -131,10 +131,13 @@ func (c *eventCheck) checkDue() {
 			inMinute[x.at/minute]++
 		}
 		if !c.isSure(x) {
-			last, doubted = nil, doubted.Add(sample.Span{From: x.at - eventPause, To: x.at + eventPause})
+			last, doubted = nil, doubted.Add(instant(x.at))
 			continue
 		} else if x.keptQuality() != 0 {
 			continue
+		}
+		if last == nil && doubted != nil { // Whether it is a change depends on one that is in doubt, however long before.
+			doubted = doubted.Add(instant(x.at))
 		}
 		if last != nil && last.value != x.value && x.latest() < c.until && !slices.ContainsFunc(c.listed, func(e api.TurbineEvent) bool { return isEventOf(x, &e) }) {
 			if unlisted = append(unlisted, x.at); inMinute[x.at/minute] <= eventCap && !doubted.Meets(sample.Span{From: x.at - minute, To: x.at}) || !c.gapSpans(api.GapLeftOut).Meets(instant(x.at)) {
