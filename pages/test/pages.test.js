@@ -274,7 +274,7 @@ test("a storm opens as an overview, on its first alert", async () => {
   await page.goto(`${site.hq}/snapshots/${first.snapshot}`);
   await page.getByRole("img", { name: "Alerts by turbine and time" }).waitFor();
   await page.waitForURL((url) => url.href.endsWith(first.id));
-  await shows(page.locator(".lead"), new RegExp(`^19\\d alerts on 3 turbines.*The first was ${first.sensor_name} on turbine ${first.turbine} `));
+  await shows(page.locator(".lead", { hasText: "alerts on" }), new RegExp(`^19\\d alerts on 3 turbines.*The first was ${first.sensor_name} on turbine ${first.turbine} `));
   await press("List them");
   await see("Tied");
 });
