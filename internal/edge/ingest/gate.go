@@ -25,6 +25,8 @@ const (
 	// A farm that has lately worked off more than that in helpingTime is given as much.
 	helpingCost = 128 << 10
 	helpingTime = 200 * time.Millisecond
+	// While backlogs grow, the farm must spend its time working, and not waiting for answers. It is then given what takes it losingTime.
+	losingTime = time.Second
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
 	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
@@ -84,7 +86,11 @@ func (g *Gate) Run(ctx context.Context) {
 func (g *Gate) sizeHelping(took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*helpingTime.Seconds()/took.Seconds()))), 0
+	lasts := helpingTime
+	if g.isLosing() {
+		lasts = losingTime
+	}
+	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*lasts.Seconds()/took.Seconds()))), 0
 }
 
 // await calls try under the lock until it succeeds. It reports false if ctx ends first.
