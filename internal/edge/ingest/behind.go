@@ -58,8 +58,10 @@ func (p *Place) endWait() {
 	}
 }
 
-// isLosing reports whether those that wait have, between them, fallen further behind since the last call. It needs the mutex held.
+// isLosing reports whether those that wait have, between them, fallen further behind since the last call.
 func (g *Gate) isLosing() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	var lost sample.Time
 	for p := range g.waited {
 		lag := p.lagNow()

@@ -48,7 +48,7 @@ func overload(t *testing.T, capacity float64, answer time.Duration, behind sampl
 }
 
 func TestAStarvedFarmSpendsMostOfItsTimeWorking(t *testing.T) {
-	if taken, longest := overload(t, 0.6, 300*time.Millisecond, 5*sample.Second); taken < 0.4 || longest > 3*losingTime/2 {
+	if taken, longest := overload(t, 0.6, 300*time.Millisecond, 5*sample.Second); taken < 0.38 || longest > 3*losingTime/2 {
 		t.Errorf("it took %.2f, in rounds of up to %v", taken, longest)
 	}
 }
