@@ -174,6 +174,7 @@ func (h *HQ) updateMirror(b *archive.Batch, touched *[256]bool) error {
 			}
 			v.farms = maps.Clone(v.farms)
 			v.farms[int(index.Number(pair.Key))] = farm.Value
+			h.endReplaced(int(index.Number(pair.Key)), farm.Value.Session)
 		}
 	}
 	h.mirror.view.Store(&v)
