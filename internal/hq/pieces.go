@@ -1,6 +1,7 @@
 package hq
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -32,8 +33,12 @@ const (
 func (s *session) storePieces(up *records.Up) error {
 	pieces, marks := up.Pieces, up.Marks
 	said := records.Turn{Connection: s.number.Load(), Message: up.N}
+	var periods []sample.Time // Of those that are stored.
 	for i := range pieces {
 		p := &pieces[i]
+		if !p.Span.Empty() {
+			periods = append(periods, up.PeriodOf(i))
+		}
 		if up.Timed {
 			p.Gaps = append(p.Gaps, records.TimedNote(p.Span))
 		}
@@ -48,7 +53,9 @@ func (s *session) storePieces(up *records.Up) error {
 	turns.SetLimit(turnsPerMessage)
 	var differs atomic.Bool
 	for _, few := range bySize(pieces, pieceBytesPerTurn) {
-		turns.Go(func() error { return s.storeFew(few, said, up.Period, &differs) })
+		theirs := periods[:len(few)]
+		turns.Go(func() error { return s.storeFew(few, said, theirs, &differs) })
+		periods = periods[len(few):]
 	}
 	if err := turns.Wait(); err != nil || !differs.Load() {
 		return err
@@ -57,7 +64,7 @@ func (s *session) storePieces(up *records.Up) error {
 }
 
 // storeFew stores as many pieces as one turn decodes. It sets differs if one fails its digest.
-func (s *session) storeFew(few []records.Piece, said records.Turn, period sample.Time, differs *atomic.Bool) error {
+func (s *session) storeFew(few []records.Piece, said records.Turn, periods []sample.Time, differs *atomic.Bool) error {
 	bytes := dataBytes(few)
 	turn := s.claimFor(bytes)
 	room := turn
@@ -84,7 +91,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 			if summary, err = s.keepEarlier(&few[i], summary); err != nil {
 				return err
 			}
-			if period > 0 && summary.HasUnnumbered() { // A later catalogue may have another rate, and nothing else shows their losses.
+			if period := periods[i]; period > 0 && summary.HasUnnumbered() { // A later catalogue may have another rate, and nothing else shows their losses.
 				few[i].Gaps = append(few[i].Gaps, records.RateNote(few[i].Span, period))
 				if summary.HidesTrickle(period) {
 					summary, _ = assemble.Summarize(&few[i]) // It has passed that check already.
@@ -105,7 +112,7 @@ func (s *session) storeFew(few []records.Piece, said records.Turn, period sample
 		return err
 	}
 	s.piecesStored.Store(true)
-	return s.reopenStored(few)
+	return cmp.Or(s.reopenStored(few), context.Cause(s.ctx)) // A connection that has been replaced acknowledges nothing.
 }
 
 // keepEarlier adds to a piece what it would take from earlier editions, and returns its summary as it then is.

@@ -107,6 +107,9 @@ func Weigh(cat *catalog.Catalog, parts []plan.Part) int64 {
 	return int64(samples)
 }
 
+// HeavySlack is how much longer than its windows a heavy want may be.
+const HeavySlack = 400 * sample.Millisecond
+
 // AddWant adds w to wants, in place. It widens a want of the same streams instead
 // if that keeps no picture waiting for long, so that a storm's thousands of windows
 // become a few.
@@ -121,7 +124,7 @@ func AddWant(wants []Want, w Want) []Want {
 		}
 		slack := 50 * sample.Millisecond
 		if min(have.Weight, w.Weight) >= Heavy {
-			slack = 400 * sample.Millisecond
+			slack = HeavySlack
 		}
 		if hull := have.Span.Hull(w.Span); hull.Len()-w.Span.Len() <= slack {
 			have.Span, have.Weight = hull, min(have.Weight, w.Weight)

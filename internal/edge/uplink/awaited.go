@@ -13,6 +13,7 @@ type unsaved struct {
 	saved   chan struct{}
 	piece   *records.Piece
 	edition uint64
+	parts   []unsaved // Those of a round.
 	// instead is what to do if headquarters says that its samples differ. After a check it sends the
 	// piece, and after a piece it has that pulled again.
 	instead func() error

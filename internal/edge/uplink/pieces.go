@@ -89,7 +89,10 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {
-	piece, mark, err := s.Farm.Pull(ctx, p.group, p.span, p.edition)
+	piece, mark, err := s.Farm.PullOn(ctx, p.group, sample.Span{From: p.span.From, To: p.least}, p.span.To, p.edition)
+	if err := s.awaitLead(ctx); err != nil {
+		return err
+	}
 	told := mark
 	s.Farm.Read(func(farm *state.State) { told.Edition = farm.Era.Edition(mark.Edition) })
 	s.mu.Lock()
@@ -123,9 +126,13 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	}
 	short, period := piece.WithoutRate()
 	short, timed := short.WithoutTimed()
+	if s.takesRounds && p.class == satlink.Tail && !p.doubted {
+		short.Mark = told
+		return s.gather(ctx, p, meaning, records.Shipped{Piece: short, Period: period, Timed: timed})
+	}
 	send := func() error {
 		up := records.Up{N: s.awaited.add(meaning), Pieces: []records.Piece{short}, Marks: []records.Mark{told}, Period: period, Timed: timed}
-		return s.sendFor(p, up)
+		return s.sendFor(up, p)
 	}
 	if !p.doubted || piece.HasGaps() {
 		return send()
@@ -134,13 +141,16 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	asking.instead = send
 	check := records.Check{Group: piece.Group, Span: piece.Span, Digest: mark.Digest}
 	up := records.Up{N: s.awaited.add(asking), Check: &check, Notes: short.Gaps, Marks: []records.Mark{told}, Period: period, Timed: timed}
-	return s.sendFor(p, up)
+	return s.sendFor(up, p)
 }
 
-// sendFor needs s.mu held.
-func (s *session) sendFor(p *pull, up records.Up) error {
-	p.message = records.Marshal(up)
-	return s.conn.Send(p.message, p.flaggedClass(), p.rank)
+// sendFor sends the message of some pulls, which are of one class. It needs s.mu held.
+func (s *session) sendFor(up records.Up, pulls ...*pull) error {
+	message, class, rank := records.Marshal(up), pulls[0].class, pulls[0].rank
+	for _, p := range pulls {
+		p.message, class, rank = message, class|p.flaggedClass(), min(rank, p.rank)
+	}
+	return s.conn.Send(message, class, rank)
 }
 
 // flaggedClass also says whether the piece is of causes, which a metered link carries too.

@@ -58,6 +58,7 @@ func (s *session) take(down *records.Down) {
 	defer s.mu.Unlock()
 	if down.Welcome != nil {
 		s.outdated.Store(down.Welcome.Release < records.OldestPeer)
+		s.takesRounds = down.Welcome.Release >= records.Release6
 	}
 	if down.Welcome != nil && s.welcomedAt == 0 && !s.outdated.Load() {
 		s.welcome(down.Welcome.Have)
@@ -80,6 +81,9 @@ func (s *session) take(down *records.Down) {
 		}
 		if meaning.piece != nil {
 			s.scheduler.saved(meaning.piece, meaning.edition)
+		}
+		for _, part := range meaning.parts {
+			s.scheduler.saved(part.piece, part.edition)
 		}
 	}
 	s.learnConfig(down.Config)

@@ -49,7 +49,14 @@ type rig struct {
 	owes    atomic.Bool   // As the last status had it.
 	unled   atomic.Bool   // Another edge has led, and gone.
 	parted  atomic.Bool   // The first machine is the nearest, and hangs up.
-	largest int           // The largest message that arrived, before compression.
+	pieces  map[sample.Group][]arrival
+	bytes   int // Of all messages.
+	largest int // The largest message that arrived, before compression.
+}
+
+type arrival struct {
+	span sample.Span
+	at   sample.Time
 }
 
 func must[T any](v T, err error) T {
@@ -71,7 +78,7 @@ func (r *rig) shape(link memnet.Conditions) {
 }
 
 func newRigOver(t *testing.T, seed uint64, machines int, link memnet.Conditions, maxBits float64) *rig {
-	r := &rig{t: t, world: memnet.New(seed), machines: map[string]*memnet.Host{}, state: state.New(1), arrived: map[records.AlertID]sample.Time{}}
+	r := &rig{t: t, world: memnet.New(seed), machines: map[string]*memnet.Host{}, state: state.New(1), arrived: map[records.AlertID]sample.Time{}, pieces: map[sample.Group][]arrival{}}
 	authority := must(trust.NewAuthority())
 	var addrs []string
 	var work sync.WaitGroup
@@ -126,7 +133,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 			if err := records.Unmarshal(copied, &up); err != nil {
 				r.t.Error(err)
 			}
-			up = records.Up{Alerts: up.Alerts}
+			up = records.Up{Alerts: up.Alerts, Pieces: up.Pieces}
 		}
 		var down records.Down
 		if up.N != 0 {
@@ -143,6 +150,10 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 			r.healths = append(r.healths, sample.Now())
 		}
 		r.largest = max(r.largest, len(records.Marshal(up)))
+		r.bytes += len(message)
+		for _, p := range up.Pieces {
+			r.pieces[p.Group] = append(r.pieces[p.Group], arrival{p.Span, sample.Now()})
+		}
 		r.copies = append(r.copies, up.Alerts...)
 		for i := range up.Alerts {
 			if id := up.Alerts[i].ID(); r.arrived[id] == 0 {

@@ -32,14 +32,14 @@ const (
 )
 
 // A window is shipped while it is still happening, in pieces that end this long before
-// its end. They shrink so that little is left at the end, and they are few because
+// its end, and then at that. They shrink so that little is left at the end, and they are few because
 // small pieces compress worse. A job that is behind takes several at once.
 var (
-	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond, 0}
-	bunchStops = []sample.Time{plan.After, 8 * sample.Second, bunchNear, sample.Second, 0}
+	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond}
+	bunchStops = []sample.Time{plan.After, 8 * sample.Second, bunchNear, sample.Second}
 	// On a slow link, the piece before the last must have crossed by the window's end.
-	slowStops  = []sample.Time{plan.After, 8 * sample.Second, 2500 * sample.Millisecond, 0}
-	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 700 * sample.Millisecond, 0}
+	slowStops  = []sample.Time{plan.After, 8 * sample.Second, 2500 * sample.Millisecond}
+	heavyStops = []sample.Time{plan.After, 12 * sample.Second, 5 * sample.Second, 2 * sample.Second, 800 * sample.Millisecond}
 )
 
 // scheduler decides which span of which group crosses the link next. It does no I/O
@@ -72,6 +72,7 @@ type scheduler struct {
 	// Missed readings have had their turns up to missesUntil. The last that had none are closed closingAfter their limit.
 	missesUntil, closingAfter sample.Time
 	isLinkSlow                bool
+	linkBits                  float64
 }
 
 // shipment is one revision of a cut.
@@ -94,6 +95,8 @@ type job struct {
 	stop      sample.Time // What that pass ships up to.
 	passed    sample.Time // What the last whole pass shipped up to.
 	wakeAt    sample.Time
+	// firstEnd is that of a storm's windows, or zero. While those close, a piece may end anywhere from least on.
+	firstEnd, least sample.Time
 }
 
 // shipped is what has been done for one group, whatever the cut.
@@ -144,6 +147,7 @@ type pull struct {
 	job   *job
 	group sample.Group
 	span  sample.Span
+	least sample.Time // The piece may end there, or wherever its samples do after that.
 	bytes int
 	// These are of the most urgent job that needs some of it.
 	class   satlink.Class
@@ -158,7 +162,7 @@ type pull struct {
 }
 
 func newScheduler(have []records.Have, rate func(sample.Group) float64) *scheduler {
-	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}, costs: map[sample.KindID]float64{}, pieceLimit: largestPiece}
+	s := &scheduler{rate: rate, groups: map[sample.Group]*shipped{}, pulls: map[*pull]bool{}, costs: map[sample.KindID]float64{}, pieceLimit: largestPiece, linkBits: roomyBits}
 	s.known = sample.Spans{{From: -sample.Forever, To: sample.Forever}}
 	for _, h := range have {
 		s.groups[h.Group] = &shipped{taken: h.Spans, saved: h.Spans, filled: h.Spans}
@@ -226,6 +230,7 @@ func (s *scheduler) jobsOf(c *cut.Cut, now sample.Time, groups func(*plan.Part) 
 			}
 		}
 	}
+	closeTogether(jobs)
 	s.markBunches(jobs)
 	return jobs
 }
@@ -246,13 +251,16 @@ func (j *job) stops(now sample.Time, isLinkSlow bool) (stop, next sample.Time) {
 		stops = slowStops
 	}
 	for _, before := range stops {
-		at := j.Span.To - before
+		at := j.end() - before
 		if now < at-askEarly {
 			return stop, at - askEarly
 		}
 		stop = at
 	}
-	return stop, sample.Forever
+	if at := j.Span.To - askEarly; now < at {
+		return stop, at
+	}
+	return j.Span.To, sample.Forever
 }
 
 // class puts the end of a picture that is on time ahead of all bulk, with redundancy.
@@ -261,8 +269,8 @@ func (j *job) class(now sample.Time, givesWay bool) satlink.Class {
 	if j.ByHand || givesWay {
 		return satlink.Bulk
 	}
-	isEnding := j.Span.To-j.stop <= near || j.isBunched && j.Span.To-j.stop <= bunchNear
-	if isEnding && j.isOnTime(now) && (j.Weight < cut.Heavy || j.Span.To-j.passed <= near) {
+	isEnding := j.end()-j.stop <= near || j.isBunched && j.Span.To-j.stop <= bunchNear
+	if isEnding && j.isOnTime(now) && (j.Weight < cut.Heavy || j.end()-j.passed <= near) {
 		return satlink.Tail
 	}
 	return satlink.Bulk
@@ -281,6 +289,7 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 		if now >= j.wakeAt {
 			var next sample.Time
 			j.stop, next = j.stops(now, s.isLinkSlow)
+			next = j.closeNow(now, next, func() sample.Time { return s.timeFor(queued(satlink.Bulk, j.rank)) })
 			class := j.class(now, heldUp && !s.goesFirst(j))
 			if !full || class == satlink.Tail {
 				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(class, j.rank) }
@@ -326,6 +335,9 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 			continue
 		}
 		for _, hole := range sh.wanting(due) {
+			if j.least != 0 && hole.From > now {
+				break // It follows another job's pull, which may end sooner.
+			}
 			for pieces := s.piecesIn(g, hole); pieces > 0; pieces-- {
 				if !hasAsked {
 					free, hasAsked = room(), true
@@ -341,7 +353,8 @@ func (s *scheduler) fill(j *job, now sample.Time, class satlink.Class, room func
 					s.retry(p, sample.Spans{p.span}, now+answerPause)
 					continue
 				}
-				p.bytes = pieceOverhead + s.guess(g, p.span)
+				p.least = j.leastOf(p)
+				p.bytes = pieceOverhead + s.guess(g, sample.Span{From: p.span.From, To: p.least})
 				hole.From, free, sh.taken = p.span.To, free-p.bytes, sh.taken.Add(p.span)
 				s.pulls[p], *pulls = true, append(*pulls, p)
 				sh.underWay = append(sh.underWay, p)

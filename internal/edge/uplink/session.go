@@ -53,6 +53,7 @@ type session struct {
 	// Alerts need only these, so none waits for the scheduler.
 	newCuts, isWelcomed atomic.Bool
 	awaited             awaited
+	waking              waking
 	notedMu             sync.Mutex
 	noted               map[records.AlertID]records.Alert // Those that wait for sendNoted.
 	// sendAlerts owns these two. sent has the Rev that is on its way, or saved but not yet in the ledger.
@@ -71,6 +72,9 @@ type session struct {
 	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
 	doubts     []state.Doubt  // State.Doubts, likewise.
 	learnt     state.Command  // For the ledger.
+	// rounds are those that gather, if headquarters takesRounds.
+	rounds      map[roundKey]*round
+	takesRounds bool
 }
 
 // cuts returns the open cuts, and a function that lists a part's groups.
@@ -84,7 +88,7 @@ func (u *Uplink) cuts() (cuts []*cut.Cut, groups func(*plan.Part) []sample.Group
 func (u *Uplink) newSession(conn satlink.Conn, work *errgroup.Group) *session {
 	return &session{
 		Uplink: u, conn: conn, work: work, pump: make(chan struct{}, 1), learn: make(chan struct{}, 1),
-		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(),
+		notes: make(chan struct{}, 1), noted: map[records.AlertID]records.Alert{}, isDetour: u.hasJustScouted(), rounds: map[roundKey]*round{},
 		awaited: awaited{messages: map[uint64]unsaved{}}, sent: map[records.AlertID]int{}, shelves: map[string]sample.Time{},
 	}
 }
@@ -105,7 +109,7 @@ func (u *Uplink) serve(ctx context.Context, conn satlink.Conn, from *Briefing) e
 	}
 	u.connected(s)
 	defer u.disconnected(s)
-	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.sendCourses, s.tellLedger, s.briefDeputy} {
+	for _, run := range []func(context.Context) error{s.receive, s.sendAlerts, s.sendNoted, s.sendPieces, s.sendStatus, s.sendOffsets, s.sendCourses, s.tellLedger, s.briefDeputy, s.watchLead} {
 		work.Go(func() error { return run(ctx) })
 	}
 	work.Go(func() error { return s.sendCopies(ctx, w) })

@@ -29,8 +29,13 @@ const (
 // setLink takes in the link's speed.
 func (s *scheduler) setLink(now sample.Time, bitsPerSecond float64) {
 	s.pieceLimit = min(max(int(pieceSeconds*bitsPerSecond/8), leastPieceLimit), largestPiece)
-	s.isLinkSlow = bitsPerSecond < slowBits
+	s.linkBits, s.isLinkSlow = bitsPerSecond, bitsPerSecond < slowBits
 	s.hurryCauses(now, bitsPerSecond)
+}
+
+// timeFor returns how long the link takes over some bytes.
+func (s *scheduler) timeFor(bytes int) sample.Time {
+	return sample.Time(8 * float64(bytes) / max(s.linkBits, 1) * float64(sample.Second))
 }
 
 // declared returns how many samples the catalogue promises for some time. Any group may have a few.

@@ -33,9 +33,6 @@ func (s *session) sendStatus(ctx context.Context) error {
 	told, toldConfig, toldHearing, healthDue := map[int]records.RuleStatus{}, 0, 0, 1
 	began, toldBehind, toldHealthAt := sample.Now(), false, 0
 	for count := 0; ; count++ {
-		if s.isDeposed() {
-			return errDeposed
-		}
 		var status records.Status
 		s.Farm.Read(func(state *state.State) { status.Config = state.ConfigVersion() })
 		hearing, isBehind := s.Farm.Hearing(), s.Farm.IsFarBehind()

@@ -19,6 +19,8 @@ import (
 type Farm interface {
 	// Leader returns the ledger's leader, or "".
 	Leader() string
+	// Led reports whether this edge is in touch with a leader, which may be itself, that has a quorum.
+	Led() bool
 	// Stranded reports whether the farm has had no leader for a while, and this edge speaks for those in its reach.
 	Stranded() bool
 	// LongUnled reports whether this edge has had no leader for far longer than an election or a start takes.
@@ -42,8 +44,9 @@ type Farm interface {
 	// Pending returns all of those, or those that have changed since a cursor. One that is pending no longer is nil.
 	Pending(cursor *state.NewsCursor) (alerts map[records.AlertID]*records.Alert, isAll bool)
 	Commit(ctx context.Context, c state.Command) error
-	// Pull takes a span from its recorder, in at least some edition. The piece may be of only the start of a long span.
-	Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error)
+	// PullOn takes a span from its recorder, in at least some edition, with what has come after it up to some time.
+	// The piece may be of only the start of a long span.
+	PullOn(ctx context.Context, g sample.Group, span sample.Span, through sample.Time, edition uint64) (records.Piece, records.Mark, error)
 	// PullCopies takes what it can of a span from the standbys of a turbine's kinds. Those pieces may only go as copies.
 	PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) ([]records.Piece, []records.Mark)
 	// Rate returns a group's declared samples a second.

@@ -57,6 +57,10 @@ type Up struct {
 	Courses []Course `cbor:"162,keyasint,omitempty"`
 	// Storm stands for Alerts, and is decoded as those. A machine of 0.3.0 would acknowledge it unread.
 	Storm *Storm[Alert] `cbor:"120,keyasint,omitempty"`
+	// Round stands for Pieces, Marks and Periods, and is decoded as those. A machine before Release6 would acknowledge it unread.
+	Round *Round `cbor:"21,keyasint,omitempty"`
+	// Periods has a Period for each of Pieces.
+	Periods []sample.Time `cbor:"22,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.

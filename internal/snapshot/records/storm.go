@@ -95,10 +95,15 @@ func (a *Alert) SwapOwn(own Own) Own {
 	return was
 }
 
-// UnmarshalCBOR gives the message's Storm as its Alerts.
+// UnmarshalCBOR gives the message's Storm as its Alerts, and its Round as its Pieces.
 func (up *Up) UnmarshalCBOR(data []byte) error {
 	type fields Up
-	if err := decoding.Unmarshal(data, (*fields)(up)); err != nil || up.Storm == nil {
+	err := decoding.Unmarshal(data, (*fields)(up))
+	if round := up.Round; err == nil && round != nil {
+		up.Round, up.Pieces, up.Marks, up.Periods = nil, nil, nil, nil
+		err = round.spread(up)
+	}
+	if err != nil || up.Storm == nil {
 		return err
 	}
 	alerts, err := Spread(up.Storm)

@@ -229,8 +229,10 @@ func (c *tappedConn) Send(msg []byte, class satlink.Class, rank int64) error {
 			}
 		}
 	}
-	if c.harm != nil && !isCopy && len(up.Pieces) > 0 && c.harm(&up.Pieces[0]) {
-		msg = records.Marshal(up)
+	for i := range up.Pieces {
+		if c.harm != nil && !isCopy && c.harm(&up.Pieces[i]) {
+			msg = records.Marshal(up)
+		}
 	}
 	c.mu.Unlock()
 	return c.Conn.Send(msg, class, rank)
