@@ -28,6 +28,7 @@ type channel struct {
 	sensors         int
 	tape            *tape
 	survey          stage.Survey
+	gappedAt        sample.Time // The survey's Uneven, but for caveats.
 	whole           guard
 	gauged          []*guard
 	sums            stage.Sums
@@ -86,7 +87,7 @@ func (c *channel) provideFor(t *task, g sample.Group) {
 	}
 	sensors := t.catalog.Kinds[g.Kind].Count
 	if sensors > c.sensors && c.tape != nil {
-		c.survey = stage.NewSurvey(sensors, c.tape.span.To)
+		c.survey, c.gappedAt = stage.NewSurvey(sensors, c.tape.span.To), c.tape.span.To
 	}
 	c.sensors, c.settling, c.reach = max(c.sensors, sensors), max(c.settling, t.settling), max(c.reach, t.reach)
 	room, most := sensors*stage.TapeBytes(t.reach), int(stage.SharedTapeBytes(sensors, state.Rate(t.catalog, t.farm, g)))
@@ -171,6 +172,9 @@ func (c *channel) watch(stretch *series.Stretch) {
 	for _, g := range c.gauged {
 		c.check(g, spanRange{span, g.gauge.Take(&c.sums, span)})
 	}
+	if c.survey.Uneven == span.To || len(stretch.Holes) > 0 {
+		c.gappedAt = span.To
+	}
 	if isFlawed(stretch) {
 		c.survey.Uneven = span.To
 	}
@@ -192,7 +196,7 @@ func (c *channel) beginAt(from sample.Time) {
 	for _, g := range c.gauged {
 		g.gauge = stage.NewGauge(g.gauge.Scale, from)
 	}
-	c.tape, c.survey = newTape(from), stage.NewSurvey(c.sensors, from)
+	c.tape, c.survey, c.gappedAt = newTape(from), stage.NewSurvey(c.sensors, from), from
 }
 
 // trim keeps of the tape what tasks need to fill their windows again, as far as there is room.

@@ -23,8 +23,8 @@ import (
 //
 // A tape has just what the front would have been pushed. So late input is found, and reviewed, as if it had been awake.
 
-// longestDoze is how much of a backlog a task lets wait.
-const longestDoze = 5 * sample.Second
+// longestDoze is how much of a backlog a task lets wait. One that is hollow may leap over that (leap.go), and lets longestLeap wait.
+const longestDoze, longestLeap = 5 * sample.Second, 30 * sample.Second
 
 // rest is a front's while it rests.
 type rest struct {
@@ -137,13 +137,17 @@ func (r *Runner) takePushes(t *task) {
 		t.rouse()
 	}
 	deaf, stalled, someEarly := r.placed.Load().table.Deaf, r.stalls.has(t), false
+	leaps := !stalled && t.mayLeap()
 	for i := range t.channels {
 		in := &t.channels[i]
 		for _, stretch := range in.taken {
-			t.take(i, stretch, deaf, stalled)
+			t.take(i, stretch, deaf, stalled, leaps)
 		}
 		clear(in.taken)
 		in.taken, someEarly = in.taken[:0], someEarly || len(in.early) > 0
+	}
+	if leaps {
+		t.leap()
 	}
 	r.advance(t)
 	for before := -sample.Forever; someEarly && t.front != nil && t.front.done > before; {
@@ -163,6 +167,8 @@ func (t *task) arm() {
 	case !t.isReading:
 		return
 	case len(t.dirty) > 0 && t.dirty[0].From >= front.done: // Its review waits for it.
+	case t.rest != nil && t.rest.hollowFrom != 0:
+		t.quietThrough += longestLeap
 	case t.rest != nil:
 		t.quietThrough += longestDoze
 	case t.canDoze && front.isIdle():

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/route"
-	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -122,11 +121,7 @@ func (t *task) endSleep() {
 		in.channel.mu.Unlock()
 	}
 	t.followSleep()
-	front, from := t.front, max(t.rest.asleepAt, t.front.done-plan.Stale)
-	front.guard.Do(func() {
-		front.stages.Leap(from)
-		t.replayTapes(front.stages, from)
-	})
+	t.leapTo(t.rest.asleepAt, t.front.done)
 	t.rest.asleepAt, t.rest.watching = 0, nil
 }
 

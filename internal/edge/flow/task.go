@@ -285,8 +285,8 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 	return some
 }
 
-// take gives the front a push.
-func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled bool) {
+// take gives the front a push, or keeps that among the early ones.
+func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled, keeps bool) {
 	if t.front != nil && !t.front.admits(i, stretch) {
 		return
 	}
@@ -294,6 +294,8 @@ func (t *task) take(i int, stretch *series.Stretch, deaf sample.Spans, stalled b
 	in.pushed, in.head = stretch.Span.To, max(in.head, stretch.Span.To)
 	switch {
 	case t.front == nil || stalled:
+	case keeps:
+		in.keep(stretch, t.front.cursors[i])
 	case len(in.early) == 0 && t.front.canTake(i, stretch):
 		t.front.feed(i, stretch, deaf)
 	default:

@@ -276,8 +276,12 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 	if f.steady.all.end < f.through && len(f.unread.all) > 0 { // A backlog is coming, and the frontier may not move until it has.
 		f.forget()
 	}
-	f.readUnread()
 	g := &f.group
+	if isFarBack := f.steady.all.end+g.shape.margin() < f.through; isFarBack && len(f.unread.all) > 0 && len(g.batches) == 0 {
+		g.settle()
+		return f.through // Its chain may yet get there, and then needs no unpacking.
+	}
+	f.readUnread()
 	g.settle()
 	covered := g.batches.coveredFrom(f.through)
 	switch {

@@ -238,6 +238,9 @@ func (s *sensor) forget(t sample.Time) {
 		t = s.kept[min(old-2, s.bearingOn(old-1))].Farm() - 1
 		s.kept = s.kept[countThrough(s.kept, t):]
 		s.resends = s.resends[countThrough(s.resends, t):]
+		if len(s.kept) <= 2 && old > 8 { // It gets no more, and must not hold on to the room that a backlog took.
+			s.kept = slices.Clone(s.kept)
+		}
 		s.settled = len(s.kept)
 		s.hasRivals = s.hasRivals && hasSeveralSessions(s.kept)
 	}

@@ -45,6 +45,10 @@ func TestSeeds(t *testing.T) {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playOffset(t, seed) })
 				continue
 			}
+			if seed/1_000_000 == firstOfCatchUps/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playCatchUp(t, seed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfStalls/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playStall(t, seed) })
 				continue
