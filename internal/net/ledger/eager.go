@@ -43,6 +43,7 @@ func (g *Group) sinceLed() time.Duration {
 
 // standEarly stands for election if that is due, and returns how soon to look again, or zero if the next tick will do.
 func (g *Group) standEarly() time.Duration {
+	g.standCold()
 	unled := g.sinceLed()
 	state := g.node.BasicStatus().RaftState
 	mayStand := g.active() && g.ready && time.Since(g.slowAt) > stuckAfter && state != raft.StateCandidate

@@ -110,6 +110,7 @@ type Group struct {
 	requests requests
 	strained bool
 	favour   favour
+	cold     coldStart
 	disk     diskQueue
 	work     workQueue
 }
