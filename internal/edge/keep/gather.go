@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -25,6 +26,9 @@ type oneLog struct {
 	log.Found
 	born  sample.Time
 	stops sample.Spans
+	// It also has those of the asker's entries that are of the same slots.
+	askers []log.Entry
+	same   slots
 }
 
 // OnlyElsewhere returns the entries that this edge's source stages were not given.
@@ -46,8 +50,15 @@ func (g *Gathered) Add(e log.Entry) {
 	g.local++
 }
 
+type readRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Query log.Query
+	Have  []byte // The asker's digests.
+}
+
 type readReply struct {
-	Count   int // Of Entries.
+	Same    slots `cbor:",omitempty"`
+	Count   int   // Of Entries.
 	Entries []byte
 	Lost    []log.Loss
 	Disk    disk
@@ -55,9 +66,26 @@ type readReply struct {
 }
 
 // Local reads this edge's log alone.
-func (k *Keeper) Local(q log.Query) *Gathered {
-	found := k.readLog(q)
-	return &Gathered{Found: found, logs: []oneLog{{found, k.log.Born(), k.stopsNear(q)}}, local: len(found.Entries)}
+func (k *Keeper) Local(q log.Query) *Gathered { return k.local(q, k.log.Read(q)) }
+
+// LocalInTurn is Local, for a caller that holds no lock.
+func (k *Keeper) LocalInTurn(ctx context.Context, q log.Query) (g *Gathered) {
+	k.readInTurn(ctx, q, func() { g = k.Local(q) })
+	return g
+}
+
+// readInTurn waits for a turn if the query says so. After a failover, hundreds of channels and tasks read their past.
+// If all did at once, live samples would wait for a processor behind them, come late, and have to be read again too.
+func (k *Keeper) readInTurn(ctx context.Context, q log.Query, read func()) {
+	if q.InTurn && !k.log.HasLittle(q) {
+		sched.Do(ctx, read)
+	} else {
+		read()
+	}
+}
+
+func (k *Keeper) local(q log.Query, found log.Found) *Gathered {
+	return &Gathered{Found: found, logs: []oneLog{{Found: found, born: k.log.Born(), stops: k.stopsNear(q)}}, local: len(found.Entries)}
 }
 
 // stopsNear returns the log's stops that may lie between two carries that a query finds.
@@ -75,18 +103,25 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 	if table == nil {
 		return &Gathered{Away: []string{k.Self}, doubt: doubt{away: copies, lostThrough: sample.Forever}}
 	}
-	edges := table.Edges()
+	var own log.Found
+	request, since := readRequest{Query: q}, q
+	k.readInTurn(ctx, q, func() {
+		since.After = k.log.Last()
+		own = k.log.Read(q)
+		request.Have = digestsOf(own.Entries, q.Kinds).encode()
+	})
+	edges, digested := table.Edges(), len(own.Entries)
 	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))
 	var calls sync.WaitGroup
 	for i, edge := range edges {
 		if edge != k.Self {
-			calls.Go(func() { replies[i], errs[i] = k.read.Call(ctx, edge, q) })
+			calls.Go(func() { replies[i], errs[i] = k.read.Call(ctx, edge, request) })
 		}
 	}
 	calls.Wait()
 
-	// This edge's own log comes last, so that nothing which reached it meanwhile is missed.
-	g := k.Local(q)
+	// This edge's own log comes last too, so that nothing which reached it meanwhile is missed.
+	g := k.local(q, withNews(own, k.log.Read(since)))
 	g.adopted = k.adoptedAmong(g.Entries)
 	count := 0
 	for i := range replies {
@@ -105,11 +140,25 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		}
 		first := len(g.Entries)
 		g.Entries = appendParsed(g.Entries, reply.Entries)
-		g.logs = append(g.logs, oneLog{log.Found{Entries: g.Entries[first:], Lost: reply.Lost}, reply.Disk.Born, reply.Stops})
+		g.logs = append(g.logs, oneLog{
+			Found: log.Found{Entries: g.Entries[first:], Lost: reply.Lost}, born: reply.Disk.Born, stops: reply.Stops,
+			askers: g.Entries[:digested], same: reply.Same,
+		})
 		g.Lost = append(g.Lost, reply.Lost...)
 	}
 	g.doubt = doubtOf(table, disks)
 	return g
+}
+
+// withNews adds to what a log had what it has taken or lost since. An entry may then be there twice.
+func withNews(had, news log.Found) log.Found {
+	had.Entries = append(had.Entries, news.Entries...)
+	for _, loss := range news.Lost {
+		if !slices.Contains(had.Lost, loss) {
+			had.Lost = append(had.Lost, loss)
+		}
+	}
+	return had
 }
 
 // Vouch takes the caller's word that this edge was given a copy of every entry in question. That helps unless it has lost some.
@@ -119,19 +168,27 @@ func (g *Gathered) Vouch() {
 	}
 }
 
-func (k *Keeper) answerRead(_ context.Context, q log.Query) (readReply, error) {
-	found := k.readLog(q)
-	reply := readReply{Disk: k.disk(), Lost: found.Lost, Stops: k.stopsNear(q)}
-	size := 0
-	for i := range found.Entries {
-		found.Entries[i] = found.Entries[i].Only(q.Kinds)
-		size += found.Entries[i].Size()
-	}
-	reply.Count, reply.Entries = len(found.Entries), make([]byte, 0, size)
-	for i := range found.Entries {
-		reply.Entries = found.Entries[i].Append(reply.Entries)
-	}
+func (k *Keeper) answerRead(ctx context.Context, request readRequest) (reply readReply, _ error) {
+	k.readInTurn(ctx, request.Query, func() { reply = k.replyTo(&request) })
 	return reply, nil
+}
+
+func (k *Keeper) replyTo(request *readRequest) readReply {
+	q := request.Query
+	found := k.log.Read(q)
+	reply := readReply{Same: digestsOf(found.Entries, q.Kinds).sameAs(request.Have), Disk: k.disk(), Lost: found.Lost, Stops: k.stopsNear(q)}
+	sent, size := found.Entries[:0], 0
+	for i := range found.Entries {
+		if e := &found.Entries[i]; !reply.Same.have(e) {
+			sent = append(sent, e.Only(q.Kinds))
+			size += sent[len(sent)-1].Size()
+		}
+	}
+	reply.Count, reply.Entries = len(sent), make([]byte, 0, size)
+	for i := range sent {
+		reply.Entries = sent[i].Append(reply.Entries)
+	}
+	return reply
 }
 
 func appendParsed(entries []log.Entry, encoded []byte) []log.Entry {

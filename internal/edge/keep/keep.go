@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
@@ -42,12 +41,11 @@ type Options struct {
 // Keeper is one edge's part in keeping entries. It is safe for concurrent use.
 type Keeper struct {
 	Options
-	log     *log.Log
-	table   atomic.Pointer[route.Table]
-	number  atomic.Uint64 // Of the last entry that it made.
-	moved   chan struct{}
-	placed  chan struct{} // Closed once it has a table.
-	reading *turns.Ranked
+	log    *log.Log
+	table  atomic.Pointer[route.Table]
+	number atomic.Uint64 // Of the last entry that it made.
+	moved  chan struct{}
+	placed chan struct{} // Closed once it has a table.
 	// leaving wakes the handover.
 	leaving chan struct{}
 	// openedAt is the log's last stamp from before this process.
@@ -58,7 +56,7 @@ type Keeper struct {
 	syncIsDue atomic.Bool
 
 	secure *mesh.Method[secureRequest, uint64]
-	read   *mesh.Method[log.Query, readReply]
+	read   *mesh.Method[readRequest, readReply]
 	tally  *mesh.Method[tallyRequest, tally]
 	ask    *mesh.Method[[]byte, log.Holding]
 	prove  *mesh.Method[[]byte, log.Holding]
@@ -97,7 +95,7 @@ func New(opts Options, l *log.Log) *Keeper {
 	k.unsettled, k.unkept, k.repeats, k.resending = map[int]*unsettled{}, map[int]time.Time{}, newRepeats(), newResending()
 	k.twins.byTurbine = map[int]*firsts{}
 	k.lastTicket = opts.Boot // An acknowledgement for an earlier process matches nothing.
-	k.openedAt, k.reading = l.Last(), turns.NewRanked(max(1, opts.Cores/2))
+	k.openedAt = l.Last()
 	k.Mesh.Handle(mesh.KeepOffer, k.receiveOffer)
 	k.Mesh.Handle(mesh.KeepCopy, k.receiveCopy)
 	k.Mesh.Handle(mesh.KeepAck, k.receiveAck)

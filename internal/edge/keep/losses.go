@@ -122,8 +122,8 @@ func (g *Gathered) lostByOthers(except int, kind sample.KindID) (lost sample.Spa
 // A carry is dated a little back. One that was made after disks were lost shows no work from before that.
 func (l *oneLog) atWork(kind sample.KindID, lost sample.Time) (spans sample.Spans) {
 	var carries, taken []sample.Span
-	for i := range l.Entries {
-		switch e := &l.Entries[i]; {
+	for e := range l.all() {
+		switch {
 		case e.Form != log.Field || !e.Kinds.Has(kind):
 		case e.Flags == log.Carry: // The ledger of release 0.1.0 had every change, until it was converted to this log.
 			spans = spans.Add(sample.Span{From: e.Span.To, To: l.born})

@@ -79,6 +79,7 @@ type Log struct {
 
 	sifting chan struct{} // Held from a sift's look at the pins until its losses are noted.
 	forgone forgone
+	warm    warmParts
 	// damagedAgain says that damage has been found since about.MendedAfter was set. Changing it needs mu.
 	damagedAgain atomic.Bool
 

@@ -16,8 +16,10 @@ type Query struct {
 	Arrived bool // Also the entries that arrived in the span, whatever their own.
 	// Bare leaves out the entries' data. That is still checked for damage.
 	Bare bool
-	// InTurn asks the log's keeper to do only a few such reads at once, and Hurried to do this one ahead of others.
-	InTurn, Hurried bool `cbor:",omitempty"`
+	// InTurn asks the log's keeper to take a turn from the scheduler.
+	InTurn bool `cbor:",omitempty"`
+	// After leaves out the entries that this log had taken by that stamp.
+	After Stamp `cbor:"-"`
 }
 
 // Found is the answer to a Query.
@@ -43,6 +45,12 @@ func (l *Log) Read(q Query) Found {
 			return r.found
 		}
 	}
+}
+
+// HasLittle reports whether a read would find no more than losses, and so costs next to nothing.
+func (l *Log) HasLittle(q Query) bool {
+	r := l.beginRead(q)
+	return len(r.within)+len(r.later) == 0
 }
 
 // reading is one try at a Read. Its methods fail only with errSifted.
@@ -76,7 +84,7 @@ func (l *Log) beginRead(q Query) *reading {
 	r.found.Lost = l.about.lost(q)
 	for _, s := range r.bearing(l.segments) {
 		p := s.parts[q.Turbine]
-		if p == nil || !p.Kinds.Meets(q.Kinds) {
+		if p == nil || !p.Kinds.Meets(q.Kinds) || s.last <= q.After {
 			continue
 		}
 		if r.mayWant(s, p) {
@@ -104,6 +112,7 @@ func (r *reading) mayWant(s *segment, p *part) bool {
 // wants returns the kinds for which a record has something to say of the span.
 func (r *reading) wants(e *record) sample.Kinds {
 	switch {
+	case e.stamp <= r.After:
 	case meet(e.extent(), r.Span), r.Arrived && r.Span.Has(e.Arrived):
 		return both(e.Kinds, r.Kinds)
 	case e.lasts() && e.Span.To <= r.Span.From:
@@ -114,6 +123,9 @@ func (r *reading) wants(e *record) sample.Kinds {
 
 func (r *reading) readSpan() error {
 	for _, v := range r.within {
+		if !r.Bare { // That is to find damage.
+			r.log.warmUp(v)
+		}
 		err := r.log.open(v)
 		if errors.Is(err, errSifted) {
 			return err
@@ -211,7 +223,7 @@ func (r *reading) readNextBatches() error {
 func (r *reading) findNextBatches(v *view, kinds sample.Kinds, next map[sample.KindID]nextBatch) {
 	for row, e := range v.records {
 		from := e.extent().From
-		if e.Form != Batch || from < r.Span.To {
+		if e.Form != Batch || from < r.Span.To || e.stamp <= r.After {
 			continue
 		}
 		for kind := range both(e.Kinds, kinds).All() {

@@ -57,6 +57,7 @@ func (l *Log) tidy(ctx context.Context) error {
 	l.tidying <- struct{}{}
 	defer func() { <-l.tidying }()
 	l.sealOld()
+	l.warm.forgetOld()
 	l.keepReserve()
 	errs := []error{l.retryAbout()}
 	// A step reports whether it did something. Each comes round again, so that none starves the others.

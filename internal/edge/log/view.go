@@ -150,7 +150,13 @@ func (l *Log) loadChunks(v *view, wanted []sample.Kinds, data [][]byte, damaged 
 }
 
 func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged []sample.Kinds) {
-	var runs []byte
+	var runs, joined []byte
+	row := 0
+	end := func() {
+		if len(joined) > 0 {
+			data[row], joined = bytes.Clone(joined), joined[:0]
+		}
+	}
 	readBundles(v.tail, v.bundles(func(row int) sample.Kinds { return wanted[row] }), func(b *rowBundle, content []byte, err error) {
 		if err != nil {
 			_ = l.unreadable(v.segment, spot{b.place, true}, err) // As in loadChunks.
@@ -165,12 +171,21 @@ func (l *Log) loadBundles(v *view, wanted []sample.Kinds, data [][]byte, damaged
 			runs = unsqueeze(runs[:0], content, wanted[b.row].Has)
 			e.Data = runs
 		}
+		if b.row != row {
+			end()
+			row = b.row
+		}
+		if wanted[b.row] == v.records[b.row].Kinds {
+			joined = append(joined, e.Data...)
+			return
+		}
 		for kind, section := range e.Sections() {
 			if wanted[b.row].Has(kind) {
-				data[b.row] = append(data[b.row], section...)
+				joined = append(joined, section...)
 			}
 		}
 	})
+	end()
 }
 
 // bundles returns those that may have some kinds of each row. The view is of a file.

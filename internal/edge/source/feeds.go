@@ -3,13 +3,14 @@ package source
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -26,16 +27,16 @@ func (s *Stages) runFeeds(ctx context.Context) {
 			return
 		case <-s.feedsDue:
 		}
-		now := sample.Now()
+		began := time.Now()
 		var shares [][]*channel
 		for l := range s.each {
-			shares = append(shares, l.tendFeeds(now)...)
+			shares = append(shares, l.tendFeeds(sample.At(began))...)
 		}
 		var work errgroup.Group
 		work.SetLimit(together)
 		for _, channels := range shares {
 			work.Go(func() error {
-				s.startFeeds(turns.Hurried(ctx, true), channels) // Live alerts wait for it.
+				s.startFeeds(sched.By(ctx, sched.Live, began), channels) // Live alerts wait for it.
 				return nil
 			})
 		}
@@ -81,7 +82,7 @@ func (s *Stages) feedFor(ctx context.Context, g sample.Group, through sample.Tim
 	if !needs {
 		return
 	}
-	if !turns.IsPatient(ctx) {
+	if sched.NeedOf(ctx).Class < sched.Snapshots {
 		select {
 		case s.asked <- struct{}{}:
 			defer func() { <-s.asked }()
@@ -129,11 +130,13 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 		c.startFeed(ctx, had, began, noted)
 		return
 	}
-	query := inTurn(ctx, log.Query{Turbine: channels[0].group.Turbine, Arrived: true})
+	query := log.Query{Turbine: channels[0].group.Turbine, Arrived: true, InTurn: true}
 	for _, c := range channels {
 		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
 	}
-	entries := byKind(s.Keeper.Gather(ctx, query).Entries, query.Kinds)
+	var entries map[sample.KindID][]log.Entry
+	had := s.Keeper.Gather(ctx, query)
+	sched.Do(ctx, func() { entries = byKind(had.Entries, query.Kinds) })
 	for _, c := range channels {
 		c.startFeed(ctx, &found{Gathered: &keep.Gathered{Found: log.Found{Entries: entries[c.group.Kind]}}}, began, noted)
 	}
@@ -143,7 +146,7 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 func (c *channel) startFeed(ctx context.Context, had *found, began sample.Time, noted int) {
 	var feed *series.Feed
 	lost := min(max(had.lostThrough(), c.pastThrough), began) // A feed would bring old values up to there, or none. A read knows better.
-	c.Background.Do(ctx, func() {
+	sched.Do(ctx, func() {
 		feed = series.NewFeed(c.shape, had.Entries, max(lost, sample.Now()-unfedLag))
 		if feed.Lag() > unfedLag/4 { // It must not begin ahead of its source.
 			feed = series.NewFeed(c.shape, had.Entries, max(lost, sample.Now()-feed.Patience()))

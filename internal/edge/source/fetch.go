@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/sched"
@@ -88,15 +87,9 @@ func (c *channel) entries(ctx context.Context, span sample.Span, arrived bool) *
 	return c.entriesIn(ctx, c.around(span), span, arrived)
 }
 
-// inTurn gives a query the place among the logs' reads that its work has.
-func inTurn(ctx context.Context, q log.Query) log.Query {
-	q.InTurn, q.Hurried = !isForRecords(ctx), turns.IsHurried(ctx)
-	return q
-}
-
 // entriesIn is entries, from those that meet a wider span.
 func (c *channel) entriesIn(ctx context.Context, wider, span sample.Span, arrived bool) *found {
-	query := inTurn(ctx, log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived})
+	query := log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: wider, Arrived: arrived, InTurn: true}
 	had := c.ask(ctx, query, span)
 	if c.shape.OnChange {
 		c.addOldVoids(ctx, had, query)
@@ -110,7 +103,7 @@ func (c *channel) ask(ctx context.Context, query log.Query, span sample.Span) *f
 	elsewhere, lost, whole := c.elsewhere.Meets(query.Span), c.table.Census.LostThrough, c.table.Census.WholeAt
 	c.unlock()
 	if !elsewhere {
-		if local := c.Keeper.Local(query); len(local.Lost) == 0 {
+		if local := c.Keeper.LocalInTurn(ctx, query); len(local.Lost) == 0 {
 			return &found{Gathered: local}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -174,7 +175,7 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 		return late
 	}
 	unread := s.Backlogs.Unread()
-	s.Background.Do(ctx, func() {
+	sched.Do(sched.As(ctx, sched.Live), func() {
 		began := time.Now()
 		for i := range suspects {
 			l := s.lane(suspects[i].entry.Turbine)
@@ -300,24 +301,34 @@ func (l *lane) readSoFar(kinds sample.Kinds) (shapes []series.Shape, read []samp
 
 // byKind cuts entries down to each of some kinds, in one pass over their data.
 func byKind(entries []log.Entry, kinds sample.Kinds) map[sample.KindID][]log.Entry {
-	out := map[sample.KindID][]log.Entry{}
+	var lists [][]log.Entry
+	var alone []sample.Kinds
+	for kind := range kinds.All() {
+		lists, alone = append(lists, make([][]log.Entry, int(kind)+1-len(lists))...), append(alone, make([]sample.Kinds, int(kind)+1-len(alone))...)
+		alone[kind] = sample.KindsOf(kind)
+	}
 	for _, e := range entries {
-		shared, part := e.Kinds.And(kinds), e
+		part := e
 		part.Data = nil
-		for kind := range shared.All() {
-			out[kind] = append(out[kind], part)
+		for kind := range kinds.All() {
+			if part.Kinds = alone[kind]; e.Kinds.Has(kind) {
+				lists[kind] = append(slices.Grow(lists[kind], len(entries)-len(lists[kind])), part)
+			}
 		}
-		for kind, section := range e.Sections() {
-			if !shared.Has(kind) {
+		for kind, data := range e.ByKind {
+			if !kinds.Has(kind) || !e.Kinds.Has(kind) {
 				continue
 			}
-			last := &out[kind][len(out[kind])-1]
-			if last.Data == nil {
-				last.Data = slices.Clip(section)
+			if last := &lists[kind][len(lists[kind])-1]; last.Data == nil {
+				last.Data = data
 			} else {
-				last.Data = append(last.Data, section...)
+				last.Data = append(last.Data, data...)
 			}
 		}
+	}
+	out := map[sample.KindID][]log.Entry{}
+	for kind := range kinds.All() {
+		out[kind] = lists[kind]
 	}
 	return out
 }

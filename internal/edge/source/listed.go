@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -105,7 +105,7 @@ func (c *channel) askForRepair(ctx context.Context) {
 		return
 	}
 	select {
-	case c.awaitedRepairs <- awaitedRepair{c, turns.IsHurried(ctx)}:
+	case c.awaitedRepairs <- awaitedRepair{c, sched.NeedOf(ctx)}:
 	case <-ctx.Done():
 		c.lock()
 		defer c.unlock()

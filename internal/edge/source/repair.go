@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -31,7 +31,7 @@ type noted struct {
 // awaitedRepair is one that goes ahead of its round.
 type awaitedRepair struct {
 	*channel
-	isHurried bool
+	need sched.Need
 }
 
 // repair is what some late spans call for in one channel.
@@ -89,7 +89,7 @@ func (s *Stages) runAwaitedRepairs(ctx context.Context) {
 			return
 		case c := <-s.awaitedRepairs:
 			work.Go(func() {
-				ctx := turns.Hurried(ctx, c.isHurried)
+				ctx := sched.By(ctx, c.need.Class, c.need.Due)
 				index := s.noteListed(ctx, false).index
 				s.repair(ctx, c.channel)
 				c.lock()

@@ -15,7 +15,7 @@ func (f *farm) sendBusily() {
 	const kind = 53
 	now, rate := sample.Now(), sample.Time(10)
 	if f.span(14*60, 16*60).Has(now) {
-		rate = 5000
+		rate = 9000
 	}
 	readings := make([]series.Reading, rate)
 	for i := range readings {
