@@ -17,7 +17,7 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 		unread := e.backlogs.Unread()
 		e.runner.SetUnread(unread)
 		isBehind := len(unread) > 0
-		e.background.Ration(isBehind || e.runner.IsHeldUp())
+		e.background.Ration(isBehind)
 		e.dating.Ration(isBehind)
 	}
 }

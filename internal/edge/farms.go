@@ -8,7 +8,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -20,10 +19,6 @@ func (f flowFarm) Cores() int { return f.opts.Cores }
 
 func (f flowFarm) Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error) {
 	return f.sources.Fetch(ctx, g, span, heard, seen)
-}
-
-func (f flowFarm) Peek(ctx context.Context, g sample.Group, span sample.Span, seen uint64) (stage.Range, error) {
-	return f.sources.Peek(ctx, g, span, seen)
 }
 
 func (f flowFarm) Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (uint64, error) {

@@ -42,20 +42,15 @@
 //
 // # Work on the past
 //
-// Work on the past takes turns, of which an edge has one fewer than it has processors, which leaves one for live samples. What
-// alerts need goes before what only snapshots do, and gets an extra turn when those have them all. Looks at dates can take
-// seconds each, so they have other turns, one for every two processors, unless the farm is behind. At most two reviews work at
-// once, and two tasks that have much to catch up on. Their reads of the log take turns too, one for every two processors
-// (edge/keep/turns.go).
+// A channel's readers make one pass over its past: each leg of it is fetched and decoded once, for all their catch-ups and
+// reviews (pass.go). A log reads a turbine's part once for all its kinds (edge/log/warm.go), and other edges send only what the
+// asker lacks (edge/keep/same.go).
 //
-// Once 16 tasks have such work, each further one first peeks at the samples that it has not judged (leisure.go). If those could
-// raise an alert, it goes first, also at the logs. So does one that lacked input while edges were away. If they lie inside its
-// limits, it waits until others are done, or until something comes that doesn't. Such a review also waits, for up to a minute,
-// while the farm is behind. A catch-up that is waiting goes first as soon as a live sample leaves its limits. A review that is
-// waiting takes in what is listed of its time meanwhile. A peek takes only the values' range, as they lie in the log
-// (edge/source/peek.go). A task waits for its own channels to take in late spans, and for no other's (edge/source/repair.go). A
-// new owner whose rule has both brief and long tests starts on the brief ones, and leaves the rest to a review. Its alerts are
-// provisional until that ends (lookback.go).
+// That work takes turns from the edge's scheduler, and tasks with least to read go first (urgency.go). A task gets a head start
+// once a live or fetched sample lies outside its limits, or if it lacked input while edges were away. A review that is waiting
+// takes in what is listed of its time meanwhile. A task waits for its own channels to take in late spans, and for no other's
+// (edge/source/repair.go). A new owner whose rule has both brief and long tests starts on the brief ones, and leaves the rest
+// to a review. Its alerts are provisional until that ends (lookback.go).
 //
 // # Seals
 //

@@ -3,7 +3,6 @@ package flow
 import (
 	"slices"
 
-	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -19,14 +18,13 @@ type prelude struct {
 }
 
 // noteFetched takes a stretch that the run is about to be fed.
-func (r *run) noteFetched(input int, stretch *series.Stretch) {
+func (r *run) noteFetched(input int, stretch fetched) {
 	span := sample.Span{From: r.cursors[input], To: stretch.Span.To}
 	if r.fetchedThrough = max(r.fetchedThrough, span.To); r.calm == nil || span.Empty() {
 		return
 	}
 	p, sensors := &r.preludes[input], r.catalog.Kinds[r.inputs[input].Kind].Count
-	survey := stage.NewSurvey(sensors, span.From)
-	p.values = p.valuesAfter(r.done - r.settling).Hull(survey.Take(stretch.Runs, span.To))
+	p.values = p.valuesAfter(r.done - r.settling).Hull(stretch.values)
 	if p.span.To != span.From {
 		p.span, p.chunks, p.size = span, nil, 0
 	}

@@ -84,6 +84,7 @@ func (r *Runner) commit(progress *state.Progress) error {
 		for _, t := range stirred {
 			r.withTask(t, func(farm *state.State, _ *state.Task) { r.keepReviewing(t, farm) })
 		}
+		r.setReviewsToWork()
 		r.stirred.add(stirred...) // The ledger has yet to be told of them.
 	})
 }
@@ -157,6 +158,7 @@ func (r *Runner) survey(tasks []*task, waive bool) (progress *state.Progress, di
 			}
 		})
 	}
+	r.setReviewsToWork()
 	progress.Unjudged = diff.unjudged
 	slices.SortFunc(diff.findings, compareFindings)
 	progress.Findings = firstFindings(diff.findings, mostFindings(placed.table))
@@ -207,7 +209,8 @@ func (t *task) lookAgain(epoch uint64, now sample.Time) {
 		t.lookPause = 0
 	}
 	t.lookedIn, t.lookedAt, t.lookPause = epoch, now, min(max(2*t.lookPause, firstLook), rarestLook)
-	t.dirty, t.blind = t.dirty.Union(t.blind), nil
+	t.distrust(t.blind...)
+	t.blind = nil
 }
 
 // compareFindings orders findings by time, so that a cut grows in order.

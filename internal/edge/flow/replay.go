@@ -3,12 +3,10 @@ package flow
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
-	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -16,83 +14,61 @@ const (
 	fetchRetry = 100 * time.Millisecond
 	// stepSamples is about how much a run takes at once, which bounds how long it keeps its task.
 	stepSamples = 250_000
-	// A step of more samples than largeStep takes a turn. Otherwise all of a failed edge's tasks would
-	// read and work through theirs at once, and live samples would wait for a processor behind them all.
-	largeStep = stepSamples / 5
-	// Work waits for patience times as long as the span that it has to read. With less, long
-	// reviews that have waited a while hold up a gateway's backlog of two minutes.
-	patience = 4
 )
 
 // stride is how far a replay goes at once. It grows while there is nothing to read, so a long silence takes few steps.
 type stride struct {
 	usual, next sample.Time
-	isFirst     bool
 }
 
 func strideOf(rate float64) stride {
 	usual := sample.Time(min(max(stepSamples/max(rate, 1), 1), 600) * float64(sample.Second))
-	return stride{usual, usual, true}
+	return stride{usual, usual}
 }
 
-func (s *stride) after(fetched []*series.Stretch) {
-	if slices.ContainsFunc(fetched, func(stretch *series.Stretch) bool { return stretch != nil && len(stretch.Runs) > 0 }) {
+func (s *stride) after(got []fetched) {
+	if slices.ContainsFunc(got, func(one fetched) bool { return one.Stretch != nil && len(one.Runs) > 0 }) {
 		s.next = s.usual
 		return
 	}
 	s.next = min(2*s.next, 8*s.usual)
 }
 
-// rank is a run's place in the queues for work on the past. Those with least left to read before some time go first,
-// so a limit doesn't wait for an hour's mean. A long one is overtaken only for a while.
-func (r *run) rank(target sample.Time) int64 {
-	// A rule across turbines has many inputs, and stands for as many tasks.
-	const mostInputs = 4
-	const longest = 30 * sample.Minute
-	left := max(0, target-r.done) * sample.Time(min(len(r.inputs), mostInputs))
-	return int64(sample.Now() + patience*min(left, longest/patience))
-}
-
-// fetch gets a span of each of some inputs. A stretch is nil if its span is empty, or it could not be had.
-// room bounds the calls that are under way. No more are begun once ctx has ended.
-func (r *Runner) fetch(ctx context.Context, get fetcher, room *turns.Ranked, rank int64, spans []sample.Span) []*series.Stretch {
-	fetched := make([]*series.Stretch, len(spans))
-	seen := r.seen.Load()
-	var calls sync.WaitGroup
-	for i := range spans {
-		if spans[i].Empty() {
-			continue
-		}
-		if !room.Take(ctx, rank) {
-			break
-		}
-		calls.Go(func() {
-			defer room.Leave()
-			if stretch, err := get(turns.Hurried(r.ctx, turns.IsHurried(ctx)), i, spans[i], seen); err == nil {
-				fetched[i] = &stretch
-			}
-		})
-	}
-	calls.Wait()
-	return fetched
-}
-
 // catchUp has a task fetch what no push will bring, unless it is doing so. The caller holds t.mu.
 func (r *Runner) catchUp(t *task) {
+	if work := r.beginCatchUp(t); work != nil {
+		r.work.Go(work)
+	}
+}
+
+// beginCatchUp returns the work of one, or nil. Those that are all begun before any is at work share the most.
+func (r *Runner) beginCatchUp(t *task) (work func()) {
 	if t.fetching || t.stopped || t.front == nil || t.rest != nil || !t.behind() {
-		return
+		return nil
 	}
 	t.fetching = true
-	work := func() {
-		step := strideOf(t.rate)
-		for r.catchUpOnce(t, &step) {
+	c := &catching{asked: sample.Now(), step: strideOf(t.rate)}
+	r.rideWithFront(t, c)
+	return func() {
+		for r.catchUpOnce(t, c) {
 		}
 	}
-	if r.putsOffCatchUp(t) {
-		r.goOnThePast(func() { r.catchUpAtLeisure(t, work) })
-	} else {
-		r.goOnThePast(work)
-	}
+}
+
+// catching is one catch-up.
+type catching struct {
+	*ride
+	// front and tenures are the task's, as the ride began.
+	front   *run
+	tenures int
+	asked   sample.Time
+	step    stride
+}
+
+// rideWithFront needs t.mu held.
+func (r *Runner) rideWithFront(t *task, c *catching) {
+	c.ride = r.join(t, sample.Span{From: slices.Min(t.front.cursors), To: min(sample.Now(), t.until)})
+	c.front, c.tenures = t.front, t.tenures
 }
 
 func (t *task) behind() bool {
@@ -105,50 +81,55 @@ func (t *task) behind() bool {
 }
 
 // catchUpOnce takes one step, and reports whether to take another.
-func (r *Runner) catchUpOnce(t *task, step *stride) bool {
+func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 	t.mu.Lock()
 	front := t.front
-	t.askAgain = nil
 	t.fetching = !t.stopped && front != nil && r.ctx.Err() == nil && !r.stalls.has(t) && t.behind()
 	if !t.fetching {
+		c.leave(t)
 		t.mu.Unlock()
 		return false
 	}
+	if c.front != front || c.tenures != t.tenures {
+		c.leave(t)
+		r.rideWithFront(t, c)
+	}
 	spans := make([]sample.Span, len(t.inputs))
 	for i := range spans {
-		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+step.next)}
+		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+c.step.next)}
 	}
 	t.suspectsPushes()
-	tenures, get, rank := t.tenures, r.fetcherOf(front), front.rank(min(sample.Now(), t.until))-t.headStart()
-	ctx, cancel := context.WithCancel(turns.Hurried(t.ctx, t.headStart() > 0))
-	defer cancel()
-	if t.headStart() == 0 {
-		t.askAgain = cancel
+	due := func() context.Context { return t.due(front, c.asked, min(sample.Now(), t.until)) }
+	ctx, job := sched.NewJob(due())
+	waiting, endWait := context.WithCancel(ctx)
+	defer endWait()
+	if !t.isSuspect() {
+		t.hurry = func() {
+			job.Raise(due())
+			endWait() // The next step raises the legs.
+		}
 	}
-	// An edit of many rules begins many tasks that read the same past. What is left of a step is then fetched alone.
-	isShared := step.isFirst && front.done < front.since && t.inForce > sample.Now()-farBehind
-	if step.isFirst = false; isShared {
-		get = r.reviewFetcher(front)
-	}
+	derived := r.fetcherOf(front)
 	t.mu.Unlock()
 
-	isLarge := t.samplesIn(spans) > largeStep
-	if isLarge && !r.largeSteps.Take(ctx, rank) {
-		return true // The task has stopped or become urgent, as the next step finds.
-	}
-	fetched := r.fetch(ctx, get, r.fetches, rank, spans)
-	step.after(fetched)
-
+	got := c.fetch(waiting, derived, spans)
+	wasCutShort := waiting.Err() != nil
+	c.step.after(got)
 	t.mu.Lock()
-	before := front.done
-	if t.front == front && t.tenures == tenures {
-		r.takeFetched(t, spans, fetched, isShared)
-	}
-	stuck := front.done == before && t.front == front && t.behind()
+	t.suspectsFetched(got)
+	job.Raise(due())
 	t.mu.Unlock()
-	if isLarge {
-		r.largeSteps.Leave()
-	}
+
+	stuck := false
+	sched.Do(ctx, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		before := slices.Clone(front.cursors)
+		if t.hurry = nil; t.front == front && t.tenures == c.tenures {
+			r.takeFetched(t, spans, got)
+		}
+		stuck = !wasCutShort && slices.Equal(front.cursors, before) && t.front == front && t.behind()
+	})
 	r.sealer.poke()
 	if stuck {
 		chans.Sleep(r.ctx, fetchRetry/4)
@@ -156,23 +137,15 @@ func (r *Runner) catchUpOnce(t *task, step *stride) bool {
 	return true
 }
 
-// samplesIn returns about how many samples a span of each input comes to.
-func (s *spec) samplesIn(spans []sample.Span) (samples float64) {
-	for _, span := range spans {
-		samples += max(0, span.To-span.From).Seconds() * s.rate / float64(len(spans))
-	}
-	return samples
-}
-
-func (r *Runner) takeFetched(t *task, spans []sample.Span, fetched []*series.Stretch, isShared bool) {
+func (r *Runner) takeFetched(t *task, spans []sample.Span, got []fetched) {
 	deaf := r.placed.Load().table.Deaf
-	for i, stretch := range fetched {
-		if stretch == nil {
+	for i, one := range got {
+		if one.Stretch == nil {
 			continue
 		}
-		t.front.feedFetched(i, stretch, deaf)
-		if in := &t.channels[i]; stretch.Span.To < spans[i].To && !isShared {
-			in.head = max(stretch.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
+		t.front.feedFetched(i, one, deaf)
+		if in := &t.channels[i]; one.Span.To < spans[i].To && one.isEnd {
+			in.head = max(one.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}
 	}
 	r.advance(t)

@@ -45,7 +45,6 @@ func (r *Runner) runResting() {
 		if r.placed.Load() != placed {
 			continue // Others may have pushed some of that.
 		}
-		placed.rereads.forgetOld(now)
 		listed, secured, _ := r.roster.call()
 		if secured <= now-usualLag {
 			r.roster.list(placed.list...)

@@ -4,10 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -17,9 +20,6 @@ import (
 
 // This file runs steps again for the alerts whose task has not kept their outputs. A task's alerts
 // of about the same time share one run, so a storm reads its causes a few times, and not once for each.
-
-// resummers is how many such runs go on at once.
-const resummers = 2
 
 // resum is seals that await their sums.
 type resum struct {
@@ -64,21 +64,25 @@ func (s *sealer) takeResums() (shared []resum) {
 	return shared
 }
 
+// runResums begins each when the scheduler has a turn for it, so that the longer they wait, the more of them share a run.
 func (s *sealer) runResums() {
+	r := s.runner
 	for {
 		select {
-		case <-s.runner.ctx.Done():
+		case <-r.ctx.Done():
 			return
 		case <-s.resumsWait:
 		}
-		if shared := s.takeResums(); len(shared) > 0 {
-			guarded(func() { s.resum(shared) }) // After a fault they stay busy, since another try would fail alike.
+		ctx := sched.By(r.ctx, sched.Snapshots, time.Now())
+		var shared []resum
+		if sched.Do(ctx, func() { shared = s.takeResums() }); len(shared) > 0 {
+			r.work.Go(func() { guarded(func() { s.resum(ctx, shared) }) }) // After a fault they stay busy, since another try would fail alike.
 		}
 	}
 }
 
 // resum runs some alerts' steps over their causes, and completes their seals.
-func (s *sealer) resum(shared []resum) {
+func (s *sealer) resum(ctx context.Context, shared []resum) {
 	var keys []plan.Key
 	var windows, causes sample.Span
 	read := &causesRead{wanted: map[sample.Group]sample.Time{}, got: map[sample.Group]sample.Time{}, lost: map[sample.Group]sample.Spans{}, away: map[sample.Group]sample.Spans{}}
@@ -93,7 +97,7 @@ func (s *sealer) resum(shared []resum) {
 	}
 	first := shared[0]
 	rerun := stage.NewRerun(&first.rule.Plan.Condition, first.catalog, first.causes.Farm, keys, windows, first.DataFrom)
-	s.runner.feedRerun(rerun, first.sealing, causes, read)
+	s.runner.feedRerun(ctx, rerun, first.sealing, causes, read)
 	for _, a := range shared {
 		had, lost, away := read.has(a)
 		if !had {
@@ -132,30 +136,35 @@ func (c *causesRead) has(a resum) (had, lost, away bool) {
 }
 
 // feedRerun works through a span of the wanted channels. One that can't be had is left out from there on.
-func (r *Runner) feedRerun(rerun *stage.Rerun, of *sealing, span sample.Span, read *causesRead) {
+func (r *Runner) feedRerun(ctx context.Context, rerun *stage.Rerun, of *sealing, span sample.Span, read *causesRead) {
 	groups := slices.Collect(maps.Keys(read.wanted))
 	var fastest float64
 	for _, g := range groups {
 		fastest = max(fastest, state.Rate(of.catalog, of.causes.Farm, g))
 		read.got[g] = span.From
 	}
-	get := func(ctx context.Context, i int, part sample.Span, seen uint64) (series.Stretch, error) {
-		return r.farm.Fetch(turns.Patiently(ctx), groups[i], part, false, seen)
-	}
-	for step := strideOf(fastest).usual; !span.Empty(); span.From += step {
-		to, parts := min(span.To, span.From+step), make([]sample.Span, len(groups))
+	for step := strideOf(fastest).usual; !span.Empty() && ctx.Err() == nil; span.From += step {
+		to, got := min(span.To, span.From+step), make([]*series.Stretch, len(groups))
+		var calls sync.WaitGroup
 		for i, g := range groups {
-			if read.got[g] == span.From {
-				parts[i] = sample.Span{From: span.From, To: min(to, read.wanted[g])}
+			if part := (sample.Span{From: span.From, To: min(to, read.wanted[g])}); read.got[g] == span.From && !part.Empty() {
+				calls.Go(func() {
+					if stretch, err := r.farm.Fetch(source.ForRecords(ctx), g, part, false, r.seen.Load()); err == nil {
+						got[i] = &stretch
+					}
+				})
 			}
 		}
-		for i, stretch := range r.fetch(r.ctx, get, r.sealFetches, 0, parts) {
-			if stretch != nil {
-				read.note(groups[i], stretch)
-				rerun.FeedAll(groups[i].Turbine, stretch.Runs, parts[i])
+		calls.Wait()
+		sched.Do(ctx, func() {
+			for i, stretch := range got {
+				if stretch != nil {
+					read.note(groups[i], stretch)
+					rerun.FeedAll(groups[i].Turbine, stretch.Runs, stretch.Span)
+				}
 			}
-		}
-		rerun.Advance(to)
+			rerun.Advance(to)
+		})
 	}
 }
 

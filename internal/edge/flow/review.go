@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -38,6 +38,8 @@ type review struct {
 	// agrees says that it stopped short of the front, whose later findings it would only repeat.
 	agrees bool
 	took   sample.Time // With its waits for a turn, and without those for a source stage.
+	asked  sample.Time
+	ride   *ride
 }
 
 // believed lists the alerts that stand as far as this task knows, by rising time.
@@ -117,13 +119,18 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if len(t.dirty) == 0 || !t.reviewing.Empty() {
 		return
 	}
-	t.noteAlerts(farm)
-	if t.nudge(); t.toReview != nil || sample.Now() < t.reviewAt || r.putsOffReview(t) {
+	if sample.Now() < t.reviewAt {
 		return
 	}
 	if build := r.beginReview(t, farm); build != nil {
-		r.goOnThePast(func() { r.review(t, build) })
+		r.begun = append(r.begun, func() { r.review(t, build) })
 	}
+}
+
+// setReviewsToWork follows a look at many tasks, so that their reviews share the most.
+func (r *Runner) setReviewsToWork() {
+	r.goAll(r.begun)
+	r.begun = nil
 }
 
 // beginReview returns a function that builds one, or nil if it is too soon for that. The caller holds t.mu.
@@ -143,9 +150,8 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	if since >= t.judgedThrough() && t.front != nil {
 		return nil
 	}
-	t.peeked = nil
 	t.dirty, t.reviewing = t.dirty.Minus(sample.Spans{late}), late
-	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough(), givenThrough: t.judgedThrough()}
+	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough(), givenThrough: t.judgedThrough(), asked: sample.Now()}
 	if t.front == nil {
 		v.believedThrough = 0 // There is no front to agree with, so it runs to the task's end.
 	}
@@ -161,6 +167,7 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	}
 	clears, known := t.clears(farm), t.knownHoles(sample.Forever)
 	v.agreesFrom = max(max(late.To, since)+t.warmUp, lastWithout(v.believed, late))
+	v.ride = r.join(t, sample.Span{From: max(t.dataFrom, since-t.warmUp), To: min(t.judgedThrough(), v.agreesFrom)})
 	return func() *review {
 		v.run = newRun(&t.spec, since, t.warmUp, v.believed, clears)
 		v.recall(known)
@@ -170,31 +177,31 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 
 // review does the work of one that has begun.
 func (r *Runner) review(t *task, build func() *review) {
-	v, turn := build(), &reviewTurn{of: r}
-	defer turn.leave()
+	v := build()
 	t.mu.Lock()
-	rank := v.rank(min(t.judgedThrough(), v.agreesFrom)) - t.headStart()
+	ctx := t.due(v.run, v.asked, min(t.judgedThrough(), v.agreesFrom))
 	t.mu.Unlock()
-	asked := sample.Now()
-	if !turn.take(t, rank) {
-		return
+	isOutdated := false
+	sched.Do(ctx, func() { build, isOutdated = r.beginAnew(t) })
+	if r.farm.Steady() < v.asked {
+		v.took = sample.Now() - v.asked
 	}
-	if anew, isOutdated := r.beginAnew(t); isOutdated {
-		if anew == nil {
-			return
-		}
-		v = anew()
+	if isOutdated && build != nil {
+		old := v
+		v = build()
+		v.asked, v.took = old.asked, old.took
+		r.endReview(t, old, false)
 	}
-	if r.farm.Steady() < asked {
-		v.took = sample.Now() - asked
-	}
-	if !r.runReview(t, v, turn) {
-		return
-	}
+	r.endReview(t, v, (!isOutdated || build != nil) && r.runReview(t, v))
+}
+
+func (r *Runner) endReview(t *task, v *review, hasFinished bool) {
 	t.mu.Lock()
-	t.reviewed = v
-	t.mu.Unlock()
-	r.stirred.add(t)
+	defer t.mu.Unlock()
+	if v.ride.leave(t); hasFinished {
+		t.reviewed = v
+		r.stirred.add(t)
+	}
 }
 
 // beginAnew has a review that has read nothing take in the spans that were listed while it waited, if that at most doubles its work.
@@ -238,12 +245,12 @@ func (t *task) openAlerts() [][]*finding {
 
 // runReview works forward until it agrees with what was believed, or has reached the front.
 // It reports false if the task has stopped, or the review has failed.
-func (r *Runner) runReview(t *task, v *review, turn *reviewTurn) bool {
+func (r *Runner) runReview(t *task, v *review) bool {
 	step := strideOf(t.rate)
 	spans := make([]sample.Span, len(t.inputs))
 	for reached := false; ; {
 		t.mu.Lock()
-		target, stopped, headStart := t.judgedThrough(), t.stopped, t.headStart()
+		target, stopped := t.judgedThrough(), t.stopped
 		t.mu.Unlock()
 		v.agrees = v.done >= v.agreesFrom && v.done <= v.believedThrough && v.sameEpisodes() && !v.awaitsClear() && !v.awaitsRepeat()
 		switch {
@@ -260,8 +267,8 @@ func (r *Runner) runReview(t *task, v *review, turn *reviewTurn) bool {
 		for i := range spans {
 			spans[i] = sample.Span{From: v.cursors[i], To: to}
 		}
-		before := v.done
-		r.reviewStep(turns.Hurried(t.ctx, headStart > 0), t, v, spans, v.rank(goal)-headStart, &step, turn)
+		before := slices.Clone(v.cursors)
+		step.after(r.reviewStep(t, v, spans, goal))
 		if v.guard.Failure != nil {
 			t.mu.Lock()
 			t.failure = v.guard.Failure
@@ -269,31 +276,35 @@ func (r *Runner) runReview(t *task, v *review, turn *reviewTurn) bool {
 			return false
 		}
 		reached = v.done >= target
-		if v.done == before {
-			turn.leave()
+		if slices.Equal(v.cursors, before) {
 			chans.Sleep(r.ctx, fetchRetry)
 		}
 	}
 }
 
 // reviewStep works through some spans.
-func (r *Runner) reviewStep(ctx context.Context, t *task, v *review, spans []sample.Span, rank int64, step *stride, turn *reviewTurn) {
+func (r *Runner) reviewStep(t *task, v *review, spans []sample.Span, goal sample.Time) []fetched {
+	due := func(got []fetched) context.Context {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.suspectsFetched(got)
+		return t.due(v.run, v.asked, goal)
+	}
 	began, before := sample.Now(), v.done
-	if !turn.take(t, rank) {
-		return
-	}
-	fetched := r.fetch(ctx, r.reviewFetcher(v.run), r.fetches, rank, spans)
-	step.after(fetched)
-	for i, stretch := range fetched {
-		if stretch != nil {
-			v.feedFetched(i, stretch, r.placed.Load().table.Deaf)
+	got := v.ride.fetch(due(nil), r.fetcherOf(v.run), spans)
+	sched.Do(due(got), func() {
+		for i, one := range got {
+			if one.Stretch != nil {
+				v.feedFetched(i, one, r.placed.Load().table.Deaf)
+			}
 		}
-	}
-	r.believeAfresh(t, v)
-	v.advance()
+		r.believeAfresh(t, v)
+		v.advance()
+	})
 	if v.done > before && r.farm.Steady() < began { // Otherwise it may only have waited for an edge that came or went.
 		v.took += sample.Now() - began
 	}
+	return got
 }
 
 // believeAfresh gives a review the alerts that the front has found meanwhile, if it may lack samples that the front had.

@@ -17,11 +17,11 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/trust"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
@@ -48,6 +48,7 @@ type farm struct {
 	runner  *Runner // The first edge's.
 	stop    func()
 	fetches atomic.Int64
+	decoded atomic.Int64 // The length of all the spans that those have brought.
 
 	mu       sync.Mutex
 	through  sample.Time          // How far the channels have come.
@@ -70,7 +71,7 @@ type betrayal struct {
 
 type faults struct {
 	noPushes, noFetches, oneDisk, noQuorum bool
-	// lag is how long each call to the farm takes. A fetch takes perSecond more for each second of its span.
+	// lag is how long each call to the farm takes. A fetch also works for perSecond on each second of its span, in turns.
 	lag, perSecond time.Duration
 	cutOffUntil    sample.Time
 }
@@ -124,6 +125,7 @@ func (f *farm) start() {
 func (f *farm) startEdge(ctx context.Context, work *sync.WaitGroup, world *memnet.World, edge string) *Runner {
 	host := world.Host(edge, trust.Identity{Role: trust.Edge, Farm: 1, Name: edge})
 	peers := mesh.New(edge, edgetest.Live(edge).Boot, host, slog.New(slog.DiscardHandler))
+	ctx = sched.With(ctx, sched.New(f.Cores(), nil))
 	runner := NewRunner(ctx, edge, f)
 	runner.SetPrefixes(prefix.New(ctx, prefix.Options{Self: edge, Mesh: peers, Farm: f, Tasks: runner}))
 	work.Go(runner.Run)
@@ -217,7 +219,7 @@ func (f *farm) Steady() sample.Time { return f.t0 }
 func (f *farm) CutOffUntil() sample.Time { return min(f.current().cutOffUntil, sample.Now()) }
 
 func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bool, _ uint64) (series.Stretch, error) {
-	time.Sleep(f.current().perSecond * time.Duration(span.Len()/second))
+	work(ctx, f.current().perSecond*time.Duration(span.Len()/second))
 	f.dawdle(ctx)
 	defer f.dawdle(ctx)
 	f.mu.Lock()
@@ -227,13 +229,16 @@ func (f *farm) Fetch(ctx context.Context, g sample.Group, span sample.Span, _ bo
 	}
 	f.fetches.Add(1)
 	span.To = max(span.From, min(span.To, f.through))
+	f.decoded.Add(int64(span.Len()))
 	return f.stretch(g.Turbine, span), nil
 }
 
-func (f *farm) Peek(ctx context.Context, g sample.Group, span sample.Span, seen uint64) (stage.Range, error) {
-	stretch, err := f.Fetch(ctx, g, span, false, seen)
-	survey := stage.NewSurvey(1, span.From)
-	return survey.Take(stretch.Runs, span.To), err
+// work keeps a processor for some time.
+func work(ctx context.Context, d time.Duration) {
+	const slice = 5 * time.Millisecond
+	for ; d > 0; d -= slice {
+		sched.Do(ctx, func() { time.Sleep(min(d, slice)) })
+	}
 }
 
 func (f *farm) Secure(ctx context.Context, _ string, _ uint64, _ []int, _ bool) (lateAt uint64, err error) {

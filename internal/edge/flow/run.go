@@ -220,7 +220,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 	}
 	r.notePresumed(g, stretch)
 	for heard := range sample.Runs(stretch.Hearings()) {
-		if heard.Start <= span.From {
+		if heard.Start <= span.From || heard.End() > span.To {
 			*heard = heard.Clip(span)
 		}
 		r.stages.Hear(g.Turbine, heard)

@@ -6,16 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
@@ -34,9 +30,8 @@ type Farm interface {
 	CutOffUntil() sample.Time
 	// Seen is the ledger index up to which this edge's source stages have taken in what is late.
 	Seen() uint64
-	// Fetch and Peek are those of source.Stages, and Secure is keep.Keeper.Secure.
+	// Fetch is that of source.Stages, and Secure is keep.Keeper.Secure.
 	Fetch(ctx context.Context, g sample.Group, span sample.Span, heard bool, seen uint64) (series.Stretch, error)
-	Peek(ctx context.Context, g sample.Group, span sample.Span, seen uint64) (stage.Range, error)
 	Secure(ctx context.Context, edge string, boot uint64, turbines []int, hurry bool) (lateAt uint64, err error)
 	// Show announces alerts, and ends of alerts, that the ledger is slow to commit.
 	Show(notices []state.Notice)
@@ -59,23 +54,19 @@ type Runner struct {
 	light, heavy, roused *agenda
 	roster               roster
 	asleep               atomic.Pointer[sleepers]
-	// Each of these bounds some work that is under way.
-	fetches, sealFetches, reviews, rationedReviews, largeSteps, leisurely *turns.Ranked
-	// onThePast counts the catch-ups and reviews, with those that wait.
-	onThePast atomic.Int64
-	heldUp    heldUp
-	peeks     singleflight.Group
-	unread    atomic.Pointer[mesh.Unread]
+	passes               passes
+	unread               atomic.Pointer[mesh.Unread]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
 	news               news
 	stalls             stalls
-	// unanswered says that the last commit failed, and so may yet be applied. runProgress owns it.
+	// runProgress owns these two. unanswered says that the last commit failed, and so may yet be applied.
 	unanswered bool
+	begun      []func() // Reviews that are yet to be at work.
 }
 
-// placement is the tasks on this edge under one routing. Only its rereads change.
+// placement is the tasks on this edge under one routing. It never changes.
 type placement struct {
 	table *route.Table
 	tasks map[state.Slot]*task
@@ -83,17 +74,16 @@ type placement struct {
 	// merging is those that read derived channels, and reading those that have some turbine behind their input.
 	merging []*task
 	reading map[int][]*task
-	rereads rereads
 }
 
 // NewRunner returns a runner with no tasks, which works until ctx ends.
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
 		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(), roused: newAgenda(),
-		fetches: turns.NewRanked(16), sealFetches: turns.NewRanked(8), reviews: turns.NewRanked(2), largeSteps: turns.NewRanked(2),
-		rationedReviews: turns.NewRanked(1), leisurely: turns.NewRanked(max(1, farm.Cores()/2)), stirred: newTaskSet(), unsecured: newTaskSet(),
+		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
+	r.passes.byChannel = map[channelID]*pass{}
 	r.sealer = newSealer(r)
 	r.placed.Store(&placement{})
 	r.SetUnread(nil)
@@ -119,6 +109,9 @@ func (r *Runner) Run() {
 // workers is how many goroutines share one sort of work. It leaves a processor for live samples.
 func (r *Runner) workers() int { return max(1, r.farm.Cores()-1) }
 
+// SetUnread tells the runner where the farm is behind its gateways.
+func (r *Runner) SetUnread(unread mesh.Unread) { r.unread.Store(&unread) }
+
 // Wait returns once all that the runner started has stopped.
 func (r *Runner) Wait() { r.work.Wait() }
 
@@ -129,12 +122,11 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 	old := r.placed.Load()
 	next := &placement{table: table, tasks: make(map[state.Slot]*task, len(table.Own)), reading: map[int][]*task{}}
 	r.roster.list(old.list...)
-	old.rereads.end()
 	var started, moved []*task
 	for _, slot := range table.Own {
 		t := old.tasks[slot]
 		if t == nil || !t.suits(farm) {
-			t = newTask(r.ctx, farm, table, slot)
+			t = newTask(r.ctx, &r.passes, farm, table, slot)
 			t.succeed(old.tasks[slot])
 			started = append(started, t)
 		}
@@ -158,14 +150,24 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 		}
 	}
 	r.subscribe(old, next)
+	var catchUps []func()
 	for _, t := range started {
 		t.mu.Lock()
-		r.catchUp(t)
+		if work := r.beginCatchUp(t); work != nil {
+			catchUps = append(catchUps, work)
+		}
 		t.mu.Unlock()
 	}
+	r.goAll(catchUps)
 	for _, t := range moved {
 		r.askBehind(t, sample.Forever)
 		r.schedule(t)
+	}
+}
+
+func (r *Runner) goAll(list []func()) {
+	for _, work := range list {
+		r.work.Go(work)
 	}
 }
 
@@ -180,7 +182,6 @@ func (r *Runner) Follow(farm *state.State) {
 // Doubt has the tasks judge some late spans again.
 func (r *Runner) Doubt(listed []state.Late) {
 	placed := r.placed.Load()
-	placed.rereads.forget(listed)
 	var doubting []*task
 	for i, late := range listed {
 		tasks := placed.reading[late.Turbine]

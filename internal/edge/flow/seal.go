@@ -140,9 +140,7 @@ func (t *task) setPin(pins map[state.Slot]sample.Time) {
 }
 
 func (s *sealer) run() {
-	for range resummers {
-		s.runner.work.Go(s.runResums)
-	}
+	s.runner.work.Go(s.runResums)
 	for {
 		select {
 		case <-s.runner.ctx.Done():

@@ -79,13 +79,14 @@ func (r *run) admits(input int, stretch *series.Stretch) bool {
 }
 
 // feedFetched is feed for the answer to the run's own fetch, which it always admits.
-func (r *run) feedFetched(input int, stretch *series.Stretch, deaf sample.Spans) {
+func (r *run) feedFetched(input int, got fetched, deaf sample.Spans) {
+	stretch := got.Stretch
 	if derived := stretch.Derived; derived != nil {
 		r.adopt(input, derived)
 		// A new pass has read some way back, and may have found less there than the one before it.
 		r.noteDerivedHoles(input, derived, sample.Span{From: r.start, To: stretch.Span.From}, series.LostByFarm)
 	}
-	r.noteFetched(input, stretch)
+	r.noteFetched(input, got)
 	r.feed(input, stretch, deaf)
 }
 
@@ -109,18 +110,14 @@ func (r *run) noteDerivedHoles(input int, derived *series.Derivation, span sampl
 	}
 }
 
-// fetcher gets a span of one of some inputs, with all that the ledger lists as late up to the index seen.
+// fetcher gets a span of one of a run's derived inputs, with all that the ledger lists as late up to the index seen.
 type fetcher func(ctx context.Context, input int, span sample.Span, seen uint64) (series.Stretch, error)
 
-// fetcherOf returns a fetcher for a run's inputs, as the run now stands.
+// fetcherOf returns one for a run as it now stands.
 func (r *Runner) fetcherOf(of *run) fetcher {
 	readings := slices.Clone(of.readings)
 	return func(ctx context.Context, input int, span sample.Span, seen uint64) (series.Stretch, error) {
-		g := of.inputs[input]
-		if of.isDerived(g) {
-			return r.prefixes.Fetch(ctx, of.stageOf(g.Turbine), readings[input], span, seen)
-		}
-		return r.farm.Fetch(ctx, g, span, of.testsSilence, seen)
+		return r.prefixes.Fetch(ctx, of.stageOf(of.inputs[input].Turbine), readings[input], span, seen)
 	}
 }
 

@@ -119,7 +119,8 @@ type task struct {
 
 	securing
 	waits
-	leisure
+	urgency
+	riding
 }
 
 // input is what a task knows of one channel.
@@ -131,7 +132,7 @@ type input struct {
 	early  []*series.Stretch // The latest pushes, if they start beyond the front's cursor.
 }
 
-func newTask(ctx context.Context, farm *state.State, table *route.Table, slot state.Slot) *task {
+func newTask(ctx context.Context, all *passes, farm *state.State, table *route.Table, slot state.Slot) *task {
 	entry, line := farm.Tasks[slot], farm.Lines[slot.Line]
 	rule, cat := farm.RuleOf(entry.Watch)
 	condition := &rule.Plan.Condition
@@ -141,6 +142,7 @@ func newTask(ctx context.Context, farm *state.State, table *route.Table, slot st
 		levelledAt: farm.Levelled(), before5: farm.Before5(), hasLacked: new(atomic.Bool),
 	}}
 	t.ctx, t.cancel = context.WithCancel(ctx)
+	t.riding = riding{passes: all, staleLegs: all.begun.Load()}
 	t.unfit = t.unfit || !new(stage.Guard).Do(func() { t.findInputs(farm, table) })
 	if t.unfit {
 		return t
@@ -158,7 +160,6 @@ func newTask(ctx context.Context, farm *state.State, table *route.Table, slot st
 		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
 	}
 	t.secured, t.wentOnThrough = since, since
-	t.noteAlerts(farm)
 	if since < t.until {
 		believed := t.believed(farm)
 		warmUp := t.firstWarmUp(since, believed)
@@ -234,7 +235,7 @@ func (t *task) follow(farm *state.State, table *route.Table) bool {
 	t.followSleep()
 	t.wentOnThrough = sample.Now() + series.MostLead
 	// What the old source stage gave, and did not get onto two disks, may be gone.
-	t.dirty = t.dirty.Union(t.reread).Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})
+	t.distrust(t.reread.Add(sample.Span{From: t.secured, To: slices.Max(t.front.cursors)})...)
 	for i := range t.channels {
 		if t.channels[i].early = nil; t.isReading && len(t.channels[i].collect(nil)) > 0 {
 			t.channels[i].head = max(t.channels[i].head, t.channels[i].pushedThrough())
@@ -272,12 +273,11 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 			span.From -= series.MostLead
 		}
 		t.mu.Lock()
-		if !named && t.isSpared(late) {
+		if t.distrust(); !named && t.isSpared(late) {
 			t.mu.Unlock()
 			continue
 		}
-		t.dirty = t.dirty.Add(span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
-		t.peeked = t.peeked.Minus(sample.Spans{}.Add(span))
+		t.distrust(span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()
 		some = true

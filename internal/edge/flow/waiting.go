@@ -183,7 +183,7 @@ func (t *task) goOn(input int) {
 	}
 	r.goesOn, r.aheadThrough, r.unread = true, c.ahead.reached(), append(r.unread, c.ahead.stretches...)
 	// Those lack what the parked frontier has yet to give.
-	t.dirty = t.dirty.Add(sample.Span{From: c.head, To: t.sparedThrough})
+	t.distrust(sample.Span{From: c.head, To: t.sparedThrough})
 }
 
 // isSpared reports whether the task need not judge a late span of its input again.

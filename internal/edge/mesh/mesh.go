@@ -95,7 +95,7 @@ const (
 	SourceStandIn
 	Accounts
 	KeepProve
-	SourcePeek
+	_
 	ShowAccounts
 	KeepNotices
 	Parked

@@ -15,17 +15,3 @@ func Samples(had []log.Entry, shape Shape) [][]sample.Point {
 	}
 	return points
 }
-
-// EachValue passes on all that some entries have of a kind, in no order, and with resends: batches' runs, and field samples.
-func EachValue(had []log.Entry, kind sample.KindID, batched func(runs []byte), field func(float64, sample.Quality)) {
-	for _, e := range distinct(had, kind, func(*log.Entry) bool { return true }) {
-		if e.Form == log.Batch {
-			batched(batchOf(e, kind).runs)
-		}
-		for r := range readingsOf(e, kind) {
-			if r.IsSample() {
-				field(r.Value, r.Quality)
-			}
-		}
-	}
-}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/memnet"
 )
@@ -37,19 +36,5 @@ func TestARuleWaitsOnlyForItsOwnChannelsRepair(t *testing.T) {
 			f.t.Fatalf("it took %v (%v)", time.Since(began), err)
 		}
 		f.wantSamples(stretch.Runs, f.span(15, 20))
-	})
-}
-
-func TestAPeekHasTheValuesOfAFetch(t *testing.T) {
-	story(t, func(f *farm) {
-		f.stream(0, 10)
-		f.runUntil(30)
-		for _, span := range []sample.Span{f.span(2, 8), f.span(15, 20)} {
-			survey := stage.NewSurvey(1, span.From)
-			want := survey.Take(f.fetch(span).Runs, span.To)
-			if got, err := f.stages["c"].Peek(f.t.Context(), nacelle, span, 0); err != nil || got != want {
-				t.Errorf("it has %v (%v), want %v", got, err, want)
-			}
-		}
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
-	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -82,7 +81,6 @@ type Stages struct {
 	received *chans.Inbox[[]byte] // Other edges' markers.
 
 	fetch *mesh.Method[fetchRequest, series.Stretch]
-	peek  *mesh.Method[peekRequest, stage.Range]
 	pull  *mesh.Method[pullRequest, pullReply]
 
 	standIn *mesh.Method[standInRequest, []pullReply]
@@ -116,7 +114,6 @@ func New(opts Options) *Stages {
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
 	s.fetch = mesh.NewMethod(s.Mesh, mesh.SourceFetch, s.answerFetch)
-	s.peek = mesh.NewMethod(s.Mesh, mesh.SourcePeek, s.answerPeek)
 	s.pull = mesh.NewMethod(s.Mesh, mesh.SourcePull, s.answerPull)
 	s.standIn, s.rescuer = mesh.NewMethod(s.Mesh, mesh.SourceStandIn, s.answerStandIn), keep.NewRescuer(s.Keeper)
 	return s

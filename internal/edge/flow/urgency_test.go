@@ -62,7 +62,6 @@ func TestAfterABacklogATaskThatWillAlertGoesFirst(t *testing.T) {
 		f.heatUp(1, 52, 55)
 	}, func(f *farm) {
 		f.inject(faults{perSecond: 5 * time.Millisecond})
-		f.runner.placed.Load().rereads.end() // As if each rule read other sensors.
 		f.lack(1)
 		f.list(1, 52, 53)
 		f.wantAlertWithin(2*time.Second, 52)
@@ -75,7 +74,6 @@ func TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing(t *testing.T) {
 		f.cutOff(1, 50, 60)
 		f.heatUp(1, 52, 55)
 	}, func(f *farm) {
-		f.runner.placed.Load().rereads.end()
 		f.runner.SetUnread(mesh.Unread{1: {Kinds: sample.KindsOf(edgetest.NacelleTemp), From: f.at(53)}})
 		f.lack(1)
 		f.list(1, 52, 53)
@@ -85,7 +83,7 @@ func TestAnAlertIsFoundWhileTheRestOfItsBacklogIsStillComing(t *testing.T) {
 	})
 }
 
-// The task has had an alert lately, so it doesn't peek, and its catch-up queues behind the others' shorter ones.
+// The task's catch-up queues behind the others' shorter ones.
 func TestACatchUpThatIsWaitingGoesFirstOnceItsSamplesLeaveTheLimits(t *testing.T) {
 	story(t, hot, func(f *farm) {
 		texts := slices.Repeat([]string{"read nacelle temp | alert if silent for 5s"}, 2*quietRules)

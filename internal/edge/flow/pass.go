@@ -1,0 +1,275 @@
+package flow
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A failover or a late span has all of a channel's readers go over about the same past. They make one pass over it:
+// each leg is fetched once, and kept until the last of them has gone by.
+//
+//	fetched          [====== leg ======][====== leg ======]
+//	rolling mean 1m  |------------------------------------>
+//	plain limit                              |------------>
+//
+// Nothing ever makes a leg stale. A run takes only those that were begun after its task last heard that its input had changed,
+// and such a one is as good as its own fetch. Whatever changes later has the task judge that again.
+
+const (
+	// A leg goes beyond what was asked by as much again, or by detour, where others need that. So a limit doesn't wait for an hour's mean.
+	detour = sample.Minute
+	// keptBytes bounds the legs that wait for slower runs. With more, those fetch their own.
+	keptBytes = 96 << 20
+)
+
+// passes is those under way on one edge.
+type passes struct {
+	begun atomic.Uint64 // Counts the legs.
+
+	mu        sync.Mutex
+	byChannel map[channelID]*pass
+	size      int
+}
+
+// pass is the runs that are reading one channel's past, and what has been fetched for them.
+type pass struct {
+	riders []*rider
+	legs   []*leg
+}
+
+// rider is one input of one run.
+type rider struct {
+	*pass
+	id channelID
+	// It takes the legs whose numbers are above after. Those above joined were begun during its ride.
+	after, joined uint64
+	left          sample.Span // What it expects to ask for.
+}
+
+// leg is one fetch. Its span shrinks to what came, and the rest is set, before came is closed.
+type leg struct {
+	number uint64
+	span   sample.Span
+	job    *sched.Job
+	came   chan struct{}
+
+	fetched // Its stretch is nil if it could not be had.
+	size    int
+}
+
+// fetched is a stretch that other runs may have too. It may have samples beyond its span.
+type fetched struct {
+	*series.Stretch
+	// values is a range that has all of those.
+	values stage.Range
+	// isEnd says that its channel had come no further, at some time since the run began to fetch.
+	isEnd bool
+}
+
+// ride is a run's part in the passes over its inputs. It belongs to one goroutine.
+type ride struct {
+	runner *Runner
+	spec   *spec
+	riders []*rider // By input. A derived one has none, since its stage has a pass for each reader.
+	latest uint64   // The highest number of a leg that it has taken.
+}
+
+// riding is what a task knows of the passes. Its mutex guards that.
+type riding struct {
+	passes *passes
+	// staleLegs counts those that had been begun when it last heard that its input had changed.
+	staleLegs uint64
+}
+
+// distrust has a task judge some spans again, on what is fetched from now on. The caller holds t.mu.
+func (t *task) distrust(spans ...sample.Span) {
+	for _, span := range spans {
+		t.dirty = t.dirty.Add(span)
+	}
+	t.staleLegs = t.passes.begun.Load()
+}
+
+// join begins the ride of a run that expects to read some span. The caller holds t.mu.
+func (r *Runner) join(t *task, span sample.Span) *ride {
+	all, own := &r.passes, &ride{runner: r, spec: &t.spec, riders: make([]*rider, len(t.inputs))}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for i, g := range t.inputs {
+		if t.isDerived(g) {
+			continue
+		}
+		id := t.channelOf(g)
+		if all.byChannel[id] == nil {
+			all.byChannel[id] = new(pass)
+		}
+		p := all.byChannel[id]
+		own.riders[i] = &rider{pass: p, id: id, after: t.staleLegs, joined: all.begun.Load(), left: span}
+		p.riders = append(p.riders, own.riders[i])
+	}
+	return own
+}
+
+// leave ends it. The task's next runs take no older leg, which might lack what this one has found. The caller holds t.mu.
+func (own *ride) leave(t *task) {
+	t.staleLegs = max(t.staleLegs+1, own.latest) - 1
+	all := &own.runner.passes
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, one := range own.riders {
+		if one == nil {
+			continue
+		}
+		one.riders = without(one.riders, one)
+		if all.trim(one.pass); len(one.riders) == 0 {
+			delete(all.byChannel, one.id)
+		}
+	}
+}
+
+// fetch gets the start of a span of each input. A stretch is nil if its span is empty, or it could not be had.
+// derived is for those that are.
+func (own *ride) fetch(ctx context.Context, derived fetcher, spans []sample.Span) []fetched {
+	got, legs := make([]fetched, len(spans)), make([]*leg, len(spans))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i, span := range spans {
+		switch {
+		case span.Empty():
+		case own.riders[i] != nil:
+			legs[i] = own.legFor(ctx, i, span)
+			legs[i].job.Raise(ctx)
+		default:
+			calls.Go(func() {
+				if stretch, err := derived(sched.Like(own.runner.ctx, ctx), i, span, own.runner.seen.Load()); err == nil {
+					got[i] = fetched{Stretch: &stretch, values: stage.NoValues(), isEnd: true}
+				}
+			})
+		}
+	}
+	for i, l := range legs {
+		if l == nil {
+			continue
+		}
+		select {
+		case <-l.came:
+			got[i] = own.take(own.riders[i], l, spans[i])
+		case <-ctx.Done():
+		}
+	}
+	return got
+}
+
+// legFor returns one that has the start of a span, or is to have it.
+func (own *ride) legFor(ctx context.Context, input int, span sample.Span) *leg {
+	r, one := own.runner, own.riders[input]
+	r.passes.mu.Lock()
+	defer r.passes.mu.Unlock()
+	one.left = sample.Span{From: span.From, To: max(one.left.To, span.To)}
+	if i := slices.IndexFunc(one.legs, func(l *leg) bool { return l.number > one.after && l.span.Has(span.From+1) }); i >= 0 {
+		return one.legs[i]
+	}
+	longest := strideOf(state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)).usual
+	l := &leg{number: r.passes.begun.Add(1), span: one.widen(span, longest), came: make(chan struct{})}
+	one.legs = append(one.legs, l)
+	ctx, l.job = sched.NewJob(sched.Like(r.ctx, ctx))
+	sensors := own.spec.catalog.Kinds[one.id.Kind].Count
+	r.work.Go(func() { r.fetchLeg(ctx, one.pass, one.id, l, sensors) })
+	return l
+}
+
+// widen returns the span of a new leg. It has some of what other riders need, and nothing that this one can take from another leg.
+func (one *rider) widen(asked sample.Span, longest sample.Time) sample.Span {
+	spare := min(max(asked.Len(), detour), max(0, longest-asked.Len()))
+	room := sample.Span{From: asked.From - spare, To: asked.To + spare}
+	for _, l := range one.legs {
+		switch {
+		case l.number <= one.after:
+		case l.span.To <= asked.From:
+			room.From = max(room.From, l.span.To)
+		default:
+			room.To = min(room.To, l.span.From)
+		}
+	}
+	wide := asked
+	for _, other := range one.riders {
+		if !other.left.Clip(asked).Empty() {
+			wide = wide.Hull(other.left)
+		}
+	}
+	return wide.Clip(room)
+}
+
+func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, sensors int) {
+	asked := l.span
+	// This has at least what the tasks had been told of when the leg got its number.
+	stretch, err := r.farm.Fetch(ctx, id.Group, asked, id.forSilence, r.listed.Load())
+	values := stage.NoValues()
+	if err == nil && len(stretch.Runs) > 0 {
+		sched.Do(ctx, func() {
+			survey := stage.NewSurvey(sensors, asked.From)
+			values = survey.Take(stretch.Runs, stretch.Span.To)
+		})
+	}
+	r.passes.mu.Lock()
+	defer r.passes.mu.Unlock()
+	defer close(l.came)
+	if l.span.To = asked.From; err == nil {
+		l.span.To, l.fetched = stretch.Span.To, fetched{Stretch: &stretch, values: values, isEnd: stretch.Span.To < asked.To}
+		l.size = cap(stretch.Runs) + cap(stretch.Heard)
+	}
+	if r.passes.size += l.size; l.span.Empty() || r.passes.size > keptBytes || len(p.riders) == 0 {
+		p.legs, r.passes.size = without(p.legs, l), r.passes.size-l.size
+	}
+}
+
+// take returns what a leg that has come has of a span.
+func (own *ride) take(one *rider, l *leg, span sample.Span) fetched {
+	if l.Stretch == nil {
+		return fetched{}
+	}
+	span.To, own.latest = max(span.From, min(span.To, l.span.To)), max(own.latest, l.number)
+	all := &own.runner.passes
+	all.mu.Lock()
+	one.left.From = span.To
+	all.trim(one.pass)
+	all.mu.Unlock()
+	return fetched{Stretch: partOf(l.Stretch, span), values: l.values, isEnd: l.isEnd && l.number > one.joined}
+}
+
+// trim drops the legs that have come, and that no rider has yet to pass. The caller holds all.mu.
+func (all *passes) trim(p *pass) {
+	p.legs = slices.DeleteFunc(p.legs, func(l *leg) bool {
+		needs := func(one *rider) bool { return l.number > one.after && one.left.From < l.span.To }
+		if l.Stretch == nil || slices.ContainsFunc(p.riders, needs) {
+			return false
+		}
+		all.size -= l.size
+		return true
+	})
+}
+
+// partOf shares the stretch's runs and holes, which a run clips as it is fed.
+func partOf(whole *series.Stretch, span sample.Span) *series.Stretch {
+	if span == whole.Span {
+		return whole
+	}
+	if span.Empty() {
+		return &series.Stretch{Span: span}
+	}
+	part := *whole
+	part.Span, part.Caveats, part.Heard = span, whole.Caveats.Within(span), nil
+	for heard := range sample.Runs(whole.Heard) {
+		if *heard = heard.Clip(span); heard.Count > 0 {
+			part.Heard = heard.Append(part.Heard)
+		}
+	}
+	return &part
+}

@@ -1,0 +1,92 @@
+package flow
+
+import (
+	"context"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/rule/stage"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// After a failover or a backlog, hundreds of tasks must read their past, and nearly all will find nothing.
+// This file says which go first. It changes only the order of work.
+
+const (
+	// Work waits for patience times as long as the span that it has to read. With less, long
+	// reviews that have waited a while hold up a gateway's backlog of two minutes.
+	patience = 4
+	// A task is suspect for suspectFor after a sign that it may alert. It then goes ahead of others that have up to headStart less to read.
+	suspectFor, headStart = 30 * sample.Second, 2 * farBehind
+)
+
+// urgency is what says whether a task's work on the past goes first. Its task's mutex guards it.
+type urgency struct {
+	suspectUntil sample.Time
+	// hurry gives its head start to a catch-up's step that has none. It is nil at other times.
+	hurry func()
+}
+
+// due returns the context for a run's work up to some time, which was asked for at another. Those with least left to read
+// go first, so a limit doesn't wait for an hour's mean. A long one is overtaken only for a while. The caller holds t.mu.
+func (t *task) due(run *run, asked, goal sample.Time) context.Context {
+	// A rule across turbines has many inputs, and stands for as many tasks.
+	const mostInputs = 4
+	const longest = 30 * sample.Minute
+	left := min(max(0, goal-run.done)*sample.Time(min(len(run.inputs), mostInputs)), longest/patience)
+	if t.isSuspect() {
+		left -= headStart
+	}
+	return sched.By(t.ctx, sched.Past, time.Unix(0, int64(asked+patience*left)))
+}
+
+func (t *task) isSuspect() bool { return sample.Now() < t.suspectUntil }
+
+// succeed takes the task that has had the slot on this edge until now, or nil. When a quorum returns, every
+// task judges the whole outage again, but only those whose stand-ins lacked input are likely to find news.
+func (t *task) succeed(standIn *task) {
+	if standIn != nil && standIn.hasLacked.Load() {
+		t.suspectUntil = sample.Now() + suspectFor
+	}
+}
+
+// suspects makes a task suspect if some of an input's values lie outside its limits. The caller holds t.mu.
+func (t *task) suspects(input int, values stage.Range) {
+	if t.calm != nil && t.uses[input].tests && !t.calm.Holds(values) {
+		t.suspectUntil = sample.Now() + suspectFor
+	}
+}
+
+// suspectsFetched does that for what a run is about to be fed.
+func (t *task) suspectsFetched(got []fetched) {
+	for i := range got {
+		if got[i].Stretch != nil {
+			t.suspects(i, got[i].values)
+		}
+	}
+}
+
+// suspectsPushes does it for what the channels have brought beyond the front.
+func (t *task) suspectsPushes() {
+	for i := 0; t.calm != nil && t.front != nil && t.isReading && i < len(t.channels); i++ {
+		t.suspects(i, t.channels[i].pushedValues(max(t.front.since, t.front.done)))
+	}
+}
+
+// pushedValues returns the range of what the channel has brought since some time.
+func (r *reader) pushedValues(since sample.Time) stage.Range {
+	r.channel.mu.Lock()
+	defer r.channel.mu.Unlock()
+	return r.channel.whole.valuesSince(since)
+}
+
+// nudge hurries a catch-up that has become urgent. The caller holds t.mu.
+func (t *task) nudge() {
+	if t.hurry == nil {
+		return
+	}
+	if t.suspectsPushes(); t.isSuspect() {
+		t.hurry()
+		t.hurry = nil
+	}
+}
