@@ -31,6 +31,8 @@ const (
 	losingTime, timeEvery = time.Second, 8 * time.Second
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
+	// A connection's weight is the bytes that a second of its backlog has, within these limits. The least gets a sixteenth of the most.
+	leastWeight, mostWeight = 32 << 10, 512 << 10
 	// A helping may take readPatience to be read, and workPatience to be worked off. So no connection or machine can stop all backlogs.
 	readPatience, workPatience = 400 * time.Millisecond, 2 * time.Second
 )
@@ -39,7 +41,7 @@ const (
 //
 // It lets in one helping at a time, and the next when the farm has worked off that and all that was queued before it.
 // So a live sample finds at most one helping of each edge in front of it, however much the gateways have kept.
-// The connections that wait get equal shares of bytes, so that each keeps hearing from its edge.
+// The connections that wait get shares by their weights, so that each keeps hearing from its edge, and all catch up together.
 //
 // It is safe for concurrent use. A nil Gate lets everything in.
 type Gate struct {
@@ -51,9 +53,10 @@ type Gate struct {
 	line line
 	// brought is what backlogs have cost since the helping was sized.
 	helping, brought int
-	// served is how much each connection that has always waited has been let bring.
+	// served is how much each connection that has always waited has been let bring, at the least weight.
 	served    int
 	asked     int
+	weights   int             // Of those that have waited, as of the last helping or their first wait.
 	inside    int             // The connections that have a turn.
 	waited    map[*Place]bool // Those that wait, or have lately been held.
 	brokenOff mesh.Unread
@@ -126,6 +129,10 @@ func (g *Gate) await(ctx context.Context, try func() bool) bool {
 // letIn gives turns to a helping of those that wait, and reports whether any did.
 func (g *Gate) letIn() bool {
 	room := g.helping
+	g.weights = 0
+	for p := range g.waited {
+		g.weights += p.weight()
+	}
 	for room > 0 && len(g.line) > 0 {
 		p := heap.Pop(&g.line).(*Place)
 		room, g.served = room-p.owed, max(g.served, p.rank)
@@ -151,6 +158,9 @@ type Place struct {
 	rank, number int // The lowest rank goes first, and of those the highest number.
 	index        int // In the line.
 	isInside     bool
+	// Its backlog has so far cost backlogCost, for the samples of backlogSpan.
+	backlogCost int
+	backlogSpan sample.Span
 	delay
 }
 
@@ -219,7 +229,11 @@ func (g *Gate) turnOf(p *Place) int {
 	if !g.waited[p] {
 		return turnCost
 	}
-	return max(turnCost, g.helping/(len(g.waited)+1))
+	return max(turnCost, int(float64(g.helping)*float64(p.weight())/float64(max(g.weights, p.weight())+leastWeight)))
+}
+
+func (p *Place) weight() int {
+	return int(min(max(float64(p.backlogCost)/max(p.backlogSpan.Len().Seconds(), 0.1), leastWeight), mostWeight))
 }
 
 // join reports whether the connection has to wait.
@@ -232,6 +246,9 @@ func (p *Place) join() bool {
 	}
 	g.asked++
 	p.number = g.asked
+	if !g.waited[p] {
+		g.weights += p.weight()
+	}
 	p.beginWait()
 	heap.Push(&g.line, p)
 	chans.Signal(g.wake)
@@ -255,7 +272,11 @@ func (p *Place) Leave(entries ...log.Entry) {
 			continue
 		}
 		cost := len(e.Data) + entryCost
-		p.owed, p.rank, g.brought = p.owed+cost, max(p.rank, g.served)+cost, g.brought+cost
+		if e.Span.From > p.backlogSpan.To+backlogAge { // It is of another outage.
+			p.backlogCost, p.backlogSpan = 0, e.Span
+		}
+		p.backlogCost, p.backlogSpan.To = p.backlogCost+cost, max(p.backlogSpan.To, e.Span.To)
+		p.owed, p.rank, g.brought = p.owed+cost, max(p.rank, g.served)+cost*leastWeight/p.weight(), g.brought+cost
 		p.unread[e.Turbine] = mesh.Backlog{Kinds: p.unread[e.Turbine].Kinds.Or(e.Kinds), From: e.Span.To}
 	}
 	if p.isInside {
