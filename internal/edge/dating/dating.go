@@ -49,10 +49,19 @@ type Terms struct {
 	Clocks []records.Clock // Its turbine's.
 	// What had arrived by Settled keeps the offset that it has.
 	Settled sample.Time
+	// Yield, if set, is called between sensors, so that other work can go first.
+	Yield func()
 	// isStepUnknown says that gaps can't be told from steps: the sensor seems slow, but may have sent only part of a shuffled backlog.
 	isStepUnknown bool
 	// hasResends says that the pieces are an outline, which lacks the values by which to leave those out.
 	hasResends bool
+}
+
+// Pause calls Yield.
+func (t Terms) Pause() {
+	if t.Yield != nil {
+		t.Yield()
+	}
 }
 
 // offsetBy returns the offset that the ledger had for the sensor at some time.

@@ -63,6 +63,7 @@ type doubt struct {
 	stalls    int  // How often that has paused for long, and gone on.
 	gained    gain
 	live      liveRun
+	climb     climb
 	dispute   dispute
 	given     Sent // The last, with the offset that its taker gave.
 }
@@ -166,6 +167,7 @@ func (d *doubt) add(s Sent, step, now sample.Time) {
 	}
 	d.hole.From, d.isStale = min(d.hole.From, s.First+s.Offset-1), true
 	d.live.add(&s)
+	d.climb.add(&s, step)
 	d.isBacklog = d.isBacklog || s.lag()-s.Offset > liveAfter+step
 	d.settled, d.heard, d.given = min(d.settled, s.Arrived-1), now, s
 	slot := steadyWithin
@@ -220,6 +222,9 @@ func (w *Watch) Moved(from, arrived sample.Time) {
 // the arrival up to which all was settled before. Call it every second, or more often.
 func (w *Watch) Check(clocks []records.Clock, now sample.Time) (settled sample.Time, look bool) {
 	const few = 4
+	if len(clocks) == 0 && w.HasCaughtUp() {
+		w.doubt, w.askedLogs = nil, true
+	}
 	d := w.doubt
 	if d == nil || !d.isStale || len(d.sent) > few && now-d.dated < steadyWithin {
 		return 0, false
@@ -362,7 +367,7 @@ func (d *doubt) moveOn(proved *piece) bool {
 	i := slices.IndexFunc(d.sent, func(s Sent) bool { return s.Arrived == proved.arrived && s.Last == proved.last })
 	d.before, d.sent, d.began, d.settled = d.sent[i], d.sent[i+1:], proved.arrived, proved.arrived
 	d.hole = sample.Span{From: proved.last + proved.offset, To: proved.last + proved.offset + 1}
-	d.isBacklog, d.dispute = false, dispute{}
+	d.isBacklog, d.dispute, d.climb.isSpoilt = false, dispute{}, true
 	for _, s := range d.sent {
 		d.hole.From = min(d.hole.From, s.First+s.Offset-1)
 	}

@@ -46,10 +46,18 @@ type copyOf struct {
 // Correct takes a turbine's entries in any order, and the shapes of its kinds. It moves only some kinds. The others may guide their changes.
 func Correct(entries []log.Entry, shapes []Shape, lineages Lineages, moves sample.Kinds, terms dating.Terms, now sample.Time) *Correction {
 	c := newCorrector(entries, lineages, terms, now)
-	shapes, moves = lineages.widen(shapes, moves)
+	if !c.hasEvidence(shapes) {
+		return &c.Correction
+	}
+	return c.correct(shapes, moves)
+}
+
+func (c *corrector) correct(shapes []Shape, moves sample.Kinds) *Correction {
+	shapes, moves = c.lineages.widen(shapes, moves)
 	periodic := slices.DeleteFunc(slices.Clone(shapes), func(shape Shape) bool { return shape.OnChange })
 	for _, shape := range periodic {
 		for _, samples := range c.read(shape).sensors {
+			c.terms.Pause()
 			c.fresh.Add(samples)
 		}
 	}
@@ -168,6 +176,7 @@ func (c *corrector) datePeriodic(shape Shape, moves bool) {
 		if len(samples) == 0 {
 			continue
 		}
+		c.terms.Pause()
 		c.terms.Sensor = records.SensorOf(shape.Kind, uint16(i))
 		course := dating.Periodic(samples, shape.Period, c.fresh, c.terms)
 		if gateway := s.gateway[i]; !guided[gateway] {
@@ -250,6 +259,7 @@ func (c *corrector) post(sensor records.SensorID, clock records.Clock) {
 // Those that arrived with it are copied too, since only their ids keep them in order.
 func (c *corrector) move(shape Shape) {
 	family := c.lineages.familyOf(shape.Kind).Or(sample.KindsOf(shape.Kind))
+	c.terms.Pause()
 	var dated []*stamped
 	changed := map[sample.Time]bool{}
 	for id := range family.All() {

@@ -65,6 +65,8 @@ type Watch struct {
 	backFrom sample.Time // The last from which a source went back within a doubt.
 	// wantsLook says that a change has called for a Correction, and awaitsLook that the wait lasts until one is done.
 	wantsLook, awaitsLook bool
+	// hasClocks says that its turbine has had an offset. hasCaughtUp says that some doubt will end at the next Check.
+	hasClocks, hasCaughtUp bool
 }
 
 type gatewayWatch struct {
@@ -121,6 +123,7 @@ func isNews(e *log.Entry) bool { return e.Form == log.Field && e.Flags&(log.Carr
 // Add takes an entry of the group's kind, other than this edge's own copies, and its turbine's clocks.
 // Give it to the feed first, and it is decoded only once.
 func (w *Watch) Add(e *log.Entry, clocks []records.Clock, now sample.Time) {
+	w.hasClocks = len(clocks) > 0
 	switch {
 	case !isNews(e):
 		w.rewind(e)
@@ -145,6 +148,7 @@ func (w *Watch) AddUnread(e *log.Entry, shapeOf func(sample.KindID) (Shape, bool
 		w.rewind(e)
 		return
 	}
+	w.hasClocks = len(clocks) > 0
 	was := w.Wait
 	defer func() {
 		if w.Wait != was && !e.Kinds.Within(w.Kinds) {
@@ -203,12 +207,26 @@ func (w *Watch) addCells(sensors []dating.Watch, cells []cell, e *log.Entry, now
 	}
 }
 
+// give adds samples to a source, and reports whether they were news.
+func (w *Watch) give(source *dating.Watch, sent dating.Sent, now sample.Time) (isNews bool) {
+	if isNews = true; !w.hasClocks {
+		sent, isNews = source.News(sent)
+	}
+	if isNews {
+		source.Add(sent, now)
+	}
+	return isNews
+}
+
+// HasCaughtUp reports whether a Check would end the doubt of some source that has been late, or has resent.
+func (w *Watch) HasCaughtUp() bool { return w.hasCaughtUp }
+
 func (w *Watch) addSent(source *dating.Watch, sent dating.Sent, now sample.Time) {
-	if source == nil {
+	if !w.give(source, sent, now) {
 		return
 	}
-	source.Add(sent, now)
 	if hole, heldUntil := source.Doubt(); !hole.Empty() {
+		w.hasCaughtUp = w.hasCaughtUp || !w.hasClocks && source.HasCaughtUp()
 		w.backFrom = max(w.backFrom, source.WentBackFrom())
 		w.wait(hole, source.Settled(), source.Reached(), source.MovesUpTo(&sent), now)
 		w.hold(now, heldUntil)
@@ -223,7 +241,7 @@ func (w *Watch) addSigns(e *log.Entry, clocks []records.Clock, now sample.Time) 
 		case r.Mode == Alive && w.gateway(r.Gateway).sendsChanges:
 			w.addSent(&w.gateway(r.Gateway).Watch, sign, now)
 		case r.Mode == Alive:
-			w.gateway(r.Gateway).Add(sign, now)
+			w.give(&w.gateway(r.Gateway).Watch, sign, now)
 		default:
 			w.addChange(w.shape.Kind, r, e.Arrived, clocks, now)
 		}
@@ -302,7 +320,7 @@ func (w *Watch) hold(now, until sample.Time) {
 // Check ends the wait, as far as all that it is for is settled. Call it every second or so. If a Correction is needed,
 // it returns the arrival up to which that may take all as settled. looking says that one is due, or under way.
 func (w *Watch) Check(clocks []records.Clock, now sample.Time, looking bool) (settled sample.Time, look bool) {
-	settled = sample.Forever
+	settled, w.hasCaughtUp = sample.Forever, false
 	if w.wantsLook {
 		settled, w.wantsLook = w.Settled, false
 	}

@@ -78,7 +78,6 @@ func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
 	c.changedThrough, c.eagerFrom, c.pastThrough = takeover, takeover, pastThrough(l.table, g)
-	l.waits.unread.Forget(g.Kind)
 	if stood := l.standingBy; stood.kinds.Has(g.Kind) {
 		c.heldFrom = stood.since
 	}

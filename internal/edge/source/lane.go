@@ -126,6 +126,9 @@ func (l *lane) setTable(table *route.Table) {
 	if l.table.View.Epoch != table.View.Epoch {
 		l.forgetBorrowed()
 	}
+	if l.table.Member.Role == state.Live && table.Member != l.table.Member {
+		l.waits.forgetDoubts()
+	}
 	l.stragglers.follow(l.turbine, l.table, table)
 	l.table = table
 	byKind := make([]*channel, len(table.Catalog.Kinds))
@@ -137,6 +140,7 @@ func (l *lane) setTable(table *route.Table) {
 			g, c := sample.Group{Turbine: l.turbine, Kind: kind}, l.channel(kind)
 			if c == nil || c.tenure != placed.Tenure || c.shape != table.Shape(g) || c.pastThrough != pastThrough(table, g) {
 				c = l.newChannel(g, placed.Tenure)
+				l.waits.unread.Forget(kind)
 			}
 			c.readers, byKind[kind] = table.Readers[g], c
 		}

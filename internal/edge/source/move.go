@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -130,7 +130,7 @@ func (l *look) correct(ctx context.Context, through sample.Time) *series.Correct
 type corrector func([]log.Entry, []series.Shape, series.Lineages, sample.Kinds, dating.Terms, sample.Time) *series.Correction
 
 // workOut returns the correction of this edge's lanes, for the entries that read gives of some kinds.
-func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) (c *series.Correction) {
+func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.Kinds, []records.Clock) []log.Entry) *series.Correction {
 	_, own := l.kindsOf(l.table, l.turbine)
 	all := l.kinds
 	if own = own.And(all); own == "" {
@@ -152,13 +152,13 @@ func (l *look) workOut(ctx context.Context, correct corrector, read func(sample.
 	terms := dating.Terms{Settled: l.since}
 	l.Ledger.Read(func(farm *state.State) { terms.Clocks = farm.Clocks[l.turbine] })
 	entries := read(all.Or(lineages.Kinds()), terms.Clocks)
-	// Many clocks may step at once, and their looks must leave processors for other turbines' alerts.
-	line := l.Dating
-	if len(l.Backlogs.Unread()) > 0 {
-		line = l.Background // With a ration for looks and another for pulls, a farm of small edges didn't catch up.
+	turn, err := sched.Take(ctx)
+	if err != nil {
+		return nil
 	}
-	line.Do(turns.Patiently(ctx), func() { c = correct(entries, shapes, lineages, own, terms, sample.Now()) })
-	return c
+	defer turn.Leave()
+	terms.Yield = turn.Yield
+	return correct(entries, shapes, lineages, own, terms, sample.Now())
 }
 
 // gather returns what arrived in a span, and what lies among its samples: their voids, and the originals of its resends.

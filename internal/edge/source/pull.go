@@ -78,7 +78,7 @@ func (s *Stages) PullOn(ctx context.Context, g sample.Group, span sample.Span, t
 		reply, err = s.pull.Call(ctx, primary, pullRequest{Group: g, Span: span, Edition: edition, OnlyBatched: dates.Waits, Through: through})
 	}
 	// Headquarters may have been told that the source is silent, and must not go on saying so once samples have come.
-	if hasLateSamples := edition != 0; err != nil && dates.Waits && (dates.IsNew || hasLateSamples) {
+	if hasLateSamples := edition != 0; err != nil && dates.HasLasted && (dates.IsNew || hasLateSamples) {
 		reply := s.notYetSent(g, span, edition)
 		return reply.Piece, reply.Mark, nil
 	}
@@ -113,6 +113,9 @@ func (s *Stages) answerPull(ctx context.Context, request pullRequest) (pullReply
 		return pullReply{}, ErrNotYet
 	}
 	taken, missing := s.recorder.Take(request.Group, request.Span, request.Edition)
+	if taken != nil && c.hasComeSince(taken.Gaps) {
+		taken, missing = nil, sample.Spans{request.Span}
+	}
 	if taken == nil {
 		// The recorder has dropped it, has handed it over before, or has only an earlier edition.
 		request.Span.To = c.recordStart(ctx, missing, request.Span.To)
@@ -199,7 +202,7 @@ func (s *Stages) awaited(ctx context.Context, request pullRequest) (*channel, <-
 		return nil, nil
 	}
 	c.hurry(request.Span.To)
-	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To
+	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To && !c.isHeldUp(request.Span.To)
 	if brought && c.seen >= request.Edition && !c.awaitsRead(ctx, request.Span) && !c.stalled() {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)

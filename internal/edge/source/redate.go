@@ -5,13 +5,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -31,7 +31,7 @@ const (
 	stepSeenWithin = 35 * sample.Second
 	// lookAgainFor is how long a look is remembered, to repeat it if edges come or go.
 	lookAgainFor = 15 * sample.Minute
-	// looksTogether is how many turbines it works on at once. Most of a look is spent waiting for the ledger and for disks.
+	// looksTogether bounds memory, since each look holds all that it has read. The scheduler shares out the processors.
 	looksTogether = 8
 )
 
@@ -40,16 +40,17 @@ func earlier(a, b sample.Time) sample.Time { return min(cmp.Or(a, b), cmp.Or(b, 
 
 // misdated says when a turbine's samples need a look.
 type misdated struct {
-	clocks  []records.Clock // As last seen.
-	own     sample.Kinds    // Those of this edge's lanes.
-	batched sample.Kinds    // Those that have come in batches.
+	clocks   []records.Clock // As last seen.
+	own      sample.Kinds    // Those of this edge's lanes.
+	placedAt uint64          // When that was last worked out.
+	batched  sample.Kinds    // Those that have come in batches.
 	// The next look is at what has arrived since open, if that is set. Those since recentFrom have gone back to recent.
 	open, recent sample.Time
 	recentFrom   sample.Time
 	// called is when a look was last called for. The next comes no sooner than next.
 	called, next, rest sample.Time
-	// agreed is the start of the last look that found nothing to change.
-	agreed sample.Time
+	// began is the start of the look that is under way, or zero. agreed is that of the last one that found nothing to change.
+	began, agreed sample.Time
 	// moved has the arrivals that recent looks have dated, if they changed anything.
 	moved    sample.Spans
 	backlogs backlogs
@@ -93,8 +94,17 @@ func (m *misdated) lookAgain(now sample.Time) {
 	}
 }
 
+// dueLook is a lane that has needed one since some time.
+type dueLook struct {
+	*lane
+	at sample.Time
+}
+
+// runRedating begins the looks that are due. None waits for another turbine's to end.
 func (s *Stages) runRedating(ctx context.Context) {
-	var placedAt uint64
+	var looks sync.WaitGroup
+	defer looks.Wait()
+	places := make(chan struct{}, looksTogether)
 	ticks := chans.Every(ctx, time.Duration(checkEvery))
 	for {
 		select {
@@ -115,33 +125,33 @@ func (s *Stages) runRedating(ctx context.Context) {
 		for i := 0; i < len(undated) && table != nil; i++ {
 			s.addLane(undated[i].Group.Turbine) // An import may have taken it out.
 		}
-		var due []*lane
+		var due []dueLook
 		for l := range s.each {
 			l.dates.noteClocks(clocks[l.turbine], now)
 			l.dates.backlogs.recall(l.turbine, past)
 			l.dates.backlogs.follow(l.turbine, undated, now)
-			if l.checkWatches(now); !led {
+			if l.checkWatches(now); !led || table == nil || l.dates.began != 0 {
 				continue
 			}
 			l.endLeftOver(listed, now)
-			if l.takeOverLooks(undated, table.PlacedAt != placedAt, now); l.dates.open != 0 && now >= l.dates.next {
+			if l.takeOverLooks(undated, now); l.dates.open != 0 && now >= l.dates.next {
 				l.spanStalls(listed)
-				due = append(due, l)
+				due = append(due, dueLook{l, max(l.dates.called, l.dates.next)})
 			}
 		}
-		if table != nil && led {
-			placedAt = table.PlacedAt
-		}
 		s.mu.Unlock()
-		var work errgroup.Group
-		work.SetLimit(looksTogether)
-		for _, l := range due {
-			work.Go(func() error {
-				s.redate(ctx, l, table, undated)
-				return nil
+		slices.SortStableFunc(due, func(a, b dueLook) int { return cmp.Compare(a.at, b.at) })
+		for _, one := range due {
+			if len(places) == cap(places) {
+				break
+			}
+			places <- struct{}{}
+			since := one.beginLook(undated)
+			looks.Go(func() {
+				s.redate(sched.By(ctx, sched.Past, one.at.UTC()), one.lane, table, since)
+				<-places
 			})
 		}
-		_ = work.Wait() // None fails.
 	}
 }
 
@@ -157,9 +167,10 @@ func (m *misdated) noteClocks(clocks []records.Clock, now sample.Time) {
 }
 
 // takeOverLooks goes on with what an earlier primary has left unfinished. It needs the lane's lock.
-func (l *lane) takeOverLooks(undated []state.Undated, lanesMoved bool, now sample.Time) {
+func (l *lane) takeOverLooks(undated []state.Undated, now sample.Time) {
 	m, gained := &l.dates, false
-	if lanesMoved {
+	if m.placedAt != l.table.PlacedAt {
+		m.placedAt = l.table.PlacedAt
 		_, own := l.kindsOf(l.table, l.turbine)
 		if gained, m.own = !own.Within(m.own), own; gained {
 			m.lookAgain(now)
@@ -183,9 +194,10 @@ func (h *host) kindsOf(table *route.Table, turbine int) (all, own sample.Kinds) 
 	return all, own
 }
 
-// redate takes one look at a turbine, and says when the next is due.
-func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undated []state.Undated) {
+// beginLook returns the arrival up to which it may take all as settled.
+func (l *lane) beginLook(undated []state.Undated) sample.Time {
 	l.lock()
+	defer l.unlock()
 	m := &l.dates
 	open := m.open
 	m.open, m.due, m.looking = 0, false, m.due
@@ -194,20 +206,23 @@ func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, undate
 			open = earlier(open, u.Settled)
 		}
 	}
-	began := sample.Now()
-	open = m.whole(open, began)
-	l.unlock()
+	m.began = sample.Now()
+	return m.whole(open, m.began)
+}
 
+// redate takes one look at a turbine, and says when the next is due.
+func (s *Stages) redate(ctx context.Context, l *lane, table *route.Table, open sample.Time) {
 	one := look{lane: l, stages: s, table: table, since: open}
 	done := one.take(ctx)
 
 	l.lock()
 	defer l.unlock()
-	now := sample.Now()
+	m, now := &l.dates, sample.Now()
 	m.looking, m.due, m.copies, m.goesOn = false, m.due || !done, nil, one.since > open
 	if done && !one.changed {
-		m.agreed = began
+		m.agreed = m.began
 	}
+	m.began = 0
 	if one.changed {
 		m.moved = m.moved.Add(sample.Span{From: open, To: now})
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/dating"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -43,7 +44,7 @@ func (c *channel) beginWatch() bool {
 func (c *channel) watchJump(e *log.Entry, now sample.Time) {
 	was := c.watch.Wait
 	c.watch.Add(e, c.dates.clocks, now)
-	c.noteEntrysWait(c.group, was, c.watch.Wait, now)
+	c.noteEntrysWait(c.group, was, c.watch, now)
 }
 
 // watchLogged takes the entries with which a channel's feed begins. No watch here has seen them, and rules are about to.
@@ -58,6 +59,10 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 		news = slices.DeleteFunc(news, func(e *log.Entry) bool { return e.Arrived < since || !c.dates.note(e) })
 	}
 	if !slices.ContainsFunc(news, func(e *log.Entry) bool { return !dating.OnTime(e.Arrived-e.Span.To, 0) }) {
+		if c.shape.OnChange {
+			c.watch = c.feed.Watch()
+			c.watch.RecallSigns(news)
+		}
 		return
 	}
 	now := sample.Now()
@@ -65,7 +70,7 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 	for _, e := range news {
 		c.watch.Add(e, c.dates.clocks, now)
 	}
-	c.noteEntrysWait(c.group, series.Wait{}, c.watch.Wait, now)
+	c.noteEntrysWait(c.group, series.Wait{}, c.watch, now)
 }
 
 // watchUnread is watchJump for the rest of a turbine's channels.
@@ -80,12 +85,20 @@ func (l *lane) watchUnread(e *log.Entry, now sample.Time) {
 	}
 	w := &l.waits.unread
 	was := w.Wait
+	for _, earlier := range l.unwatchedBefore(e) {
+		w.AddUnread(earlier, shapeOf, l.dates.clocks, now)
+	}
 	w.AddUnread(e, shapeOf, l.dates.clocks, now)
-	l.noteEntrysWait(sample.Group{Turbine: l.turbine, Kind: unreadKinds}, was, w.Wait, now)
+	l.noteEntrysWait(sample.Group{Turbine: l.turbine, Kind: unreadKinds}, was, w, now)
 }
 
 // noteEntrysWait is noteWait for what an entry has done. If that is to ask for more, nothing on the entry is confirmed before the report.
-func (l *lane) noteEntrysWait(g sample.Group, was, is series.Wait, now sample.Time) {
+// A source that has caught up brings a report forward too, since that ends its wait.
+func (l *lane) noteEntrysWait(g sample.Group, was series.Wait, w *series.Watch, now sample.Time) {
+	is := w.Wait
+	if w.HasCaughtUp() {
+		chans.Signal(l.reportDue)
+	}
 	l.noteWait(g, was, is, now)
 	holdsAnew := was.HeldUntil <= now && now < is.HeldUntil
 	if now < is.Until && (was.Until <= now || was.Hole != is.Hole || holdsAnew) {
@@ -210,7 +223,12 @@ func (c *channel) isBatched() bool {
 
 // undated returns what the next report is to say.
 func (s *Stages) undated() (list []state.Undated) {
+	var member state.Member
+	s.Ledger.Read(func(farm *state.State) { member = farm.View.Edges[s.Self] })
 	for l := range s.each {
+		if l.table.Member.Role == state.Live && member != l.table.Member { // Its routing is about to say so.
+			l.waits.forgetDoubts()
+		}
 		l.checkWatches(sample.Now())
 		for hole, w := range l.waits.unreported {
 			if w.Until == 0 && len(l.suspects)+len(l.plainlyLate) > 0 && w.report > s.reports.Load() {
@@ -238,6 +256,15 @@ func waitOf(u *state.Undated) series.Wait {
 		Kinds: u.Kinds, Backlog: u.Backlog, Leapt: u.Leapt, Laggards: series.Laggards(u.Laggards),
 	}
 }
+
+// forgetDoubts is for an edge that the farm has dropped. What it saw while cut off is no fault of its sources', whose new primaries watch them.
+// So it is as if it had stopped, but for the moves that it has begun.
+func (w *waits) forgetDoubts() {
+	w.unread = series.Watch{}
+	maps.DeleteFunc(w.unreported, func(_ records.Skip, told unreportedWait) bool { return told.isDoubt() })
+}
+
+func (w unreportedWait) isDoubt() bool { return w.Until != 0 && w.HeldUntil != sample.Forever }
 
 // noteReported forgets what a report has told.
 func (w *waits) noteReported(number int64) {

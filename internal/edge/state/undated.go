@@ -79,13 +79,15 @@ type DatesWait struct {
 	IsOwn bool
 	// IsNew says that the source had not sent all of the span before the doubt.
 	IsNew bool
+	// HasLasted says that some doubt is older than a resend takes. Most end sooner than a word of them could cross the link.
+	HasLasted bool
 }
 
 // AwaitsDates returns that of a group's span.
 func (s *State) AwaitsDates(g sample.Group, span sample.Span, now sample.Time) (w DatesWait) {
 	for _, u := range s.Undated {
 		if u.Group.Turbine == g.Turbine && span.To > u.Hole.From && now < u.HeldUntil {
-			w = DatesWait{Waits: true, IsOwn: w.IsOwn || u.Group == g, IsNew: w.IsNew || span.To > u.Reached}
+			w = DatesWait{Waits: true, IsOwn: w.IsOwn || u.Group == g, IsNew: w.IsNew || span.To > u.Reached, HasLasted: w.HasLasted || now-u.Settled > sample.Second}
 		}
 	}
 	return w

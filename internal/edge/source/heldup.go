@@ -1,0 +1,34 @@
+package source
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+)
+
+// A field gateway waits some seconds for an edge that has frozen. To tell headquarters of that silence, and then to take it back,
+// costs a picture two round trips. So pieces wait that long. Tasks do not, and a record is due minutes later.
+
+// leavesWithin is how long after an edge has gone its gateways are expected elsewhere.
+const leavesWithin = 6 * sample.Second
+
+// isHeldUp reports whether a channel's source fell silent as an edge went, and has yet to send all up to some time. It needs the lane's lock.
+func (c *channel) isHeldUp(through sample.Time) bool {
+	now, went := sample.Now(), c.table.View.At
+	if now-went >= leavesWithin || c.feed == nil || c.feed.HoledThrough() <= went || c.feed.HadStopped(went) {
+		return false
+	}
+	w := cmp.Or(c.watch, &c.waits.unread)
+	return c.reached < through || now < w.HeldUntil && w.Hole.From < through // A birth comes ahead of its backlog.
+}
+
+// hasComeSince reports whether a recording has the silence of such a source, which has since sent that.
+func (c *channel) hasComeSince(gaps []records.Gap) bool {
+	c.lock()
+	defer c.unlock()
+	return sample.Now()-c.table.View.At < leavesWithin && slices.ContainsFunc(gaps, func(gap records.Gap) bool {
+		return gap.Open && gap.Reason == records.SourceSilent && gap.Span.To <= c.reached
+	})
+}
