@@ -65,6 +65,10 @@ type Farm struct {
 	SilentTurbines []int `json:"silent_turbines,omitempty"`
 	// Troubles is of the connections to the turbines that the farm reads itself.
 	Troubles *Troubles `json:"connection_troubles,omitempty"`
+	// Headroom is left out if some live edge has not said how busy it is.
+	Headroom *Headroom `json:"headroom,omitempty"`
+	// Behind is there from 5 s on.
+	Behind *Behind `json:"behind,omitempty"`
 	// LastContact is when a message last crossed the link. At headquarters, the
 	// fields below are as old as that.
 	LastContact  Time      `json:"last_contact,omitempty"`
@@ -111,6 +115,7 @@ type Machine struct {
 	OutboxBudget int64    `json:"outbox_budget"`
 	SensorsSeen  int      `json:"sensors_seen"`
 	SensorsDue   int      `json:"sensors_due"`
+	Spare        *float64 `json:"spare,omitempty"` // The part of its processors that it has not used in the last minute.
 	Problems     []string `json:"problems,omitempty"`
 }
 

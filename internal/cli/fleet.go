@@ -76,13 +76,13 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		}
 		s.say("Headquarters: %s\n", strings.Join(hq, ", "))
 	}
-	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|RULE LAG", func(f *api.Farm) []any {
+	columns(s, fleet.Farms, "There is no farm yet.", "FARM|ALERTING|LINK|RULES|EDGES LIVE|SENSORS SEEN|TO UPLOAD|RULE LAG|SPARE", func(f *api.Farm) []any {
 		name := strings.TrimSpace(fmt.Sprint(f.ID, " ", f.Name))
 		for _, problem := range append(f.Problems, f.Troubles.Lines()...) {
 			problems = append(problems, fmt.Sprintf("farm %d: %s", f.ID, problem))
 		}
 		if f.LastContact == 0 && len(f.Edges) == 0 {
-			return []any{name, alertingOf(f), "never heard from", "", "", "", "", ""}
+			return []any{name, alertingOf(f), "never heard from", "", "", "", "", "", ""}
 		}
 		var live int
 		var lag float64
@@ -122,18 +122,36 @@ func (s *Session) fleet(fleet *api.Fleet) {
 		if f.SilentTurbines != nil {
 			sensors += ", " + api.Numbered("turbine", f.SilentTurbines) + " silent"
 		}
-		return []any{name, alertingOf(f), link, rules, outOf(live, len(f.Edges)), sensors, upload, ruleLag}
+		return []any{name, alertingOf(f), link, rules, outOf(live, len(f.Edges)), sensors, upload, ruleLag, headroomOf(f)}
 	})
 	if len(fleet.Farms) == 1 && len(fleet.Farms[0].Edges) > 0 {
 		s.say("")
-		columns(s, fleet.Farms[0].Edges, "", "EDGE|STATE|SENSORS SEEN|CLOCK|MEMORY|SAMPLE LOG|OUTBOX", func(m *api.Machine) []any {
+		columns(s, fleet.Farms[0].Edges, "", "EDGE|STATE|SENSORS SEEN|CLOCK|MEMORY|SAMPLE LOG|OUTBOX|SPARE", func(m *api.Machine) []any {
 			return []any{m.Name, machineState(m), outOf(m.SensorsSeen, m.SensorsDue), fmt.Sprintf("%+.3f s", m.ClockOffset), api.Size(m.MemoryBytes),
-				api.Size(m.HoldBytes) + " of " + api.Size(m.HoldBudget), api.Size(m.OutboxBytes) + " of " + api.Size(m.OutboxBudget)}
+				api.Size(m.HoldBytes) + " of " + api.Size(m.HoldBudget), api.Size(m.OutboxBytes) + " of " + api.Size(m.OutboxBudget), spareOf(m.Spare)}
 		})
 	}
 	if problems != nil {
 		s.say("\nProblems:\n%s", indent(strings.Join(problems, "\n")))
 	}
+}
+
+func headroomOf(f *api.Farm) string {
+	switch {
+	case f.Headroom == nil:
+		return spareOf(nil)
+	case f.Headroom.CanLoseEdge:
+		return spareOf(&f.Headroom.Spare) + ", can lose an edge"
+	default:
+		return spareOf(&f.Headroom.Spare) + ", CAN'T LOSE AN EDGE"
+	}
+}
+
+func spareOf(part *float64) string {
+	if part == nil {
+		return "not known"
+	}
+	return fmt.Sprintf("%.0f%%", 100**part)
 }
 
 // atLeast is for a figure that may be too low.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -60,8 +61,10 @@ type Options struct {
 	// The size of the machine, against which headquarters admits rules. Zero means the usual one.
 	Cores       int
 	MemoryLimit int64
-	// Crowd is that of sched.New.
-	Crowd func() int
+	// Scheduler is of those cores. The usual one doesn't look at Go's queues.
+	Scheduler *sched.Scheduler
+	// Used, if set, gives all the processor time that the process has had.
+	Used func() time.Duration
 	// ProcessorTime, if set, gives all that the process has had. It tells a busy edge from a slow one.
 	ProcessorTime func() time.Duration
 }
@@ -98,6 +101,7 @@ type Edge struct {
 	counters ingest.Counters
 	stalls   ingest.Stalls
 	intake   intake
+	headroom headroom
 	gate     *ingest.Gate
 	backlogs *mesh.Backlogs
 
@@ -141,7 +145,7 @@ func Start(opts Options) (*Edge, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log of samples: %w", err)
 	}
-	e.sched = sched.New(opts.Cores, opts.Crowd)
+	e.sched = cmp.Or(opts.Scheduler, sched.New(opts.Cores, nil))
 	ctx, stop := context.WithCancel(sched.With(context.Background(), e.sched))
 	e.stop = stop
 	e.wire(ctx)
@@ -174,7 +178,7 @@ func Start(opts Options) (*Edge, error) {
 	for _, run := range []func(context.Context){
 		e.log.Run, e.keeper.Run, e.sources.Run, e.notices.run, e.uplink.Run, e.trends.Run, e.keepReceipt,
 		e.runLooks, e.runProofs, e.runAccounts, e.saveEarlyAccounts, e.shareEarlyAccounts, e.showEarlyAccounts,
-		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.followFaults,
+		e.runDiary, e.runControl, e.runTakingBack, e.runCuts, e.runHeadroom, e.followFaults,
 	} {
 		e.work.Go(func() { run(ctx) })
 	}

@@ -53,7 +53,7 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 		Leader: e.ledger.Leader() == e.name, HorizonLag: e.runner.Lag(), MemoryBytes: usage.Memory + e.sources.RecorderBytes(),
 		HoldBytes: usage.Kept, HoldBudget: usage.Budget, HoldFrom: usage.Oldest, HoldDropped: usage.Dropped,
 		OutboxBytes: usage.Pinned, OutboxBudget: budget(set.OutboxMB, defaultOutboxMB),
-		Cores: e.opts.Cores, MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
+		Cores: e.opts.Cores, Busy: e.headroom.busy(), MemoryLimit: e.opts.MemoryLimit, Release: version.String(),
 		Problems: e.sources.Problems(),
 	}}
 	out.Health.Log, out.Health.Voteless = e.logHealth(), e.ledger.Stalled()
@@ -148,6 +148,7 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 		}
 	})
 	out.Health.Unread, out.Health.UnreadFor = e.farBehind()
+	out.Health.CaughtUpAt = e.headroom.caughtUpAt()
 	out.Health.Silent = silentTurbines(answers)
 	out.Health.Troubles = troubles(e.gatherConnections(ctx))
 	link := bestLink(answers)

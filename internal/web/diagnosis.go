@@ -47,8 +47,8 @@ func (s *Server) diagnose(f *api.Farm, health *records.Health, isBehind bool) {
 	case lacksDisks(health):
 		problem("Too few of the farm's edge machines can write their disks. Its alerts are provisional, and a gateway that waits for its answers may get none.")
 	case health.Unread > 0:
-		problem("The farm is up to %.0f s behind what the gateways of %s are sending, so their alerts are that late. If that does not shrink, it needs more processors.",
-			health.UnreadFor.Seconds(), api.Count(health.Unread, "turbine"))
+		problem("The farm is up to %.0f s behind what the gateways of %s are sending, so their alerts are that late. %s",
+			health.UnreadFor.Seconds(), api.Count(health.Unread, "turbine"), outlook(health))
 	case ruleLag > longestRuleWait:
 		problem("The farm's slowest rule is %.0f s behind, so its alerts are that late.", ruleLag)
 	case isBehind:

@@ -65,6 +65,7 @@ func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {
 			Oldest: api.Time(f.Health.Oldest), LinkBits: f.Health.LinkBits, Edges: machinesOf(f.Health.Edges),
 			ReceivedBytes: f.ReceivedBytes, LogFrom: api.Time(alerts.LogFrom(&f.Health)), SensorsDue: sensorsOf(cat, &farm),
 			SilentTurbines: f.Health.Silent, Troubles: troublesOf(f.Health.Troubles), Counted: f.IsCounted(s.HQ != nil),
+			Headroom: headroomOf(&f.Health), Behind: behindOf(&f.Health),
 		}
 		if f.LinkUp {
 			one.Links = linksOf(f.Health.Links)
@@ -93,7 +94,7 @@ func machinesOf(all []records.EdgeHealth) []api.Machine {
 			Name: e.Name, State: e.State, Leader: e.Leader, Release: e.Release, Since: api.Time(e.Since),
 			ClockOffset: e.Clock.Seconds(), HorizonLag: e.HorizonLag.Seconds(), MemoryBytes: e.MemoryBytes,
 			HoldBytes: e.HoldBytes, HoldBudget: e.HoldBudget, OutboxBytes: e.OutboxBytes, OutboxBudget: e.OutboxBudget,
-			SensorsSeen: e.SensorsSeen, SensorsDue: e.SensorsDue, Problems: e.Problems,
+			SensorsSeen: e.SensorsSeen, SensorsDue: e.SensorsDue, Spare: spareOf(&e), Problems: e.Problems,
 		}
 	}
 	return out

@@ -131,6 +131,13 @@ func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 		}
 	}
 	gauge("ingest_lag_seconds", "How far a farm is behind what its gateways are sending, or 0 if under 5 s.", h.UnreadFor.Seconds())
+	if behind := behindOf(h); behind != nil && behind.CaughtUpAt != 0 {
+		gauge("caught_up_timestamp_seconds", "When a farm that is behind, and gaining, will have caught up.", h.CaughtUpAt.Seconds())
+	}
+	if room := headroomOf(h); room != nil {
+		gauge("farm_spare_ratio", "The part of a farm's processors that it has left, or 0 while it is behind.", room.Spare)
+		gauge("can_lose_edge", "Whether a farm would keep its quorum and its pace with one edge fewer.", truth(room.CanLoseEdge))
+	}
 	gauge("unwatched_rule_turbines", "Pairs of a rule and a turbine that it is not watching now.", float64(blind))
 	if s.HQ != nil {
 		m.Counter("link_received_bytes_total", "Payload that this machine has had from a farm.", float64(f.ReceivedBytes), "farm", farm)
@@ -143,6 +150,9 @@ func (s scrape) measureFarm(m model.Meter, f *model.Farm) {
 		gauge := func(name, help string, value float64) { m.Gauge(name, help, value, "farm", farm, "machine", e.Name) }
 		gauge("clock_offset_seconds", "An edge's clock, minus that of the edge that reports it.", e.Clock.Seconds())
 		gauge("horizon_lag_seconds", "How far the slowest rule is behind.", e.HorizonLag.Seconds())
+		if spare := spareOf(e); spare != nil {
+			gauge("spare_ratio", "The part of an edge's processors that it has not used in the last minute.", *spare)
+		}
 		gauge("history_bytes", "Samples in an edge's memory.", float64(e.MemoryBytes))
 		gauge("hold_bytes", "Samples in an edge's log, which normally fills its budget.", float64(e.HoldBytes))
 		gauge("hold_budget_bytes", "The sample log's budget.", float64(e.HoldBudget))

@@ -65,19 +65,20 @@ function Edges({ edges }: { edges: Machine[] }) {
   return (
     <table class="inner">
       <thead>
-        <tr><th>Machine</th><th>State</th><th class="num">Sensors heard</th><th class="num">Rule lag</th><th class="num">Clock</th><th class="num">In memory</th><th>Sample log</th><th>Outbox</th></tr>
+        <tr><th>Machine</th><th>State</th><th class="num">Sensors heard</th><th class="num">Rule lag</th><th class="num">Clock</th><th class="num">In memory</th><th class="num">Processors spare</th><th>Sample log</th><th>Outbox</th></tr>
       </thead>
       <tbody>
         {edges.map((m) => (
           <tr key={m.name}>
             <td><span class="nowrap">{m.name}</span>{m.problems?.map((p) => <p class="problem">{sentence(p)}</p>)}</td>
             <td><MachineState machine={m} /></td>
-            {m.state === "down" ? <td colSpan={6} class="quiet">No figures: it does not answer.</td> : (
+            {m.state === "down" ? <td colSpan={7} class="quiet">No figures: it does not answer.</td> : (
               <>
                 <td class="num">{count(m.sensors_seen)} <span class="quiet">of {count(m.sensors_due)}</span></td>
                 <td class="num"><Lag seconds={m.horizon_lag_s} /></td>
                 <td class="num">{duration(m.clock_offset_s)}</td>
                 <td class="num">{bytes(m.memory_bytes)}</td>
+                <td class="num">{m.spare === undefined ? "Not known" : `${Math.round(100 * m.spare)}%`}</td>
                 <Budget used={m.hold_bytes} of={m.hold_budget} />
                 <Budget used={m.outbox_bytes} of={m.outbox_budget} warn={m.outbox_bytes > 0.8 * m.outbox_budget} />
               </>
@@ -138,6 +139,9 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
       </tr>
       {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
       {unwatched([farm]).map((reason) => <tr class="sub"><td colSpan={10}><Tag tone="warn">Not watched</Tag> {sentence(reason)}</td></tr>)}
+      {farm.headroom && !farm.behind && (open || !farm.headroom.can_lose_edge) && (
+        <tr class="sub"><td colSpan={10} class={old}><Tag tone={farm.headroom.can_lose_edge ? "good" : "warn"}>Headroom</Tag> {farm.headroom.words}</td></tr>
+      )}
       {farm.silent_turbines && <tr class="sub"><td colSpan={10} class={old}><SilentTurbines farm={farm} /></td></tr>}
       {open && farm.edges.length > 0 && (
         <tr class="detail">

@@ -36,6 +36,7 @@ func (d *doctor) health() {
 		if d.link(f); f.LinkUp || d.machine.Role == trust.Edge {
 			d.machines(fmt.Sprint("farm ", f.ID), f.Edges)
 			d.edges(f)
+			d.headroom(f)
 		}
 	}
 }
@@ -90,6 +91,24 @@ func (d *doctor) link(f *api.Farm) {
 		} else {
 			d.found(Warning, "link", "Check its modem, and the route and firewall for its from and hq in the edges' settings.", "farm %d's link %q is down", f.ID, l.Name)
 		}
+	}
+}
+
+func (d *doctor) headroom(f *api.Farm) {
+	const addAnEdge = "Add an edge, give the edges more processors, or pause the costliest rules."
+	switch behind := f.Behind; {
+	case behind != nil && behind.IsLosing:
+		d.found(Failure, "headroom", addAnEdge, "farm %d is %.0f s behind its gateways, and is not catching up", f.ID, behind.Seconds)
+	case behind != nil && behind.CaughtUpAt != 0:
+		d.found(Warning, "headroom", "Wait for that, and check again.", "farm %d is %.0f s behind its gateways, and will have caught up in %s",
+			f.ID, behind.Seconds, max(-d.since(behind.CaughtUpAt), time.Second))
+	case behind != nil:
+		d.found(Warning, "headroom", "Check again in ten seconds.", "farm %d is %.0f s behind its gateways", f.ID, behind.Seconds)
+	case f.Headroom == nil:
+	case f.Headroom.CanLoseEdge:
+		d.good("headroom", "farm %d: %s", f.ID, f.Headroom.Words)
+	default:
+		d.found(Warning, "headroom", "Bring back any edge that is down, or add one.", "farm %d: %s", f.ID, f.Headroom.Words)
 	}
 }
 

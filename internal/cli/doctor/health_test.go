@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -42,6 +43,25 @@ func TestALoneHeadquartersWithNoBackupIsAWarning(t *testing.T) {
 		d.machine.Role, d.fleet = trust.HQ, &api.Fleet{HQ: slices.Repeat([]api.Machine{{State: "live"}}, c.machines), BackedUp: c.backedUp}
 		if d.health(); warned != c.warns {
 			t.Errorf("%+v: it warns: %v", c, warned)
+		}
+	}
+}
+
+func TestHeadroomIsJudged(t *testing.T) {
+	for _, c := range []struct {
+		farm  api.Farm
+		level Level
+		says  string
+	}{
+		{api.Farm{Headroom: &api.Headroom{Words: "no room"}}, Warning, "no room"},
+		{api.Farm{Behind: &api.Behind{Seconds: 30, CaughtUpAt: api.Time(90 * time.Second)}}, Warning, "caught up in 1m30s"},
+		{api.Farm{Behind: &api.Behind{Seconds: 30, IsLosing: true}}, Failure, "not catching up"},
+	} {
+		var got Finding
+		d := doctor{Options: Options{Report: func(f Finding) { got = f }}}
+		d.fleet = &api.Fleet{}
+		if d.headroom(&c.farm); got.Level != c.level || !strings.Contains(fmt.Sprint(got), c.says) {
+			t.Errorf("it finds %v, want %s: %s", got, c.level, c.says)
 		}
 	}
 }

@@ -130,7 +130,9 @@ type Health struct {
 	// Unread counts the turbines with whose gateways the farm is far behind, and UnreadFor is how far with the worst.
 	Unread    int         `cbor:",omitempty"`
 	UnreadFor sample.Time `cbor:",omitempty"`
-	Troubles  *Troubles   `cbor:",omitempty"`
+	// CaughtUpAt is when that will be over, at its pace: sample.Forever if never, and zero if it is too soon to say.
+	CaughtUpAt sample.Time `cbor:",omitempty"`
+	Troubles   *Troubles   `cbor:",omitempty"`
 }
 
 // LinkHealth is the state of one of a farm's links.
@@ -164,6 +166,8 @@ type EdgeHealth struct {
 	// What the machine lets the process use, or zero if it has not said.
 	Cores       int   `cbor:",omitempty"`
 	MemoryLimit int64 `cbor:",omitempty"`
+	// Busy is how many of those processors it has used in the last minute, or zero.
+	Busy float64 `cbor:",omitempty"`
 	// Release is that of its program, from 0.4.0 on.
 	Release string `cbor:",omitempty"`
 

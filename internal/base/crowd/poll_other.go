@@ -1,7 +1,0 @@
-//go:build !linux
-
-package crowd
-
-import "runtime"
-
-func awaitPoll() { runtime.Gosched() }
