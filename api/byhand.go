@@ -52,6 +52,8 @@ type ByHand struct {
 	Turbines []int  `json:"turbines"`
 	// Reason is set for a linked snapshot, as in Link. MoreOf is then the first of its alerts.
 	Reason string `json:"reason,omitempty"`
+	// Rule is the one that has recorded it, if Reason is "recorded". Note is then that rule's message, or else its name.
+	Rule int `json:"rule,omitempty"`
 	// Sensors are those for whose sake a linked snapshot was taken. It may have others too.
 	Sensors []Key `json:"sensors,omitempty"`
 }

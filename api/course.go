@@ -11,6 +11,8 @@ const (
 	LinkEnd   = "end"   // The minute around the end of one that outlasted that.
 	// LinkOddest is for the sensors of an alert's turbine that stand out, among those that its rule does not save.
 	LinkOddest = "oddest"
+	// LinkRecorded is for a rule with "record if". No alert links to it.
+	LinkRecorded = "recorded"
 )
 
 // Why a Link was left out.
@@ -79,6 +81,8 @@ func (b *ByHand) What() string {
 	switch b.Reason {
 	case "":
 		return "snapshot by hand"
+	case LinkRecorded:
+		return fmt.Sprint("recording of rule ", b.Rule)
 	case LinkOddest:
 		return "linked snapshot of the oddest sensors"
 	}

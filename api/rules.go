@@ -124,13 +124,16 @@ type Coverage struct {
 
 // FarmCoverage is what a rule is watching on one farm.
 type FarmCoverage struct {
-	Farm      int     `json:"farm"`
-	Version   int     `json:"version"` // That the farm last reported running; zero for none.
-	Since     Time    `json:"since,omitempty"`
-	Turbines  int     `json:"turbines"`
-	Watched   int     `json:"watched"`
-	WouldFire int     `json:"would_fire,omitempty"`
-	Blind     []Blind `json:"blind,omitempty"`
+	Farm      int  `json:"farm"`
+	Version   int  `json:"version"` // That the farm last reported running; zero for none.
+	Since     Time `json:"since,omitempty"`
+	Turbines  int  `json:"turbines"`
+	Watched   int  `json:"watched"`
+	WouldFire int  `json:"would_fire,omitempty"`
+	// Recorded counts the snapshots that a rule with "record if" has taken, and LeftOut those for which the Budget had no room.
+	Recorded int     `json:"recorded,omitempty"`
+	LeftOut  int     `json:"left_out,omitempty"`
+	Blind    []Blind `json:"blind,omitempty"`
 	// Partly lists those of the watched turbines on which some of the rule's sensors have no value.
 	Partly []Blind `json:"partly,omitempty"`
 	// Shelved lists the turbines on which a shelf keeps the rule from ringing now.

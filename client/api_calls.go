@@ -195,9 +195,10 @@ type AlertSearch struct {
 	State, Standing        string
 	Active, Acked, Shelved *bool
 	NoVerdict              bool
-	ByHand                 bool // Snapshots by hand, in place of alerts.
-	Linked                 bool // Linked snapshots, likewise.
-	Limit                  int  // Zero for all.
+	ByHand                 bool   // Snapshots by hand, in place of alerts.
+	Linked                 bool   // Linked snapshots, likewise.
+	Reason                 string // Those with one reason, likewise.
+	Limit                  int    // Zero for all.
 }
 
 func (s AlertSearch) search(more ...any) url.Values {
@@ -210,7 +211,7 @@ func (s AlertSearch) search(more ...any) url.Values {
 	if s.Linked {
 		more = append(more, "linked", true)
 	}
-	return s.query(append(more, "since", s.Since, "until", s.Until, "state", s.State, "standing", s.Standing,
+	return s.query(append(more, "since", s.Since, "until", s.Until, "reason", s.Reason, "state", s.State, "standing", s.Standing,
 		"active", s.Active, "acked", s.Acked, "shelved", s.Shelved)...)
 }
 

@@ -39,6 +39,12 @@ The snapshot also has the alert's own streams of that turbine, which cost the li
 At first only the daily budget bounded looks. On `site` with 30 turbines, whose 200 lone alerts come in 4.5 minutes, they took 80 of the edges' 774 processor seconds: 55 to read the log, 14 to judge and 8 to sort samples by sensor.
 No tuning would make that 3%, so a farm takes 12 in any 5 minutes, and lists the rest as left out.
 
+## Recording without ringing
+
+A trial already ran a rule, kept its alerts in the ledger through failovers and late input, and showed them to nobody. A rule that records is run in the same way, and the leader asks for a snapshot for each confirmed one.
+A healthy minute has no start: `above 1.5 MW` is one episode for days. So `at most every` also repeats while the episode lasts, and no second word was needed for a timer.
+Each turbine gets its own snapshot, even in a storm. An overlay is lined up on the moment of interest, and a shared snapshot has only one.
+
 ## The budget
 
 200 MB a day is 0.5% of a 4 Mbps link, and at most 1 TB a year for 14 farms. It is charged in the ledger by declared rates, and not by bytes sent, so that every replica decides alike and a snapshot is whole or absent.

@@ -143,7 +143,9 @@ func (s *Session) byHand(a *api.Alert) {
 	s.field("Snapshot", "%s: %s", a.Snapshot, stateByHand(a))
 	s.field("Asked", "by %s at %s", asked.By, when(a.Raised))
 	s.field("Window", "%s before and %s after %s", between(asked.Window.After, a.Time), between(a.Time, asked.Window.Through), exactly(a.Time))
-	if asked.Reason != "" {
+	if asked.Rule != 0 {
+		s.field("Rule", "%d", asked.Rule)
+	} else if asked.Reason != "" {
 		s.field("Linked", "to alert %s, and any others of that time", asked.MoreOf)
 	} else if asked.MoreOf != "" {
 		s.field("More of", "%s", asked.MoreOf)
@@ -163,7 +165,7 @@ func snapshotList() *cobra.Command {
 			return errors.New("--limit must be 1 or more")
 		}
 		none := "There is no snapshot by hand."
-		if search.ByHand = !search.Linked; search.Linked {
+		if search.ByHand = !search.Linked && search.Reason == ""; !search.ByHand {
 			none = "There is no linked snapshot."
 		}
 		found, err := s.Alerts(s.Ctx, search)
@@ -176,6 +178,7 @@ func snapshotList() *cobra.Command {
 	})
 	cmd.Flags().IntVar(&search.Farm, "farm", 0, "only this farm")
 	cmd.Flags().BoolVar(&search.Linked, "linked", false, "list those that farms have taken of their own accord, in place of those by hand")
+	cmd.Flags().StringVar(&search.Reason, "reason", "", "list the linked ones with this `reason`: onset, end, oddest or recorded")
 	cmd.Flags().IntVar(&search.Limit, "limit", 50, "the most rows to show")
 	return cmd
 }

@@ -218,7 +218,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 	var out []records.RuleStatus
 	for _, line := range s.Running() {
 		rule, cat := s.RuleOf(line.Latest())
-		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, LostDisks: s.LostDisks, Unjudged: unjudged[rule.ID]}
+		status := records.RuleStatus{Rule: rule.ID, Version: rule.Version, Since: line.Since(), WouldFire: line.WouldFire, Recorded: s.Recordings[rule.ID].Recorded, LostDisks: s.LostDisks, Unjudged: unjudged[rule.ID]}
 		status.Predated, status.Ambiguous, status.Outlasted = line.Predated, ambiguous[rule.ID], s.Outlasted
 		watching := slices.DeleteFunc(plain[rule.ID], func(w flow.Watching) bool { return w.Version != rule.Version })
 		turbines := rule.Plan.Watched(cat, s.Farm)

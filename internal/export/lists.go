@@ -14,7 +14,9 @@ import (
 
 func (m *Manifest) headline() string {
 	a := m.alert()
-	if asked := a.ByHand; asked != nil && asked.Reason != "" {
+	if asked := a.ByHand; asked != nil && asked.Rule != 0 {
+		return strings.TrimSpace(fmt.Sprintf("Snapshot %s of farm %d at %s: a %s. %s", a.Snapshot, a.Farm, a.Time, asked.What(), asked.Note))
+	} else if asked != nil && asked.Reason != "" {
 		return fmt.Sprintf("Snapshot %s of farm %d at %s: a %s. See alert %s.", a.Snapshot, a.Farm, a.Time, asked.What(), asked.MoreOf)
 	} else if asked != nil {
 		return strings.TrimSpace(fmt.Sprintf("Snapshot %s of farm %d at %s, asked for by %s. %s", a.Snapshot, a.Farm, a.Time, asked.By, asked.Note))

@@ -188,6 +188,9 @@ func (h *HQ) Edit(ctx context.Context, e model.Edit) error {
 			return err
 		}
 	}
+	if err := h.mayRecord(ctx, v, &e); err != nil {
+		return err
+	}
 	e.Rules = slices.Clone(e.Rules)
 	if e.Catalog != nil {
 		if err := restore.WakeRules(h.archive, config, &e, v.farms); err != nil {

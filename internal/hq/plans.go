@@ -43,7 +43,11 @@ func (s *session) holdsBackConfig(config *records.Config) bool {
 	if t.record.Release >= records.Release6 {
 		return false
 	}
-	if change := config.Catalog.NeedsRelease6(&catalog.Catalog{}); change != "" {
+	change := config.Catalog.NeedsRelease6(&catalog.Catalog{})
+	if slices.ContainsFunc(config.Rules, func(r records.Rule) bool { return r.Plan.Records != nil }) {
+		change = "'record if'"
+	}
+	if change != "" {
 		clash = fmt.Sprintf("upgrade farm %d now: it gets no change of rules or catalogue, since %s needs release 0.6.0", s.farm, change)
 	}
 	if clash != t.record.Clash {

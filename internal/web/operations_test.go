@@ -29,7 +29,7 @@ const (
 
 const (
 	filters  = "farm turbine rule snapshot severity "
-	searches = filters + "since until standing state active acked shelved verdict by_hand linked "
+	searches = filters + "since until standing state active acked shelved verdict by_hand linked reason "
 	narrows  = "format stream farm turbine kind component only "
 )
 
@@ -171,6 +171,7 @@ var parameters = map[string]parameter{
 	"rule":         {"integer", "A rule's id."},
 	"rule_version": {"integer", "A version of that rule."},
 	"severity":     {"string", "The lowest: warn, alert or critical."},
+	"reason":       {"string", "Linked snapshots for one reason, in place of alerts: onset, end, oddest or recorded."},
 	"linked":       {"boolean", "Linked snapshots, in place of alerts."},
 	"by_hand":      {"boolean", "Snapshots by hand, in place of alerts."},
 	"shelved":      {"boolean", "A shelf covers it."},

@@ -50,7 +50,7 @@ func findUnwatched(config *records.Config, shelves records.Shelves, farm *catalo
 	covered, rings := map[int]bool{}, map[int]bool{}
 	for i := 0; i < len(config.Rules) && len(rings) < len(farm.Turbines); i++ {
 		rule := &config.Rules[i]
-		if rule.Trial || rule.Test || !runs(rule.ID) {
+		if !rule.Rings() || rule.Test || !runs(rule.ID) {
 			continue
 		}
 		turbines := rule.Plan.Watched(config.Catalog, farm.ID)

@@ -12,6 +12,7 @@ setUp("turbines = 3\n");
 test("a slow fault shows its onset, its worst value and its end", async () => {
   await watching((await site.api("POST", "/rules", { name: "warm", text: "read gearbox oil temp | alert if above 95 for 32s | snapshot only power" })).id);
   await fullHistory;
+  await watching((await site.api("POST", "/rules", { name: "Healthy", text: "read gearbox oil temp | record if below 95 at most every 7 days | snapshot only power", confirm: true })).id);
   await site.command("overheat 1 2 68");
   const { id } = await until("the alert", async () => (await alerts("rule=1"))[0]);
   await site.command("link-down 1");
@@ -48,8 +49,22 @@ test("sensors that the rule doesn't save are found, saved and ranked", async () 
   await shows(page.locator("#other-sensors"), /looked at 99\d other sensors of the turbine, and \d+ stood out/);
   await page.locator("#other-sensors").getByRole("link").click();
   await shows(page.locator("h1"), /turbine 2: linked snapshot of the oddest sensors/);
-  await shows(page.locator("#moved-first"), /Gearbox bearing temp/);
-  await page.getByRole("img", { name: "Plot of Gearbox bearing temp", exact: true }).waitFor();
+  await shows(page.locator("#moved-first"), /streams left their earlier range/);
+  await shows(page.locator(".meta"), /^Linked/);
+  // The turbine's own doings, such as a yaw, may be among them too.
+  const { sensors } = course.snapshots.find((s) => s.id === course.oddest.id).by_hand, { kinds } = await site.api("GET", "/catalog");
+  for (const { kind = 0 } of sensors) await page.getByRole("img", { name: `Plot of ${kinds[kind].name}` }).first().waitFor();
+});
+
+test("a healthy minute, which rang nowhere, is laid over the fault", async () => {
+  const [recording, ...others] = await alerts("reason=recorded&turbine=2");
+  assert.deepEqual([recording.state, others], ["complete", []]);
+  await page.goto(`${site.hq}/alerts/${course.alert.id}`);
+  await shows(page.getByLabel("Lay over"), /UTC · Healthy/);
+  await page.getByLabel("Lay over").selectOption(recording.id);
+  await see(/Dashed: the recording/);
+  await page.goto(`${site.hq}/alerts/${recording.id}`);
+  await shows(page.locator("h1"), /turbine 2: recording of rule 2/);
 });
 
 test("the Snapshots page lists linked ones apart", async () => {

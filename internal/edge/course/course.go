@@ -8,6 +8,7 @@
 //  3. The leader asks for linked snapshots of the onset and the end. Alerts of about one time share those (link.go).
 //
 // Any alert's edge also looks at the other sensors of its turbine, and asks for a linked snapshot of the oddest (oddest.go).
+// The leader asks for those of rules that record (record.go).
 //
 // A linked snapshot is a snapshot by hand that has a reason, so it is cut, sent, checked and kept as those are.
 package course
@@ -81,9 +82,12 @@ func (f *Follower) Run(ctx context.Context) {
 func (f *Follower) lead(ctx context.Context) {
 	var slow []records.AlertID
 	var wishes []wish
+	var recordings []state.Record
 	var farmID int
 	now := sample.Now()
-	f.Read(func(farm *state.State) { slow, wishes, farmID = unopened(farm, now), wishesOf(farm, now), farm.Farm })
+	f.Read(func(farm *state.State) {
+		slow, wishes, recordings, farmID = unopened(farm, now), wishesOf(farm, now), dueRecords(farm, now), farm.Farm
+	})
 	for some := range slices.Chunk(slow, opensACommand) {
 		if f.commit(ctx, state.Follow{Open: some}) != nil {
 			return
@@ -91,6 +95,11 @@ func (f *Follower) lead(ctx context.Context) {
 	}
 	for _, together := range merge(wishes) {
 		if f.commit(ctx, state.Follow{Links: []state.Linking{linking(farmID, together, now)}}) != nil {
+			return
+		}
+	}
+	for some := range slices.Chunk(recordings, recordsACommand) {
+		if f.commit(ctx, state.Follow{Records: some}) != nil {
 			return
 		}
 	}
@@ -103,7 +112,7 @@ func (f *Follower) commit(ctx context.Context, follow state.Follow) error {
 // unopened lists the alerts that need a course, and have none.
 func unopened(farm *state.State, now sample.Time) (ids []records.AlertID) {
 	for id, alert := range farm.Alerts {
-		if farm.Following[id].OpenedAt == 0 && isSlow(farm, alert, now) {
+		if isSlow(farm, alert, now) && farm.Following[id].OpenedAt == 0 {
 			ids = append(ids, id)
 		}
 	}

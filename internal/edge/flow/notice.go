@@ -31,7 +31,7 @@ type change struct {
 }
 
 func (n *news) add(t *task) {
-	if t.rule.Trial {
+	if !t.rule.Rings() {
 		return
 	}
 	n.mu.Lock()

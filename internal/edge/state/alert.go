@@ -36,6 +36,8 @@ type Alert struct {
 	// Overruled is set if headquarters has handed back a later judgement than the ledger's.
 	Overruled *Overruled `cbor:",omitempty"`
 
+	// Recorded, with Trial, says that its rule records, and has asked for its snapshot.
+	Recorded bool `cbor:",omitempty"`
 	// Course is set once its curve has been read. A change of that makes no revision.
 	Course *records.Course `cbor:",omitempty"`
 

@@ -27,10 +27,11 @@ const (
 
 // Follow is a command about courses.
 type Follow struct {
-	Open   []records.AlertID `cbor:",omitempty"`
-	Curves []ReadCurve       `cbor:",omitempty"`
-	Links  []Linking         `cbor:",omitempty"`
-	Sent   []SentCourse      `cbor:",omitempty"`
+	Open    []records.AlertID `cbor:",omitempty"`
+	Curves  []ReadCurve       `cbor:",omitempty"`
+	Links   []Linking         `cbor:",omitempty"`
+	Sent    []SentCourse      `cbor:",omitempty"`
+	Records []Record          `cbor:",omitempty"`
 	// Lost has the alerts of which headquarters has lost some word.
 	Lost []records.AlertID `cbor:",omitempty"`
 }
@@ -88,10 +89,10 @@ type Spending struct {
 	Looks []sample.Time `cbor:",omitempty"`
 }
 
-// hasRoom reports whether the day's budget has room for some bytes. Looks get only its first half, so that a rule which chatters costs no slow fault its onset.
-func (s *Spending) hasRoom(bytes int64, isLook bool, now sample.Time) bool {
+// hasRoom reports whether the day's budget has room for some bytes. Looks and recordings get only its first half, so that a rule which chatters costs no slow fault its onset.
+func (s *Spending) hasRoom(bytes int64, isRoutine bool, now sample.Time) bool {
 	budget := *cmp.Or(s.Budget, new(int64(records.DefaultBudget)))
-	if isLook {
+	if isRoutine {
 		budget /= 2
 	}
 	if now/day*day == s.Day {
@@ -101,9 +102,9 @@ func (s *Spending) hasRoom(bytes int64, isLook bool, now sample.Time) bool {
 }
 
 // spend charges some bytes to the day's budget, if that has room for them.
-func (a *applier) spend(bytes int64, isLook bool) bool {
+func (a *applier) spend(bytes int64, isRoutine bool) bool {
 	s := &a.Spending
-	if !s.hasRoom(bytes, isLook, a.now) {
+	if !s.hasRoom(bytes, isRoutine, a.now) {
 		return false
 	}
 	if today := a.now / day * day; today != s.Day {
@@ -147,6 +148,9 @@ func (a *applier) follow(f *Follow) {
 	}
 	for i := range f.Links {
 		a.link(&f.Links[i])
+	}
+	for i := range f.Records {
+		a.record(&f.Records[i])
 	}
 	for _, sent := range f.Sent {
 		a.sentCourse(sent)
@@ -227,7 +231,9 @@ func (a *applier) sentCourse(sent SentCourse) {
 		return
 	}
 	f.Unsent = false
-	a.Following[sent.Alert] = f
+	if a.Following[sent.Alert] = f; f.OpenedAt == 0 { // Each late span goes through them all.
+		delete(a.Following, sent.Alert)
+	}
 	if alert.Cleared != 0 { // A headquarters that has been restored compares only this. An active alert has a revision to come.
 		a.revise(sent.Alert, func(*Alert) {})
 	}
@@ -244,8 +250,7 @@ func (a *applier) link(l *Linking) {
 		have := alert.Course.Link(asked.Reason)
 		return have != nil && have.Time == member.Time
 	})
-	cat := a.Catalogs[asked.Catalog]
-	if len(members) == 0 || cat == nil {
+	if len(members) == 0 || a.Catalogs[asked.Catalog] == nil {
 		return
 	}
 	isLook := asked.Reason == records.OfOddest
@@ -253,10 +258,7 @@ func (a *applier) link(l *Linking) {
 		looks := append(slices.Clone(a.Spending.Looks), a.now)
 		a.Spending.Looks = looks[max(0, len(looks)-mostLooks):]
 	}
-	if a.Alerts[id] == nil && (!isLook || len(asked.Sensors) > 0) && a.spend(cut.Weigh(cat, asked.Parts)*lang.LinkBitsPerSample/8, isLook) {
-		a.takeByHand(l.Request)
-	}
-	if a.Alerts[id] == nil {
+	if isLook && len(asked.Sensors) == 0 || !a.takeLinked(&l.Request, isLook) {
 		id = 0
 	}
 	for _, member := range members {
@@ -266,6 +268,15 @@ func (a *applier) link(l *Linking) {
 		})
 		a.unsendCourse(member.ID)
 	}
+}
+
+// takeLinked takes a linked snapshot if the day's budget has room for it, and reports whether the farm has it now.
+func (a *applier) takeLinked(request *records.Alert, isRoutine bool) bool {
+	asked := request.ByHand
+	if a.Alerts[request.ID()] == nil && a.spend(cut.Weigh(a.Catalogs[asked.Catalog], asked.Parts)*lang.LinkBitsPerSample/8, isRoutine) {
+		a.takeByHand(*request)
+	}
+	return a.Alerts[request.ID()] != nil
 }
 
 // outdateCourses has the curves read again that may rest on a late span.

@@ -138,7 +138,7 @@ func (s *State) slotOf(alert *records.Alert) (Slot, bool) {
 		slot := SlotOf(id, stage.PartitionOf(&rule.Plan.Condition, cat, alert.Key))
 		for slot.Spell = range line.Spells[slot.Partition()] + 1 {
 			if t := s.Tasks[slot]; t != nil && t.Span.Has(alert.Time) {
-				return slot, !rule.Trial && !s.isStray(alert, line, t)
+				return slot, rule.Rings() && !s.isStray(alert, line, t)
 			}
 		}
 	}

@@ -243,7 +243,7 @@ func (a *applier) count(line *Line, alert *Alert, n int) {
 func (a *applier) raise(alert *Alert, f *Finding) {
 	rule := a.Rules[alert.Watch]
 	id := alert.ID()
-	alert.Slot, alert.Trial = f.Slot, rule.Trial
+	alert.Slot, alert.Trial = f.Slot, !rule.Rings()
 	a.take(alert, f)
 	a.creditClear(alert)
 	if t := a.Tasks[f.Slot]; t != nil {

@@ -39,6 +39,7 @@ func (a *applier) prune() {
 	a.fold(worthFolding)
 	if whole {
 		a.pruneTasks()
+		a.forgetRecordings()
 	}
 }
 

@@ -120,6 +120,7 @@ type State struct {
 	Following   map[records.AlertID]Following `cbor:",omitempty"`
 	FollowsFrom sample.Time                   `cbor:",omitempty"`
 	Spending    Spending                      `cbor:",omitzero"`
+	Recordings  map[int]Recordings            `cbor:",omitempty"` // By rule.
 
 	Open         cut.Open
 	LastSnapshot int

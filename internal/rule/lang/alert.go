@@ -15,7 +15,7 @@ import (
 const mostTimes = 1000
 
 var (
-	severities   = map[string]plan.Severity{"warn": plan.Warn, "alert": plan.Alert, "critical": plan.Critical}
+	severities   = map[string]plan.Severity{"warn": plan.Warn, "alert": plan.Alert, "critical": plan.Critical, recordHead: plan.Warn}
 	defaultClear = plan.Clear{For: 10 * sample.Second}
 	nearIf       = regexp.MustCompile(`^(i[^stn]|[^i]f|fi)$`)
 	opposite     = map[plan.Check]plan.Check{plan.Above: plan.Below, plan.Below: plan.Above}

@@ -129,7 +129,10 @@ func (c *checker) compile() {
 			calculate(s)
 		}
 	}
+	c.refuseMixedTests(steps)
 	each((*step).test, "warn", "alert", "critical")
+	each((*step).record, recordHead)
+	each((*step).every, everyHead)
 	each((*step).snapshot, "snapshot")
 	each((*step).message, "message")
 	c.needTest(steps)
@@ -142,6 +145,7 @@ func (c *checker) compile() {
 	c.relateStations()
 	c.questionFeederless()
 	c.checkLimits()
+	c.checkRecording(steps)
 }
 
 func (s *step) unknownStep(first bool) {
@@ -301,9 +305,7 @@ func (c *checker) tidy() string {
 		steps = append(steps, s.Text)
 	}
 	groupBy(c.group)
-	for _, t := range c.plan.Tests {
-		steps = append(steps, t.Severity.String()+" if "+c.testText(t))
-	}
+	steps = append(steps, c.testTexts()...)
 	steps = append(append(steps, c.clearText()), c.snapshotTexts()...)
 	if c.plan.Message != "" {
 		steps = append(steps, `message "`+c.plan.Message+`"`)

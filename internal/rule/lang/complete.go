@@ -28,7 +28,7 @@ const mostItems = 30
 
 var (
 	stepStarts = []string{"only while", "only within", "only farm", "except farm", "group by", "take", "count above", "count below", "band", "rolling", "change over",
-		"rate of change over", "minus", "difference from", "compare with", "warn if", "alert if", "critical if", "clear", "snapshot", "message"}
+		"rate of change over", "minus", "difference from", "compare with", "warn if", "alert if", "critical if", recordHead, everyHead, "clear", "snapshot", "message"}
 	wordStart = regexp.MustCompile(`[^\s,]+`)
 )
 

@@ -32,8 +32,12 @@ func (c *checker) readBack(cost Cost) string {
 		out = append(out, map[bool]string{true: "It ", false: "Then it "}[i == 0]+c.sayStep(s)+".")
 	}
 	out = append(out, c.sayStations()...)
-	out = append(out, c.sayTests(), c.sayClear())
-	if c.plan.Message != "" {
+	if c.plan.Records != nil {
+		out = append(out, c.sayRecording(c.sayWhen(c.plan.Tests[0])))
+	} else {
+		out = append(out, c.sayTests(), c.sayClear())
+	}
+	if c.plan.Message != "" && c.plan.Records == nil {
 		out = append(out, `The alert says "`+c.plan.Message+`".`)
 	}
 	out = append(out, c.saySaved(cost))
@@ -142,28 +146,31 @@ func (c *checker) sayStep(s plan.Step) string {
 	return "subtracts " + other
 }
 
-func (c *checker) sayTests() string {
-	subject := "the result is"
+// sayWhen says when a test is met.
+func (c *checker) sayWhen(t plan.Test) string {
+	subject, who := "the result is", "a sensor"
 	if len(c.plan.Steps) == 0 {
 		subject = "a reading is"
 	}
+	if t.Group != "" {
+		who = "every sensor of a " + string(t.Group)
+	}
+	switch {
+	case t.Check == plan.Silent:
+		return who + " has sent nothing" + forText(t.For)
+	case t.Check == plan.Stuck:
+		return who + " keeps sending the same value" + forText(t.For)
+	case t.Match != nil:
+		return sayCodes(c.testText(t))
+	case t.For > 0:
+		return subject + " " + c.testText(t) + " without a break"
+	}
+	return subject + " " + c.testText(t)
+}
+
+func (c *checker) sayTests() string {
 	tests := mapped(c.plan.Tests, func(t plan.Test) string {
-		raises := map[plan.Severity]string{plan.Warn: "a warning", plan.Alert: "an alert", plan.Critical: "a critical alert"}[t.Severity]
-		who := "a sensor"
-		if t.Group != "" {
-			who = "every sensor of a " + string(t.Group)
-		}
-		switch {
-		case t.Check == plan.Silent:
-			return raises + " when " + who + " has sent nothing" + forText(t.For)
-		case t.Check == plan.Stuck:
-			return raises + " when " + who + " keeps sending the same value" + forText(t.For)
-		case t.Match != nil:
-			return raises + " when " + sayCodes(c.testText(t))
-		case t.For > 0:
-			return raises + " when " + subject + " " + c.testText(t) + " without a break"
-		}
-		return raises + " when " + subject + " " + c.testText(t)
+		return map[plan.Severity]string{plan.Warn: "a warning", plan.Alert: "an alert", plan.Critical: "a critical alert"}[t.Severity] + " when " + c.sayWhen(t)
 	})
 	each := "sensor"
 	if level := c.keyLevel(); level != "" {
@@ -213,6 +220,10 @@ func (c *checker) saySaved(cost Cost) string {
 	if c.plan.OnTrends {
 		parts[0] = "the sensors that it is about"
 	}
+	each := "Each alert saves"
+	if c.plan.Records != nil {
+		each, parts[0] = "Each snapshot has", "the rule's inputs"
+	}
 	if c.savesDefaults() {
 		var names []string
 		if kinds := c.names.related; len(kinds) > 0 {
@@ -230,6 +241,6 @@ func (c *checker) saySaved(cost Cost) string {
 	if cost.Farms > 1 {
 		link = fmt.Sprintf("the satellite link on each of %d farms", cost.Farms)
 	}
-	return fmt.Sprintf("Each alert saves %s before and %s after of %s. That is %s, and %s of %s.",
-		lasting(plan.Before), lasting(plan.After), strings.Join(parts, "; "), counted(cost.Sensors, "sensor"), cost.linkTime(), link)
+	return fmt.Sprintf("%s %s before and %s after of %s. That is %s, and %s of %s.",
+		each, lasting(plan.Before), lasting(plan.After), strings.Join(parts, "; "), counted(cost.Sensors, "sensor"), cost.linkTime(), link)
 }

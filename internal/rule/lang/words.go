@@ -52,6 +52,8 @@ var (
 		"warn|warning|warns|warnings|raise a warning",
 		"alert|alarm|notify|alerts|alarms|notifies|raise an alert|raise an alarm",
 		"critical|critical alert|critical alarm|critical alerts|critical alarms",
+		"record if|record when|record whenever|record while|records if|records when",
+		"at most every|at most once every|at most once a|at most once an|at most once per|no more than once every",
 		"clear|clears|reset",
 		"snapshot|snapshots|save|saves|capture|record",
 		messageEntry,

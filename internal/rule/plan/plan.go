@@ -30,6 +30,8 @@ type Condition struct {
 	Unit     string `cbor:",omitempty"` // Of the tested value.
 	// OnTrends says that it works on ten-minute values, and not on samples. It then has no tasks.
 	OnTrends bool `cbor:",omitempty"`
+	// Records is set for "record if".
+	Records *Recording `cbor:",omitempty"`
 }
 
 // SilentAt reports whether only "silent" tests raise alerts of a severity.

@@ -52,6 +52,7 @@ type Query struct {
 	ByHand bool
 	// Linked, with ByHand, selects the linked snapshots among those, or the others.
 	Linked *bool
+	Reason records.LinkReason // Selects among the linked ones.
 	// ByPeople leaves out those that windsnap has asked for itself.
 	ByPeople bool
 	// Before continues an earlier search: only alerts that sort below it are selected.
@@ -76,6 +77,9 @@ func (q *Query) Match(a *Alert) bool {
 	is := func(want *bool, have bool) bool { return want == nil || *want == have }
 	rightSort := q.ByHand == (a.ByHand != nil) || q.Snapshot != "" && !q.ByHand
 	if q.ByPeople && a.ByHand != nil && a.ByHand.By == records.ByWindsnap {
+		return false
+	}
+	if q.Reason != "" && (a.ByHand == nil || a.ByHand.Reason != q.Reason) {
 		return false
 	}
 	return rightSort && (q.Farm == 0 || q.Farm == a.Farm) && (q.Turbine == 0 || q.Turbine == a.Key.Turbine) &&

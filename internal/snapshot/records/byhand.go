@@ -26,6 +26,8 @@ type ByHand struct {
 	Parts []plan.Part
 	// Reason is set if it is a linked snapshot: one that its farm has taken of its own accord.
 	Reason LinkReason `cbor:",omitempty"`
+	// Rule is the one that has recorded it, if any.
+	Rule int `cbor:",omitempty"`
 	// Sensors are those for whose sake it was taken. Parts may have others too.
 	Sensors []plan.Key `cbor:",omitempty"`
 }

@@ -65,6 +65,8 @@ const (
 	OfEnd   LinkReason = "end"
 	// OfOddest is for the sensors of an alert's turbine that stand out, among those that its rule does not save.
 	OfOddest LinkReason = "oddest"
+	// OfRule is for a rule with "record if". No alert links to it.
+	OfRule LinkReason = "recorded"
 )
 
 // Link ties an alert to a linked snapshot. Other alerts may share that.

@@ -192,6 +192,7 @@ type RuleStatus struct {
 	Unsure        UnsureInputs     `cbor:",omitempty"`
 	Sensors       SensorCounts     `cbor:",omitempty"` // Of the watched turbines on which some have no value.
 	WouldFire     int              `cbor:",omitempty"` // Alerts counted in trial.
+	Recorded      Recorded         `cbor:",omitzero"`
 	Since         sample.Time      // When the rule came into force.
 	Unjudged      sample.Spans     `cbor:",omitempty"` // When a budget cost it input, so that it may lack alerts.
 	LostDisks     sample.Spans     `cbor:",omitempty"` // When alerts may have been raised that were only on disks which are lost.

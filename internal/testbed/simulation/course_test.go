@@ -45,10 +45,20 @@ func (d *drawer) slowFaults() {
 
 func playCourses(t *testing.T, seed uint64, allowed []kind) {
 	play(t, draw(seed, allowed), func(r *run) {
+		if seed%2 == 0 {
+			r.at(0, func() { r.addRecording(recordsHealthy) })
+		}
 		if seed%8 == 7 {
 			r.at(0, func() { must.Get(r.groups[0].api.SetBudget(r.ctx, api.Budget{})) })
 		}
-	}, func(r *run) { r.auditCourses() })
+	}, func(r *run) {
+		if r.auditCourses(); seed%2 == 0 {
+			recorded := r.auditRecordings()
+			if r.areApart(recorded, minute); len(recorded) == 0 {
+				r.Error("recording, missing: there is none")
+			}
+		}
+	})
 }
 
 func TestCoursesAmidDrawnFaults(t *testing.T) {

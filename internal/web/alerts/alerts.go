@@ -185,6 +185,9 @@ func SearchOf(p *serve.Params) model.Query {
 	if q.ByHand = byHand || linked; byHand != linked {
 		q.Linked = &linked
 	}
+	if q.Reason = records.LinkReason(p.Choice("reason", api.LinkOnset, api.LinkEnd, api.LinkOddest, api.LinkRecorded)); q.Reason != "" {
+		q.ByHand = true
+	}
 	return q
 }
 

@@ -24,7 +24,7 @@ const savingSeconds = 2
 
 // byHandOf describes a request for a snapshot.
 func byHandOf(asked *records.ByHand) *api.ByHand {
-	out := &api.ByHand{By: asked.By, Note: asked.Note, MoreOf: asked.MoreOf, Window: serve.SpanOf(asked.Window), Turbines: turbinesOf(asked.Parts), Reason: string(asked.Reason)}
+	out := &api.ByHand{By: asked.By, Note: asked.Note, MoreOf: asked.MoreOf, Window: serve.SpanOf(asked.Window), Turbines: turbinesOf(asked.Parts), Reason: string(asked.Reason), Rule: asked.Rule}
 	for _, key := range asked.Sensors {
 		out.Sensors = append(out.Sensors, serve.KeyOf(key))
 	}

@@ -59,7 +59,7 @@ func (cov *coverage) describe(rule *records.Rule) api.Rule {
 
 func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	out := &api.Coverage{Farms: []api.FarmCoverage{}}
-	var unheard, behindLink, shelved, unsure, unjudged, lostDisk, predated, ambiguous []int
+	var unheard, behindLink, shelved, unsure, unjudged, lostDisk, predated, ambiguous, overBudget []int
 	lastDay := sample.Span{From: sample.Now() - 24*sample.Hour, To: sample.Forever}
 	for i, farm := range cov.farms {
 		turbines := rule.Plan.Watched(cov.cat, farm.ID)
@@ -71,7 +71,12 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 			one.Blind = []api.Blind{{Reason: "the farm has not reported running this rule", Turbines: turbines}}
 		} else {
 			if one.Version, one.Since = status.Version, api.Time(status.Since); one.Version == rule.Version {
-				one.WouldFire = status.WouldFire
+				if one.Recorded, one.LeftOut = status.Recorded.Taken, status.Recorded.LeftOut; rule.Trial {
+					one.WouldFire = status.WouldFire
+				}
+				if lastDay.Has(status.Recorded.LeftOutAt) {
+					overBudget = append(overBudget, farm.ID)
+				}
 			}
 			one.Watched = min(status.Watched, len(turbines)) // An older version may watch more.
 			for _, reason := range slices.Sorted(maps.Keys(status.Blind)) {
@@ -157,6 +162,9 @@ func (cov *coverage) of(rule *records.Rule) *api.Coverage {
 	}
 	if ambiguous != nil {
 		out.Summary += "; it may lack alerts because of a wrong clock in the last day on " + api.Numbered("farm", ambiguous)
+	}
+	if overBudget != nil {
+		out.Summary += "; in the last day, the budget had no room for some of its recordings on " + api.Numbered("farm", overBudget)
 	}
 	if rule.Trial {
 		out.Summary += "; on trial, " + trialWords(out)

@@ -14,6 +14,7 @@ const tones: Record<State, Tone> = { pending: "busy", collecting: "busy", partia
 /** Says who asked for a snapshot, and what it adds to. */
 export function Asked({ alert, asked }: { alert: Alert; asked: ByHand }): VNode {
   const source = asked.more_of && `/${asked.more_of.startsWith("a") ? "alerts" : "snapshots"}/${asked.more_of}`;
+  if (asked.rule) return <span>Recorded by <a href={`/rules/${asked.rule}`}>rule {asked.rule}</a></span>;
   if (asked.reason === "oddest") return <span>The oddest other sensors around <a href={source}>an alert</a></span>;
   if (asked.reason) return <span>The {asked.reason} of <a href={source}>an alert's fault</a></span>;
   return <span>Asked for by {asked.by} at {when(alert.raised)} UTC{source && <>, as more of <a href={source}>an earlier snapshot</a></>}</span>;
@@ -42,7 +43,7 @@ function List({ id, title, aside, search }: { id: string; title: string; aside: 
         <Card id={id} title={title} aside={aside}>
           {data.alerts.length === 0 ? <p class="empty">None yet.</p> : (
             <table class={id}>
-              <thead><tr><th>Time (UTC)</th><th>Where</th><th class="num">Length</th><th>State</th><th>{search.by_hand ? "Who" : "Why"}</th><th>{search.by_hand && "Note"}</th></tr></thead>
+              <thead><tr><th>Time (UTC)</th><th>Where</th><th class="num">Length</th><th>State</th><th>{search.by_hand ? "Who" : "Why"}</th><th>Note</th></tr></thead>
               <tbody>{data.alerts.map((alert) => <Row key={alert.id} alert={alert} asked={alert.by_hand!} />)}</tbody>
             </table>
           )}

@@ -20,6 +20,7 @@ const steps = {
   minus: "ambient temp",
   "compare with": "farm or neighbours",
   "alert if": "above 95 for 30s; outside 2 to 6; silent for 10s. Also warn if, critical if",
+  "record if": "above 1 MW at most every 7 days. It saves a snapshot, and rings nowhere",
   clear: "below 90; manually",
   snapshot: "wind speed from neighbours",
   message: '"Call the duty engineer"',

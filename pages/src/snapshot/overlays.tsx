@@ -31,20 +31,23 @@ function OtherAlerts({ alert, others, isCut }: { alert: Alert; others: Alert[]; 
   );
 }
 
-export function useOverlays({ alert, window }: Picture, atHQ: boolean): Overlays {
+export function useOverlays(picture: Picture, atHQ: boolean): Overlays {
+  const { alert, window } = picture;
   const [chosen, choose] = useState(() => new URLSearchParams(location.search).get("over") ?? "");
   useRemembered({ over: chosen || undefined });
   const before = useLoad<AlertPage>(atHQ && !alert.by_hand ? `/alerts${query({ rule: alert.rule, until: window.after, limit: 50 })}` : undefined).data?.alerts.filter((a) => a.saved) ?? [];
+  const recorded = useLoad<AlertPage>(atHQ ? `/alerts${query({ ...home(picture), reason: "recorded", limit: 50 })}` : undefined).data?.alerts.filter((a) => a.saved && a.id !== alert.id) ?? [];
   const earlier = useLoad<Picture>(chosen ? `/alerts/${encodeURIComponent(chosen)}/snapshot?quick=true` : undefined);
   const during = useLoad<AlertPage>(`/alerts${query({ farm: alert.farm, since: window.after, until: window.through, limit: mostMarks })}`, { every: alert.saved ? 60_000 : 5000, version: alert.saved });
   const others = useMemo(() => during.data?.alerts.filter((a) => a.id !== alert.id && a.standing !== "withdrawn").reverse() ?? [], [during.data]);
   const marks = useMemo(() => others.map((a) => between(alert.time, a.time)), [others]);
   const controls = (
     <div class="overlays">
-      {before.length > 0 && (
+      {before.length + recorded.length > 0 && (
         <select aria-label="Lay over" value={chosen} onInput={(e) => choose(e.currentTarget.value)}>
-          <option value="">{chosen ? "No earlier alert" : "Lay an earlier alert over these…"}</option>
+          <option value="">{chosen ? "Nothing laid over" : `Lay ${[before.length && "an earlier alert", recorded.length && "a recording"].filter(Boolean).join(" or ")} over these…`}</option>
           {before.map((a) => <option key={a.id} value={a.id}>{[`${when(a.time)} UTC`, place(a), a.standing === "withdrawn" && a.standing, a.review?.verdict].filter(Boolean).join(" · ")}</option>)}
+          {recorded.length > 0 && <optgroup label="Recordings of this turbine">{recorded.map((a) => <option key={a.id} value={a.id}>{when(a.time)} UTC · {a.by_hand!.note}</option>)}</optgroup>}
         </select>
       )}
       <Problem error={earlier.error ?? during.error} />
@@ -76,7 +79,7 @@ export function useOverlaid(spec: PlotSpec, picture: Picture, view: Range, own: 
   }, [then.data, middle.data]);
   const gapped = own.filter(({ line, series }) => line.weight === "dashed" && series.gaps?.some(([from, to]) => from < view[1] && to > view[0])).map(({ line }) => line.label);
   const notes = [
-    then.data && "Dashed: the earlier alert", middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`,
+    then.data && `Dashed: ${earlier?.alert.by_hand ? "the recording" : "the earlier alert"}`, middle.data && `Thick: the median of ${count(spec.peers!.length, "other")}`,
     gapped.length > 0 && `Gaps in ${gapped.length > 5 ? count(gapped.length, "other") : gapped.join(", ")}${middle.data ? ", where the median is of the rest" : ""}`,
   ];
   return { drawn, note: notes.filter(Boolean).join(". "), error: then.error ?? middle.error };

@@ -91,7 +91,7 @@ function Snapshot({ picture, reload }: { picture: Picture; reload(): void }) {
         <h1>{picture.headline}</h1>
         <div class="meta">
           <p>
-            <SeverityMark severity={alert.severity} />
+            {alert.by_hand?.reason ? <Tag>Linked</Tag> : <SeverityMark severity={alert.severity} />}
             <span>{day(alert.time)}, {clock(alert.time, true)} UTC</span>
             <LocalTime alert={alert} />
             <span>Snapshot <code>{alert.snapshot ?? "not yet numbered"}</code></span>

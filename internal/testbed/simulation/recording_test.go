@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/client"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
+)
+
+const (
+	recordsHeat    = "read nacelle temp | record if above 70 | snapshot only power"
+	recordsHealthy = "read nacelle temp | record if below 70 | at most every 1 min | snapshot only power"
+)
+
+// addRecording starts a rule that is none of the script's, so that any alert of it fails the audit.
+func (r *run) addRecording(text string) int {
+	return must.Get(r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Name: "routine", Text: text, Confirm: true})).ID
+}
+
+// auditRecordings waits until each that is from before now has all that was kept, and returns those of farm 1 by turbine and rising time.
+func (r *run) auditRecordings() (byTurbine map[int][]sample.Time) {
+	var violations []string
+	until := api.Time(sample.Now())
+	for end := r.now() + deadline + 2*minute; r.now() < end; {
+		time.Sleep(45 * time.Second)
+		dates, a := r.readDates(), r.newAudit()
+		r.sent.mu.Lock()
+		a.takeDates(dates)
+		r.sent.mu.Unlock()
+		byTurbine = map[int][]sample.Time{}
+		for _, saved := range slices.Backward(must.Get(r.groups[0].api.Alerts(r.ctx, client.AlertSearch{Reason: api.LinkRecorded, Until: until}))) {
+			a.checkLinked(&api.Course{Snapshots: []api.Alert{saved}}, api.Link{ID: saved.ID, Snapshot: saved.Snapshot}, map[string]*record{})
+			if around := plan.Window(sample.Time(saved.Time)); spanOf(saved.ByHand.Window).Clip(around) != around {
+				a.fail("recording, window: %s has %+v", saved.Snapshot, saved.ByHand.Window)
+			}
+			if saved.Farm == 1 {
+				byTurbine[saved.Turbine] = append(byTurbine[saved.Turbine], sample.Time(saved.Time)-r.origin)
+			}
+		}
+		if violations = a.violations; len(violations) == 0 {
+			break
+		}
+	}
+	r.violated(violations)
+	return byTurbine
+}
+
+// areApart wants no two recordings of a turbine closer than their rule allows.
+func (r *run) areApart(byTurbine map[int][]sample.Time, every sample.Time) {
+	for turbine := 1; turbine <= r.turbines; turbine++ {
+		for i, times := 1, byTurbine[turbine]; i < len(times); i++ {
+			if times[i]-times[i-1] < every {
+				r.Errorf("recording, too soon: turbine %d has them at %v", turbine, times)
+			}
+		}
+	}
+}
+
+func TestARuleRecordsEachEpisodeAndRingsNowhere(t *testing.T) {
+	s := small()
+	for _, at := range []sample.Time{10 * second, 40 * second, 70 * second} {
+		s.trip(rawLimit, 1, 2, at)
+	}
+	s.events = append(s.events, sim.Event{Type: sim.Outage, Farm: 1, Turbine: 2, At: 35 * second, For: 20 * second})
+	s.add(fault{kind: linkDown, at: 5 * second, length: 2 * minute, farm: 1}, fault{kind: powerOff, at: 45 * second, length: 20 * second, farm: 1, machine: leader})
+	var id int
+	play(t, s, func(r *run) { r.at(0, func() { id = r.addRecording(recordsHeat) }) }, func(r *run) {
+		recorded := r.auditRecordings()
+		isAt := func(got, want sample.Time) bool { return want <= got && got <= want+100*milli }
+		if len(recorded) != 1 || !slices.EqualFunc(recorded[2], []sample.Time{10 * second, 40 * second, 70 * second}, isAt) || len(r.listed) > 0 {
+			r.Errorf("it has recorded %v, and raised %+v", recorded, r.listed)
+		}
+		if farm := must.Get(r.groups[0].api.Rule(r.ctx, id)).Coverage.Farms[0]; farm.Recorded != 3 || farm.LeftOut+farm.WouldFire != 0 {
+			r.Errorf("its coverage is %+v", farm)
+		}
+	})
+}
+
+func TestHealthyMinutesAreRecordedAsOftenAsAskedWithinTheBudget(t *testing.T) {
+	s := small()
+	s.add(fault{kind: kill, at: 97 * second, length: 20 * second, farm: 1, machine: leader})
+	var id int
+	play(t, s, func(r *run) {
+		r.at(0, func() { id = r.addRecording(recordsHealthy) })
+		r.at(200*second, func() { must.Get(r.groups[0].api.SetBudget(r.ctx, api.Budget{})) })
+		r.at(320*second, func() {})
+	}, func(r *run) {
+		recorded := r.auditRecordings()
+		if r.areApart(recorded, minute); len(recorded[1]) != 3 || len(recorded[2]) != 3 || len(recorded[3]) != 3 {
+			r.Errorf("it has recorded %v", recorded)
+		}
+		coverage := must.Get(r.groups[0].api.Rule(r.ctx, id)).Coverage
+		if coverage.Farms[0].LeftOut != 3 || !strings.Contains(coverage.Summary, "the budget had no room") {
+			r.Errorf("its coverage is %+v", coverage)
+		}
+		if _, err := r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Text: recordsHeat, Confirm: true}); err == nil || !strings.Contains(err.Error(), "half of the budget") {
+			r.Errorf("with no budget, another such rule gives %v", err)
+		}
+	})
+}
