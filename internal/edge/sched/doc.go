@@ -1,7 +1,7 @@
 // Package sched shares an edge's processors among its work, by class and then by when each piece is due.
 //
 // The scheduler, the class and the time travel in a context, and the mesh's calls take the last two to other edges.
-// So whatever some work waits for has that work's class. Where that was begun by another, a Job or a Lock raises it.
+// So whatever some work waits for has that work's class. Where that was begun by another, a Job raises it.
 //
 //	ctx = sched.By(ctx, sched.Past, due)
 //	stretch := fetch(ctx)                    // Waiting takes no turn.

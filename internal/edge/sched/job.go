@@ -2,7 +2,6 @@ package sched
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -34,40 +33,4 @@ func (j *Job) Raise(waiting context.Context) {
 	if s := j.within.scheduler; s != nil {
 		s.step((*queue).reorder)
 	}
-}
-
-// Lock is one that may be held across turns and waits. Its holder is as urgent as any that waits for it. The zero Lock is free.
-type Lock struct {
-	mu       sync.Mutex
-	holder   *Job
-	released chan struct{}
-}
-
-// Hold waits for the lock, and returns the context to work under. It fails if ctx ends first.
-func (l *Lock) Hold(ctx context.Context) (context.Context, error) {
-	held, job := NewJob(ctx)
-	for {
-		l.mu.Lock()
-		holder, released := l.holder, l.released
-		if holder == nil {
-			l.holder, l.released = job, make(chan struct{})
-		}
-		if l.mu.Unlock(); holder == nil {
-			return held, nil
-		}
-		holder.Raise(ctx)
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-	}
-}
-
-// Release frees it.
-func (l *Lock) Release() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.holder = nil
-	close(l.released)
 }

@@ -35,7 +35,6 @@ type queue struct {
 	credit [Classes]time.Duration
 	// unlooked is how long the lower classes have worked since one found a processor to spare.
 	unlooked time.Duration
-	lastLeft Class
 	usage    [Classes]Usage
 }
 
@@ -46,6 +45,9 @@ func (q *queue) advance(now time.Time) {
 	for _, t := range q.held {
 		if t.isOwed {
 			q.credit[t.need.Class] -= passed
+		}
+		if t.need.Class >= Past && !t.isLooking {
+			q.unlooked += passed
 		}
 	}
 	for class := Past; class < Classes; class++ {
@@ -106,11 +108,6 @@ func (q *queue) isOwed(class Class) bool {
 	return q.credit[class] > 0 && float64(q.count(atWork)) < q.shareOf(class)
 }
 
-// mustLook holds after a higher class's turn too, since its work probably goes on, and will soon ask for another.
-func (q *queue) mustLook(class Class) bool {
-	return q.unlooked >= slice/2 || q.lastLeft < class || q.count(q.hasLapsed) > 0
-}
-
 // next returns a turn that is held from now on, or nil. If it isLooking, it must be given to looked before it works.
 func (q *queue) next() *Turn {
 	for class := range Classes {
@@ -122,7 +119,7 @@ func (q *queue) next() *Turn {
 			continue
 		}
 		t := heap.Pop(&q.waiting[class]).(*Turn)
-		t.isOwed, t.isLooking = isOwed, class >= Past && !isOwed && q.mustLook(class)
+		t.isOwed, t.isLooking = isOwed, class >= Past && !isOwed && q.unlooked >= slice/2
 		if q.held = append(q.held, t); !t.isLooking {
 			q.begin(t)
 		}
@@ -153,13 +150,8 @@ func (q *queue) looked(t *Turn, crowd int) bool {
 func (q *queue) leave(t *Turn) {
 	place := slices.Index(q.held, t)
 	q.held = slices.Delete(q.held, place, place+1)
-	if t.isLooking {
-		return
-	}
-	worked := q.now.Sub(t.began)
-	q.lastLeft = t.need.Class
-	if q.usage[t.need.Class].Worked += worked; t.need.Class >= Past {
-		q.unlooked += worked
+	if !t.isLooking {
+		q.usage[t.need.Class].Worked += q.now.Sub(t.began)
 	}
 }
 

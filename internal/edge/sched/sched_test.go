@@ -158,30 +158,15 @@ func TestWorkThatGivesUpTakesNoTurn(t *testing.T) {
 	})
 }
 
-func TestALocksHolderIsAsUrgentAsThoseThatWaitForIt(t *testing.T) {
+func TestAJobIsAsUrgentAsTheWorkThatWaitsForIt(t *testing.T) {
 	onRig(t, 1, func(t *testing.T, r *rig) {
-		var lock Lock
-		holding := func(class Class, name string) {
-			r.all.Go(func() {
-				ctx, _ := lock.Hold(As(r.ctx, class))
-				defer lock.Release()
-				Do(ctx, func() {
-					r.order <- name
-					time.Sleep(milli)
-				})
-			})
-			synctest.Wait()
-		}
+		ctx, job := NewJob(As(r.ctx, Upkeep))
+		part, _ := NewJob(ctx)
 		r.start(As(r.ctx, Live), "a", milli)
-		r.start(As(r.ctx, Snapshots), "s", milli)
-		holding(Upkeep, "b")
-		holding(Past, "c")
-		if got := r.Usage(); got[Past].Waiting != 1 || got[Upkeep].Waiting != 0 {
-			t.Errorf("these wait: %+v", got)
-		}
-		time.Sleep(3 * milli / 2)
-		if first, second := <-r.order, <-r.order; first != "a" || second != "b" {
-			t.Errorf("%s and %s went first", first, second)
-		}
+		r.start(As(r.ctx, Snapshots), "c", milli)
+		r.start(part, "b", milli)
+		job.Raise(As(r.ctx, Past))
+		job.Raise(As(r.ctx, Snapshots))
+		r.expectOrder(t, "abc")
 	})
 }
