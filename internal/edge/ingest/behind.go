@@ -21,7 +21,6 @@ type delay struct {
 	unread               mesh.Unread
 	waitingSince, heldAt time.Time
 	lag                  sample.Time // As it was at heldAt.
-	sizedLag             sample.Time // As it was when the helping was last sized.
 	// paced says that its last wait began before pacedUntil, which each wait puts off.
 	paced      bool
 	pacedUntil time.Time
@@ -56,21 +55,6 @@ func (p *Place) endWait() {
 	if time.Since(p.heldAt) > heldFor {
 		delete(p.gate.waited, p)
 	}
-}
-
-// isLosing reports whether those that wait have, between them, fallen further behind since the last call.
-func (g *Gate) isLosing() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	var lost sample.Time
-	for p := range g.waited {
-		lag := p.lagNow()
-		if lag > 0 && p.sizedLag > 0 {
-			lost += lag - p.sizedLag
-		}
-		p.sizedLag = lag
-	}
-	return lost > 0
 }
 
 // HasBacklog reports whether the connection's last samples of some turbine were part of one.

@@ -25,10 +25,6 @@ const (
 	// A farm that has lately worked off more than that in helpingTime is given as much.
 	helpingCost = 128 << 10
 	helpingTime = 200 * time.Millisecond
-	// While backlogs grow, the farm must spend its time working, and not waiting for answers. A round may then last as long as
-	// emptyRounds with no helping, up to losingTime. One of those is timed in each timeEvery.
-	emptyRounds           = 4
-	losingTime, timeEvery = time.Second, 8 * time.Second
 	// turnCost is how much of its backlog a connection may bring before it waits for another turn, while many wait.
 	turnCost = 16 << 10
 	// A connection's weight is the bytes that a second of its backlog has, within these limits. The least gets a sixteenth of the most.
@@ -71,42 +67,27 @@ func NewGate(processors int, workedOff func(context.Context)) *Gate {
 
 // Run lets in helpings until ctx ends.
 func (g *Gate) Run(ctx context.Context) {
-	var timed time.Time
-	var empty time.Duration
 	for sized := time.Now(); g.await(ctx, func() bool { return len(g.line) > 0 }); {
 		if took := time.Since(sized); took >= 2*helpingTime {
-			lasts := helpingTime
-			if g.isLosing() {
-				if time.Since(timed) >= timeEvery {
-					timed = time.Now()
-					g.awaitWorkedOff(ctx)
-					empty = time.Since(timed)
-				}
-				lasts = min(max(emptyRounds*empty, helpingTime), losingTime)
-			}
-			g.sizeHelping(took, lasts)
+			g.sizeHelping(took)
 			sized = time.Now()
 		}
 		g.await(ctx, g.letIn)
 		reading, cancel := context.WithTimeout(ctx, readPatience)
 		g.await(reading, func() bool { return g.inside == 0 })
 		cancel()
-		g.awaitWorkedOff(ctx)
+		working, cancel := context.WithTimeout(ctx, workPatience)
+		g.workedOff(working)
+		cancel()
 	}
-}
-
-func (g *Gate) awaitWorkedOff(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, workPatience)
-	defer cancel()
-	g.workedOff(ctx)
 }
 
 // sizeHelping goes by what backlogs have brought in the time since the last call. Busy edges are slow to answer however
 // little they were given, and one fixed helping for each answer can be less than the gateways make meanwhile.
-func (g *Gate) sizeHelping(took, lasts time.Duration) {
+func (g *Gate) sizeHelping(took time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*lasts.Seconds()/took.Seconds()))), 0
+	g.helping, g.brought = max(g.least, min(2*g.helping, int(float64(g.brought)*helpingTime.Seconds()/took.Seconds()))), 0
 }
 
 // await calls try under the lock until it succeeds. It reports false if ctx ends first.
