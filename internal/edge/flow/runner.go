@@ -149,6 +149,7 @@ func (r *Runner) Place(farm *state.State, table *route.Table) {
 			t.stop()
 		}
 	}
+	suspectRules(farm, started)
 	r.subscribe(old, next)
 	var catchUps []func()
 	for _, t := range started {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -23,6 +24,8 @@ const (
 // urgency is what says whether a task's work on the past goes first. Its task's mutex guards it.
 type urgency struct {
 	suspectUntil sample.Time
+	// Until ruleAlertedUntil it has half of that head start, since its rule has lately alerted on some turbine.
+	ruleAlertedUntil sample.Time
 	// hurry gives its head start to a catch-up's step that has none. It is nil at other times.
 	hurry func()
 }
@@ -36,6 +39,8 @@ func (t *task) due(run *run, asked, goal sample.Time) context.Context {
 	left := min(max(0, goal-run.done)*sample.Time(min(len(run.inputs), mostInputs)), longest/patience)
 	if t.isSuspect() {
 		left -= headStart
+	} else if asked < t.ruleAlertedUntil {
+		left -= headStart / 2
 	}
 	return sched.By(t.ctx, sched.Past, time.Unix(0, int64(asked+patience*left)))
 }
@@ -47,6 +52,25 @@ func (t *task) isSuspect() bool { return sample.Now() < t.suspectUntil }
 func (t *task) succeed(standIn *task) {
 	if standIn != nil && standIn.hasLacked.Load() {
 		t.suspectUntil = sample.Now() + suspectFor
+	}
+}
+
+// suspectRules takes some tasks that have just begun. A fault of the grid strikes all turbines, and their tasks may have been cut short.
+func suspectRules(farm *state.State, tasks []*task) {
+	const mostAlerts = 10_000
+	if len(tasks) == 0 {
+		return
+	}
+	last := map[int]sample.Time{}
+	for _, id := range farm.Order[max(0, len(farm.Order)-mostAlerts):] {
+		if alert := farm.Alerts[id]; alert != nil {
+			last[alert.Slot.Line] = max(last[alert.Slot.Line], alert.Time)
+		}
+	}
+	for _, t := range tasks {
+		if t.front != nil && last[t.slot.Line] > t.front.start {
+			t.ruleAlertedUntil = sample.Now() + suspectFor
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/sched"
@@ -110,6 +111,8 @@ func (k *Keeper) Gather(ctx context.Context, q log.Query) *Gathered {
 		own = k.log.Read(q)
 		request.Have = digestsOf(own.Entries, q.Kinds).encode()
 	})
+	// A read that has begun goes first in its class. Were it to queue again at each edge, nothing could hurry it there.
+	ctx = sched.By(ctx, sched.NeedOf(ctx).Class, time.Unix(0, 0))
 	edges, digested := table.Edges(), len(own.Entries)
 	replies, errs := make([]readReply, len(edges)), make([]error, len(edges))
 	var calls sync.WaitGroup
