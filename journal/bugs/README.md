@@ -27,7 +27,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [K61](K61.md) | a storm of 60,000 alerts is seconds late | Open |
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
-| [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Open |
+| [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Open |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |

@@ -122,8 +122,18 @@ func (l *look) ofLiveKinds(ctx context.Context) *look {
 // correct returns nil if ctx ends.
 func (l *look) correct(ctx context.Context, through sample.Time) *series.Correction {
 	return l.workOut(ctx, series.Correct, func(kinds sample.Kinds, clocks []records.Clock) []log.Entry {
-		return l.gather(ctx, kinds, sample.Span{From: l.since - lookBefore, To: through}, clocks)
+		return l.gather(ctx, kinds, sample.Span{From: l.lastHeard() - lookBefore, To: through}, clocks)
 	})
+}
+
+// lastHeard returns the look's start or, if the farm had heard nobody just before that, when it last had. Only the stamps of then can show a step back.
+func (l *look) lastHeard() sample.Time {
+	for _, deaf := range l.table.Deaf {
+		if deaf.From < l.since && deaf.To > l.since-lookBefore && deaf.From > l.since-longestLook {
+			return deaf.From
+		}
+	}
+	return l.since
 }
 
 // corrector is series.Correct, or one like it.
