@@ -161,6 +161,10 @@ func (c *tcpConn) Silence() time.Duration { return 0 }
 
 func (c *tcpConn) Promote([]byte, satlink.Class, int64) {}
 
+func (c *tcpConn) Waits([]byte) bool { return false }
+
+func (c *tcpConn) HoldBulk(time.Duration) {}
+
 func (c *tcpConn) Paths() []satlink.PathState { return nil }
 
 func (c *tcpConn) Expect(float64) {}

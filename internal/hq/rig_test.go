@@ -312,6 +312,10 @@ func (p *pipe) Queued(satlink.Class, int64) int {
 }
 
 func (p *pipe) Promote([]byte, satlink.Class, int64) {}
+
+func (p *pipe) Waits([]byte) bool { return false }
+
+func (p *pipe) HoldBulk(time.Duration) {}
 func (p *pipe) Rate() float64                        { return 4e6 }
 func (p *pipe) Paths() []satlink.PathState           { return nil }
 func (p *pipe) Expect(float64)                       {}

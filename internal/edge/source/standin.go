@@ -14,6 +14,9 @@ import (
 // When a window's end is late, the lane's standby sends it down a passing channel of its own, between markers.
 // It does so only where batches fill the span. Those say themselves that nothing is missing, so any edge records the same.
 
+// endLate is how long an end takes at most if nothing has failed: a gateway's batch, and two disks' syncs.
+const endLate = 150 * sample.Millisecond
+
 type standInRequest struct {
 	_       struct{} `cbor:",toarray"`
 	Turbine int
@@ -38,7 +41,7 @@ func (s *Stages) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds
 			holder = lane.Primary
 		}
 		// If nothing has failed, the farm is short of time, and a copy would only take more.
-		hasFailed := hasJustMoved || request.IsPrimaryLate || holder != lane.Standby
+		hasFailed := hasJustMoved && sample.Now()-span.To >= endLate || request.IsPrimaryLate || holder != lane.Standby
 		if !hasFailed || !kinds.Meets(lane.Kinds) || lane.Standby == "" || s.Mesh.IsLate(holder) {
 			continue
 		}

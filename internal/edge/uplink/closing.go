@@ -2,9 +2,11 @@ package uplink
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/cut"
+	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -20,6 +22,9 @@ const (
 	leastStride = 50 * sample.Millisecond
 	// mostAhead is how early it is asked for, which is well within a holder's patience.
 	mostAhead = 200 * sample.Millisecond
+	// Bulk is held until a usualBatch after the last end. Windows may go on ending for hours, so that takes at most
+	// one part in holdShare of the time, beyond mostHeld.
+	usualBatch, mostHeld, holdShare = 100 * sample.Millisecond, 2 * sample.Second, 20
 )
 
 // closeTogether gives each storm's jobs the same stops. One whose groups are all related streams too takes their span, or it would leave slivers.
@@ -77,4 +82,16 @@ func (j *job) leastOf(p *pull) sample.Time {
 		return p.span.To
 	}
 	return min(max(j.least, p.span.From+leastStride), p.span.To)
+}
+
+// clearWay holds bulk back while many windows end, unless some of it ranks before a job that ends with them.
+func (s *scheduler) clearWay(j *job, now sample.Time, queued func(satlink.Class, int64) int) {
+	isEnding := (j.isBunched || j.firstEnd != 0) && j.stop == j.Span.To && now < j.Span.To
+	if !isEnding || s.linkBits < roomyBits || queued(satlink.Bulk, j.rank) > queued(satlink.Tail, math.MaxInt64) {
+		return
+	}
+	from := max(now, s.bulkHeldUntil)
+	if more := j.Span.To + usualBatch - from; more > 0 && s.holdsPaidAt < now+holdShare*mostHeld {
+		s.bulkHeldUntil, s.holdsPaidAt = from+more, max(s.holdsPaidAt, now)+holdShare*more
+	}
 }

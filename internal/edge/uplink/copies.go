@@ -15,13 +15,13 @@ import (
 type Copies string
 
 const (
-	// LateCopies sends them while the leader, or its machine at headquarters, is late.
+	// LateCopies sends them while the leader, or its machine at headquarters, is late. The last pieces of lone windows go both ways at once.
 	LateCopies Copies = "late"
 	// NoCopies saves the bytes of false alarms. It is off because pictures then wait for a failure to be
 	// detected, up to 0.4 s more. It is for a link that is paid by the byte. See journal/deputy.md.
 	NoCopies Copies = "never"
-	// AllCopies hides the death of a machine of headquarters that doesn't lead, which gains those pictures up to 0.6 s.
-	// It is off because it doubles the ends' bytes, and an edge's failure takes longer anyway. It is for a link with much room. See journal/deputy.md.
+	// AllCopies also hides the death of a machine of headquarters from alerts and from a storm's pictures, which gains those up to 0.6 s.
+	// It is off because it doubles their bytes, which delays them on a link that they fill. It is for one with much room. See journal/deputy.md.
 	AllCopies Copies = "always"
 )
 
@@ -36,6 +36,8 @@ const (
 	// copiedFor is how long after its round trip a message is still copied, and mostCopied bounds the copies that wait.
 	copiedFor  = time.Second
 	mostCopied = 512 << 10
+	// The ends that go both ways at once may add one part in twiceShare to all that is sent.
+	twiceShare = 32
 )
 
 // copying sends each message as a copy.
@@ -52,9 +54,11 @@ func (copying) Promote([]byte, satlink.Class, int64) {}
 type watched struct {
 	satlink.Conn
 
-	mu     sync.Mutex
-	recent []sentMessage
-	copyTo satlink.Conn // Set while the machine is late.
+	mu        sync.Mutex
+	recent    []sentMessage
+	copyTo    satlink.Conn // Set while the machine is late.
+	roomUntil time.Time
+	earned    int // The bytes that may yet go both ways.
 }
 
 type sentMessage struct {
@@ -65,10 +69,21 @@ type sentMessage struct {
 }
 
 func (w *watched) Send(message []byte, class satlink.Class, rank int64) error {
+	return w.sendBothWays(message, class, rank, nil)
+}
+
+// sendBothWays sends a copy too, if there is a spare and the share allows. No answer can tell of a
+// machine's loss in less than a round trip, so only a copy that has not waited for one is in time.
+func (w *watched) sendBothWays(message []byte, class satlink.Class, rank int64, other *spare) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	m := sentMessage{at: time.Now(), bytes: message, class: class, rank: rank}
-	w.copy(&m)
+	w.copy(&m, w.copyTo)
+	if w.earned = min(w.earned+len(message)/twiceShare, mostCopied); other != nil && m.bytes != nil && len(message) <= w.earned {
+		w.earned -= len(message)
+		other.Expect(w.Rate())
+		w.copy(&m, copying{other.Conn})
+	}
 	w.recent = append(w.recent, m)
 	return w.Conn.Send(message, class, rank)
 }
@@ -80,16 +95,20 @@ func (w *watched) Promote(message []byte, class satlink.Class, rank int64) {
 	for i := range w.recent {
 		if m := &w.recent[i]; len(m.bytes) > 0 && len(message) > 0 && &m.bytes[0] == &message[0] {
 			m.class, m.rank = class, rank
-			w.copy(m)
+			w.copy(m, w.copyTo)
 		}
 	}
 }
 
-func (w *watched) copy(m *sentMessage) {
+func (w *watched) copy(m *sentMessage, to satlink.Conn) {
 	class := m.class &^ satlink.Cause
-	if w.copyTo != nil && m.bytes != nil && class != satlink.Bulk && w.copyTo.Queued(class, m.rank) < mostCopied {
-		_ = w.copyTo.Send(m.bytes, m.class, m.rank) // A spare that fails is dialled again.
-		m.bytes = nil
+	if to != nil && m.bytes != nil && class != satlink.Bulk && to.Queued(class, m.rank) < mostCopied {
+		_ = to.Send(m.bytes, m.class, m.rank) // A spare that fails is dialled again.
+		// The two connections share the link, and each would fill it. So bulk leaves room for the message and its copy.
+		length := time.Duration(2 * 8 * float64(len(m.bytes)) / max(w.Rate(), roomyBits) * float64(time.Second))
+		length = min(max(time.Until(w.roomUntil), 0)+length, copiedFor)
+		w.HoldBulk(length)
+		w.roomUntil, m.bytes = time.Now().Add(length), nil
 	}
 }
 
@@ -146,7 +165,7 @@ func (s *session) beginCopying(w *watched, to satlink.Conn) {
 		}
 		if m := &w.recent[i]; m.bytes != nil && records.Unmarshal(m.bytes, &up) == nil {
 			if _, isUnsaved := s.awaited.find(up.N); isUnsaved {
-				w.copy(m)
+				w.copy(m, w.copyTo)
 			}
 		}
 	}

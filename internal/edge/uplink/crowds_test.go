@@ -36,10 +36,10 @@ func TestLoneWindowsThatEndTogetherLeaveLessForTheirEnds(t *testing.T) {
 		}
 		for _, j := range newScheduler(nil, func(sample.Group) float64 { return 1000 }).jobsOf(all, t0, groupsOf) {
 			now := j.Span.To - 2900*sample.Millisecond
-			if j.stop, _ = j.stops(now, false); (j.class(now, false) == satlink.Tail) != j.isBunched {
+			if j.stop, _ = j.stops(now, roomyBits); (j.class(now, false) == satlink.Tail) != j.isBunched {
 				t.Fatalf("%v s apart, a piece of 3 s before the end has class %v", apart.Seconds(), j.class(now, false))
 			}
-			if stop, _ := j.stops(j.Span.To-500*sample.Millisecond, false); j.Span.To-stop != left {
+			if stop, _ := j.stops(j.Span.To-500*sample.Millisecond, roomyBits); j.Span.To-stop != left {
 				t.Fatalf("%v s apart, one leaves %v s", apart.Seconds(), (j.Span.To - stop).Seconds())
 			}
 		}

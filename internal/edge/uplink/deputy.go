@@ -47,7 +47,7 @@ func (s *session) briefing(mayArrive bool) Briefing {
 	defer s.mu.Unlock()
 	b := Briefing{AtStandby: s.atStandby.Load(), Bits: s.conn.Rate()}
 	if s.scheduler != nil {
-		b.Ends = s.scheduler.ends(sample.Now(), mayArrive)
+		b.Ends = s.scheduler.ends(sample.Now(), mayArrive, s.conn.Waits)
 	}
 	return b
 }

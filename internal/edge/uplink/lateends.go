@@ -15,21 +15,24 @@ import (
 // doesn't wait until a failed edge has been given up, or a lane that has moved has started. The pull goes on as ever.
 
 const (
-	// An end is late after endLate: a gateway's batch, and two disks' syncs.
-	endLate = 150 * sample.Millisecond
-	// The standby is asked every endAskedEvery, until endAskedFor after the end.
-	endAskedEvery = 40 * time.Millisecond
+	// The farm is asked every endAskedEvery, until endAskedFor after the end. It turns to the standby only if something has failed.
+	endAskedEvery = 25 * time.Millisecond
 	endAskedFor   = 1500 * sample.Millisecond
 )
 
 // ending is the pulls that end one window on one turbine.
 type ending []*pull
 
+// endsLone reports whether a pull is the last of a lone window that is on time.
+func (p *pull) endsLone() bool {
+	return p.job.isLone() && p.span.To == p.job.Span.To && p.class == satlink.Tail && p.edition == 0
+}
+
 // endings sorts out those of some pulls that end a lone window for the first time.
 func (s *scheduler) endings(pulls []*pull) (list []ending) {
 	for _, p := range pulls {
 		sh := s.group(p.group)
-		if !p.job.isLone() || p.span.To != p.job.Span.To || p.class != satlink.Tail || p.edition != 0 || p.span.To <= sh.endedThrough {
+		if !p.endsLone() || p.span.To <= sh.endedThrough {
 			continue
 		}
 		sh.endedThrough = p.span.To
@@ -62,7 +65,7 @@ func (s *session) copyIfLate(ctx context.Context, e ending) error {
 	span, now := e[0].span, sample.Now()
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(span.To+endAskedFor-now))
 	defer cancel()
-	for wait := time.Duration(span.To + endLate - now); chans.Sleep(ctx, max(wait, endAskedEvery)); wait = 0 {
+	for wait := time.Duration(span.To - now); chans.Sleep(ctx, max(wait, endAskedEvery)); wait = 0 {
 		kinds := s.owedKinds(e)
 		if len(kinds) == 0 {
 			break

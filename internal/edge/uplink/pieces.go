@@ -46,6 +46,9 @@ func (s *session) sendPieces(ctx context.Context) error {
 			s.conn.Promote(p.message, p.flaggedClass(), p.rank)
 		}
 		s.watchEndings(ctx, pulls)
+		if until := s.scheduler.bulkHeldUntil; until > now {
+			s.conn.HoldBulk(time.Duration(until - now))
+		}
 		inquiry := s.scheduler.inquiry()
 		s.mu.Unlock()
 		if len(inquiry) > 0 {
@@ -144,11 +147,14 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	return s.sendFor(up, p)
 }
 
-// sendFor sends the message of some pulls, which are of one class. It needs s.mu held.
+// sendFor sends the message of some pulls, which are of one round. It needs s.mu held.
 func (s *session) sendFor(up records.Up, pulls ...*pull) error {
 	message, class, rank := records.Marshal(up), pulls[0].class, pulls[0].rank
 	for _, p := range pulls {
-		p.message, class, rank = message, class|p.flaggedClass(), min(rank, p.rank)
+		p.message, p.isGathering, class, rank = message, false, class|p.flaggedClass(), min(rank, p.rank)
+	}
+	if w, isLeaders := s.conn.(*watched); isLeaders && s.Copies == LateCopies && pulls[0].endsLone() {
+		return w.sendBothWays(message, class, rank, s.liveSpare(quietAfter))
 	}
 	return s.conn.Send(message, class, rank)
 }

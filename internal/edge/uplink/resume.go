@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -64,8 +66,8 @@ func (s *scheduler) unsent(g sample.Group, span sample.Span) sample.Span {
 	return span
 }
 
-// ends lists the groups whose windows are ending. What has not been acknowledged counts as sent only if it mayArrive.
-func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
+// ends lists the groups whose windows are ending. What has not been acknowledged counts as sent only if it mayArrive, and no longer waits for the link.
+func (s *scheduler) ends(now sample.Time, mayArrive bool, waits func([]byte) bool) (ends []End) {
 	listed := map[sample.Group]bool{}
 	for _, j := range s.jobs {
 		isEnding := now-endsBehind <= j.Span.To && j.Span.To <= now+endsAhead
@@ -73,7 +75,10 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
 			continue
 		}
 		for _, g := range j.groups {
-			if from := s.sentThrough(g, mayArrive); from < j.Span.To && !listed[g] {
+			if listed[g] {
+				continue
+			}
+			if from := s.sentThrough(g, mayArrive, waits); from < j.Span.To {
 				listed[g], ends = true, append(ends, End{Group: g, From: from})
 			}
 		}
@@ -81,17 +86,23 @@ func (s *scheduler) ends(now sample.Time, mayArrive bool) (ends []End) {
 	return ends
 }
 
-func (s *scheduler) sentThrough(g sample.Group, mayArrive bool) sample.Time {
+func (s *scheduler) sentThrough(g sample.Group, mayArrive bool, waits func([]byte) bool) sample.Time {
 	from, isEnd := s.resumed[g]
 	if s.resumed != nil && !isEnd {
 		return sample.Forever
 	}
 	sh := s.group(g)
 	through := max(from, endOf(sh.saved), endOf(sh.doubted), sh.doubtedThrough)
-	if mayArrive {
-		through = max(through, endOf(sh.filled))
+	if !mayArrive {
+		return through
 	}
-	return through
+	left := endOf(sh.filled)
+	for _, p := range slices.Backward(sh.underWay) {
+		if p.span.To == left && left > through && !s.pulls[p] && (p.isGathering || waits(p.message)) {
+			left = p.span.From
+		}
+	}
+	return max(through, endOf(sh.filled.Clip(sample.Span{From: through, To: left})))
 }
 
 func endOf(spans sample.Spans) sample.Time {

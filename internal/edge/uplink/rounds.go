@@ -20,8 +20,8 @@ const (
 
 // roundKey keeps apart the pieces that go in another order, or by other paths.
 type roundKey struct {
-	class  satlink.Class
-	isLone bool
+	class            satlink.Class
+	isLone, endsLone bool
 }
 
 type round struct {
@@ -33,7 +33,7 @@ type round struct {
 
 // gather has a piece sent with its round. It needs s.mu held.
 func (s *session) gather(ctx context.Context, p *pull, meaning unsaved, piece records.Shipped) error {
-	key, bytesASecond := roundKey{p.flaggedClass(), p.job.isLone()}, s.conn.Rate()/8
+	key, bytesASecond := roundKey{p.flaggedClass(), p.job.isLone(), p.endsLone()}, s.conn.Rate()/8
 	r := s.rounds[key]
 	if r == nil {
 		r = &round{}
@@ -46,6 +46,7 @@ func (s *session) gather(ctx context.Context, p *pull, meaning unsaved, piece re
 			return s.sendRound(key, r)
 		})
 	}
+	p.isGathering = true
 	r.pulls, r.meanings, r.pieces = append(r.pulls, p), append(r.meanings, meaning), append(r.pieces, piece)
 	if r.bytes += len(piece.Data) + pieceOverhead; r.bytes < max(int(bytesASecond*roundTime.Seconds()), leastRound) {
 		return nil

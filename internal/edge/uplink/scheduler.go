@@ -36,6 +36,8 @@ const (
 // small pieces compress worse. A job that is behind takes several at once.
 var (
 	lightStops = []sample.Time{plan.After, 8 * sample.Second, 1500 * sample.Millisecond}
+	// A fast link leaves less for the end, which crosses twice.
+	fastStops  = []sample.Time{plan.After, 8 * sample.Second, sample.Second}
 	bunchStops = []sample.Time{plan.After, 8 * sample.Second, bunchNear, sample.Second}
 	// On a slow link, the piece before the last must have crossed by the window's end.
 	slowStops  = []sample.Time{plan.After, 8 * sample.Second, 2500 * sample.Millisecond}
@@ -70,9 +72,9 @@ type scheduler struct {
 	sparesLone bool
 	hurryAt    sample.Time // When to decide that again.
 	// Missed readings have had their turns up to missesUntil. The last that had none are closed closingAfter their limit.
-	missesUntil, closingAfter sample.Time
-	isLinkSlow                bool
-	linkBits                  float64
+	missesUntil, closingAfter  sample.Time
+	bulkHeldUntil, holdsPaidAt sample.Time
+	linkBits                   float64
 }
 
 // shipment is one revision of a cut.
@@ -150,10 +152,11 @@ type pull struct {
 	least sample.Time // The piece may end there, or wherever its samples do after that.
 	bytes int
 	// These are of the most urgent job that needs some of it.
-	class   satlink.Class
-	rank    int64
-	isCause bool
-	message []byte // Once it has gone to the link.
+	class       satlink.Class
+	rank        int64
+	isCause     bool
+	message     []byte // Once it has gone to the link.
+	isGathering bool   // Its round has yet to go.
 	// edition is the least that the piece must have.
 	edition uint64
 	doubted bool
@@ -240,15 +243,17 @@ func (j *job) plainRank() int64 { return int64(j.Span.To) + j.Weight*rankPerSamp
 func (j *job) isOnTime(now sample.Time) bool { return now-j.Span.To <= 2*near }
 
 // stops returns how far the job can ship at now, and when it can next ship further.
-func (j *job) stops(now sample.Time, isLinkSlow bool) (stop, next sample.Time) {
+func (j *job) stops(now sample.Time, linkBits float64) (stop, next sample.Time) {
 	stops := lightStops
 	switch {
 	case j.Weight >= cut.Heavy:
 		stops = heavyStops
 	case j.isBunched:
 		stops = bunchStops
-	case isLinkSlow:
+	case linkBits < slowBits:
 		stops = slowStops
+	case linkBits >= fastBits:
+		stops = fastStops
 	}
 	for _, before := range stops {
 		at := j.end() - before
@@ -288,9 +293,12 @@ func (s *scheduler) next(now sample.Time, room int, queued func(satlink.Class, i
 		}
 		if now >= j.wakeAt {
 			var next sample.Time
-			j.stop, next = j.stops(now, s.isLinkSlow)
+			j.stop, next = j.stops(now, s.linkBits)
 			next = j.closeNow(now, next, func() sample.Time { return s.timeFor(queued(satlink.Bulk, j.rank)) })
 			class := j.class(now, heldUp && !s.goesFirst(j))
+			if class == satlink.Tail {
+				s.clearWay(j, now, queued)
+			}
 			if !full || class == satlink.Tail {
 				free := func() int { return room - queued(class, j.rank) - s.pullsAhead(class, j.rank) }
 				if s.fill(j, now, class, free, &pulls) {

@@ -22,14 +22,14 @@ const (
 	pieceOverhead = 40
 	// A piece of under tellingBytes may be mostly its tables' headings, so it doesn't show that samples are dear.
 	tellingBytes = 2 << 10
-	// A link of under slowBits a second is slow.
-	slowBits = 64e3
+	// A link of under slowBits a second is slow, and one of fastBits is fast.
+	slowBits, fastBits = 64e3, 2e6
 )
 
 // setLink takes in the link's speed.
 func (s *scheduler) setLink(now sample.Time, bitsPerSecond float64) {
 	s.pieceLimit = min(max(int(pieceSeconds*bitsPerSecond/8), leastPieceLimit), largestPiece)
-	s.linkBits, s.isLinkSlow = bitsPerSecond, bitsPerSecond < slowBits
+	s.linkBits = bitsPerSecond
 	s.hurryCauses(now, bitsPerSecond)
 }
 

@@ -94,7 +94,7 @@ func (s *session) endsOnASlowLink() bool {
 	defer s.mu.Unlock()
 	now := sample.Now()
 	isEnding := func(j *job) bool { return !j.ByHand && now-near < j.Span.To && j.Span.To < now+sample.Second }
-	return s.scheduler != nil && s.scheduler.isLinkSlow && slices.ContainsFunc(s.scheduler.jobs, isEnding)
+	return s.scheduler != nil && s.scheduler.linkBits < slowBits && slices.ContainsFunc(s.scheduler.jobs, isEnding)
 }
 
 // owes reports whether headquarters has yet to acknowledge an alert that was raised before some time.

@@ -110,6 +110,14 @@ func (c *conn) Expect(bits float64) {
 	}
 }
 
+func (c *conn) HoldBulk(length time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.session.paths {
+		p.pacer.holdBulk = max(p.pacer.holdBulk, time.Since(c.start)+length)
+	}
+}
+
 func (c *conn) Silence() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()

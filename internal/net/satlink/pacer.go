@@ -193,7 +193,7 @@ func (p *pacer) observe(now, sentAt time.Duration, sent int64, a *ack) {
 	if p.latest.queue < emptyQueue {
 		p.drainedAt = now
 	} else if now-p.drainedAt >= drainEvery {
-		p.drainedAt, p.holdBulk = now, max(now, p.free)+min(p.queue, 3*targetQueue)+2*credit
+		p.drainedAt, p.holdBulk = now, max(p.holdBulk, max(now, p.free)+min(p.queue, 3*targetQueue)+2*credit)
 	}
 	if p.probe == nil {
 		return

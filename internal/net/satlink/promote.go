@@ -12,10 +12,20 @@ func (c *conn) Promote(msg []byte, class Class, rank int64) {
 	offer(c.wake, struct{}{})
 }
 
+func (c *conn) Waits(msg []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.session.queue.waiting[:], func(h messageHeap) bool { return h.find(msg) >= 0 })
+}
+
+// find returns the index of the message that was sent from a very slice, or -1.
+func (h messageHeap) find(data []byte) int {
+	return slices.IndexFunc(h, func(m *message) bool { return len(data) > 0 && len(m.data) > 0 && &m.data[0] == &data[0] })
+}
+
 func (q *sendQueue) promote(data []byte, class Class, rank int64) {
-	isIt := func(m *message) bool { return len(data) > 0 && len(m.data) > 0 && &m.data[0] == &data[0] }
 	for was := range Class(classes) {
-		i := slices.IndexFunc(q.waiting[was], isIt)
+		i := q.waiting[was].find(data)
 		if i < 0 {
 			continue
 		}

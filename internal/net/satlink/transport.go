@@ -68,6 +68,10 @@ type Conn interface {
 	// Promote moves up the message that was sent from the very slice msg, if some of it still waits.
 	// Neither its class nor its rank gets worse, and one that has begun keeps its class.
 	Promote(msg []byte, class Class, rank int64)
+	// Waits reports whether some of the message that was sent from the very slice msg has yet to leave.
+	Waits(msg []byte) bool
+	// HoldBulk keeps bulk back for some time, so that what is more urgent finds the modem's queue empty.
+	HoldBulk(time.Duration)
 	// Receive returns the next message, which the caller then owns. Of those that
 	// have arrived, the lowest class comes first. Once the connection has ended
 	// (after 3 s without an answer, say) and they are all taken, it returns the cause.
