@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -24,7 +25,8 @@ type awaited struct {
 	mu         sync.Mutex
 	last       uint64
 	messages   map[uint64]unsaved
-	impatience int // Towards ackPatience.
+	impatience int       // Towards ackPatience.
+	savedAt    time.Time // The last.
 }
 
 // add returns a message's number.
@@ -52,9 +54,27 @@ func (a *awaited) end(n uint64, isSaved bool) unsaved {
 	defer a.mu.Unlock()
 	meaning := a.messages[n]
 	if delete(a.messages, n); isSaved {
-		a.impatience = 0
+		a.impatience, a.savedAt = 0, time.Now()
 	}
 	return meaning
+}
+
+func (a *awaited) sinceSaved() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.savedAt)
+}
+
+// has reports whether a message that was sent is among them.
+func (a *awaited) has(message []byte) bool {
+	var up struct {
+		N uint64 `cbor:"1,keyasint"`
+	}
+	if records.Unmarshal(message, &up) != nil {
+		return false
+	}
+	_, isUnsaved := a.find(up.N)
+	return isUnsaved
 }
 
 func (a *awaited) count() int {

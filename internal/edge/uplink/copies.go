@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +32,8 @@ const (
 	// overdueAfter is how late a machine's answer to a packet may be, before it counts as late. It takes up to 25 ms over one.
 	overdueAfter = 100 * time.Millisecond
 	overdueEvery = 25 * time.Millisecond
+	// savedWithin is far more than a machine that works takes to save one of some messages.
+	savedWithin = 250 * time.Millisecond
 	// justHeard is a little more than the longest pause of a machine that works.
 	justHeard = 300 * time.Millisecond
 	// copiedFor is how long after its round trip a message is still copied, and mostCopied bounds the copies that wait.
@@ -62,10 +65,11 @@ type watched struct {
 }
 
 type sentMessage struct {
-	at    time.Time
-	bytes []byte // Nil once it is copied.
-	class satlink.Class
-	rank  int64
+	at       time.Time
+	bytes    []byte
+	isCopied bool
+	class    satlink.Class
+	rank     int64
 }
 
 func (w *watched) Send(message []byte, class satlink.Class, rank int64) error {
@@ -79,7 +83,7 @@ func (w *watched) sendBothWays(message []byte, class satlink.Class, rank int64, 
 	defer w.mu.Unlock()
 	m := sentMessage{at: time.Now(), bytes: message, class: class, rank: rank}
 	w.copy(&m, w.copyTo)
-	if w.earned = min(w.earned+len(message)/twiceShare, mostCopied); other != nil && m.bytes != nil && len(message) <= w.earned {
+	if w.earned = min(w.earned+len(message)/twiceShare, mostCopied); other != nil && !m.isCopied && len(message) <= w.earned {
 		w.earned -= len(message)
 		other.Expect(w.Rate())
 		w.copy(&m, copying{other.Conn})
@@ -102,13 +106,13 @@ func (w *watched) Promote(message []byte, class satlink.Class, rank int64) {
 
 func (w *watched) copy(m *sentMessage, to satlink.Conn) {
 	class := m.class &^ satlink.Cause
-	if to != nil && m.bytes != nil && class != satlink.Bulk && to.Queued(class, m.rank) < mostCopied {
+	if to != nil && !m.isCopied && class != satlink.Bulk && to.Queued(class, m.rank) < mostCopied {
 		_ = to.Send(m.bytes, m.class, m.rank) // A spare that fails is dialled again.
 		// The two connections share the link, and each would fill it. So bulk leaves room for the message and its copy.
 		length := time.Duration(2 * 8 * float64(len(m.bytes)) / max(w.Rate(), roomyBits) * float64(time.Second))
 		length = min(max(time.Until(w.roomUntil), 0)+length, copiedFor)
 		w.HoldBulk(length)
-		w.roomUntil, m.bytes = time.Now().Add(length), nil
+		w.roomUntil, m.isCopied = time.Now().Add(length), true
 	}
 }
 
@@ -118,19 +122,21 @@ func (w *watched) isCopying() bool {
 	return w.copyTo != nil
 }
 
-// isLate reports whether the machine should have been heard by now. It forgets old messages.
-func (w *watched) isLate() bool {
+// isLate reports whether the machine should have been heard by now, or answers and saves nothing. It forgets old messages.
+func (w *watched) isLate(unsaved *awaited) bool {
 	var roundTrip time.Duration
 	for _, p := range w.Paths() {
 		roundTrip = max(roundTrip, p.RoundTrip)
 	}
 	silence, answered := w.Silence(), time.Now().Add(-roundTrip)
+	savesNothing := unsaved.sinceSaved() >= savedWithin && w.Queued(satlink.Tail, math.MaxInt64) == 0
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.recent = slices.DeleteFunc(w.recent, func(m sentMessage) bool { return answered.Sub(m.at) > copiedFor })
 	return silence >= justHeard || slices.ContainsFunc(w.recent, func(m sentMessage) bool {
 		overdue := answered.Sub(m.at)
-		return overdueAfter <= overdue && overdue < silence
+		isUnsaved := savesNothing && overdue >= savedWithin && m.class&^satlink.Cause == satlink.Tail && unsaved.has(m.bytes)
+		return overdueAfter <= overdue && overdue < silence || isUnsaved
 	})
 }
 
@@ -140,7 +146,7 @@ func (s *session) sendCopies(ctx context.Context, w *watched) error {
 		if every = spareEvery; s.spare.Load() != nil {
 			every = overdueEvery
 		}
-		held, isWanted := s.liveSpare(justHeard), w.isLate() && s.Copies == LateCopies || s.Copies == AllCopies
+		held, isWanted := s.liveSpare(justHeard), w.isLate(&s.awaited) && s.Copies == LateCopies || s.Copies == AllCopies
 		if held == nil || !isWanted {
 			w.mu.Lock()
 			w.copyTo = nil
@@ -160,13 +166,8 @@ func (s *session) beginCopying(w *watched, to satlink.Conn) {
 	defer w.mu.Unlock()
 	w.copyTo = to
 	for i := range w.recent {
-		var up struct {
-			N uint64 `cbor:"1,keyasint"`
-		}
-		if m := &w.recent[i]; m.bytes != nil && records.Unmarshal(m.bytes, &up) == nil {
-			if _, isUnsaved := s.awaited.find(up.N); isUnsaved {
-				w.copy(m, w.copyTo)
-			}
+		if m := &w.recent[i]; !m.isCopied && s.awaited.has(m.bytes) {
+			w.copy(m, to)
 		}
 	}
 }
