@@ -315,12 +315,12 @@ func (p *pipe) Promote([]byte, satlink.Class, int64) {}
 
 func (p *pipe) Waits([]byte) bool { return false }
 
-func (p *pipe) HoldBulk(time.Duration) {}
-func (p *pipe) Rate() float64                        { return 4e6 }
-func (p *pipe) Paths() []satlink.PathState           { return nil }
-func (p *pipe) Expect(float64)                       {}
-func (p *pipe) Silence() time.Duration               { return 0 }
-func (p *pipe) Peer() trust.Identity                 { return p.farm.identity }
+func (p *pipe) HoldBulk(time.Duration)     {}
+func (p *pipe) Rate() float64              { return 4e6 }
+func (p *pipe) Paths() []satlink.PathState { return nil }
+func (p *pipe) Expect(float64)             {}
+func (p *pipe) Silence() time.Duration     { return 0 }
+func (p *pipe) Peer() trust.Identity       { return p.farm.identity }
 
 func (p *pipe) Close() error {
 	p.once.Do(func() { close(p.closed) })

@@ -153,7 +153,10 @@ func (s *session) sendFor(up records.Up, pulls ...*pull) error {
 	for _, p := range pulls {
 		p.message, p.isGathering, class, rank = message, false, class|p.flaggedClass(), min(rank, p.rank)
 	}
-	if w, isLeaders := s.conn.(*watched); isLeaders && s.Copies == LateCopies && pulls[0].endsLone() {
+	switch w, isLeaders := s.conn.(*watched); {
+	case isLeaders && pulls[0].doubted: // Headquarters would drop a copy, since it has something of that span.
+		return w.Conn.Send(message, class, rank)
+	case isLeaders && s.Copies == LateCopies && pulls[0].endsLone():
 		return w.sendBothWays(message, class, rank, s.liveSpare(quietAfter))
 	}
 	return s.conn.Send(message, class, rank)
