@@ -57,9 +57,6 @@ func (u *Uplink) Run(ctx context.Context) {
 	for {
 		u.standIn(ctx)
 		wait := chans.UntilNext(leaderEvery)
-		if _, age := u.lastBriefing(); age < briefLate {
-			wait = min(wait, briefLate-age)
-		}
 		if next, from := u.connect(ctx, last, warn); next != nil {
 			began := time.Now()
 			var err error
