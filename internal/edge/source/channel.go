@@ -74,7 +74,7 @@ func (l *lane) newChannel(g sample.Group, tenure route.Tenure) *channel {
 	// The stage before this one got no further than its clock, or than entries that are in some log.
 	takeover := sample.Now() + l.Mesh.Ahead()
 	c := &channel{lane: l, group: g, shape: l.table.Shape(g), rates: l.table.Rates(g), tenure: tenure, began: time.Now(), served: takeover}
-	c.carrying, c.repairing, c.carryFrom = make(chan struct{}, 1), make(chan struct{}, 1), sample.Forever
+	c.carrying, c.carryFrom = make(chan struct{}, 1), sample.Forever
 	c.addElsewhere(sample.Span{From: -sample.Forever, To: takeover + 5*sample.Second})
 	c.wanted, c.heldFrom = l.cutsWant[g], sample.Forever
 	c.changedThrough, c.eagerFrom, c.pastThrough = takeover, takeover, pastThrough(l.table, g)

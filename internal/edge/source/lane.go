@@ -14,8 +14,8 @@ import (
 
 // settings is what the ledger and tests have told every lane.
 type settings struct {
-	// seen is the ledger index up to which all that it lists as late can be read here.
-	seen     uint64
+	// noted is the ledger index up to which channels have been told of all that it lists as late. Only runListed sets it.
+	noted    uint64
 	cutsWant state.Pins
 	vouched  sample.Time // The ledger's, as of the last second.
 	faults   []fault

@@ -3,60 +3,78 @@ package source
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// repairsTogether bounds the channels that take in late spans at once. Most of that is waiting for other edges and disks.
-const repairsTogether = 16
-
 // Listed tells the stages that the ledger lists more late spans.
 func (s *Stages) Listed() { chans.Signal(s.listed) }
 
-// runListed makes all that the ledger lists as late readable here.
+// runListed makes all that the ledger lists as late readable here. Each channel goes at its own pace, since a switch's carry can take seconds.
 func (s *Stages) runListed(ctx context.Context) {
+	var repairs sync.WaitGroup
+	defer repairs.Wait()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.listed:
 		}
-		s.takeListed(ctx)
+		s.noteListed(ctx, &repairs)
+		s.noteSeen()
 	}
 }
 
-// takeListed is one round of repairs.
-func (s *Stages) takeListed(ctx context.Context) {
-	round := s.noteListed(ctx, true)
-	var work errgroup.Group
-	work.SetLimit(repairsTogether)
-	for _, c := range round.channels {
-		work.Go(func() error {
-			s.repair(ctx, c)
-			return nil
-		})
+// noteListed tells the channels of what is new, and begins their repairs.
+func (s *Stages) noteListed(ctx context.Context, repairs *sync.WaitGroup) {
+	var listed []state.Late
+	var index uint64
+	s.Ledger.Read(func(farm *state.State) { listed, index = slices.Clone(farm.LateAfter(s.noted)), farm.LateAt })
+	if index == s.noted {
+		return
 	}
-	_ = work.Wait() // None fails.
+	byTurbine := map[int][]*state.Late{}
+	for i := range listed {
+		byTurbine[listed[i].Turbine] = append(byTurbine[listed[i].Turbine], &listed[i])
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.seen = round.index
-	hasNewWants := s.takeWanted()
+	s.noted = index
 	for l := range s.each {
-		if l.seen = round.index; round.strayed[l.turbine] {
+		var strayed sample.Kinds
+		for _, late := range byTurbine[l.turbine] {
+			if l.noteLate(late); late.Stray {
+				strayed = strayed.Or(late.Kinds)
+			}
+		}
+		if strayed != "" {
 			l.dates.lookAgain(sample.Now())
+			l.awaitStrays(ctx, strayed, repairs)
 		}
-		if hasNewWants {
-			l.setWanted(s.cutsWant)
-		}
+		l.noted = index
 		for _, c := range l.all {
-			c.markPassed()
-			c.wake()
+			s.tendRepairs(ctx, c, repairs)
+		}
+	}
+}
+
+// noteSeen works out how far all the channels have come, which may let new windows open.
+func (s *Stages) noteSeen() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen = s.noted
+	for l := range s.each {
+		for _, c := range l.all {
+			s.seen = min(s.seen, c.takenIn())
+		}
+	}
+	if s.takeWanted() {
+		for l := range s.each {
+			l.setWanted(s.cutsWant)
 		}
 	}
 }
@@ -69,24 +87,16 @@ func (s *Stages) Seen() uint64 {
 }
 
 // awaitSeen reports whether a channel can be read with all that the ledger lists as late up to an index, and waits a moment for that.
-// While backlogs come, the ledger lists more during each round of repairs, so the stages as a whole are never up to date.
 func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 	const patience = 2 * time.Second
 	for ends := time.Now().Add(patience); ; {
 		c.lock()
-		seen, hasEnded := max(c.seen, c.repaired), c.hasEnded()
-		if hasEnded || seen >= index {
+		if hasEnded := c.hasEnded(); hasEnded || !c.awaitsRepair(ctx, index) {
 			c.unlock()
 			return !hasEnded
 		}
 		moved := c.whenMoved()
 		c.unlock()
-		if c.needsNoRepair(seen, index) {
-			return true
-		}
-		if !isForRecords(ctx) && c.isWorthRepairing(index) {
-			c.askForRepair(ctx)
-		}
 		select {
 		case <-moved:
 		case <-time.After(time.Until(ends)):
@@ -95,38 +105,4 @@ func (c *channel) awaitSeen(ctx context.Context, index uint64) bool {
 			return false
 		}
 	}
-}
-
-func (c *channel) askForRepair(ctx context.Context) {
-	c.lock()
-	wasAsked := c.isAskedFor
-	c.isAskedFor = true
-	if c.unlock(); wasAsked {
-		return
-	}
-	select {
-	case c.awaitedRepairs <- awaitedRepair{c, sched.NeedOf(ctx)}:
-	case <-ctx.Done():
-		c.lock()
-		defer c.unlock()
-		c.isAskedFor = false
-	}
-}
-
-// isWorthRepairing reports whether a rule that waits for a channel should have it repaired ahead of the next round.
-// A switch whose own backlog is still coming would need that again at once.
-func (c *channel) isWorthRepairing(index uint64) (isListed bool) {
-	c.Ledger.Read(func(farm *state.State) { isListed = farm.LateAt >= index })
-	return isListed && (!c.shape.OnChange || c.Backlogs.Unread().From(c.group) == sample.Forever)
-}
-
-// needsNoRepair reports whether all that the ledger lists of a channel between two indexes is plain samples in this edge's own log.
-func (c *channel) needsNoRepair(after, through uint64) (plain bool) {
-	c.Ledger.Read(func(farm *state.State) {
-		plain = farm.LateAt >= through && !slices.ContainsFunc(farm.LateAfter(after), func(late state.Late) bool {
-			isOwn := late.Index <= through && late.Turbine == c.group.Turbine && late.Kinds.Has(c.group.Kind)
-			return isOwn && (late.Stray || late.Lost || c.shape.OnChange)
-		})
-	})
-	return plain
 }

@@ -71,7 +71,7 @@ func (c *channel) markPassed() {
 		closes := frontier >= plan.Window(m.Time).To
 		// The opening marker goes on once the stage has recorded its own window so far.
 		opens := !m.opened && c.hasRecorded(m.Time)
-		if m.closed || !opens && !closes || c.seen < m.Edition {
+		if m.closed || !opens && !closes || c.takenIn() < m.Edition {
 			continue
 		}
 		m.opened, m.closed = true, closes

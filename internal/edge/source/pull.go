@@ -203,7 +203,7 @@ func (s *Stages) awaited(ctx context.Context, request pullRequest) (*channel, <-
 	}
 	c.hurry(request.Span.To)
 	brought := c.wanted.Covers(request.Span) && c.frontier(sample.Now()) >= request.Span.To && !c.isHeldUp(request.Span.To)
-	if brought && c.seen >= request.Edition && !c.awaitsRead(ctx, request.Span) && !c.stalled() {
+	if !c.awaitsRepair(ctx, request.Edition) && brought && !c.awaitsRead(ctx, request.Span) && !c.stalled() {
 		// If a power cut took samples that headquarters has, the steps would be sealed again without them, and never match.
 		return c, s.Keeper.HurrySync(c.group, request.Span)
 	}

@@ -117,7 +117,7 @@ func (c *channel) recordLive(stretch *series.Stretch) {
 			c.tape = c.open(span.From)
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
-		c.record(c.tape, c.partOf(stretch, span), c.seen, closes)
+		c.record(c.tape, c.partOf(stretch, span), c.takenIn(), closes)
 		c.marked, c.tapeAt, c.recordedThrough = c.marked.Add(span), span.To, max(c.recordedThrough, span.To)
 		if closes {
 			c.tape = 0
@@ -282,7 +282,7 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 		c.unlock()
 		return 0
 	}
-	spans, edition := choose(), c.seen
+	spans, edition := choose(), c.takenIn()
 	step := sample.Time(historySamples / max(c.table.Rate(c.group), 1) * float64(sample.Second))
 	c.marked = c.marked.Union(spans)
 	var all sample.Span

@@ -2,8 +2,8 @@ package source
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -14,91 +14,71 @@ import (
 
 // repairs is how far one channel has taken in late spans.
 type repairs struct {
-	owed      *repair       // Nil if none have been noted since the last.
-	repairing chan struct{} // Full during one.
-	// repaired is its lane's seen, for this channel alone. isAskedFor says that a rule waits for that to rise.
-	repaired   uint64
-	isAskedFor bool
-}
-
-// noted is what the channels have been told of, up to a ledger index, since the last round.
-type noted struct {
-	index    uint64
-	channels []*channel
-	strayed  map[int]bool // By turbine.
-}
-
-// awaitedRepair is one that goes ahead of its round.
-type awaitedRepair struct {
-	*channel
-	need sched.Need
+	owed      *repair    // Nil if none have been noted since the last began.
+	repairing *sched.Job // Nil unless one is under way.
+	repaired  uint64     // During that, the ledger index up to which it needs none.
 }
 
 // repair is what some late spans call for in one channel.
 type repair struct {
 	*channel
+	watched    []<-chan struct{} // Each is closed once the watches have had some strays.
 	lost       sample.Spans
 	needsCarry bool        // Its carries may hide a change.
 	strayed    sample.Span // Of entries that only other edges may have, as far as they bear on what is still to be read.
 }
 
-// noteListed tells the channels of all that the ledger lists as late. With forRound, the caller must repair all that it returns.
-func (s *Stages) noteListed(ctx context.Context, forRound bool) noted {
-	all := <-s.noted
-	var listed []state.Late
-	s.Ledger.Read(func(farm *state.State) { listed, all.index = slices.Clone(farm.LateAfter(all.index)), farm.LateAt })
-	s.watchStrays(ctx, listed)
-	for i := range listed {
-		if l := s.lane(listed[i].Turbine); l != nil {
-			all.channels = l.noteLate(all.channels, &listed[i])
-			all.strayed[l.turbine] = all.strayed[l.turbine] || listed[i].Stray
-		}
+// takenIn returns the ledger index up to which all that it lists as late can be read from a channel. It needs the lane's lock.
+func (c *channel) takenIn() uint64 {
+	if c.repairing != nil {
+		return c.repaired
 	}
-	if forRound {
-		s.noted <- noted{index: all.index, strayed: map[int]bool{}}
-		return all
-	}
-	s.noted <- all
-	return noted{index: all.index}
+	return c.noted
 }
 
-// noteLate adds to a list those of a late span's channels that were owed no repair before.
-func (l *lane) noteLate(owing []*channel, late *state.Late) []*channel {
-	l.lock()
-	defer l.unlock()
+// awaitsRepair reports whether that falls short of an index, and then has the repair hurry as much as some work does.
+func (c *channel) awaitsRepair(ctx context.Context, index uint64) bool {
+	awaits := c.takenIn() < index
+	if awaits && c.repairing != nil {
+		c.repairing.Raise(ctx)
+	}
+	return awaits
+}
+
+// noteLate needs the lane's lock, and tendRepairs before that is given up.
+func (l *lane) noteLate(late *state.Late) {
 	for kind := range late.Kinds.All() {
 		c := l.channel(kind)
 		if c == nil {
 			continue
 		}
 		if c.owed == nil {
-			c.owed, owing = &repair{channel: c}, append(owing, c)
+			c.owed, c.repaired = &repair{channel: c}, c.takenIn()
 		}
 		c.owed.note(late)
 	}
-	return owing
 }
 
-// runAwaitedRepairs lets a rule wait only for its own channels. A round takes seconds if it has the carries of a long outage.
-func (s *Stages) runAwaitedRepairs(ctx context.Context) {
-	var work sync.WaitGroup
-	defer work.Wait()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case c := <-s.awaitedRepairs:
+// tendRepairs begins the one that a channel is owed, if it can. It needs the lane's lock.
+func (s *Stages) tendRepairs(ctx context.Context, c *channel, work *sync.WaitGroup) {
+	if r, index := c.owed, c.noted; r != nil && c.repairing == nil {
+		if c.owed = nil; len(r.lost)+len(r.watched) > 0 || c.shape.OnChange && r.needsCarry || !r.strayed.Empty() {
+			var own context.Context
+			own, c.repairing = sched.NewJob(sched.By(ctx, sched.Past, time.Now()))
 			work.Go(func() {
-				ctx := sched.By(ctx, c.need.Class, c.need.Due)
-				index := s.noteListed(ctx, false).index
-				s.repair(ctx, c.channel)
+				s.repair(own, r)
 				c.lock()
 				defer c.unlock()
-				c.repaired, c.isAskedFor = index, false
-				c.wake()
+				c.repairing, c.repaired = nil, index
+				s.tendRepairs(ctx, c, work)
+				s.Listed()
 			})
 		}
 	}
+	if !c.hasEnded() {
+		c.markPassed()
+	}
+	c.wake()
 }
 
 func (r *repair) note(late *state.Late) {
@@ -126,15 +106,10 @@ func (r *repair) note(late *state.Late) {
 	}
 }
 
-// repair returns when a channel has taken in all that it has been told of.
-func (s *Stages) repair(ctx context.Context, c *channel) {
-	c.repairing <- struct{}{}
-	defer func() { <-c.repairing }()
-	c.lock()
-	r := c.owed
-	c.owed = nil
-	if c.unlock(); r == nil {
-		return
+func (s *Stages) repair(ctx context.Context, r *repair) {
+	c := r.channel
+	for _, watched := range r.watched {
+		<-watched
 	}
 	for _, span := range r.lost {
 		s.Keeper.NoteLost(c.group, span)

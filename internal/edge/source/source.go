@@ -64,7 +64,6 @@ type host struct {
 	recorder *recorder.Recorder
 	// Each of these wakes the worker for something that a lane can't do at once.
 	feedsDue, pastDue, reportDue chan struct{}
-	awaitedRepairs               chan awaitedRepair
 	reports                      atomic.Int64 // How many have begun.
 	takers                       takerWatch
 }
@@ -75,7 +74,6 @@ type Stages struct {
 	encoding      chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
 	asked         chan struct{} // Has a place for each of askedTogether.
 	listed, owing chan struct{}
-	noted         chan noted // Empty while somebody adds to it.
 
 	unsealed atomic.Pointer[[]unsealed]
 	received *chans.Inbox[[]byte] // Other edges' markers.
@@ -92,6 +90,8 @@ type Stages struct {
 	// mu guards what follows, and orders the changes that go to every lane. No sample waits for it. Take it before a lane's.
 	mu sync.Mutex
 	settings
+	// seen is the ledger index up to which all that it lists as late can be read here.
+	seen uint64
 	// nextWanted takes the place of cutsWant once seen has reached wantedAt.
 	nextWanted state.Pins
 	wantedAt   uint64
@@ -104,12 +104,10 @@ type Stages struct {
 func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
-		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal(), awaitedRepairs: make(chan awaitedRepair)},
+		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
 		reported: make(chan struct{}), encoding: signal(), listed: signal(),
 		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
-		noted: make(chan noted, 1),
 	}
-	s.noted <- noted{strayed: map[int]bool{}}
 	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
 	s.Mesh.Handle(mesh.SourceMarker, s.receiveMarker)
@@ -145,7 +143,7 @@ func (s *Stages) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	for _, run := range []func(context.Context){
-		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runAwaitedRepairs, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
+		s.runFeeds, s.runRecording, s.runReports, s.runListed, s.runCarries, s.runRedating, s.runOwing, s.runReceiving, s.runStragglers,
 	} {
 		work.Go(func() { run(ctx) })
 	}

@@ -4,44 +4,35 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
-	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // All of a gateway's entries are strays while its edge can't reach the primary. Its clock may step meanwhile, and that edge can tell no ledger.
 
-// watchStrays gives the lanes' watches those of some late spans. Call it before those count as seen.
-func (s *Stages) watchStrays(ctx context.Context, listed []state.Late) {
-	strayed := map[int]sample.Kinds{}
-	for i := range listed {
-		if late := &listed[i]; late.Stray {
-			strayed[late.Turbine] = strayed[late.Turbine].Or(late.Kinds)
-		}
-	}
-	for turbine, kinds := range strayed {
-		if l := s.lane(turbine); l != nil {
-			l.watchStrays(ctx, kinds)
-		}
-	}
-}
-
-// watchStrays takes what has arrived of some kinds since their watches last had any, if that is a while ago.
-func (l *lane) watchStrays(ctx context.Context, kinds sample.Kinds) {
-	now := sample.Now()
+// awaitStrays has the watches take what has arrived of some kinds since they last had any, if that is a while ago.
+// Those kinds must be owed repairs, which then wait for it. It needs the lane's lock.
+func (l *lane) awaitStrays(ctx context.Context, kinds sample.Kinds, work *sync.WaitGroup) {
+	now, watched := sample.Now(), make(chan struct{})
 	query := log.Query{Turbine: l.turbine, Span: sample.Span{From: now, To: now}, Arrived: true}
-	l.lock()
 	for kind := range kinds.All() {
 		if c := l.channel(kind); c != nil && !l.dates.batched.Has(kind) && now-l.watchedThrough(c) > records.OnTime {
 			query.Kinds, query.Span.From = query.Kinds.Or(sample.KindsOf(kind)), min(query.Span.From, max(l.watchedThrough(c), now-stepSeenWithin))
+			c.owed.watched = append(c.owed.watched, watched)
 		}
 	}
-	l.unlock()
-	if query.Kinds == "" {
-		return
+	if query.Kinds != "" {
+		work.Go(func() {
+			defer close(watched)
+			l.watchStrays(ctx, query, now)
+		})
 	}
+}
+
+func (l *lane) watchStrays(ctx context.Context, query log.Query, now sample.Time) {
 	strays := l.Keeper.Gather(ctx, query).OnlyElsewhere()
 	slices.SortFunc(strays, func(a, b log.Entry) int {
 		return cmp.Or(cmp.Compare(a.Arrived, b.Arrived), cmp.Compare(a.ID.Taker, b.ID.Taker), cmp.Compare(a.ID.Number, b.ID.Number))
