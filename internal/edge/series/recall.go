@@ -9,7 +9,7 @@ import (
 // InOrderOfArrival returns the field entries among some.
 func InOrderOfArrival(entries []log.Entry) []*log.Entry { return asTheyCame(entries) }
 
-// HoledThrough returns the end of the last hole that a feed has left, or zero.
+// HoledThrough returns the end of the last hole that a feed has left, or else its start.
 func (f *Feed) HoledThrough() sample.Time { return f.holed }
 
 // RecallSigns gives a new watch of changes the signs of life from before it, which its feed doesn't keep. They must have come on time.

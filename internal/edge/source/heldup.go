@@ -17,7 +17,7 @@ const leavesWithin = 6 * sample.Second
 // isHeldUp reports whether a channel's source fell silent as an edge went, and has yet to send all up to some time. It needs the lane's lock.
 func (c *channel) isHeldUp(through sample.Time) bool {
 	now, went := sample.Now(), c.table.View.At
-	if now-went >= leavesWithin || through < went-unfedLag || c.feed == nil || c.feed.HoledThrough() <= went || c.feed.HadStopped(went) {
+	if now-went >= leavesWithin || through < went-unfedLag || c.feed == nil || c.feed.HoledThrough() < max(went, through) || c.feed.HadStopped(went) {
 		return false
 	}
 	w := cmp.Or(c.watch, &c.waits.unread)
