@@ -126,6 +126,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md) | What did independent tests of the new mechanisms find? |
 | [quick-tier](quick-tier.md) | Which tests run in five minutes, and how are seeds' answers compared? |
 | [checks-of-0.6.0](checks-of-0.6.0.md) | What did the scripts, the seeds and CI show after these fixes? |
+| [failure-tail](failure-tail.md) | Why did some pictures take 20 s after an edge failed? |
 | [recovery-baseline](recovery-baseline.md) | How did 0.5.0 fare when starved, slow or far behind? |
 | [bugs](bugs/README.md) | Who found each bug, what caused it, and how was it mended? |
 | [falling-behind](falling-behind.md) | Why did a farm wired as real ones are never catch up? |

@@ -24,6 +24,11 @@ The figures are from the story in which an edge freezes for 6 s. Each row has th
 
 On real processes, a standby's copy of a window's end also made the primary forget what it had watched of those kinds. Their next late entry then began a doubt of 14 s.
 
+## Repairs
+
+Each edge took in late spans in rounds. Pulls, markers and new windows all waited for a round's end, and that for its switches' carries: up to 2.5 s after a fault.
+Each channel now goes at its own pace (`source/repair.go`).
+
 ## Looks
 
 A look dated every sample of its lanes, at 0.5 to 1.1 µs each. In the short run, single looks took 10 to 24 s, and changed nothing.
