@@ -12,6 +12,7 @@ import (
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -177,7 +178,7 @@ func (b backend) Survey(ctx context.Context, scope *assemble.Scope) (*assemble.P
 		if place.Farm != own {
 			return nil, nil
 		}
-		recorded, err := b.sources.Preview(ctx, place.Group, span)
+		recorded, err := b.sources.Preview(sched.As(sched.With(ctx, b.sched), sched.Snapshots), place.Group, span)
 		for _, piece := range recorded {
 			for _, gap := range piece.Gaps {
 				// A cut stops wanting a span only when headquarters has it.

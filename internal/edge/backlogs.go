@@ -9,16 +9,12 @@ import (
 )
 
 // runBacklogs keeps the farm told of how far this edge is behind its gateways.
-// Alerts wait for those samples, so snapshots' work gives way to them, as it does to a queue of reviews.
 func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.TellBrokenOff(e.gate.TakeBrokenOff())
 		e.backlogs.Tell(e.gate.Behind())
 		unread := e.backlogs.Unread()
 		e.runner.SetUnread(unread)
-		isBehind := len(unread) > 0
-		e.background.Ration(isBehind)
-		e.dating.Ration(isBehind)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/route"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
@@ -46,7 +45,7 @@ func (e *Edge) runCuts(ctx context.Context) {
 			}
 			sched.Do(ctx, func() { wanted = wanting.Of(cuts) })
 			e.sources.SetWanted(wanted, cuts.LateAt)
-			chans.Sleep(ctx, cutsPause+turns.RestAfter(began))
+			chans.Sleep(ctx, cutsPause+chans.GatherAfter(began))
 		case <-pins:
 			e.pin(ctx, &noticed)
 		case done := <-e.pinAsked:

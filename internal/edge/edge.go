@@ -16,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/settings"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/flow"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
 	"github.com/windsnap/windsnap/internal/edge/ingest/direct"
@@ -109,8 +108,6 @@ type Edge struct {
 	probe       *mesh.Method[records.Ask, []records.Probe]
 	refusals    *mesh.Method[int, []records.Refusal]
 	connections *mesh.Method[struct{}, []records.Connection]
-	background  *turns.Turns
-	dating      *turns.Turns
 	asking      chan struct{} // Full while the logs are read for somebody's question.
 	control
 }
@@ -204,8 +201,6 @@ func Start(opts Options) (*Edge, error) {
 // wire makes the parts that samples and alerts pass through, in that order.
 func (e *Edge) wire(ctx context.Context) {
 	logger := e.opts.Log
-	e.background = turns.New(max(1, e.opts.Cores-1))
-	e.dating = turns.New(max(1, e.opts.Cores/2))
 	e.presence = presence.New(e.name, e.boot, time.Now(), &e.stalls.Freezes, e.loadDiary())
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
@@ -217,7 +212,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.gate = ingest.NewGate(e.opts.Cores, e.backlogs.WorkedOff)
 	e.readers = e.newReaders()
 	e.sources = source.New(source.Options{
-		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted, Background: e.background, Dating: e.dating,
+		Self: e.name, Mesh: e.mesh, Backlogs: e.backlogs, Keeper: e.keeper, Ledger: e, Presence: e.presence, Unlisted: e.tellUnlisted,
 		Gaps: e.explainedGaps, LoggedThrough: e.readers.LoggedThrough,
 	})
 	e.runner = flow.NewRunner(ctx, e.name, flowFarm{e})

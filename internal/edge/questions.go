@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/windsnap/windsnap/internal/edge/rehearse"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -30,7 +31,7 @@ func (e *Edge) rehearse(ctx context.Context, ask *records.Rehearsal) (*records.R
 	if table == nil {
 		return nil, fmt.Errorf("%w: the farm has not had the catalogue yet", model.ErrRefused)
 	}
-	found, err := rehearse.Run(ctx, table, e.sources.Fetch, ask)
+	found, err := rehearse.Run(sched.As(sched.With(ctx, e.sched), sched.Upkeep), table, e.sources.Fetch, ask)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", model.ErrRefused, err)
 	}

@@ -55,9 +55,6 @@ type Stages struct {
 	seen     uint64
 	lastPass atomic.Uint64
 	sent     atomic.Int64
-	// replays bounds the steps over raw history that are under way, so that they leave cores for live alerts.
-	// Those that only seals need are counted apart, so that no task waits for them.
-	replays, sealReplays chan struct{}
 
 	// behindData has the markers whose channels' data has been worked through. No push waits for those.
 	behindData *chans.Inbox[source.Marker]
@@ -96,7 +93,7 @@ type instance struct {
 
 // New registers the stages with their mesh. They work until ctx ends.
 func New(ctx context.Context, opts Options) *Stages {
-	s := &Stages{Options: opts, ctx: ctx, wake: make(chan struct{}, 1), replays: make(chan struct{}, 8), sealReplays: make(chan struct{}, 2)}
+	s := &Stages{Options: opts, ctx: ctx, wake: make(chan struct{}, 1)}
 	s.behindData = chans.NewInbox[source.Marker](source.MostWaiting)
 	s.placed.Store(&placement{})
 	s.Mesh.Handle(mesh.PrefixPush, s.receivePush)

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/rule/stage"
@@ -153,7 +154,7 @@ func (r *rehearsal) play(ctx context.Context, partitions []stage.Partition, span
 			}
 		}
 		done = min(part.To, p.place.Span.To)
-		p.advance(tasks, done)
+		sched.Do(ctx, func() { p.advance(tasks, done) })
 	}
 	p.place.Active = len(p.open)
 	p.place.Tested = p.place.Alerts+p.place.Active > 0 || p.place.Tested && p.couldHaveHeld()
@@ -171,7 +172,7 @@ func (p *player) read(ctx context.Context, task *stage.Task, span sample.Span) e
 		if stretch.Span.To < span.To {
 			p.place.Span.To = max(p.place.Span.From, min(p.place.Span.To, stretch.Span.To))
 		}
-		p.feed(task, g, &stretch)
+		sched.Do(ctx, func() { p.feed(task, g, &stretch) })
 	}
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -86,9 +86,7 @@ func TestANewPrimaryGoesOnWithAStepBack(t *testing.T) {
 func TestALookDoesNotTakeTheTurnOfPulls(t *testing.T) {
 	story(t, func(f *farm) {
 		f.streamField(0, 40, 0)
-		free := make(chan struct{})
-		defer close(free)
-		go f.stages["a"].Background.Do(turns.Patiently(f.t.Context()), func() { <-free })
+		defer f.machines["a"].Clog(f.t, sched.Snapshots)()
 		f.streamField(40, 80, -30)
 		f.wantTrueTimes(78)
 	})

@@ -2,8 +2,6 @@ package source
 
 import (
 	"context"
-
-	"github.com/windsnap/windsnap/internal/base/turns"
 )
 
 type forRecordsKey struct{}
@@ -15,5 +13,5 @@ func ForRecords(ctx context.Context) context.Context {
 }
 
 func isForRecords(ctx context.Context) bool {
-	return ctx.Value(forRecordsKey{}) != nil || turns.IsPatient(ctx)
+	return ctx.Value(forRecordsKey{}) != nil
 }

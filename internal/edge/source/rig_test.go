@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/edgetest"
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
@@ -76,7 +75,7 @@ func story(t *testing.T, play func(f *farm)) {
 func (f *farm) open(edge string, disk *vfs.MemFS) {
 	m := edgetest.NewMachine(f.t, f.world, edge, disk)
 	stages := source.New(source.Options{
-		Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {}, Background: turns.New(1), Dating: turns.New(1),
+		Self: edge, Mesh: m.Mesh, Keeper: m.Keeper, Presence: m.Presence, Ledger: f, Unlisted: func([]state.Late) {},
 		Backlogs: mesh.NewBacklogs(m.Mesh, func(context.Context) {}),
 	})
 	stages.SetReader(f)

@@ -32,6 +32,9 @@ func (w *world) slowDown(f *fault) (undo []func()) {
 		}
 		w.net.Slow(addrs, slowness)
 		undo = append(undo, func() { w.net.Slow(addrs, memnet.Slowness{}) })
+		if f.kind == overload {
+			undo = append(undo, m.processor.crowd(w.Context(), slowness.Turn))
+		}
 	}
 	return undo
 }

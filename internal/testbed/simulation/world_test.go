@@ -95,6 +95,7 @@ type machine struct {
 	joins, retiring bool
 	retired         atomic.Int64 // When the farm agreed to that, or zero.
 	process         *process
+	processor       processor
 }
 
 // process is one run of a machine.
@@ -228,8 +229,8 @@ func (w *world) boot(m *machine) {
 			protocols = w.protocols(m.name, p)
 		}
 		e, err := edge.Start(edge.Options{
-			Protocols: protocols,
-			Settings:  set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
+			Protocols: protocols, Scheduler: m.processor.scheduler(),
+			Settings: set, FS: m.disk, Net: host, Ingest: host.Listen(ingestService, anyone), Log: w.log.of(m.name),
 			Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 				return w.dialHQ(ctx, m, p, addr, opts)
 			},
