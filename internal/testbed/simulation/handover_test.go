@@ -58,12 +58,7 @@ func TestPicturesGoOnWhenTheLeaderFails(t *testing.T) {
 func TestPicturesGoOnWhenTheFarmsMachineAtHeadquartersFails(t *testing.T) {
 	s := windowsEnding()
 	s.add(fault{kind: powerOff, at: failsAt, length: 6 * second})
-	play(t, s, func(r *run) {
-		r.strikeWhoever(0, func() *machine {
-			hq := r.groups[0].machines
-			return hq[slices.IndexFunc(hq, func(m *machine) bool { return m.addr() == *r.groups[1].greeted.Load() })]
-		})
-	}, picturesWithin(second, 3*second))
+	play(t, s, func(r *run) { r.strikeWhoever(0, r.machineInUse) }, picturesWithin(second, 3*second))
 }
 
 // deputy returns the edge that a farm's first leader briefs.
@@ -105,4 +100,30 @@ func TestHeadquartersGoesBackAsTheLeaderFails(t *testing.T) {
 			r.wantWhole(a)
 		}
 	})
+}
+
+// It still answers the farm, and can save nothing.
+func TestPicturesGoOnWhenTheFarmsMachineAtHeadquartersLosesItsFellows(t *testing.T) {
+	s := windowsEnding()
+	s.add(fault{kind: isolate, at: failsAt, length: 6 * second})
+	play(t, s, func(r *run) { r.strikeWhoever(0, r.machineInUse) }, picturesWithin(2*second, 3*second))
+}
+
+// machineInUse returns the one at headquarters that the first farm last greeted.
+func (r *run) machineInUse() *machine {
+	hq := r.groups[0].machines
+	return hq[slices.IndexFunc(hq, func(m *machine) bool { return m.addr() == *r.groups[1].greeted.Load() })]
+}
+
+// Each is the leader by then. The audit finds any sample that crosses again.
+func TestAFrozenLeaderSendsNothingThatItsSuccessorHas(t *testing.T) {
+	s := small(rawLimit)
+	s.turbines, s.gateways = 3, []habit{{protocol: line, components: components}}
+	s.gateways[0].becomeTwin(secondFeed{most: 37})
+	for edge := 1; edge <= s.edges; edge++ {
+		at := sample.Time(edge) * 20 * second
+		s.add(fault{kind: pause, at: at, length: 8 * second, farm: 1, machine: edge})
+		s.trip(rawLimit, 1, 0, at+100*milli)
+	}
+	play(t, s, nil, completeAlerts(s.turbines*s.edges))
 }

@@ -1,0 +1,50 @@
+# The ends of many windows
+
+## The problem
+
+A storm's slowest picture took 0.85 to 0.97 s, where a batch and a crossing take 0.4. One want has all 6,030 windows, so the first picture waited 0.3 s for the last. The last pieces then queued, and half of their bytes were envelopes.
+In `peak-failure`, most slow pictures were those whose machine at headquarters (HQ) failed. No answer can tell of that in less than a round trip.
+
+## Each change
+
+`pictures_test.go` in `edge/uplink` times pictures over the real transport, in virtual time, with pieces of the test bed's sizes. It has no processor and no HQ, and counts until the last piece arrives.
+Figures are the slowest picture in milliseconds, as the median of nine seeds: `go test ./internal/edge/uplink -run 'Pictures|LossOf' -v -picture-seeds 9`.
+
+| A storm | Alone | Beside an upload |
+|---|--:|--:|
+| None of these, with a last piece of 1.1 s | 964 | 1,004 |
+| Rounds alone | 924 | 977 |
+| Pieces that end with their batches, alone | 536 | 542 |
+| Both | 439 | 467 |
+| Both, and bulk is held | 437 | 443 |
+
+The first two rows are about 0.1 s worse than the old code, whose last piece had 0.7 s. The finer pieces add 2.4% to the messages' bytes, and rounds take back 1%.
+
+| Twenty lone ends in 0.5 s, beside an upload | No fault | HQ's machine dies |
+|---|--:|--:|
+| Before | 472 | 811 |
+| Bulk is held | 423 | 763 |
+| Ends go both ways, alone | 702 | 676 |
+| And bulk leaves room for each copy | 645 | 642 |
+| Ends go both ways, and bulk is held | 460 | 460 |
+
+So copies alone are worse than none, as an earlier trial had found: each connection paces itself to the whole link. They are limited to a 32nd of the bytes, so very small pictures gain little.
+
+In the simulation, a machine that answers its farm and has lost its fellows cost pictures 5.4 s. Copies now go when it saves nothing, and they take 0.9 s.
+A standby is asked at a window's end if its primary is late, where it waited 0.15 s. Those pictures take 0.30 to 0.41 s, from 0.45.
+A deputy is now told of pieces that still wait for the link. That has a test, and its gain was not measured.
+
+## Options
+
+| For | Option | Verdict |
+|---|---|---|
+| Where a piece ends | Learn each gateway's phase and period | The first trial. It needs a steady period, and fails when a gateway moves |
+| | **Ask for a least span, and take what else has come** | Chosen. The least end is when the link will be free, so a slower link gets fewer pieces |
+| Envelopes | Several pieces in today's message, compressed | Not built. A round has about ten pieces, and digests don't compress |
+| | **Differences as varints, and one acknowledgement** | Chosen. A machine of 0.5.0 gets single pieces. If one piece of a round fails its digest, all are sent again |
+
+## What failed
+
+- Repairs after an eighth of a round trip, in place of a third, changed a storm's slowest picture by under 10 ms.
+- Holding bulk for as long as HQ's machine is late gained 15 ms without the other changes, and nothing with them.
+- A deputy that looks just when a briefing is late gained 40 ms in the simulation. On a starved farm it stood in 33 times, against 11, and the link's rate was then taken for a third of what it is. That run's p99 was 6.5 s, against 1.1. It had other changes too.
