@@ -139,4 +139,5 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [reading-the-past](reading-the-past.md) | In what order does a farm do the work that a failover or a backlog leaves? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
+| [storm-ends](storm-ends.md) | How do many windows end at once? |
 | [standby](standby.md) | How does a window end before its failed edge is dropped? |

@@ -28,10 +28,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71310986](seed-71310986.md) | a move revises a complete record only to mark its times | Open |
 | [seed-71310343](seed-71310343.md) | with no quorum, an edge with an old disk works alone | Open |
 | [seed-71310176](seed-71310176.md) | an hour's step back inside a backlog takes 10 s to date | Mended |
-| [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Open |
 | [lever-poll](lever-poll.md) | a returning edge's Modbus answers replace some that were saved | Open |
 | [seed-71321201](seed-71321201.md) | a switch is unsure as `farm_restarted`, though one edge kept running | Open |
-| [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Open |
 | [K11](K11.md) | re-dating a fast clock's backlog withdraws confirmed alerts | Mended, up to a stated limit |
 | [frozen-taker](frozen-taker.md) | a field gateway's alerts wait until it leaves a frozen edge | Open |
 | [seed-32000253](seed-32000253.md) | alerts name input as missing, on a clock that is just 2 s slow | Mended |
@@ -982,3 +980,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-66000086](seed-66000086.md) | a record is partial for an instant that was not checked | Mended |
 | [seed-71800139](seed-71800139.md) | a piece has samples that were moved there while their time was in doubt | Mended |
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
+| [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Mended |
+| [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |

@@ -2,4 +2,4 @@
 
 **Found by** a sweep of the simulation, on 55cb7d64.
 
-**Open.** It was not traced. It may be [seed-74000408](seed-74000408.md). The seed is expected to fail.
+It was not traced. The seed has passed in two orders since [seed-74000408](seed-74000408.md) was mended.

@@ -8,12 +8,18 @@
 - In 71320499 the old leader woke, and sent a piece that the new one had had acknowledged 0.4 s before.
 - In 78000073 (`-order 1`, at a63d38b0) the old leader sent a piece 0.8 s after the new one had connected, and had it acknowledged. The new one sent it again 14 s later. Its Sparkplug bridges had no part in that.
 
-**Open.** Neither sender had seen an acknowledgement. Three ways were weighed on paper.
+**Causes, and fixes.**
 
-- A leader that confirms its lead before each piece puts the ledger on the path of every window's end, and can still be frozen just after.
-- A new leader that asks before it sends anything adds a round trip to each picture in a failover.
-- Headquarters could withhold its acknowledgement from the older connection. The same bytes would cross, so only the check would gain.
+- The old connection lived on at another machine until its next status was written, and had pieces acknowledged that the new one's Welcome lacked. Headquarters now ends it as the new one's claim is applied (`hq/replaced.go`).
+- The old leader went on sending until it heard of its successor. It now holds its pieces just after it has stood still, and while it hears neither its farm nor headquarters (`uplink/deposed.go`).
+- In 74600731, a piece that replaced another was also sent as a copy, which headquarters drops. Such a piece now has none.
 
-**Test.** Seed 24900064 is expected to fail. It and 260088 showed the same.
+What the old leader had on its way as the claim was made still crosses twice, for up to a round trip. None of that is acknowledged.
 
-Seeds 74600286, 74600634, 74600731 and 1000028 also sent samples again on about 835b3df5. None was traced, so they may have other causes. Only 74600634 fails on 6faf387b.
+| Other option | Why not |
+|---|---|
+| A leader confirms its lead before each piece | It puts the ledger on the path of every window's end, and can still be frozen just after |
+| A new leader asks before it sends anything | It adds a round trip to each picture in a failover |
+
+**Test.** `TestAConnectionThatIsReplacedAtAnotherMachineHasNothingAcknowledged` and `TestAFrozenLeaderSendsNothingThatItsSuccessorHas` failed without the first two. Seeds 74600286, 74600634 and 74600731 pass.
+Seed 24900064 sends nothing again. In one order it now has a needless `farm_restarted`, as in [seed-71321201](seed-71321201.md), which was not traced.
