@@ -10,6 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/promise/oracle"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // auditCourses waits for each slow fault's course and linked snapshots to be all that was sent, or for their deadline. It returns the courses.
@@ -162,8 +163,15 @@ func (a *audit) checkLook(c *api.Course, own api.Picture, checked map[string]*re
 func (a *audit) checkCurve(c *api.Course, o *offline) {
 	alert, span, steps := c.Alert, spanOf(*c.Span), len(o.Steps)
 	o.from = 0 // A course reads from before its rule began too.
-	var unsure sample.Spans
+	var unsure, lifeless sample.Spans
 	for _, s := range a.inputs(o.Rule, alert.Key) {
+		if s.kind.OnChange && s.gateway.protocol != batch { // The farm restates it only between signs of life, and the oracle through a gap too.
+			for _, gap := range s.gateway.events {
+				if pause := s.gateway.pauseAround(eventSpan(gap).From); gap.Type == sim.Gap && pause.Len() > plan.Stale {
+					lifeless = lifeless.Add(pause)
+				}
+			}
+		}
 		for _, x := range s.readings {
 			if x.inDoubt() || x.late > 0 {
 				unsure.Put(sample.Span{From: x.at - plan.Tick, To: x.at + o.LookBack() + plan.Stale})
@@ -200,7 +208,8 @@ func (a *audit) checkCurve(c *api.Course, o *offline) {
 	for n := span.From / step; n*step < span.To; n++ {
 		want, isWanted := sent[n]
 		got, isGiven := given[n]
-		if within := (sample.Span{From: n * step, To: (n + 1) * step}); !unsure.Meets(within) && (isWanted != isGiven || !agree(want.Low, got.Low) || !agree(want.High, got.High)) {
+		within := sample.Span{From: n * step, To: (n + 1) * step}
+		if isExcused := unsure.Meets(within) || !isGiven && lifeless.Meets(within); !isExcused && (isWanted != isGiven || !agree(want.Low, got.Low) || !agree(want.High, got.High)) {
 			a.fail("course, point: %s has %v to %v (%t) from %s, and what was sent gives %v to %v (%t)", a.describe(alert), got.Low, got.High, isGiven, a.relative(within), want.Low, want.High, isWanted)
 			return
 		}
