@@ -116,8 +116,8 @@ func (f uplinkFarm) HasPending() bool {
 	return len(f.replica.pending) > 0
 }
 
-func (f uplinkFarm) Pull(ctx context.Context, g sample.Group, span sample.Span, edition uint64) (records.Piece, records.Mark, error) {
-	return f.sources.Pull(ctx, g, span, edition)
+func (f uplinkFarm) PullOn(ctx context.Context, g sample.Group, span sample.Span, through sample.Time, edition uint64) (records.Piece, records.Mark, error) {
+	return f.sources.PullOn(ctx, g, span, through, edition)
 }
 
 func (f uplinkFarm) PullCopies(ctx context.Context, turbine int, kinds sample.Kinds, span sample.Span) ([]records.Piece, []records.Mark) {

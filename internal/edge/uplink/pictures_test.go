@@ -171,3 +171,28 @@ func TestTheLossOfAMachineCostsLoneEndsLittle(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAMachineThatKnowsRoundsGetsThem(t *testing.T) {
+	for _, release := range []int{records.OldestPeer, records.Release} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1, 1, 0)
+			r.mu.Lock()
+			r.release = release
+			r.mu.Unlock()
+			for _, m := range r.machines { // The farm then connects again.
+				m.Pause(true)
+				time.Sleep(5 * time.Second)
+				m.Pause(false)
+			}
+			time.Sleep(10 * time.Second)
+			pictures := r.want([]sample.Time{0}, stormKinds, uploadKind, false)
+			time.Sleep(32 * time.Second)
+			r.took(pictures)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if (r.rounds > 0) != (release >= records.Release6) {
+				t.Errorf("release %d has had %d rounds", release, r.rounds)
+			}
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -50,6 +51,8 @@ type rig struct {
 	unled   atomic.Bool   // Another edge has led, and gone.
 	parted  atomic.Bool   // The first machine is the nearest, and hangs up.
 	pieces  map[sample.Group][]arrival
+	release int // The machines', if it is not this one.
+	rounds  int
 	bytes   int // Of all messages.
 	largest int // The largest message that arrived, before compression.
 }
@@ -141,7 +144,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 		}
 		r.mu.Lock()
 		if up.Hello != nil {
-			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{Release: records.Release}
+			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{Release: cmp.Or(r.release, records.Release)}
 		}
 		if up.Status != nil {
 			r.owes.Store(up.Status.Owes)
@@ -150,7 +153,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 			r.healths = append(r.healths, sample.Now())
 		}
 		r.largest = max(r.largest, len(records.Marshal(up)))
-		r.bytes += len(message)
+		r.bytes, r.rounds = r.bytes+len(message), r.rounds+min(len(up.Periods), 1)
 		for _, p := range up.Pieces {
 			r.pieces[p.Group] = append(r.pieces[p.Group], arrival{p.Span, sample.Now()})
 		}
