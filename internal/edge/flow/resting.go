@@ -299,5 +299,8 @@ func (t *task) setFront(next *run) {
 			t.channels[i].head = max(t.channels[i].head, t.channels[i].pushedThrough())
 		}
 	}
+	if t.front != nil {
+		t.deafThrough = max(t.deafThrough, t.front.lostThrough)
+	}
 	t.front = next
 }

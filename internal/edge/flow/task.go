@@ -159,7 +159,7 @@ func newTask(ctx context.Context, all *passes, farm *state.State, table *route.T
 		t.skipped = sample.Span{From: since, To: recent + farBehind/2}
 		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
 	}
-	t.secured, t.wentOnThrough = since, since
+	t.secured, t.wentOnThrough, t.deafThrough = since, since, since
 	if since < t.until {
 		believed := t.believed(farm)
 		warmUp := t.firstWarmUp(since, believed)

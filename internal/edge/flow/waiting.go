@@ -115,7 +115,9 @@ type waits struct {
 	wentOnThrough sample.Time
 	// sparedThrough is the end of the last late span that it has left to a parked frontier.
 	sparedThrough sample.Time
-	sealsThrough  sample.Time // A seal waits for it to get there.
+	// deafThrough is how far earlier runs may have taken a hole for the farm's own.
+	deafThrough  sample.Time
+	sealsThrough sample.Time // A seal waits for it to get there.
 }
 
 // parking is how one input stands.
@@ -193,8 +195,8 @@ func (t *task) isSpared(late *state.Late) bool {
 	case front == nil:
 		return false
 	case t.testsSilence:
-		isDeaf := front.lostThrough > late.Span.From || front.holes.lostIn(late.Span) || t.wasBlind(late.Span)
-		if !late.Spares.Silence || !t.testsOnlySilence() || isDeaf || late.Span.From < front.since {
+		isDeaf := max(t.deafThrough, front.lostThrough) > late.Span.From || front.holes.lostIn(late.Span) || t.wasBlind(late.Span)
+		if !late.Spares.Silence || !t.testsOnlySilence() || isDeaf {
 			return false
 		}
 		t.staleThrough = max(t.staleThrough, late.Span.To)

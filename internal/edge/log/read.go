@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -42,10 +43,16 @@ func (l *Log) Read(q Query) Found {
 			r.found.Entries = r.entries()
 			r.found.Lost = append(r.found.Lost, r.damage.rows().within(q)...)
 			l.markMended(&r.found)
+			for i := 0; BytesRead != nil && i < len(r.found.Entries); i++ {
+				BytesRead.Add(int64(len(r.found.Entries[i].Data)))
+			}
 			return r.found
 		}
 	}
 }
+
+// BytesRead, if a test has set it before any work, counts the data that reads give.
+var BytesRead *atomic.Int64
 
 // HasLittle reports whether a read would find no more than losses, and so costs next to nothing.
 func (l *Log) HasLittle(q Query) bool {

@@ -15,6 +15,7 @@ type cell struct {
 	session    uint16
 	quality    sample.Quality
 	guess      Guess
+	turn       uint16 // Its entry's, in a chain.
 }
 
 // appendCells decodes those of a section that are of its first sensors. It reports whether it has nothing else, and all are Timed, with no Status.
@@ -27,7 +28,7 @@ func appendCells(cells []cell, section []byte, sensors int) (_ []cell, plain boo
 		}
 		plain = plain && in.Mode == Timed && in.Status == 0
 		if in.HasTime() {
-			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality, in.Guess})
+			cells = append(cells, cell{in.Farm(), in.Offset, in.Value, in.Sensor, in.Session, in.Quality, in.Guess, 0})
 		}
 	}
 	return cells, plain

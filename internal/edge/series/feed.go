@@ -81,7 +81,7 @@ func (f *Feed) AddPart(e *log.Entry, sections []byte) (behind bool) {
 		return false
 	}
 	f.noteArrival(e)
-	f.noteHeardFrom(e)
+	f.noteHeardFrom(part{e, sections})
 	carriesOn := e.Span.From == f.spanned
 	sign := e.Form == log.Field && g.shape.OnChange && e.Flags == 0
 	if sign && e.Span.To > f.spanned {

@@ -51,7 +51,9 @@ func (c *twoFrontiers) advance(now sample.Time, goOn bool) {
 			c.feed.SkipHeard(now)
 			return
 		}
-		c.expectLogged(stretch, c.feed.heard == stretch.Span.To)
+		if !c.shape.OnChange { // Only periodic entries pass it by.
+			c.expectLogged(stretch, c.feed.heard == stretch.Span.To)
+		}
 	}
 }
 
@@ -77,8 +79,13 @@ func (c *twoFrontiers) add(e *log.Entry) {
 	if c.late++; isInOrder {
 		c.inOrder++
 	}
-	if c.late > 10 && !c.oneIn(10) {
+	if c.late > 10 && e.Flags == 0 && !c.oneIn(10) {
 		return
+	}
+	if confined := c.feed.Confined(); !confined.Empty() {
+		for _, same := range (sample.Spans{confined}).Holes(sample.Span{From: t0, To: c.feed.through}) {
+			expectSame(c.T, samplesAndHoles(c.had, c.shape, same), samplesAndHoles(before, c.shape, same))
+		}
 	}
 	if isInOrder {
 		given := sample.Span{From: t0, To: c.parked.feed.through}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // Most of a backlog lies too far behind a frontier to bear on anything that is still to be given, but for when it was heard.
@@ -34,10 +35,10 @@ func (p *passing) noteGaps(holes []Hole, now sample.Time) {
 	}
 }
 
-// passes reports whether an entry carries on such a backlog. The feed has then done with it.
+// passes takes an entry that may carry on a backlog in one of its holes. It reports whether the feed has then done with it.
 func (f *Feed) passes(e part) bool {
 	shape := &f.group.shape
-	if len(f.gaps) == 0 || e.Form != log.Field || shape.OnChange || e.Span.To >= f.heard-shape.memory()-shape.margin() {
+	if len(f.gaps) == 0 || e.Form != log.Field || shape.OnChange || e.Span.To > f.through {
 		return false
 	}
 	if f.past == nil {
@@ -47,11 +48,16 @@ func (f *Feed) passes(e part) bool {
 	past.entries, past.cells, past.outside.arrived = slices.Delete(past.entries, 0, max(0, len(past.entries)-1)), past.cells[:0], 0
 	hadBegun := !past.known.Empty()
 	first, extends := past.add(e)
-	if !extends || first <= past.outside.end || past.guess != 0 || !f.gaps.Covers(sample.Span{From: first - 1, To: e.Span.To}) {
+	// Samples soon after it would go by its pace.
+	alone := sample.Span{From: first - 1, To: min(e.Span.To+shape.memory(), f.through)}
+	if !extends || first <= past.outside.end || past.guess != 0 || !f.gaps.Covers(alone) {
 		return false
 	}
 	if hadBegun {
 		f.confined = shape.reachedBy(e.Entry)
+	}
+	if e.Span.To >= f.heard-shape.memory()-shape.margin() {
+		return false
 	}
 	if first > f.steady.all.end {
 		f.samples.note(e.Arrived, first)
@@ -79,13 +85,42 @@ func (f *Feed) cellsOf(e *log.Entry) []cell {
 }
 
 // noteHeardFrom takes an entry that the feed is about to.
-func (f *Feed) noteHeardFrom(e *log.Entry) {
+func (f *Feed) noteHeardFrom(e part) {
 	f.heardFrom = e.Arrived - Timely - 1
 	g := &f.group
 	endsRestating := e.Form == log.Batch && g.sensors != nil
-	if e.Flags != 0 || g.shape.OnChange && (endsRestating || g.origins.MayBridge(f.heardFrom, f.heard)) {
+	isPlain := e.Flags == 0 || e.Flags == log.Changes && e.Form == log.Field && e.Span.To < f.heardFrom && g.isHeardAlike(e.entry())
+	if !isPlain || g.shape.OnChange && (endsRestating || g.origins.MayBridge(f.heardFrom, f.heard)) {
 		f.heardFrom = 0
 	}
+}
+
+// isHeardAlike reports whether an entry of changes leaves each sensor to be heard by the same signs of life as before.
+func (g *group) isHeardAlike(e *log.Entry) bool {
+	if !g.shape.OnChange || g.sensors == nil || len(g.refutations) > 0 {
+		return false
+	}
+	for r := range readingsOf(e, g.shape.Kind) {
+		switch l := (logged{Reading: *r, arrived: e.Arrived}); {
+		case r.Mode == Alive:
+		case r.Mode == Follow:
+			hasLater := slices.ContainsFunc(g.sensors, func(s sensor) bool { return s.newest() > r.Farm() })
+			if hasLater || !g.origins.IsRepeated(r.origin(), r.Farm()) {
+				return false
+			}
+		case r.Mode != Timed || int(r.Sensor) >= len(g.sensors) || l.isFailure() || r.Guess != 0:
+			return false
+		case (r.Farm()+NudgeRoom)%column.RestateEvery <= NudgeRoom: // It takes the place of a restatement, which may have been heard.
+			return false
+		default:
+			s := &g.sensors[r.Sensor]
+			n := countThrough(s.kept, r.Farm())
+			if n == 0 || s.hasWill || s.hasFailures || s.hasRivals || !s.value.IsHeardAlike(s.kept[n-1].change(), l.change(), &g.origins) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // IsHeardAhead reports whether all that the last entry has added to the hearings lies beyond their frontier, and beyond some other time.

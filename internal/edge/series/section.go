@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/edge/lastvalue"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -325,9 +326,15 @@ func openBody(body []byte) bodyReader {
 	return in
 }
 
+// Decodes, if a test has set it before any work, counts the readings that are decoded.
+var Decodes *atomic.Int64
+
 func (in *bodyReader) next() bool {
 	if in.done() {
 		return false
+	}
+	if Decodes != nil {
+		Decodes.Add(1)
 	}
 	tag, lastSensor := in.byte(), in.Sensor
 	if tag&tagNextSensor != 0 {

@@ -22,6 +22,7 @@ type steady struct {
 	sensors       []progress
 	session       uint16 // Of all its samples.
 	guess         Guess  // The same.
+	turn          uint16 // The last entry's number, which wraps.
 	// latest is the arrival of the last entry, and earliest its first time.
 	latest   logged
 	earliest sample.Time
@@ -148,7 +149,9 @@ func (s *steady) follow(e part) bool {
 	if len(s.entries) == 0 && len(s.newest) > 0 {
 		s.session, s.guess = s.newest[0].session, s.newest[0].guess
 	}
+	s.turn++
 	for i := range s.newest {
+		s.newest[i].turn = s.turn
 		p, at := &s.sensors[s.newest[i].sensor], s.newest[i].at
 		if p.first == 0 {
 			p.first, p.last = at, at-s.shape.Period
@@ -197,6 +200,9 @@ func (s *steady) forget(t, heard sample.Time) {
 		old++
 	}
 	s.entries = slices.Delete(s.entries, 0, old)
+	if s.hadCaveats { // The next may go by each sensor's last sample.
+		t -= s.shape.margin()
+	}
 	const usualRoom = 1024
 	isTooRoomy := cap(s.cells) > max(usualRoom, 8*len(s.cells)) && s.newest != nil // As after a backlog.
 	if s.cells, s.newest = dropThrough(s.cells, t), nil; isTooRoomy {

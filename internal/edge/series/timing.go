@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -158,28 +159,28 @@ func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) recor
 // allLate is timings for the middle of a backlog, where no sample has come on time that could speak for the others.
 // A farm that is behind has only those, and must not pay more for them than for live ones.
 func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
+	margin := s.shape.margin()
 	mayProve := func(e log.Entry) bool {
-		return e.Span.To > span.From-s.shape.margin() && e.Span.To >= e.Arrived-records.OnTime
+		return e.Span.To > span.From-margin && e.Span.To >= e.Arrived-records.OnTime
 	}
-	if span.Empty() || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
+	if span.Empty() || len(s.entries) > math.MaxUint16 || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
 		return late, false
 	}
 	late = records.Caveat{Count: s.shape.Sensors, Span: span, Timing: records.Unverified, LeastLag: sample.Forever}
 	count := func(lag sample.Time) { late.LeastLag, late.Lag = min(late.LeastLag, lag), max(late.Lag, lag) }
 	atStart := make([]sample.Time, s.shape.Sensors) // The lag of each sensor's sample that holds there.
-	for _, e := range s.entries {
-		if e.Span.From >= span.To || e.Span.To <= span.From-s.shape.margin() {
+	for i := range s.cells {
+		c := &s.cells[i]
+		if c.at > span.To || c.at <= span.From-margin {
 			continue
 		}
-		for r := range readingsOf(e.entry(), s.shape.Kind) {
-			switch {
-			case r.Offset != 0:
-				return late, false
-			case r.Farm() <= span.From+1:
-				atStart[r.Sensor] = e.Arrived - r.Farm()
-			case r.Farm() <= span.To:
-				count(e.Arrived - r.Farm())
-			}
+		switch lag := s.entries[len(s.entries)-1-int(s.turn-c.turn)].Arrived - c.at; {
+		case c.offset != 0:
+			return late, false
+		case c.at <= span.From+1:
+			atStart[c.sensor] = lag
+		default:
+			count(lag)
 		}
 	}
 	for _, lag := range atStart {

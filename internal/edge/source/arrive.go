@@ -14,6 +14,7 @@ import (
 // landing is the kinds behind whose frontiers one entry has landed.
 type landing struct {
 	spares state.Spares
+	from   sample.Time // It has changed nothing before.
 	// It has changed the plain ones only in span. What it has done to the unsure ones must be sifted out.
 	plain, unsure []sample.KindID
 	span          sample.Span
@@ -22,11 +23,12 @@ type landing struct {
 // landings is one entry's, by whom they spare.
 type landings []landing
 
-func (all *landings) sparing(spares state.Spares) *landing {
+func (all *landings) sparing(spares state.Spares, from sample.Time) *landing {
 	i := slices.IndexFunc(*all, func(one landing) bool { return one.spares == spares })
 	if i < 0 {
-		i, *all = len(*all), append(*all, landing{spares: spares})
+		i, *all = len(*all), append(*all, landing{spares: spares, from: from})
 	}
+	(*all)[i].from = min((*all)[i].from, from)
 	return &(*all)[i]
 }
 
@@ -50,7 +52,7 @@ func (s *Stages) Arrived(e *log.Entry) {
 func (l *lane) arrive(now time.Time, e *log.Entry) {
 	var behind landings
 	if e.Span.From < l.unfedServed {
-		behind = landings{{unsure: l.servedUnfed(e)}}
+		behind = landings{{from: -sample.Forever, unsure: l.servedUnfed(e)}}
 	}
 	at, isWatched := sample.At(now), l.dates.note(e)
 	if isWatched {
@@ -116,7 +118,7 @@ func (l *lane) share(e *log.Entry) {
 // take gives a channel's feed its share of an entry.
 func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	if heard := c.feed.HeardBehind(e); !heard.Empty() && c.table.OnTheClock[c.group] {
-		behind := all.sparing(state.Spares{})
+		behind := all.sparing(state.Spares{}, -sample.Forever)
 		behind.plain, behind.span = append(behind.plain, c.group.Kind), behind.span.Hull(heard)
 	}
 	isBehind := c.feed.AddPart(e, c.data)
@@ -125,12 +127,16 @@ func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	if !isBehind && !c.bearsOnServed(e) {
 		return
 	}
-	behind, span := all.sparing(c.spares(isInOrder)), c.feed.Confined()
+	from := -sample.Forever
+	if isInOrder {
+		from = c.parked.Feed().Through()
+	}
+	behind, span := all.sparing(c.spares(isInOrder), from), c.feed.Confined()
 	if span.Empty() {
 		behind.unsure = append(behind.unsure, c.group.Kind)
 		return
 	}
-	span.To = min(span.To, max(c.served, c.feed.Through()))
+	span.From, span.To = max(span.From, from), min(span.To, max(c.served, c.feed.Through()))
 	behind.plain = append(behind.plain, c.group.Kind)
 	behind.span = behind.span.Hull(span)
 }
@@ -143,7 +149,7 @@ func (l *lane) noteLanding(e *log.Entry, behind *landing) {
 		l.oweReport()
 	}
 	if len(behind.unsure) > 0 {
-		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...), behind.spares})
+		l.suspects = append(l.suspects, suspect{*e, sample.KindsOf(behind.unsure...), behind.spares, behind.from})
 		l.oweReport()
 	}
 	if e.Flags&log.Changes == 0 {

@@ -35,6 +35,7 @@ type suspect struct {
 	entry  log.Entry
 	kinds  sample.Kinds
 	spares state.Spares
+	from   sample.Time // It has changed nothing before.
 }
 
 // lateInput is what has landed behind a lane's frontiers, and no report has taken yet.
@@ -200,7 +201,7 @@ func (l *lane) addUnsifted(late []state.Late, one *suspect) []state.Late {
 		if shape.OnChange && e.Form == log.Field {
 			span.To = sample.Forever
 		}
-		span.To = min(span.To, read[i])
+		span.From, span.To = max(span.From, one.from), min(span.To, read[i])
 		late = keep.AddLate(late, state.Late{Turbine: e.Turbine, Kinds: sample.KindsOf(shape.Kind), Span: span, Replaces: true, Spares: one.spares})
 	}
 	return late
@@ -246,7 +247,7 @@ func (l *lane) siftOne(late []state.Late, one *suspect) []state.Late {
 		if mayLack && !shape.OnChange && !span.Empty() { // The silence that it ends may reach to samples that only other edges have.
 			span = span.Hull(sample.Span{From: e.Span.From - shape.Closing(), To: e.Span.To + shape.Closing()})
 		}
-		span.To = min(span.To, read[i])
+		span.From, span.To = max(span.From, one.from), min(span.To, read[i])
 		// What is a hole in this log may have samples on another edge, or have had some when it was recorded.
 		// And headquarters may still hold what was restated there, before it came into doubt.
 		lost := slices.ContainsFunc(had.Lost, func(loss log.Loss) bool { return loss.Kinds.Has(shape.Kind) })

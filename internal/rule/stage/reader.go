@@ -29,11 +29,11 @@ type inlet struct {
 	first, count int // Sensors.
 	column       int // Of the first.
 
-	// queue[head:] is sorted by Start unless mixed. One sensor's runs never overlap,
+	// queue[head:] is sorted by Start, but for its last few that are mixed. One sensor's runs never overlap,
 	// so that order suits every sensor, however they were put into runs.
 	queue []queued
 	head  int
-	mixed bool
+	mixed int
 
 	// frames are by rising time. cells has, by sensor, the first one's next that is to be read, once any has been.
 	frames []queuedFrame
@@ -107,7 +107,9 @@ func (in *inlet) feed(r *sample.Run, now sample.Time) {
 
 func (in *inlet) push(r *sample.Run) {
 	n := len(in.queue)
-	in.mixed = in.mixed || n > in.head && r.Start < in.queue[n-1].Start
+	if in.mixed > 0 || n > in.head && r.Start < in.queue[n-1].Start {
+		in.mixed++
+	}
 	if n == cap(in.queue) && in.head > n/2 {
 		in.queue, in.head = slices.Delete(in.queue, 0, in.head), 0
 	}
@@ -141,13 +143,23 @@ func (r *reader) prepare(now sample.Time) {
 		if r.inOrder {
 			in.expandFrames(now)
 		}
-		if in.mixed {
-			slices.SortFunc(in.queue[in.head:], func(a, b queued) int { return cmp.Compare(a.Start, b.Start) })
-			in.mixed = false
+		if in.mixed > 0 {
+			in.sortIn()
 		}
 		for len(in.skipped) > 0 && in.skipped[0].To <= now {
 			in.skipped = in.skipped[1:]
 		}
+	}
+}
+
+// sortIn leaves alone all that lies before the mixed runs. An input that is ahead of its task's others may have thousands waiting.
+func (in *inlet) sortIn() {
+	byStart := func(a, b queued) int { return cmp.Compare(a.Start, b.Start) }
+	waiting := in.queue[in.head:]
+	sorted := max(0, len(waiting)-in.mixed)
+	if in.mixed = 0; sorted < len(waiting) {
+		from, _ := slices.BinarySearchFunc(waiting[:sorted], slices.MinFunc(waiting[sorted:], byStart), byStart)
+		slices.SortFunc(waiting[from:], byStart)
 	}
 }
 

@@ -1,10 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
@@ -63,4 +67,37 @@ func playCatchUp(t *testing.T, seed uint64) {
 		s.add(fault{kind: []faultKind{kill, powerOff, pause}[r.IntN(3)], farm: 1, machine: 1 + r.IntN(s.edges), at: at, length: within(second, 20*second)})
 	}
 	play(t, s, nil, nil)
+}
+
+// The counters are the process's, so each of these stories runs alone.
+func TestWhatABacklogsSampleCosts(t *testing.T) {
+	const sensors, cut, calm = 14, 100 * second, 40 * second
+	allSilent := rule{name: "all silent", text: "read all sensors | group by turbine | alert if silent for 1 hour"}
+	for _, outage := range []sample.Time{minute, 10 * minute} {
+		for _, rules := range [][]rule{{rawLimit, rolling, storm}, {rawLimit, rolling, storm, allSilent}} {
+			t.Run(fmt.Sprintf("%v s, %d rules", outage.Seconds(), len(rules)), func(t *testing.T) {
+				var decodes, bytes atomic.Int64
+				series.Decodes, log.BytesRead = &decodes, &bytes
+				t.Cleanup(func() { series.Decodes, log.BytesRead = nil, nil })
+				s := loneTurbine(line, oldestFirst)
+				s.rules, s.gateways[0].ownStamps, s.gateways[0].most = rules, true, 100
+				s.befall(0, sim.Outage, cut, outage, 0)
+				var counts [4][2]float64
+				t.Run("alone", func(t *testing.T) {
+					play(t, s, func(r *run) {
+						for i, at := range []sample.Time{cut - calm, cut, cut + outage, cut + outage + 3*calm} {
+							r.at(at, func() { counts[i] = [2]float64{float64(decodes.Load()), float64(bytes.Load())} })
+						}
+					}, func(*run) {
+						perSample := func(n int) float64 {
+							return (counts[3][n] - counts[2][n] - 3*(counts[1][n]-counts[0][n])) / (sensors * 10 * outage.Seconds())
+						}
+						if t.Logf("each was decoded %.1f times, for %.1f bytes read", perSample(0), perSample(1)); perSample(0) > 5.5 || perSample(1) > 24 {
+							t.Error("that is too much, even with its trends")
+						}
+					})
+				})
+			})
+		}
+	}
 }
