@@ -52,14 +52,20 @@ func (g *Group) Depose(leader string, heirs []string, favouredOnly bool) {
 
 // passesOver reports whether a message asks for a vote for a leader that is being deposed. That has the best log, and would often win again.
 func (g *Group) passesOver(m *pb.Message) bool {
-	if t := m.GetType(); t != pb.MsgVote && t != pb.MsgPreVote || time.Since(g.deposal.toldAt) > deposeEvery {
+	isVote := m.GetType() == pb.MsgVote
+	if isVote && len(m.Context) > 0 && g.lead != raft.None && !g.isDeposing() { // Only an heir's has a context. It may be a beat ahead.
+		g.deposal.of, g.deposal.isHeir, g.deposal.toldAt = g.lead, !g.leads(), time.Now()
+	}
+	if !isVote && m.GetType() != pb.MsgPreVote || !g.isDeposing() {
 		return false
 	}
-	if m.GetType() == pb.MsgVote && m.GetIndex() < must(g.store.LastIndex()) && g.deposal.isHeir {
+	if isVote && m.GetIndex() < must(g.store.LastIndex()) && g.deposal.isHeir {
 		g.deposal.outdidAt = time.Now()
 	}
 	return m.GetFrom() == g.deposal.of
 }
+
+func (g *Group) isDeposing() bool { return time.Since(g.deposal.toldAt) < deposeEvery }
 
 // standForHeir follows each tick. If the heir has lost for its log, one that has a better stands without waiting for its timer.
 func (g *Group) standForHeir() {

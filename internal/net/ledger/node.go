@@ -192,7 +192,7 @@ func (g *Group) route(m *pb.Message) {
 		if m.GetType() == pb.MsgVote {
 			g.noteCandidacy(m.GetTerm())
 		}
-		if m.GetType() != pb.MsgPreVote || !g.holdsBack() {
+		if m.GetType() != pb.MsgPreVote || g.isDeposing() || !g.holdsBack() {
 			g.send(m)
 		}
 	}
