@@ -87,7 +87,8 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 	p.calls[number] = replies
 	p.mu.Unlock()
 	defer p.forget(number)
-	if !p.reachable.Load() || m.shuns(to) {
+	patience := m.patienceWith(to, kind)
+	if !p.reachable.Load() || patience == 0 {
 		return nil, ErrUnreachable
 	}
 	need := sched.NeedOf(ctx)
@@ -95,7 +96,7 @@ func (m *Mesh) call(ctx context.Context, to string, lane int, kind Kind, request
 		dst = append(binary.LittleEndian.AppendUint64(dst, number), byte(kind), byte(need.Class))
 		return append(binary.LittleEndian.AppendUint64(dst, uint64(time.Until(need.Due))), request...)
 	})
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	select {
 	case <-ctx.Done():

@@ -139,6 +139,17 @@ func (m *Mesh) Shun(name string) {
 	}
 }
 
+// patienceWith returns how long a call may take. A shunned peer still gets a moment for those that no other edge can answer in its place.
+func (m *Mesh) patienceWith(name string, kind Kind) time.Duration {
+	switch {
+	case !m.shuns(name):
+		return callTimeout
+	case slices.Contains([]Kind{Inspect, Refusals, Connections, Accounts, ShowAccounts}, kind):
+		return time.Second
+	}
+	return 0
+}
+
 func (m *Mesh) shuns(name string) bool {
 	if shunned := m.shunned.Load(); shunned == nil || *shunned != name {
 		return false

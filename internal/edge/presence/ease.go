@@ -76,7 +76,7 @@ func (p *Pacer) Ease(crew Crew) Eased {
 		case c == nil || !c.inReach || c.parts != parts || !crew.Works(name):
 		case c.crawls() || c.lateDisk >= slowDiskAfter:
 			next[name] = AllParts
-		case crew.Sheds && c.late >= busyAfter && c.steady >= busyAfter && (parts > 0 || 2*(whole-1) > len(crew.Members)):
+		case crew.Sheds && c.busy >= busyAfter && c.steady >= busyAfter && (parts > 0 || 2*(whole-1) > len(crew.Members)):
 			next[name] = min(parts+shedParts, AllParts)
 		case parts > 0 && c.mayTakeMore() && !crew.Lacks(name):
 			next[name]--

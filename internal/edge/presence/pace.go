@@ -8,12 +8,13 @@ import (
 
 const (
 	// A machine is late if its fellows wait lateFrom for it, and timesUsual as long as for one another. They must be well themselves.
-	lateFrom, wellUpTo = 250 * time.Millisecond, 150 * time.Millisecond
-	timesUsual         = 4
-	// It crawls after so many late beats. If it is only busy, or only its disk is late, it gets longer.
-	crawlsAfter, busyAfter, slowDiskAfter = 3, 20, 4
-	// One that is late counts as busy if it gets busyCores, and as much as its fellows do.
-	busyCores = 0.5
+	// It lags from lagsFrom on, which means something only if it has also lost half of its processor time.
+	lagsFrom, lateFrom, wellUpTo = 100 * time.Millisecond, 250 * time.Millisecond, 150 * time.Millisecond
+	timesUsual                   = 4
+	// One that is late is slow if it gets under slowShare of its fellows' processor time, and busy if it gets over busyShare.
+	slowShare, busyShare = 0.6, 1.25
+	// These count late beats. One that is neither may only share a crowded host, and gets longest.
+	crawlsAfter, slowDiskAfter, busyAfter, plainAfter = 3, 4, 20, 50
 	// LeastJudged is the fewest machines among which a slow one shows. Two only wait for each other.
 	LeastJudged = 3
 )
@@ -43,14 +44,25 @@ type course struct {
 	// wait is the present one, and peak the longest of the last second or two.
 	wait, peak time.Duration
 	peakSync   time.Duration
-	// These rise while it is late, late without being busy, and late with its disk. They fall while it is not.
-	late, slow, lateDisk int
+	// cores is what it gets, and usualCores a moving mean of that while it doesn't lag.
+	cores, usualCores float32
+	// These rise while it is late, slow, busy, and late with its disk. They fall while it is not.
+	late, slow, busy, lateDisk int
 	// calm counts since any of that was more than a blip.
 	calm int
 	easing
 }
 
 func (c *course) crawls() bool { return c.inReach && c.slow >= crawlsAfter }
+
+// progress is the share of its usual processor time that it gets.
+func (c *course) progress() float32 {
+	const leastCores = 0.1 // Less than that varies by chance.
+	if c.usualCores < leastCores {
+		return 1
+	}
+	return c.cores / c.usualCores
+}
 
 // Step takes, at each beat, the machines in reach and the parts of its work that each has given up.
 func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
@@ -66,6 +78,9 @@ func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
 		c.inReach, c.wait = true, waitFor(name, inReach)
 		c.peak, waits = max(c.wait, c.peak*9/10), append(waits, c.wait)
 		c.peakSync = max(status.Pace.Sync, c.peakSync*9/10)
+		if c.cores = status.Pace.Cores; c.wait < lagsFrom {
+			c.usualCores += (c.cores - c.usualCores) / 50
+		}
 		c.follow(eased[name])
 	}
 	p.usual += (lowerMedian(waits) - p.usual) / 10
@@ -85,20 +100,25 @@ func (p *Pacer) courseOf(name string, boot uint64) *course {
 	return c
 }
 
-// waitFor returns how long over half of the others wait for a machine. One that is slow itself waits for all, and is outvoted.
+// waitFor returns how long over half of the others wait for a machine, or it for them. One that is slow waits for all, and so is outvoted.
 func waitFor(name string, inReach map[string]Status) time.Duration {
-	return lowerMedian(ofOthers(name, inReach, func(other string) time.Duration { return inReach[other].Pace.Trips[name] }))
+	theirs := ofOthers(name, inReach, func(other string) time.Duration { return inReach[other].Pace.Trips[name] })
+	its := ofOthers(name, inReach, func(other string) time.Duration { return inReach[name].Pace.Trips[other] })
+	return max(lowerMedian(theirs), lowerMedian(its))
 }
 
 func (p *Pacer) judge(name string, inReach map[string]Status) {
-	c, own := p.courses[name], inReach[name].Pace
+	c := p.courses[name]
 	wait := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peak }))
 	sync := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peakSync }))
-	cores := upperMedian(ofOthers(name, inReach, func(other string) float32 { return inReach[other].Pace.Cores }))
+	cores := upperMedian(ofOthers(name, inReach, func(other string) float32 { return p.courses[other].cores }))
+	progress := lowerMedian(ofOthers(name, inReach, func(other string) float32 { return p.courses[other].progress() }))
 	mayJudge := len(inReach) >= LeastJudged && wait <= wellUpTo
-	isLate, isBusy := mayJudge && c.wait >= max(lateFrom, timesUsual*wait), own.Cores >= max(busyCores, cores)
-	c.late, c.slow = tally(c.late, isLate), tally(c.slow, isLate && !isBusy)
-	c.lateDisk = tally(c.lateDisk, mayJudge && own.Sync >= max(lateFrom, timesUsual*sync))
+	isLate, isBusy := mayJudge && c.wait >= max(lateFrom, timesUsual*wait), c.cores > busyShare*cores
+	hasSlumped := mayJudge && c.wait >= max(lagsFrom, 2*wait) && c.progress() < min(progress, 1)/2
+	isSlow := hasSlumped || isLate && !isBusy && (c.cores <= slowShare*max(cores, c.usualCores) || c.late >= plainAfter)
+	c.late, c.slow, c.busy = tally(c.late, isLate || isSlow), tally(c.slow, isSlow), tally(c.busy, isLate && isBusy)
+	c.lateDisk = tally(c.lateDisk, mayJudge && inReach[name].Pace.Sync >= max(lateFrom, timesUsual*sync))
 	switch {
 	case c.late > 1 || c.lateDisk > 1:
 		c.calm = 0
