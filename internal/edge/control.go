@@ -20,6 +20,7 @@ import (
 // changed something since the loop that reads them last looked.
 type control struct {
 	table                   atomic.Pointer[route.Table]
+	eased                   atomic.Pointer[presence.Eased]
 	retired                 atomic.Bool
 	routing, sealing        atomic.Bool
 	routedAt                atomic.Uint64 // The ledger's RoutingAt that the stages and the keeper have been given.
@@ -117,6 +118,7 @@ func (e *Edge) route(s *state.State, usable map[string]uint64) {
 		e.opts.Log.Info("the farm's view has changed", "epoch", s.View.Epoch, "role", table.Member.Role,
 			"joining", s.View.With(state.Joining), "down", s.View.With(state.Down))
 	}
+	e.followEasing(s)
 	// The source stages come first, so that they take every entry that the keeper thinks they do.
 	e.sources.SetTable(table)
 	e.keeper.SetTable(table)
@@ -144,13 +146,21 @@ func (e *Edge) proposeView() bool {
 			}
 		}
 	}
+	easing, benched := e.relieve(members)
+	if sighting, ok := seen[benched]; ok {
+		sighting.Unfit = true
+		seen[benched] = sighting
+	}
 	now := sample.Now()
 	next := view.Next(now, e.name, members, seen)
 	evicted := slices.DeleteFunc(view.With(state.Live), func(name string) bool { return next == nil || next[name].Role != state.Down })
-	if !e.presence.MayDrop(time.Now(), len(evicted), wasFading || e.mesh.Fading()) || next == nil {
+	change := state.Command{Easing: easing}
+	if e.presence.MayDrop(time.Now(), len(evicted), wasFading || e.mesh.Fading() || e.presence.MayMishear(evicted)) && next != nil {
+		change.View, change.Woken = &state.ViewChange{Epoch: view.Epoch, Edges: next}, e.verdict().Woken
+	}
+	if change.View == nil && easing == nil {
 		return false
 	}
-	change := &state.ViewChange{Epoch: view.Epoch, Edges: next}
-	e.ledger.Propose(entryOf(state.Command{View: change, Woken: e.verdict().Woken}))
+	e.ledger.Propose(entryOf(change))
 	return true
 }

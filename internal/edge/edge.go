@@ -64,8 +64,6 @@ type Options struct {
 	Scheduler *sched.Scheduler
 	// Used, if set, gives all the processor time that the process has had.
 	Used func() time.Duration
-	// ProcessorTime, if set, gives all that the process has had. It tells a busy edge from a slow one.
-	ProcessorTime func() time.Duration
 }
 
 // Edge is a running edge machine.
@@ -160,7 +158,7 @@ func Start(opts Options) (*Edge, error) {
 		stop()
 		return nil, errors.Join(fmt.Errorf("open the ledger: %w", err), e.log.Close())
 	}
-	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.ProcessorTime}
+	e.mesh.Gauges = mesh.Gauges{Sync: e.ledger.SyncTime, ProcessorTime: opts.Used}
 	e.replica.showOld()
 	e.loadEarlyAccounts()
 	if err := e.notices.load(); err != nil {
@@ -181,7 +179,7 @@ func Start(opts Options) (*Edge, error) {
 	}
 	e.work.Go(func() {
 		defer e.stalls.Watch(ctx)()
-		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log, Stalls: &e.stalls, Gate: e.gate})
+		ingest.Serve(ctx, opts.Ingest, sink{e}, ingest.Options{Farm: set.Farm, Credentials: opts.Creds, Counters: &e.counters, Log: opts.Log, Stalls: &e.stalls, Gate: e.gate, SlowSince: e.slowSince})
 	})
 	if err := e.startField(ctx); err != nil {
 		return nil, errors.Join(err, e.Close())

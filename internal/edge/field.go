@@ -18,10 +18,11 @@ func (e *Edge) startField(ctx context.Context) error {
 	gateways := &gateways{farm: set.Farm, config: e.configInForce}
 	inputs := field.New(field.Options{
 		Farm: set.Farm, Sink: sink{e}, Token: gateways.ofToken, Gateway: gateways.record, Credentials: e.opts.Creds, Counters: &e.counters, Log: e.opts.Log, Gate: e.gate,
-		Outdated: e.hasMissedAnImport,
-		Stalls:   &e.stalls,
-		Dropped:  func() catalog.Dropped { return e.table.Load().Dropped },
-		Former:   sink{e}.Former,
+		Outdated:  e.hasMissedAnImport,
+		Stalls:    &e.stalls,
+		SlowSince: e.slowSince,
+		Dropped:   func() catalog.Dropped { return e.table.Load().Dropped },
+		Former:    sink{e}.Former,
 	})
 	e.inputs, e.readers.Inputs = inputs, inputs
 	e.parked.Store(inputs)

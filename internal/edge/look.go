@@ -24,6 +24,7 @@ func (e *Edge) runLooks(ctx context.Context) {
 			e.look(false)
 		case <-beats:
 			e.look(true)
+			e.followPace(e.ledger.Leader())
 		}
 		chans.Signal(e.looked)
 	}
@@ -42,6 +43,9 @@ func (e *Edge) look(beat bool) {
 	}
 	for _, m := range e.ledger.Members() {
 		sight.Members = append(sight.Members, m.Name)
+	}
+	if eased := e.eased.Load(); eased != nil {
+		sight.Eased = *eased
 	}
 	e.mesh.TradeLives(e.presence.Trade)
 	e.presence.Step(time.Now(), sight)

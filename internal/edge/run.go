@@ -10,7 +10,6 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/windsnap/windsnap/internal/base/cputime"
 	"github.com/windsnap/windsnap/internal/base/crowd"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -54,7 +53,7 @@ func runOnce(ctx context.Context, set settings.Edge) error {
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
 		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
-		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory), Scheduler: sched.New(runtime.GOMAXPROCS(0), crowd.Wait), Used: crowd.Used, ProcessorTime: cputime.Used,
+		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory), Scheduler: sched.New(runtime.GOMAXPROCS(0), crowd.Wait), Used: crowd.Used,
 		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 			return guard.Link(satlink.Dial(ctx, addr, creds, opts))
 		},

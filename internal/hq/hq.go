@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/windsnap/windsnap/internal/base/cputime"
+	"github.com/windsnap/windsnap/internal/base/crowd"
 	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
@@ -60,8 +60,8 @@ type Options struct {
 	WebListener net.Listener
 	// Hooks carries webhooks. Nil uses the real network.
 	Hooks http.RoundTripper
-	// ProcessorTime, if set, gives all that the process has had. It tells a busy machine from a slow one.
-	ProcessorTime func() time.Duration
+	// Used, if set, gives all the processor time that the process has had. It tells a busy machine from a slow one.
+	Used func() time.Duration
 }
 
 // HQ is a running machine. It implements model.Backend and model.Headquarters.
@@ -144,7 +144,7 @@ func runOnce(ctx context.Context, s settings.HQ) error {
 	}
 	guard := enrol.Guard{Creds: creds}
 	h, err := Start(Options{
-		Settings: s, FS: vfs.Default, Net: guard.Network(network), Listener: guard.Listener(listener), Creds: creds, Log: slog.Default(), ProcessorTime: cputime.Used,
+		Settings: s, FS: vfs.Default, Net: guard.Network(network), Listener: guard.Listener(listener), Creds: creds, Log: slog.Default(), Used: crowd.Used,
 	})
 	if err != nil {
 		return err
@@ -186,6 +186,7 @@ func Start(o Options) (*HQ, error) {
 		return nil, errors.Join(err, o.Listener.Close(), h.archive.Close())
 	}
 	h.work.Go(h.watch)
+	h.work.Go(h.watchPace)
 	h.work.Go(h.proveCurrent)
 	h.work.Go(h.accept)
 	h.work.Go(h.heartbeat)

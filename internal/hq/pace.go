@@ -41,7 +41,7 @@ func (s *slowness) refuses() bool {
 func (h *HQ) watchPace() {
 	self := h.opts.Settings.Name
 	fellows := mesh.New(self, rand.Uint64(), h.opts.Net, slog.New(slog.DiscardHandler)) //nolint:gosec // It only tells processes apart.
-	fellows.Gauges.ProcessorTime = h.opts.ProcessorTime
+	fellows.Gauges.ProcessorTime = h.opts.Used
 	h.work.Go(func() { fellows.Run(h.ctx, h.pacedAddresses) })
 	var pacer presence.Pacer
 	crew := presence.Crew{Works: func(string) bool { return true }, Lacks: func(string) bool { return false }}

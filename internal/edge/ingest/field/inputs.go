@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/edge/ingest"
@@ -65,6 +66,8 @@ type Options struct {
 	Gate *ingest.Gate
 	// Stalls, if set, is watched by the caller.
 	Stalls *ingest.Stalls
+	// SlowSince is as in ingest.Options.
+	SlowSince func() time.Time
 }
 
 // Inputs is what an edge's field protocols share.
@@ -85,6 +88,9 @@ type Inputs struct {
 func New(options Options) *Inputs {
 	in := &Inputs{Options: options, turbines: map[int]*turbine{}}
 	in.parts.New = func() any { return new(Part) }
+	if in.SlowSince == nil {
+		in.SlowSince = func() time.Time { return time.Time{} }
+	}
 	if in.Stalls == nil {
 		in.Stalls = &in.ownStalls
 	}

@@ -11,6 +11,8 @@ import (
 // version is the release of InfluxDB that has both write endpoints, as an edge does.
 const version = "1.8.10"
 
+const slowText = "this edge machine is slow: send to another, or here again if there is none"
+
 const maxQuery = 16 << 10
 
 func ping(w http.ResponseWriter, r *http.Request) {
@@ -28,6 +30,8 @@ func (h *handler) trouble() string {
 		return "this edge machine has no catalogue yet"
 	case !h.inputs.Sink.Healthy():
 		return "this edge machine is out of touch with most of its farm"
+	case !h.inputs.SlowSince().IsZero():
+		return slowText
 	}
 	return ""
 }

@@ -155,6 +155,11 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, who, &refusal{http.StatusBadRequest, field.Malformed, "precision must be ns, us, ms, s, m or h"})
 		return
 	}
+	if slowSince := h.inputs.SlowSince(); connectionOf(r).made.UTC().Before(slowSince) {
+		w.Header().Set("Connection", "close") // A gateway that connects again has found no other edge.
+		answerError(w, http.StatusServiceUnavailable, slowText)
+		return
+	}
 	room := h.rooms.Get().(*room)
 	defer h.release(room)
 	if why := room.fill(r, h.sizesFor(r)); why != nil {

@@ -1,2 +1,0 @@
-// Package cputime says how much processor time this process has had.
-package cputime
