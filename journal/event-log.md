@@ -60,4 +60,8 @@ The first version read a day, and a day of look-back: 3.5 to 4.1 s for the fleet
 
 - Events come with their period's row, so a fresh snapshot lacks its last minutes for up to twelve. The page says so.
 - An event has no mark of a doubtful clock, and `unseen` doesn't tell a silent source from a farm's loss. The quick way through periodic samples has neither.
-- A sensor's first value under a new id is "first seen". If it then goes back to its old id, the time between is listed as a gap, beside its events.
+
+## A sensor with several ids
+
+At first each id was followed by itself. A sensor that went back to an earlier id then had a false gap for the time between, and a change that came with its return could be missing.
+Taking the other ids' times out of the gap would have hidden that loss. So the stays of all its ids now go to one follower, a day at a time, and a new id is no event.

@@ -182,7 +182,32 @@ func TestEventsGoOnUnderASensorsNewID(t *testing.T) {
 	putEvents(t, b, 1, 1, &old, start, 1, func(_, second int) float64 { return float64(7 * (second / 300)) })
 	putEvents(t, b, 1, 1, &heir, start+trend.Step, 1, func(_, second int) float64 { return float64(7 - 7*(second/300)) })
 	got := must.Get(webtest.Serve(t, b, web.Options{}).Events(t.Context(), client.EventSearch{Sensors: []string{"alarm code"}, Since: api.Time(start + sample.Second), Until: api.Time(start + 1100*sample.Second)}))
-	equal(t, "the log", textsOf(got, start), "900 alarm code went from 7 (icing) to 0\n600 alarm code was 7 (icing) when first seen\n300 alarm code went from 0 to 7 (icing)")
+	equal(t, "the log", textsOf(got, start), "900 alarm code went from 7 (icing) to 0\n300 alarm code went from 0 to 7 (icing)")
+}
+
+func TestEventsGoOnWhenASensorReturnsToAnEarlierID(t *testing.T) {
+	cat := catalog.Reference(1, 1)
+	own := catalog.Kind{ID: sample.KindID(len(cat.Kinds)), Name: "alarm code", Component: "control", Count: 1, Hz: 1, States: []catalog.StateName{{Value: 7, Name: "icing"}}}
+	between := own
+	between.ID, between.Hz, between.States = own.ID+1, 2, []catalog.StateName{{Value: 9, Name: "storm"}}
+	cat.Kinds, cat.Models[0].Kinds = append(cat.Kinds, own, between), []sample.KindID{own.ID}
+	b, start := webtest.NewBackend(cat), sample.At(time.Now().Add(-72*time.Hour).Truncate(24*time.Hour))
+	// It has the other id from 200 s to 1500 s, and is silent from 800 s to 900 s. Both ids have seen its return.
+	putEvents(t, b, 1, 1, &own, start, 3, func(_, second int) float64 {
+		return map[bool]float64{true: 7, false: -1}[second < 200 || second >= 1500]
+	})
+	putEvents(t, b, 1, 1, &between, start, 3, func(_, second int) float64 {
+		if second < 200 || second > 1502 || second/100 == 8 {
+			return -1
+		}
+		return map[bool]float64{true: 7, false: 9}[second < 1000]
+	})
+	const changes, silence = "1500 alarm code went from 9 to 7 (icing)\n1000 alarm code went from 7 to 9 (storm)\n", "799 900 [alarm code]unseen"
+	site := webtest.Serve(t, b, web.Options{})
+	for want, codes := range map[string][]string{changes + silence: nil, "1500 alarm code went from 9 to 7 (icing)\n" + silence: {"icing"}} {
+		got := must.Get(site.Events(t.Context(), client.EventSearch{Sensors: []string{"alarm code"}, Codes: codes, Since: api.Time(start + sample.Second), Until: api.Time(start + 1700*sample.Second)}))
+		equal(t, "the log", textsOf(got, start), want)
+	}
 }
 
 func TestAnExportHasItsTurbinesDayBefore(t *testing.T) {

@@ -35,6 +35,7 @@ type eventSearch struct {
 	span    sample.Span
 	limit   int
 	after   eventID // The last of the page before.
+	sensorIDs
 }
 
 type eventID struct {
@@ -63,6 +64,7 @@ func (q *eventSearch) turnTo(page string) bool {
 }
 
 func (q *eventSearch) find(read rowReader) (api.EventLog, error) {
+	q.sensorIDs = idsOf(q.cat, q.sensors)
 	for length := sample.Hour; ; length *= furtherBy {
 		s := newSweep(q, q.span)
 		if length < q.span.Len()/4 {
@@ -151,6 +153,8 @@ type sweep struct {
 	gaps     newest[foundGap]
 
 	at        eventID // The sensor at hand, with no time.
+	seenAs    eventID // The id that it had in the stay at hand.
+	waiting   map[eventID][]waitingStay
 	followers map[sample.Group][]events.Follower
 	log       events.Log
 	open      map[gapID][]int                  // The gaps of the row at hand.
@@ -159,7 +163,7 @@ type sweep struct {
 
 func newSweep(q *eventSearch, span sample.Span) *sweep {
 	return &sweep{
-		eventSearch: q, span: span, open: map[gapID][]int{}, shared: map[gapID]map[sample.Group][]int{},
+		eventSearch: q, span: span, waiting: map[eventID][]waitingStay{}, open: map[gapID][]int{}, shared: map[gapID]map[sample.Group][]int{},
 		found: newest[foundEvent]{limit: q.limit, compare: func(a, b foundEvent) int { return a.compare(b.eventID) }},
 		gaps:  newest[foundGap]{limit: max(q.limit, usualEvents), compare: func(a, b foundGap) int { return a.compare(&b.gapID) }},
 	}
@@ -182,58 +186,65 @@ func (s *sweep) readFarm(q store.Query, lookBack sample.Time, read rowReader) er
 	s.from, s.to = trend.PeriodOf(s.span.From-lookBack), trend.PeriodOf(s.span.To)+2 // One more shows how long a last gap is.
 	s.at.farm, s.followers = q.Farm, map[sample.Group][]events.Follower{}
 	q.Events = true
-	for _, q.Kind = range slices.Sorted(maps.Keys(s.sensors)) {
+	// Stays wait for those of other ids, so they are read a day at a time.
+	for haveOthers, turn := range map[bool]trend.Period{false: daysATurn, true: trend.Day} {
+		kinds := s.kinds(haveOthers)
 		for q.From = s.from; q.From < s.to; q.From = q.To {
-			q.To = min(s.to, q.From.Floor(trend.Day)+daysATurn)
-			if err := read(q, s.take); err != nil {
-				return err
+			q.To = min(s.to, q.From.Floor(trend.Day)+turn)
+			for _, q.Kind = range kinds {
+				if err := read(q, s.take); err != nil {
+					return err
+				}
 			}
+			s.followWaiting()
 		}
 	}
-	for kind := range s.sensors {
-		otherIDs := s.cat.OtherIDs(kind)
+	for kind := range s.followed {
 		for _, turbine := range q.Turbines {
-			s.end(sample.Group{Turbine: turbine, Kind: kind}, otherIDs)
+			s.end(sample.Group{Turbine: turbine, Kind: kind})
 		}
 	}
 	return nil
 }
 
-func (s *sweep) take(r *trend.Row) error {
-	wanted := s.sensors[r.Group.Kind]
-	if s.followers[r.Group] == nil {
-		s.followers[r.Group] = make([]events.Follower, len(wanted))
+func (s *sweep) followersOf(g sample.Group) []events.Follower {
+	if s.followers[g] == nil {
+		s.followers[g] = make([]events.Follower, len(s.followed[g.Kind]))
 	}
-	followers := s.followers[r.Group]
+	return s.followers[g]
+}
+
+func (s *sweep) take(r *trend.Row) error {
+	wanted, followers, mustWait := s.followed[r.Group.Kind], s.followersOf(r.Group), len(s.others[r.Group.Kind]) > 0
 	s.at.Group = r.Group
 	s.log.Decode(r.Events)
 	for sensor, track := range s.log.Tracks[:min(len(s.log.Tracks), len(wanted))] {
 		for i := 0; i < len(track) && wanted[sensor]; i++ {
-			s.at.sensor = sensor
-			followers[sensor].Take(&track[i], s.log.Hold, s)
+			if s.at.sensor = sensor; mustWait {
+				id := s.present(s.at)
+				s.waiting[id] = append(s.waiting[id], waitingStay{track[i], s.log.Hold, s.at})
+			} else {
+				s.seenAs = s.at
+				followers[sensor].Take(&track[i], s.log.Hold, s)
+			}
 		}
 	}
 	s.closeGaps()
 	return nil
 }
 
-// end adds the times before a group's first samples and after its last, if its turbine has it. Its sensors may then have had other ids.
-func (s *sweep) end(g sample.Group, otherIDs []catalog.Forerunner) {
+// end adds the times before a group's first samples and after its last, if its turbine has it.
+func (s *sweep) end(g sample.Group) {
 	s.at.Group = g
-	isFitted := s.cat.Has(s.cat.Farm(s.at.farm).Turbine(g.Turbine), g.Kind)
-	for sensor, isWanted := range s.sensors[g.Kind] {
-		own := s.follower(g, sensor)
+	isFitted, followers := s.cat.Has(s.cat.Farm(s.at.farm).Turbine(g.Turbine), g.Kind), s.followersOf(g)
+	for sensor, isWanted := range s.followed[g.Kind] {
+		own := &followers[sensor]
 		s.at.sensor = sensor
 		if own.End(s); !isWanted || !isFitted || sensor >= s.cat.Kinds[g.Kind].Count {
 			continue
 		}
-		span, hold := own.Seen()
-		seen := sample.Spans{}.Add(span)
-		for _, other := range otherIDs {
-			span, longer := s.follower(sample.Group{Turbine: g.Turbine, Kind: other.Kind}, other.Places[sensor]).Seen()
-			seen, hold = seen.Add(span), max(hold, longer)
-		}
-		for _, hole := range seen.Holes(sample.Span{From: s.from.Start() - 1, To: s.to.Start() - 1}) {
+		seen, hold := own.Seen()
+		for _, hole := range (sample.Spans{}).Add(seen).Holes(sample.Span{From: s.from.Start() - 1, To: s.to.Start() - 1}) {
 			if end := trend.PeriodOf(hole.From).Span().To; end-hole.From <= hold {
 				hole.From = end // The row that has the last sample answers for the rest of its period.
 			}
@@ -245,23 +256,17 @@ func (s *sweep) end(g sample.Group, otherIDs []catalog.Forerunner) {
 	s.closeGaps()
 }
 
-func (s *sweep) follower(g sample.Group, sensor int) *events.Follower {
-	if all := s.followers[g]; 0 <= sensor && sensor < len(all) {
-		return &all[sensor]
-	}
-	return new(events.Follower)
-}
-
 func hasWholePeriod(span sample.Span) bool {
 	return (trend.PeriodOf(span.From) + 1).Span().To <= span.To
 }
 
 // Change implements events.Listener. A switch that is first seen off is no news.
 func (s *sweep) Change(c events.Change) {
-	id, codes := s.at, s.codes[s.at.Kind]
+	id, codes := s.seenAs, s.codes[s.seenAs.Kind]
 	s.hasFirst = s.hasFirst || c.IsFirst && s.span.Has(c.Time)
 	switch id.time = c.Time; {
 	case !s.span.Has(c.Time) || s.after.time != 0 && id.compare(s.after) <= 0:
+	case s.sensors[id.Kind] == nil:
 	case c.IsFirst && c.Value == 0 && s.cat.Kinds[id.Kind].Class == catalog.Switch:
 	case codes == nil || slices.Contains(codes, c.Value) || !c.IsFirst && slices.Contains(codes, c.Was):
 		s.found.add(foundEvent{id, c})
