@@ -42,6 +42,9 @@
 // and leave at least two at work. The leader briefs a deputy, which keeps a spare connection to HQ and wins the next election.
 // Windows' ends wait for neither (edge/uplink/deputy.go, copies.go, resume.go).
 //
+// An edge that is much slower than its fellows gives up its work, by eighths (ease.go). One that crawls is also down in the
+// view, so that no read waits for it, and its deputy takes the lead from it (edge/relief.go).
+//
 // A failover can leave a gateway's last entries on one edge alone. The ledger keeps their times, and has silences there judged
 // again if that edge goes and returns (strayed.go).
 //
