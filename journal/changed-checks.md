@@ -197,3 +197,8 @@ Judged by reading, by somebody who wrote none of them.
 | `keptQuality` | As strict, in both directions. It knows only the manual's marks of 16 bits and its nines, so another mark would fail a right run, and pass no wrong one |
 | `mayAwaitDates`: a mishap that ends while all edges are away | Looser by just that absence, in which no wait could begin. The wait's length is the same |
 | `mayAwaitDates`: a wrong clock's backlog | Looser for the 30 s after a backlog's last sample, which the wait for its dates needs. **Too wide:** it took a clock that only went wrong later. It must have done so by then |
+
+## The link's bytes count linked snapshots
+
+A farm may send about one copy of its snapshots (`promise/storms.go`). It now takes some of its own accord, which the list of alerts leaves out, so the long exam sent 1,023,930 bytes against a limit of 821,358.
+The check now lists those too, and allows each span once, at the same bits a sample (`promise/linked.go`).

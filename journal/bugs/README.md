@@ -15,7 +15,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
-| [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Open |
+| [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |
 | [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |

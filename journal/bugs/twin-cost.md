@@ -1,7 +1,9 @@
-# twin-cost: gateways that send everything to two edges overload the farm
+# twin-cost: gateways that send everything to two edges overloaded the farm
 
 **Found by** the first runs of `bench --twin`, on the engine of 0.5.0. [The baseline](../recovery-baseline.md#slow-edge) has the figures.
 
-**Cause.** Not traced. A profile suggests that the second copy counts as late input, and is judged again.
+**Cause.** The second copy was judged as late input, and a Sparkplug node's was parked for the other edge.
 
-**Open.** It has no expected failure yet. `windsnap bench storm --as-site --twin --small` shows the cost, in its edges' cores.
+**Fix.** A gateway's record declares it, and the primary logs each sample once. See [twins](../twins.md).
+
+**Test.** `TestATwinsSamplesAreLoggedOnceAndAcknowledgedFromTwoDisks`, `TestAFrozenEdgeHoldsNoTwinGateway`, and the seeds from 87,000,000.

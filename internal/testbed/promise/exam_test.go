@@ -185,6 +185,7 @@ func must(t testing.TB, err error) {
 type tape struct {
 	Run       *record.Run
 	List      []api.Alert
+	Linked    []api.Alert
 	Pictures  map[string]*api.Picture // By alert and revision.
 	Downloads map[string][]byte       // By alert and revision, or by snapshot.
 
@@ -199,10 +200,14 @@ var errNotFound = &api.Error{Code: api.CodeNotFound}
 func revisionOf(id string, revision int) string { return fmt.Sprint(id, "/", revision) }
 
 func (t *tape) Alerts(ctx context.Context, s client.AlertSearch) (_ []api.Alert, err error) {
-	if t.live != nil {
-		t.List, err = t.live.Alerts(ctx, s)
+	list := &t.List
+	if s.Linked {
+		list = &t.Linked
 	}
-	return t.List, err
+	if t.live != nil {
+		*list, err = t.live.Alerts(ctx, s)
+	}
+	return *list, err
 }
 
 func (t *tape) Picture(ctx context.Context, alert string, revision int) (api.Picture, error) {

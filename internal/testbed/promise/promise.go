@@ -131,6 +131,9 @@ func Check(ctx context.Context, rec *record.Run, progress *Progress, machines ..
 	if err := c.checkSnapshots(ctx, machines); err != nil {
 		return nil, err
 	}
+	if err := c.noteLinked(ctx, machines[0]); err != nil {
+		return nil, err
+	}
 	c.starts = map[partition]sample.Time{}
 	for _, a := range c.standing() {
 		if a.picture != nil {
