@@ -16,10 +16,8 @@
 //     decoder, and that goes without a turn once it may be 0.7 s old (edge/ingest/mqtt/unread.go).
 //  3. Edges tell one another which turbines and kinds they have yet to read, and from when. Frontiers wait for those, since a
 //     sample behind a frontier costs about twice as much (edge/source/unread.go). A group that a rule of silence or one across
-//     turbines reads still goes on by the clock. So does one that has held later samples back for over a minute. Reviews of
-//     input that is still unread get a fifth of a processor between them, since they will have to be made again
-//     (edge/flow/turn.go).
-//  4. Meanwhile snapshots' work rests four times as long as it works, up to 4 s at a time, their open gaps there are
+//     turbines reads still goes on by the clock. So does one that has held later samples back for over a minute.
+//  4. Meanwhile lower classes of work get little but their least shares (edge/sched), snapshots' open gaps there are
 //     not_arrived, and health says that the farm is behind. Pieces end 2 s short of where the farm has read, since some sensors
 //     are read further than others. If one does have such a seam, the gap beside it is filled only after that
 //     (edge/uplink/seams.go). If a connection breaks while the gate holds it back, the gap of what it still owed says so

@@ -32,7 +32,7 @@
 //
 // The recorder keeps about 32 MiB in memory, and the logs keep what open cuts want. So after a failover, or when a long backlog
 // reaches the front of the link's queue, the source stage sends its markers again as the uplink asks. Once the recorder is half
-// full, related streams wait for that too. A storm's also wait for its first 2 s, which leaves the processors to its alerts. A
+// full, related streams wait for that too. All that is in the class of snapshots (edge/sched). A
 // window's end goes ahead of such work, and starts its own feed (feeds.go). Closing markers are repeated until the ledger has
 // their seals: each second, or in turns if an edge owes over 8,192. Markers have goroutines and queues of their own, so no
 // sample or alert waits behind a storm's.

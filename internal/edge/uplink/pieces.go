@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/net/satlink"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -88,7 +87,7 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 	s.scheduler.setCuts(sample.Now(), cuts, groups)
 	s.scheduler.setOutdated(outdated, groups)
 	s.relayed, s.doubts = relayed, doubts
-	return moreChecks, time.Now().Add(turns.RestAfter(began))
+	return moreChecks, time.Now().Add(chans.GatherAfter(began))
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {
