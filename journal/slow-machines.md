@@ -37,6 +37,8 @@ To cut the slow edge off altogether was passed over. It would take itself for st
 **Deposing failed at first.** The slow leader has the best log, and its last entries reach its followers at different times. In one seed the deputy lost four times in a row, and the slow edge won each election that followed: 9 s.
 Now nobody votes for the deposed for 2 s, and a member that has refused the deputy stands at its next tick. It learns of that from the deputy's request, since its own verdict may be a beat later.
 
+**Why overload dropped a healthy edge.** The guess was missed heartbeats. But the one such drop that was traced had none. That edge's messages had waited 6 s at the leader, which makes a clock seem over 5 s behind. A status that has waited now leaves the offset as it was.
+
 **Shunning hid the cause.** With all calls failing, health no longer named a hung disk. Inspections and accounts now get one second.
 
 **Headquarters** runs the same mesh and judge among its machines. One that crawls loses the lead, ends its farms' connections and takes none for 10 s. A busy one keeps all, since its work would only make the next as busy.

@@ -14,7 +14,6 @@ import (
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/net/mtls"
-	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
@@ -270,7 +269,7 @@ func (m *Mesh) dispatch(ctx context.Context, from *peer, frame []byte) bool {
 			if records.Unmarshal(body, &status) != nil {
 				return false
 			}
-			status.Clock -= sample.Now()
+			status.Clock = m.offsetOf(from, &status)
 			before := from.status.Swap(&status)
 			if before != nil && before.Boot != status.Boot {
 				from.lanes[1].drop(nil) // A reply on the connection to its last process would be lost.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // Once a beat, a frame of messages ends with a probe, and the peer's next frame with its echo. So a trip has
@@ -92,6 +93,17 @@ func (t *trips) length(now time.Duration, isReachable bool) time.Duration {
 }
 
 func (m *Mesh) uptime() time.Duration { return time.Since(m.started) }
+
+// offsetOf returns a peer's clock minus ours, given a status that has just come. One that has waited makes that clock
+// seem behind, by up to a trip. So the last offset stands for as far as that explains the difference.
+func (m *Mesh) offsetOf(p *peer, status *presence.Status) sample.Time {
+	offset, before := status.Clock-sample.Now(), p.status.Load()
+	trip := p.trips.length(m.uptime(), p.reachable.Load())
+	if before == nil || before.Boot != status.Boot || trip < leastTold {
+		return offset
+	}
+	return min(max(before.Clock, offset), offset+sample.Time(trip+longestHold))
+}
 
 func coarse(d time.Duration) time.Duration {
 	if d < leastTold {

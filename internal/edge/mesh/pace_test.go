@@ -95,3 +95,19 @@ func TestASilentPeerGetsLongerWhileAllAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAStatusThatHasWaitedDoesNotPassForASlowClock(t *testing.T) {
+	withThree(t, func(m *Mesh) {
+		m.Handle(KeepOffer, func(string, []byte) { time.Sleep(3 * Beat) })
+	}, func(_ *memnet.World, meshes map[string]*Mesh) {
+		var worst time.Duration
+		for range 150 {
+			meshes["a"].SendRecord("b", KeepOffer, 1)
+			time.Sleep(Beat)
+			worst = min(worst, time.Duration(meshes["b"].Statuses()["a"].Clock))
+		}
+		if trip := meshes["b"].Statuses()["b"].Pace.Trips["a"]; trip < 5*time.Second || worst < -time.Second {
+			t.Errorf("messages wait for %v, and the clock has seemed off by %v", trip, worst)
+		}
+	})
+}
