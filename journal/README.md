@@ -29,6 +29,7 @@ One file for each design decision: the problem, what was tried, the figures, and
 | [duties](duties.md) | Why were 5,000 rules slow to add and to place? |
 | [evaluator](evaluator.md) | What do thousands of rules share, and when does a detector run? |
 | [taking-work-back](taking-work-back.md) | How does an edge return without making pictures late? |
+| [slow-machines](slow-machines.md) | How does a slow machine cost no more than a dead one? |
 | [upgrading-a-ledger](upgrading-a-ledger.md) | How does a ledger of 0.1.0 become one of 0.2.0? |
 | [freezing-a-level](freezing-a-level.md) | How does the ledger's logic change, while old entries replay? |
 | [unsure-values](unsure-values.md) | What should be shown of a last value that may be out of date? |
