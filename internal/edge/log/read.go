@@ -131,7 +131,7 @@ func (r *reading) wants(e *record) sample.Kinds {
 func (r *reading) readSpan() error {
 	for _, v := range r.within {
 		if !r.Bare { // That is to find damage.
-			r.log.warmUp(v)
+			r.log.warmUp(v, r.Kinds)
 		}
 		err := r.log.open(v)
 		if errors.Is(err, errSifted) {

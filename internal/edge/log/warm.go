@@ -14,8 +14,8 @@ import (
 
 const (
 	// A part is read whole for its warmAt'th reader. It is forgotten warmFor after its last.
-	warmAt, warmFor = 3, 10 * time.Second
-	warmBytes       = 128 << 20
+	warmAt, warmFor       = 3, 10 * time.Second
+	warmBytes, mostShares = 128 << 20, 8
 )
 
 // warmParts is those that have lately been read from their files.
@@ -26,30 +26,47 @@ type warmParts struct {
 }
 
 type warmPart struct {
-	readers int
+	readers int // Since a share was last begun.
 	usedAt  time.Time
-	// loaded is nil until it is being read whole. It is closed once records are set, which stay nil if some are damaged.
-	loaded  chan struct{}
-	records []*record
+	shares  []*share
 	size    int64
 }
 
-// warmUp gives a view whole records, if its part is in demand.
-func (l *Log) warmUp(v *view) {
+// share is a part's records that speak for some kinds. The turbine's other lanes may be far larger, and not in demand.
+type share struct {
+	// loaded is closed once the rest is set. It has all the part's records of kinds, which are none if some are damaged.
+	loaded  chan struct{}
+	kinds   sample.Kinds
+	records []*record
+}
+
+// warmUp gives a view whole records of some kinds, if those are in demand.
+func (l *Log) warmUp(v *view, kinds sample.Kinds) {
 	if v.records != nil || !v.segment.inTail {
 		return
 	}
-	w, loaded, mustLoad := l.warm.note(v.part)
-	if mustLoad {
-		l.warm.keep(v.part, w, l.readWhole(v.segment, v.part))
-	}
-	if loaded != nil {
-		<-loaded
-		v.records = w.records
+	kinds = both(kinds, v.part.Kinds)
+	for tried := 0; ; tried++ {
+		w, s, mustLoad := l.warm.next(v.part, tried)
+		if s == nil {
+			return
+		}
+		if mustLoad {
+			s.kinds, s.records = l.readWhole(v.segment, v.part, kinds)
+			l.warm.keep(v.part, w, s)
+		}
+		if <-s.loaded; holds(s.kinds, kinds) {
+			v.records = s.records
+			return
+		}
+		if mustLoad {
+			return
+		}
 	}
 }
 
-func (all *warmParts) note(p *part) (w *warmPart, loaded <-chan struct{}, mustLoad bool) {
+// next returns a part's share that follows some, or a new one that the caller must load, or nil if it is too soon for that.
+func (all *warmParts) next(p *part, tried int) (w *warmPart, s *share, mustLoad bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byPart == nil {
@@ -59,45 +76,59 @@ func (all *warmParts) note(p *part) (w *warmPart, loaded <-chan struct{}, mustLo
 		w = new(warmPart)
 		all.byPart[p] = w
 	}
-	w.readers, w.usedAt = w.readers+1, time.Now()
-	if mustLoad = w.readers == warmAt; mustLoad {
-		w.loaded = make(chan struct{})
+	if w.usedAt = time.Now(); tried < len(w.shares) {
+		return w, w.shares[tried], false
 	}
-	return w, w.loaded, mustLoad
+	if w.readers++; w.readers < warmAt || len(w.shares) == mostShares {
+		return w, nil, false
+	}
+	s = &share{loaded: make(chan struct{})}
+	w.readers, w.shares = 0, append(w.shares, s)
+	return w, s, true
 }
 
-// readWhole returns nil unless it can read all of a part.
-func (l *Log) readWhole(s *segment, p *part) []*record {
+// readWhole returns a part's records that speak for some kinds or for any that go with those, and all the kinds for which no other does. It returns none unless it can read them all.
+func (l *Log) readWhole(s *segment, p *part, kinds sample.Kinds) (sample.Kinds, []*record) {
 	v := &view{segment: s, part: p}
 	if l.open(v) != nil {
-		return nil
+		return "", nil
 	}
 	defer v.close()
+	lane, others := kinds, sample.Kinds("")
+	for _, r := range v.records {
+		if r.Kinds.Meets(kinds) {
+			lane = with(lane, r.Kinds)
+		}
+	}
 	wanted := make([]sample.Kinds, len(v.records))
 	for row, r := range v.records {
-		wanted[row] = r.Kinds
+		if r.Kinds.Meets(lane) {
+			wanted[row] = r.Kinds
+		} else {
+			others = with(others, r.Kinds)
+		}
 	}
 	loaded, damaged := l.load(v, wanted)
 	if slices.ContainsFunc(damaged, func(kinds sample.Kinds) bool { return kinds != "" }) {
-		return nil
+		return "", nil
 	}
 	for _, r := range loaded {
 		r.sections = new(atomic.Pointer[[]section])
 	}
-	return loaded
+	return p.Kinds.Minus(others), loaded
 }
 
-// keep ends a part's loading, and makes room for it by forgetting those that have gone unused for longest.
-func (all *warmParts) keep(p *part, w *warmPart, records []*record) {
+// keep ends a share's loading, and makes room for it by forgetting those that have gone unused for longest.
+func (all *warmParts) keep(p *part, w *warmPart, s *share) {
 	size := int64(0)
-	for _, r := range records {
+	for _, r := range s.records {
 		size += r.size()
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	defer close(w.loaded)
-	if w.records = records; all.byPart[p] == w {
-		w.size, all.size = size, all.size+size
+	defer close(s.loaded)
+	if all.byPart[p] == w {
+		w.size, all.size = w.size+size, all.size+size
 	}
 	if all.size <= warmBytes {
 		return

@@ -134,6 +134,9 @@ func (s *Stages) startFeeds(ctx context.Context, channels []*channel) {
 	for _, c := range channels {
 		query.Kinds, query.Span = query.Kinds.Or(sample.KindsOf(c.group.Kind)), query.Span.Hull(c.around(span))
 	}
+	if query.Span.From > span.From-habitFrom/2 { // Its history has the margin too, and is then all in memory.
+		query.Span.From = span.From
+	}
 	var entries map[sample.KindID][]log.Entry
 	had := s.Keeper.Gather(ctx, query)
 	sched.Do(ctx, func() { entries = byKind(had.Entries, query.Kinds) })
