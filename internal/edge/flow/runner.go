@@ -50,12 +50,12 @@ type Runner struct {
 	// seen is the ledger index up to which every task knows what is late. listed gets there first.
 	seen, listed atomic.Uint64
 	channels     atomic.Pointer[map[channelID]*channel]
-	// Rules that read much have an agenda of their own, so that they delay only one another. So have those that must fill their windows.
-	light, heavy, roused *agenda
-	roster               roster
-	asleep               atomic.Pointer[sleepers]
-	passes               passes
-	unread               atomic.Pointer[mesh.Unread]
+	// Rules that read much have an agenda of their own, with those that must fill their windows, so that they delay only one another.
+	light, heavy *agenda
+	roster       roster
+	asleep       atomic.Pointer[sleepers]
+	passes       passes
+	unread       atomic.Pointer[mesh.Unread]
 
 	stirred, unsecured *taskSet
 	sealer             *sealer
@@ -79,7 +79,7 @@ type placement struct {
 // NewRunner returns a runner with no tasks, which works until ctx ends.
 func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 	r := &Runner{
-		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(), roused: newAgenda(),
+		ctx: ctx, self: self, farm: farm, light: newAgenda(), heavy: newAgenda(),
 		stirred: newTaskSet(), unsecured: newTaskSet(),
 	}
 	r.news.wake = make(chan struct{}, 1)
@@ -94,9 +94,10 @@ func NewRunner(ctx context.Context, self string, farm Farm) *Runner {
 // Run works until the runner's context ends. Nothing may be placed after that.
 func (r *Runner) Run() {
 	for range r.workers() {
-		for _, a := range [...]*agenda{r.light, r.heavy, r.roused} {
-			r.work.Go(func() { r.runAgenda(a) })
-		}
+		r.work.Go(r.runLight)
+	}
+	for range max(2, r.farm.Cores()) {
+		r.work.Go(r.runHeavy)
 	}
 	r.work.Go(r.runResting)
 	r.work.Go(r.runSecuring)
