@@ -2,12 +2,15 @@ package flow
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/rule/stage"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -56,7 +59,8 @@ type rider struct {
 
 // leg is one fetch. Its span shrinks to what came, and the rest is set, before came is closed.
 type leg struct {
-	number uint64
+	number uint64 // It is above all others until the leg is begun.
+	class  sched.Class
 	span   sample.Span
 	job    *sched.Job
 	came   chan struct{}
@@ -70,6 +74,7 @@ type fetched struct {
 	*series.Stretch
 	// values is a range that has all of those.
 	values stage.Range
+	leg    uint64 // Its number, or zero if it is derived.
 	// isEnd says that its channel had come no further, at some time since the run began to fetch.
 	isEnd bool
 }
@@ -87,14 +92,15 @@ type riding struct {
 	passes *passes
 	// staleLegs counts those that had been begun when it last heard that its input had changed.
 	staleLegs uint64
+	mooting
 }
 
 // distrust has a task judge some spans again, on what is fetched from now on. The caller holds t.mu.
 func (t *task) distrust(spans ...sample.Span) {
 	for _, span := range spans {
-		t.dirty = t.dirty.Add(span)
+		t.dirty, t.unmet = t.dirty.Add(span), t.unmet.Minus(sample.Spans{}.Add(span))
 	}
-	t.staleLegs = t.passes.begun.Load()
+	t.staleLegs, t.fresh = t.passes.begun.Load(), nil
 }
 
 // join begins the ride of a run that expects to read some span. The caller holds t.mu.
@@ -173,11 +179,18 @@ func (own *ride) legFor(ctx context.Context, input int, span sample.Span) *leg {
 	r.passes.mu.Lock()
 	defer r.passes.mu.Unlock()
 	one.left = sample.Span{From: span.From, To: max(one.left.To, span.To)}
-	if i := slices.IndexFunc(one.legs, func(l *leg) bool { return l.number > one.after && l.span.Has(span.From+1) }); i >= 0 {
+	// A live alert waits for no leg that is on its way through lower classes' queues, and for no other run's samples.
+	class := sched.NeedOf(ctx).Class
+	serves := func(l *leg) bool {
+		return l.number > one.after && l.span.Has(span.From+1) && (l.class <= class || l.Stretch != nil)
+	}
+	if i := slices.IndexFunc(one.legs, serves); i >= 0 {
 		return one.legs[i]
 	}
-	longest := strideOf(state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)).usual
-	l := &leg{number: r.passes.begun.Add(1), span: one.widen(span, longest), came: make(chan struct{})}
+	l := &leg{number: math.MaxUint64, class: class, span: span, came: make(chan struct{})}
+	if class > sched.Live {
+		l.span = one.widen(span, strideOf(state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)).usual)
+	}
 	one.legs = append(one.legs, l)
 	ctx, l.job = sched.NewJob(sched.Like(r.ctx, ctx))
 	sensors := own.spec.catalog.Kinds[one.id.Kind].Count
@@ -208,9 +221,19 @@ func (one *rider) widen(asked sample.Span, longest sample.Time) sample.Span {
 }
 
 func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, sensors int) {
-	asked := l.span
-	// This has at least what the tasks had been told of when the leg got its number.
-	stretch, err := r.farm.Fetch(ctx, id.Group, asked, id.forSilence, r.listed.Load())
+	asked, isWanted := l.span, false
+	sched.Do(ctx, func() {
+		r.passes.mu.Lock()
+		defer r.passes.mu.Unlock()
+		l.number = r.passes.begun.Add(1)
+		isWanted = slices.ContainsFunc(p.riders, func(one *rider) bool { return one.left.From < asked.To })
+	})
+	// Once begun it goes first in its class, since nothing could hurry it at another edge.
+	ctx = sched.By(ctx, sched.NeedOf(ctx).Class, time.Unix(0, 0))
+	stretch, err := series.Stretch{}, source.ErrNotYet
+	if isWanted { // This has at least what the tasks had been told of when the leg got its number.
+		stretch, err = r.farm.Fetch(ctx, id.Group, asked, id.forSilence, r.listed.Load())
+	}
 	values := stage.NoValues()
 	if err == nil && len(stretch.Runs) > 0 {
 		sched.Do(ctx, func() {
@@ -241,7 +264,7 @@ func (own *ride) take(one *rider, l *leg, span sample.Span) fetched {
 	one.left.From = span.To
 	all.trim(one.pass)
 	all.mu.Unlock()
-	return fetched{Stretch: partOf(l.Stretch, span), values: l.values, isEnd: l.isEnd && l.number > one.joined}
+	return fetched{Stretch: partOf(l.Stretch, span), values: l.values, leg: l.number, isEnd: l.isEnd && l.number > one.joined}
 }
 
 // trim drops the legs that have come, and that no rider has yet to pass. The caller holds all.mu.

@@ -58,17 +58,18 @@ func (r *Runner) beginCatchUp(t *task) (work func()) {
 // catching is one catch-up.
 type catching struct {
 	*ride
-	// front and tenures are the task's, as the ride began.
-	front   *run
-	tenures int
-	asked   sample.Time
-	step    stride
+	// front, tenures and staleLegs are the task's, as the ride began.
+	front     *run
+	tenures   int
+	staleLegs uint64
+	asked     sample.Time
+	step      stride
 }
 
 // rideWithFront needs t.mu held.
 func (r *Runner) rideWithFront(t *task, c *catching) {
 	c.ride = r.join(t, sample.Span{From: slices.Min(t.front.cursors), To: min(sample.Now(), t.until)})
-	c.front, c.tenures = t.front, t.tenures
+	c.front, c.tenures, c.staleLegs = t.front, t.tenures, t.staleLegs
 }
 
 func (t *task) behind() bool {
@@ -90,7 +91,7 @@ func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 		t.mu.Unlock()
 		return false
 	}
-	if c.front != front || c.tenures != t.tenures {
+	if c.front != front || c.tenures != t.tenures || len(t.unmet) > 0 && c.staleLegs != t.staleLegs {
 		c.leave(t)
 		r.rideWithFront(t, c)
 	}
@@ -99,7 +100,7 @@ func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 		spans[i] = sample.Span{From: front.cursors[i], To: min(t.channels[i].head, front.done+c.step.next)}
 	}
 	t.suspectsPushes()
-	due := func() context.Context { return t.due(front, c.asked, min(sample.Now(), t.until)) }
+	due := func() context.Context { return t.catchUpDue(front, c.asked) }
 	ctx, job := sched.NewJob(due())
 	waiting, endWait := context.WithCancel(ctx)
 	defer endWait()
@@ -143,11 +144,13 @@ func (r *Runner) takeFetched(t *task, spans []sample.Span, got []fetched) {
 		if one.Stretch == nil {
 			continue
 		}
+		t.noteFresh(i, one)
 		t.front.feedFetched(i, one, deaf)
 		if in := &t.channels[i]; one.Span.To < spans[i].To && one.isEnd {
 			in.head = max(one.Span.To, min(in.head, in.pushed)) // The rest will be pushed.
 		}
 	}
+	t.dropMoot()
 	r.advance(t)
 	r.takeAllEarly(t, deaf)
 }

@@ -119,7 +119,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if len(t.dirty) == 0 || !t.reviewing.Empty() {
 		return
 	}
-	if sample.Now() < t.reviewAt {
+	if sample.Now() < t.reviewAt || t.mayTurnMoot() {
 		return
 	}
 	if build := r.beginReview(t, farm); build != nil {
@@ -150,7 +150,7 @@ func (r *Runner) beginReview(t *task, farm *state.State) func() *review {
 	if since >= t.judgedThrough() && t.front != nil {
 		return nil
 	}
-	t.dirty, t.reviewing = t.dirty.Minus(sample.Spans{late}), late
+	t.dirty, t.reviewing, t.mooting = t.dirty.Minus(sample.Spans{late}), late, mooting{}
 	v := &review{believed: t.believed(farm), believedThrough: t.judgedThrough(), givenThrough: t.judgedThrough(), asked: sample.Now()}
 	if t.front == nil {
 		v.believedThrough = 0 // There is no front to agree with, so it runs to the task's end.

@@ -45,6 +45,16 @@ func (t *task) due(run *run, asked, goal sample.Time) context.Context {
 	return sched.By(t.ctx, sched.Past, time.Unix(0, int64(asked+patience*left)))
 }
 
+// catchUpDue is due for the front. One that is suspect is live work, since a live alert may wait for it, unless it has much to read.
+func (t *task) catchUpDue(front *run, asked sample.Time) context.Context {
+	goal := min(sample.Now(), t.until)
+	ctx := t.due(front, asked, goal)
+	if t.isSuspect() && t.rate*(goal-front.done).Seconds() <= 4*stepSamples {
+		return sched.By(ctx, sched.Live, time.Unix(0, int64(asked)))
+	}
+	return ctx
+}
+
 func (t *task) isSuspect() bool { return sample.Now() < t.suspectUntil }
 
 // succeed takes the task that has had the slot on this edge until now, or nil. When a quorum returns, every
