@@ -72,7 +72,8 @@ func TestAShunnedPeerIsCalledOnlyWhileAnotherIsAway(t *testing.T) {
 			return err
 		}
 		time.AfterFunc(Beat, func() { meshes["a"].Shun("b") })
-		if began := time.Now(); !errors.Is(call(), ErrUnreachable) || !errors.Is(call(), ErrUnreachable) || time.Since(began) != Beat {
+		began, underWay, next := time.Now(), call(), call()
+		if !errors.Is(underWay, ErrUnreachable) || !errors.Is(next, ErrUnreachable) || time.Since(began) != Beat {
 			t.Errorf("calls to a shunned peer were answered, or took %v", time.Since(began))
 		}
 		world.Cut("c", "a")
