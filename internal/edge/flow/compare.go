@@ -24,6 +24,7 @@ type difference struct {
 
 // compare adds what the ledger should be told of a task's alerts, and forgets those on which the two finally agree.
 func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
+	t.sortLateSwitches()
 	front, judges := t.front, farm.Tasks[t.slot].Span
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
@@ -141,7 +142,7 @@ func (t *task) wanted(farm *state.State, f *finding, have *state.Alert, c caveat
 
 // waiver returns how far the ledger has a task's alerts, once it has the difference that compare found.
 func (t *task) waiver() state.Waiver {
-	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.blind).Union(t.reread)}
+	w := state.Waiver{Through: t.until, Doubts: t.dirty.Add(t.reviewing).Union(t.lateSwitches).Union(t.blind).Union(t.reread)}
 	if t.front == nil {
 		if len(w.Doubts) > 0 || t.hasHeirs { // Otherwise it has nothing more to raise, and can share its edge's waiver.
 			w.Holes = t.knownHoles(w.Through)

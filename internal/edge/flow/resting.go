@@ -124,6 +124,9 @@ func (r *Runner) tend(t *task) {
 	if r.takePushes(t); t.chooseFrontiers() {
 		r.takePushes(t)
 	}
+	if t.sortLateSwitches() {
+		r.stirred.add(t)
+	}
 	t.nudge()
 	r.catchUp(t)
 }

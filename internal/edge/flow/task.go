@@ -96,13 +96,14 @@ type task struct {
 	quietThrough sample.Time
 
 	// dirty is the spans that await a review, and reviewing those of the one under way.
-	dirty     sample.Spans
-	reviewing sample.Span
-	reviewed  *review     // It has finished, and its findings have not been taken in.
-	reviewAt  sample.Time // The next review waits until then.
-	restUntil sample.Time // Further late spans put it off, until then at most.
-	lastTook  sample.Time // Of the last review.
-	failure   error       // Of a review. Its spans then stay in doubt.
+	dirty        sample.Spans
+	reviewing    sample.Span
+	lateSwitches sample.Spans // Those that may need none (switches.go).
+	reviewed     *review      // It has finished, and its findings have not been taken in.
+	reviewAt     sample.Time  // The next review waits until then.
+	restUntil    sample.Time  // Further late spans put it off, until then at most.
+	lastTook     sample.Time  // Of the last review.
+	failure      error        // Of a review. Its spans then stay in doubt.
 	// skipped is what it left to a review as it started, until one has passed that.
 	skipped sample.Span
 	// blind is the spans that were judged while their samples may have been out of reach.
@@ -277,7 +278,11 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 			t.mu.Unlock()
 			continue
 		}
-		t.distrust(span.Clip(sample.Span{From: t.dataFrom, To: t.until}))
+		if span = span.Clip(sample.Span{From: t.dataFrom, To: t.until}); !named && t.isOfSwitches(late) {
+			t.lateSwitches = t.lateSwitches.Add(span)
+		} else {
+			t.distrust(span)
+		}
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()
 		some = true
@@ -359,7 +364,7 @@ func (t *task) wasBlind(span sample.Span) bool {
 
 // outdated reports whether some input in a span has changed since the front read it.
 func (t *task) outdated(span sample.Span) bool {
-	return t.dirty.Meets(span) || !t.reviewing.Clip(span).Empty()
+	return t.dirty.Meets(span) || t.lateSwitches.Meets(span) || !t.reviewing.Clip(span).Empty()
 }
 
 func (s *spec) condition() *plan.Condition { return &s.rule.Plan.Condition }

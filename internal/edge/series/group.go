@@ -105,7 +105,8 @@ type group struct {
 	// untimely has one for each sensor. It is nil until a sample is.
 	untimely []untimely
 
-	forgot sample.Time // When forget last went through the sensors.
+	doubtedThrough sample.Time // A feed's owner may set it.
+	forgot         sample.Time // When forget last went through the sensors.
 	// columns, unsure and moved are of the last span whose points were read.
 	columns  [][]sample.Point
 	silences []Silence // Of the last span that was read.

@@ -91,6 +91,8 @@ func (g *group) addNotice(l *logged) {
 // bearsFrom returns the earliest time that a reading speaks of, once it has been added.
 func (g *group) bearsFrom(r *Reading) sample.Time {
 	switch {
+	case g.voidsNothing(r):
+		return sample.Forever
 	case r.Mode == Replay:
 		return r.Farm() - AliveGap
 	case (r.Mode == Affirm || r.Mode == Doubt) && int(r.Sensor) < len(g.sensors):

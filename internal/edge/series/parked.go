@@ -55,6 +55,7 @@ func (p *Parked) Add(e *log.Entry, sections []byte, of *Feed, wasBehind bool, no
 		return true
 	}
 	f := p.feed
+	f.SetDoubtedThrough(of.group.doubtedThrough)
 	if p.stirredAt == 0 && (e.Flags == 0 || e.Flags == log.Changes && wasBehind) {
 		p.stirredAt = now
 	}

@@ -26,10 +26,10 @@ func (d *drawer) cutOff() {
 type twoFrontiers struct {
 	*testing.T
 	*drawer
-	had      []log.Entry
-	feed     *Feed
-	parked   *Parked
-	parkedAt sample.Time
+	had     []log.Entry
+	feed    *Feed
+	parked  *Parked
+	doubted sample.Time
 	// These count the entries that landed behind the feed's frontier, and those that a parked one had in order.
 	late, inOrder int
 }
@@ -37,7 +37,7 @@ type twoFrontiers struct {
 func (c *twoFrontiers) advance(now sample.Time, goOn bool) {
 	for {
 		if c.parked == nil && goOn {
-			c.parked, c.parkedAt = c.feed.Park(now, false), c.feed.Through()
+			c.parked = c.feed.Park(now, false)
 		} else if c.parked != nil {
 			if stretch, ok := c.parked.Take(now, c.feed.Through(), false); ok {
 				c.expectLogged(stretch, false)
@@ -71,6 +71,12 @@ func (c *twoFrontiers) expectLogged(stretch Stretch, heard bool) {
 func (c *twoFrontiers) add(e *log.Entry) {
 	before := c.had
 	c.had = append(c.had, *e)
+	replays := ReplaysIn(e, kind)
+	c.doubted = max(c.doubted, replays.Doubted)
+	c.feed.SetDoubtedThrough(c.doubted)
+	if e.Flags == log.Changes && replays.From > c.doubted {
+		expectSame(c.T, tell(c.shape, Read(c.had, c.shape, all, true)), tell(c.shape, Read(before, c.shape, all, true)))
+	}
 	isBehind := c.feed.Add(e)
 	isInOrder := c.parked != nil && c.parked.Add(e, e.Data, c.feed, isBehind, e.Arrived)
 	if !isBehind {
@@ -101,7 +107,7 @@ func (c *twoFrontiers) add(e *log.Entry) {
 
 func playOutage(t *testing.T, d *drawer) *twoFrontiers {
 	d.cutOff()
-	c, now := &twoFrontiers{T: t, drawer: d, feed: NewFeed(d.shape, nil, t0)}, t0
+	c, now := &twoFrontiers{T: t, drawer: d, feed: NewFeed(d.shape, nil, t0), doubted: 1}, t0
 	for i := range d.entries {
 		e := &d.entries[i]
 		for ; now < e.Arrived; now += 500 * ms {

@@ -102,7 +102,7 @@ func (g *group) isHeardAlike(e *log.Entry) bool {
 	}
 	for r := range readingsOf(e, g.shape.Kind) {
 		switch l := (logged{Reading: *r, arrived: e.Arrived}); {
-		case r.Mode == Alive:
+		case r.Mode == Alive, g.voidsNothing(r):
 		case r.Mode == Follow:
 			hasLater := slices.ContainsFunc(g.sensors, func(s sensor) bool { return s.newest() > r.Farm() })
 			if hasLater || !g.origins.IsRepeated(r.origin(), r.Farm()) {

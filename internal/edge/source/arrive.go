@@ -51,6 +51,11 @@ func (s *Stages) Arrived(e *log.Entry) {
 // arrive is a lane's step for an entry, which all its feeds share.
 func (l *lane) arrive(now time.Time, e *log.Entry) {
 	var behind landings
+	for _, c := range l.all {
+		if c.shape.OnChange && e.Kinds.Has(c.group.Kind) {
+			c.noteReplays(e)
+		}
+	}
 	if e.Span.From < l.unfedServed {
 		behind = landings{{from: -sample.Forever, unsure: l.servedUnfed(e)}}
 	}
@@ -84,7 +89,7 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 // servedUnfed lists an entry's kinds that have no feed, and of which somebody may have read what it changes.
 func (l *lane) servedUnfed(e *log.Entry) (kinds []sample.KindID) {
 	for _, c := range l.all {
-		if c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) {
+		if c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) && !c.replaysIdly {
 			kinds = append(kinds, c.group.Kind)
 		}
 	}
@@ -124,7 +129,7 @@ func (c *channel) take(e *log.Entry, now sample.Time, all *landings) {
 	isBehind := c.feed.AddPart(e, c.data)
 	isInOrder := c.parked != nil && c.parked.Add(e, c.data, c.feed, isBehind, now)
 	c.data, c.idleUntil = nil, 0
-	if !isBehind && !c.bearsOnServed(e) {
+	if c.replaysIdly || !isBehind && !c.bearsOnServed(e) {
 		return
 	}
 	from := -sample.Forever

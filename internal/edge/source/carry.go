@@ -30,7 +30,10 @@ type carries struct {
 	// othersThrough is the latest time of a change that only other edges may have. othersNoted counts the spans of such.
 	othersThrough sample.Time
 	othersNoted   int
-	carriedUnder  setting
+	// doubtedAt is the time of the last Doubt that has come here. replaysIdly says that the entry at hand has only Replay notices, with none near.
+	doubtedAt    sample.Time
+	replaysIdly  bool
+	carriedUnder setting
 	// lapsesLogged has the times of the lapses that the log is known to have. Only a carry uses it.
 	lapsesLogged []sample.Time
 	lapseDue     sample.Time // Zero unless one is still to come.
@@ -58,6 +61,19 @@ func (c *channel) addElsewhere(span sample.Span) {
 		span.To = sample.Forever
 	}
 	c.elsewhere = c.elsewhere.Add(span)
+}
+
+// noteReplays takes an entry, before anything else of the channel does.
+func (c *channel) noteReplays(e *log.Entry) {
+	var replays series.Replays
+	if e.Flags&log.Changes != 0 {
+		replays = series.ReplaysIn(e, c.group.Kind)
+	}
+	c.doubtedAt = max(c.doubtedAt, replays.Doubted)
+	doubted := max(c.doubtedAt, c.othersThrough)
+	if c.replaysIdly = e.Flags == log.Changes && replays.From > doubted; c.feed != nil {
+		c.feed.SetDoubtedThrough(doubted)
+	}
 }
 
 func (c *channel) isCarryDue(now sample.Time) bool {

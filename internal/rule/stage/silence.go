@@ -21,6 +21,7 @@ type silence struct {
 	hasOthers []bool
 	edge      sample.Time // The last start or end of a lost span that was passed.
 	keys      []silentKey
+	lulls     lulls
 }
 
 type silentKey struct {
@@ -34,7 +35,7 @@ func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Tim
 	s := &silence{
 		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
 		excused: filled(len(read.keys), from), away: filled(len(read.keys), never),
-		keys: make([]silentKey, len(index)),
+		keys: make([]silentKey, len(index)), lulls: newLulls(l, read, len(index)),
 	}
 	for column, key := range read.keys {
 		i := index[l.final(key)]
@@ -168,13 +169,17 @@ func (s *silence) describe(key int, e *Event) {
 // tick judges one alert key, whose gate opened at some time.
 func (s *silence) tick(key int, t, opened sample.Time, e *Episode) verdict {
 	k := &s.keys[key]
-	heard, likely, excused := never, never, opened
+	heard, likely, excused, periodic := never, never, opened, never
 	for _, column := range s.sensors[key] {
+		if s.lulls.isPeriodic[column] {
+			periodic = max(periodic, s.read.at[column])
+		}
 		heard, excused = max(heard, s.read.at[column]), max(excused, s.excused[column])
 		if s.away[column] < min(t, e.Time) {
 			likely = max(likely, s.away[column])
 		}
 	}
+	s.lulls.note(key, periodic)
 	if likely > heard && s.hasRaised(e) {
 		likely = never
 	}

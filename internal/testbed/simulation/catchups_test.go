@@ -29,6 +29,9 @@ func playCatchUp(t *testing.T, seed uint64) {
 	}
 	cut := within(40*second, 50*second)
 	back := cut + within(5*second, 70*second)
+	for at := within(0, 20*second); at < back+10*second; at += within(second, 20*second) {
+		s.taps = append(s.taps, tap{at, float64(1 + len(s.taps)%2)})
+	}
 	for i := range s.gateways {
 		g := &s.gateways[i]
 		g.protocol, g.ownStamps = protocol(protocols[r.IntN(len(protocols))]), r.IntN(2) == 0
@@ -36,7 +39,7 @@ func playCatchUp(t *testing.T, seed uint64) {
 			g.protocol = protocol(switchProtocols[r.IntN(len(switchProtocols))])
 		}
 		if g.protocol != batch {
-			g.every = []sample.Time{200 * milli, 500 * milli, second}[r.IntN(3)]
+			g.every = []sample.Time{200 * milli, 200 * milli, 500 * milli, second}[r.IntN(4)]
 		}
 	}
 	if r.IntN(3) != 0 {
@@ -57,7 +60,12 @@ func playCatchUp(t *testing.T, seed uint64) {
 	if r.IntN(4) == 0 {
 		at = within(cut, back)
 	}
-	switch r.IntN(6) {
+	trouble := r.IntN(6)
+	// A late sign of life has a switch heard for a second more, which the check of silences doesn't allow for.
+	if s.gateways[0].every <= 200*milli && trouble != 0 {
+		s.rules = append(s.rules, rule{name: "all silent", text: "read all sensors | group by turbine | alert if silent for 10s"})
+	}
+	switch trouble {
 	case 0:
 		s.befall(0, sim.Outage, max(at, back+milli), within(second, 15*second), 0)
 	case 1:
