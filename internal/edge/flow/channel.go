@@ -215,12 +215,6 @@ func (c *channel) trim() {
 	}
 }
 
-func (c *channel) readerCount() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.readers)
-}
-
 func (c *channel) hasSleepers() bool { return len(c.awake) < len(c.readers) }
 
 // rouse tells a task that it can rest no longer.

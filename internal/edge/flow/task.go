@@ -155,7 +155,6 @@ func newTask(ctx context.Context, all *passes, farm *state.State, table *route.T
 	}
 	since := max(waiver.Through, entry.Span.From)
 	t.dirty, t.recalled = waiver.Doubts, waiver.Holes
-	t.doubt(farm.LateAfter(waiver.Seen))
 	if recent := min(sample.Now(), t.until) - farBehind; since < recent {
 		t.skipped = sample.Span{From: since, To: recent + farBehind/2}
 		t.dirty, since = t.dirty.Add(t.skipped), t.skipped.To
@@ -172,6 +171,7 @@ func newTask(ctx context.Context, all *passes, farm *state.State, table *route.T
 		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
 		t.lookAhead()
 	}
+	t.doubt(farm.LateAfter(waiver.Seen))
 	return t
 }
 
@@ -278,10 +278,13 @@ func (t *task) doubt(listed []state.Late) (some bool) {
 			t.mu.Unlock()
 			continue
 		}
-		if span = span.Clip(sample.Span{From: t.dataFrom, To: t.until}); !named && t.isOfSwitches(late) {
-			t.lateSwitches = t.lateSwitches.Add(span)
-		} else {
+		switch span = span.Clip(sample.Span{From: t.dataFrom, To: t.until}); {
+		case named:
 			t.distrust(span)
+		case t.isOfSwitches(late):
+			t.lateSwitches = t.lateSwitches.Add(span)
+		default:
+			t.doubtInput(span)
 		}
 		t.reviewAt = max(t.reviewAt, min(t.restUntil, sample.Now()+longestRest))
 		t.mu.Unlock()

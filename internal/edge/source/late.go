@@ -22,8 +22,6 @@ const (
 	// reportPause lets a backlog's entries share a report. Every edge applies each, and looks at all tasks that it
 	// names, so more share one while the farm is behind.
 	reportPause, pauseWhileBehind = 50 * time.Millisecond, 200 * time.Millisecond
-	// That pause is this part of how far it is behind, up to a second. Each report also has carries made, and cuts opened again.
-	behindShare = 50
 	// reportPatience bounds one try, so that the audit goes on while there is no quorum.
 	reportPatience = 5 * time.Second
 	slowReport     = 500 * time.Millisecond
@@ -59,10 +57,8 @@ func (s *Stages) runReports(ctx context.Context) {
 			return
 		case <-seconds:
 		case <-s.reportDue:
-			chans.Sleep(ctx, reportPause)
-			if unread := s.Backlogs.Unread(); len(unread) > 0 {
-				_, worst := unread.FarBehind(sample.Now())
-				chans.Sleep(ctx, min(max(time.Duration(worst)/behindShare, pauseWhileBehind), time.Second))
+			if chans.Sleep(ctx, reportPause); len(s.Backlogs.Unread()) > 0 {
+				chans.Sleep(ctx, pauseWhileBehind)
 			}
 		}
 		s.mu.Lock()
