@@ -102,3 +102,30 @@ func TestReviewsShareAFetchUntilMoreComesLate(t *testing.T) {
 		}
 	})
 }
+
+// Resends are listed while a new owner's tasks still wait for their turns.
+func TestAFrontThatFetchesALateSpanAfterwardsNeedsNoReview(t *testing.T) {
+	for _, isFetchedBefore := range []bool{false, true} {
+		story(t, "read nacelle temp | rolling max 60s | alert if above 70", func(f *farm) {
+			f.runUntil(200)
+			f.stop()
+			f.cutOff(1, 201, 203)
+			f.heatUp(1, 201, 202)
+			f.runUntil(215)
+			f.inject(faults{lag: 2 * time.Second})
+			if f.decoded.Store(0); !isFetchedBefore {
+				f.inject(faults{noFetches: true})
+			}
+			f.start()
+			time.Sleep(1500 * time.Millisecond) // A fetch has read the hole, and is on its way back.
+			f.replay(1, 201, 203)
+			f.runUntil(217)
+			f.inject(faults{})
+			f.runUntil(240)
+			f.wantConfirmed(1)
+			if seconds := f.decoded.Load() / int64(second); !isFetchedBefore && seconds > 2*105 {
+				t.Errorf("%d s of two turbines' samples were decoded", seconds)
+			}
+		})
+	}
+}
