@@ -39,3 +39,5 @@ Seed 470009 ran at full size on 12 cores that a second full farm and its check s
 In the first 10 s, starting feeds had 4.9 of their 49 processor-seconds, reads for other edges 4.1, and looks at field gateways' clocks 4.9. Those looks and their watches then took a quarter for the next 50 s, though no clock was wrong. That is the next thing to trace.
 
 With 12 turbines, side by side on a busy computer, those alerts took up to 9.9 s before [count-3](count-3.md)'s and [K64](K64.md)'s changes, and 5.9 s with them. That is one run each.
+
+[One pass](../one-pass.md) has the figures since reads are shared, and the election comes at once. The audit's seed and the full size were not repeated.
