@@ -196,3 +196,20 @@ func TestOnlyAMachineThatKnowsRoundsGetsThem(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesDoNotMakeTheLinkSeemSlower(t *testing.T) {
+	for _, length := range []sample.Time{50 * milli, 200 * milli, 350 * milli} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1, 3, 0)
+			time.Sleep(5 * time.Second)
+			r.want([]sample.Time{-10 * second}, uploadKind, uploadKind+1, true)
+			r.want(spread(30, length), stormKinds, uploadKind, false)
+			time.Sleep(29 * time.Second)
+			for range 12 {
+				if time.Sleep(250 * time.Millisecond); r.uplink.Link().Bits < 3.8e6 {
+					t.Fatalf("after ends within %d ms, it seems to have %.0f bits a second", length/milli, r.uplink.Link().Bits)
+				}
+			}
+		})
+	}
+}

@@ -115,6 +115,7 @@ func (c *conn) HoldBulk(length time.Duration) {
 	defer c.mu.Unlock()
 	for _, p := range c.session.paths {
 		p.pacer.holdBulk = max(p.pacer.holdBulk, time.Since(c.start)+length)
+		p.pacer.sharedUntil = p.pacer.holdBulk
 	}
 }
 

@@ -46,6 +46,7 @@ type gauge struct {
 	lately   float64       // The rate that the link carried in the last half second.
 	provenAt time.Duration // When it was last seen to carry most of rate.
 
+	sharedUntil    time.Duration // Until when other connections may take some of the link.
 	slowSince      time.Duration // Since when the link has looked slower than rate, or never.
 	offered, short float64       // Fading sums of the bytes sent, and of those that did not arrive.
 }
@@ -176,6 +177,10 @@ func (g *gauge) judge(p point) {
 		if p.queue < g.fitted(longQueue) {
 			g.setRate(max(g.rate, atLeast(oldest, p)))
 		}
+		return
+	}
+	if oldest.sentAt < g.sharedUntil {
+		g.slowSince = never
 		return
 	}
 	// A receiver that stalled for a moment looks slow too, but catches up at once.

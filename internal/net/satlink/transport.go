@@ -71,6 +71,7 @@ type Conn interface {
 	// Waits reports whether some of the message that was sent from the very slice msg has yet to leave.
 	Waits(msg []byte) bool
 	// HoldBulk keeps bulk back for some time, so that what is more urgent finds the modem's queue empty.
+	// Other connections may use the link meanwhile, so that time doesn't lower the estimate of its rate.
 	HoldBulk(time.Duration)
 	// Receive returns the next message, which the caller then owns. Of those that
 	// have arrived, the lowest class comes first. Once the connection has ended
