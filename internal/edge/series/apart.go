@@ -17,6 +17,7 @@ type apart struct {
 	watches []dating.Watch
 	// accompanied has those that have come with an earlier sensor, which speaks for them.
 	accompanied []bool
+	sections    int // How many it has read whole for that.
 }
 
 // addApart takes a section that the watch of its kind's first sensor has had.
@@ -25,6 +26,7 @@ func (w *Watch) addApart(shape Shape, section []byte, e *log.Entry, now sample.T
 	for in.next() && !in.HasTime() {
 	}
 	first := in.Sensor
+	a.noteCompany(shape, section, first)
 	if first != 0 && in.HasTime() && (dating.OnTime(e.Arrived-e.Span.To, 0) || w.sensors[shape.Kind].DatedThrough() != 0) {
 		a.follow(shape, first)
 	}
@@ -50,10 +52,25 @@ func (w *Watch) addApart(shape Shape, section []byte, e *log.Entry, now sample.T
 	}
 }
 
-func (a *apart) follow(shape Shape, sensor uint16) {
+// noteCompany reads a kind's first few sections whole. Otherwise a message that begins in the middle of a moment
+// would start a watch with no past, and put a right clock in doubt if it came late.
+func (a *apart) noteCompany(shape Shape, section []byte, first uint16) {
+	const enough = 16
 	if missing := shape.Sensors - len(a.accompanied); missing > 0 {
 		a.accompanied = append(a.accompanied, make([]bool, missing)...)
 	}
+	if a.sections >= enough {
+		return
+	}
+	a.sections++
+	for in := openBody(log.SectionBody(section)); in.next(); {
+		if in.HasTime() && in.Sensor > first && int(in.Sensor) < shape.Sensors {
+			a.accompanied[in.Sensor] = true
+		}
+	}
+}
+
+func (a *apart) follow(shape Shape, sensor uint16) {
 	if int(sensor) >= shape.Sensors || a.accompanied[sensor] {
 		return
 	}

@@ -15,8 +15,10 @@ import (
 // settings is what the ledger and tests have told every lane.
 type settings struct {
 	// noted is the ledger index up to which channels have been told of all that it lists as late. Only runListed sets it.
-	noted    uint64
+	noted uint64
+	// A channel takes on cutsWant once it has taken in what was listed up to wantedAt.
 	cutsWant state.Pins
+	wantedAt uint64
 	vouched  sample.Time // The ledger's, as of the last second.
 	faults   []fault
 }

@@ -60,9 +60,10 @@ func (s *Stages) noteListed(ctx context.Context, repairs *sync.WaitGroup) {
 			s.tendRepairs(ctx, c, repairs)
 		}
 	}
+	s.takeWanted()
 }
 
-// noteSeen works out how far all the channels have come, which may let new windows open.
+// noteSeen works out how far all the channels have come.
 func (s *Stages) noteSeen() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -70,11 +71,6 @@ func (s *Stages) noteSeen() {
 	for l := range s.each {
 		for _, c := range l.all {
 			s.seen = min(s.seen, c.takenIn())
-		}
-	}
-	if s.takeWanted() {
-		for l := range s.each {
-			l.setWanted(s.cutsWant)
 		}
 	}
 }

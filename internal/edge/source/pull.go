@@ -7,6 +7,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/recorder"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/codec"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -222,6 +223,9 @@ func (s *Stages) classify(ctx context.Context, request pullRequest) context.Cont
 		return ForRecords(sched.By(ctx, sched.Snapshots, now.Add(largeWaits)))
 	case sample.At(now)-request.Span.From <= tailWithin:
 		return sched.By(ctx, sched.Live, now)
+	case request.Edition != 0 && sample.At(now)-request.Span.To <= plan.Before+plan.After:
+		// A picture is overdue, or soon will be, until these late samples have crossed.
+		return ForRecords(sched.By(ctx, sched.Past, request.Span.To.UTC()))
 	default:
 		return ForRecords(sched.By(ctx, sched.Snapshots, now))
 	}

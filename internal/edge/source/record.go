@@ -70,35 +70,34 @@ func (r *recording) hasRecorded(t sample.Time) bool {
 func (s *Stages) SetWanted(wanted state.Pins, lateAt uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.nextWanted, s.wantedAt = wanted, lateAt
-	if s.takeWanted() {
-		for l := range s.each {
-			l.setWanted(wanted)
+	s.nextWanted, s.nextWantedAt = wanted, lateAt
+	s.takeWanted()
+}
+
+// takeWanted passes that on, once the channels have been told of those spans.
+func (s *Stages) takeWanted() {
+	if s.nextWanted == nil || s.noted < s.nextWantedAt {
+		return
+	}
+	s.cutsWant, s.wantedAt, s.nextWanted = s.nextWanted, s.nextWantedAt, nil
+	for l := range s.each {
+		l.cutsWant, l.wantedAt = s.cutsWant, s.wantedAt
+		for _, c := range l.all {
+			c.takeWanted()
 		}
 	}
 }
 
-// takeWanted reports whether cutsWant has changed.
-func (s *Stages) takeWanted() bool {
-	if s.nextWanted == nil || s.seen < s.wantedAt {
-		return false
+// takeWanted needs the lane's lock. If it is too soon, the end of the channel's repair calls it again.
+func (c *channel) takeWanted() {
+	if c.takenIn() < c.wantedAt || slices.Equal(c.wanted, c.cutsWant[c.group]) {
+		return
 	}
-	s.cutsWant, s.nextWanted = s.nextWanted, nil
-	return true
-}
-
-func (l *lane) setWanted(wanted state.Pins) {
-	l.cutsWant = wanted
-	for _, c := range l.all {
-		if slices.Equal(c.wanted, wanted[c.group]) {
-			continue
-		}
-		c.wanted = wanted[c.group]
-		c.marked = c.marked.Minus(c.wanted.Holes(sample.Span{To: sample.Forever}))
-		c.wake()
-		chans.Signal(l.feedsDue)
-		chans.Signal(l.pastDue)
-	}
+	c.wanted = c.cutsWant[c.group]
+	c.marked = c.marked.Minus(c.wanted.Holes(sample.Span{To: sample.Forever}))
+	c.wake()
+	chans.Signal(c.feedsDue)
+	chans.Signal(c.pastDue)
 }
 
 // recordLive sends what is wanted of a stretch on to the recorder. The first part follows an opening

@@ -71,6 +71,7 @@ func (s *Stages) tendRepairs(ctx context.Context, c *channel, work *sync.WaitGro
 				defer c.unlock()
 				c.repairing, c.repaired = nil, index
 				s.tendRepairs(ctx, c, work)
+				c.takeWanted()
 				s.Listed()
 			})
 		}

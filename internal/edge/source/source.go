@@ -92,9 +92,9 @@ type Stages struct {
 	settings
 	// seen is the ledger index up to which all that it lists as late can be read here.
 	seen uint64
-	// nextWanted takes the place of cutsWant once seen has reached wantedAt.
-	nextWanted state.Pins
-	wantedAt   uint64
+	// nextWanted takes the place of cutsWant once noted has reached nextWantedAt.
+	nextWanted   state.Pins
+	nextWantedAt uint64
 	// auditOwed is the number of the first report under the present placement. reported is closed when one after lastReported has been committed.
 	auditOwed, lastReported int64
 	reported                chan struct{}

@@ -22,6 +22,8 @@ type waits struct {
 	unreported map[records.Skip]unreportedWait
 	// lookedAt is the ledger's left-over waits for which a last look has been called.
 	lookedAt []records.Skip
+	// hasEcho says that the entry at hand is one, which no watch is to have.
+	hasEcho bool
 }
 
 type unreportedWait struct {
@@ -42,6 +44,9 @@ func (c *channel) beginWatch() bool {
 
 // watchJump gives an entry to that watch.
 func (c *channel) watchJump(e *log.Entry, now sample.Time) {
+	if c.waits.hasEcho {
+		return
+	}
 	was := c.watch.Wait
 	c.watch.Add(e, c.dates.clocks, now)
 	c.noteEntrysWait(c.group, was, c.watch, now)
@@ -73,8 +78,11 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 	c.noteEntrysWait(c.group, series.Wait{}, c.watch, now)
 }
 
-// watchUnread is watchJump for the rest of a turbine's channels.
+// watchUnread is watchJump for the rest of a turbine's channels. It comes first.
 func (l *lane) watchUnread(e *log.Entry, now sample.Time) {
+	if l.waits.hasEcho = l.isEcho(e); l.waits.hasEcho {
+		return
+	}
 	shapeOf := func(kind sample.KindID) (series.Shape, bool) {
 		c := l.channel(kind)
 		if c == nil {

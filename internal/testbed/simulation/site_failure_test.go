@@ -44,8 +44,8 @@ func TestPicturesOfFieldGatewaysGoOnWhenAnEdgeFails(t *testing.T) {
 					if how != kill {
 						limit += max(0, sample.Time(patience)-ended)
 					}
-					if r.Logf("T%d %s %.3f %.3f", a.Key.Turbine, a.State, ended.Seconds(), took.Seconds()); took > limit {
-						r.Errorf("turbine %d's window ended %.3f s after the failure, and its picture took %.3f s", a.Key.Turbine, ended.Seconds(), took.Seconds())
+					if r.Logf("T%d %s %.3f %.3f", a.Turbine, a.State, ended.Seconds(), took.Seconds()); took > limit {
+						r.Errorf("turbine %d's window ended %.3f s after the failure, and its picture took %.3f s", a.Turbine, ended.Seconds(), took.Seconds())
 					}
 				}
 			})
