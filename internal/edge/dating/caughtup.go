@@ -20,7 +20,7 @@ func (w *Watch) News(s Sent) (_ Sent, isNews bool) {
 		return s, true
 	}
 	s.First = newest.Last
-	return s, s.Last > newest.Last
+	return s, s.Last >= newest.Last
 }
 
 // climb is the last of a doubt's samples, as far back as they came in order with no break.
