@@ -89,7 +89,9 @@ func (s *sweep) followWaiting() {
 				if next.Value == one.Value && next.Sight == one.Sight {
 					next.To = max(next.To, one.To)
 				}
-				one.To = next.From
+				if one.To = next.From; one.To == one.From {
+					continue
+				}
 			}
 			s.seenAs = one.of
 			s.followersOf(id.Group)[id.sensor].Take(&one.Stay, one.hold, s)
