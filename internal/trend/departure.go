@@ -1,6 +1,8 @@
 package trend
 
 import (
+	"math"
+
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/sample/departure"
@@ -30,6 +32,21 @@ func DepartureOf(kind *catalog.Kind, points []sample.Point, window sample.Span, 
 	if wraps && d.High-d.Low >= 360 { // It had been all the way round.
 		return departure.Departure{}, departure.Usual
 	}
+	if wraps && verdict == departure.Left {
+		d.Furthest = furthestRound(&d, points, window)
+	}
 	d.Low, d.High, d.Furthest = scale.Wrap(d.Low), scale.Wrap(d.High), scale.Wrap(d.Furthest)
 	return d, verdict
+}
+
+// furthestRound is a direction's value furthest from its earlier range by the short way, since it may have turned back towards that.
+func furthestRound(d *departure.Departure, points []sample.Point, window sample.Span) float64 {
+	distance := func(v float64) float64 { return math.Abs(Signed.Wrap(v - (d.Low+d.High)/2)) }
+	furthest := d.Furthest
+	for _, p := range points {
+		if p.IsGood() && p.Time >= d.At && p.Time <= window.To && distance(p.Value) > distance(furthest) {
+			furthest = p.Value
+		}
+	}
+	return furthest
 }

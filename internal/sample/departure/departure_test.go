@@ -104,6 +104,13 @@ func TestADeparturesFiguresAreThoseOfItsSamples(t *testing.T) {
 	}
 }
 
+func TestALateSensorIsTiedWithOneOfItsKind(t *testing.T) {
+	all := []Ranked[string]{{Departure: Departure{Inside: at(20), At: at(21)}, Doubt: at(5)}, {Departure: Departure{Inside: at(22), At: at(23)}}}
+	if Rank(all, 0); all[1].Rank != 1 || !all[1].IsTied {
+		t.Errorf("got %+v", all)
+	}
+}
+
 func TestTiesGoBySamplesAndClocks(t *testing.T) {
 	one := func(clock string, inside, by, doubt float64) Ranked[string] {
 		return Ranked[string]{Departure: Departure{Inside: at(inside), At: at(by)}, Clock: clock, Doubt: at(doubt)}

@@ -10,7 +10,7 @@ import (
 // Ranked is a departure among others.
 type Ranked[Clock comparable] struct {
 	Departure
-	// Those of one clock are compared as they stand. Doubt is how far its times can be wrong besides, against any other's.
+	// Those of one clock and one doubt are compared as they stand. Doubt is how far its times can be wrong besides, against any other's.
 	Clock Clock
 	Doubt sample.Time
 	// Rank is one more than the number that surely left before it. IsTied says that some left neither surely before nor surely after.
@@ -22,7 +22,7 @@ type Ranked[Clock comparable] struct {
 func Rank[Clock comparable](all []Ranked[Clock], clockError sample.Time) (order []int) {
 	isBefore := func(a, b *Ranked[Clock]) bool {
 		var slack sample.Time
-		if a.Clock != b.Clock {
+		if a.Clock != b.Clock || a.Doubt != b.Doubt {
 			slack = clockError + a.Doubt + b.Doubt
 		}
 		return a.At+slack < b.At && a.At+slack <= b.Inside

@@ -51,6 +51,7 @@ func (s *Server) Departures(c *serve.Call) (any, error) {
 			return
 		}
 		if out.Judged++; verdict == departure.Left {
+			d.Inside = lastSure(read, &d)
 			doubt := doubtOf(read, timings, sample.Span{From: d.Inside - 1, To: d.At})
 			found, streams = append(found, departure.Ranked[assemble.Place]{Departure: d, Clock: read.id.Place(), Doubt: doubt}), append(streams, streamOf(read.id))
 		}
@@ -87,6 +88,18 @@ func toRank(scope *assemble.Scope, asked *api.Departures) []assemble.StreamID {
 	}
 	asked.Farm = cmp.Or(asked.Farm, scope.Alert.Farm)
 	return streamsOn(scope, asked.Farm, asked.Turbine)
+}
+
+// lastSure is a departure's Inside, or an earlier time from which its reported value may have been out of date.
+func lastSure(read stream, d *departure.Departure) sample.Time {
+	sure := d.Inside
+	for i := range read.of.Caveats {
+		c := &read.of.Caveats[i]
+		if read.isHeld && c.Unsure != "" && c.Place == read.id.Place() && c.Has(read.id.Key.Sensor-1) && c.Span.To+1 >= d.Inside {
+			sure = min(sure, c.UnsureSince())
+		}
+	}
+	return max(sure, d.Since)
 }
 
 // doubtOf returns how far a stream's times in a span can be wrong, by what its record says of them.

@@ -11,17 +11,17 @@ import { ClockError } from "./clockerror";
 import { OtherSensors } from "./course";
 import { stateName } from "./paint";
 import type { Choosing } from "./picker";
-import { kindOf, parse, placesOf, sameGroup, sensorName, zeroName } from "./streams";
+import { isCode, kindOf, parse, placesOf, sameGroup, sensorName, zeroName } from "./streams";
 
 const firstRows = 10;
 
 function earlier(kind: Kind, d: Departure): string {
   if (d.low === d.high) return valueIn(kind, d.low);
-  return kind.class === "state" ? "Other states" : `${number(d.low)} to ${valueIn(kind, d.high)}`;
+  return isCode(kind) ? "Other states" : `${number(d.low)} to ${valueIn(kind, d.high)}`;
 }
 
 const valueIn = (kind: Kind, value: Departure["low"]): string =>
-  kind.class === "state" ? stateName(kind, Number(value)) : `${number(value)} ${kind.unit ?? ""}`.trim();
+  isCode(kind) ? stateName(kind, Number(value)) : `${number(value)} ${kind.unit ?? ""}`.trim();
 
 /** A span is given where the stream was not seen for some time before. */
 function moment(d: Departure): string {
