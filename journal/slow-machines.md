@@ -66,6 +66,8 @@ On real processes, `slow-edge` was cut down to 5 edges on 6 cores, with `--twin`
 |--:|---|---|--:|--:|---|
 | 15 | 0.25; 0.10 | 14.7; 0.9 | 2.5 | 17.2 | 10 late alerts, and 4% more bytes than one copy needs |
 | 12 | 0.15; 0.05 | 2.0; 1.2 | 2.0 | 1.3 | 1 late alert, and 2% more bytes |
+| 12, with a storm | 0.08; 0.20 | 1.0; 2.9 | 2.3 | 5.0 | 7 late alerts. The storm's took 0.4 s |
 | 12 | Both paused instead | 0.7; 0.6 | 0.7 | 2.3 | 2% more bytes |
 
-Only the two slow edges were dropped. The first run's slow pictures were of turbines whose lanes had moved, and it had an earlier way of doubting clocks. Their cause was not traced.
+No healthy edge was dropped. In the third run, the plain edge was still out of the view when the leader slowed, so reads went on waiting for that one. To let the later one take its place was not tried.
+The first run's slow pictures were of turbines whose lanes had moved, and it had an earlier way of doubting clocks. Their cause was not traced.
