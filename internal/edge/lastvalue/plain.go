@@ -8,7 +8,10 @@ import (
 
 // IsHeardAlike reports whether a sensor is heard at the same times with a change as with the one before it alone: both go only by the same signs of life.
 func (s *Sensor) IsHeardAlike(before, c *Change, lives *Lives) bool {
-	if len(s.notices)+len(s.suspects) > 0 || s.isShared || before.Origin != c.Origin || before.Traits|c.Traits != 0 || !lives.isPlain() {
+	if len(s.notices)+len(s.suspects) > 0 || s.isShared || before.Origin != c.Origin || (before.Traits|c.Traits)&^(Dated|ByMessage) != 0 || !lives.isPlain() {
+		return false
+	}
+	if successor, _ := lives.successorOf(lives.gatewayOf(c)); successor != nil {
 		return false
 	}
 	watching := lives.watching(c, c.Dated, true)

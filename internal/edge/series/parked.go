@@ -1,7 +1,6 @@
 package series
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -67,9 +66,6 @@ func (p *Parked) Add(e *log.Entry, sections []byte, of *Feed, wasBehind bool, no
 		}
 		p.hasGivenUp = p.hasGivenUp || wasBehind && !f.group.shape.OnChange // It is out of order.
 	}
-	if f.hasBatch(part{e, sections}) {
-		return true
-	}
 	cells := of.cellsOf(e)
 	if f.mayRepeat(e) && (cells == nil || slices.ContainsFunc(cells, func(c cell) bool { return c.at <= f.through })) {
 		had := f.countKept(e.Span.From)
@@ -78,17 +74,6 @@ func (p *Parked) Add(e *log.Entry, sections []byte, of *Feed, wasBehind bool, no
 	f.steady.decoded = cells
 	defer func() { f.steady.decoded = nil }()
 	return !f.AddPart(e, sections)
-}
-
-// hasBatch reports whether an entry is a resend of a batch that the feed has had.
-func (f *Feed) hasBatch(e part) bool {
-	if e.Form != log.Batch || e.Flags != 0 || e.Span.From >= f.through {
-		return false
-	}
-	own := batchOf(e.entry(), f.group.shape.Kind)
-	return slices.ContainsFunc(f.group.batches, func(b batch) bool {
-		return b.span == own.span && b.before == own.before && b.arrived <= own.arrived && bytes.Equal(b.runs, own.runs)
-	})
 }
 
 // mayRepeat reports whether an entry begins just behind the frontier, and could change nothing there but by a new sample. Most backlogs begin with a resend.

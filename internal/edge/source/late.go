@@ -171,7 +171,10 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 		}
 		suspects, l.suspects, l.plainlyLate = append(suspects, l.suspects...), nil, nil
 	}
-	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Compare(a.entry.Arrived, b.entry.Arrived) })
+	// A backlog begins with a resend. That goes first, since it would have the tasks reviewed that the rest spares.
+	slices.SortStableFunc(suspects, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(a.spares.ParkedBy, b.spares.ParkedBy), cmp.Compare(a.entry.Arrived, b.entry.Arrived))
+	})
 	if len(suspects) == 0 {
 		return late
 	}
