@@ -140,6 +140,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [reading-the-past](reading-the-past.md) | In what order does a farm do the work that a failover or a backlog leaves? |
 | [one-pass](one-pass.md) | How is the past read once for all of a lane's tasks? |
 | [backlogs](backlogs.md) | How does a farm take in backlogs, and work on when it is overloaded? |
+| [parked-frontiers](parked-frontiers.md) | How is a backlog judged only once, while silence and rules across turbines go on? |
 | [one-scheduler](one-scheduler.md), [the-cliff](the-cliff.md) | How does an edge share its processors, and what does it take in when it has too few? |
 | [deputy](deputy.md) | How do pictures go on when a machine on the link fails? |
 | [storm-ends](storm-ends.md) | How do many windows end at once? |

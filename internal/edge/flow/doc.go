@@ -31,6 +31,7 @@
 //     first push that might matter wakes it, and it fills them again with the same bits (resting.go).
 //   - While every sensor stays known, such a task sleeps, and costs nothing. All that sleep are secured and waived as one
 //     (roster.go).
+//   - A resting task waits for a quiet source's backlog (waiting.go), and leaps over what is even of that (leap.go).
 //
 // Admission charges every rule as if it were awake, since a fault can wake them all.
 //
