@@ -6,6 +6,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 
 | Bug | What goes wrong | State |
 |---|---|---|
+| [twin-one-time](twin-one-time.md) | a twin's samples of one time count twice | Mended in part |
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-911000013](seed-911000013.md) | a long backlog's leap is `not_arrived` for a while | Check replaced |
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
