@@ -122,11 +122,12 @@ func withoutRepeats(e *log.Entry, near []first) (rest *log.Entry, having []*held
 	if len(near) == 0 {
 		return e, nil
 	}
+	if len(near) == 1 && series.Repeats(e, near[0].entry) {
+		return nil, []*held{near[0].held}
+	}
 	earlier := make([]*log.Entry, len(near))
 	for i, one := range near {
-		if earlier[i] = one.entry; series.Repeats(e, one.entry) {
-			return nil, []*held{one.held}
-		}
+		earlier[i] = one.entry
 	}
 	rest, used := series.WithoutRepeats(e, earlier)
 	for _, i := range used {

@@ -92,7 +92,8 @@ func (s *sieve) sift(kind sample.KindID, section []byte) bool {
 			continue
 		}
 		i := slices.IndexFunc(same, func(one earlierSample) bool { return isSameSample(one.Reading, in.Reading) })
-		if i < 0 {
+		isOther := func(one earlierSample) bool { return !isSameSample(one.Reading, in.Reading) }
+		if i < 0 || in.Time%sample.Second == 0 && slices.ContainsFunc(same, isOther) { // Within a rounded time, a value may return.
 			return false
 		}
 		if hasRepeats = true; !slices.Contains(s.used, same[i].of) {

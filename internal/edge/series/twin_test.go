@@ -61,3 +61,13 @@ func TestWhatIsLeftOfATwinsEntry(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatReturnsWithinARoundedTimeIsNoTwinsCopy(t *testing.T) {
+	entry := func(value float64) *log.Entry {
+		body := series.AppendReadings(nil, []series.Reading{{Time: sample.Second, Value: value}})
+		return &log.Entry{Form: log.Field, Kinds: sample.KindsOf(1), Span: sample.Span{From: sample.Second - 1, To: sample.Second}, Data: log.AppendSection(nil, 1, body)}
+	}
+	if rest, _ := series.WithoutRepeats(entry(5), []*log.Entry{entry(5), entry(7)}); rest == nil {
+		t.Error("the third of 5, 7, 5 is dropped")
+	}
+}
