@@ -14,7 +14,7 @@ In the first 10 s of a catch-up, intake and live tasks got a third of the time, 
 | How is live work seen? | In Go's own queues, by `runtime/metrics`. It takes no turns, so the hot path is as it was | A count in each handler. That misses a goroutine that has yet to run, which is the one that waits |
 | How does a lower class stand back? | It rings an event file, and waits for the runtime's poller (`base/crowd`) | `runtime.Gosched`. A processor takes from the global queue before it polls the network, so a goroutine that only yields leaves every socket unread for 10 ms. That is from the runtime's source, and was not timed |
 | A turn that waits for a disk or a lock? | It lapses after 20 ms | A strict rule. One slip would be a deadlock |
-| What if live work never ends? | Least shares of 15, 15 and 2% | 4 and 8% for the first two took in no more on a starved farm ([the-cliff](the-cliff.md)) |
+| What if live work never ends? | Least shares of 15, 15 and 2% | 4 and 8% for the first two took in no more on a starved farm, in one disturbed run ([the-cliff](the-cliff.md)) |
 
 In the simulation computing takes no time, and nothing looks at Go's queues. The seeds' `overload` crowds each scheduler with turns that sleep.
 

@@ -27,7 +27,7 @@ Thousandths of a core, over all three edges, in the last of those runs:
 
 **Only intake shrinks.** What goes by the clock costs the same however little comes in, and being late adds to it. So the whole cut falls on intake, which got a quarter of its calm time from 0.6 of the whole.
 
-The gate then makes that worse. Its round crosses Go's queues about eight times, behind that other work, and took 1 to 2 s, with the least helping of 256 kB.
+The gate's rounds then take 1 to 2 s, with the least helping of 256 kB. That looked like the cause, and is not: a larger helping took in no more.
 Line protocol has one write under way, so it suffers most: its gateways waited 4 to 5 s, and left for an edge that was no better.
 
 A write is already refused before it is parsed. In the first run, one edge's log told just once of a write that was let in and not finished.
@@ -38,3 +38,14 @@ A write is already refused before it is parsed. In the first run, one edge's log
 |---|---|
 | Helpings of up to 1 s while backlogs grow ([the patch](../experiments/longer-helpings/gate.patch)) | In a model, 0.41 from 0.16. On real processes, nothing: rounds already took over 1 s. At three times an edge's capacity it let 3 s of work queue. **Taken out again** |
 | Three engines side by side: without that, with it, and also with smaller least shares and fewer beats | 0.49, 0.57 and 0.57. They disturbed each other's calm minute, which raised their rations, so this shows little |
+| A least helping of 1 MB, and one beat a second for channels that are unread | 0.30, and the slowest alert 81 s from 53 |
+| Those beats, and a connection is held once an answer is 0.7 s late, in place of 2 s | 0.37, and the slowest alert 28 s. It ran beside the last row, once. Not taken, since it would also hold live gateways whenever an edge fails. Worth another try |
+
+## What is left
+
+The goals of 0.5 and 6 s are missed. Intake needs about 800 of a calm farm's 1,272, so half of the input needs 400 of the 750 that are left. Work that goes by the clock, with the collector and the least shares, takes over 450.
+To reach 0.5, that work must cost less, or go more slowly while the farm is behind. No gate or order can do it. Memory peaks in the catch-up, with the replies of reviews' fetches.
+
+**Further down there is still a cliff.** With 15 turbines and 0.4, which is less than the work that goes by the clock, the farm took 0.06 and dropped two edges (seed 6207, four quiet cores).
+It caught up 39 s after the cores came back, but 80 s after that return most pictures were still collecting, and 19 alerts were provisional. The engine from before was not run so.
+A like run on busy cores spent a third of its time on looks at clocks.

@@ -19,7 +19,7 @@ So it helps where an edge has a processor to spare, and may hurt where it has no
 
 **Cost.** Both of an edge's processors can be busy with the past, so live samples may wait for a time slice.
 
-**Test.** `TestNoWorkWaitsForPatientWork` in `internal/base/turns`.
+**Test.** `TestNoWorkWaitsForALowerClass` in `internal/edge/sched`.
 
 **The rest** was peeks that waited for the reviews' ration, and reads that queued behind those of quiet tasks: see [the order of work](../reading-the-past.md#where-a-backlogs-seconds-went), which names the tests.
 Snapshots' work also rests while a review has waited for over a second (`TestARunnerSaysWhileItsReviewsAreHeldUp`), so records can come later after a failover.

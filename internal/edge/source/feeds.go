@@ -15,9 +15,6 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// askedTogether bounds the feeds that are started ahead of patient work, because somebody has asked for them.
-const askedTogether = 4
-
 // runFeeds gives a feed to each channel that tasks read, and takes it from those that need none.
 func (s *Stages) runFeeds(ctx context.Context) {
 	const together = 16
@@ -79,18 +76,9 @@ func (s *Stages) feedFor(ctx context.Context, g sample.Group, through sample.Tim
 	c.lock()
 	needs := c.needsFeedForCut(now) && c.frontier(now) < through
 	c.unlock()
-	if !needs {
-		return
+	if needs {
+		s.startFeeds(ctx, []*channel{c})
 	}
-	if sched.NeedOf(ctx).Class < sched.Snapshots {
-		select {
-		case s.asked <- struct{}{}:
-			defer func() { <-s.asked }()
-		case <-ctx.Done():
-			return
-		}
-	}
-	s.startFeeds(ctx, []*channel{c})
 }
 
 // needsFeedForCut leaves out the channels that tasks read, which runFeeds sees to.

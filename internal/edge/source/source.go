@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
-	"github.com/windsnap/windsnap/internal/base/turns"
 	"github.com/windsnap/windsnap/internal/edge/keep"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/presence"
@@ -44,13 +43,6 @@ type Options struct {
 	Backlogs *mesh.Backlogs
 	// Unlisted is given what comes late while the ledger is slow to list it, or has no leader.
 	Unlisted func([]state.Late)
-	// Background is for work on the past: reading, sifting and compressing. With a turn fewer
-	// than the machine has processors, live samples always find one, however much of that waits.
-	// What is only for snapshots waits patiently, behind what alerts need.
-	Background *turns.Turns
-	// Dating is for looks, while the farm is not behind. One that follows a backlog takes seconds, and can't be interrupted.
-	// Pulls that waited behind it would outlast their caller's patience, and hold up the whole farm's upload.
-	Dating *turns.Turns
 	// Gaps, if set, says when and why this edge's own connection to a turbine has lacked a group's samples.
 	Gaps func(sample.Group) []records.Gap
 	// LoggedThrough, if set, gives the time up to which those connections have passed on all that they heard.
@@ -71,8 +63,6 @@ type host struct {
 // Stages is one edge's source stages. It is safe for concurrent use.
 type Stages struct {
 	*host
-	encoding      chan struct{} // Taken by a large encoding, so that it leaves a core for alerts.
-	asked         chan struct{} // Has a place for each of askedTogether.
 	listed, owing chan struct{}
 
 	unsealed atomic.Pointer[[]unsealed]
@@ -105,8 +95,8 @@ func New(opts Options) *Stages {
 	signal := func() chan struct{} { return make(chan struct{}, 1) }
 	s := &Stages{
 		host:     &host{Options: opts, recorder: recorder.New(opts.Self), feedsDue: signal(), pastDue: signal(), reportDue: signal()},
-		reported: make(chan struct{}), encoding: signal(), listed: signal(),
-		owing: signal(), asked: make(chan struct{}, askedTogether), received: chans.NewInbox[[]byte](MostWaiting),
+		reported: make(chan struct{}), listed: signal(),
+		owing: signal(), received: chans.NewInbox[[]byte](MostWaiting),
 	}
 	s.lanes.Store(new([]*lane))
 	s.Mesh.Handle(mesh.SourcePush, s.receivePush)
