@@ -48,4 +48,5 @@ To reach 0.5, that work must cost less, or go more slowly while the farm is behi
 
 **Further down there is still a cliff.** With 15 turbines and 0.4, which is less than the work that goes by the clock, the farm took 0.06 and dropped two edges (seed 6207, four quiet cores).
 It caught up 39 s after the cores came back, but 80 s after that return most pictures were still collecting, and 19 alerts were provisional. The engine from before was not run so.
-A like run on busy cores spent a third of its time on looks at clocks.
+Once slow edges were judged against their fellows, the same run changed no view, and still had only 8 of 49 pictures 66 s after the return.
+Its largest cost then was looks at clocks, 0.5 to 0.7 of 2.3 to 3.1 cores, with no clock wrong. On busy cores, `checkWatches` took another 0.25, under the lanes' locks and in no turn.
