@@ -29,6 +29,33 @@ On real processes, a standby's copy of a window's end also made the primary forg
 Each edge took in late spans in rounds. Pulls, markers and new windows all waited for a round's end, and that for its switches' carries: up to 2.5 s after a fault.
 Each channel now goes at its own pace (`source/repair.go`).
 
+A new window also waited until every channel of its edge was repaired, which a backlog put off for 6 s. And pulls of late samples had the class of bulk, and waited up to 10 s behind a storm's.
+Windows now open by channel, and such pulls have the class of the past.
+
+## On real processes
+
+These are single runs of the short story, on a machine that was otherwise very busy. Other changes landed between them, so no row is one change's own gain. Only the last was checked. Seconds are for lone pictures, without the class `held`.
+
+| Build | Seed | Median | p99 | Slowest `held`, from its gateway's leaving | Looks |
+|---|---|--:|--:|--:|--:|
+| Doubts end on catching up | 6101 | 0.60 | 11.8 | 14.8 | 5 |
+| With the rest of the timers, and repairs by channel | 6101 | 0.61 | 2.5 | 7.2 | 0 |
+| The same, twice | 6103 | 0.55, 0.55 | 4.2, 13.2 | 12.3, 17.2 | 2, 0 |
+| With windows by channel, late pulls first, and echoes unwatched | 6103 | 0.63 | Over 28 | Over 35 | 11 |
+
+**The goal of 0.8 s is missed.** After a kill or a freeze, the slowest in the last three runs took 3.1 to 3.3 s. All that was slower followed the return of an edge that had been cut off for 6 s, with a third of the field gateways held.
+In the last run that edge reported doubts once more. It seems to have formed them after it knew that it was dropped, and before it had a leader. It now forgets those too, and looks have a head start. Neither was measured.
+
+A short `dips`, with four storms and the third row's build, had storms' pictures within 0.86 s and lone ones within 0.97 s. Storms' alerts took up to 1.6 s when the leader died, and 6.0 s behind a frozen edge.
+
+## Where the rest goes
+
+| Picture | Takes | Why |
+|---|---|---|
+| Its window ends as its field lane's primary fails | 1.0 to 1.5 s | The edge is dropped after 0.6 s, and a feed then starts. A standby stands in only for batches |
+| It has a switch, and entries have strayed | 2 to 3 s | The record is held while the late span is carried, checked across the link and acknowledged, and then that word crosses |
+| A cut-off edge returns while its gateways' backlogs are coming | 10 s and more | Its copies and the resends interleave. Those that come first are no echo (`series/echo.go`), so the outline sees a step, and holds snapshots until two looks have ended. Late spans of 8 s and more are sent again meanwhile |
+
 ## Looks
 
 A look dated every sample of its lanes, at 0.5 to 1.1 µs each. In the short run, single looks took 10 to 24 s, and changed nothing.

@@ -128,8 +128,9 @@ func (l *lane) setTable(table *route.Table) {
 	if l.table.View.Epoch != table.View.Epoch {
 		l.forgetBorrowed()
 	}
-	if l.table.Member.Role == state.Live && table.Member != l.table.Member {
+	if l.wasDropped(table.Member) {
 		l.waits.forgetDoubts()
+		l.waits.isDropped = table.Member.Role != state.Live
 	}
 	l.stragglers.follow(l.turbine, l.table, table)
 	l.table = table

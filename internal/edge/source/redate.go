@@ -31,6 +31,8 @@ const (
 	stepSeenWithin = 35 * sample.Second
 	// lookAgainFor is how long a look is remembered, to repeat it if edges come or go.
 	lookAgainFor = 15 * sample.Minute
+	// headStart puts a look ahead of the reviews and pulls of its doubt's time, which wait for it.
+	headStart = sample.Minute
 	// looksTogether bounds memory, since each look holds all that it has read. The scheduler shares out the processors.
 	looksTogether = 8
 )
@@ -148,7 +150,7 @@ func (s *Stages) runRedating(ctx context.Context) {
 			places <- struct{}{}
 			since := one.beginLook(undated)
 			looks.Go(func() {
-				s.redate(sched.By(ctx, sched.Past, one.at.UTC()), one.lane, table, since)
+				s.redate(sched.By(ctx, sched.Past, (one.at-headStart).UTC()), one.lane, table, since)
 				<-places
 			})
 		}

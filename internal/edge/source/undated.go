@@ -24,6 +24,8 @@ type waits struct {
 	lookedAt []records.Skip
 	// hasEcho says that the entry at hand is one, which no watch is to have.
 	hasEcho bool
+	// isDropped says that the edge has been live, and is not now. Until it has a leader again, it may still stand in for others.
+	isDropped bool
 }
 
 type unreportedWait struct {
@@ -234,7 +236,7 @@ func (s *Stages) undated() (list []state.Undated) {
 	var member state.Member
 	s.Ledger.Read(func(farm *state.State) { member = farm.View.Edges[s.Self] })
 	for l := range s.each {
-		if l.table.Member.Role == state.Live && member != l.table.Member { // Its routing is about to say so.
+		if l.wasDropped(member) {
 			l.waits.forgetDoubts()
 		}
 		l.checkWatches(sample.Now())
@@ -263,6 +265,11 @@ func waitOf(u *state.Undated) series.Wait {
 		Hole: u.Hole, Until: u.Until, HeldUntil: u.HeldUntil, Settled: u.Settled, Reached: u.Reached, Arrived: u.Arrived,
 		Kinds: u.Kinds, Backlog: u.Backlog, Leapt: u.Leapt, Laggards: series.Laggards(u.Laggards),
 	}
+}
+
+// wasDropped takes the edge's latest standing, which may be ahead of the lane's routing.
+func (l *lane) wasDropped(member state.Member) bool {
+	return l.waits.isDropped || l.table.Member.Role == state.Live && member != l.table.Member
 }
 
 // forgetDoubts is for an edge that the farm has dropped. What it saw while cut off is no fault of its sources', whose new primaries watch them.
