@@ -34,7 +34,7 @@ Windows now open by channel, and such pulls have the class of the past.
 
 ## On real processes
 
-These are single runs of the short story, on a machine that was otherwise very busy. Other changes landed between them, so no row is one change's own gain. Only the last was checked. Seconds are for lone pictures, without the class `held`.
+These are single runs of the short story, on a machine that was otherwise very busy. Other changes landed between them, so no row is one change's own gain. Only the last was checked: its answers were right, two alerts were late behind held gateways, and three records were unfinished when it was stopped, 8 s after its story. Seconds are for lone pictures, without the class `held`.
 
 | Build | Seed | Median | p99 | Slowest `held`, from its gateway's leaving | Looks |
 |---|---|--:|--:|--:|--:|
@@ -73,3 +73,5 @@ With none, dating would change nothing. `TestDatingChangesNothingWithoutEvidence
 | Delete the limit of eight looks | Each holds up to 12 minutes of a turbine in memory |
 
 A turbine that has ever had an offset gets none of these short cuts, since a repeat may then be from before a step.
+
+Looks are still the largest cost after a harsh starving ([the-cliff](the-cliff.md)). That was not traced.
