@@ -64,6 +64,7 @@ Later rows also have the scheduler and one pass, which were built meanwhile. So 
 | Before | 39.0 s | 38.1 s | 166 | 1,550 MB |
 | Parked frontiers alone | 32.2 s | 32.1 s | 144 | 2,112 MB |
 | All but the sifting of resends and of dated changes | 18.9 s | 25.1 s | 138 | 1,687 MB |
+| As it is | 23.6 s | 28.0 s | 148 | 1,712 MB |
 
 | With the example rules | Last alert | Caught up | Largest edge |
 |---|--:|--:|--:|
@@ -71,8 +72,10 @@ Later rows also have the scheduler and one pass, which were built meanwhile. So 
 | Parked frontiers and leaps, 24 turbines | 45.7 s | Not in 47 s | 1,513 MB |
 | With one pass and the gate's shares, 20 turbines on edges of two cores | 43.3 s | 39.1 s | 1,858 MB |
 | Then with Replay notices and late switches | 34.3 s | 32.1 s | 1,862 MB |
+| As it is | 35.1 s | 33.1 s | 1,732 MB |
 
-Those two last runs with the example rules, and the last without, also had reports up to a second apart while the farm was far behind. That was not kept, since its own gain was not measured.
+The last row but one of each table also had reports up to a second apart while the farm was far behind. That broke a test of reports, and was not kept.
+Without it, carries took 10.8 CPU-seconds in place of 4.5, and both runs were slower, so fewer carries are the next thing to try. The last two changes to sifting and sparing show no gain of their own in these runs.
 
 ## What is left
 
