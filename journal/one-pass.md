@@ -38,6 +38,7 @@ Every edge is still asked. To read one log alone would be wrong where another ha
 | Legs, on the scheduler | 10.2 s | 1.1, 11.9 s |
 | And a suspect catch-up is live work, with its own leg | 2.4 s | 1.1, 2.9 s |
 | The same and more, on another seed | 2.6 s | 5.5, 18.0 s |
+| The same, on a third | 2.7 s | 20.7 s. Some, and the storm's, had not come 38 s after the kill |
 
 | `blackout`, ten edges | Turbines | Alerts due at the return: median, slowest |
 |---|--:|--:|
@@ -57,5 +58,6 @@ Every edge is still asked. To read one log alone would be wrong where another ha
 ## What is left
 
 In `last-two`, quiet tasks keep both survivors full for about 50 s, and pictures then get only their least share. About 40% of that work is the arithmetic of windows that nobody will look at. A quiet front could start hollow, which was not tried.
-Some 800 reviews still followed the catch-ups there, and why they were not dropped is not known.
+So pictures after such a failover can be far slower than in the one run from before. Quiet tasks' work should probably have a class below theirs.
+Some 800 to 1,300 reviews still follow the catch-ups. In the traced run, most began 6 s before their task's waiver, so the front could not take their place. A new front could start at its earliest recent late span.
 Light tasks keep their own agenda and take no turns, since they are on each sample's path.
