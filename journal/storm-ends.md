@@ -46,6 +46,7 @@ One run each, on six cores of a busy Xeon virtual machine. The later builds have
 | `storm --as-site --turbines 36` | After, on cores that were shared | 0.80, 0.93, 0.94 | No violation. Pieces end with their batches there too. A sensor with its own times is known only at its next sample, which adds up to 0.1 s. The rest was not told from the load |
 | `peak-failure --turbines 36`, seed 9103, shortened to two edges' and two HQ machines' faults | Before | 0.41, 0.87, 0.90 | 34 of 160 took over 0.6 s, 31 of those at HQ's faults |
 | | After | 0.37, 0.71, 1.33 | 2 did, and none at HQ's faults |
+| | After, with the estimate of the rate mended | 0.37, 0.70, 0.71 | |
 
 The 1.33 s was a killed edge's own turbine. Its standby gave no copy, as it did for three others, and why is not known. The pull then waited 0.55 s for the edge to be dropped, 0.1 s for its retry, and 0.3 s for a cold feed.
 A full-size `peak-failure` starved on eight cores, before and after, so it has not been measured.
