@@ -15,3 +15,29 @@ Of those eight, three send samples [again](bugs/seed-74000408.md), and two have 
 Three of them fail on 6faf387b too. Any change moves a seed's order, so the other five need not be new. But 0.5.0's own sweep had 3 failures in 1,000, so the rate has not fallen.
 
 The heavy scripts, those of 0.1.0's bugs, and any comparison of speed with 0.5.0 were not run. The [spool](spool.md), the second frontier of [hearings](hearing-fast-clocks.md) and Sparkplug's decoding each add work that has not been timed on a whole farm.
+
+## After the work on speed
+
+`.ci/run` **failed** on 06b9db3d, on 32 cores. None of these is traced or mended, and none is among the known issues yet.
+
+| Step | Failure |
+|---|---|
+| simulation | `TestADeadGatewaysReplayEndsNoSilence`, and the `may_be_replay` cases of both tests of inherited guesses. Alerts lack that mark, or come at other times. The first fails at e1164bac too |
+| seeds | 201256 breaks promise 8, and 210168 is late |
+| clusters | The small `blackout` has 433 violations |
+| units | `TestPymodbusIsReadInEveryTypeAndNeverWritten` waits for a connection's end |
+| races | `TestAnEntryCostsNoMoreWhenTenTimesAsManyWait` has 113 allocations, against 100 |
+
+Seeds 71400045, 78000901 and 24900064 were also seen to fail, and are not listed either.
+
+0.5.0 and 2e3e358c were timed alternately at full size, on seeds 8301 to 8303, side by side on an AMD EPYC virtual machine: `site-failure` on 14 cores, `backlog` on 12 and `storm` on 6.
+Only `storm` was checked. The host starved 0.5.0's first run, whose `storm` had 786 late alerts and whose `site-failure` did not finish.
+
+| Seconds | 0.5.0 | 2e3e358c |
+|---|---|---|
+| `storm`: slowest picture | 1.32, 0.98, 0.91 | 0.71, 0.50, 0.60 |
+| `backlog`: last alert | 43, 27, 19 | 28, 26, 27 |
+| `backlog`: caught up | 47, 33, 25 | 35, 35, 36 |
+| `site-failure`: lone pictures' p99, without `held` | none, 127, 15 | 80, 79, 24 |
+
+So only the storm has clearly gained.
