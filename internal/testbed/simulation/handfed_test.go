@@ -47,7 +47,7 @@ func playHandFed(t *testing.T, isInherited bool, rules []string, story func(*han
 		}
 		g.creds, err = r.authority.Issue(who)
 		r.check(err)
-		sender := &fieldSender{gateway: g, own: r.net.Host(g.addr, who), config: g.creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: 1})}
+		sender := &fieldSender{gateway: g, habit: g.habit, own: r.net.Host(g.addr, who), config: g.creds.ClientConfig(trust.Identity{Role: trust.Edge, Farm: 1})}
 		h := &handFed{run: r, bridge: broker{fieldSender: sender}}
 		defer h.bridge.close()
 		r.sleepUntil(0)
