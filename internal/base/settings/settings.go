@@ -61,6 +61,10 @@ type Receiver struct {
 	From     string   `toml:"from,omitempty"`
 	To       []string `toml:"to,omitempty"`
 	Secret   string   `toml:"secret,omitempty"`
+	Name     string   `toml:"name,omitempty"`
+	Topic    string   `toml:"topic,omitempty"`
+	// Headers has secrets as its values.
+	Headers map[string]string `toml:"headers,omitempty"`
 }
 
 // HQ is the settings of a headquarters machine.
