@@ -17,6 +17,8 @@ const (
 	crawlsAfter, slowDiskAfter, busyAfter, plainAfter = 3, 4, 20, 50
 	// LeastJudged is the fewest machines among which a slow one shows. Two only wait for each other.
 	LeastJudged = 3
+	// A beat of a group of up to usualGroup machines is judged on the stack.
+	usualGroup = 32
 )
 
 // Pace is what a machine tells the others of its speed and theirs.
@@ -72,7 +74,7 @@ func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
 	for _, c := range p.courses {
 		c.inReach = false
 	}
-	var waits []time.Duration
+	waits := make([]time.Duration, 0, usualGroup)
 	for name, status := range inReach {
 		c := p.courseOf(name, status.Boot)
 		c.inReach, c.wait = true, waitFor(name, inReach)
@@ -83,7 +85,8 @@ func (p *Pacer) Step(inReach map[string]Status, eased Eased) {
 		}
 		c.follow(eased[name])
 	}
-	p.usual += (lowerMedian(waits) - p.usual) / 10
+	median, _ := medians(waits)
+	p.usual += (median - p.usual) / 10
 	for name := range inReach {
 		p.judge(name, inReach)
 	}
@@ -102,17 +105,17 @@ func (p *Pacer) courseOf(name string, boot uint64) *course {
 
 // waitFor returns how long over half of the others wait for a machine, or it for them. One that is slow waits for all, and so is outvoted.
 func waitFor(name string, inReach map[string]Status) time.Duration {
-	theirs := ofOthers(name, inReach, func(other string) time.Duration { return inReach[other].Pace.Trips[name] })
-	its := ofOthers(name, inReach, func(other string) time.Duration { return inReach[name].Pace.Trips[other] })
-	return max(lowerMedian(theirs), lowerMedian(its))
+	theirs, _ := mediansOfOthers(name, inReach, func(other string) time.Duration { return inReach[other].Pace.Trips[name] })
+	its, _ := mediansOfOthers(name, inReach, func(other string) time.Duration { return inReach[name].Pace.Trips[other] })
+	return max(theirs, its)
 }
 
 func (p *Pacer) judge(name string, inReach map[string]Status) {
 	c := p.courses[name]
-	wait := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peak }))
-	sync := upperMedian(ofOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peakSync }))
-	cores := upperMedian(ofOthers(name, inReach, func(other string) float32 { return p.courses[other].cores }))
-	progress := lowerMedian(ofOthers(name, inReach, func(other string) float32 { return p.courses[other].progress() }))
+	_, wait := mediansOfOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peak })
+	_, sync := mediansOfOthers(name, inReach, func(other string) time.Duration { return p.courses[other].peakSync })
+	_, cores := mediansOfOthers(name, inReach, func(other string) float32 { return p.courses[other].cores })
+	progress, _ := mediansOfOthers(name, inReach, func(other string) float32 { return p.courses[other].progress() })
 	mayJudge := len(inReach) >= LeastJudged && wait <= wellUpTo
 	isLate, isBusy := mayJudge && c.wait >= max(lateFrom, timesUsual*wait), c.cores > busyShare*cores
 	hasSlumped := mayJudge && c.wait >= max(lagsFrom, 2*wait) && c.progress() < min(progress, 1)/2
@@ -156,22 +159,21 @@ func (p *Pacer) Heirs(leader string) (heirs []string, deputyOnly bool) {
 	return heirs, !c.crawls()
 }
 
-func ofOthers[T any](name string, inReach map[string]Status, of func(other string) T) (values []T) {
+func mediansOfOthers[T time.Duration | float32](name string, inReach map[string]Status, of func(other string) T) (lower, upper T) {
+	values := make([]T, 0, usualGroup)
 	for other := range inReach {
 		if other != name {
 			values = append(values, of(other))
 		}
 	}
-	return values
+	return medians(values)
 }
 
-func lowerMedian[T time.Duration | float32](values []T) T { return nth(values, (len(values)-1)/2) }
-func upperMedian[T time.Duration | float32](values []T) T { return nth(values, len(values)/2) }
-
-func nth[T time.Duration | float32](values []T, n int) T {
+// medians sorts the values. Its two results differ only for an even number of them.
+func medians[T time.Duration | float32](values []T) (lower, upper T) {
 	if len(values) == 0 {
-		return 0
+		return 0, 0
 	}
 	slices.Sort(values)
-	return values[n]
+	return values[(len(values)-1)/2], values[len(values)/2]
 }
