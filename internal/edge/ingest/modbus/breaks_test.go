@@ -25,6 +25,7 @@ type touchy struct {
 	// answers, unless zero, is after how many it closes each connection. It takes no new one for deafFor after it has.
 	answers int
 	deafFor time.Duration
+	takes   time.Duration // For an answer, beyond a millisecond.
 	// room, unless zero, is how many connections it serves. It hangs up on any other.
 	room int32
 
@@ -58,7 +59,7 @@ func (c *touchyConnection) Close() error {
 
 func (c *touchyConnection) ReadRegisters(first, count uint16, _ modbus.RegType) ([]uint16, error) {
 	d := c.device
-	if time.Sleep(time.Millisecond); d.isOff.Load() {
+	if time.Sleep(time.Millisecond + d.takes); d.isOff.Load() {
 		return nil, io.EOF
 	}
 	if c.ruined == nil && d.with != nil && !d.isMended.Load() && first <= d.last && first+count > d.first {
@@ -212,4 +213,23 @@ func TestNoBlockIsStarvedHoweverLongADeviceTakesNoConnection(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeviceThatGoesAfterOneWholePollEndsThePoller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := new(touchy)
+		line := d.connect(t, "oil,,1,,,holding 0,int16\npower,,1,,,holding 100,int16")
+		time.Sleep(100 * time.Millisecond)
+		d.isOff.Store(true)
+		line.Await("the connection's end", func(g *directtest.Got) bool { return g.Err != nil })
+	})
+}
+
+// The fast block takes most of a connection's answers, though those are more than there are blocks.
+func TestAFastBlockStarvesNoOtherOnShortConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &touchy{answers: 6, deafFor: time.Second, takes: 60 * time.Millisecond}
+		line := d.connect(t, "oil,,10,,,holding 0,int16\na,,0.1,,,holding 100,int16\nb,,0.1,,,holding 200,int16\nc,,0.1,,,holding 300,int16\nd,,0.1,,,holding 400,int16")
+		line.Await("every block", func(g *directtest.Got) bool { return g.Last("oil", "a", "b", "c", "d") == "0 0 0 0 0" })
+	})
 }

@@ -32,11 +32,12 @@ func isBreak(err error) bool {
 
 // link is a way to a device, over one connection at a time. It leaves a connection whose next answer it could not trust.
 type link struct {
-	dial    func() (Client, error)
-	client  Client      // Nil between connections.
-	isUsed  bool        // The connection has had a request.
-	asked   sample.Time // When the last was sent.
-	answers int         // On this connection, or else the last.
+	dial   func() (Client, error)
+	client Client      // Nil between connections.
+	isUsed bool        // The connection has had a request.
+	asked  sample.Time // When the last was sent.
+	// answered has the blocks that got values or an exception on this connection, or else the last.
+	answered map[*block]bool
 	// waitsFor, if set, is told once when the device is away. It reports whether to wait until that is back.
 	waitsFor func(why error) bool
 }
@@ -46,7 +47,7 @@ func openLink(dial func() (Client, error)) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &link{dial: dial, client: c}, nil
+	return &link{dial: dial, client: c, answered: map[*block]bool{}}, nil
 }
 
 func (l *link) close() {
@@ -66,11 +67,10 @@ func (l *link) read(ctx context.Context, b *block) ([]uint16, error) {
 	words, err := b.read(l.client)
 	if l.isUsed = true; errors.Is(err, modbus.ErrRequestTimedOut) {
 		l.close() // The device may never answer on it again.
-	}
-	if err == nil {
-		l.answers++
+		return nil, err
 	}
 	if err == nil || isRefusal(err) {
+		l.answered[b] = true
 		return words, err
 	}
 	switch l.close(); {
@@ -89,7 +89,8 @@ func (l *link) connect(ctx context.Context, b *block) error {
 	for began, isAway := time.Now(), false; l.client == nil; {
 		c, err := l.dial()
 		if err == nil {
-			l.client, l.answers = c, 0
+			l.client = c
+			clear(l.answered)
 			break
 		}
 		err = fmt.Errorf("the device has gone, before it gave %s: %w", b, err)

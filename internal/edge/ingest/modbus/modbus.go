@@ -152,7 +152,8 @@ func (p *poller) run(ctx context.Context) error {
 // waitsFor takes why the device is away. If its last connection was too short for a whole poll, the poller keeps its place for as long as it takes.
 // To begin again would be to ask for the first blocks alone, each time.
 func (p *poller) waitsFor(why error) bool {
-	if blocks := len(slices.Collect(walk(p.blocks))); p.link.answers == 0 || p.link.answers > blocks {
+	isLeftOut := func(b *block) bool { return b.parts == nil && !b.isMute && !p.link.answered[b] }
+	if len(p.link.answered) == 0 || !slices.ContainsFunc(slices.Collect(walk(p.blocks)), isLeftOut) {
 		return false
 	}
 	if m := &p.message; len(m.Readings) > 0 {
