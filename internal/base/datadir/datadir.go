@@ -11,6 +11,7 @@ const (
 	Log         = "log"
 	Spool       = "spool" // What has been read from turbines, until the farm has it.
 	Notices     = "notices"
+	Programs    = "programs" // That have come over the link.
 	Diary       = "diary"
 	Shelves     = "shelves"  // Of a ledger that has been dropped, until the next one has them.
 	Accounts    = "accounts" // That headquarters sent while the ledger could not take them.
@@ -27,7 +28,7 @@ const (
 
 // All lists every name.
 func All() []string {
-	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Diary, Shelves, Accounts, WholeLog, HandedOver, OldSamples)
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Programs, Diary, Shelves, Accounts, WholeLog, HandedOver, OldSamples)
 }
 
 // Alerts lists the files with alerts that the farm's ledger lacks.

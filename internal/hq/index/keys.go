@@ -55,6 +55,10 @@ const (
 	Trends   Table = 'T' // Which headquarters machines have all the trends.
 	Leaving  Table = 'q' // ledger.Member.ID: the name of a headquarters machine whose retirement is decided. With "leave", whether the others have its data.
 
+	Upgrades Table = 'O' // The list of packages, the latest upgrade, and each farm's order.
+	Packages Table = 'P' // digest, number: a part of a package's body.
+	Programs Table = 'Q' // farm: records.Programs.
+
 	HookEvents    Table = 'e' // webhook, time, alert id, event: alert ids.
 	HookLinks     Table = 'i' // farm: when its link went down, while webhooks believe that it is.
 	HookWaits     Table = 'W' // webhook, time, alert id: an event that it is paged for at that time.

@@ -61,6 +61,8 @@ type Up struct {
 	Round *Round `cbor:"21,keyasint,omitempty"`
 	// Periods has a Period for each of Pieces.
 	Periods []sample.Time `cbor:"22,keyasint,omitempty"`
+
+	Upgrade *UpgradeUp `cbor:"171,keyasint,omitempty"`
 }
 
 // UnledEvery is the time between two messages with Up.Unled.
@@ -272,6 +274,8 @@ type Down struct {
 	Offsets []Clock `cbor:"32,keyasint,omitempty"`
 	// Trends is as in Up.
 	Trends []byte `cbor:"110,keyasint,omitempty"`
+	// Upgrade answers Up.Upgrade.
+	Upgrade *UpgradeDown `cbor:"171,keyasint,omitempty"`
 	// Budget goes with each connection, and on a change, once an admin has set one.
 	Budget *Budget `cbor:"162,keyasint,omitempty"`
 	// Accounts has only the Version and Access of a configuration that the farm can't take whole.
