@@ -9,3 +9,6 @@
 **Fix.** A resend ends where the original's own message has another value just before it (`endOfEchoes`).
 
 **Tests.** `TestATwinJustAfterAResendIsNoPartOfIt` in `internal/edge/dating`, and the seed.
+
+**It came back** in one order of twelve. That fix only kept the sample out of the resend. It then still needed its message to be the only one with new values for old stamps, and in this order the twin's had some too.
+Now two samples are of two runs if the values beside them differ, each in its own message (`lieAmongOthers`). A later copy goes with the one that it fits. `TestATwinIsKnownByTheValuesBesideIt` failed before.

@@ -64,6 +64,37 @@ func TestATwinJustAfterAResendIsNoPartOfIt(t *testing.T) {
 	}
 }
 
+// As above, but the twin's message has new values for old stamps too, and the sample ends its own. Either may then be sent again.
+func TestATwinIsKnownByTheValuesBesideIt(t *testing.T) {
+	const back, twin = 5 * second, 29100 * ms
+	for _, again := range []string{"none", "own", "twin's"} {
+		var samples []Sample
+		for end := second; end <= 29*second; end += second {
+			samples = append(samples, sentAs(end-second, end, 0, end)...)
+		}
+		samples = slices.Concat(samples, sentAs(33*second, 70*second, -back, 70*second), sentAs(twin, 33*second, 0, 70100*ms), sentAs(28*second, twin, 0, 70200*ms),
+			map[string][]Sample{"own": sentAs(28*second, twin, 0, 70300*ms), "twin's": sentAs(33*second, 36*second, -back, 70300*ms)}[again])
+		for end := 71 * second; end <= 100*second; end += second {
+			samples = append(samples, sentAs(end-second, end, -back, end)...)
+		}
+		came := slices.Clone(samples)
+		for i := range samples {
+			if samples[i].Says == uint64(twin) {
+				samples[i].Says = uint64(twin + back)
+			}
+		}
+		fresh := Fresh{}
+		fresh.Add(samples)
+		Periodic(samples, period, fresh, Terms{})
+		for i := range samples {
+			samples[i].Says = came[i].Says
+		}
+		if wrong := misdated(samples); len(wrong) > 0 {
+			t.Errorf("with %s sent again, these are misdated: %+v", again, wrong)
+		}
+	}
+}
+
 // A clock that was 5 s fast is put right at 30 s, between two changes. Their stamps are of both runs, and the later comes first.
 func TestAChangeGoesByTheRunThatCameWithIt(t *testing.T) {
 	const ahead, firstCame, secondCame = 5 * second, 97300 * ms, 97 * second

@@ -66,6 +66,7 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 	}
 	originals, seen := map[int]int{}, map[saying]int{}
+	twins := map[saying]int{} // The other run's, where both happen to have one value.
 	leadsOn := func(i int) bool { return i+1 < len(samples) && samples[i].leadsTo(&samples[i+1], step) }
 	isOfAnotherRun := func(i int, first *Sample) bool {
 		s := &samples[i]
@@ -90,6 +91,9 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 			continue
 		}
 		first, repeats := seen[s.saying()]
+		if twin, hasTwin := twins[s.saying()]; hasTwin && lieAmongOthers(samples, i, first, step) {
+			first = twin
+		}
 		if repeats && !leadsOn(i-1) {
 			echoesUntil = endOfEchoes(samples, i, seen, step)
 		}
@@ -97,6 +101,8 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		carriesOn := repeats && !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]) || beginsRun(i))
 		inSecondRun = carriesOn || isNewValue(&s)
 		switch {
+		case repeats && i >= echoesUntil && !differs[s.Stamp] && lieAmongOthers(samples, i, first, step):
+			twins[s.saying()], seen[s.saying()] = first, i
 		case i < echoesUntil, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
 			originals[i] = first
 		case repeats && leadsOn(i-1) && wasSentAhead(samples, first, s.Arrived, step):
@@ -106,6 +112,18 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		}
 	}
 	return originals
+}
+
+// lieAmongOthers reports whether two samples of one stamp have other values just before or after them, each in its own message.
+// They are then of two runs, whatever their own values.
+func lieAmongOthers(samples []Sample, a, b int, step sample.Time) bool {
+	return slices.ContainsFunc([]int{-1, 1}, func(side int) bool {
+		hasNeighbour := func(i int) bool {
+			from, to := min(i, i+side), max(i, i+side)
+			return from >= 0 && to < len(samples) && samples[from].leadsTo(&samples[to], step)
+		}
+		return hasNeighbour(a) && hasNeighbour(b) && samples[a+side].Stamp == samples[b+side].Stamp && samples[a+side].Says != samples[b+side].Says
+	})
 }
 
 // isTakenUp reports whether the next message has the stamp after a sample's, in one that passes a test.
