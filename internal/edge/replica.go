@@ -223,7 +223,7 @@ func (e *Edge) Commit(ctx context.Context, c state.Command) error {
 
 // encode dates an entry, and returns its bytes.
 func (e entry) encode() []byte {
-	e.Now, e.Logic = sample.Now(), state.Logic5
+	e.Now, e.Logic = sample.Now(), state.Logic6
 	e.NotesRegained, e.Follows, e.FansOut = e.Config != nil, e.View != nil, e.View != nil
 	e.DatesReversals = e.Trends != nil || e.Progress != nil && len(e.Progress.Findings) > 0
 	if e.Progress != nil && len(e.Progress.Findings) > records.StormAbove {

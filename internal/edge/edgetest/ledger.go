@@ -45,7 +45,7 @@ func Live(edge string) state.Member {
 // Apply dates a command by the clock, and applies it. After a change of the view, every edge takes its own work back at once.
 func (l *Ledger) Apply(c state.Command) {
 	l.mu.Lock()
-	c.Now, c.Logic = sample.Now(), state.Logic5
+	c.Now, c.Logic = sample.Now(), state.Logic6
 	changes := l.state.Apply(l.state.Index+1, &c)
 	if c.View != nil {
 		l.handBack(c.Now)

@@ -8,6 +8,9 @@ import (
 // rejudgedFor is how old a silence may be, and yet be judged again when an edge returns. The logs have at least that by default.
 const rejudgedFor = sample.Hour
 
+// longAwaited is well under the time for which a silence awaits an edge's word, before it is confirmed without that.
+const longAwaited = 30 * sample.Second
+
 // noteThrough takes a working edge's word that the ledger now knows of all that it had heard up to some time.
 func (a *applier) noteThrough(r *Report) {
 	if r.Through == 0 {
@@ -23,7 +26,7 @@ func (a *applier) noteThrough(r *Report) {
 	a.rejudgeSilences(sample.Span{From: before, To: a.AccountedThrough()})
 }
 
-// rejudgeSilences is for a span that the last edge has just accounted for. Gateways that stayed with
+// rejudgeSilences is for a span that the last edge has just accounted for, or never will. Gateways that stayed with
 // that one seemed silent to the rest, and silences that were confirmed meanwhile say that they lack its word.
 func (a *applier) rejudgeSilences(accounted sample.Span) {
 	for _, still := range a.Standstills {
@@ -31,7 +34,9 @@ func (a *applier) rejudgeSilences(accounted sample.Span) {
 			a.list(Late{Span: still.Span, Deaf: true})
 		}
 	}
-	if accounted.Len() <= Pause {
+	// Edges that went one just after another return short spans, long afterwards.
+	isLongAwaited := a.logic >= Logic6 && !accounted.Empty() && a.now-accounted.From > longAwaited
+	if accounted.Len() <= Pause && !isLongAwaited {
 		return
 	}
 	accounted.From = max(accounted.From, a.now-rejudgedFor)

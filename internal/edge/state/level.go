@@ -12,8 +12,8 @@ func (s *State) Levelled() sample.Time { return s.LevelledAt }
 // Logic says by which release's decisions a command is applied.
 type Logic uint8
 
-// Logic5 is that of release 0.5.0.
-const Logic5 Logic = 1
+// Logic5 is that of release 0.5.0, and Logic6 that of 0.6.0.
+const Logic5, Logic6 Logic = 1, 2
 
 // Before5 returns the end of the time that is judged as release 0.4.0 did.
 func (s *State) Before5() sample.Time { return cmp.Or(s.Logic5At, sample.Forever) }

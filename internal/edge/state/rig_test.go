@@ -53,7 +53,7 @@ func newLedger(t *testing.T, rule string, edges ...string) *ledger {
 
 func (l *ledger) apply(at sample.Time, c state.Command) {
 	l.t.Helper()
-	c.Now, c.Logic = t0+at, state.Logic5
+	c.Now, c.Logic = t0+at, state.Logic6
 	var restored state.State
 	var copied state.Command
 	l.clone(l.State, &restored)

@@ -50,13 +50,17 @@ func (a *applier) changeView(c *ViewChange) {
 	if c.Epoch != a.View.Epoch {
 		return
 	}
+	accounted := a.AccountedThrough()
 	for edge := range c.Edges {
 		if a.Joined[edge] == 0 {
 			a.Joined[edge] = a.now
 		}
 	}
-	for edge := range a.View.Edges {
+	for _, edge := range slices.Sorted(maps.Keys(a.View.Edges)) {
 		if _, stays := c.Edges[edge]; !stays {
+			if a.logic >= Logic6 {
+				a.relistStrays(edge)
+			}
 			a.Retired = append(a.Retired, a.now)
 			a.retireDisk(edge)
 			delete(a.Joined, edge)
@@ -64,6 +68,9 @@ func (a *applier) changeView(c *ViewChange) {
 		}
 	}
 	a.View = View{Epoch: c.Epoch + 1, At: a.now, Edges: c.Edges}
+	if a.logic >= Logic6 { // Nobody awaits a retired edge's word.
+		a.rejudgeSilences(sample.Span{From: accounted, To: a.AccountedThrough()})
+	}
 	a.Incarnation = cmp.Or(a.Incarnation, c.Incarnation)
 	a.Changes.Routing = true
 }

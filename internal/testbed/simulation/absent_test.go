@@ -65,6 +65,25 @@ func TestSilenceIsJudgedAgainOnTheStraysOfAnEdgeThatReturns(t *testing.T) {
 	play(t, s, nil, standing(s.turbines))
 }
 
+// The silence is confirmed without the word of an edge that is away, and that edge is then retired.
+func TestSilenceIsJudgedAgainWhenAnEdgeThatItAwaitedIsRetired(t *testing.T) {
+	s := small(rule{name: "silent", text: "read wind speed | group by turbine | alert if silent for 8s"})
+	s.edges = 4
+	s.events = []sim.Event{{Type: sim.Outage, Farm: 1, Turbine: 1, At: 10 * second, For: 15 * second}}
+	s.add(
+		fault{kind: isolate, at: 5 * second, length: 100 * second, farm: 1, machine: 3},
+		fault{kind: retire, at: 80 * second, farm: 1, machine: 3},
+	)
+	play(t, s, nil, func(r *run) {
+		standing(1)(r)
+		for _, a := range r.alerts {
+			if len(a.Without) > 0 {
+				r.Errorf("%s still lacks %+v", r.describe(a), a.Without)
+			}
+		}
+	})
+}
+
 // The edges that are left have the same old value of the gate, whether or not it has closed since on those that are away.
 // So they must ring in both stories, and can vouch for neither.
 func TestAlertOnAnOldGateIsProvisionalWhetherOrNotThatHasChanged(t *testing.T) {
