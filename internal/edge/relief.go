@@ -8,6 +8,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/edge/presence"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // This file acts on the presence.Judge's word that an edge is slow.
@@ -43,6 +44,8 @@ func (e *Edge) relieve(members []string) (change *state.Easing, benched string) 
 	})
 	return change, benched
 }
+
+func (f flowFarm) Recovered() sample.Time { return f.verdict().Recovered }
 
 func (e *Edge) slowSince() time.Time { return e.verdict().SlowSince }
 

@@ -18,6 +18,8 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
+| [seed-201256](seed-201256.md) | a silence names missing input for good, after an edge is retired | Mended |
+| [seed-210168](seed-210168.md) | an alert waits for a rest whose cause has passed | Mended |
 | [undeclared](undeclared.md) | what a gateway's record leaves undeclared was a guess, with a mark | Mended, but for a limit of upgrades |
 | [seed-71700147](seed-71700147.md) | a record blames a clock's step for a gap that is 10 s away from it | Mended |
 | [backlog-5](backlog-5.md) | while a full-size farm catches up, a first revision blames a sensor for one sample | Open |

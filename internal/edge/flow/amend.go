@@ -42,7 +42,7 @@ func (r *Runner) takeReview(t *task, farm *state.State) {
 		t.skipped = sample.Span{}
 	}
 	took := min(v.took, t.lastTook) // One alone may only have waited for a source stage.
-	t.lastTook = v.took
+	t.lastTook, t.lastAsked = v.took, v.asked
 	t.reviewAt = sample.Now() + min(max(restFactor*took, shortestRest), longestRest)
 	t.restUntil = sample.Now() + min(restFactor*took, longestSharedRest)
 	r.schedule(t)

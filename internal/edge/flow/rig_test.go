@@ -74,6 +74,7 @@ type faults struct {
 	// lag is how long each call to the farm takes. A fetch also works for perSecond on each second of its span, in turns.
 	lag, perSecond time.Duration
 	cutOffUntil    sample.Time
+	recovered      sample.Time
 }
 
 // story runs a rule on a farm of one edge, under a clock of its own.
@@ -215,6 +216,8 @@ func (f *farm) Cores() int { return 3 }
 func (f *farm) Led() bool { return !f.current().noQuorum }
 
 func (f *farm) Steady() sample.Time { return f.t0 }
+
+func (f *farm) Recovered() sample.Time { return f.current().recovered }
 
 func (f *farm) CutOffUntil() sample.Time { return min(f.current().cutOffUntil, sample.Now()) }
 

@@ -26,8 +26,9 @@ type Farm interface {
 	Led() bool
 	// Steady returns when another edge last came into reach, or went out of it.
 	Steady() sample.Time
-	// CutOffUntil is presence.Verdict's.
+	// CutOffUntil and Recovered are presence.Verdict's.
 	CutOffUntil() sample.Time
+	Recovered() sample.Time
 	// Seen is the ledger index up to which this edge's source stages have taken in what is late.
 	Seen() uint64
 	// Fetch is that of source.Stages, and Secure is keep.Keeper.Secure.

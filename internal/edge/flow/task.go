@@ -103,6 +103,7 @@ type task struct {
 	reviewAt     sample.Time  // The next review waits until then.
 	restUntil    sample.Time  // Further late spans put it off, until then at most.
 	lastTook     sample.Time  // Of the last review.
+	lastAsked    sample.Time  // When that began.
 	failure      error        // Of a review. Its spans then stay in doubt.
 	// skipped is what it left to a review as it started, until one has passed that.
 	skipped sample.Span

@@ -8,6 +8,7 @@
 //	calm.go     May frontiers go on without a source?
 //	place.go    Which edges may be given work, and when may one be dropped?
 //	pace.go     Which machines are slow?
+//	holdup.go   When did its peers stop keeping it waiting?
 //	ease.go     How much work do those give up, and when do they take it back?
 //	diary.go    When did each edge run, and hear anybody?
 //	listened.go Which times count towards a silence?
@@ -88,6 +89,8 @@ type Verdict struct {
 	SlowSince time.Time
 	// UsualWait is how long the edges have lately been waiting for one another.
 	UsualWait time.Duration
+	// Recovered is when its peers last turned prompt, after one had kept it waiting, or zero.
+	Recovered sample.Time
 }
 
 // Judge is one process's. It is safe for concurrent use.
@@ -108,6 +111,7 @@ type Judge struct {
 	diarist diarist
 	pacer   Pacer
 	relief  relief
+	holdup  holdup
 }
 
 // New returns the judge of a process that starts now, with the diary that its edge has on disk.
@@ -139,6 +143,7 @@ func (j *Judge) Step(now time.Time, sight Sight) {
 	if sight.Beat {
 		j.pacer.Step(sight.InReach, sight.Eased)
 		j.relief.step(now, j.pacer.Crawls(j.self), sight.Eased[j.self])
+		j.holdup.step(at, sight.InReach[j.self].Pace)
 	}
 	j.sight, j.woke = sight, woke
 }
@@ -151,6 +156,7 @@ func (j *Judge) Verdict(now time.Time) Verdict {
 		Leader: j.lead.leader, Lead: j.lead.state(), InTouch: j.lead.inTouch, Current: now.Sub(j.lead.currentAt) < CurrentFor,
 		SteadySince: j.calm.steadySince, Calm: j.calm.at, Listening: j.calm.listening, ListenedUntil: j.calm.listenedUntil, MayGoOn: j.calm.mayGoOn,
 		CutOffUntil: j.calm.cutOffUntil, SlowSince: j.relief.since, UsualWait: j.pacer.Usual(),
+		Recovered: j.holdup.ended,
 	}
 	v.Woken = sample.At(now)-j.freezes.WokeFromLong(now) < Roaming
 	if j.freezes.Last(now).To != j.woke {

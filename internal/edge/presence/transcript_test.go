@@ -236,7 +236,7 @@ func (f *farm) fact(e *edge, name string) any {
 	return map[string]any{
 		"lead": []string{"led", "unsound", "unled", "leaderless", "stranded", "long-unled"}[v.Lead], "in-touch": v.InTouch, "current": v.Current,
 		"steady-since": seconds(sample.At(v.SteadySince)), "calm": seconds(v.Calm), "listening": v.Listening, "go-on": v.MayGoOn,
-		"a-lived": seconds(e.Diary(f.now).LivedThrough(f.live["a"])), "cut-off-until": seconds(v.CutOffUntil),
+		"a-lived": seconds(e.Diary(f.now).LivedThrough(f.live["a"])), "cut-off-until": seconds(v.CutOffUntil), "recovered": seconds(v.Recovered),
 		"benched": cmp.Or(f.benched, "none"), "sends-away": !v.SlowSince.IsZero(), "usual-wait": v.UsualWait.Round(beat).Seconds(),
 	}[name]
 }
