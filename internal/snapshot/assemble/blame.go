@@ -2,15 +2,41 @@ package assemble
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // blame gives the silences in some holes the reasons that the farm has noted for those times.
-func blame(holes []Hole, notes []records.Gap) []Hole {
+// Each piece notes only its own span, so a hole's parts that are alike are joined again.
+func blame(holes []Hole, notes []records.Gap) (blamed []Hole) {
+	if len(notes) == 0 {
+		return holes
+	}
+	for _, h := range holes {
+		parts := h.splitBy(notes)
+		slices.SortFunc(parts, func(a, b Hole) int { return cmp.Compare(a.Span.From, b.Span.From) })
+		blamed = append(blamed, parts[0])
+		for _, part := range parts[1:] {
+			if last := &blamed[len(blamed)-1]; last.Reason == part.Reason && last.Detail == part.Detail {
+				last.Span.To, last.Test.Before = part.Span.To, part.Test.Before
+			} else {
+				blamed = append(blamed, part)
+			}
+		}
+	}
+	return blamed
+}
+
+// splitBy returns parts that make up a hole, each with the reason that the notes give it.
+func (h Hole) splitBy(notes []records.Gap) []Hole {
+	holes := []Hole{h}
 	for _, note := range notes {
 		lost := note.Unknown.Span
+		if h.Span.Clip(lost).Empty() {
+			continue
+		}
 		var blamed []Hole
 		for _, h := range holes {
 			if h.Reason != records.SourceSilent || h.Span.Clip(lost).Empty() {
