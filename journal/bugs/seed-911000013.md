@@ -8,3 +8,11 @@ An earlier revision lists the leap as an open `not_arrived`, over 3 minutes afte
 It now also allows it for a wrong clock whose sensor has had both its backlog and a prompt sample acknowledged in the last 30 s. It still allows none earlier in such a backlog.
 
 **A reader** who had not traced it agreed, and wrote that. Of the five seeds, only 911000013 was played again.
+
+**That was only half.** 911000008 and 911000012 went on failing, in 8 orders of 8. Their clocks are right, so nothing moves.
+A farm holds a long backlog's pieces now and again, and answered each pull meanwhile with `not_arrived`. That replaced `not_dated`, and each change made a revision: 911000012 had five.
+
+**Fix.** Where headquarters has been told `not_dated`, that stands until late samples come or the farm can speak for the span (`uplink/told.go`). A new leader knows nothing of what was told, and may say `not_arrived` once.
+Giving `not_dated` from the ledger would need no memory, but the ledger has only a backlog's first leap.
+
+**Test.** `TestAStalledBacklogsPauseStaysUndatedUntilItsEnd` had four revisions without it, and has two.

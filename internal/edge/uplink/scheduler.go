@@ -394,6 +394,7 @@ func (s *scheduler) pulled(p *pull, piece *records.Piece, edition uint64, now sa
 		return false
 	}
 	sh, settled := s.group(p.group), piece.Settled()
+	sh.keepUndated(piece)
 	sh.doubtedThrough = max(sh.doubtedThrough, endOf(sh.doubted))
 	if p.doubted {
 		sh.replacing = sh.replacing.Union(piece.Filled())

@@ -31,6 +31,27 @@ func (sh *shipped) promised() (spans sample.Spans) {
 	return spans.Minus(sh.saved) // Those have no retry.
 }
 
+// keepUndated leaves the reason not_dated where headquarters has that, and a piece says only that the farm can't yet speak for the span.
+// A farm holds a long backlog's pieces now and again, which is no news. Late samples are, and they end what was told.
+func (sh *shipped) keepUndated(piece *records.Piece) {
+	for _, told := range sh.told {
+		isHeld := func(gap records.Gap) bool {
+			return gap.Reason == assemble.NotArrived && !gap.Span.Clip(told.Span).Empty()
+		}
+		if told.Reason != records.NotDated {
+			continue
+		}
+		for i := slices.IndexFunc(piece.Gaps, isHeld); i >= 0; i = slices.IndexFunc(piece.Gaps, isHeld) {
+			held := piece.Gaps[i]
+			parts := []records.Gap{held, told, held}
+			both := held.Span.Clip(told.Span)
+			parts[0].Span.To, parts[1].Span, parts[2].Span.From = both.From, both, both.To
+			parts = slices.DeleteFunc(parts, func(gap records.Gap) bool { return gap.Span.Empty() })
+			piece.Gaps = slices.Concat(piece.Gaps[:i], parts, piece.Gaps[i+1:])
+		}
+	}
+}
+
 // tell notes that an open gap is being sent. Headquarters keeps only the last word, so a reason that comes back is news again.
 func (sh *shipped) tell(gap records.Gap) {
 	sh.forgetTold(sample.Spans{gap.Span})

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -137,4 +138,24 @@ func TestARecordStaysPartialIfItsBacklogNeverEnds(t *testing.T) {
 	s := stalledBacklog(2 * minute)
 	s.befall(0, sim.Death, 200*second, 0, 0)
 	play(t, s, func(r *run) { r.at(20*minute, func() { wantNoneComplete(r) }) }, wantNoneComplete)
+}
+
+// The farm holds the backlog's pieces again when that goes on. No sample belongs in the pause, so none has yet to come.
+func TestAStalledBacklogsPauseStaysUndatedUntilItsEnd(t *testing.T) {
+	const stall = 5 * minute
+	s := pausedBacklog(stall)
+	s.events = nil
+	s.trip(rawLimit, 1, 1, 44*second)
+	play(t, s, outlast(stall), func(r *run) {
+		var reasons []string
+		for revision := 1; revision <= r.alerts[0].Revision; revision++ {
+			p, err := r.groups[0].api.Picture(r.ctx, r.alerts[0].ID, revision)
+			if r.check(err); len(p.Missing) > 0 {
+				reasons = append(reasons, p.Missing[0].Reason)
+			}
+		}
+		if !slices.Equal(reasons, []string{"not_dated", "source_silent"}) {
+			r.Errorf("its revisions give the reasons %q", reasons)
+		}
+	})
 }
