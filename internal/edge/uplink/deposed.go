@@ -6,16 +6,20 @@ import (
 	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // A leader may have a successor that it has not heard of, who has had the same pieces acknowledged. Headquarters then ends its connection.
 // So it holds its pieces just after it has stood still, and while it hears neither its farm nor headquarters.
+// What it hears first after that may have lain in a queue since before its connection ended, so it waits a little longer.
 
 const (
 	// No election ends within shortestElection.
 	shortestElection = 450 * time.Millisecond
 	// heardWithin is a few of a leader's heartbeats.
 	heardWithin = 300 * time.Millisecond
+	// drainsWithin is time for old packets to come, and for the silence after them to show.
+	drainsWithin = sample.Second
 )
 
 // waking notices when the process has stood still.
@@ -36,10 +40,19 @@ func (w *waking) isUnsure() bool {
 	return now.Sub(w.woke) < heardWithin
 }
 
+// mayBeDeposed reports whether it has only just woken, or hears nobody.
+func (s *session) mayBeDeposed() bool {
+	isCutOff := s.conn.Silence() >= justHeard && !s.Farm.Led()
+	if isCutOff {
+		s.cutOffAt.Store(int64(sample.Now()))
+	}
+	return s.waking.isUnsure() || isCutOff
+}
+
 // watchLead ends the session once another edge leads.
 func (s *session) watchLead(ctx context.Context) error {
 	for ok := true; ok; ok = chans.Sleep(ctx, chans.UntilNext(leaderEvery)) {
-		if s.waking.isUnsure(); s.isDeposed() {
+		if s.mayBeDeposed(); s.isDeposed() {
 			return errDeposed
 		}
 	}
@@ -51,7 +64,14 @@ func (s *session) awaitLead(ctx context.Context) error {
 	if _, isDeputy := s.conn.(copying); isDeputy {
 		return nil
 	}
-	for s.waking.isUnsure() || s.conn.Silence() >= justHeard && !s.Farm.Led() {
+	for s.mayBeDeposed() {
+		if !chans.Sleep(ctx, overdueEvery) {
+			return ctx.Err()
+		}
+	}
+	// Later breaks don't put this off, or a farm with no quorum would send nothing over a link that often pauses.
+	drained := sample.Time(s.cutOffAt.Load()) + drainsWithin
+	for s.mayBeDeposed() || sample.Now() < drained && !s.Farm.Led() {
 		if !chans.Sleep(ctx, overdueEvery) {
 			return ctx.Err()
 		}
