@@ -6,6 +6,8 @@
 
 **Cause.** An edge takes any part of its own stop in which the farm was deaf for a stop of all edges (`edge/source/restart.go`). Headquarters ends that mark once two edges have shown their restarts, and here only one has any.
 
+Seed 24900064 shows it in 7 orders of 8. One edge is cut off, and the others restart 8 s apart. Headquarters vouches up to the first restart, and the farm is deaf in a later part of the second edge's stop.
+
 **Open.** Headquarters could vouch as soon as another edge's log shows that it ran through the stop. That was dropped on paper. If that edge was cut off, and the other two are put back from images, its ledger knows nothing of their last changes.
 The mark is then right until both have been compared. To tell that case from this one, headquarters would have to know that a census has made up for the edge which is gone.
 

@@ -244,9 +244,24 @@ func (a *audit) checkMachines() {
 			switch {
 			case err != nil || fleet.Problem != "":
 				a.fail("recovery, machine: %s has not recovered: %s %v", m.name, fleet.Problem, err)
-			case g.farm != 0 && whole && fleet.Farms[0].OpenCuts > 0:
+			case g.farm != 0 && whole && fleet.Farms[0].OpenCuts > 0 && fleet.Farms[0].OpenCuts > a.linkedSincePassing(m):
 				a.fail("recovery, cuts: %s has %d open cuts, and every alert is complete", m.name, fleet.Farms[0].OpenCuts)
 			}
 		}
 	}
+}
+
+// linkedSincePassing counts the linked snapshots that a machine's farm has taken since an audit found all its cuts closed.
+// It takes them when it has read its log, which may be just between that audit and the last.
+func (a *audit) linkedSincePassing(m *machine) (count int) {
+	if a.passedAt == 0 {
+		return 0
+	}
+	linked, _ := m.api.Alerts(a.ctx, client.AlertSearch{Linked: true}) // Without them, the check is only stricter.
+	for _, one := range linked {
+		if one.ByHand != nil && sample.Time(one.Raised) >= a.passedAt {
+			count++
+		}
+	}
+	return count
 }

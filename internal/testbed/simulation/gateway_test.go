@@ -130,7 +130,9 @@ type gateway struct {
 	// isRenewed says that it has new credentials, and has yet to report its switch with those.
 	isRenewed atomic.Bool
 	connected [2]atomic.Int64 // The edges of a twin's connections.
-	stays     stays           // Of a Sparkplug node.
+	// overtakings has a span for each time that its bridge has had a message out before an earlier one. The sent log's lock guards it.
+	overtakings []*sample.Span
+	stays       stays // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {

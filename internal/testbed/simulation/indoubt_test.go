@@ -26,12 +26,16 @@ func (a *audit) hadUnprovedBacklog(p *api.Picture, by sample.Time) bool {
 // It is zero if it had been live for long since, by another time.
 func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
 	const backlog, proving = 10 * second, 20 * second
+	isBacklog := func(x *reading) bool {
+		return x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog
+	}
 	for _, x := range s.readings {
-		if x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog {
+		if isBacklog(x) {
 			last = max(last, x.arrived())
 		}
 	}
-	proves := func(x *reading) bool { return x.isPrompt() && x.acked > last && x.acked < by-proving }
+	// A Sparkplug node's acknowledgement comes a second after its message, so that of the backlog's own end is later than last too.
+	proves := func(x *reading) bool { return x.isPrompt() && x.acked > last && x.acked < by-proving && !isBacklog(x) }
 	if s.gateway.protocol == batch || slices.ContainsFunc(s.readings, proves) {
 		return 0
 	}
@@ -111,4 +115,18 @@ func TestARecordIsPartialWhileARelatedBacklogStalls(t *testing.T) {
 			play(t, s, nil, wasPartialInDoubt)
 		})
 	}
+}
+
+// Its last 8 s have the stamps of a backlog, in the alert's window, and then it is away for longer than a record waits.
+func TestARecordIsInDoubtWhileANodeThatSteppedBackIsAway(t *testing.T) {
+	s := loneTurbine(line, oldestFirst)
+	s.rules = []rule{everything}
+	s.gateways = []habit{{protocol: line, components: []string{"nacelle", "weather", "generator"}}, {protocol: sparkplug, components: []string{"gearbox", "grid"}, every: second}}
+	s.turbines = 2
+	s.mishaps = []mishap{
+		{Event: sim.Event{Type: sim.Clock, Farm: 1, Turbine: 2, At: 51400 * milli, Value: -40}, gateway: 2},
+		{Event: sim.Event{Type: sim.Outage, Farm: 1, Turbine: 2, At: 59400 * milli, For: 70 * second}, gateway: 2},
+	}
+	s.trip(everything, 1, 1, 28*second)
+	play(t, s, nil, wasPartialInDoubt)
 }

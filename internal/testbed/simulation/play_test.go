@@ -46,6 +46,7 @@ type run struct {
 	feeds            feeds
 	steps            []step
 	clockShown       sample.Time // See clockShownAt.
+	passedAt         sample.Time // When the audit began that found nothing left to wait for.
 	lacksARoute      bool        // See loseRoute.
 	// listed is what headquarters lists as of the last audit, by rising time. alerts is those of them that stand.
 	listed, alerts []api.Alert
@@ -223,7 +224,8 @@ func (r *run) settle() []string {
 	}
 	r.sleepUntil(quiet)
 	for wait := 2 * time.Second; r.now() < quiet+deadline+plan.After; wait += wait / 4 {
-		if len(r.audit(false)) == 0 {
+		if began := sample.Now(); len(r.audit(false)) == 0 {
+			r.passedAt = began
 			break
 		}
 		time.Sleep(wait)

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // In a million seeds from this one on, every gateway is a Sparkplug node that sends by alias, behind a bridge at QoS 1.
@@ -28,6 +30,9 @@ type bridge struct {
 	// queue is what no edge has acknowledged, and queued the message that has last been put there.
 	queue  []*packets.Publish
 	queued *reading
+	// overtaken counts those at the start of queue that a later one has passed. overtaking is for how long some have been, so far for ever.
+	overtaken  int
+	overtaking *sample.Span
 }
 
 // newBridge returns nil for the other seeds.
@@ -69,12 +74,16 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		}
 		p, on := b.queue[next], b.pool[b.rng.IntN(len(b.pool))]
 		p.QoS, p.PacketID = 1, 1
+		w.noteOvertaken(max(b.overtaken, next))
 		answer, err := on.ask(ctx, p)
 		if p.Duplicate = true; err != nil {
 			return nil, err
 		}
 		if ack, ok := answer.(*packets.Puback); !ok || ack.ReasonCode >= packets.PubackUnspecifiedError {
 			return nil, fmt.Errorf("%w: %v", errRefused, answer)
+		}
+		if next < b.overtaken {
+			w.noteOvertaken(b.overtaken - 1)
 		}
 		if b.queue = slices.Delete(b.queue, next, next+1); len(b.queue) > 0 {
 			continue
@@ -85,6 +94,32 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 	}
 	b.queued = nil
 	return message, nil
+}
+
+func (w *sparkplugWire) noteOvertaken(count int) {
+	b := w.bridge
+	w.run.sent.mu.Lock()
+	defer w.run.sent.mu.Unlock()
+	switch {
+	case count > 0 && b.overtaken == 0:
+		b.overtaking = &sample.Span{From: sample.Now(), To: sample.Forever}
+		w.overtakings = append(w.overtakings, b.overtaking)
+	case count == 0 && b.overtaken > 0:
+		b.overtaking.To = sample.Now()
+	}
+	b.overtaken = count
+}
+
+// cameAfterAGap reports whether some of a sensor's samples in a span overtook a message that then did not come for as long as a farm waits.
+// That may have been a birth. A bridge that restarts loses its queue, and so leaves such a gap for good.
+func (s *sensor) cameAfterAGap(span sample.Span) bool {
+	const birthPatience = 5 * second
+	return slices.ContainsFunc(s.gateway.overtakings, func(gap *sample.Span) bool {
+		wasUnderWay := func(x *reading) bool {
+			return x.sent != 0 && x.sent <= gap.From && (x.acked == 0 || x.acked >= gap.From) && span.Has(x.stamp)
+		}
+		return gap.Len() >= birthPatience && slices.ContainsFunc(s.readings, wasUnderWay)
+	})
 }
 
 // heedCommands reads each connection, and has the node born again if one has asked for that.

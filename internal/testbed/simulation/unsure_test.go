@@ -35,6 +35,9 @@ func (a *audit) checkUnsure(rec *record) {
 
 func (a *audit) mayBeUnsure(s *sensor, u *api.Unsure) bool {
 	g, since, span := s.gateway, sample.Time(u.Since), spanOf(u.Span)
+	if records.Reason(u.Reason) == records.AliasUnconfirmed { // Only credentials from before records guess, as every certificate here is.
+		return g.declared.quality == "" && s.cameAfterAGap(span)
+	}
 	reportedSince := slices.ContainsFunc(s.readings, func(x *reading) bool {
 		return x.acked != 0 && min(x.taken, x.at) > since+clockTolerance && max(x.acked, x.at) < span.To-clockTolerance
 	})
