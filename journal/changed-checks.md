@@ -202,3 +202,9 @@ Judged by reading, by somebody who wrote none of them.
 
 A farm may send about one copy of its snapshots (`promise/storms.go`). It now takes some of its own accord, which the list of alerts leaves out, so the long exam sent 1,023,930 bytes against a limit of 821,358.
 The check now lists those too, and allows each span once, at the same bits a sample (`promise/linked.go`).
+
+## `farm_down` just after the edges start
+
+Each line with that reason had to begin before the fault's end, which is when the edges' processes are started. It could last 6 s longer.
+A record has one line for all of a kind's sensors, and another from there to one sensor's first sample. In two of six small `blackout` runs, such a line began under 1 ms after the fault's end, and over 15 ms before any edge logged its start. So the record was true.
+The check now goes back over adjoining lines with the same reason that have the sensor. It passes nothing that it would have refused as one line, and `promise/down_test.go` has six forgeries. It has yet to be judged by somebody else.

@@ -76,4 +76,4 @@ Nothing was changed for these.
 - Holding bulk for as long as HQ's machine is late gained 15 ms without the other changes, and nothing with them.
 - A deputy that looks just when a briefing is late gained 40 ms in the simulation. On a starved farm it stood in 33 times, against 11, and the link's rate was then taken for a third of what it is. That run's p99 was 6.5 s, against 1.1. It had other changes too.
 - Two of ten crowded runs of the small `blackout` had about 400 violations, all for 1 or 4 ms of one sensor that were listed as `farm_down`. Each piece notes its own part of a farm's stop, and HQ cut a sensor's silence at every note.
-  A piece had ended just before that sensor's first sample, so the last part lacked nothing, and lay after the edges' start. HQ now joins the parts. The check is unchanged. The election at once, which was suspected too, needed no change.
+  A piece had ended just before that sensor's first sample, so the last part lacked nothing, and lay after the edges' start. HQ now joins the parts. That was taken for the whole cause, and two of the next six runs failed: [the check was wrong too](changed-checks.md#farm_down-just-after-the-edges-start).

@@ -84,7 +84,7 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	case "source_silent":
 		return explainedBy(c.silences(g, replaced, m.Open).Union(c.scripted(g, sim.Gap)))
 	case "farm_down":
-		around := sample.Span{From: span.From, To: span.To + lastWritten}
+		around := sample.Span{From: listedSince(p, m), To: span.To + lastWritten}
 		isDown := c.twoDown(farm, stopsMachine).Meets(around) || c.rec.Story.Edges == 1 && c.struck(farm, around, stopsMachine)
 		return isDown && explainedBy(c.dark(farm)) && explainedBy(c.silences(g, replaced, m.Open).Union(c.scripted(g, sim.Gap)))
 	case "source_restarted":
@@ -115,6 +115,19 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 	}
 	// No scenario damages a disk or fills an outbox.
 	return false
+}
+
+// listedSince returns when a record begins to give a line's reason for all of its sensors, with no break until that line.
+func listedSince(p *api.Picture, m *api.Missing) sample.Time {
+	for i := range p.Missing {
+		before := &p.Missing[i]
+		hasAll := before.Stream.Step == 0 && groupOf(before.Stream) == groupOf(m.Stream) &&
+			before.Stream.Sensor <= m.Stream.Sensor && m.Stream.Sensor+m.Count <= before.Stream.Sensor+before.Count
+		if before.Through == m.After && before.After < m.After && before.Reason == m.Reason && hasAll {
+			return listedSince(p, before)
+		}
+	}
+	return sample.Time(m.After)
 }
 
 // isAllThatIsSealed reports whether a step is listed as missing for just the span that its checksum is of.
