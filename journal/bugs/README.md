@@ -18,6 +18,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [marks-held](marks-held.md) | a gateway's held value ignores an import that names its mark | Mended |
 | [quality-order](quality-order.md) | a failure and its return change places in a backlog that is out of order | Mended |
 | [seed-78000289](seed-78000289.md) | a Sparkplug node's alert is a few seconds late after its gateways were starved | Open |
+| [seed-87000011](seed-87000011.md) | an alert is late after a field clock steps back | Mended in part |
 | [twin-cost](twin-cost.md) | gateways that send everything to two edges overload the farm | Mended |
 | [seed-201256](seed-201256.md) | a silence names missing input for good, after an edge is retired | Mended |
 | [seed-210168](seed-210168.md) | an alert waits for a rest whose cause has passed | Mended |

@@ -32,15 +32,17 @@ func followsOn(last, next, step sample.Time) bool {
 
 // joint is a way in which one piece may follow another. Both are places in the order of arrival.
 type joint struct {
-	from, to int
-	missing  sample.Time // How many samples would lie between them.
-	bridges  bool        // It passes over one sample, for which several pieces contend.
-	against  int         // How many of the two have a step on that side of them, in their own message.
+	from, to  int
+	missing   sample.Time // How many samples would lie between them.
+	bridges   bool        // It passes over one sample, for which several pieces contend.
+	against   int         // How many of the two have a step on that side of them, in their own message.
+	overtaken int         // It is 1 if the later piece came well before the earlier, beside the start of that one's run.
 }
 
 func (j joint) apart() int { return max(j.from-j.to, j.to-j.from) }
 
-// joints lists them, the best first. After a step back two pieces may fit equally. The order within messages then decides, or else which came nearer.
+// joints lists them, the best first. After a step back two pieces may fit equally. The order within messages then decides,
+// or else which came in turn, or else which came nearer.
 func joints(pieces []piece, step sample.Time) []joint {
 	const mostRivals = 8
 	byStamp := make([]int, len(pieces))
@@ -73,10 +75,37 @@ func joints(pieces []piece, step sample.Time) []joint {
 		bridge(all[own:], pieces)
 	}
 	all = slices.DeleteFunc(all, func(j joint) bool { return pieces[j.from].stated && pieces[j.to].stated })
+	markOvertaken(all, pieces)
 	slices.SortFunc(all, func(a, b joint) int {
-		return cmp.Or(cmp.Compare(a.missing, b.missing), a.against-b.against, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
+		return cmp.Or(cmp.Compare(a.missing, b.missing), a.against-b.against, a.overtaken-b.overtaken, a.apart()-b.apart(), a.from-b.from, b.to-a.to)
 	})
 	return all
+}
+
+// markOvertaken is for a clock that steps back within a flush, and by whole flushes. One of the second run's then ends just where the first run's last began.
+func markOvertaken(all []joint, pieces []piece) {
+	var led []int // For each piece, one that it may follow on from in turn, plus 1.
+	for i, j := range all {
+		from, to := &pieces[j.from], &pieces[j.to]
+		if to.arrived >= from.arrived-Tolerance {
+			continue
+		}
+		if led == nil {
+			led = make([]int, len(pieces))
+			for _, k := range all {
+				if k.missing == 0 && pieces[k.from].arrived < pieces[k.to].arrived {
+					led[k.to] = max(led[k.to], k.from+1)
+				}
+			}
+		}
+		if led[j.from] == 0 || led[j.to] == 0 {
+			continue
+		}
+		second, first := &pieces[led[j.from]-1], &pieces[led[j.to]-1]
+		if distance(second.arrived, to.arrived) <= steadyWithin/2 && distance(second.lag(), from.lag()) <= steadyWithin && OnTime(first.lag(), 0) {
+			all[i].overtaken = 1
+		}
+	}
 }
 
 // bridge takes the joints from one piece. Its message may leave out the next sample, which was stated ahead of it.

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -53,5 +54,22 @@ func TestAFirstAnswerStandsWhileABacklogComes(t *testing.T) {
 	Periodic(samples, period, nil, Terms{})
 	if bad := misdated(samples); len(bad) > 0 {
 		t.Errorf("%d misdated, from %+v", len(bad), bad[0])
+	}
+}
+
+// The second run's next flush ends where the first run's last began. That one still follows the flush before it, which came in turn.
+func TestAStepBackOfWholeFlushesKeepsItsAnswer(t *testing.T) {
+	for _, back := range []float64{5, 10, 15, 20} {
+		for flushes := 21; flushes <= 27; flushes++ {
+			ahead := func(t float64) float64 { return after100(0, -back)(t - 3) }
+			samples := inFlushesOf5(story(ahead, always(0), sample.Span{})[:flushes*50])
+			if back > 5 { // The log has the entries of one arrival by their stamps.
+				slices.SortStableFunc(samples[1000:1050], func(a, b Sample) int { return cmp.Compare(a.Stamp, b.Stamp) })
+			}
+			Periodic(samples, period, nil, Terms{})
+			if bad := misdated(samples); len(bad) > 0 {
+				t.Errorf("with %v s and %d flushes, %d are misdated, from %+v", back, flushes, len(bad), bad[0])
+			}
+		}
 	}
 }

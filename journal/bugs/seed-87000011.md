@@ -1,0 +1,19 @@
+# seed-87000011: an alert is late after a field clock steps back
+
+**Found by** a sweep of the seeds with twins. It failed in 8 orders of 8, from two causes. Every answer ends up right.
+
+**A step of whole flushes.** The gateway flushes every 5 s, and its clock steps back 10 s within one. The second run's next flush then ends just where the first run's last began.
+Both runs fitted that piece, and the wrong one was nearer in the log. So the step's first answer was taken back for 5.5 s. True alerts were withdrawn meanwhile, and one came 0.1 s after it was due.
+
+**Fix.** Such a joint now loses to the one that came in turn (`dating/chain.go`).
+
+| Which overtaken joints lose | Result |
+|---|---|
+| All | Drawn gateway 3002748 is misdated |
+| Those whose rival came on time | The same |
+| Those whose own run began in the flush that overtook them, if the rival came on time | It is right, and 2,500 new gateways have the same counts of misdated samples as before |
+
+**Open: a source that is not yet live.** In `-order 1000` the source has been on time for just under 10 s when its clock steps. A flush shows a step only against a live run, so nothing moves until the second run is live, and alerts come 15 s late.
+Going by a first run that is not live would need a way to tell it from a backlog of a fast clock. None was tried.
+
+**Tests.** `TestAStepBackOfWholeFlushesKeepsItsAnswer` failed without the fix. `TestKnownAStepBackInASourcesThirdFlushHasAnAnswer` is expected to fail.
