@@ -11,4 +11,14 @@
 **Tests.** `TestATwinJustAfterAResendIsNoPartOfIt` in `internal/edge/dating`, and the seed.
 
 **It came back** in one order of twelve. That fix only kept the sample out of the resend. It then still needed its message to be the only one with new values for old stamps, and in this order the twin's had some too.
-Now two samples are of two runs if the values beside them differ, each in its own message (`lieAmongOthers`). A later copy goes with the one that it fits. `TestATwinIsKnownByTheValuesBesideIt` failed before.
+A second fix compared the values just beside the two, and a further order broke that: the twin began its message. So `TestATwinStaysWithItsMessage` cuts both runs' messages in every way, in 72 stories.
+
+| Way | Stories that lose a sample |
+|---|--:|
+| The first fix | 42 |
+| Two samples are of two runs if the values beside them differ (`lieAmongOthers`) | 30. It needs a neighbour on the same side of both |
+| A seeming resend fills the hole that it leaves in its message (`keepWithMessage`) | 6. Where both messages end with it, the chains have crossed by then |
+| Both | 2 |
+| **Both, and the comparison reaches three samples** | 0 |
+
+A sample that comes in a message of its own has no neighbours, and is not among those stories.

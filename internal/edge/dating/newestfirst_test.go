@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -64,33 +65,44 @@ func TestATwinJustAfterAResendIsNoPartOfIt(t *testing.T) {
 	}
 }
 
-// As above, but the twin's message has new values for old stamps too, and the sample ends its own. Either may then be sent again.
-func TestATwinIsKnownByTheValuesBesideIt(t *testing.T) {
+// As above, for one or two such samples, wherever the messages of either run are cut, and whichever is sent again.
+func TestATwinStaysWithItsMessage(t *testing.T) {
 	const back, twin = 5 * second, 29100 * ms
-	for _, again := range []string{"none", "own", "twin's"} {
+	for story := range 2 * 3 * 4 * 3 {
+		twins := sample.Span{From: twin - period, To: twin + sample.Time(story%2)*period}
+		// backlog sends some stamps newest first, and cuts them on neither side of the twins, on one, or on both.
+		backlog := func(from, to, offset, came sample.Time, sides int) (samples []Sample) {
+			cuts := [][]sample.Time{{to, from}, {to, twins.From, from}, {to, twins.To, from}, {to, twins.To, twins.From, from}}[sides]
+			for i := range len(cuts) - 1 {
+				samples = append(samples, sentAs(cuts[i+1]+offset, cuts[i]+offset, -offset, came+sample.Time(i)*10*ms)...)
+			}
+			return samples
+		}
 		var samples []Sample
 		for end := second; end <= 29*second; end += second {
 			samples = append(samples, sentAs(end-second, end, 0, end)...)
 		}
-		samples = slices.Concat(samples, sentAs(33*second, 70*second, -back, 70*second), sentAs(twin, 33*second, 0, 70100*ms), sentAs(28*second, twin, 0, 70200*ms),
-			map[string][]Sample{"own": sentAs(28*second, twin, 0, 70300*ms), "twin's": sentAs(33*second, 36*second, -back, 70300*ms)}[again])
+		own := func(came sample.Time) []Sample { return backlog(28*second, 33*second, 0, came, story/2%3) }
+		others := func(came sample.Time) []Sample { return backlog(28*second, 65*second, back, came, story/6%4) }
+		samples = slices.Concat(samples, others(70*second), own(70100*ms), [][]Sample{nil, own(70300 * ms), others(70300 * ms)}[story/24])
 		for end := 71 * second; end <= 100*second; end += second {
 			samples = append(samples, sentAs(end-second, end, -back, end)...)
 		}
 		came := slices.Clone(samples)
 		for i := range samples {
-			if samples[i].Says == uint64(twin) {
-				samples[i].Says = uint64(twin + back)
+			if twins.Has(sample.Time(samples[i].Says)) {
+				samples[i].Says += uint64(back)
 			}
 		}
 		fresh := Fresh{}
 		fresh.Add(samples)
 		Periodic(samples, period, fresh, Terms{})
-		for i := range samples {
-			samples[i].Says = came[i].Says
+		got, want := map[saying]bool{}, map[saying]bool{}
+		for i, s := range samples {
+			got[saying{s.farm(), s.Says}], want[saying{epoch + sample.Time(came[i].Says), s.Says}] = true, true
 		}
-		if wrong := misdated(samples); len(wrong) > 0 {
-			t.Errorf("with %s sent again, these are misdated: %+v", again, wrong)
+		if !maps.Equal(got, want) {
+			t.Errorf("in story %d, some are misdated: %d different samples are left of %d", story, len(got), len(want))
 		}
 	}
 }

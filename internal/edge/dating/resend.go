@@ -117,13 +117,20 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 // lieAmongOthers reports whether two samples of one stamp have other values just before or after them, each in its own message.
 // They are then of two runs, whatever their own values.
 func lieAmongOthers(samples []Sample, a, b int, step sample.Time) bool {
-	return slices.ContainsFunc([]int{-1, 1}, func(side int) bool {
+	const reach = 3 // A few in a row may be the same by chance.
+	for _, side := range []int{-1, 1} {
 		hasNeighbour := func(i int) bool {
 			from, to := min(i, i+side), max(i, i+side)
 			return from >= 0 && to < len(samples) && samples[from].leadsTo(&samples[to], step)
 		}
-		return hasNeighbour(a) && hasNeighbour(b) && samples[a+side].Stamp == samples[b+side].Stamp && samples[a+side].Says != samples[b+side].Says
-	})
+		for n := 0; n < reach && hasNeighbour(a+n*side) && hasNeighbour(b+n*side); n++ {
+			one, other := &samples[a+(n+1)*side], &samples[b+(n+1)*side]
+			if one.Stamp == other.Stamp && one.Says != other.Says {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // isTakenUp reports whether the next message has the stamp after a sample's, in one that passes a test.
@@ -147,7 +154,7 @@ func endOfEchoes(samples []Sample, start int, seen map[saying]int, step sample.T
 		if !repeats || samples[original].Arrived < samples[seen[samples[end-1].saying()]].Arrived-sample.Second {
 			break
 		}
-		if before := &samples[max(0, original-1)]; before.leadsTo(&samples[original], step) && before.Stamp == samples[end-1].Stamp && before.Says != samples[end-1].Says {
+		if original != seen[samples[end-1].saying()]+1 && lieAmongOthers(samples, end, original, step) {
 			break // That is of another run.
 		}
 		if samples[end].Says != samples[end-1].Says {
@@ -227,6 +234,39 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 			if steppedBack && s.Arrived != first.Arrived && distance(message.lag(), pace.lag()) <= steadyWithin && !c.hasMostOf(message, pace.offset) {
 				s.Offset, s.Unverified = pace.offset, s.Arrived < pace.arrived-liveAfter
 			}
+		}
+	}
+	keepWithMessage(samples, c.step, isResend, filled)
+}
+
+// keepWithMessage dates the samples that only happen to have the values of their twins from another run. They seem to be resends,
+// but that parts them from the samples beside them in their message, and leaves a hole among those.
+func keepWithMessage(samples []Sample, step sample.Time, isResend func(int) bool, filled sample.Spans) {
+	type part struct {
+		from, to int
+		hasNew   bool
+	}
+	var parts []part // Each is of one message and offset.
+	for i := range samples {
+		if i == 0 || !samples[i-1].leadsTo(&samples[i], step) || !agree(samples[i-1].Offset, samples[i].Offset) {
+			parts = append(parts, part{from: i})
+		}
+		p := &parts[len(parts)-1]
+		p.to, p.hasNew = i+1, p.hasNew || !isResend(i)
+	}
+	join := func(own, other part, beside Sample) {
+		there := sample.Span{From: samples[own.from].Stamp + beside.Offset - 1, To: samples[own.to-1].Stamp + beside.Offset}
+		if own.hasNew || !other.hasNew && other.to-other.from <= own.to-own.from || filled.Meets(there) {
+			return
+		}
+		for i := own.from; i < own.to; i++ {
+			samples[i].Offset, samples[i].Unverified = beside.Offset, beside.Unverified
+		}
+	}
+	for n := 1; n < len(parts); n++ {
+		if last, next := &samples[parts[n].from-1], &samples[parts[n].from]; last.leadsTo(next, step) {
+			join(parts[n], parts[n-1], *last)
+			join(parts[n-1], parts[n], *next)
 		}
 	}
 }
