@@ -76,6 +76,10 @@ type Edge struct {
 	work    sync.WaitGroup
 	disk    *slowDisk
 
+	farmSettings *farmSettings
+	restarting   chan struct{}
+	deputy       atomic.Pointer[string] // The fellow that this edge last briefed.
+
 	sched    *sched.Scheduler
 	replica  *replica
 	ledger   *ledger.Group
@@ -118,11 +122,24 @@ func budget(mb *int64, standard int64) int64 {
 }
 
 // Start starts an edge, and returns without waiting for its farm.
+// It runs by its farm's settings, over those of the options.
 func Start(opts Options) (*Edge, error) {
+	own := loadFarmSettings(opts)
+	opts.Settings = own.effective
+	e, err := start(opts, own)
+	if err != nil && own.isOnTrial {
+		own.file.Fail("it could not start: " + err.Error())
+		return nil, errors.Join(ErrRestart, err)
+	}
+	return e, err
+}
+
+func start(opts Options, own *farmSettings) (*Edge, error) {
 	var boot [8]byte
 	_, _ = rand.Read(boot[:]) // It never fails.
 	set := opts.Settings
 	e := &Edge{opts: opts, name: set.Name, boot: binary.LittleEndian.Uint64(boot[:]), started: time.Now(), control: newControl()}
+	e.farmSettings, e.restarting = own, make(chan struct{}, 1)
 	if set.Faults {
 		e.disk = &slowDisk{FS: opts.FS}
 		e.opts.FS = e.disk
@@ -193,6 +210,7 @@ func Start(opts Options) (*Edge, error) {
 	if err := e.startTelling(ctx); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
+	e.work.Go(func() { e.followSettings(ctx) })
 	return e, nil
 }
 

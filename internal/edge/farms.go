@@ -69,6 +69,7 @@ func (f uplinkFarm) Scout(ctx context.Context, fellow string, round int) error {
 }
 
 func (f uplinkFarm) Brief(ctx context.Context, fellow string, b uplink.Briefing) (uplink.Readiness, error) {
+	f.deputy.Store(&fellow)
 	return f.brief.Call(ctx, fellow, b)
 }
 

@@ -34,6 +34,8 @@ type inspection struct {
 	Watched flow.Watched
 	Heard   map[int]bool // By turbine, as source.Stages.Turbines gives it.
 	Link    *uplink.Link // From the leader, or any edge that has none.
+	// Alike has the settings that a farm's edges should agree on, in words.
+	Alike map[string]string `cbor:",omitempty"`
 }
 
 var problemWords = map[records.Reason]string{
@@ -57,6 +59,7 @@ func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, 
 		Problems: e.sources.Problems(),
 	}}
 	out.Health.Log, out.Health.Voteless = e.logHealth(), e.ledger.Stalled()
+	e.reportSettings(&out)
 	out.Health.SensorsSeen, out.Health.SensorsDue = e.sources.Sensors()
 	for _, reason := range usage.Problems {
 		out.Health.Problems = append(out.Health.Problems, problemWords[reason])
@@ -132,10 +135,12 @@ func (e *Edge) survey(ctx context.Context) model.Farm {
 		})
 	}
 	work.Wait()
+	noteDifferences(answers)
 
 	out, addresses := model.Farm{ID: e.opts.Settings.Farm}, e.addresses()
 	e.Read(func(s *state.State) {
 		out.Config, out.Health.Epoch, out.Rules = s.ConfigVersion(), s.View.Epoch, ruleStatuses(s, answers, e.unheard(s))
+		out.Health.Settings = s.Settings.Brief()
 		for _, name := range slices.Sorted(maps.Keys(s.View.Edges)) {
 			answer, answered := answers[name]
 			health, member := answer.Health, s.View.Edges[name]

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,7 +23,17 @@ import (
 
 // Run runs an edge on this machine's disk and network until ctx ends.
 func Run(ctx context.Context, set settings.Edge) error {
-	return setback.Rerun(ctx, func(ctx context.Context) error { return runOnce(ctx, set) })
+	return setback.Rerun(ctx, func(ctx context.Context) error {
+		for {
+			err := runOnce(ctx, set)
+			if !errors.Is(err, ErrRestart) {
+				return err
+			} else if ctx.Err() != nil {
+				return nil
+			}
+			slog.Info("starting again", "why", err)
+		}
+	})
 }
 
 func runOnce(ctx context.Context, set settings.Edge) error {
@@ -61,6 +72,18 @@ func runOnce(ctx context.Context, set settings.Edge) error {
 	if err != nil {
 		return err
 	}
-	e.keepCredentials(ctx)
-	return e.Close()
+	life, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		select {
+		case <-e.Restarting():
+			end(ErrRestart)
+		case <-life.Done():
+		}
+	}()
+	e.keepCredentials(life)
+	if err := e.Close(); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(life)
 }

@@ -46,11 +46,15 @@ func Read(path string, v any) error {
 	if err != nil {
 		return err
 	}
+	return decode(path, text, v)
+}
+
+func decode(path string, text []byte, v any) error {
 	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
 		return fmt.Errorf("%s is saved as UTF-16: save it as UTF-8", path)
 	}
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s, line %d: there is no setting called %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
@@ -91,9 +95,14 @@ func (n *Node) validate() error {
 }
 
 func (e *Edge) validate() error {
-	switch {
-	case e.Farm < 1:
+	if e.Farm < 1 {
 		return errors.New("farm is missing: give the farm's number, from 1")
+	}
+	return errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateFarmKeys())
+}
+
+func (e *Edge) validateFarmKeys() error {
+	switch {
 	case len(e.HQ) == 0:
 		return errors.New("hq is missing: list the addresses of headquarters' machines")
 	case !slices.Contains([]string{"", "late", "never", "always"}, e.LinkCopies):
@@ -101,7 +110,7 @@ func (e *Edge) validate() error {
 	case e.LinkMbps < 0, e.HoldMB != nil && *e.HoldMB < 0, e.OutboxMB != nil && *e.OutboxMB < 0:
 		return errors.New("link_mbps, hold_mb and outbox_mb cannot be below zero")
 	}
-	err := errors.Join(e.Node.validate(), address("ingest", e.Ingest), e.validateField(), e.validateLinks())
+	err := errors.Join(e.validateField(), e.validateLinks())
 	for _, addr := range e.HQ {
 		err = errors.Join(err, address("hq", addr))
 	}

@@ -122,6 +122,9 @@ type State struct {
 	Spending    Spending                      `cbor:",omitzero"`
 	Recordings  map[int]Recordings            `cbor:",omitempty"` // By rule.
 
+	Turn     Turn                 `cbor:",omitzero"`
+	Settings records.FarmSettings `cbor:",omitzero"`
+
 	Open         cut.Open
 	LastSnapshot int
 	Cuts         map[string]*cut.Cut
@@ -176,6 +179,9 @@ type Command struct {
 	Trends   *TrendFindings    `cbor:",omitempty"`
 	Follow   *Follow           `cbor:",omitempty"`
 	Budget   *int64            `cbor:",omitempty"` // For Spending.
+	Turn     *Turn             `cbor:",omitempty"`
+	// Settings replaces the farm's.
+	Settings *records.FarmSettings `cbor:",omitempty"`
 	// Follows comes with a view whose proposer's release follows faults.
 	Follows bool `cbor:",omitempty"`
 	// FansOut comes with a view, and sets the state's.
@@ -257,6 +263,12 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 	a.countCopies(c)
 	if c.Clock != nil {
 		s.Clocks[c.Clock.Turbine] = records.AddClock(s.Clocks[c.Clock.Turbine], *c.Clock)
+	}
+	if c.Turn != nil {
+		a.takeTurn(*c.Turn)
+	}
+	if c.Settings != nil {
+		s.Settings = *c.Settings
 	}
 	if c.Ambiguous != nil {
 		a.noteAmbiguous(c.Ambiguous)

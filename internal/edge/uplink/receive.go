@@ -88,6 +88,9 @@ func (s *session) take(down *records.Down) {
 	}
 	s.learnConfig(down.Config)
 	s.learnBudget(down.Budget)
+	if sent := down.Settings; sent != nil && sent.Sent > s.settingsAt {
+		learnt.Settings, s.settingsAt = &sent.Settings, sent.Sent
+	}
 	if down.Accounts != nil && s.Heard != nil {
 		s.Heard(down.Accounts)
 	}
@@ -174,6 +177,8 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 		s.Farm.Read(func(farm *state.State) { answer.Rule, _ = farm.Rule(ask.Rule, ask.Version) })
 	case ask.Catalog != 0:
 		s.Farm.Read(func(farm *state.State) { answer.Catalog = farm.Catalogs[ask.Catalog] })
+	case ask.Settings:
+		s.Farm.Read(func(farm *state.State) { answer.Settings = new(farm.Settings) })
 	case ask.Replace != "":
 		answer.Objection = s.Farm.ObjectToReplacing(ctx, ask.Replace)
 	case ask.Reception:

@@ -69,6 +69,7 @@ type session struct {
 	queued     int            // The bytes that waited for the link at the last status.
 	relayAt    sample.Time    // Of the latest Relay.
 	budgetAt   sample.Time    // Of the latest Budget.
+	settingsAt sample.Time    // Of the latest SentSettings.
 	asked      []records.Cut  // Those of its cuts that still want an answer.
 	relayed    map[string]int // State.Relayed, from no later than the scheduler's cuts.
 	doubts     []state.Doubt  // State.Doubts, likewise.

@@ -135,6 +135,8 @@ type Health struct {
 	// CaughtUpAt is when that will be over, at its pace: sample.Forever if never, and zero if it is too soon to say.
 	CaughtUpAt sample.Time `cbor:",omitempty"`
 	Troubles   *Troubles   `cbor:",omitempty"`
+	// Settings are the ledger's, with no Text.
+	Settings FarmSettings `cbor:",omitzero"`
 }
 
 // LinkHealth is the state of one of a farm's links.
@@ -176,6 +178,8 @@ type EdgeHealth struct {
 	Log *LogHealth `cbor:",omitempty"`
 	// Voteless says that its disk takes none of the ledger's entries, so it is no part of a quorum.
 	Voteless bool `cbor:",omitempty"`
+
+	Settings SettingsHealth `cbor:",omitzero"`
 }
 
 // LogHealth lets headquarters tell that an edge's log is an old copy.
@@ -278,6 +282,8 @@ type Down struct {
 	Upgrade *UpgradeDown `cbor:"171,keyasint,omitempty"`
 	// Budget goes with each connection, and on a change, once an admin has set one.
 	Budget *Budget `cbor:"162,keyasint,omitempty"`
+	// Settings goes while the farm's Health shows others.
+	Settings *SentSettings `cbor:"180,keyasint,omitempty"`
 	// Accounts has only the Version and Access of a configuration that the farm can't take whole.
 	Accounts *Config `cbor:"97,keyasint,omitempty"`
 }
@@ -338,6 +344,8 @@ type Ask struct {
 	Version, Catalog int `cbor:",omitempty"`
 	// Recount is answered with Receipts, and with none at its end.
 	Recount *Recount `cbor:",omitempty"`
+	// Settings asks for the ledger's.
+	Settings bool `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -357,6 +365,8 @@ type Answer struct {
 	// These are nil if the farm doesn't have what was asked for.
 	Rule    *Rule            `cbor:",omitempty"`
 	Catalog *catalog.Catalog `cbor:",omitempty"`
+
+	Settings *FarmSettings `cbor:",omitempty"`
 }
 
 // Reading is the latest value of each of a group's sensors, NaN where it is unknown.
