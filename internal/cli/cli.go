@@ -22,6 +22,7 @@ func Commands() []*cobra.Command {
 	return []*cobra.Command{
 		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), openCommand(),
 		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), budgetCommand(), auditCommand(),
+		settingsCommand(), bundleCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}
 }

@@ -64,6 +64,8 @@ type Options struct {
 	Scheduler *sched.Scheduler
 	// Used, if set, gives all the processor time that the process has had.
 	Used func() time.Duration
+	// Process, if set, gives the process's log and profiles, for a support bundle.
+	Process func(context.Context) []records.BundleFile
 }
 
 // Edge is a running edge machine.
@@ -77,6 +79,7 @@ type Edge struct {
 	disk    *slowDisk
 
 	farmSettings *farmSettings
+	bundles      bundles
 	restarting   chan struct{}
 	deputy       atomic.Pointer[string] // The fellow that this edge last briefed.
 
@@ -211,6 +214,7 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	e.work.Go(func() { e.followSettings(ctx) })
+	e.work.Go(func() { e.runBundles(ctx) })
 	return e, nil
 }
 
@@ -241,6 +245,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.uplink = newUplink(e)
 	e.teller = e.newTeller()
 	e.serveAccounts()
+	e.serveBundles()
 	e.inspect = mesh.NewMethod(e.mesh, mesh.Inspect, e.answerInspect)
 	e.probe = mesh.NewMethod(e.mesh, mesh.Probe, e.answerProbe)
 	e.refusals = mesh.NewMethod(e.mesh, mesh.Refusals, e.answerRefusals)

@@ -6,15 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/internal/base/crowd"
+	"github.com/windsnap/windsnap/internal/base/datadir"
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/edge/sched"
+	"github.com/windsnap/windsnap/internal/edge/support"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/mtls"
 	"github.com/windsnap/windsnap/internal/net/satlink"
@@ -22,21 +26,27 @@ import (
 )
 
 // Run runs an edge on this machine's disk and network until ctx ends.
-func Run(ctx context.Context, set settings.Edge) error {
+func Run(ctx context.Context, set settings.Edge) (err error) {
+	logbook := support.OpenLogbook(filepath.Join(set.Data, datadir.Messages))
+	defer logbook.Close()
+	log := slog.New(slog.NewMultiHandler(slog.Default().Handler(), slog.NewTextHandler(logbook, nil)))
+	kept := slog.New(slog.NewTextHandler(logbook, nil)) // For what the caller logs in its own way.
+	kept.Info("starting", "version", version.String())
+	defer func() { kept.Info("stopped", "error", err) }()
 	return setback.Rerun(ctx, func(ctx context.Context) error {
 		for {
-			err := runOnce(ctx, set)
+			err := runOnce(ctx, set, log, logbook)
 			if !errors.Is(err, ErrRestart) {
 				return err
 			} else if ctx.Err() != nil {
 				return nil
 			}
-			slog.Info("starting again", "why", err)
+			log.Info("starting again", "why", err)
 		}
 	})
 }
 
-func runOnce(ctx context.Context, set settings.Edge) error {
+func runOnce(ctx context.Context, set settings.Edge, log *slog.Logger, logbook *support.Logbook) error {
 	creds, err := trust.Load(set.Data)
 	if err != nil {
 		return err
@@ -63,7 +73,7 @@ func runOnce(ctx context.Context, set settings.Edge) error {
 	}
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
-		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: slog.Default(),
+		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: log, Process: logbook.Files,
 		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory), Scheduler: sched.New(runtime.GOMAXPROCS(0), crowd.Wait), Used: crowd.Used,
 		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 			return guard.Link(satlink.Dial(ctx, addr, creds, opts))

@@ -1,10 +1,13 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/chans"
@@ -66,6 +69,16 @@ func loadFarmSettings(opts Options) *farmSettings {
 	}
 	s.isOnTrial = isOnTrial
 	return s
+}
+
+// SettingsInForce returns what an edge with some file runs by, as far as its data folder can be read.
+func SettingsInForce(fs vfs.FS, own settings.Edge) settings.Edge {
+	file, _ := trial.Open[takenSettings](fs, fs.PathJoin(own.Data, datadir.Settings))
+	has := file.State()
+	if set, err := (&farmSettings{own: own}).over(cmp.Or(has.Trying, &has.Kept)); err == nil {
+		return set
+	}
+	return own
 }
 
 func (s *farmSettings) over(taken *takenSettings) (settings.Edge, error) {

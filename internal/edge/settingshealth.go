@@ -9,14 +9,19 @@ import (
 
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
+
+// undoneShown is how long an edge tells of a change that its whole farm has gone back from, unless there is another.
+const undoneShown = 24 * sample.Hour
 
 // reportSettings adds what this edge runs by to its account of itself.
 func (e *Edge) reportSettings(out *inspection) {
 	s, health := e.farmSettings, &out.Health.Settings
 	has := s.file.State()
 	problem := func(format string, args ...any) {
-		out.Health.Problems = append(out.Health.Problems, fmt.Sprintf(format, args...))
+		out.Health.Problems = append(out.Health.Problems, fmt.Sprintf(format, args...)+records.SettingsAdvice)
 	}
 	runs := &has.Kept
 	health.Kept = runs.At
@@ -28,9 +33,9 @@ func (e *Edge) reportSettings(out *inspection) {
 	}
 	e.Read(func(farm *state.State) {
 		switch wanted := farm.Settings; {
+		case has.Undone != nil && (wanted.At == health.Undone || wanted.At < health.Undone && farm.Now-health.Undone < undoneShown):
+			problem("It has undone version %d of the farm's settings: %s.", has.Undone.Version, has.Why)
 		case wanted.At == 0, wanted.At == runs.At:
-		case wanted.At == health.Undone:
-			problem("It has undone version %d of the farm's settings: %s.", wanted.Version, has.Why)
 		case farm.View.Edges[e.name].Role == state.Live && !farm.CanSpare(e.name) && farm.Turn.Edge == "":
 			problem("It lacks version %d of the farm's settings, since the farm can't spare it for a restart. Start or replace the edges that are down.", wanted.Version)
 		}
@@ -100,7 +105,7 @@ func noteDifferences(answers map[string]inspection) {
 			}
 		}
 		if len(found) > 0 {
-			own.Health.Problems = append(own.Health.Problems, fmt.Sprintf(`Its settings differ from its farm's: %s. Set that for all its edges, with "windsnap settings".`, strings.Join(found, "; ")))
+			own.Health.Problems = append(own.Health.Problems, "Its settings differ from its farm's: "+strings.Join(found, "; ")+"."+records.SettingsAdvice)
 			answers[name] = own
 		}
 	}

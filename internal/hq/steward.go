@@ -52,6 +52,8 @@ type steward struct {
 	shelved map[string]delivery
 	relay   relayState
 	budget  records.Budget // As last sent.
+
+	settings settingsSupply
 }
 
 // lastWord is when a farm last owed no alert. A session writes that only now and then, and not at all once it is replaced.
@@ -257,6 +259,9 @@ func (s *session) supply() error {
 	}
 	s.supplyShelves(v.shelves, now)
 	s.supplyBudget(v, now)
+	if err := s.supplySettings(now); err != nil {
+		return err
+	}
 	if err := s.supplyActions(now); err != nil {
 		return err
 	}

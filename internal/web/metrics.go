@@ -19,11 +19,15 @@ import (
 
 // metrics serves Prometheus's format. Headquarters reports every farm, since nothing may connect into one.
 func (s *Server) metrics() http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrape{s})
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+	return promhttp.HandlerFor(s.registry(), promhttp.HandlerOpts{
 		MaxRequestsInFlight: 8, ErrorHandling: promhttp.ContinueOnError, ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	})
+}
+
+func (s *Server) registry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrape{s})
+	return registry
 }
 
 type scrape struct{ *Server }

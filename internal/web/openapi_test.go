@@ -24,6 +24,7 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/web"
+	"github.com/windsnap/windsnap/internal/web/model"
 	"github.com/windsnap/windsnap/internal/web/webtest"
 )
 
@@ -83,6 +84,7 @@ func newTour(t *testing.T) *tour {
 	backend := webtest.NewBackend(catalog.Reference(1, 2))
 	backend.With(func(s *webtest.State) {
 		s.Fleet.HQ = []records.EdgeHealth{{Name: "hq1", State: "live"}, {Name: "hq2", State: "down"}}
+		s.Fleet.Farms = []model.Farm{{ID: 1, LinkUp: true, Health: records.Health{Edges: []records.EdgeHealth{{Name: "e1", State: "down"}}}}}
 	})
 	fill(backend, nil)
 	r := &tour{T: t, browser: newBrowser(t)}

@@ -91,6 +91,9 @@ var operations = []operation{
 	{id: "listEvents", route: "GET /events", summary: "Changes of turbines' codes, states and switches, newest first, and the times that may have had others", query: "farm turbine sensor except only code since until limit page format decimal", gives: api.EventLog{}},
 
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
+	{id: "setFarmSettings", route: "PUT /farms/{farm}/settings", summary: "Replace the settings that are kept for a farm", where: atHQ, takes: api.SettingsRequest{}, gives: api.FarmSettings{}, path: "/farms/1/settings", body: `{"text":"link_mbps = 2"}`},
+	{id: "showFarmSettings", route: "GET /farms/{farm}/settings", summary: "A farm's settings, their history, and what each edge runs", where: atHQ, gives: api.FarmSettings{}, path: "/farms/1/settings"},
+	{id: "bundle", route: "GET /farms/{farm}/bundle", summary: "The logs, health, settings and profiles of a farm's edges", query: "edge", media: "application/zip", path: "/farms/1/bundle"},
 	{id: "retire", route: "DELETE /machines/{name}", summary: "Retire a machine of the group that is asked", query: "lose_data", path: "/machines/hq2"},
 	{id: "showReception", route: "GET /turbines/{turbine}/sensors", summary: "What a turbine's gateways are sending, and what was refused", query: "farm", gives: api.Reception{}, path: "/turbines/1/sensors"},
 	{id: "setOffset", route: "POST /turbines/{turbine}/offsets", summary: "Correct a turbine's clock", where: atFarm, takes: api.OffsetRequest{}, gives: []api.Offset{}, path: "/turbines/1/offsets", body: `{"offset_ns":"5000000000"}`},
@@ -147,6 +150,7 @@ var parameters = map[string]parameter{
 	"active":       {"boolean", "It has not cleared."},
 	"buckets":      {"integer", "How many equal parts the span is thinned to: 1,000, and at most 4,096."},
 	"code":         {"string", "A number, or the catalogue's word for it. An event is to or from it. It may be repeated."},
+	"edge":         {"string", "The name of one edge machine."},
 	"except":       {"string", "Sensors to leave out, named as for sensor. It may be repeated."},
 	"component":    {"string", "A component's name."},
 	"cursor":       {"string", "Resumes after the batch that had it, as the header Last-Event-ID does."},

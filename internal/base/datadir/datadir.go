@@ -16,6 +16,7 @@ const (
 	Shelves     = "shelves"       // Of a ledger that has been dropped, until the next one has them.
 	Accounts    = "accounts"      // That headquarters sent while the ledger could not take them.
 	Settings    = "settings.json" // The farm's, as an edge runs them.
+	Messages    = "messages"      // The end of an edge's own log, for support bundles.
 	// WholeLog says that nothing but its ledger is lost, until the next one has started.
 	WholeLog = "whole-log"
 	// HandedOver says that a machine was retired after the others had been shown to have its data.
@@ -29,7 +30,7 @@ const (
 
 // All lists every name.
 func All() []string {
-	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Programs, Diary, Shelves, Accounts, Settings, WholeLog, HandedOver, OldSamples)
+	return append(Alerts(), Credentials, SetupToken, Trends, Archive, Ledger, Log, Spool, Programs, Diary, Shelves, Accounts, Settings, Messages, WholeLog, HandedOver, OldSamples)
 }
 
 // Alerts lists the files with alerts that the farm's ledger lacks.

@@ -187,3 +187,40 @@ func (e *Edge) Digest(key string) string {
 func (e *Edge) Differs(other *Edge, keys ...string) bool {
 	return slices.ContainsFunc(keys, func(key string) bool { return e.Digest(key) != other.Digest(key) })
 }
+
+// Changes lists the keys that some edge gets otherwise than from earlier settings.
+func (f Farm) Changes(old Farm) []string {
+	edges := slices.Concat([]string{""}, f.Edges(), old.Edges())
+	return slices.DeleteFunc(slices.Clone(FarmKeys), func(key string) bool {
+		return !slices.ContainsFunc(edges, func(edge string) bool { return !reflect.DeepEqual(f.values(edge)[key], old.values(edge)[key]) })
+	})
+}
+
+// With returns the settings with one key set for an edge, or for all if that is empty. The value is TOML, or else plain text. Nil takes the key out.
+func (f Farm) With(edge, key string, value *string) Farm {
+	tree := table{}
+	maps.Copy(tree, f.tree)
+	in := tree
+	if edge != "" {
+		edges, _ := tree[edgesKey].(table)
+		edges, in = maps.Collect(maps.All(edges)), maps.Collect(maps.All(f.section(edge)))
+		tree[edgesKey], edges[edge] = edges, in
+		defer func() {
+			if maps.DeleteFunc(edges, func(_ string, own any) bool { return len(own.(table)) == 0 }); len(edges) == 0 {
+				delete(tree, edgesKey)
+			}
+		}()
+	}
+	var typed table
+	switch {
+	case value == nil:
+		delete(in, key)
+	case toml.Unmarshal([]byte("v = "+*value), &typed) == nil && len(typed) == 1:
+		in[key] = typed["v"]
+	case key == "hq" || key == "hq_standby":
+		in[key] = strings.FieldsFunc(*value, func(r rune) bool { return r == ',' || r == ' ' })
+	default:
+		in[key] = *value
+	}
+	return Farm{tree}
+}

@@ -10,9 +10,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
 	"github.com/windsnap/windsnap/internal/cli/install"
+	"github.com/windsnap/windsnap/internal/edge"
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
@@ -102,6 +105,9 @@ func (d *doctor) settings() bool {
 	case err != nil:
 		d.found(Failure, "settings", "Correct the file, and restart the service.", "%s", err)
 		return false
+	}
+	if d.machine.Role == trust.Edge {
+		d.machine.Edge = edge.SettingsInForce(vfs.Default, d.machine.Edge)
 	}
 	switch d.creds, err = trust.Load(d.machine.Data); {
 	case errors.Is(err, fs.ErrPermission):

@@ -60,6 +60,10 @@ func (d *doctor) machines(where string, all []api.Machine) {
 				d.found(Warning, "machines", "Do that once. The reminder stays for seven days.", "%s, %s: %s", where, m.Name, problem)
 				continue
 			}
+			if words, ok := strings.CutSuffix(problem, records.SettingsAdvice); ok {
+				d.found(Warning, "settings", `At headquarters, see "windsnap settings show", and set what the farm needs with "windsnap settings set".`, "%s, %s: %s", where, m.Name, words)
+				continue
+			}
 			d.found(Failure, "machines", `Run "windsnap doctor" on it. The runbook has the usual repairs.`, "%s, %s: %s", where, m.Name, problem)
 		}
 	}

@@ -99,6 +99,7 @@ const (
 	ShowAccounts
 	KeepNotices
 	Parked
+	Bundle
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -167,6 +167,8 @@ func (s *session) answer(ctx context.Context, ask *records.Ask) error {
 	ctx, cancel := context.WithTimeout(ctx, records.AnswerWithin)
 	defer cancel()
 	switch {
+	case ask.Bundle != nil:
+		return s.answerBundle(ctx, ask.N, *ask.Bundle)
 	case ask.Kinds != nil:
 		answer.Readings = s.Farm.Readings(ctx, ask.Kinds)
 	case ask.Rehearsal != nil:

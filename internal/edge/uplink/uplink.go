@@ -64,6 +64,8 @@ type Farm interface {
 	Rehearse(ctx context.Context, ask *records.Rehearsal) (*records.Rehearsed, error)
 	// ObjectToReplacing says why an edge's disk is still needed, or is empty.
 	ObjectToReplacing(ctx context.Context, edge string) string
+	// BundlePart asks one of the farm's edges for a part of its support bundle.
+	BundlePart(ctx context.Context, ask records.BundleAsk) (*records.BundlePart, error)
 	// Readings returns the current values of some kinds, on the turbines that have any.
 	Readings(ctx context.Context, kinds []sample.KindID) []records.Reading
 }

@@ -49,6 +49,7 @@ const (
 
 	Farms    Table = 'f' // farm: its link and latest status.
 	Coverage Table = 'g' // farm: its rules' status.
+	Settings Table = 'F' // farm, version: model.SettingsChange.
 	Offsets  Table = 'c' // farm, turbine: the last records.Clock that an admin has set.
 	Machines Table = 'm' // name: a headquarters machine's own report.
 	Backups  Table = 'B' // When the last scheduled backup was, and which machine is taking one.

@@ -15,7 +15,7 @@ import (
 // Backups, retirements and replacements copy the whole index, so they keep any table. But a restore loses what
 // came after its backup. This says what becomes of that, as docs/storage.md does for users.
 var afterARestore = map[string][]Table{
-	"farms send it again":            {Alerts, Shelves, Rules, Catalogs, Access, Policy, Offsets, Farms, Coverage, Programs},
+	"farms send it again":            {Alerts, Shelves, Rules, Catalogs, Access, Policy, Offsets, Farms, Coverage, Settings, Programs},
 	"it is worked out again":         {NewShelves, Lists, Listed, Sheets, Deriveds, Cuts, LastByHand, Expired, Machines, Backups, Trends, HookLinks},
 	"it is the restore's own":        {ConfigVersion, Lineage, Seals, LostMembers, LostCounts, LostRules, LostCatalogs, Regained, HookLost},
 	"unanswered alerts go again":     {HookEvents, HookWaits, HookIncidents, HookPosts, HookAside},

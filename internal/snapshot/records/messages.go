@@ -346,6 +346,8 @@ type Ask struct {
 	Recount *Recount `cbor:",omitempty"`
 	// Settings asks for the ledger's.
 	Settings bool `cbor:",omitempty"`
+	// Bundle asks for a part of a support bundle.
+	Bundle *BundleAsk `cbor:",omitempty"`
 }
 
 // AnswerWithin is how long a farm has to answer an Ask.
@@ -367,6 +369,7 @@ type Answer struct {
 	Catalog *catalog.Catalog `cbor:",omitempty"`
 
 	Settings *FarmSettings `cbor:",omitempty"`
+	Bundle   *BundlePart   `cbor:",omitempty"`
 }
 
 // Reading is the latest value of each of a group's sensors, NaN where it is unknown.

@@ -25,6 +25,9 @@ type SentSettings struct {
 	Settings FarmSettings
 }
 
+// SettingsAdvice ends each of an edge's problems that is about its settings.
+const SettingsAdvice = ` See "windsnap settings show" at headquarters.`
+
 // SettingsHealth names by their At the versions that an edge has kept, is trying, and has last undone.
 type SettingsHealth struct {
 	Kept, Trying, Undone sample.Time `cbor:",omitempty"`

@@ -33,6 +33,10 @@ func TestSeeds(t *testing.T) {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playEvents(t, seed, allowed) })
 				continue
 			}
+			if seed/1_000_000 == firstOfSettings/1_000_000 {
+				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playSettings(t, seed, allowed) })
+				continue
+			}
 			if seed/1_000_000 == firstOfBridges/1_000_000 {
 				t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { playBridges(t, seed, allowed) })
 				continue

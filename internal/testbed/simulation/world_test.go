@@ -307,11 +307,16 @@ func (w *world) dialHQ(ctx context.Context, m *machine, p *process, addr string,
 		p.mu.Unlock()
 		return nil, net.ErrClosed
 	}
+	to := slices.IndexFunc(w.groups[0].machines, func(h *machine) bool { return h.addr() == addr })
+	if to < 0 {
+		p.mu.Unlock()
+		return nil, fmt.Errorf("no route to %s", addr)
+	}
 	if !opts.Scout {
 		m.leader.Store(m)
 	}
 	p.dials[addr]++
-	socket := linkPorts*slices.IndexFunc(w.groups[0].machines, func(h *machine) bool { return h.addr() == addr }) + p.dials[addr]%linkPorts
+	socket := linkPorts*to + p.dials[addr]%linkPorts
 	hosts := make([]*memnet.Host, max(len(w.links), 1))
 	for link := range hosts {
 		from := w.linkAddrs(m, link)[socket]

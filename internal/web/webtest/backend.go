@@ -43,6 +43,8 @@ type State struct {
 	Retired   []string
 	Clocks    map[int][]records.Clock
 	Reception records.Reception
+	Settings  map[int][]model.SettingsChange
+	Bundles   map[string][]records.BundleFile // By edge.
 	// CutOff, if set, is what Ready says, and how Write fails.
 	CutOff error
 }
