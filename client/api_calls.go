@@ -415,6 +415,11 @@ func (a *API) AddWebhook(ctx context.Context, hook api.Webhook) (api.Webhook, er
 	return apiOnce[api.Webhook](ctx, a, http.MethodPost, "/webhooks", hook)
 }
 
+// ChangeWebhook edits a webhook, by its id or name. The answer has its Secret only if that is new.
+func (a *API) ChangeWebhook(ctx context.Context, id string, change api.WebhookChange) (api.Webhook, error) {
+	return apiOnce[api.Webhook](ctx, a, http.MethodPatch, "/webhooks/"+url.PathEscape(id), change)
+}
+
 // TestWebhook sends a webhook a test message, and returns why it was not accepted.
 func (a *API) TestWebhook(ctx context.Context, id string) error {
 	_, err := apiOnce[struct{}](ctx, a, http.MethodPost, "/webhooks/"+url.PathEscape(id)+"/test", nil)

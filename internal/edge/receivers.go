@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,6 +44,12 @@ func (e *Edge) startTelling(ctx context.Context) error {
 		hook, err := web.Receiver(setting)
 		if err != nil {
 			return fmt.Errorf("receiver %d: %w", i+1, err)
+		}
+		if hook.Format == api.FormatMQTT {
+			hook.Topic = cmp.Or(hook.Topic, fmt.Sprint("windsnap/farm-", e.opts.Settings.Farm))
+			e.work.Go(func() {
+				e.teller.Show(ctx, i+1, hook, e.web.States(), func() bool { return backend{e}.Ready() == nil })
+			})
 		}
 		serve := func(one model.Webhook) { e.work.Go(func() { e.teller.Serve(ctx, i+1, one) }) }
 		if len(setting.To) == 0 {

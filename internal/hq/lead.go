@@ -91,7 +91,7 @@ func (h *HQ) lead(away sample.Time) (resign func()) {
 func (h *HQ) hookConfig() hook.Config {
 	return hook.Config{
 		Archive: h.archive, Policy: h.Policy, Describe: h.server.Describe, Queued: h.hookEvents, Restored: h.restoredAt, HasFarm: h.hasFarm, Leads: h.proveLead,
-		Site: h.server.Site(), Sender: notify.NewSender(h.farmName, h.opts.Hooks), Log: h.log,
+		Site: h.server.Site(), Sender: notify.NewSender(h.farmName, h.opts.Hooks), States: h.server.States(), Log: h.log,
 	}
 }
 

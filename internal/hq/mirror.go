@@ -129,7 +129,7 @@ func (h *HQ) applied(a archive.Applied) {
 	if touched[index.Leaving] {
 		h.noteLeave()
 	}
-	if touched[index.HookEvents] {
+	if touched[index.HookEvents] || touched[index.Policy] {
 		chans.Signal(h.hookEvents)
 	}
 	if len(a.Batch.Note) > 0 {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 	"github.com/windsnap/windsnap/internal/hq/archive"
@@ -28,6 +29,11 @@ func (h *HQ) Policy() model.Policy {
 func (h *HQ) SetPolicy(ctx context.Context, p model.Policy) error {
 	if err := h.needUpgrade(ctx, "parts of a webhook, or the holds that retention must respect"); err != nil {
 		return err
+	}
+	if v := h.view(); v != nil && slices.ContainsFunc(p.Webhooks, func(w model.Webhook) bool { return w.NeedsRelease6() }) {
+		if err := h.needRelease6(ctx, v, "to change a webhook, or give one a name, headers, a broker or alert_reviewed,", nil); err != nil {
+			return err
+		}
 	}
 	return h.update(ctx, func(b *archive.Batch) error {
 		config, err := index.ReadConfig(h.archive)

@@ -47,6 +47,7 @@ func TestMain(m *testing.M) {
 		"TestAlertmanagerIsRefreshedOutsideTheHours",
 		"TestAlertsWithManyNotesAreStored",
 		"TestAnAcceptedTestEndsAReceiversPause",
+		"TestAnEdit(Sends|OfTheWait|ThatWidens).*",
 		"TestAnAlertThatIsAnnouncedIsAlsoSaidToBeSaved",
 		"TestAnAlertThatIsRaisedAgainWakesSomebodyAgain",
 		"TestAnAlertWaitsForTheHoursAndForItsShelfToEnd",

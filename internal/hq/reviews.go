@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/windsnap/windsnap/internal/hq/archive"
+	"github.com/windsnap/windsnap/internal/hq/hook"
 	"github.com/windsnap/windsnap/internal/hq/index"
 	"github.com/windsnap/windsnap/internal/hq/restore"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
@@ -23,11 +24,16 @@ func (h *HQ) Review(ctx context.Context, ids []records.AlertID, change func(mode
 		return review, err
 	}
 	err := updateAll(ctx, h, ids, func(b *archive.Batch, some iter.Seq2[int, records.AlertID]) error {
+		var judged []*index.Row
 		for _, id := range some {
-			if err := h.reviewRow(b, id, noting); err != nil {
+			row, err := h.reviewRow(b, id, noting)
+			if err != nil {
 				return err
+			} else if row != nil {
+				judged = append(judged, row)
 			}
 		}
+		hook.QueueReviewed(b, h.audience(), judged)
 		return nil
 	})
 	if err != nil || !addsHold || h.Policy().RetentionDays == 0 || len(h.archive.Members()) > 1 {
@@ -45,23 +51,26 @@ func (h *HQ) leaveTrace(ctx context.Context) error {
 	})
 }
 
-func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(model.Review) (model.Review, error)) error {
+// reviewRow returns the new row if its verdict has changed.
+func (h *HQ) reviewRow(b *archive.Batch, id records.AlertID, change func(model.Review) (model.Review, error)) (*index.Row, error) {
 	row, err := index.GetRow(h.archive, id)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if row.Value == nil {
-		return noAlert(id)
+		return nil, noAlert(id)
 	}
 	old := h.reviewed(row.Value.View()).Review
 	review, err := change(old)
 	if err != nil || review == old {
-		return err
+		return nil, err
 	}
 	after := *row.Value
 	after.Review = &review
-	index.PutRow(b, row, &after)
-	return nil
+	if index.PutRow(b, row, &after); review.Verdict == old.Verdict {
+		return nil, nil
+	}
+	return &after, nil
 }
 
 // reviewed gives an alert that has no review of its own the one that 0.1.0 stored for its snapshot.

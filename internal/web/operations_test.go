@@ -130,6 +130,7 @@ var operations = []operation{
 
 	{id: "addWebhook", route: "POST /webhooks", summary: "Add a webhook", where: atHQ, takes: api.Webhook{}, gives: api.Webhook{}, body: `{"url":"https://hooks.example.com/windsnap"}`},
 	{id: "listWebhooks", route: "GET /webhooks", summary: "The webhooks", where: atHQ, gives: []api.Webhook{}},
+	{id: "changeWebhook", route: "PATCH /webhooks/{id}", summary: "Change a webhook, and keep what waits for it", where: atHQ, takes: api.WebhookChange{}, gives: api.Webhook{}, path: "/webhooks/$addWebhook", body: `{"name":"work orders"}`},
 	{id: "testWebhook", route: "POST /webhooks/{id}/test", summary: "Send a webhook a test message", where: atHQ, path: "/webhooks/$addWebhook/test"},
 	{id: "removeWebhook", route: "DELETE /webhooks/{id}", summary: "Remove a webhook", where: atHQ, path: "/webhooks/$addWebhook"},
 	{id: "setRetention", route: "PUT /retention", summary: "Set how long snapshots are kept", where: atHQ, takes: api.Retention{}, gives: api.Retention{}, body: `{"days":30}`},

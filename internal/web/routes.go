@@ -132,6 +132,7 @@ func (s *Server) routes() []Route {
 
 		s.v1("GET /webhooks", api.Admin, s.atHQ(s.listWebhooks)),
 		s.v1("POST /webhooks", api.Admin, s.atHQ(s.addWebhook)),
+		s.v1("PATCH /webhooks/{id}", api.Admin, s.atHQ(s.changeWebhook)),
 		s.v1("POST /webhooks/{id}/test", api.Admin, s.atHQ(s.testWebhook)),
 		s.v1("DELETE /webhooks/{id}", api.Admin, s.atHQ(s.removeWebhook)),
 		s.v1("GET /retention", api.Viewer, s.atHQ(s.showRetention)),

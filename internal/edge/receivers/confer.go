@@ -14,14 +14,18 @@ type Answer struct {
 	Told, Due Told
 	// Failed says that its last message did not reach the receiver, and Sending that it is about to send, or doing so.
 	Failed, Sending bool
+	// Doubtful says that it may lack some of the farm's alerts. It is only for a broker's states, whose Sending says that it has the connection.
+	Doubtful bool `cbor:",omitempty"`
 }
 
 // Answer returns nil if the edge doesn't have the receiver.
 func (t *Teller) Answer(receiver string) *Answer {
 	t.mu.Lock()
-	r := t.receivers[receiver]
+	r, s := t.receivers[receiver], t.shows[receiver]
 	t.mu.Unlock()
-	if r == nil {
+	if s != nil {
+		return s.answer()
+	} else if r == nil {
 		return nil
 	}
 	answer := *r.shown.Load()

@@ -2,6 +2,8 @@
 //
 // It needs no quorum. Of the edges in reach that have an alert for a receiver, and have not failed to reach that,
 // the first by name tells it, and the others copy what it has told. So a message is repeated only if all of those forget it.
+//
+// It also keeps the turbines' states at the farm's brokers, whether or not headquarters is in reach.
 package receivers
 
 import (
@@ -51,12 +53,13 @@ type Teller struct {
 
 	mu        sync.Mutex
 	receivers map[string]*receiver
+	shows     map[string]*show
 	problems  map[string]string
 }
 
 // New returns the teller of the edge with some name.
 func New(self string, farm Farm, sender *notify.Sender) *Teller {
-	return &Teller{self: self, farm: farm, sender: sender, receivers: map[string]*receiver{}, problems: map[string]string{}}
+	return &Teller{self: self, farm: farm, sender: sender, receivers: map[string]*receiver{}, shows: map[string]*show{}, problems: map[string]string{}}
 }
 
 // Problems says which receivers' messages are not being delivered.
@@ -71,9 +74,16 @@ func digest(parts ...any) string {
 	return base32.StdEncoding.EncodeToString(sum[:])[:26]
 }
 
+func label(number int, hook *model.Webhook) string {
+	if hook.Name != "" {
+		return fmt.Sprintf("The receiver %q of its settings", hook.Name)
+	}
+	return fmt.Sprintf("Receiver %d of its settings", number)
+}
+
 // Serve tells one receiver, which has some place in the settings, until ctx ends.
 func (t *Teller) Serve(ctx context.Context, number int, hook model.Webhook) {
-	hook.ID = digest(hook.URL, hook.Format, hook.To, hook.Severity)
+	hook.ID = digest(hook.URL, hook.Format, hook.To, hook.Severity, hook.Topic)
 	r := &receiver{Teller: t, hook: hook, heard: Told{}}
 	r.publish(false)
 	var err error
@@ -81,7 +91,7 @@ func (t *Teller) Serve(ctx context.Context, number int, hook model.Webhook) {
 		t.mu.Lock()
 		t.receivers[hook.ID] = r
 		if delete(t.problems, hook.ID); err != nil {
-			t.problems[hook.ID] = fmt.Sprintf("Receiver %d of its settings is not taking the farm's alerts: %.200s", number, err)
+			t.problems[hook.ID] = fmt.Sprintf("%s is not taking the farm's alerts: %.200s", label(number, &hook), err)
 		}
 		t.mu.Unlock()
 		if !chans.Sleep(ctx, pause) {

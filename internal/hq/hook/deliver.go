@@ -31,12 +31,13 @@ type Config struct {
 	Archive  *archive.Archive
 	Policy   func() model.Policy
 	Describe func(*model.Alert) api.Alert
+	States   notify.States
 	HasFarm  func(id int) bool
 	Restored func() sample.Time // When headquarters last was, or zero.
 	// Leads returns nil once it has shown that this machine still leads, and has every change.
 	Leads  func(context.Context) error
 	Site   string          // Where people reach the pages, with no final slash.
-	Queued <-chan struct{} // Signalled when events are stored.
+	Queued <-chan struct{} // Signalled when events are stored, or the policy changes.
 	Sender *notify.Sender
 	Log    *slog.Logger
 }
@@ -46,36 +47,45 @@ func Deliver(ctx context.Context, c Config) {
 	var work sync.WaitGroup
 	defer work.Wait()
 	work.Go(func() { c.page(ctx) })
-	again := map[string]bool{} // By webhook that is being served: whether events have come since.
-	idle := make(chan string)
-	start := func(id string) {
-		again[id] = false
-		work.Go(func() {
-			c.drain(ctx, id)
-			select {
-			case idle <- id:
-			case <-ctx.Done():
-			}
-		})
+	work.Go(func() { c.showStates(ctx) })
+	type shift struct {
+		queue model.Webhook
+		end   context.CancelFunc
+		again bool // Events have come since it began, or it was cut short.
 	}
-	startAll := func() {
-		for _, hook := range queuesOf(c.Policy().Webhooks...) {
-			if _, serving := again[hook.ID]; serving {
-				again[hook.ID] = true
-			} else {
-				start(hook.ID)
+	serving := map[string]*shift{}
+	idle := make(chan string)
+	startAll := func(only string) {
+		for _, queue := range queuesOf(c.Policy().Webhooks...) {
+			switch s := serving[queue.ID]; {
+			case only != "" && only != queue.ID:
+			case s == nil:
+				own, end := context.WithCancel(ctx)
+				serving[queue.ID] = &shift{queue: queue, end: end}
+				work.Go(func() {
+					c.drain(own, queue.ID)
+					end()
+					select {
+					case idle <- queue.ID:
+					case <-ctx.Done():
+					}
+				})
+			case !s.queue.GoesAs(&queue): // No pause or attempt for the old address holds up the new one.
+				s.end()
+				fallthrough
+			default:
+				s.again = true
 			}
 		}
 	}
-	for startAll(); ; {
+	for startAll(""); ; {
 		select {
 		case <-c.Queued:
-			startAll()
+			startAll("")
 		case id := <-idle:
-			if again[id] {
-				start(id)
-			} else {
-				delete(again, id)
+			ended := serving[id]
+			if delete(serving, id); ended.again {
+				startAll(id)
 			}
 		case <-ctx.Done():
 			return
@@ -87,8 +97,6 @@ func Deliver(ctx context.Context, c Config) {
 func (c *Config) drain(ctx context.Context, id string) {
 	retry := notify.FirstRetry
 	s := server{Config: c}
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
 	for {
 		hooks := queuesOf(c.Policy().Webhooks...)
 		i := slices.IndexFunc(hooks, func(w model.Webhook) bool { return w.ID == id })

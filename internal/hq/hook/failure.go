@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,8 @@ func (c *Config) mayAttempt(ctx context.Context, hookID string) error {
 // noteOutcome stores how an attempt went, and returns its error.
 func (c *Config) noteOutcome(ctx context.Context, hookID string, began sample.Time, err error) error {
 	stored, readErr := index.Get[failure](c.Archive, failureKey(hookID))
-	if readErr != nil {
-		return readErr
+	if readErr != nil || ctx.Err() != nil { // An attempt that was cut short says nothing of the receiver.
+		return cmp.Or(readErr, err)
 	}
 	next := failure{Since: began}
 	if stored.Value != nil {
@@ -90,10 +91,14 @@ func (c *Config) forgetFailure(ctx context.Context, hookID string) {
 func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Undelivered, err error) {
 	c := Config{Archive: from}
 	for _, hook := range hooks {
-		for _, queue := range queuesOf(hook) {
+		queues := queuesOf(hook)
+		if hook.Format == api.FormatMQTT {
+			queues = append(queues, model.Webhook{ID: statesOf(hook.ID)})
+		}
+		for _, queue := range queues {
 			stored, err := index.Get[failure](from, failureKey(queue.ID))
 			aside, since, asideErr := c.countAside(queue.ID)
-			found := model.Undelivered{Webhook: hook.ID, To: queue.To}
+			found := model.Undelivered{Webhook: hook.ID, To: queue.To, Label: hook.Label(), Farms: hook.Farms}
 			switch {
 			case err != nil || asideErr != nil:
 				return nil, errors.Join(err, asideErr)
@@ -107,6 +112,9 @@ func Undelivered(from *archive.Archive, hooks []model.Webhook) (all []model.Unde
 				continue
 			}
 			all = append(all, found)
+			if hook.Format == api.FormatMQTT { // Its events and its states have one broker.
+				break
+			}
 		}
 	}
 	return all, nil

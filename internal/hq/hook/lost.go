@@ -40,7 +40,7 @@ func CloseLost(b *archive.Batch, to Audience, row *index.Row, restored sample.Ti
 		return
 	}
 	for _, hook := range to {
-		if id := row.Alert.ID(); staysOpen(hook) && wants(&hook, &row.Alert) {
+		if id := row.Alert.ID(); staysOpen(hook) && hook.Takes(&row.Alert) {
 			incident{ID: id.String(), Farm: row.Alert.Farm, Alerts: []records.AlertID{id}}.noteLost(b, hook)
 		}
 	}
@@ -49,7 +49,7 @@ func CloseLost(b *archive.Batch, to Audience, row *index.Row, restored sample.Ti
 // CloseLostLink is CloseLost for a link of which headquarters knows nothing for a while.
 func CloseLostLink(b *archive.Batch, to Audience, farm int) {
 	for _, hook := range to {
-		if staysOpen(hook) && slices.Contains(hook.Events, api.HookLinkLost) && selects(hook.Farms, farm) {
+		if staysOpen(hook) && slices.Contains(hook.Events, api.HookLinkLost) && hook.TakesFarm(farm) {
 			incident{ID: linkSubject(farm), Farm: farm}.noteLost(b, hook)
 		}
 	}

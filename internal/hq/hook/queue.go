@@ -33,6 +33,8 @@ type event struct {
 	Opens bool `cbor:",omitempty"`
 	// WasPaged says of alerts that wait under a shelf that the webhook has heard of them, and is owed their end.
 	WasPaged bool `cbor:",omitempty"`
+	// Came is when a wait for an acknowledgement began, so that it can follow a change of its length.
+	Came sample.Time `cbor:",omitempty"`
 }
 
 func eventsOf(hookID string) []byte { return index.HookEvents.Named(hookID + "/") }
@@ -52,6 +54,7 @@ func (e event) offer(b *archive.Batch, hook model.Webhook, number uint64) {
 	if !hook.Pages() {
 		e.store(b, hook, number)
 	} else if e.Type == api.HookAlertRaised || e.Type == api.HookLinkLost {
+		e.Came = e.At
 		e.wait(b, hook.ID, e.At+hook.IfUnacked, number)
 	}
 }
@@ -140,7 +143,7 @@ func QueueMissed(b *archive.Batch, had, to Audience, rows []*index.Row) {
 		var missed []subject
 		for _, row := range rows {
 			a := row.View()
-			wasTold := slices.ContainsFunc(had, func(old model.Webhook) bool { return old.ID == hook.ID && wants(&old, &a.Alert) })
+			wasTold := slices.ContainsFunc(had, func(old model.Webhook) bool { return old.ID == hook.ID && old.Takes(&a.Alert) })
 			if !wasTold && row.Announced() && a.Standing != records.Withdrawn && a.Ack == nil {
 				missed = append(missed, subject{Row: row, repeat: true})
 			}
@@ -149,8 +152,13 @@ func QueueMissed(b *archive.Batch, had, to Audience, rows []*index.Row) {
 	}
 }
 
-func wants(hook *model.Webhook, a *records.Alert) bool {
-	return a.ByHand == nil && selects(hook.Farms, a.Farm) && selects(hook.Rules, a.Rule) && a.Severity >= hook.Severity
+// QueueReviewed adds to a batch the event for rows whose verdict has changed. A shelf doesn't hold that back, since it may order work.
+func QueueReviewed(b *archive.Batch, to Audience, rows []*index.Row) {
+	reviewed := make([]subject, len(rows))
+	for i, row := range rows {
+		reviewed[i] = subject{Row: row, turns: int(row.Review.At / sample.Millisecond)}
+	}
+	queue(b, to, event{Type: api.HookAlertReviewed, At: sample.Now()}, reviewed)
 }
 
 func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
@@ -160,7 +168,7 @@ func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 		}
 		e.Alerts, e.Turns = nil, 0
 		for _, about := range subjects {
-			if about.repeat == e.Repeat && wants(&hook, &about.Alert) {
+			if about.repeat == e.Repeat && hook.Takes(&about.Alert) {
 				e.Alerts, e.Turns = append(e.Alerts, about.Alert.ID()), e.Turns+about.turns
 			}
 		}
@@ -174,13 +182,11 @@ func queue(b *archive.Batch, to Audience, e event, subjects []subject) {
 func QueueLink(b *archive.Batch, to Audience, kind string, farm int, since sample.Time) {
 	e := event{Type: kind, At: sample.Now(), Farm: farm, Since: since}
 	for _, hook := range to {
-		if slices.Contains(hook.Events, kind) && selects(hook.Farms, farm) {
+		if slices.Contains(hook.Events, kind) && hook.TakesFarm(farm) {
 			e.offer(b, hook, uint64(farm))
 		}
 	}
 }
-
-func selects(filter []int, id int) bool { return len(filter) == 0 || slices.Contains(filter, id) }
 
 // Forget adds to a batch the deletion of all that waits for webhooks that a new policy removes.
 func Forget(b *archive.Batch, before, after model.Policy) {
@@ -189,7 +195,7 @@ func Forget(b *archive.Batch, before, after model.Policy) {
 		if !slices.ContainsFunc(kept, func(w model.Webhook) bool { return w.ID == hook.ID }) {
 			b.Clear = append(b.Clear, archive.Prefix(eventsOf(hook.ID)), archive.Prefix(waitKey(hook.ID)), archive.Prefix(incidentsOf(hook.ID)),
 				archive.Prefix(lostOf(hook.ID)), archive.Prefix(asideOf(hook.ID)))
-			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), oldAsideKey(hook.ID), failureKey(hook.ID))
+			b.Delete = append(b.Delete, index.HookPosts.Named(hook.ID), oldAsideKey(hook.ID), failureKey(hook.ID), failureKey(statesOf(hook.ID)))
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
-// A webhook is changed by adding one and removing another, in either order. So a new one that pages takes over all that still
+// A webhook may be replaced by adding one and removing another, in either order. So a new one that pages takes over all that still
 // needs somebody: active alerts, lost links, and the ended alerts that another had yet to page for, or that came while there was none.
 
 const (
@@ -27,11 +27,23 @@ const (
 // takeoverKey is among a webhook's waits, and never due. It is there until the webhook has taken over.
 func takeoverKey(hookID string) []byte { return waitKey(hookID, uint64(sample.Forever)) }
 
+// takeover is stored at takeoverKey. It reads as an event with no alerts.
+type takeover struct {
+	At sample.Time
+	// IsEdit says that the webhook was there before, and so has missed nothing that has ended.
+	IsEdit bool `cbor:",omitempty"`
+	// HasMoved says that its pager may be another, which knows none of its incidents.
+	HasMoved bool `cbor:",omitempty"`
+}
+
 // HandOver adds to a batch what lets the webhooks that a new policy adds go on from those that it, or an earlier one, removes.
 func HandOver(from *archive.Archive, b *archive.Batch, before, after model.Policy) error {
 	now := sample.Now()
 	for _, hook := range pagingOnlyIn(after, before) {
-		index.Set(b, takeoverKey(hook.ID), event{At: now})
+		index.Set(b, takeoverKey(hook.ID), takeover{At: now})
+	}
+	if err := noteEdits(from, b, before, after); err != nil {
+		return err
 	}
 	left := event{At: now}
 	removed := pagingOnlyIn(before, after)
@@ -79,10 +91,12 @@ func owedTo(from *archive.Archive, hook model.Webhook) (ids []records.AlertID, e
 	return ids, err
 }
 
-// takeOver has a new webhook wait for what came before it. Nothing is paged until then, so its waits show all that it has been given.
-func (c *Config) takeOver(b *archive.Batch, hook model.Webhook, added sample.Time) error {
-	given, err := index.All[event](c.Archive, archive.Prefix(waitKey(hook.ID)))
-	if err != nil {
+// takeOver has a webhook wait for what came before it was added or edited, unless it has that in its waits or incidents.
+// Nothing is paged until then.
+func (c *Config) takeOver(b *archive.Batch, hook model.Webhook, note takeover) error {
+	given, err := index.All[event](c.Archive, archive.Range{From: waitKey(hook.ID), To: takeoverKey(hook.ID)})
+	open, openErr := index.All[incident](c.Archive, archive.Prefix(incidentsOf(hook.ID)))
+	if err = errors.Join(err, openErr); err != nil {
 		return err
 	}
 	hasAlert, hasLink := map[records.AlertID]bool{}, map[int]bool{}
@@ -91,46 +105,41 @@ func (c *Config) takeOver(b *archive.Batch, hook model.Webhook, added sample.Tim
 		for _, id := range e.Value.Alerts {
 			hasAlert[id] = true
 		}
+		reschedule(b, hook, e)
 	}
-	byDue := map[sample.Time][]records.AlertID{}
-	err = c.eachUnpaged(hook, added, func(row *index.Row) {
+	for _, in := range open {
+		hasLink[in.Value.Farm] = hasLink[in.Value.Farm] || in.Value.Alerts == nil
+		for _, id := range in.Value.Alerts {
+			hasAlert[id] = true
+		}
+		if note.HasMoved {
+			ringAgain(b, hook, in)
+		}
+	}
+	byCame := map[sample.Time][]records.AlertID{}
+	err = c.eachUnpaged(hook, note, func(row *index.Row) {
 		id, n := row.Alert.ID(), needOf(row)
-		if !hasAlert[id] && (n == unanswered || n == endedUnseen || n == shelved) && row.Announced() && wants(&hook, &row.Alert) {
-			due := max(row.Received+hook.IfUnacked, added)
-			hasAlert[id], byDue[due] = true, append(byDue[due], id)
+		if !hasAlert[id] && (n == unanswered || n == endedUnseen || n == shelved) && row.Announced() && hook.Takes(&row.Alert) {
+			came := max(row.Received, note.At-hook.IfUnacked)
+			hasAlert[id], byCame[came] = true, append(byCame[came], id)
 		}
 	})
-	for _, due := range slices.Sorted(maps.Keys(byDue)) {
-		event{Type: api.HookAlertRaised, Alerts: byDue[due]}.wait(b, hook.ID, due, uint64(byDue[due][0]))
+	for _, came := range slices.Sorted(maps.Keys(byCame)) {
+		event{Type: api.HookAlertRaised, Alerts: byCame[came], Came: came}.wait(b, hook.ID, came+hook.IfUnacked, uint64(byCame[came][0]))
 	}
 	links, linksErr := index.All[sample.Time](c.Archive, archive.Prefix(index.HookLinks.Key()))
 	for _, lost := range links {
-		if farm := int(index.Number(lost.Key)); !hasLink[farm] && slices.Contains(hook.Events, api.HookLinkLost) && selects(hook.Farms, farm) {
-			event{Type: api.HookLinkLost, Farm: farm, Since: *lost.Value}.wait(b, hook.ID, max(*lost.Value+hook.IfUnacked, added), uint64(farm))
+		if farm := int(index.Number(lost.Key)); !hasLink[farm] && slices.Contains(hook.Events, api.HookLinkLost) && hook.TakesFarm(farm) {
+			event{Type: api.HookLinkLost, Farm: farm, Since: *lost.Value, Came: *lost.Value}.wait(b, hook.ID, max(*lost.Value+hook.IfUnacked, note.At), uint64(farm))
 		}
 	}
 	return errors.Join(err, linksErr)
 }
 
 // eachUnpaged visits the alerts that a new webhook may have to page for, some of them twice.
-func (c *Config) eachUnpaged(hook model.Webhook, added sample.Time, visit func(*index.Row)) error {
+func (c *Config) eachUnpaged(hook model.Webhook, note takeover, visit func(*index.Row)) error {
 	if !slices.Contains(hook.Events, api.HookAlertRaised) {
 		return nil
-	}
-	var owed []records.AlertID
-	for _, other := range c.Policy().Webhooks {
-		if other.Pages() && other.ID != hook.ID {
-			more, err := owedTo(c.Archive, other)
-			if err != nil {
-				return err
-			}
-			owed = append(owed, more...)
-		}
-	}
-	since := added - hook.IfUnacked
-	left, err := index.All[event](c.Archive, archive.Range{From: waitKey(heirless, uint64(added-giveUp)), To: takeoverKey(heirless)})
-	for _, e := range left {
-		owed, since = append(owed, e.Value.Alerts...), min(since, e.Value.At-spreadsIn)
 	}
 	receivedSince := func(since sample.Time) func([]index.Record[index.Row]) error {
 		return func(rows []index.Record[index.Row]) error {
@@ -142,8 +151,25 @@ func (c *Config) eachUnpaged(hook model.Webhook, added sample.Time, visit func(*
 			return nil
 		}
 	}
+	if err := index.Each(c.Archive, index.Active, sample.Forever-1, receivedSince(0)); err != nil || note.IsEdit {
+		return err
+	}
+	var owed []records.AlertID
+	for _, other := range c.Policy().Webhooks {
+		if other.Pages() && other.ID != hook.ID {
+			more, err := owedTo(c.Archive, other)
+			if err != nil {
+				return err
+			}
+			owed = append(owed, more...)
+		}
+	}
+	since := note.At - hook.IfUnacked
+	left, err := index.All[event](c.Archive, archive.Range{From: waitKey(heirless, uint64(note.At-giveUp)), To: takeoverKey(heirless)})
+	for _, e := range left {
+		owed, since = append(owed, e.Value.Alerts...), min(since, e.Value.At-spreadsIn)
+	}
 	rows, rowsErr := index.GetRows(c.Archive, owed)
 	return errors.Join(err, rowsErr, receivedSince(0)(rows),
-		index.Each(c.Archive, index.Active, sample.Forever-1, receivedSince(0)),
 		index.EachBetween(c.Archive, index.Every, since-giveUp, sample.Forever-1, receivedSince(since))) // A link may have held them for a day.
 }

@@ -38,10 +38,13 @@ func (e event) wait(b *archive.Batch, hookID string, due sample.Time, number uin
 func (c *Config) page(ctx context.Context) {
 	for chans.Sleep(ctx, pageEvery) {
 		for _, hook := range c.Policy().Webhooks {
-			if !hook.Pages() {
-				continue
+			var steps []func(*archive.Batch, model.Webhook) error
+			if hook.Pages() {
+				steps = append(steps, c.openIncidents, c.tendIncidents, c.resolveLost)
+			} else if hook.Edits > 0 {
+				steps = append(steps, c.stopPaging)
 			}
-			for _, step := range []func(*archive.Batch, model.Webhook) error{c.openIncidents, c.tendIncidents, c.resolveLost} {
+			for _, step := range steps {
 				b := archive.Batch{Vital: true}
 				err := step(&b, hook)
 				if err == nil && len(b.If) > 0 {
@@ -76,12 +79,12 @@ func (c *Config) takeDue(b *archive.Batch, hookID string, now sample.Time) (due 
 // openIncidents makes one of each farm's alerts that are due, and one of each link.
 func (c *Config) openIncidents(b *archive.Batch, hook model.Webhook) error {
 	now := sample.Now()
-	switch isNew, err := index.Get[event](c.Archive, takeoverKey(hook.ID)); {
+	switch isNew, err := index.Get[takeover](c.Archive, takeoverKey(hook.ID)); {
 	case err != nil || isNew.Value != nil && now < isNew.Value.At+spreadsIn:
 		return err
 	case isNew.Value != nil:
 		b.If, b.Delete = append(b.If, isNew.Unchanged()), append(b.Delete, isNew.Key)
-		return c.takeOver(b, hook, isNew.Value.At)
+		return c.takeOver(b, hook, *isNew.Value)
 	case !hook.Hours.Has(now):
 		return nil
 	}

@@ -44,7 +44,7 @@ func (s *Server) AlertOf(a *model.Alert) api.Alert {
 		ID: a.ID().String(), Farm: a.Farm, Key: serve.KeyOf(a.Key), Rule: a.Rule, RuleVersion: a.Version,
 		Severity: a.Severity.String(), Value: api.Float(a.Value),
 		Time: api.Time(a.Time), Raised: api.Time(a.Raised), Received: api.Time(a.Received), OnTrends: a.OnTrends,
-		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: s.isShelved(a),
+		Active: a.Cleared == 0, Cleared: api.Time(a.Cleared), ClearedBy: a.ClearedBy, Unchecked: a.Unchecked, Shelved: s.IsShelved(a),
 		Snapshot: a.Snapshot, State: a.ShownState(), WaitsForFarm: a.WaitsForFarm,
 		Standing: string(a.Stands()), StandingReason: a.StandingReason, Without: SkipsOf(a.Without),
 		Review: reviewOf(a.Review), SilentSince: api.Time(a.SilentSince), EndUnsure: a.EndUnsure,

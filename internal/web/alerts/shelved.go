@@ -17,7 +17,7 @@ import (
 // shelvesEvery is how soon the start or end of a shelf shows in a farm's feed.
 const shelvesEvery = 500 * time.Millisecond
 
-func (s *Server) isShelved(a *model.Alert) bool {
+func (s *Server) IsShelved(a *model.Alert) bool {
 	if s.HQ != nil {
 		return a.Shelved
 	}
@@ -34,7 +34,7 @@ func (s *Server) Search(ctx context.Context, q model.Query) ([]model.Alert, erro
 	alerts, err := s.Backend.Alerts(ctx, wider)
 	alerts = slices.Clone(alerts)
 	for i := range alerts {
-		alerts[i].Shelved = s.isShelved(&alerts[i])
+		alerts[i].Shelved = s.IsShelved(&alerts[i])
 	}
 	return q.Select(slices.Values(alerts)), err
 }

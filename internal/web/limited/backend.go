@@ -135,6 +135,11 @@ func (b *backend) Fleet(ctx context.Context) (model.Fleet, error) {
 		machine.Problems = nil // They may name any farm.
 		fleet.HQ = append(fleet.HQ, machine)
 	}
+	for _, u := range whole.Undelivered {
+		if farms := only(u.Farms, b.farms.Has); len(u.Farms) == 0 || len(farms) > 0 {
+			fleet.Undelivered = append(fleet.Undelivered, model.Undelivered{Webhook: u.Webhook, Label: u.Label, Since: u.Since, Farms: farms})
+		}
+	}
 	return fleet, err
 }
 

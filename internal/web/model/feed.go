@@ -183,10 +183,7 @@ func (f *Feed) Read(at *Place, limit int) ([]*Event, <-chan struct{}, bool) {
 		return nil, nil, false
 	}
 	if at.next == f.next {
-		if f.wake == nil {
-			f.wake = make(chan struct{})
-		}
-		return nil, f.wake, true
+		return nil, f.waker(), true
 	}
 	end := min(at.next+uint64(limit), f.next)
 	events := make([]*Event, 0, end-at.next)
@@ -202,6 +199,20 @@ func (f *Feed) Read(at *Place, limit int) ([]*Event, <-chan struct{}, bool) {
 		}
 	}
 	return events, nil, true
+}
+
+// Next returns a channel that the next event closes.
+func (f *Feed) Next() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.waker()
+}
+
+func (f *Feed) waker() chan struct{} {
+	if f.wake == nil {
+		f.wake = make(chan struct{})
+	}
+	return f.wake
 }
 
 func (f *Feed) has(at Place) bool {

@@ -3,14 +3,20 @@ package notify
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/textproto"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/wneessen/go-mail"
+
+	"github.com/windsnap/windsnap/internal/web/model"
 )
 
 // ErrContent says that the same message is likely to be refused again.
@@ -47,9 +53,62 @@ func isA[E error](err error) bool {
 	return ok
 }
 
+// withoutSecrets keeps the start of a receiver's words, and nothing in them that is never shown again.
+func withoutSecrets(err error, hook model.Webhook) error {
+	answer, ok := errors.AsType[answerError](err)
+	if !ok {
+		return err
+	}
+	secrets := []string{hook.Secret}
+	for _, value := range hook.Headers {
+		secrets = append(secrets, value, value[strings.LastIndexByte(value, ' ')+1:]) // As in "Bearer TOKEN".
+	}
+	slices.SortFunc(secrets, func(a, b string) int { return len(b) - len(a) })
+	for _, secret := range slices.DeleteFunc(secrets, func(s string) bool { return s == "" }) {
+		answer.words = strings.ReplaceAll(answer.words, secret, "…")
+	}
+	answer.words = shortened(answer.words, 100)
+	return answer
+}
+
+// plainError says an error of the network in other words.
+type plainError struct {
+	error
+	words string
+}
+
+func (e plainError) Error() string { return e.words }
+
+func (e plainError) Unwrap() error { return e.error }
+
+// inPlainWords words the usual failures to reach a receiver, or returns "".
+func inPlainWords(err error) string {
+	network, isNetwork := errors.AsType[net.Error](err)
+	switch {
+	case isA[*net.DNSError](err):
+		return "its host's name could not be looked up"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "the connection was refused, so nothing listens at its address and port"
+	case errors.Is(err, syscall.EHOSTUNREACH), errors.Is(err, syscall.ENETUNREACH):
+		return "the network has no route to its host"
+	case isNetwork && network.Timeout():
+		return "it did not answer in time: it may be down or overloaded, or a firewall may be in the way"
+	case errors.Is(err, io.EOF), errors.Is(err, syscall.ECONNRESET):
+		return "it closed the connection without an answer"
+	case isA[x509.UnknownAuthorityError](err):
+		return "its certificate is signed by an authority that this machine doesn't trust"
+	case isA[tls.RecordHeaderError](err):
+		return "it doesn't speak TLS at that port"
+	}
+	return ""
+}
+
 // transportError passes on the errors that are known to quote nothing of the answer.
 func transportError(err error) error {
-	if isA[net.Error](err) || isA[*tls.CertificateVerificationError](err) || isA[tls.RecordHeaderError](err) || errors.Is(err, io.EOF) || errors.Is(err, context.Canceled) {
+	if plain := inPlainWords(err); plain != "" {
+		return plainError{err, plain}
+	}
+	if isA[net.Error](err) || isA[*tls.CertificateVerificationError](err) || errors.Is(err, context.Canceled) {
 		return err
 	}
 	return answerError{errors.New("it gave no answer that can be used"), err.Error()}
@@ -67,7 +126,7 @@ func mailError(err error) error {
 		}
 		return answerError{plain, refusal.Error()}
 	}
-	if isA[textproto.ProtocolError](err) {
+	if isA[textproto.ProtocolError](err) || inPlainWords(err) != "" {
 		return transportError(err)
 	}
 	return err

@@ -1,11 +1,13 @@
 package notify
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -24,5 +26,31 @@ func TestOnlyAdminsGetWhatAReceiverSays(t *testing.T) {
 		if server.Close(); err == nil || strings.Contains(err.Error(), "s3cret") || !strings.Contains(ForAdmins(err), "s3cret") {
 			t.Errorf("%q gives the error %q, and admins get %q", answer, err, ForAdmins(err))
 		}
+	}
+}
+
+func TestAHeadersValueIsSentAndNeverComesBackInARefusal(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		fmt.Fprintf(w, "%80s bad token %s", r.Header.Get("Authorization")[:6], strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	}))
+	defer server.Close()
+	hook := model.Webhook{URL: server.URL, Headers: map[string]string{"Authorization": "Bearer s3cret-that-is-long"}}
+	if said := ForAdmins(NewSender(nil, nil).Send(t.Context(), hook, []byte("{}"))); !strings.Contains(said, "Bearer bad") || strings.Contains(said, "s3") {
+		t.Errorf("admins get %q", said)
+	}
+}
+
+func TestAReceiverThatIsSilentOrGoneIsSaidToBeInPlainWords(t *testing.T) {
+	ctx, cancel := context.WithDeadline(t.Context(), time.Now())
+	defer cancel()
+	server := httptest.NewServer(nil)
+	hook, sender := model.Webhook{URL: server.URL}, NewSender(nil, nil)
+	if err := sender.Send(ctx, hook, []byte("{}")); !strings.HasPrefix(fmt.Sprint(err), "it did not answer in time") {
+		t.Error(err)
+	}
+	server.Close()
+	if err := sender.Send(t.Context(), hook, []byte("{}")); !strings.Contains(fmt.Sprint(err), "nothing listens") {
+		t.Error(err)
 	}
 }

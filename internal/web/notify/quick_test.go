@@ -10,6 +10,7 @@ func TestMain(m *testing.M) {
 	quick.Without(
 		"TestAMailGoesOnAnotherConnectionIfOneNeverGreets",
 		"TestAServersVerdictOnATextIsAwaitedAndUnderstood",
+		"TestMosquitto.*",
 		"TestMailReachesARelayThatIsStrictAndSlow",
 	)
 	m.Run()

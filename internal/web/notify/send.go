@@ -1,4 +1,5 @@
-// Package notify words messages about alerts, and makes one attempt to give each to a webhook, a mail server or a pager.
+// Package notify words messages about alerts, and makes one attempt to give each to a webhook, a mail server, a pager or a broker.
+// It also keeps the turbines' states at a broker.
 package notify
 
 import (
@@ -27,6 +28,8 @@ const (
 	FirstRetry, LastRetry = time.Second, 5 * time.Minute
 	// Listed is how many alerts a message spells out.
 	Listed = 20
+	// LongestHeader is in bytes, for a value of a webhook's own.
+	LongestHeader = 4096
 )
 
 // Sender is one machine's.
@@ -57,16 +60,18 @@ func (s *Sender) Send(ctx context.Context, hook model.Webhook, body []byte) erro
 	case api.FormatMail:
 		server, _ := s.mailServers.LoadOrStore(hook.URL, newMailServer())
 		return mailError(sendMail(ctx, server.(*mailServer), hook, &m, s.lines(&m)))
+	case api.FormatMQTT:
+		return publishEvent(ctx, hook, m.Event, body)
 	case api.FormatSlack:
-		return s.post(ctx, hook.URL, http.Header{}, slackBody(s.lines(&m), m.Link))
+		return s.post(ctx, hook, http.Header{}, slackBody(s.lines(&m), m.Link))
 	case api.FormatPagerDuty:
-		return s.post(ctx, hook.URL, http.Header{}, pagerDutyBody(hook.Secret, &m, s.lines(&m)))
+		return s.post(ctx, hook, http.Header{}, pagerDutyBody(hook.Secret, &m, s.lines(&m)))
 	case api.FormatAlertmanager:
-		return s.post(ctx, hook.URL, http.Header{}, alertmanagerBody(&m, s.lines(&m)))
+		return s.post(ctx, hook, http.Header{}, alertmanagerBody(&m, s.lines(&m)))
 	case api.FormatTeams:
-		return s.post(ctx, hook.URL, http.Header{}, teamsBody(s.lines(&m), m.Link))
+		return s.post(ctx, hook, http.Header{}, teamsBody(s.lines(&m), m.Link))
 	}
-	return s.post(ctx, hook.URL, signed(hook, m.ID, body), body)
+	return s.post(ctx, hook, signed(hook, m.ID, body), body)
 }
 
 // signed returns the headers of Standard Webhooks.
@@ -86,15 +91,18 @@ func signed(hook model.Webhook, id string, body []byte) http.Header {
 	}
 }
 
-func (s *Sender) post(ctx context.Context, address string, header http.Header, body []byte) error {
+func (s *Sender) post(ctx context.Context, hook model.Webhook, header http.Header, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, postLimit)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, hook.URL, bytes.NewReader(body))
 	if err != nil {
 		return errAddress
 	}
 	req.Header = header
 	req.Header.Set("Content-Type", "application/json")
+	for name, value := range hook.Headers {
+		req.Header.Set(name, value)
+	}
 
 	// The transport alone follows no redirect, and its errors don't quote the address.
 	if user := req.URL.User; user != nil {
@@ -103,14 +111,14 @@ func (s *Sender) post(ctx context.Context, address string, header http.Header, b
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
-		return transportError(err)
+		return withoutSecrets(transportError(err), hook)
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode/100 == 2 {
 		return nil
 	}
-	words, _ := io.ReadAll(io.LimitReader(resp.Body, 100)) // The status says enough without them.
-	err = answerError{fmt.Errorf("it answered with status %d", resp.StatusCode), string(words)}
+	words, _ := io.ReadAll(io.LimitReader(resp.Body, 4*LongestHeader)) // The status says enough without them.
+	err = withoutSecrets(answerError{fmt.Errorf("it answered with status %d", resp.StatusCode), string(words)}, hook)
 	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, resp.StatusCode) {
 		return fmt.Errorf("%w: %w", ErrContent, err)
 	}

@@ -63,6 +63,8 @@ func (s *Sender) AlertsText(m *api.Delivery) string {
 		one, many = "Withdrawn on", "%d alerts withdrawn"
 	case api.HookAlertCleared:
 		one, many = "Cleared on", "%d alerts cleared"
+	case api.HookAlertReviewed:
+		one, many = "Reviewed on", "%d alerts reviewed"
 	default:
 		one = fmt.Sprintf("Snapshot saved, %s, for", first.State)
 		many = fmt.Sprintf("Snapshots saved for %%d alerts, %d of them partial", m.Partial)
@@ -83,6 +85,11 @@ func detail(event string, a *api.Alert) string {
 		if a.Ack != nil {
 			return strings.TrimSpace(fmt.Sprintf("By %s. %s", a.Ack.By, a.Ack.Note))
 		}
+	case api.HookAlertReviewed:
+		if r := a.Review; r != nil && r.Verdict != "" {
+			return strings.TrimSpace(fmt.Sprintf("The verdict of %s is: %s. %s", r.VerdictBy, r.Verdict, r.Note))
+		}
+		return "Its verdict has been taken back."
 	case api.HookAlertWithdrawn:
 		return a.StandingReason
 	case api.HookAlertCleared:

@@ -1,0 +1,185 @@
+package notify
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/eclipse/paho.golang/paho"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/chans"
+	"github.com/windsnap/windsnap/internal/base/must"
+	"github.com/windsnap/windsnap/internal/web/model"
+)
+
+// Every machine that may show a webhook's states is the same client to its broker. So the broker has only one at a time, and
+// publishes that one's will before it admits the next. Each connection begins by publishing every state, and only then says
+// "online". So nothing is stored, and nothing that an earlier machine or a broker's restart has left can stay wrong.
+
+const (
+	// lookEvery is how often the states are worked out while no alert changes, and leastGap how often at most.
+	lookEvery, leastGap = 2 * time.Second, 100 * time.Millisecond
+	// longestRedial is short, since people go by the states.
+	longestRedial = 10 * time.Second
+	inFlight      = 64
+)
+
+// States gives a webhook's as they are now, and a channel that is closed when an alert changes.
+type States func(context.Context, *model.Webhook) ([]api.TurbineState, <-chan struct{}, error)
+
+// Board is what a machine needs to keep the turbines' states at one broker.
+type Board struct {
+	// Hook returns false once the webhook has been removed.
+	Hook   func() (model.Webhook, bool)
+	States States
+	// MayConnect is asked before each connection, and MayStay, if set, every few seconds during one.
+	MayConnect, MayStay func(context.Context) bool
+	// Outcome is told of each failure, and with nil of each connection that has published every state.
+	Outcome func(context.Context, error)
+}
+
+var errNotOurs = errors.New("this machine is not to show the states now")
+
+// Show keeps a board's states at its broker, until ctx ends or the webhook is removed.
+func Show(ctx context.Context, b Board) {
+	s := showing{Board: b, retained: map[string][]byte{}}
+	for pause, failedBefore := time.Duration(0), false; chans.Sleep(ctx, pause); {
+		hook, exists := b.Hook()
+		if !exists {
+			return
+		}
+		began, err := time.Now(), errNotOurs
+		if b.MayConnect(ctx) {
+			err = s.connected(ctx, hook)
+		}
+		switch {
+		case err == nil:
+			pause, failedBefore = 0, false
+		case errors.Is(err, errNotOurs):
+			pause = FirstRetry / 2
+		case ctx.Err() == nil:
+			if b.Outcome(ctx, err); !failedBefore || time.Since(began) > 2*longestRedial {
+				pause = FirstRetry / 2
+			}
+			pause, failedBefore = min(2*pause, longestRedial), true
+		}
+	}
+}
+
+type showing struct {
+	Board
+	place    string
+	retained map[string][]byte // By topic, what the broker may have from this machine.
+}
+
+// BrokerPlace tells apart the sets of states that a broker could have.
+func BrokerPlace(hook *model.Webhook) string {
+	u, err := url.Parse(hook.URL)
+	if err != nil {
+		return hook.Topic
+	}
+	return u.Host + "/" + hook.Topic
+}
+
+// connected serves one connection. It returns nil if the webhook has changed.
+func (s *showing) connected(ctx context.Context, hook model.Webhook) error {
+	if _, _, err := s.States(ctx, &hook); err != nil { // The will, or a fellow, says more than this machine could.
+		return errNotOurs
+	}
+	status := hook.Topic + "/status"
+	b, err := connectBroker(ctx, hook.URL, clientID(hook.Topic), &paho.WillMessage{Topic: status, Payload: []byte("offline"), QoS: 1, Retain: true})
+	if err != nil {
+		return err
+	}
+	defer b.leave()
+	if place := BrokerPlace(&hook); place != s.place {
+		s.place, s.retained = place, map[string][]byte{}
+	}
+	for topic := range s.retained {
+		s.retained[topic] = nil
+	}
+	tick := time.NewTicker(lookEvery)
+	defer tick.Stop()
+	for isFirst := true; ; isFirst = false {
+		now, exists := s.Hook()
+		if !exists || BrokerPlace(&now) != s.place {
+			_ = s.publish(ctx, b, hook.Topic, nil) // Any that stay are marked by the will.
+			return nil
+		} else if now.URL != hook.URL {
+			return nil
+		}
+		began := time.Now()
+		states, changed, err := s.States(ctx, &now)
+		if err != nil {
+			return errNotOurs
+		}
+		gap := max(leastGap, min(3*time.Since(began), lookEvery/2))
+		if err = s.publish(ctx, b, hook.Topic, states); err == nil && isFirst {
+			if err = b.publish(ctx, status, []byte("online"), true); err == nil {
+				s.Outcome(ctx, nil)
+			}
+		}
+		if err != nil || !chans.Sleep(ctx, gap) {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-tick.C:
+			if s.MayStay != nil && !s.MayStay(ctx) {
+				return errNotOurs
+			}
+		case <-b.Done():
+			return errors.New("the broker closed the connection: it may have restarted, or another receiver may have the same topic")
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// publish sends the states that differ from the broker's, and removes those that are no longer among them.
+func (s *showing) publish(ctx context.Context, b *broker, prefix string, states []api.TurbineState) error {
+	work, failing := errgroup.WithContext(ctx)
+	work.SetLimit(inFlight)
+	send := func(topic string, payload []byte) {
+		if failing.Err() == nil {
+			work.Go(func() error { return b.publish(ctx, topic, payload, true) })
+		}
+	}
+	now := make(map[string][]byte, len(states))
+	for i := range states {
+		topic := fmt.Sprintf("%s/farms/%d", prefix, states[i].Farm)
+		if states[i].Turbine != 0 {
+			topic += fmt.Sprint("/turbines/", states[i].Turbine)
+		}
+		if now[topic] = b.fitted(topic, states[i]); !bytes.Equal(now[topic], s.retained[topic]) {
+			s.retained[topic] = now[topic]
+			send(topic, now[topic])
+		}
+	}
+	for topic := range s.retained {
+		if now[topic] == nil {
+			send(topic, nil)
+		}
+	}
+	err := work.Wait()
+	if err == nil {
+		s.retained = now
+	}
+	return err
+}
+
+// fitted lists as many of a state's alerts as the broker takes.
+func (b *broker) fitted(topic string, state api.TurbineState) []byte {
+	payload := must.Get(json.Marshal(state))
+	for !b.takes(topic, payload) && len(state.Alerts) > 0 {
+		state.Alerts = state.Alerts[:len(state.Alerts)/2]
+		payload = must.Get(json.Marshal(state))
+	}
+	return payload
+}
