@@ -44,6 +44,7 @@ func (g *group) inForce(at sample.Time) (own, shared []logged) {
 // lastSaid returns all samples of the last time up to at, so that a resend of them is still known for one.
 // What was put aside of their messages goes too: without it, the rest of a message could pass for a resend.
 // So do those before a will, which hold again when it ends, and other sessions' samples of the same change.
+// So does what shows how far a twin's legs have come.
 func (s *sensor) lastSaid(at sample.Time) []logged {
 	n := countThrough(s.kept, at)
 	if n == 0 {
@@ -60,6 +61,7 @@ func (s *sensor) lastSaid(at sample.Time) []logged {
 			said = append(said, l)
 		}
 	}
+	said = append(said, slices.DeleteFunc(s.stepsOfLegs(sample.Span{From: last - 1, To: last}), func(l logged) bool { return messages[l.entry] })...)
 	if !slices.ContainsFunc(said, func(l logged) bool { return !l.isWill() }) {
 		return append(s.lastSaid(last-1), said...)
 	}

@@ -29,7 +29,7 @@ func (g *group) clone() group {
 	}
 	for i := range own.sensors {
 		s := &own.sensors[i]
-		s.kept, s.resends, s.bunch, s.value, s.vague = slices.Clone(s.kept), slices.Clone(s.resends), bunch{}, s.value.Clone(), slices.Clone(s.vague)
+		s.kept, s.resends, s.bunch, s.tie, s.value, s.vague = slices.Clone(s.kept), slices.Clone(s.resends), bunch{}, nil, s.value.Clone(), slices.Clone(s.vague)
 	}
 	for origin, c := range own.clocks {
 		own.clocks[origin] = new(*c)

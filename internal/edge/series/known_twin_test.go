@@ -3,6 +3,7 @@
 package series
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -10,14 +11,13 @@ import (
 
 // This is expected to fail: see known/README.md.
 
-// Each twin sends "on" and "off" with one time in a message of its own, and one lags.
-func TestKnownATwinsChangesOfOneTimeCountOnce(t *testing.T) {
+// The lagging leg starts under a new name. Its 1 is just what the first would send if the value had returned.
+func TestKnownATwinsNewLegCountsOnce(t *testing.T) {
 	s := story{shape: switches}
-	s.send(0, says(0, 0))
-	for i, value := range []float64{1, 0, 1, 0} {
-		s.send(second+sample.Time(i)*100*ms, says(second, value))
+	for i, leg := range []Leg{legA, legA, legB.AsNew(), legB.AsNew()} {
+		s.send(second+sample.Time(i)*100*ms, on(leg, says(second, float64(1-i%2))))
 	}
-	if got := describe(s.read(between(0, 2*second-1))); got != "1s=1 1.000000001s=0" {
+	if got := fmt.Sprint(valuesOf(pointsOf(s.read(between(0, 2*second-1)).Runs, 0))); got != "[1 0]" {
 		t.Errorf("the pulse counts twice: %s", got)
 	}
 }

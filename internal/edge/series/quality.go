@@ -129,7 +129,7 @@ func (s *sensor) lastWords() []logged {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(s.resends), func(l logged) bool {
-		return !l.IsGatewaysChange() || l.place < last[moment{l.entry, l.came()}]
+		return !l.IsGatewaysChange() || l.place < last[moment{l.entry, l.came()}] || s.isOvertakenCopy(l)
 	})
 }
 
@@ -345,7 +345,7 @@ func (s *sensor) forgetFailures(t sample.Time) {
 		all = append(all, s.kept[countThrough(s.kept, s.kept[old-2].Farm()-1)]) // As forget keeps the sample before the last.
 	}
 	all = slices.Concat(all, s.kept[countThrough(s.kept, t):], s.resends[countThrough(s.resends, t):])
-	s.kept, s.resends, s.bunch = nil, nil, bunch{}
+	s.kept, s.resends, s.bunch, s.tie = nil, nil, bunch{}, nil
 	s.takeAll(all)
 	s.settled, s.hasFailures = len(s.kept), slices.ContainsFunc(s.kept, func(l logged) bool { return l.isFailure() })
 }

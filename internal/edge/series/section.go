@@ -23,7 +23,7 @@ type Reading struct {
 	Source uint32
 	// Status is a sample's OPC UA status code. Zero is plainly good, or none. A gateway's change has none: see SetSent.
 	Status uint32
-	// Catalog is the version by which an edge read the turbine itself, or zero.
+	// Catalog is the version by which an edge read the turbine itself, or zero. A twin's sample has its Leg there.
 	Catalog uint32
 	// Session tells apart the edges that read a turbine themselves, and ranks them. It is zero for a gateway's sample.
 	Session uint16
@@ -121,6 +121,7 @@ const Stalled Mode = 64
 //	the value:  float32, float64, or a varint of decimal digits whose places are in the tag's top 3 bits
 //
 // If the quality has the bit hasMore, the details go on: session uvarint, status uvarint. The session has the catalogue in its bits from 16 on, and the guess from 48 on.
+// The status has a twin's leg from 32 on, which release 0.5.0 passes over.
 // The gateway's number has the traits in its bits from 32 on, and the source from 40 on.
 //
 // The forecast is one more step like the last or, for a sensor's first reading, the first of the sensor
@@ -146,7 +147,7 @@ func (r *Reading) sender() uint64 {
 }
 
 func (r *Reading) reader() uint64 {
-	return uint64(r.Session) | uint64(r.Catalog)<<16 | uint64(r.Guess)<<48
+	return uint64(r.Session) | uint64(r.catalog())<<16 | uint64(r.Guess)<<48
 }
 
 // forecast guesses each time of a section from those before it.
@@ -191,16 +192,16 @@ func AppendReadings(dst []byte, readings []Reading) []byte {
 		tagAt := len(dst)
 		dst = append(dst, 0)
 		alike := r.Offset == last.Offset && r.sender() == last.sender() && r.Quality == last.Quality && r.Mode == last.Mode &&
-			r.reader() == last.reader() && r.Status == last.Status
+			r.Session == last.Session && r.Catalog == last.Catalog && r.Guess == last.Guess && r.Status == last.Status
 		if !alike || r.Sensor-last.Sensor > 1 {
 			tag = tagDetails
 			dst = binary.AppendUvarint(dst, uint64(r.Sensor))
 			dst = binary.AppendVarint(dst, int64(r.Offset))
 			dst = binary.AppendUvarint(dst, r.sender())
 			dst = append(dst, byte(r.Quality), byte(r.Mode))
-			if r.reader() != 0 || r.Status != 0 {
+			if status := uint64(r.Status) | uint64(r.leg())<<32; r.reader() != 0 || status != 0 {
 				dst[len(dst)-2] |= hasMore
-				dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.reader()), uint64(r.Status))
+				dst = binary.AppendUvarint(binary.AppendUvarint(dst, r.reader()), status)
 			}
 		} else if r.Sensor != last.Sensor {
 			tag = tagNextSensor
@@ -349,8 +350,8 @@ func (in *bodyReader) next() bool {
 		in.Mode, in.Session, in.Catalog, in.Guess, in.Status = Mode(in.byte()), 0, 0, 0, 0
 		if in.Quality&hasMore != 0 {
 			in.Quality &^= hasMore
-			reader := in.uvarint()
-			in.Session, in.Catalog, in.Guess, in.Status = uint16(reader), uint32(reader>>16), Guess(reader>>48), uint32(in.uvarint())
+			reader, status := in.uvarint(), in.uvarint()
+			in.Session, in.Catalog, in.Guess, in.Status = uint16(reader), uint32(reader>>16)|uint32(status>>32), Guess(reader>>48), uint32(status)
 		}
 	}
 	newSensor := !in.begun || in.Sensor != lastSensor

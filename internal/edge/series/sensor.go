@@ -76,6 +76,7 @@ type sensor struct {
 	// resends are put aside, and not forgotten, since an entry that arrived before them may still be added.
 	resends []logged
 	bunch   bunch
+	tie     *tie // Nil, or of the last time that a twin has sent twice.
 	// hasRivals says that its samples may be of several sessions.
 	hasRivals bool
 	// sampledWithin is how far apart those see one change.
@@ -120,12 +121,15 @@ func (s *sensor) resolve(span sample.Span) {
 	part := &own.resolved
 	*part = sensor{period: s.period, kept: append(part.kept[:0], before...), resends: part.resends[:0]}
 	part.takeAll(own.unsorted)
+	if to == len(settled) {
+		s.tie = part.tie
+	}
 	s.kept, s.resends = slices.Replace(settled, from, to, part.kept...), slices.Replace(s.resends, asideFrom, asideTo, part.resends...)
 }
 
 // comeLast reports whether some samples follow all that are settled, in messages of their own. They then change nothing about those.
 func (s *sensor) comeLast(added []logged) bool {
-	if s.settled == 0 || len(added) == 0 {
+	if s.settled == 0 || len(added) == 0 || s.lacksTie(added) {
 		return false
 	}
 	first := slices.MinFunc(added, byTime)
@@ -166,7 +170,18 @@ func (s *sensor) take(sent []logged) {
 	if len(sent) > 1 {
 		said = slices.CompactFunc(slices.Clone(sent), repeats)
 	}
-	fresh := said[overlap(s.kept, said):]
+	if !sent[0].hasLeg() {
+		s.keep(sent, said[overlap(s.kept, said):])
+		return
+	}
+	fresh, leg := s.newOnLeg(said)
+	if s.keep(sent, fresh); len(fresh) > 0 {
+		leg.passed = len(s.keptAt(sent[0].Farm()))
+	}
+}
+
+// keep puts aside the samples that are not among some fresh ones.
+func (s *sensor) keep(sent, fresh []logged) {
 	for _, l := range sent {
 		if len(fresh) == 0 || l.place != fresh[0].place {
 			s.resends = append(s.resends, l)
@@ -191,7 +206,7 @@ func (s *sensor) take(sent []logged) {
 func (s *sensor) hasInEarlierRun(l logged) bool {
 	before := countThrough(s.kept, l.Farm()-1)
 	carriesOn := before > 0 && l.Farm()-s.kept[before-1].Farm() <= s.period*3/2
-	mayBeRounded := l.Time%sample.Second == 0 && !carriesOn
+	mayBeRounded := l.MayBeRounded() && !carriesOn
 	if s.period == 0 || mayBeRounded {
 		return false
 	}
@@ -247,6 +262,7 @@ func (s *sensor) forget(t sample.Time) {
 	// A gateway that polls may repeat one sample without end.
 	const mostResends = 1024
 	if len(s.resends) > mostResends {
-		s.resends = slices.Clone(s.resends[len(s.resends)-1:])
+		last := s.resends[len(s.resends)-1]
+		s.resends = append(slices.DeleteFunc(s.stepsOfLegs(sample.Span{To: sample.Forever}), func(l logged) bool { return byTime(l, last) == 0 }), last)
 	}
 }

@@ -91,7 +91,7 @@ func (s *Succession) dataOf(e *log.Entry) (data []byte) {
 func (from *Forerunner) readings(body []byte, imported sample.Time) (list []Reading) {
 	for r := range Readings(body) {
 		heir, ok := from.Heirs[int(r.Sensor)]
-		if !ok || !r.IsSample() || r.Catalog != 0 && r.Farm() > imported && !from.wasReadAlike(r) {
+		if !ok || !r.IsSample() || r.catalog() != 0 && r.Farm() > imported && !from.wasReadAlike(r) {
 			continue
 		}
 		if r.Sensor = uint16(heir.Index); r.Mode == Untimed {

@@ -33,7 +33,7 @@ func bySensorAndTime(a, b *Reading) int {
 
 func isSameSample(a, b Reading) bool {
 	isSameValue := math.Float64bits(a.Value) == math.Float64bits(b.Value)
-	a.Value, b.Value = 0, 0
+	a.Value, b.Value, a.Catalog, b.Catalog = 0, 0, a.catalog(), b.catalog()
 	return isSameValue && a == b
 }
 
@@ -93,7 +93,7 @@ func (s *sieve) sift(kind sample.KindID, section []byte) bool {
 		}
 		i := slices.IndexFunc(same, func(one earlierSample) bool { return isSameSample(one.Reading, in.Reading) })
 		isOther := func(one earlierSample) bool { return !isSameSample(one.Reading, in.Reading) }
-		if i < 0 || in.Time%sample.Second == 0 && slices.ContainsFunc(same, isOther) { // Within a rounded time, a value may return.
+		if i < 0 || in.MayBeRounded() && slices.ContainsFunc(same, isOther) { // Only its leg shows whether its value has returned.
 			return false
 		}
 		if hasRepeats = true; !slices.Contains(s.used, same[i].of) {

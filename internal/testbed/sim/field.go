@@ -33,7 +33,7 @@ type connection interface {
 	close()
 }
 
-type connector func(ctx context.Context, g *gateway, addr string) (connection, error)
+type connector func(ctx context.Context, g *gateway, addr, name string) (connection, error)
 
 // errRejected marks an answer that says not to send the message again.
 var errRejected = errors.New("the farm refused samples")
@@ -102,7 +102,7 @@ func (o *fieldOutlet) run(ctx context.Context) {
 func (o *fieldOutlet) serve(ctx context.Context, addr string) error {
 	g := o.gateway
 	dialling, cancel := context.WithTimeout(ctx, answerWithin)
-	conn, err := o.connect(dialling, g, addr)
+	conn, err := o.connect(dialling, g, addr, o.name())
 	cancel()
 	if err != nil {
 		return err

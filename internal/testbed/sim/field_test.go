@@ -49,7 +49,7 @@ func playField(t *testing.T, g *gateway, edges map[string]*timedEdge, each func(
 		}
 		edges[name].gateway = g
 	}
-	connect := func(_ context.Context, _ *gateway, addr string) (connection, error) { return edges[addr], nil }
+	connect := func(_ context.Context, _ *gateway, addr, _ string) (connection, error) { return edges[addr], nil }
 	outlet := openField(t.Context(), g, []string{"b", "c", "a"}, connect) // Its first choice is the third.
 	whole = sample.Span{From: sample.Now(), To: sample.Now() + 30*sample.Second}
 	for at := whole.From; at < whole.To; at += BatchEvery {

@@ -23,12 +23,12 @@ type lineConnection struct {
 	size    int           // Of the last message.
 }
 
-func connectLine(_ context.Context, g *gateway, addr string) (connection, error) {
+func connectLine(_ context.Context, g *gateway, addr, bucket string) (connection, error) {
 	transport := &http.Transport{
 		TLSClientConfig: g.all.Publish.TLS,
 		DialContext:     func(ctx context.Context, _, addr string) (net.Conn, error) { return g.dial(ctx, addr) },
 	}
-	c := &lineConnection{gateway: g, url: "https://" + addr + "/api/v2/write", client: &http.Client{Transport: transport}, sensors: g.sensors()}
+	c := &lineConnection{gateway: g, url: "https://" + addr + "/api/v2/write?bucket=" + bucket, client: &http.Client{Transport: transport}, sensors: g.sensors()}
 	for i, s := range c.sensors {
 		c.sensors[i].name = fmt.Sprintf("scada,turbine=%d %s=", g.ID, strings.ReplaceAll(s.name, " ", "_"))
 	}

@@ -89,7 +89,7 @@ func TestAFieldGatewaySendsAgainWhatWasNotTaken(t *testing.T) {
 			start := sample.Now()
 			failure, end := start+3*sample.Second, start+5*sample.Second
 			edges := map[string]*fakeEdge{"first": {until: failure, grace: grace}, "second": {until: sample.Forever, grace: grace}}
-			connect := func(_ context.Context, _ *gateway, addr string) (connection, error) { return edges[addr], nil }
+			connect := func(_ context.Context, _ *gateway, addr, _ string) (connection, error) { return edges[addr], nil }
 			outlet := openField(t.Context(), newGateway(&Gateways{}, siteTurbine(start), 1), []string{"first", "second"}, connect)
 			for at := start; at < end; at += BatchEvery {
 				time.Sleep(time.Duration(BatchEvery))

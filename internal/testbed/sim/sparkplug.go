@@ -35,7 +35,7 @@ type sparkplugConnection struct {
 	seq     uint8
 }
 
-func connectSparkplug(ctx context.Context, g *gateway, addr string) (connection, error) {
+func connectSparkplug(ctx context.Context, g *gateway, addr, id string) (connection, error) {
 	plain, err := g.dial(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func connectSparkplug(ctx context.Context, g *gateway, addr string) (connection,
 		OnPublishReceived: []func(paho.PublishReceived) (bool, error){rebirth},
 		PingHandler:       c.pinger,
 	})
-	_, err = c.client.Connect(ctx, &paho.Connect{CleanStart: true, KeepAlive: 30})
+	_, err = c.client.Connect(ctx, &paho.Connect{ClientID: id, CleanStart: true, KeepAlive: 30})
 	if err == nil {
 		_, err = c.client.Subscribe(ctx, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: c.topic("NCMD")}}})
 	}

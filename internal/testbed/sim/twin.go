@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -63,4 +64,12 @@ func (o twinOutlet) status() status {
 func (o twinOutlet) close(ctx context.Context) {
 	o[0].close(ctx)
 	o[1].close(ctx)
+}
+
+// name is a twin's client id or bucket, by which the farm tells its two streams apart. Other gateways give none.
+func (o *fieldOutlet) name() string {
+	if g := o.gateway; g.all.Twin {
+		return fmt.Sprintf("sim-%d-%d-%d", g.ID, g.number, o.number)
+	}
+	return ""
 }

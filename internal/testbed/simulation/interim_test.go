@@ -97,7 +97,7 @@ func (f fault) mayBreakALink() bool {
 // wasNotTheSource wants no source blamed for a sample that the farm had acknowledged by some time.
 func (a *audit) wasNotTheSource(earlier *record, m api.Missing, stream api.Stream, by sample.Time) string {
 	from := a.sent.sensors[stream]
-	if from == nil || declaresStep(m, from.overlaps) {
+	if from == nil || declaresStep(m, from.overlaps) || from.declaresRounding(m) {
 		return ""
 	}
 	if x := from.keptIn(m, by); x != nil && !declaresStep(m, a.overlapsIn(earlier, from)) {

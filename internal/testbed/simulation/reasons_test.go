@@ -98,7 +98,7 @@ func (a *audit) untrue(rec *record, m api.Missing, stream api.Stream) (promise, 
 	if isGone && a.wentWithItsDisks(stream, span) {
 		return "", ""
 	}
-	if declaresStep(m, from.overlaps) {
+	if declaresStep(m, from.overlaps) || from.declaresRounding(m) {
 		return "", ""
 	}
 	if x := from.keptIn(m, sample.Forever); x != nil {

@@ -29,7 +29,7 @@ func (w *lineWire) post(ctx context.Context, addr string, message []*reading) ([
 	if len(message) == 0 {
 		return nil, nil
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+"/write", bytes.NewReader(w.lines(message)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+addr+"/write"+[]string{"", "?db=second"}[w.connection], bytes.NewReader(w.lines(message)))
 	if err != nil {
 		return nil, err
 	}

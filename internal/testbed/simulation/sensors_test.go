@@ -38,6 +38,9 @@ func (g *gateway) readPeriodic(readings []*reading, sensors []*sensor, span samp
 				continue
 			}
 			x.value = g.model.Value(kind.ID, i, beat)
+			if g.twin != nil && g.twin.rounds {
+				g.round(x, i, beat)
+			}
 			if flagged := g.eventFor(badQuality, x); flagged != nil {
 				x.quality = max(api.Bad, uint8(flagged.Value))
 			}

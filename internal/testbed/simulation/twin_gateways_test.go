@@ -9,7 +9,8 @@ import (
 )
 
 // A million seeds from this one on have field gateways that send everything to two edges.
-const firstOfTwins = 87_000_000
+// In its second half, they round their times.
+const firstOfTwins, firstOfRoundedTwins = 87_000_000, 87_500_000
 
 // secondFeed is how a gateway's second connection differs from its first.
 type secondFeed struct {
@@ -18,6 +19,8 @@ type secondFeed struct {
 	// It lags by holds, and sends nothing in parted. What it has then is sent afterwards.
 	holds  sample.Time
 	parted sample.Span
+	// rounds has both send periodic samples with their times rounded down to seconds.
+	rounds bool
 }
 
 func (d *drawer) twins() {
@@ -36,12 +39,28 @@ func (d *drawer) twins() {
 		case 1:
 			second.parted = sample.Span{From: from, To: from + pick(d, 3000*milli, 20_000*milli, 50_000*milli)}
 		}
+		second.rounds = d.seed >= firstOfRoundedTwins && h.backlog == oldestFirst
 		h.becomeTwin(second)
 	}
 }
 
 func (h *habit) becomeTwin(second secondFeed) {
 	h.twin, h.roams, h.declared.quality, h.declared.twin = &second, false, api.QualityOPCUA, api.TwinYes
+}
+
+// round gives a reading its whole second. One value returns in each, and no two in a row do, which would look like a resend on any gateway.
+func (g *gateway) round(x *reading, sensor int, beat sample.Time) {
+	tenth := beat % second / (100 * milli)
+	if tenth == 7 {
+		tenth, x.value = 1, g.model.Value(x.sensor.kind.ID, sensor, beat-600*milli)
+	}
+	x.taken, x.value = x.taken-x.taken%second, x.value+float32(tenth)/1024
+}
+
+// declaresRounding reports whether a record says what it does of any sensor with rounded times: that those are filled twice, or lie too far apart.
+func (s *sensor) declaresRounding(m api.Missing) bool {
+	twin := s.gateway.twin
+	return twin != nil && twin.rounds && !s.kind.OnChange && (m.Reason == "source_restarted" || m.Reason == "source_silent" && spanOf(m.Span).Len() <= second)
 }
 
 // twinSender has a queue for each connection, and neither waits for the other.

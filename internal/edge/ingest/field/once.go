@@ -35,6 +35,7 @@ var lookBacks = [...]sample.Time{30 * sample.Second, 5 * sample.Minute, resentWi
 
 // Sender is one connection of a client that names its messages. It belongs to one goroutine.
 type Sender struct {
+	name      string
 	client    uint32
 	connected sample.Time
 	heard     sample.Time
@@ -47,6 +48,7 @@ type Sender struct {
 	joined   []int    // The turbines of which it has itself sent a change.
 	will     []*willed
 	standing sample.Time // This edge's, when the will's sensors were last vouched for.
+	debut    debut
 }
 
 type turbineSensor struct {
@@ -69,7 +71,7 @@ type looked struct {
 // NewSender takes a client's id among those of the write's gateway, and when it connected.
 func (w *Write) NewSender(id string, connected sample.Time) *Sender {
 	s := &Sender{
-		client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), connected: connected, heard: w.Arrived,
+		name: id, client: crc32.ChecksumIEEE([]byte(id)) ^ w.gateway(), connected: connected, heard: w.Arrived,
 		looks: map[look]looked{}, latest: map[turbineSensor]sample.Time{},
 	}
 	s.recallTurbines(w)
@@ -83,6 +85,7 @@ func (s *Sender) Hear(w *Write) {
 		clear(s.looks)
 	}
 	s.heard, w.sender = w.Arrived, s
+	w.OnLeg(s.name)
 }
 
 // noteChanges takes a part whose samples have their offsets. There may be no sender.

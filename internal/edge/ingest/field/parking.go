@@ -43,7 +43,11 @@ type parking struct {
 func (w *Write) Who() trust.Identity { return w.who }
 
 // Next starts another write of the same gateway.
-func (w *Write) Next() *Write { return must.Get(w.in.NewWrite(w.protocol, w.who)) } // A farm never loses its catalogue.
+func (w *Write) Next() *Write {
+	next := must.Get(w.in.NewWrite(w.protocol, w.who)) // A farm never loses its catalogue.
+	next.leg = w.leg
+	return next
+}
 
 // NodeKey names one of the gateway's nodes on every edge.
 func (w *Write) NodeKey(name string) uint64 { return w.deviceKey(name) }

@@ -100,6 +100,7 @@ func (t *turbine) prepare(ctx context.Context, w *Write, p *Part) (entries []log
 			p.readings[kind] = append(p.readings[kind], series.Reading{Time: min(at, arrived), Gateway: p.gateway, Mode: series.Replay})
 		}
 	}
+	w.markLeg(p)
 	// Changes go first, since the signs of life that came with them move their frontier on.
 	entries, _ = p.entries(onChange, log.Changes, t.changesCame(w, p, onChange))
 	periodicEntries, unbroken := p.entries(periodic, 0, arrived)

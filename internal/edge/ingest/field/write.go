@@ -64,6 +64,7 @@ type Write struct {
 	voices      map[int]voices  // By turbine.
 	mayBeReplay bool            // The message at hand may be an old one that a broker has retained.
 	declared    Gateway
+	leg         series.Leg // Zero unless it is a twin's.
 	raised      []*question
 	dialect
 	status  lastStatus

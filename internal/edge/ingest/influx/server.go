@@ -150,7 +150,8 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	unit, ok := precisions[r.URL.Query().Get("precision")]
+	query := r.URL.Query()
+	unit, ok := precisions[query.Get("precision")]
 	if !ok {
 		h.refuse(w, who, &refusal{http.StatusBadRequest, field.Malformed, "precision must be ns, us, ms, s, m or h"})
 		return
@@ -174,7 +175,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.place.Store(place)
 	from := ingest.SenderAt(who.Name, r.RemoteAddr)
-	problems, refused, err := h.commit(r.Context(), who, newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
+	problems, refused, err := h.commit(r.Context(), who, cmp.Or(query.Get("bucket"), query.Get("db")), newLines(room.body.Bytes(), unit, &room.point), conn.made, place, h.paces.IsPaced(from))
 	if err != nil || place.HasBacklog() {
 		h.paces.NoteWait(from, began)
 	}
@@ -195,7 +196,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 }
 
 // commit returns when two disks have all of a body that was not refused.
-func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
+func (h *handler) commit(ctx context.Context, who trust.Identity, bucket string, body *lines, connected sample.Time, place *ingest.Place, paced bool) (problems []field.Problem, refused int, err error) {
 	turn, cancel := context.WithTimeoutCause(ctx, turnPatience, errBusy)
 	defer cancel()
 	var waits []func() error
@@ -208,6 +209,7 @@ func (h *handler) commit(ctx context.Context, who trust.Identity, body *lines, c
 			break
 		}
 		write.ReadOn(connected, ctx.Done())
+		write.OnLeg(bucket)
 		write.Paced = paced
 		more = body.decode(write)
 		found, n := write.Problems()

@@ -105,6 +105,7 @@ func (n *edgeNode) look(ctx context.Context, since sample.Time) (isDone bool) {
 	if err != nil || n.all.inputs.IsOutdated() {
 		return false
 	}
+	w.OnLeg(n.Client)
 	defer n.leaveBacklog()
 	isReadElsewhere := n.readBook(ctx, w, since)
 	d := &desk{hand: hand{&sparkplug{all: n.all}, w.Next(), noPacket}, ctx: ctx, n: n}
