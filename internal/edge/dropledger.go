@@ -18,7 +18,7 @@ import (
 )
 
 // DropLedger deletes a stopped edge's copy of its farm's ledger, so that the farm can begin another. The alerts and snapshots by hand that
-// headquarters awaits word of become notices first, and it returns how many there were. Shelves are kept too.
+// headquarters awaits word of become notices first, with their courses, and it returns how many there were. Shelves are kept too.
 // If it can't read them all, it goes on only with loseData.
 func DropLedger(disk vfs.FS, data string, farm int, loseData bool) (kept int, err error) {
 	return DropOnlyLedger(disk, data, farm, loseData, 0)
@@ -35,8 +35,10 @@ func DropOnlyLedger(disk vfs.FS, data string, farm int, loseData bool, edges int
 		r.showOld()
 		var unsent []state.Notice
 		for _, id := range r.State.Order {
-			if r.State.OwesHQ(id) {
-				unsent = append(unsent, state.NoticeOf(&r.State.Alerts[id].Alert))
+			if alert := r.State.Alerts[id]; r.State.OwesHQ(id) || r.State.Following[id].Unsent {
+				notice := state.NoticeOf(&alert.Alert)
+				notice.Course = alert.Course
+				unsent = append(unsent, notice)
 			}
 		}
 		if err := keepShelves(disk, data, r.State.Shelves); err != nil {

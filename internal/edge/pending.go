@@ -54,7 +54,8 @@ func (r *replica) showPending(list []state.Notice) {
 		id := notice.Alert.ID()
 		committed, old := r.State.Alerts[id], r.pending[id]
 		addsNothing := old != nil && (old.notice.Finding.Ended != 0 || notice.Finding.Ended == 0)
-		if addsNothing || r.State.Has(&notice) {
+		isLater := old != nil && notice.Course != nil && (old.notice.Course == nil || old.notice.Course.Rev < notice.Course.Rev)
+		if addsNothing && !isLater || r.State.Has(&notice) {
 			continue
 		}
 		var before *model.Alert
@@ -64,7 +65,10 @@ func (r *replica) showPending(list []state.Notice) {
 		next := &pending{notice: notice, since: time.Now()}
 		if old != nil {
 			next = new(*old)
-			next.notice.Finding.Ended = notice.Finding.Ended
+			next.notice.Finding.Ended = cmp.Or(old.notice.Finding.Ended, notice.Finding.Ended)
+		}
+		if isLater {
+			next.notice.Course = notice.Course
 		}
 		r.pending[id] = next
 		r.feed.Publish(before, shown(committed, next))

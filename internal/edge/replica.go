@@ -140,7 +140,7 @@ func (r *replica) announce(change state.AlertChange) {
 	if change.Before != nil || p != nil {
 		before = new(shown(change.Before, p))
 	}
-	if p != nil && change.After.Has(&p.notice) {
+	if p != nil && change.After.Has(&p.notice) && change.After.HasCourseOf(&p.notice) {
 		delete(r.pending, change.After.ID())
 	}
 	if p != nil {

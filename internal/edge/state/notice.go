@@ -13,6 +13,25 @@ type Notice struct {
 	Alert   records.Alert
 	// Committed is the ledger's record, if only the end is news. A ledger that is begun again lacks it.
 	Committed *records.Alert `cbor:",omitempty"`
+	// Course is what a ledger that has been dropped had of that.
+	Course *records.Course `cbor:",omitempty"`
+}
+
+// HasCourseOf reports whether a notice has no later course.
+func (a *Alert) HasCourseOf(n *Notice) bool {
+	return n.Course == nil || a.Course != nil && a.Course.Rev >= n.Course.Rev
+}
+
+// takeCourse takes a notice's, once the ledger has its alert.
+func (a *applier) takeCourse(n *Notice) {
+	if n.Course == nil {
+		return
+	}
+	id := n.Alert.ID()
+	if alert := a.Alerts[id]; alert != nil && !alert.HasCourseOf(n) {
+		a.update(id, func(alert *Alert) { alert.Course = n.Course })
+		a.unsendCourse(id)
+	}
 }
 
 // NoticeOf makes a notice again from the alert that it showed.
@@ -123,7 +142,7 @@ func (a *applier) listStray(alert *Alert) {
 func (s *State) Has(n *Notice) bool {
 	id := n.Alert.ID()
 	if alert := s.Alerts[id]; alert != nil {
-		return alert.Has(n) && !alert.Trial
+		return alert.Has(n) && alert.HasCourseOf(n) && !alert.Trial
 	}
 	return s.Forgotten[id] != 0
 }

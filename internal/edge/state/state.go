@@ -299,6 +299,7 @@ func (s *State) Apply(index uint64, c *Command) Changes {
 			a.noteApart(&c.Notices[i])
 		}
 		a.notice(&c.Notices[i], c.Former)
+		a.takeCourse(&c.Notices[i])
 	}
 	a.outdateUnfinished()
 	a.hearFromHQ(c)

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -65,6 +67,42 @@ func TestDroppingALedgerKeepsItsUnsentAlerts(t *testing.T) {
 	s.trip(rawLimit, 1, 1, 30*second)
 	s.add(fault{kind: linkDown, farm: 1, at: 20 * second, length: 50 * second})
 	loseLedger(t, s, sameAlerts)
+}
+
+// The link is down from before the alert, or from when headquarters has only that.
+func TestDroppingALedgerKeepsItsUnsentCourses(t *testing.T) {
+	for _, down := range []sample.Time{5 * second, 83 * second} {
+		t.Run(fmt.Sprint(down/second), func(t *testing.T) {
+			s := warmsUp()
+			s.add(fault{kind: linkDown, farm: 1, at: down, length: 240*second - down})
+			var want api.Alert
+			playUnchecked(t, s, func(r *run) {
+				r.at(230*second, func() {
+					want = r.list(r.groups[1])[0]
+					var starts []func()
+					for _, m := range r.groups[1].machines {
+						starts = append(starts, r.stop(m, kill))
+						must.Get(edge.DropLedger(m.disk, dataDir, 1, false))
+					}
+					for _, start := range starts {
+						start()
+					}
+				})
+			}, func(r *run) {
+				if r.sleepUntil(5 * minute); want.Onset == 0 || want.Worst == nil || len(want.Linked) != 2 {
+					r.Fatalf("the farm had %+v", want)
+				}
+				for _, g := range r.groups {
+					if got := r.list(g)[0]; got.Onset != want.Onset || !reflect.DeepEqual(got.Worst, want.Worst) || !reflect.DeepEqual(got.Linked, want.Linked) {
+						r.Errorf("group %d has %+v, want %+v", g.farm, got, want)
+					}
+				}
+				if linked := r.linked(); len(linked) != 2 {
+					r.Errorf("the linked snapshots are %+v", linked)
+				}
+			})
+		})
+	}
 }
 
 // The first edge has only a notice of the alert, which the others have committed and sent.
