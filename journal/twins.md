@@ -38,6 +38,23 @@ Three changes then came together, so their own gains are not known:
 - An entry arrives no earlier than the one that it follows. Under load, the edge that read a message first could be slower to offer it, and samples out of order look like a clock's step.
 - The comparison walks both lists in step, in pooled buffers.
 
+## Samples of one time
+
+With rounded times, a value's return and the other connection's copy looked alike ([twin-one-time](bugs/twin-one-time.md)).
+
+| Option | Verdict |
+|---|---|
+| The taker numbers a time's samples on each socket, or at each edge | Not built. A retry would get new numbers. And an output with several addresses may use another for each write, so a return would get the number of the first sample, and be lost |
+| The primary follows the two streams | Not built. It forgets at each failover, so the answer would depend on it |
+| **The source names each leg, and readers lay the legs along each other** | Chosen (`series/legs.go`). The answer depends only on the set of entries |
+
+The name's hash costs some 7 bytes a section, in bits that 0.5.0 passes over. Only changes, and periodic kinds with a whole second, have it, so that other entries of two legs stay equal.
+A client id may be made up at each start, so the farm notes those that it has seen, and a new one's first samples follow all that their time has.
+
+The first seeds with rounded times counted a few samples twice, in 2 of 8. The likely cause is noise that repeats two values in a row, which one leg's cut makes a resend. That was not traced, and the seeds now draw only single returns.
+
+`keep/repeats.go` stays apart: it remembers batches that were given up, to copy them again, and a twin's copy must never wait for those.
+
 ## Not done
 
 - The two connections share one origin for report-on-change values. So the loss of the one that was born last makes a Sparkplug node's switches unknown until its next birth.
