@@ -53,7 +53,7 @@ func (s *step) questionLimit(t plan.Test, checkAt, limitAt span) {
 		s.questionFahrenheit(x, limitAt)
 	case v.quantity == percentage && v.usual == interval{} && t.Check == plan.Below && x >= 50 && x < 100:
 		share := v.write(rounded(x-100, exactDigits))
-		s.ask(limitAt, share, "A comparison is 0%% when the two are equal, so this would alert nearly all the time. For less than %s of the other, write 'below %s'. Did you mean that?", v.write(x), share)
+		s.ask(limitAt, share, "A comparison is 0%% when the two are equal, so this would %s nearly all the time. For less than %s of the other, write 'below %s'. Did you mean that?", s.verb(), v.write(x), share)
 	default:
 		s.questionUsualValues(t, plain, checkAt, limitAt)
 	}
@@ -86,6 +86,8 @@ func (s *step) questionUsualValues(t plan.Test, plain string, checkAt, limitAt s
 	}
 	alerting, known := s.alertingNow(t)
 	switch {
+	case s.plan.Records != nil: // It rings nowhere, and healthy minutes are what it is for.
+		s.noteTrueNow(plain, alerting, known)
 	case known > 0 && alerting*2 > known && alerting > 1:
 		s.ask(at, fix, "This would alert on %s of %s right now. %s", thousands(alerting), counted(known, "turbine"), question)
 	case alwaysTrips(t, v.usual) && v.usual == interval{}:
@@ -97,6 +99,14 @@ func (s *step) questionUsualValues(t plan.Test, plain string, checkAt, limitAt s
 		s.ask(at, fix, "The usual range of %s is %s, so this would alert on nearly every turbine. %s", v.subject, v.writeRange(v.usual.low, "to", v.usual.high), question)
 	case tooWarm:
 		s.ask(at, fix, "This would alert on every turbine that is cooler than %s. %s", v.write(x), question)
+	default:
+		s.noteTrueNow(plain, alerting, known)
+	}
+}
+
+// noteTrueNow says how many of the turbines with known readings meet a test.
+func (s *step) noteTrueNow(plain string, alerting, known int) {
+	switch {
 	case known > 0 && slices.ContainsFunc(s.plan.Steps, func(step plan.Step) bool { return step.Op == plan.Rolling }):
 		s.note("'%s' is true on %s of %s right now, by their latest readings and not the whole window.", capital(plain), thousands(alerting), counted(known, "turbine"))
 	case known > 0:

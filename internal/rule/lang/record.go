@@ -105,3 +105,11 @@ func (c *checker) sayRecording(when string) string {
 	}
 	return text + " It saves the next once that has ended, and begins again."
 }
+
+// verb is what the rule does when its test is met.
+func (c *checker) verb() string {
+	if c.plan.Records != nil {
+		return "record"
+	}
+	return "alert"
+}

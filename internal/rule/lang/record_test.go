@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/sample"
 )
 
 func TestRecordingsAreTidied(t *testing.T) {
@@ -42,6 +43,21 @@ func TestWhatARecordingCannotDoIsRefused(t *testing.T) {
 	} {
 		if got := Check("read power | "+text, catalog.Reference(2, 3), nil); got.Outcome != Stop || !strings.Contains(got.Message, want) {
 			t.Errorf("%q gives %s: %s", text, got.Outcome, got.Message)
+		}
+	}
+}
+
+func TestARecordingIsNeverSaidToAlert(t *testing.T) {
+	atFullLoad := liveFunc(func(int, sample.Group) []float64 { return []float64{1800} })
+	for text, want := range map[string]Outcome{
+		"read power | record if above 1.5 MW for 10 min | at most every 7 days":            OK,
+		"read gearbox oil temp | record if below 95 | at most every 7 days":                OK,
+		"read power | only within 10s after grid voltages below 400 V | record if below 5": OK,
+		"read power | only within 5s after wind speed above 20 | record if below 5 for 9s": Ask,
+		"read power | compare with farm in % | record if below 80%":                        Ask,
+	} {
+		if got := Check(text, catalog.Reference(2, 6), atFullLoad); got.Outcome != want || strings.Contains(got.Message+got.ReadBack, "alert") {
+			t.Errorf("%q gives %s: %s\n%s", text, got.Outcome, got.Message, got.ReadBack)
 		}
 	}
 }

@@ -34,8 +34,8 @@ func (s *step) within() {
 // questionWithin asks about windows and hold times that are longer than a gate stays open.
 func (c *checker) questionWithin(g *plan.Gate, wait sample.Time) {
 	if wait >= g.Within {
-		c.ask(c.whileAt, noFix, "Windows and hold times start when the condition is met, and this rule's take %s. So it would alert only if the condition itself lasted. Is %s long enough?",
-			lasting(wait), lasting(g.Within))
+		c.ask(c.whileAt, noFix, "Windows and hold times start when the condition is met, and this rule's take %s. So it would %s only if the condition itself lasted. Is %s long enough?",
+			lasting(wait), c.verb(), lasting(g.Within))
 	}
 }
 
@@ -53,6 +53,8 @@ func (c *checker) sayWithin(g *plan.Gate) string {
 	text := "An alert ends when that time is up"
 	if c.plan.Clear.Manual {
 		text = "An alert stays when that time is up"
+	} else if c.plan.Records != nil {
+		text = "It starts afresh when that time is up"
 	}
 	if c.names.perTurbine(g.Sensors) > 1 {
 		return "Any one of those sensors is enough. " + text + "."
