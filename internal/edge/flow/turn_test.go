@@ -6,9 +6,34 @@ import (
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/sample"
 )
+
+func TestReviewsOfInputThatIsStillComingLeaveTheProcessorToIt(t *testing.T) {
+	story(t, hot, func(f *farm) {
+		const fetchTime, length, rules = 240 * time.Millisecond, 90, 8
+		f.setRules(slices.Repeat([]string{hot}, rules)...)
+		f.cutOff(1, 5, 100)
+		f.heatUp(1, 10, 15)
+		f.runUntil(100)
+		f.runner.SetUnread(mesh.Unread{1: {Kinds: sample.KindsOf(edgetest.NacelleTemp), From: f.at(5)}})
+		f.inject(faults{lag: fetchTime})
+		f.fetches.Store(0)
+		f.replay(1, 5, 20)
+		for s := range sample.Time(length) {
+			f.list(1, 5, 6)
+			f.runUntil(101 + s)
+		}
+		if worked := time.Duration(f.fetches.Load()) * fetchTime; worked > length*time.Second/4 {
+			f.t.Errorf("reviews worked for %v of %d s", worked, length)
+		}
+		f.runUntil(130 + length)
+		f.want(slices.Repeat([]life{{provisional, confirmed}}, rules)...)
+	})
+}
 
 // A backlog needs all three processors for 60 s, and each second brings more reviews than those could make.
 func TestReviewsLeaveTheProcessorsToABacklogThoughEachFetchIsLong(t *testing.T) {
@@ -38,7 +63,7 @@ func TestReviewsLeaveTheProcessorsToABacklogThoughEachFetchIsLong(t *testing.T) 
 				f.t.Error("reviews took over a fifth of the processors")
 			}
 			f.runUntil(220)
-			f.wantConfirmed(1)
+			f.want(life{provisional, confirmed})
 		})
 	}
 }
@@ -60,7 +85,7 @@ func TestASpanThatIsListedAgainWhileItsReviewWaitsIsJudgedOnce(t *testing.T) {
 				f.list(1, 5, 20)
 			}
 			f.runUntil(200)
-			f.wantConfirmed(14)
+			f.want(slices.Repeat([]life{{confirmed}}, 14)...)
 			fetches = f.fetches.Load()
 		})
 		return fetches
