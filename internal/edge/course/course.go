@@ -8,7 +8,7 @@
 //  3. The leader asks for linked snapshots of the onset and the end. Alerts of about one time share those (link.go).
 //
 // Any alert's edge also looks at the other sensors of its turbine, and asks for a linked snapshot of the oddest (oddest.go).
-// The leader asks for those of rules that record (record.go).
+// The leader asks for those of rules that record (record.go). A task's edge asks for more while their tests are met (repeat.go).
 //
 // A linked snapshot is a snapshot by hand that has a reason, so it is cut, sent, checked and kept as those are.
 package course
@@ -52,11 +52,13 @@ type Follower struct {
 	Options
 	// failedAt has when each course could last not be read.
 	failedAt map[records.AlertID]sample.Time
+	// unmet has the pause of each recorder whose test was not met at its last repeat.
+	unmet map[recorder]sample.Span
 }
 
 // New returns one that does nothing until it is run.
 func New(opts Options) *Follower {
-	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}}
+	return &Follower{Options: opts, failedAt: map[records.AlertID]sample.Time{}, unmet: map[recorder]sample.Span{}}
 }
 
 // Run works until ctx ends. Whatever fails is tried again in a later round.
@@ -74,6 +76,7 @@ func (f *Follower) Run(ctx context.Context) {
 		if f.Leader() != "" {
 			f.readDue(sched.As(ctx, sched.Upkeep))
 			f.lookAtDue(sched.As(ctx, sched.Upkeep))
+			f.repeatDue(sched.As(ctx, sched.Upkeep))
 		}
 	}
 	<-leading

@@ -27,14 +27,25 @@ type moment struct {
 	watch int
 }
 
-// dueRecords returns the next recording of each rule and place, if its window is over.
+// isRepeat reports whether it is later than its alert. The ledger doesn't know whether the test was met then.
+func (m *moment) isRepeat() bool { return m.Time != m.alert.Time }
+
+// dueRecords returns the recordings of alerts' own times that can be asked for.
 func dueRecords(farm *state.State, now sample.Time) (due []state.Record) {
+	for _, moments := range dueMoments(farm, now, func(m *moment) bool { return !m.isRepeat() }) {
+		due = append(due, recordOf(farm, moments, now))
+	}
+	return due
+}
+
+// dueMoments returns those of the next recording of each rule and place, among the wanted ones, if its window is over.
+func dueMoments(farm *state.State, now sample.Time, isWanted func(*moment) bool) (due [][]moment) {
 	moments := map[recorder][]moment{}
 	for id, alert := range farm.Alerts {
 		if !alert.Trial {
 			continue
 		}
-		if m, ok := momentOf(farm, id, alert, now); ok {
+		if m, ok := momentOf(farm, id, alert, now); ok && isWanted(&m) {
 			by := recorder{alert.Rule, alert.Key.Place()}
 			moments[by] = append(moments[by], m)
 		}
@@ -49,7 +60,7 @@ func dueRecords(farm *state.State, now sample.Time) (due []state.Record) {
 			continue
 		}
 		all = slices.DeleteFunc(all, func(m moment) bool { return m.Time > first.Time+together || m.watch != first.watch })
-		due = append(due, recordOf(farm, all, now))
+		due = append(due, all)
 	}
 	return due
 }
@@ -70,8 +81,7 @@ func momentOf(farm *state.State, id records.AlertID, alert *state.Alert, now sam
 		return m, line.Span.To > now-lookWithin
 	}
 	m.Time, m.watch = now-plan.After-settled, line.Latest()
-	isStillSo := alert.Cleared == 0 && !alert.Unchecked
-	return m, isStillSo && m.Time >= next
+	return m, alert.Cleared == 0 && !alert.Unchecked && m.Time >= next
 }
 
 // recordOf asks for one snapshot that has the streams of each moment's alert, around the first.

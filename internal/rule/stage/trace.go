@@ -1,6 +1,8 @@
 package stage
 
 import (
+	"slices"
+
 	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -73,6 +75,22 @@ func (r *Trace) Onset(key plan.Key, severity plan.Severity) sample.Time {
 		return 0
 	}
 	return onset
+}
+
+// Meets reports whether some member of a key meets a test, at the time that Advance has reached.
+// A change and a count are of instants, so for those it is enough that a value is being tested.
+func (r *Trace) Meets(key plan.Key) bool {
+	d := r.task.detector
+	index, ok := d.index[key]
+	return ok && slices.ContainsFunc(d.members[index], func(column int) bool {
+		v := d.current(column, r.task.now)
+		for i := range d.cond.Tests {
+			if test := &d.cond.Tests[i]; v&(1<<i) != 0 || v != 0 && (test.Times > 0 || test.Check == plan.Changes) {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // metSince returns when the timer began by which a key meets a test at t, or sample.Forever if it doesn't.

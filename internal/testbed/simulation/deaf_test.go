@@ -10,7 +10,7 @@ import (
 // mayBeUnheard returns when a rule may say that it has judged no silence, since nobody listened: while half of the farm's
 // edges are stopped or paused, and for its count after that. Such a span excuses nothing.
 func (a *audit) mayBeUnheard(farm, rule int) (spans sample.Spans) {
-	for _, test := range a.ruleOn(farm, a.rules[rule-1].text).Tests {
+	for _, test := range a.ruleOn(farm, a.textOf(rule)).Tests {
 		for _, span := range a.halfAway(farm) {
 			if test.Check == plan.Silent {
 				spans = spans.Add(sample.Span{From: span.From - a.unwritten(farm), To: a.listensAgain(farm, span.To) + max(test.For, plan.Stale)})

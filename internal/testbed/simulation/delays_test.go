@@ -13,7 +13,7 @@ import (
 
 // outOfStep returns the times at which a turbine's input to a rule was late, if the rule has others to go with it.
 func (a *audit) outOfStep(farm, rule, turbine int) (spans sample.Spans) {
-	inputs := a.inputs(a.offline(farm, a.rules[rule-1].text, nil).Rule, api.Key{Turbine: turbine})
+	inputs := a.inputs(a.offline(farm, a.textOf(rule), nil).Rule, api.Key{Turbine: turbine})
 	for _, s := range inputs {
 		isOther := func(other *sensor) bool { return other.gateway != s.gateway }
 		if s.gateway.turbine != turbine || s.gateway.protocol == batch || !slices.ContainsFunc(inputs, isOther) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +37,8 @@ const (
 type run struct {
 	// tokens has the secrets of each gateway's first and second, by its address.
 	tokens map[string][2]string
+	// recordings has the texts of the rules that record, by id. They are none of the script's.
+	recordings sync.Map
 	*world
 	origin, dataFrom sample.Time
 	model            *sim.Model

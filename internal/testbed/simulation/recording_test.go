@@ -21,7 +21,17 @@ const (
 
 // addRecording starts a rule that is none of the script's, so that any alert of it fails the audit.
 func (r *run) addRecording(text string) int {
-	return must.Get(r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Name: "routine", Text: text, Confirm: true})).ID
+	id := must.Get(r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Name: "routine", Text: text, Confirm: true})).ID
+	r.recordings.Store(id, text)
+	return id
+}
+
+// textOf returns that of any rule whose coverage is audited.
+func (r *run) textOf(rule int) string {
+	if text, ok := r.recordings.Load(rule); ok {
+		return text.(string)
+	}
+	return r.rules[rule-1].text
 }
 
 // auditRecordings waits until each that is from before now has all that was kept, and returns those of farm 1 by turbine and rising time.
@@ -102,6 +112,28 @@ func TestHealthyMinutesAreRecordedAsOftenAsAskedWithinTheBudget(t *testing.T) {
 		}
 		if _, err := r.groups[0].api.AddRule(r.ctx, api.RuleRequest{Text: recordsHeat, Confirm: true}); err == nil || !strings.Contains(err.Error(), "half of the budget") {
 			r.Errorf("with no budget, another such rule gives %v", err)
+		}
+	})
+}
+
+// A rule's hidden alert stays active through a silence, and until it has cleared. Neither is a minute to spend "at most every" on.
+func TestNoMinuteIsRecordedInWhichTheTestIsNotMet(t *testing.T) {
+	s := small()
+	s.events = append(s.events,
+		sim.Event{Type: sim.Gap, Farm: 1, Turbine: 1, Kind: "nacelle temp", At: 40 * second, For: 100 * second},
+		sim.Event{Type: sim.Step, Farm: 1, Turbine: 2, Kind: "nacelle temp", Value: 80, At: 40 * second, For: 100 * second})
+	play(t, s, func(r *run) {
+		r.at(0, func() { r.addRecording(recordsHealthy + " | clear after 10 min") })
+		r.at(220*second, func() {})
+	}, func(r *run) {
+		recorded := r.auditRecordings()
+		for _, times := range [][]sample.Time{recorded[1], recorded[2]} {
+			if len(times) < 2 || times[0] > 40*second || times[1] < 140*second || times[1] > 165*second {
+				r.Errorf("it has recorded %v", recorded)
+			}
+		}
+		if r.areApart(recorded, minute); len(recorded[3]) < 3 {
+			r.Errorf("the healthy turbine has %v", recorded[3])
 		}
 	})
 }
