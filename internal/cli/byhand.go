@@ -168,7 +168,13 @@ func snapshotList() *cobra.Command {
 		if search.ByHand = !search.Linked && search.Reason == ""; !search.ByHand {
 			none = "There is no linked snapshot."
 		}
+		limit := search.Limit
+		search.Limit++
 		found, err := s.Alerts(s.Ctx, search)
+		if len(found) > limit {
+			found = found[:limit]
+			defer s.note("There are older snapshots: raise --limit, or narrow the search.")
+		}
 		return s.show(found, err, func() {
 			columns(s, found, none, "TIME|SNAPSHOT|WHERE|LENGTH|STATE|BY|NOTE", func(a *api.Alert) []any {
 				asked := a.ByHand

@@ -15,6 +15,7 @@ func TestSnapshotByHand(t *testing.T) {
 	sh.run("snapshot,more,"+id+",--before,5", "error: --before is a length of time")
 	sh.run("snapshot,more,"+id+",--before,5m", "1 sensor (power)", "for 5 min")
 	sh.run("snapshot,list", id, "farm 1, turbine 4", "a knock")
+	sh.run("snapshot,list,--limit,1", "There are older snapshots")
 	sh.run("snapshot,status,"+id, "30s before and 0s after", "a knock")
 	sh.run("alerts,list", "No alert matches")
 }

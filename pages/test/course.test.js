@@ -12,7 +12,7 @@ setUp("turbines = 3\n");
 test("a slow fault shows its onset, its worst value and its end", async () => {
   await watching((await site.api("POST", "/rules", { name: "warm", text: "read gearbox oil temp | alert if above 95 for 32s | snapshot only power" })).id);
   await fullHistory;
-  await watching((await site.api("POST", "/rules", { name: "Healthy", text: "read gearbox oil temp | record if below 95 at most every 7 days | snapshot only power", confirm: true })).id);
+  await watching((await site.api("POST", "/rules", { name: "Healthy", text: "read gearbox oil temp | record if below 95 at most every 7 days | snapshot only power" })).id);
   await site.command("overheat 1 2 68");
   const { id } = await until("the alert", async () => (await alerts("rule=1"))[0]);
   await site.command("link-down 1");
@@ -65,6 +65,8 @@ test("a healthy minute, which rang nowhere, is laid over the fault", async () =>
   await see(/Dashed: the recording/);
   await page.goto(`${site.hq}/alerts/${recording.id}`);
   await shows(page.locator("h1"), /turbine 2: recording of rule 2/);
+  await page.goto(`${site.hq}/rules/2`);
+  await see(/has taken \d recordings/);
 });
 
 test("the Snapshots page lists linked ones apart", async () => {

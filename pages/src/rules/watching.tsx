@@ -16,8 +16,9 @@ function trialWords({ would_fire = 0 }: FarmCoverage, hasReported: boolean, isUn
 export function Coverage({ rule }: { rule: Rule }) {
   const { summary, farms, uncounted_farms } = rule.coverage!;
   const shelves = useShelves();
+  const output = farms.some((f) => f.recorded) ? <a href="/snapshots">Recordings</a> : <a href={`/alerts?rule=${rule.id}`}>Its alerts</a>;
   return (
-    <Card title="Coverage" aside={<a href={`/alerts?rule=${rule.id}`}>Its alerts</a>}>
+    <Card title="Coverage" aside={output}>
       <p class="lead">{sentence(summary)}</p>
       <ShelvedLines rule={rule} shelves={shelves} />
       <table>
@@ -30,6 +31,7 @@ export function Coverage({ rule }: { rule: Rule }) {
                 {f.stale && <Tag tone="bad">As last reported</Tag>}{" "}
                 {f.version === rule.version ? <span class="quiet">version {f.version}</span> : f.version > 0 && <Tag tone="warn">Still on version {f.version}</Tag>}
                 {rule.trial && trialWords(f, f.version === rule.version, !!uncounted_farms?.includes(f.farm))}
+                {(f.recorded || f.left_out) && `, has taken ${count(f.recorded ?? 0, "recording")}${f.left_out ? `, and the budget left out ${count(f.left_out)}` : ""}`}
                 {f.blind?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: {b.reason}</p>)}
                 {f.partly?.map((b) => <p>{capital(turbinesOf(f.farm, b.turbines))}: <Tag tone="warn">In part</Tag> {b.reason}</p>)}
                 {f.unsure?.map((u) => <p>{capital(turbinesOf(f.farm, u.turbines))}: {u.sensor} is in doubt since {when(u.since)} UTC. {u.detail}</p>)}
