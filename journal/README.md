@@ -124,7 +124,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [takeover](takeover.md) | Why were alerts late after an edge came back? |
 | [power-cuts](power-cuts.md) | What did real power cuts and partitions of a whole farm do? |
 | [leads-direct](leads-direct.md), [leads-imports](leads-imports.md), [leads-records](leads-records.md) | What became of the leads that 0.5.0 left? |
-| [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md), [speed](independent-0.6.0-speed.md) | What did independent tests of the new mechanisms find? |
+| [reading](independent-0.6.0-reading.md), [imports](independent-0.6.0-imports.md), [gateways](independent-0.6.0-gateways.md), [Sparkplug](independent-0.6.0-sparkplug.md), [speed](independent-0.6.0-speed.md), [slow faults](independent-0.6.0-slow-faults.md) | What did independent tests of the new mechanisms find? |
 | [quick-tier](quick-tier.md) | Which tests run in five minutes, and how are seeds' answers compared? |
 | [checks-of-0.6.0](checks-of-0.6.0.md) | What did the scripts, the seeds and CI show after these fixes? |
 | [failure-tail](failure-tail.md) | Why did some pictures take 20 s after an edge failed? |

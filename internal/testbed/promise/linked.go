@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/client"
-	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// noteLinked counts the snapshots that farms have taken of their own accord among those that the link may carry once.
+// noteLinked holds the snapshots that farms have taken of their own accord against what was sent. The link may have carried what they have, once.
 func (c *checker) noteLinked(ctx context.Context, hq Headquarters) error {
 	linked, err := hq.Alerts(ctx, client.AlertSearch{Linked: true})
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Code == api.CodeBadRequest && c.rec.Engine != "" {
@@ -19,17 +19,22 @@ func (c *checker) noteLinked(ctx context.Context, hq Headquarters) error {
 		return fmt.Errorf("list the linked snapshots: %w", err)
 	}
 	for _, a := range linked {
-		picture, err := hq.Picture(ctx, a.ID, 0)
-		if err != nil {
-			return fmt.Errorf("get the linked snapshot %s: %w", a.ID, err)
+		if a.Raised > api.Time(c.rec.Ended.UnixNano()) {
+			continue
 		}
-		for _, part := range picture.Raw {
-			for _, turbine := range part.Turbines {
-				for _, kind := range part.Kinds {
-					g := group{farm: part.Farm, turbine: turbine, kind: kind}
-					c.saved[g] = c.saved[g].Add(sample.Span{From: sample.Time(part.After), To: sample.Time(part.Through)})
-				}
-			}
+		subject := "linked snapshot " + a.Snapshot
+		if !slices.ContainsFunc(c.alerts, func(of *alert) bool { return of.ID == a.ByHand.MoreOf }) && a.ByHand.Reason != api.LinkRecorded {
+			c.broken(OneID, subject, "is of the alert %s, which is not listed", a.ByHand.MoreOf)
+		}
+		all, err := c.fetch(ctx, hq, client.SampleRequest{Snapshot: a.Snapshot}, subject, nil)
+		if err != nil {
+			return fmt.Errorf("download the %s: %w", subject, err)
+		}
+		for g, whole := range all.whole {
+			c.saved[g] = c.saved[g].Union(whole)
+		}
+		if all.Snapshot != nil && all.Snapshot.State != api.Collecting {
+			c.checkContents(subject, all.Snapshot.State, c.spread(all.Snapshot.Raw), all.Snapshot.Missing, all, func(group) bool { return true })
 		}
 	}
 	return nil

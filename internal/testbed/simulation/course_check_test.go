@@ -187,11 +187,15 @@ func (a *audit) checkCurve(c *api.Course, o *offline) {
 	step := sample.Time(c.StepSeconds) * second
 	sent, given := map[sample.Time]api.CoursePoint{}, map[sample.Time]api.CoursePoint{}
 	var members [][]oracle.Point
+	mustHave := map[sample.Time]bool{}
 	for _, key := range o.Members(steps, alert.Key) {
 		tested := o.Tested(key)
 		members = append(members, tested)
 		for _, p := range tested {
 			if span.Has(p.Time) && step > 0 && !math.IsNaN(p.Value) {
+				if !lifeless.Meets(instant(p.Time)) {
+					mustHave[(p.Time-1)/step] = true
+				}
 				v := api.Float(p.Value)
 				if have, ok := sent[(p.Time-1)/step]; ok {
 					sent[(p.Time-1)/step] = api.CoursePoint{Low: min(have.Low, v), High: max(have.High, v)}
@@ -209,7 +213,7 @@ func (a *audit) checkCurve(c *api.Course, o *offline) {
 		want, isWanted := sent[n]
 		got, isGiven := given[n]
 		within := sample.Span{From: n * step, To: (n + 1) * step}
-		if isExcused := unsure.Meets(within) || !isGiven && lifeless.Meets(within); !isExcused && (isWanted != isGiven || !agree(want.Low, got.Low) || !agree(want.High, got.High)) {
+		if isExcused := unsure.Meets(within) || !isGiven && !mustHave[n]; !isExcused && (isWanted != isGiven || !agree(want.Low, got.Low) || !agree(want.High, got.High)) {
 			a.fail("course, point: %s has %v to %v (%t) from %s, and what was sent gives %v to %v (%t)", a.describe(alert), got.Low, got.High, isGiven, a.relative(within), want.Low, want.High, isWanted)
 			return
 		}
