@@ -232,7 +232,7 @@ func (r run) overtakesAgain() bool {
 }
 
 // spread gives the offsets of a chain's live pieces to the others. The rest are those at its ends that no such offset fits.
-func (c *chain) spread() (runs, rest []run) {
+func (c *chain) spread(all []*chain) (runs, rest []run) {
 	var last *piece
 	start := 0
 	cutAt := func(end int) {
@@ -247,7 +247,7 @@ func (c *chain) spread() (runs, rest []run) {
 			start = c.reachBack(p)
 			rest = append(rest, c.pieces[:start])
 		} else if p.offset != last.offset {
-			cutAt(c.stepBetween(last, p))
+			cutAt(c.stepBetween(last, p, all))
 		}
 		last = p
 	}
@@ -295,7 +295,7 @@ func (c *chain) lastWeak(after, upTo int) int {
 }
 
 // stepBetween returns where the later of two live pieces' offsets begins.
-func (c *chain) stepBetween(a, b *piece) int {
+func (c *chain) stepBetween(a, b *piece, all []*chain) int {
 	latest := c.reach(a, b.place)
 	after := latest - 1
 	for after > a.place && !InFuture(c.pieces[after].lag(), b.offset) {
@@ -304,7 +304,10 @@ func (c *chain) stepBetween(a, b *piece) int {
 	if weak := c.lastWeak(after, latest); weak != 0 || b.offset < a.offset {
 		return cmp.Or(weak, latest)
 	}
-	// A step back leaves no break only if nothing was sent for as long.
+	if at := c.besideSecondRun(a, b, all); after < at && at <= latest {
+		return at
+	}
+	// Otherwise a step back leaves no break only if nothing was sent for as long.
 	pause := func(i int) sample.Time { return c.pieces[i].arrived - c.pieces[i-1].arrived }
 	longest := latest
 	for i := latest; i > after; i-- {
@@ -313,4 +316,19 @@ func (c *chain) stepBetween(a, b *piece) int {
 		}
 	}
 	return longest
+}
+
+// besideSecondRun returns the first place after a live piece whose stamps another chain has too, if that is as long as the step to a later one. Else it is zero.
+// A message then went from one run to the other with no break, and that chain has what it passed over.
+func (c *chain) besideSecondRun(a, b *piece, all []*chain) int {
+	for _, other := range all {
+		twice, came := other.pieces.under(0), other.pieces[0].arrived
+		if other.lastLive != nil || came <= a.arrived || came > b.arrived+liveAfter || !OnTime(twice.Len(), b.offset-a.offset) {
+			continue
+		}
+		if i := slices.IndexFunc(c.pieces[a.place+1:b.place+1], func(p *piece) bool { return twice.Has(p.first) }); i >= 0 {
+			return a.place + 1 + i
+		}
+	}
+	return 0
 }

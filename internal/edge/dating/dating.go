@@ -186,7 +186,7 @@ func date(pieces []piece, step sample.Time, terms Terms) Course {
 	}
 	var others []run
 	for _, ch := range chains {
-		led, rest := ch.spread()
+		led, rest := ch.spread(chains)
 		c.runs = append(c.runs, led...)
 		others = append(others, rest...)
 	}

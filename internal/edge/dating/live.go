@@ -235,6 +235,13 @@ func (e *era) afresh(p *piece, lag sample.Time) sample.Time {
 	if isPutRight || e.hasSecondRun(p, lag, base) && e.cameOnTimeBefore(p.chain, p) { // Beyond a weak link, that may be from before the step.
 		from = max(from, p.chain.lastWeak(0, p.place))
 	}
+	if e.last != nil && p.chain == e.last.chain && e.hasSecondRun(p, lag, e.last.offset) { // A message may have gone from one run to the other with no break.
+		for i := from; i < p.place; i++ {
+			if was := p.chain.pieces[i].lag(); distance(was, e.lag) <= steadyWithin && InFuture(was, lag) {
+				from = i + 1
+			}
+		}
+	}
 	lag = min(lag, p.chain.pieces[from:p.place+1].leastLag())
 	switch {
 	case OnTime(lag, base), lag > e.far && e.isBelieved():

@@ -20,18 +20,25 @@ func shuffle(r *rand.Rand, backlog []Sample, most int, now sample.Time) (sent []
 	return sent
 }
 
-// Pieces with the same stamps may change places, but both may not go to one side of the step.
+// Pieces with the same stamps may change places, but both may not go to one side of the step, and those that do are marked.
 func TestAStepBackInAShuffledBacklogLeavesNoHole(t *testing.T) {
+	seeds := []uint64{500000, 500655, 503211, 504151, 515141, 900251, 900883, 914764} // In each, a message goes from one run to the other with no break.
 	for n := range *gateways {
-		r := rand.New(rand.NewPCG(*firstSeed+n, 3))
+		seeds = append(seeds, *firstSeed+n)
+	}
+	for _, seed := range seeds {
+		r := rand.New(rand.NewPCG(seed, 3))
 		back := oneOf(r, 5.0, 12, 40)
 		samples, from := story(oneOf(r, after100(0, -back), after100(back, 0)), always(0), sample.Span{})[:1800], oneOf(r, 800, 950, 990)
 		copy(samples[from:], shuffle(r, samples[from:1300], oneOf(r, 3, 10, 25), 130*second+10*ms))
 		Periodic(samples, period, nil, Terms{})
+		if bad := slices.DeleteFunc(misdated(samples), func(s Sample) bool { return s.Unverified }); len(bad) > 0 {
+			t.Errorf("seed %d: %d are misdated with no mark, from %+v", seed, len(bad), bad[0])
+		}
 		slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.farm(), b.farm()) })
 		for i := 1; i < len(samples); i++ {
 			if samples[i].farm()-samples[i-1].farm() > period*3/2 {
-				t.Errorf("seed %d: nothing lies between %+v and %+v", *firstSeed+n, samples[i-1], samples[i])
+				t.Errorf("seed %d: nothing lies between %+v and %+v", seed, samples[i-1], samples[i])
 				break
 			}
 		}

@@ -13,16 +13,12 @@ import (
 // unstack moves it there, and marks both. pieceOf returns nil for a sample that is in no piece.
 func (c *Course) unstack(samples []Sample, pieces []piece, pieceOf func(int) *piece) {
 	steps := stepsBack(pieces, c.terms)
-	if len(steps) == 0 {
+	if len(steps) == 0 || hasCoarseStamps(samples, steps, pieceOf) {
 		return
 	}
 	var byTime []int
 	for i := range samples {
-		switch p := pieceOf(i); {
-		case p == nil:
-		case i > 0 && pieceOf(i-1) == p && samples[i-1].Stamp == samples[i].Stamp:
-			return // Coarse stamps are shared with no step.
-		default:
+		if pieceOf(i) != nil {
 			byTime = append(byTime, i)
 		}
 	}
@@ -49,7 +45,8 @@ func (c *Course) unstack(samples []Sample, pieces []piece, pieceOf func(int) *pi
 	for _, i := range byTime {
 		offset := samples[i].Offset
 		under, found := last[offset]
-		if last[offset] = i; !found || pieceOf(under) == pieceOf(i) || samples[i].Stamp-samples[under].Stamp > c.step/2 {
+		apart := samples[i].Stamp - samples[under].Stamp
+		if last[offset] = i; !found || pieceOf(under) == pieceOf(i) && apart > 0 || apart > c.step/2 {
 			continue
 		}
 		goes, stays := i, under
@@ -65,6 +62,49 @@ func (c *Course) unstack(samples []Sample, pieces []piece, pieceOf func(int) *pi
 			goes, stays = stays, goes
 		}
 	}
+	for _, step := range steps {
+		if !step.mayBeInAPiece(pieces) {
+			continue
+		}
+		for _, i := range byTime {
+			s := &samples[i]
+			if other, found := step.across(s); found && !pieceOf(i).live && filled[other].Meets(instant(s.Stamp)) {
+				s.Unverified = true
+			}
+		}
+	}
+}
+
+// mayBeInAPiece reports whether a message of its backlog passes over a stretch of one run that others have.
+// Another may then have passed over just as much as the step, and so gone from one run to the other with no break.
+func (b stepBack) mayBeInAPiece(pieces []piece) bool {
+	for i := 1; i < len(pieces); i++ {
+		p, next := &pieces[i-1], &pieces[i]
+		if p.live || p.arrived != next.arrived || p.offset != next.offset || !b.within.Has(p.last+p.offset) || next.first-p.last <= Tolerance {
+			continue
+		}
+		if rest := p.chain.pieces[p.place+1:]; len(rest) > 0 && !rest[0].afterGap && rest[0].arrived != p.arrived {
+			return true
+		}
+	}
+	return false
+}
+
+// hasCoarseStamps reports whether neighbours in a piece share stamps with no step. A piece that goes from one run to the other may repeat one.
+func hasCoarseStamps(samples []Sample, steps []stepBack, pieceOf func(int) *piece) bool {
+	var repeated *piece
+	for i := 1; i < len(samples); i++ {
+		p, s := pieceOf(i), &samples[i]
+		if p == nil || p != pieceOf(i-1) || s.Stamp != samples[i-1].Stamp {
+			continue
+		}
+		explains := func(step stepBack) bool { _, found := step.across(s); return found }
+		if p == repeated || p.live || !slices.ContainsFunc(steps, explains) {
+			return true
+		}
+		repeated = p
+	}
+	return false
 }
 
 // stepBack is a time in which a sensor was not live, and its offset grew from one to another.
