@@ -207,4 +207,15 @@ The check now lists those too, and allows each span once, at the same bits a sam
 
 Each line with that reason had to begin before the fault's end, which is when the edges' processes are started. It could last 6 s longer.
 A record has one line for all of a kind's sensors, and another from there to one sensor's first sample. In two of six small `blackout` runs, such a line began under 1 ms after the fault's end, and over 15 ms before any edge logged its start. So the record was true.
-The check now goes back over adjoining lines with the same reason that have the sensor. It passes nothing that it would have refused as one line, and `promise/down_test.go` has six forgeries. It has yet to be judged by somebody else.
+The check now goes back over adjoining lines with the same reason that have the sensor. It passes nothing that it would have refused as one line, and `promise/down_test.go` has six forgeries.
+
+## That one, and the three of seed 71400045
+
+Judged by somebody who wrote none of them, with wrong answers planted for each. [Their file](bugs/seed-71400045.md) has the three.
+
+| Check | Verdict | Test |
+|---|---|---|
+| `farm_down` | As strict. Lines that adjoin one another through a source's own silence are refused from 6 s after the edges' start, as one line is | `TestAdjoiningLinesDoNotStretchFarmDownOverASilence` |
+| `unprovedBacklog` | Was **looser.** Every sample of a clock over 10 s slow passed for a backlog, so none could prove it. `not_dated` passed for a source that had been live for minutes. One that ends 40 s of prompt samples with one error is now no backlog | `TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive` |
+| `checkMachines` | Was **looser.** Nothing looked at an excused cut again, so it might never close. It now has a snapshot's deadline | `TestChecksExcuseALinkedSnapshotsCutOnlyIfItCloses` |
+| `mayBeUnsure` | Was **too wide.** One overtaking sample excused a mark of any length. Each marked sample must now have been under way between the gap and the next birth | `TestChecksAllowAnUnconfirmedAliasOnlyFromAGapToABirth` |

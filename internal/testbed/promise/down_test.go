@@ -44,3 +44,28 @@ func TestFarmDownBeginsAfterTheEdgesStartOnlyWhereItGoesOn(t *testing.T) {
 		}
 	}
 }
+
+// The farm is back long before the source, whose silence from then on is its own.
+func TestAdjoiningLinesDoNotStretchFarmDownOverASilence(t *testing.T) {
+	rec := must.Get(record.New("blackout", story.Options{Seed: 1, Small: true}))
+	start := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	rec.Schedule(start, start.Add(time.Minute))
+	c := must.Get(newChecker(rec))
+	g := group{1, 1, slices.IndexFunc(c.cat.Kinds, func(k catalog.Kind) bool { return k.Name == "grid voltage" })}
+	off := c.scripted(g, sim.Reboot)[0]
+	back := off.From + second
+	rec.Faults = []record.Fault{{Fault: rec.Story.Faults[0], Nodes: []string{"a", "b", "c"}, From: off.From.UTC(), To: back.UTC()}}
+	if off.To < back+lastWritten+second {
+		t.Fatalf("the source is off for only %v s", off.Len().Seconds())
+	}
+	p := new(api.Picture)
+	for from := off.From; from+second <= off.To; from += second {
+		p.Missing = append(p.Missing, api.Missing{Stream: g.stream(0), Count: 3, Reason: "farm_down", Span: api.Span{After: api.Time(from), Through: api.Time(from + second)}})
+	}
+	for i := range p.Missing {
+		m := &p.Missing[i]
+		if holds, since := c.reasonHolds(&alert{picture: p}, p, m), sample.Time(m.Through)-back; holds != (since <= lastWritten) {
+			t.Errorf("a line that ends %v s after the edges' start is taken for %v", since.Seconds(), holds)
+		}
+	}
+}

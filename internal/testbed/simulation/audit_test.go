@@ -28,6 +28,7 @@ type audit struct {
 	predated   map[[2]int]*api.Predated
 	ambiguous  map[[2]int][]api.Ambiguous
 	began      map[[2]int]sample.Time
+	closing    []*machine // See checkCuts.
 }
 
 type ruleAt struct {
@@ -68,7 +69,7 @@ func (r *run) describe(a api.Alert) string {
 
 // audit returns what is wrong now. Unless it is the last, it checks only what waiting could
 // put right, and downloads few samples.
-func (r *run) audit(last bool) []string {
+func (r *run) audit(last bool) (violations []string) {
 	if last { // The check of the feeds goes by the samples' times too, and may have stopped each earlier audit short of those.
 		dates, a := r.readDates(), r.newAudit()
 		r.sent.mu.Lock()
@@ -85,6 +86,7 @@ func (r *run) audit(last bool) []string {
 	a := r.newAudit()
 	a.checkFeeds()
 	a.checkMachines()
+	defer func() { violations = append(violations, a.awaitCuts(a.openCuts)...) }() // Last, since time passes.
 	if !last && len(a.violations) > 0 {
 		return a.violations
 	}
@@ -231,8 +233,7 @@ func (a *audit) checkGateways(last bool) {
 
 // checkMachines checks that every machine that runs has recovered, and that farms owe nothing.
 func (a *audit) checkMachines() {
-	byHand, _ := a.groups[0].api.Alerts(a.ctx, client.AlertSearch{ByHand: true, Linked: true}) // Without them, the check is only stricter.
-	whole := !slices.ContainsFunc(slices.Concat(a.listed, byHand), func(alert api.Alert) bool { return alert.State != api.Complete })
+	whole := a.isWhole()
 	for _, g := range a.groups {
 		for _, m := range g.machines {
 			if m.process == nil || m.retiring || g.farm != 0 && !a.hasQuorum(g.farm) {
@@ -244,24 +245,9 @@ func (a *audit) checkMachines() {
 			switch {
 			case err != nil || fleet.Problem != "":
 				a.fail("recovery, machine: %s has not recovered: %s %v", m.name, fleet.Problem, err)
-			case g.farm != 0 && whole && fleet.Farms[0].OpenCuts > 0 && fleet.Farms[0].OpenCuts > a.linkedSincePassing(m):
-				a.fail("recovery, cuts: %s has %d open cuts, and every alert is complete", m.name, fleet.Farms[0].OpenCuts)
+			case g.farm != 0 && whole:
+				a.checkCuts(m, fleet.Farms[0].OpenCuts)
 			}
 		}
 	}
-}
-
-// linkedSincePassing counts the linked snapshots that a machine's farm has taken since an audit found all its cuts closed.
-// It takes them when it has read its log, which may be just between that audit and the last.
-func (a *audit) linkedSincePassing(m *machine) (count int) {
-	if a.passedAt == 0 {
-		return 0
-	}
-	linked, _ := m.api.Alerts(a.ctx, client.AlertSearch{Linked: true}) // Without them, the check is only stricter.
-	for _, one := range linked {
-		if one.ByHand != nil && sample.Time(one.Raised) >= a.passedAt {
-			count++
-		}
-	}
-	return count
 }

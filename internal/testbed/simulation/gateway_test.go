@@ -132,7 +132,9 @@ type gateway struct {
 	connected [2]atomic.Int64 // The edges of a twin's connections.
 	// overtakings has a span for each time that its bridge has had a message out before an earlier one. The sent log's lock guards it.
 	overtakings []*sample.Span
-	stays       stays // Of a Sparkplug node.
+	// rebirths has the times at which that bridge had delivered a birth, and all else. The same lock guards it.
+	rebirths []sample.Time
+	stays    stays // Of a Sparkplug node.
 }
 
 func gatewayAddr(farm, turbine, gateway int) string {

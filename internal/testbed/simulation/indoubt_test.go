@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
 	"github.com/windsnap/windsnap/internal/sample"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 	"github.com/windsnap/windsnap/internal/testbed/sim"
@@ -26,8 +27,9 @@ func (a *audit) hadUnprovedBacklog(p *api.Picture, by sample.Time) bool {
 // It is zero if it had been live for long since, by another time.
 func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
 	const backlog, proving = 10 * second, 20 * second
+	live := s.longLive()
 	isBacklog := func(x *reading) bool {
-		return x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog
+		return x.sent != 0 && x.sent <= sent && x.arrived() > min(x.taken, x.stamp)+backlog && !live[x]
 	}
 	for _, x := range s.readings {
 		if isBacklog(x) {
@@ -40,6 +42,21 @@ func (s *sensor) unprovedBacklog(sent, by sample.Time) (last sample.Time) {
 		return 0
 	}
 	return last
+}
+
+// longLive returns the samples that ended 40 s in which each was prompt, and their clock had one error. However slow that is, they are no backlog.
+func (s *sensor) longLive() map[*reading]bool {
+	const long = 40 * second
+	live := map[*reading]bool{}
+	var first, before *reading
+	for _, x := range slices.SortedStableFunc(slices.Values(s.readings), func(x, y *reading) int { return cmp.Compare(x.taken, y.taken) }) {
+		pauses := before != nil && !s.kind.OnChange && (x.taken-before.taken).Seconds() > 1+1/s.kind.Hz
+		if first == nil || !before.isPrompt() || pauses || distance(x.stamp-x.taken, first.stamp-first.taken) > second {
+			first = x
+		}
+		live[x], before = x.isPrompt() && x.taken-first.taken >= long, x
+	}
+	return live
 }
 
 // leaps returns the times that the stamps of such a backlog had passed over, after the sensor had been on time.
@@ -129,4 +146,23 @@ func TestARecordIsInDoubtWhileANodeThatSteppedBackIsAway(t *testing.T) {
 	}
 	s.trip(everything, 1, 1, 28*second)
 	play(t, s, nil, wasPartialInDoubt)
+}
+
+// A node's clock steps back 40 s at 50 s, and it is heard at once until it goes away.
+func TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive(t *testing.T) {
+	for _, c := range []struct {
+		away, by  sample.Time
+		isInDoubt bool
+	}{{58, 120, true}, {300, 360, false}, {300, 300, false}} {
+		s := &sensor{kind: &catalog.Kind{Hz: 1}, gateway: &gateway{habit: habit{protocol: sparkplug, every: second}}}
+		for at := second; at <= c.away*second; at += second {
+			x := &reading{sensor: s, taken: sample.Hour + at, stamp: sample.Hour + at, sent: sample.Hour + at, acked: sample.Hour + at + second}
+			if s.readings = append(s.readings, x); at > 50*second {
+				x.stamp -= 40 * second
+			}
+		}
+		if by := sample.Hour + c.by*second; c.isInDoubt != (s.unprovedBacklog(by, by) != 0) {
+			t.Errorf("the checks are wrong about %+v", c)
+		}
+	}
 }

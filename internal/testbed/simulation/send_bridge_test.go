@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/eclipse/paho.golang/packets"
@@ -33,6 +35,7 @@ type bridge struct {
 	// overtaken counts those at the start of queue that a later one has passed. overtaking is for how long some have been, so far for ever.
 	overtaken  int
 	overtaking *sample.Span
+	isReborn   bool // It has delivered a birth since its queue was last empty.
 }
 
 // newBridge returns nil for the other seeds.
@@ -85,8 +88,14 @@ func (w *sparkplugWire) relay(ctx context.Context, addr string, message []*readi
 		if next < b.overtaken {
 			w.noteOvertaken(b.overtaken - 1)
 		}
+		b.isReborn = b.isReborn || strings.Contains(p.Topic, "/NBIRTH/")
 		if b.queue = slices.Delete(b.queue, next, next+1); len(b.queue) > 0 {
 			continue
+		}
+		if b.isReborn {
+			w.run.sent.mu.Lock()
+			w.rebirths, b.isReborn = append(w.rebirths, sample.Now()), false
+			w.run.sent.mu.Unlock()
 		}
 		if err := w.heedCommands(ctx); err != nil {
 			return nil, err
@@ -110,16 +119,40 @@ func (w *sparkplugWire) noteOvertaken(count int) {
 	b.overtaken = count
 }
 
-// cameAfterAGap reports whether some of a sensor's samples in a span overtook a message that then did not come for as long as a farm waits.
-// That may have been a birth. A bridge that restarts loses its queue, and so leaves such a gap for good.
+// cameAfterAGap reports whether a sensor has samples in a span, and each overtook a message that then did not come for as long as a farm waits,
+// or followed before the next birth. That message may have been a birth. A bridge that restarts loses its queue, and so leaves such a gap for good.
 func (s *sensor) cameAfterAGap(span sample.Span) bool {
 	const birthPatience = 5 * second
-	return slices.ContainsFunc(s.gateway.overtakings, func(gap *sample.Span) bool {
-		wasUnderWay := func(x *reading) bool {
-			return x.sent != 0 && x.sent <= gap.From && (x.acked == 0 || x.acked >= gap.From) && span.Has(x.stamp)
+	var guessed sample.Spans
+	for _, gap := range s.gateway.overtakings {
+		until := sample.Forever
+		if i := slices.IndexFunc(s.gateway.rebirths, func(at sample.Time) bool { return at > gap.From }); i >= 0 {
+			until = s.gateway.rebirths[i]
 		}
-		return gap.Len() >= birthPatience && slices.ContainsFunc(s.readings, wasUnderWay)
+		if gap.Len() >= birthPatience {
+			guessed = guessed.Add(sample.Span{From: gap.From - 1, To: until})
+		}
+	}
+	marked := slices.DeleteFunc(slices.Clone(s.readings), func(x *reading) bool { return x.sent == 0 || !span.Has(x.stamp) })
+	return len(marked) > 0 && !slices.ContainsFunc(marked, func(x *reading) bool {
+		return !guessed.Meets(sample.Span{From: x.sent - 1, To: cmp.Or(x.acked, sample.Forever)})
 	})
+}
+
+// A node sends each second. The message of 20 s overtakes another, and a birth has come by 30 s.
+func TestChecksAllowAnUnconfirmedAliasOnlyFromAGapToABirth(t *testing.T) {
+	for _, c := range []struct {
+		gap, from, to sample.Time
+		isRight       bool
+	}{{9, 19, 20, true}, {9, 19, 30, true}, {4, 19, 20, false}, {9, 10, 15, false}, {9, 10, 20, false}, {9, 19, 40, false}} {
+		s := &sensor{gateway: &gateway{overtakings: []*sample.Span{{From: 20 * second, To: (20 + c.gap) * second}}, rebirths: []sample.Time{second, 30 * second}}}
+		for at := second; at <= minute; at += second {
+			s.readings = append(s.readings, &reading{stamp: at, sent: at, acked: at + milli})
+		}
+		if c.isRight != s.cameAfterAGap(sample.Span{From: c.from * second, To: c.to * second}) {
+			t.Errorf("the checks are wrong about %+v", c)
+		}
+	}
 }
 
 // heedCommands reads each connection, and has the node born again if one has asked for that.
