@@ -100,6 +100,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [snapshots-by-hand](snapshots-by-hand.md) | How can a person ask for a cut, with the link down, and hold up no alert? |
 | [exports](exports.md) | How can an export be checked, whatever its format? |
 | [joining](joining.md) | How do machines join, renew and get revoked? |
+| [farm-settings](farm-settings.md) | How are settings changed, and logs fetched, with no shell on an edge? |
 | [trends](trends.md) | How are ten-minute values kept exact, cheaply, for two years? |
 | [event-log](event-log.md) | How does each change of a code reach headquarters, and how is a year of them searched? |
 | [manual](manual.md) | How are the API's description and the settings page kept true? |

@@ -70,9 +70,9 @@ func (k keptSettings) inForce() model.SettingsChange {
 
 // hideSecrets is settings.Farm.Hide of a stored version.
 func hideSecrets(change *model.SettingsChange, secrets map[string]string) string {
-	farm, err := settings.ParseFarm(change.Text)
+	farm, err := settings.ReadFarm(change.Text)
 	if err != nil {
-		return "# This release can't read this version.\n"
+		return "# This version can't be read.\n"
 	}
 	return farm.Hide(change.Version, secrets)
 }
@@ -81,13 +81,18 @@ func (k keptSettings) describe() api.FarmSettings {
 	inForce := k.inForce()
 	out := api.FarmSettings{
 		Farm: k.farm.ID, Version: inForce.Version, Text: hideSecrets(&inForce, nil), Latest: k.latest().Version,
-		LinkUp: k.farm.LinkUp, Edges: []api.EdgeSettings{}, History: []api.SettingsVersion{},
+		LinkUp: k.farm.LinkUp, Edges: k.edges(), History: []api.SettingsVersion{},
 	}
 	for _, change := range k.history[:min(len(k.history), settingsShown)] {
 		out.History = append(out.History, api.SettingsVersion{
 			Version: change.Version, At: api.Time(change.At), By: change.By, Note: change.Note, Text: hideSecrets(&change, nil), Undone: change.Undone,
 		})
 	}
+	return out
+}
+
+func (k keptSettings) edges() []api.EdgeSettings {
+	inForce, out := k.inForce(), []api.EdgeSettings{}
 	for _, edge := range k.farm.Health.Edges {
 		has := edge.Settings
 		one := api.EdgeSettings{Name: edge.Name, State: api.SettingsWaiting, Version: k.find(func(change *model.SettingsChange) bool { return change.At == has.Kept }).Version}
@@ -98,7 +103,7 @@ func (k keptSettings) describe() api.FarmSettings {
 			one.State = api.SettingsTrying
 		case one.Version == inForce.Version:
 			one.State = api.SettingsCurrent
-		case has.Undone != 0 && has.Undone == inForce.At:
+		case has.Undone != 0 && has.Undone == inForce.At && inForce.Proven: // Otherwise the version is about to be undone.
 			one.State = api.SettingsUndone
 		}
 		for _, problem := range edge.Problems {
@@ -106,7 +111,7 @@ func (k keptSettings) describe() api.FarmSettings {
 				one.Problems = append(one.Problems, words)
 			}
 		}
-		out.Edges = append(out.Edges, one)
+		out = append(out, one)
 	}
 	return out
 }
@@ -123,7 +128,9 @@ func (s *Server) showSettings(c *serve.Call) (any, error) {
 func (k keptSettings) check(text string) (next settings.Farm, changed []string, err error) {
 	secrets := map[string]string{}
 	for i := range k.history {
-		hideSecrets(&k.history[i], secrets)
+		if strings.Contains(text, fmt.Sprintf(" %d.", k.history[i].Version)) { // As each of its stand-ins has.
+			hideSecrets(&k.history[i], secrets)
+		}
 	}
 	if next, err = settings.ParseFarm(text); err == nil {
 		next, err = next.Reveal(secrets)
@@ -134,7 +141,7 @@ func (k keptSettings) check(text string) (next settings.Farm, changed []string, 
 	if err != nil {
 		return next, nil, err
 	}
-	old, _ := settings.ParseFarm(k.inForce().Text)
+	old, _ := settings.ReadFarm(k.inForce().Text)
 	for _, edge := range append([]string{""}, next.Edges()...) {
 		isKnown := slices.Contains(old.Edges(), edge) || slices.ContainsFunc(k.farm.Health.Edges, func(e records.EdgeHealth) bool { return e.Name == edge })
 		if edge != "" && !isKnown {
@@ -171,7 +178,7 @@ func (s *Server) setSettings(c *serve.Call) (any, error) {
 	latest := k.latest()
 	isSeen := req.Latest == nil || *req.Latest == latest.Version
 	// The same again is a new version only where that makes some edge try again.
-	wouldHelp := latest.Undone != "" || slices.ContainsFunc(k.describe().Edges, func(e api.EdgeSettings) bool { return len(e.Problems) > 0 })
+	wouldHelp := latest.Undone != "" || slices.ContainsFunc(k.edges(), func(e api.EdgeSettings) bool { return len(e.Problems) > 0 })
 	if next.Text() == latest.Text && (!isSeen || !wouldHelp || latest.Version == 0) {
 		return k.describe(), nil
 	}

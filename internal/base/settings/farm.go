@@ -65,6 +65,12 @@ func ParseFarm(text string) (Farm, error) {
 	return f, nil
 }
 
+// ReadFarm is ParseFarm with no checks, for a text that has passed them.
+func ReadFarm(text string) (f Farm, err error) {
+	err = toml.Unmarshal([]byte(text), &f.tree)
+	return f, err
+}
+
 func (f Farm) check(edge string) error {
 	for _, key := range f.Keys(edge) {
 		if slices.Contains(FarmKeys, key) {

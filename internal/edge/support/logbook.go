@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/windsnap/windsnap/internal/base/chans"
 )
@@ -21,6 +22,8 @@ const (
 	logKept = 1 << 20
 	// crashKept has the goroutine that crashed, which comes first.
 	crashKept = 64 << 10
+	// savePause spares a disk that fails, since each try after a failure writes all of the file.
+	savePause = time.Minute
 )
 
 // Logbook is an io.Writer of whole lines.
@@ -49,15 +52,20 @@ func OpenLogbook(dir string) *Logbook {
 		}
 	}
 	b.text = tail(b.text)
-	b.save()
+	_ = b.save()
 	if file, err := os.OpenFile(crashPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err == nil {
 		_ = errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
 	}
 	b.work.Go(func() {
-		for isOpen := true; isOpen; b.save() {
+		var retry <-chan time.Time
+		for written, isOpen := b.written, true; isOpen; {
 			select {
-			case <-b.written:
+			case <-written:
+			case <-retry:
 			case _, isOpen = <-b.closing:
+			}
+			if written = b.written; b.save() != nil {
+				written, retry = nil, time.After(savePause)
 			}
 		}
 	})
@@ -82,7 +90,7 @@ func (b *Logbook) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (b *Logbook) save() {
+func (b *Logbook) save() error {
 	b.mu.Lock()
 	text, from, cuts := b.text, b.saved, b.cuts
 	b.mu.Unlock()
@@ -100,6 +108,7 @@ func (b *Logbook) save() {
 	if b.saved = len(text); err != nil || cuts != b.cuts {
 		b.saved = 0
 	}
+	return err
 }
 
 // Text returns the end of the log.

@@ -16,6 +16,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/edge"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/testbed/sim"
 )
 
 // Stories in which an admin changes a farm's settings at headquarters, and its edges restart by themselves.
@@ -31,6 +32,8 @@ type rollout struct {
 	restarts []fault
 	// lastChange is when the script changes anything for the last time.
 	lastChange sample.Time
+	// beside, if set, gives the faults that go with a restart.
+	beside func(restart fault) []fault
 }
 
 func newRollout(r *run) *rollout {
@@ -89,6 +92,17 @@ func (o *rollout) restart(m *machine, f fault) {
 	}
 	o.restarts, o.faults = append(o.restarts, f), append(o.faults, f)
 	o.at(f.at+f.length, o.stop(m, kill))
+	if o.beside == nil {
+		return
+	}
+	for _, more := range o.beside(f) {
+		o.faults = append(o.faults, more)
+		o.at(more.at, func() {
+			for _, end := range o.strike(&more) {
+				o.at(more.at+more.length, end)
+			}
+		})
+	}
 }
 
 func (o *rollout) runsBy(m *machine) settings.Edge {
@@ -139,8 +153,20 @@ func playSettings(t *testing.T, seed uint64, allowed []kind) {
 	if d.story(allowed); !d.has(faults) {
 		d.someFaults()
 	}
+	for at, r := busy+20*second, d.rules[0]; at < 3*busy; at += r.anomaly.For + d.between(15*second, 30*second) {
+		if r.anomaly.Type == sim.Step {
+			d.trip(r, d.farm(), d.turbine(), at)
+		}
+	}
 	play(t, d.script, func(r *run) {
 		o := newRollout(r)
+		o.beside = func(restart fault) []fault { // Edges wait for a calm farm, so the story's own faults seldom meet a trial.
+			f := fault{kind: pick(d, powerOff, powerOff, blackout, linkDown, isolate, fullDisk), farm: restart.farm, machine: pick(d, restart.machine, 1+d.IntN(d.edges))}
+			if f.at, f.length = restart.at+d.between(restart.length, 2*second), d.between(second, 15*second); f.is(blackout, linkDown) {
+				f.machine = 0
+			}
+			return pick(d, nil, nil, []fault{f})
+		}
 		for range pick(d, 1, 1, 2, 3) {
 			farm := d.farm()
 			lines := []string{
@@ -190,7 +216,7 @@ func TestSettingsReachEveryEdgeAndMissNoAlert(t *testing.T) {
 }
 
 func TestSettingsThatCutAFarmOffAreUndone(t *testing.T) {
-	for _, edges := range []int{1, 3} {
+	for _, edges := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint(edges), func(t *testing.T) {
 			var o *rollout
 			s := small(rawLimit)
@@ -290,4 +316,10 @@ func TestBundleCrossesAnOutageAndListsWhatItLacks(t *testing.T) {
 			r.Errorf("it lacks %q", missing)
 		}
 	})
+}
+
+func TestSeedsOfSettings(t *testing.T) {
+	for seed := uint64(firstOfSettings); seed < firstOfSettings+4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playSettings(t, seed, must.Get(parseKinds(""))) })
+	}
 }
