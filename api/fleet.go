@@ -33,6 +33,8 @@ type Fleet struct {
 	Problem string    `json:"problem,omitempty"`
 	HQ      []Machine `json:"hq,omitempty"`
 	Farms   []Farm    `json:"farms"`
+	// Outages has the problems of the farms and machines, the worst first, with what to do about each.
+	Outages []Outage `json:"outages,omitempty"`
 	// BackedUp is the time of headquarters' last scheduled backup.
 	BackedUp Time `json:"backed_up,omitzero"`
 }

@@ -89,6 +89,8 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 |---|---|
 | [what-moved-first](what-moved-first.md) | Which of a snapshot's streams left its earlier range first? |
 | [paging](paging.md) | How is somebody woken? |
+| [receivers](receivers.md) | How is a receiver changed without loss, and a turbine's state kept at a broker? |
+| [control-room](control-room.md) | What does a shift need on one page? |
 | [access-by-farm](access-by-farm.md) | How is a person limited to farms, or signed in by the company? |
 | [archive](archive.md) | How are snapshots stored and replicated? |
 | [verification](verification.md), [manifest](manifest.md) | When may headquarters say complete, also if samples come late? |

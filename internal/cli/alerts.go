@@ -351,15 +351,17 @@ func alertsShelve() *cobra.Command {
 
 func listShelves(s *Session) error {
 	shelves, err := s.Shelves(s.Ctx)
-	return s.show(shelves, err, func() {
-		columns(s, shelves, "Nothing is shelved.", "SHELF|WHAT|UNTIL|BY|REASON", func(h *api.Shelf) []any {
-			until := when(h.Until)
-			if h.Ended {
-				until = "ended, but still in force at " + api.Numbered("farm", h.WaitingFarms)
-			} else if h.WaitingFarms != nil {
-				until += "; not yet at " + api.Numbered("farm", h.WaitingFarms)
-			}
-			return []any{h.ID, h.SubjectIn(s.forNames()), until, h.By, h.Reason}
-		})
+	return s.show(shelves, err, func() { s.shelves(shelves) })
+}
+
+func (s *Session) shelves(shelves []api.Shelf) {
+	columns(s, shelves, "Nothing is shelved.", "SHELF|WHAT|UNTIL|BY|REASON", func(h *api.Shelf) []any {
+		until := when(h.Until)
+		if h.Ended {
+			until = "ended, but still in force at " + api.Numbered("farm", h.WaitingFarms)
+		} else if h.WaitingFarms != nil {
+			until += "; not yet at " + api.Numbered("farm", h.WaitingFarms)
+		}
+		return []any{h.ID, h.SubjectIn(s.forNames()), until, h.By, h.Reason}
 	})
 }

@@ -20,7 +20,7 @@ import (
 // Commands returns the verbs.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), openCommand(),
+		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), handoverCommand(), openCommand(),
 		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), budgetCommand(), auditCommand(),
 		settingsCommand(), bundleCommand(),
 		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,7 @@ func fleetCommand() *cobra.Command {
 					fleet.Farms = append(fleet.Farms, f)
 				}
 			}
+			fleet.Outages = slices.DeleteFunc(fleet.Outages, func(o api.Outage) bool { return o.Farm != 0 && o.Farm != farm })
 			if fleet.Farms == nil {
 				err = fmt.Errorf("this machine knows no farm %d", farm)
 			}
@@ -134,6 +136,7 @@ func (s *Session) fleet(fleet *api.Fleet) {
 	if problems != nil {
 		s.say("\nProblems:\n%s", indent(strings.Join(problems, "\n")))
 	}
+	s.whatToDo(fleet.Outages)
 }
 
 func headroomOf(f *api.Farm) string {

@@ -64,7 +64,7 @@ func describe(t *testing.T, roles map[string]api.Role) []byte {
 		paths[path][strings.ToLower(method)] = d.operation(&op, roles[op.route])
 	}
 	// These are in the feed, in downloads and in webhooks.
-	for _, value := range []any{api.Batch{}, api.Manifest{}, api.Sample{}, api.End{}, api.Delivery{}} {
+	for _, value := range []any{api.Batch{}, api.Manifest{}, api.Sample{}, api.End{}, api.Delivery{}, api.TurbineState{}} {
 		d.schema(value)
 	}
 	failure := object{"description": "A refusal or a failure", "content": d.content(api.Error{})}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	"slices"
 
 	"github.com/windsnap/windsnap/api"
@@ -28,14 +29,17 @@ func (s *Server) fleet(c *serve.Call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Costly(func(*serve.Call) (any, error) {
-		out := s.describeFleet(fleet)
-		if out.Problem != "" { // This machine's alerts may be old.
-			return out, nil
-		}
-		err := s.noteMessengers(c.Context(), out.Farms)
-		return out, err
-	})(c)
+	return s.Costly(func(*serve.Call) (any, error) { return s.explainFleet(c.Context(), fleet) })(c)
+}
+
+// explainFleet is describeFleet with the outages.
+func (s *Server) explainFleet(ctx context.Context, fleet model.Fleet) (out api.Fleet, err error) {
+	if out = s.describeFleet(fleet); out.Problem == "" { // Otherwise this machine's alerts may be old.
+		err = s.noteMessengers(ctx, out.Farms)
+	}
+	s.noteSiteCertificate(&out)
+	s.noteOutages(&out, fleet.Undelivered)
+	return out, err
 }
 
 func (s *Server) describeFleet(fleet model.Fleet) api.Fleet {

@@ -90,6 +90,7 @@ var operations = []operation{
 	{id: "listTrends", route: "GET /trends", summary: "Sensors' mean, extremes, deviation and count in each step of some time", query: "sensor farm turbine since until step format decimal", gives: api.Trends{}, path: "/trends?sensor=power"},
 	{id: "listEvents", route: "GET /events", summary: "Changes of turbines' codes, states and switches, newest first, and the times that may have had others", query: "farm turbine sensor except only code since until limit page format decimal", gives: api.EventLog{}},
 
+	{id: "showHandover", route: "GET /handover", summary: "What is down, active, shelved and not watched", query: "since", gives: api.Handover{}},
 	{id: "showFleet", route: "GET /fleet", summary: "Farms, links and machines", gives: api.Fleet{}},
 	{id: "setFarmSettings", route: "PUT /farms/{farm}/settings", summary: "Replace the settings that are kept for a farm", where: atHQ, takes: api.SettingsRequest{}, gives: api.FarmSettings{}, path: "/farms/1/settings", body: `{"text":"link_mbps = 2"}`},
 	{id: "showFarmSettings", route: "GET /farms/{farm}/settings", summary: "A farm's settings, their history, and what each edge runs", where: atHQ, gives: api.FarmSettings{}, path: "/farms/1/settings"},
@@ -213,6 +214,7 @@ var choices = map[string][]any{
 	"Limit.name":      append([]any{"clear"}, severities...),
 	"Machine.state":   {"live", "joining", "down"},
 	"Node.role":       {"hq", "edge"},
+	"Outage.level":    {api.OutageStopped, api.OutageDoubt, api.OutageWarning},
 	"Note.action":     {api.NoteAck, api.NoteClear},
 	"Revision.state":  states,
 	"Snapshot.state":  states,

@@ -94,6 +94,7 @@ func (s *Server) routes() []Route {
 		{"GET " + api.Prefix + "/events", api.Viewer, s.Stream(trends.Server{Core: s.Core}.Events)},
 
 		s.v1("GET /fleet", api.Viewer, s.fleet),
+		s.withQuery("GET /handover", api.Viewer, s.handover),
 		s.withQuery("DELETE /machines/{name}", api.Admin, s.retire),
 		s.withQuery("GET /turbines/{turbine}/sensors", api.Viewer, s.showReception),
 		s.v1("GET /turbines/{turbine}/offsets", api.Viewer, s.listOffsets),

@@ -4,8 +4,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/windsnap/windsnap/api"
 )
 
 // siteCertificate serves the site's own certificate, whose files others renew.
@@ -42,4 +45,24 @@ func (s *siteCertificate) get() *tls.Certificate {
 		s.log.Warn("web_cert and web_key can't be read again, so the last ones are served", "err", err)
 	}
 	return s.current
+}
+
+// noteSiteCertificate gives this machine a problem in the last fifth of that certificate's life, and for two weeks at most.
+func (s *Server) noteSiteCertificate(fleet *api.Fleet) {
+	if s.siteCert == nil {
+		return
+	}
+	leaf := s.siteCert.get().Leaf
+	if time.Until(leaf.NotAfter) > min(leaf.NotAfter.Sub(leaf.NotBefore)/5, 14*24*time.Hour) {
+		return
+	}
+	group := fleet.HQ
+	if s.HQ == nil && len(fleet.Farms) > 0 {
+		group = fleet.Farms[0].Edges
+	}
+	for i := range group {
+		if m := &group[i]; m.Name == s.Node.Name {
+			m.Problems = append(slices.Clip(m.Problems), "browsers accept the certificate in web_cert only until "+leaf.NotAfter.UTC().Format("2006-01-02 15:04 UTC"))
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/net/trust"
@@ -41,5 +42,15 @@ func TestARenewedSiteCertificateIsServedOnceItsFilesAreAPair(t *testing.T) {
 		serves("old.example")
 		writeKey()
 		serves("new.example")
+
+		problems := func() int {
+			fleet := api.Fleet{Farms: []api.Farm{{Edges: []api.Machine{{}}}}}
+			s.noteSiteCertificate(&fleet)
+			return len(fleet.Farms[0].Edges[0].Problems)
+		}
+		early := problems()
+		if time.Sleep(time.Until(s.siteCert.get().Leaf.NotAfter) - 13*24*time.Hour); early != 0 || problems() != 1 {
+			t.Errorf("it has %d problems when new, and %d near its end", early, problems())
+		}
 	})
 }

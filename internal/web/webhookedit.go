@@ -64,7 +64,9 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 		req.Format, req.From, req.To, req.Topic, headers = "", "", nil, "", nil
 	}
 	wasFormat := cmp.Or(old.Format, api.FormatJSON)
-	if req.Format = strings.ToLower(*cmp.Or(change.Format, &req.Format)); req.Format == wasFormat {
+	req.Format = strings.ToLower(*cmp.Or(change.Format, &req.Format))
+	keepsSecret := req.Format == wasFormat && change.Secret == nil
+	if keepsSecret && req.Format == api.FormatPagerDuty {
 		req.Secret = old.Secret
 	}
 	if req.Hours = *cmp.Or(change.Hours, &req.Hours); req.Hours == "" {
@@ -96,8 +98,8 @@ func edited(old *model.Webhook, change api.WebhookChange) (model.Webhook, error)
 		return hook, serve.BadRequest("a header's value goes only to the host that it was given for: give %s again, or remove that", strings.Join(slices.Sorted(maps.Keys(headers)), " and "))
 	case isElsewhere && hook.Format == api.FormatPagerDuty && change.Secret == nil:
 		return hook, serve.BadRequest("the integration key goes only to the host that it was given for: give it again")
-	case hook.Secret == old.Secret:
-		hook.Key = old.Key // Release 0.1.0 signed with any secret's own bytes.
+	case keepsSecret:
+		hook.Secret, hook.Key = old.Secret, old.Key // Release 0.1.0 took any secret, and signed with its own bytes.
 	}
 	hook.ID, hook.Edits = old.ID, old.Edits+1
 	hook.KeepLanes(old)

@@ -7,6 +7,7 @@ import { useSite } from "./lib/site";
 import type { Farm, Fleet, Machine } from "./lib/types";
 import { isWatchedWhole, unwatched } from "./lib/unwatched";
 import { between, bytes, capital, count, duration, number, sentence, when } from "./lib/words";
+import { Outages } from "./outages";
 import { SilentTurbines } from "./sensors";
 
 /** Rules that are this many seconds behind are worth telling everyone about. */
@@ -14,33 +15,9 @@ const lagging = 10;
 
 const lagOf = (farm: Farm) => Math.max(0, ...farm.edges.map((m) => m.horizon_lag_s));
 
-function machineTroubles(machines: Machine[]): string[] {
-  return machines.flatMap((m) => (m.state === "down" ? [`${m.name} is down.`] : (m.problems ?? []).map((p) => `${m.name}: ${sentence(p)}`)));
-}
+const hasOutage = (farm: Farm, fleet: Fleet): boolean => !!fleet.outages?.some((o) => o.farm === farm.id);
 
-/** What is wrong with a farm as a whole. */
-function ownTroubles(farm: Farm, atHQ: boolean): string[] {
-  const lastHeard = !farm.link_up && farm.last_contact && (atHQ || isLed(farm)) ? [`The last contact was at ${when(farm.last_contact)} UTC.`] : [];
-  return [...(farm.problems ?? []), ...lastHeard];
-}
-
-function farmTroubles(farm: Farm, atHQ: boolean): string[] {
-  const own = ownTroubles(farm, atHQ);
-  const whole = own.length ? [`${atHQ ? `Farm ${farm.id}: ` : ""}${own.join(" ")}`] : [];
-  // What a farm last said of its machines is no news.
-  if (atHQ && !farm.link_up) return whole;
-  const lag = lagOf(farm) >= lagging ? [`A rule on farm ${farm.id} is ${duration(lagOf(farm))} behind its sensors.`] : [];
-  return [...whole, ...machineTroubles(farm.edges), ...lag];
-}
-
-/** What is wrong in the fleet, in sentences. Farms that may not be alerting come first, since only the start is shown. */
-export function troubles(fleet: Fleet, atHQ: boolean): string[] {
-  const of = (alerting: Farm["alerting"]): string[] => fleet.farms.filter((f) => f.alerting === alerting).flatMap((f) => farmTroubles(f, atHQ));
-  const own = fleet.problem ? [sentence(fleet.problem)] : [];
-  return [...own, ...of("no"), ...of("unknown"), ...machineTroubles(fleet.hq ?? []), ...of("yes")];
-}
-
-const urgency = (farm: Farm, atHQ: boolean): number => ({ no: 3, unknown: 2, yes: Math.min(1, farmTroubles(farm, atHQ).length + unwatched([farm]).length) })[farm.alerting];
+const urgency = (farm: Farm, fleet: Fleet): number => ({ no: 3, unknown: 2, yes: Number(hasOutage(farm, fleet) || !isWatchedWhole(farm)) })[farm.alerting];
 
 const alertingTags = { yes: <Tag tone="good">Yes</Tag>, no: <Tag tone="bad">No</Tag>, unknown: <Tag tone="warn">Not known</Tag> };
 
@@ -117,7 +94,7 @@ function EachLink({ farm }: { farm: Farm }): VNode {
 function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
   const { atHQ } = useSite();
   const [chosen, choose] = useState<boolean>();
-  const open = chosen ?? (fleet.farms.length <= 2 || machineTroubles(farm.edges).length > 0);
+  const open = chosen ?? (fleet.farms.length <= 2 || farm.edges.some((m) => m.state === "down" || m.problems));
   const live = farm.edges.filter((m) => m.state === "live").length;
   const old = atHQ && !farm.link_up ? "old" : "";
   const figure = (value: ComponentChildren, zero: string): VNode => <td class={`num ${farm.counted ? "" : "old"}`}>{value || (farm.counted ? zero : "Not known")}</td>;
@@ -137,7 +114,6 @@ function FarmRows({ farm, fleet }: { farm: Farm; fleet: Fleet }) {
         {figure(lagOf(farm) && <Lag seconds={lagOf(farm)} />, duration(0))}
         <td>{farm.config >= fleet.config ? upToDate : <Tag tone="warn">Waiting for a change</Tag>}</td>
       </tr>
-      {farm.problems && <tr class="sub"><td colSpan={10} class="problem">{farm.problems.join(" ")}</td></tr>}
       {unwatched([farm]).map((reason) => <tr class="sub"><td colSpan={10}><Tag tone="warn">Not watched</Tag> {sentence(reason)}</td></tr>)}
       {farm.headroom && !farm.behind && (open || !farm.headroom.can_lose_edge) && (
         <tr class="sub"><td colSpan={10} class={old}><Tag tone={farm.headroom.can_lose_edge ? "good" : "warn"}>Headroom</Tag> {farm.headroom.words}</td></tr>
@@ -178,12 +154,13 @@ export function FleetPage() {
         {figure("Waiting to be sent", overAll(heard.reduce((sum, f) => sum + f.backlog_bytes, 0), bytes))}
         {figure("Longest rule lag", overAll(Math.max(0, ...heard.map(lagOf)), duration))}
       </dl>
-      <Card title="Farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">
+      {fleet.outages && <Outages outages={fleet.outages} now={fleet.now} />}
+      <Card title="Farms" id="farms" aside="Rule lag is how far the slowest rule is behind the clock. A full sample log is normal: it drops its oldest.">
         <table>
           <thead>
             <tr><th>Farm</th><th>Watching</th><th>Link</th><th>Machines</th><th class="num">Sensors heard</th><th class="num">Backlog</th><th class="num">Oldest unsent</th><th class="num">Open snapshots</th><th class="num">Rule lag</th><th>Rules</th></tr>
           </thead>
-          {fleet.farms.toSorted((a, b) => urgency(b, atHQ) - urgency(a, atHQ)).map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
+          {fleet.farms.toSorted((a, b) => urgency(b, fleet) - urgency(a, fleet)).map((farm) => <FarmRows key={farm.id} farm={farm} fleet={fleet} />)}
         </table>
       </Card>
       {fleet.hq && (

@@ -6,7 +6,8 @@ import { AdminPage } from "./admin/page";
 import { AlertsPage } from "./alerts/page";
 import { ByHandPage } from "./byhand/list";
 import { EventsPage } from "./events/page";
-import { FleetPage, troubles } from "./fleet";
+import { FleetPage } from "./fleet";
+import { HandoverPage } from "./handover";
 import { call, query, signedOut, useLoad } from "./lib/api";
 import { learnNames } from "./lib/names";
 import { Field, Problem, useAction } from "./lib/parts";
@@ -15,6 +16,7 @@ import { useAddress, useTitle } from "./lib/router";
 import { SiteContext } from "./lib/site";
 import type { Catalog, CatalogFarm, Fleet, Node, SignInWays } from "./lib/types";
 import { clock, sentence } from "./lib/words";
+import { OutageBanner } from "./outages";
 import { RulesPage } from "./rules/list";
 import { RulePage } from "./rules/page";
 import { SensorsPage } from "./sensors";
@@ -42,6 +44,7 @@ function SignIn() {
 
 function Page({ section, id, search }: { section: string; id?: string; search: URLSearchParams }) {
   if (section === "admin") return <AdminPage />;
+  if (section === "handover") return <HandoverPage />;
   if (section === "fleet") return <FleetPage />;
   if (section === "trends") return <TrendsPage search={search} />;
   if (section === "events") return <EventsPage search={search} />;
@@ -58,6 +61,9 @@ function measure(top: HTMLElement | null): (() => void) | undefined {
   sizes.observe(top);
   return () => sizes.disconnect();
 }
+
+/** On a phone, the tabs are wider than their line. */
+const centre = (tab: HTMLElement | null): void => tab?.parentElement?.scrollTo(tab.offsetLeft - innerWidth / 2, 0);
 
 /** The layout as it is in force, which a change of the configuration may change. */
 function useFarms(node: Node, fleet?: Fleet): CatalogFarm[] {
@@ -77,14 +83,15 @@ function Frame({ node }: { node: Node }) {
   const [dialog, showDialog] = useState<VNode>();
   const farms = useFarms(node, fleet);
   const atHQ = node.role === "hq";
-  const down = fleet ? troubles(fleet, atHQ) : [];
-  const tab = (name: string, label: string) => <a href={`/${name}`} aria-current={(section || "alerts") === name ? "page" : undefined}>{label}</a>;
+  const tab = (name: string, label: string) => ((section || "alerts") === name ? <a href={`/${name}`} aria-current="page" ref={centre}>{label}</a> : <a href={`/${name}`}>{label}</a>);
   return (
     <SiteContext.Provider value={{ node, fleet, farms, atHQ, dead: !!error, operates: node.you.role !== "viewer", writesRules: ["operator", "admin"].includes(node.you.role), showDialog }}>
       <div class="top" ref={measure}>
         <nav>
           <Brand />
-          {tab("alerts", "Alerts")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("events", "Events")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
+          <div class="tabs">
+            {tab("alerts", "Alerts")}{tab("handover", "Handover")}{tab("snapshots", "Snapshots")}{tab("trends", "Trends")}{tab("events", "Events")}{tab("rules", "Rules")}{tab("fleet", "Fleet")}{tab("sensors", "Sensors")}{atHQ && node.you.role === "admin" && tab("admin", "Admin")}
+          </div>
           <span class="where"><b>{atHQ ? "Headquarters" : `Farm ${node.farm}`}</b> {node.name}</span>
           {fleet && <span class={`pulse ${error ? "dead" : ""}`}>{error ? "Not live" : `${clock(fleet.now)} UTC`}</span>}
           <span class="who">
@@ -97,9 +104,7 @@ function Frame({ node }: { node: Node }) {
             <b>{error.status ? `${node.name} can't answer` : `No connection to ${node.name}`}{fleet && ` since ${clock(fleet.now)} UTC`}.</b>{" "}
             {error.status > 0 && sentence(error.message)} What you see is out of date, and new alerts will not appear. Trying again…
           </p>
-        ) : down.length > 0 && (
-          <p class={`banner ${fleet!.farms.some((f) => f.alerting === "no") ? "dead" : ""}`} role="status">{down.slice(0, 3).join(" ")} {down.length > 3 && `And ${down.length - 3} more. `}<a href="/fleet">See the fleet</a></p>
-        )}
+        ) : fleet?.outages && <OutageBanner outages={fleet.outages} />}
       </div>
       <main class={error ? "stale" : ""}>
         <Problem error={signOutError} />
@@ -114,7 +119,10 @@ function App() {
   const [out, setOut] = useState(false);
   const { data: node, error } = useLoad<Node>("/node", { every: 2000 }); // The role may change.
   useEffect(() => addEventListener(signedOut, () => setOut(true)), []);
+  const grant = node && `${node.you.name} ${node.you.farms ?? ""}`, firstGrant = useMemo(() => grant, [!grant]);
+  useEffect(() => void (grant !== firstGrant && location.reload()), [grant]); // Nothing that was loaded of other farms may stay.
   if (out || error?.status === 401) return <SignIn />;
+  if (grant !== firstGrant) return null;
   return node ? <Frame node={node} /> : <main><Problem error={error} /></main>;
 }
 

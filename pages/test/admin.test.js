@@ -48,7 +48,10 @@ function startProvider(redirect) {
 }
 
 async function fill(on, fields) {
-  for (const [label, text] of Object.entries(fields)) await dialog(on).getByLabel(label, { exact: true }).last().fill(text);
+  for (const [label, text] of Object.entries(fields)) {
+    if (label === "Farms") await dialog(on).getByLabel(`Farm ${text}`).last().check();
+    else await dialog(on).getByLabel(label, { exact: true }).last().fill(text);
+  }
 }
 
 async function byCompany(who, path = "/") {

@@ -89,7 +89,7 @@ test("on a phone the list fits, and the tabs share a line", async () => {
   await page.goto(`${site.hq}/snapshots`);
   await see("<b>hot</b> smell");
   assert.ok(await page.locator("main .card").evaluate((card) => card.scrollWidth <= card.clientWidth), "the list scrolls sideways");
-  const tops = await page.locator("nav > a").evaluateAll((tabs) => tabs.map((tab) => tab.offsetTop));
+  const tops = await page.locator("nav a").evaluateAll((tabs) => tabs.map((tab) => tab.offsetTop));
   assert.equal(new Set(tops).size, 1);
 });
 

@@ -25,7 +25,7 @@ test("a new token is for the same gateway", async () => {
   await press("Make a token…");
   await dialog().getByLabel("Name", { exact: true }).fill("scada-2");
   await dialog().getByLabel("Role").selectOption("gateway");
-  await dialog().getByLabel("Farms").fill("1");
+  await dialog().getByLabel("Farm 1").check();
   await dialog().getByPlaceholder("One with the token's name").fill("Scada");
   await press("Make it");
   await row().getByText("token scada, token scada-2").waitFor();

@@ -249,7 +249,7 @@ test("a farm that has lost most of its machines never says that alerts ring", as
   await until("the last edge to get through by itself", async () => (await fleet()).farms.some((f) => f.last_contact > now && !f.edges.some((m) => m.leader)));
   await farm.reload();
   await shows(farm.locator(".figures"), /Links known up\s+0 of 1.*known live\s+1 of 3/s);
-  await shows(farm.locator("tr", { hasText: "Farm 1" }).first(), /Not known with no leader.*Not known$/s);
+  await shows(farm.locator("#farms tr", { hasText: "Farm 1" }).first(), /Not known with no leader.*Not known$/s);
   await farm.goBack();
   await banner().waitFor();
   assert.doesNotMatch(await banner().innerText(), /ring on site/);

@@ -16,7 +16,7 @@ async function overheat(turbine) {
   return until("the alert", async () => (await alerts(`turbine=${turbine}`))[0]);
 }
 
-setUp("hq = 3\nturbines = 3\n");
+setUp("hq = 3\nturbines = 4\n");
 
 before(async () => {
   writeFileSync(join(dir, "config.yml"), "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n");
@@ -47,6 +47,18 @@ test("a test message that is refused says why", async () => {
   const { id } = await site.api("POST", "/webhooks", { url: `${url}/nowhere`, format: "alertmanager" });
   await assert.rejects(site.api("POST", `/webhooks/${id}/test`), /status 404/);
   await site.api("DELETE", `/webhooks/${id}`);
+});
+
+test("a page that waits at a wrong address fires once that is mended", async () => {
+  await site.api("POST", "/webhooks", { name: "on call", url: `${url}/nowhere`, format: "alertmanager", events: ["alert_raised"], headers: { "X-Scope-OrgID": "wind" } });
+  const alert = await overheat(4);
+  await until("it to fail", async () => (await site.api("GET", "/webhooks"))[0].failing);
+  await site.api("PATCH", "/webhooks/on call", { url });
+  const fired = await until("it to fire", async () => (await firing())[0]);
+  assert.equal(fired.generatorURL.split("/").at(-1), alert.id);
+  await site.api("POST", "/alerts/ack", { alerts: [alert.id] });
+  await soon(async () => assert.deepEqual(await firing(), []));
+  await site.api("DELETE", "/webhooks/on call");
 });
 
 test("only the unacknowledged alert fires, though headquarters' leader is killed meanwhile", async () => {

@@ -312,11 +312,11 @@ test("Fleet shows no empty backlog, and no broken link, that it can't know", asy
   const farm = await newPage();
   await amend(/api\/v1\/fleet$/, (fleet) => fleet.farms?.forEach((f) => (f.last_contact = fleet.now)), farm);
   await signIn(farm, `${site.farm}/fleet`, "vic");
-  const rowOfFarm = (on) => on.locator("tr", { hasText: "Farm 1" }).first();
+  const rowOfFarm = (on) => on.locator("#farms tr", { hasText: "Farm 1" }).first();
   await shows(rowOfFarm(page), /No contact/);
   await shows(rowOfFarm(farm), /Not known with no leader/);
   await see("The link to headquarters may be up", farm);
-  assert.equal(await farm.getByText("The last contact was").count(), 0);
+  assert.doesNotMatch(await farm.locator("#outages").innerText(), /No link/);
   for (const on of [page, farm]) {
     await shows(on.locator(".figures"), /Waiting to be sent\s+(Not known|At least [1-9])/);
     assert.doesNotMatch(await rowOfFarm(on).innerText(), /none|Down|never heard/);

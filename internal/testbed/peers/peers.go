@@ -1,4 +1,4 @@
-// Package peers runs others' servers, for tests: node-opcua and pymodbus as turbines, and MinIO. A test that needs one which is not installed is skipped.
+// Package peers runs others' servers, for tests: node-opcua and pymodbus as turbines, MinIO and Mosquitto. A test that needs one which is not installed is skipped.
 package peers
 
 import (

@@ -159,6 +159,7 @@ func TestAFleetIsUpgradedOneMachineAtATime(t *testing.T) {
 	}
 	f.refuses(f.markNoValue(first), "Upgrade hq3, farm 1")
 	f.refuses(f.declareGateway(first), "Upgrade hq3")
+	f.refuses(errorOf(first.AddWebhook(f.Context(), api.Webhook{Name: "SCADA", URL: "mqtt://127.0.0.1:9"})), "Upgrade hq3")
 	turbine.weaken()
 	for _, release := range []string{today, previous, today} { // Until a farm is upgraded, it can go back.
 		f.hq[2].run(release)

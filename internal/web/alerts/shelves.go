@@ -37,7 +37,10 @@ func (s *Server) shelves() []records.Shelf {
 }
 
 // ListShelves includes a shelf that has been ended, for as long as some farm still applies it.
-func (s *Server) ListShelves(c *serve.Call) (any, error) {
+func (s *Server) ListShelves(c *serve.Call) (any, error) { return s.Shelves(c) }
+
+// Shelves returns those in force, and those whose end has not reached a farm. The first to end comes first.
+func (s *Server) Shelves(c *serve.Call) ([]api.Shelf, error) {
 	farms, err := s.shelvingFarms(c)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/paho"
+
 	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/testbed/peers"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
@@ -122,7 +125,18 @@ func TestMosquittoSaysOfflineUntilASuccessorHasPublishedAll(t *testing.T) {
 	}
 }
 
-func TestWhatMosquittoRefusesIsNotCountedAsDelivered(t *testing.T) {
+func TestMosquittoPublishesAFrozenMachinesWillBeforeItsSuccessorsWord(t *testing.T) {
+	broker := peers.Mosquitto(t)
+	p, s := newPlant(broker.URL, 1), broker.Subscribe()
+	frozen := must.Get(connectBroker(t.Context(), broker.URL, clientID(p.hook.Topic), &paho.WillMessage{Topic: "windsnap/hq/status", Payload: []byte("offline"), QoS: 1, Retain: true}))
+	p.show(t)
+	<-frozen.Done()
+	awaitBoard(t, s, "windsnap/hq", "online", 2)
+	frozen.leave()
+	awaitBoard(t, broker.Subscribe(), "windsnap/hq", "online", 2)
+}
+
+func TestMosquittosRefusalIsNotCountedAsDelivered(t *testing.T) {
 	broker := peers.Mosquitto(t, "max_packet_size 2000")
 	small, large := []byte(`{"event":"test"}`), fmt.Appendf(nil, `{"event":"test","text":"%3000s"}`, "")
 	for _, c := range []struct {

@@ -36,6 +36,17 @@ func (s *Server) coverage(fleet model.Fleet, config *records.Config) *coverage {
 	return cov
 }
 
+// Ringing describes the rules that raise alerts, or would but for their trial, with their coverage.
+func (s *Server) Ringing(fleet model.Fleet, config *records.Config) (rules []api.Rule) {
+	cov := s.coverage(fleet, config)
+	for i := range config.Rules {
+		if rule := &config.Rules[i]; !rule.Test && rule.Plan.Records == nil {
+			rules = append(rules, cov.describe(rule))
+		}
+	}
+	return rules
+}
+
 // waiting lists the farms that run something other than this version of a rule. One that
 // the rule leaves out, or any if it is removed, may still run an earlier version.
 func (cov *coverage) waiting(rule *records.Rule, removed bool) []int {

@@ -8,6 +8,7 @@ import type { Token, User } from "../lib/types";
 import { numbered, when } from "../lib/words";
 import { Choose, FarmsField, farmsIn, grantWords, roles } from "./grants";
 import { Managed } from "./list";
+import { Secret } from "./secret";
 
 const warning = "It stops working here at once. A farm whose link is down accepts it until the link is back.";
 const unconfirmed = <Tag tone="warn">From a backup, and not confirmed</Tag>;
@@ -102,7 +103,7 @@ export function Tokens(): VNode {
   );
   return (
     <>
-      {fresh && <p class="verdict ask" role="status">The token {fresh.name} is not shown again: <code>{fresh.secret}</code></p>}
+      {fresh && <Secret words={`The token ${fresh.name} is not shown again`} secret={fresh.secret!} />}
       <Managed<Token> title="Tokens" path="/tokens" adding="Make a token…" warning={warning} add={add} nameOf={(t) => t.name} cells={cells} removed={(name) => name === fresh?.name && setFresh(undefined)} />
     </>
   );
