@@ -57,6 +57,28 @@ func TestARefusedRecipientDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestAnEditSendsAWrongRecipientsMailToTheNewOneAndNobodyElse(t *testing.T) {
+	box, listener := make(mailbox, 8), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return choosyMailbox{box}, nil }))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+
+	r, c := withAPI(t)
+	must.Get(c.AddWebhook(t.Context(), api.Webhook{Name: "duty", URL: "smtp://" + listener.Addr().String(), From: "windsnap@example.com", To: []string{"left@example.com", "duty@example.com"}}))
+	scope := r.alert(r.rule(oilRule), 1, 1, sample.Now())
+	gets := func(who string) {
+		r.await("a mail", 2*time.Minute, func() bool { return len(box) > 0 })
+		if letter := <-box; !strings.Contains(string(letter.body), scope.Alert.ID().String()) || !strings.Contains(letter.header.Get("To"), who) {
+			t.Fatalf("the next mail is not that of %s, but %v: %s", who, letter.header, letter.body)
+		}
+	}
+	r.connected(1).raise(scope)
+	gets("duty@")
+	r.await("the refusal", 2*time.Minute, func() bool { return must.Get(c.Webhooks(t.Context()))[0].Failing != nil })
+	must.Get(c.ChangeWebhook(t.Context(), "duty", api.WebhookChange{To: &[]string{"duty@example.com", "new@example.com"}}))
+	gets("new@")
+}
+
 // ponderingMailbox answers for some recipients only when it is told to.
 type ponderingMailbox struct {
 	mailbox

@@ -3,12 +3,16 @@ package notify
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/base/must"
 	"github.com/windsnap/windsnap/internal/web/model"
 )
 
@@ -51,6 +55,22 @@ func TestAReceiverThatIsSilentOrGoneIsSaidToBeInPlainWords(t *testing.T) {
 	}
 	server.Close()
 	if err := sender.Send(t.Context(), hook, []byte("{}")); !strings.Contains(fmt.Sprint(err), "nothing listens") {
+		t.Error(err)
+	}
+}
+
+func TestABrokerThatHasOnlyAnEarlierMQTTIsSaidToBeThat(t *testing.T) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = conn.Write([]byte{0x20, 2, 0, 1}) // The refusal of a protocol's level, in 3.1.1.
+			_, _ = io.Copy(io.Discard, conn)
+			conn.Close()
+		}
+	}()
+	hook := model.Webhook{URL: "mqtt://" + listener.Addr().String(), Format: api.FormatMQTT, Topic: "t"}
+	if err := NewSender(nil, nil).Send(t.Context(), hook, []byte("{}")); !strings.Contains(fmt.Sprint(err), "broker of MQTT 5") {
 		t.Error(err)
 	}
 }
