@@ -219,3 +219,14 @@ Judged by somebody who wrote none of them, with wrong answers planted for each. 
 | `unprovedBacklog` | Was **looser.** Every sample of a clock over 10 s slow passed for a backlog, so none could prove it. `not_dated` passed for a source that had been live for minutes. One that ends 40 s of prompt samples with one error is now no backlog | `TestChecksTakeASlowClockForABacklogOnlyUntilItIsLive` |
 | `checkMachines` | Was **looser.** Nothing looked at an excused cut again, so it might never close. It now has a snapshot's deadline | `TestChecksExcuseALinkedSnapshotsCutOnlyIfItCloses` |
 | `mayBeUnsure` | Was **too wide.** One overtaking sample excused a mark of any length. Each marked sample must now have been under way between the gap and the next birth | `TestChecksAllowAnUnconfirmedAliasOnlyFromAGapToABirth` |
+
+## Those three repairs, and that of the link's bytes
+
+Judged by reading, by somebody who wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `unprovedBacklog` | Stricter. It only takes samples out of a backlog, and its callers only excuse a reason |
+| `checkMachines` | Stricter. It excuses the same cuts, which must now close. As before, it asks nothing of any cut while some snapshot is not complete, a linked one included |
+| `mayBeUnsure` | Stricter for a mark's length. **Looser in one way:** a mark may now have only samples that followed the overtaking ones before the next birth. Their aliases are as much a guess. If no birth comes, nothing ends that |
+| `promise/linked.go` | Stricter. It allows bytes only for what a download has, and compares those samples. It takes a linked snapshot's span from the snapshot, so one that is too long passes. So does a download with no snapshot in its manifest, or another's id, which an alert's would not. No test plants a wrong linked snapshot |

@@ -35,7 +35,7 @@ Left as they are:
 
 | Check | Verdict |
 |---|---|
-| The link's bytes count linked snapshots | Was **looser.** It allowed for all that any linked snapshot asked for, whether or not that had been sent or any alert had it, and compared none of their samples. It now allows for what their downloads have, and holds that against what was sent. This repair has had no second reader |
+| The link's bytes count linked snapshots | Was **looser.** It allowed for all that any linked snapshot asked for, whether or not that had been sent or any alert had it, and compared none of their samples. It now allows for what their downloads have, and holds that against what was sent. [A second reader](changed-checks.md#those-three-repairs-and-that-of-the-links-bytes) agreed |
 | `hasOnlyResends`, in `checkHoles` | As strict. Any two different samples within three quarters of a step end the exemption, and a batch gateway never has it |
 | A course's points, for seed 620000035 | Was **too wide.** It excused a whole step that only touched the pause. Now every tested value of the step must lie in it |
 | `flow`: `wantConfirmed` in two tests of turns | Was **looser:** a withdrawal on the way passed. Both have exact histories again |

@@ -11,6 +11,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-62000064](seed-62000064.md) | a steady sensor's record lists no step of its clock | Check replaced |
 | [seed-71400045](seed-71400045.md) | three checks faulted answers that were right | Check replaced |
 | [seamless-step](seamless-step.md) | a step back hides inside a message of a shuffled backlog | Mended |
+| [seed-78000925](seed-78000925.md) | a silence is `not_dated` for samples that can't belong in it | Mended |
 | [seed-911000013](seed-911000013.md) | a long backlog's leap is `not_arrived` for a while | Mended |
 | [seed-74600264](seed-74600264.md) | a story ended before a record's revision was due | Check replaced |
 | [seed-74600319](seed-74600319.md) | a record is partial as `not_dated`, with no backlog | Mended |

@@ -101,7 +101,7 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	for s, arrived := range old {
 		hull, arrivals = hull.Hull(sample.Span{From: s.Farm - 1, To: s.Farm}), arrivals.Hull(sample.Span{From: arrived - 1, To: arrived})
 	}
-	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, room: roomAmong(came, arrivals)}
+	found := oldSamples{some: true, anyNew: hull.Len() > longestResend, room: roomAmong(came, kinds, arrivals, w.Reached)}
 	if found.anyNew {
 		return found
 	}
@@ -112,18 +112,21 @@ func (c *channel) oldSamples(ctx context.Context, w series.Wait, kinds sample.Ki
 	return found
 }
 
-// roomAmong is for old samples that arrived in some span. They follow what was on time well before that.
-// Their clock may have run on for as long as entries came with nothing on time.
-func roomAmong(entries []log.Entry, arrivals sample.Span) sample.Span {
-	room := sample.Span{To: arrivals.To}
+// roomAmong is for samples that arrived in some span, and lie behind what had been reached. They follow what was on time well before that.
+// Their clock may have run on for as long as entries came with nothing on time, until their sensors were on time again.
+func roomAmong(entries []log.Entry, kinds sample.Kinds, arrivals sample.Span, reached sample.Time) sample.Span {
+	room, ranOn := sample.Span{To: arrivals.To}, arrivals.To
 	for i := range entries {
 		switch e := &entries[i]; {
 		case e.Flags&log.Carry != 0:
 		case !dating.OnTime(e.Arrived-e.Span.To, 0):
-			room.To = max(room.To, e.Arrived)
+			ranOn = max(ranOn, e.Arrived)
 		case dating.OnTime(e.Arrived-e.Span.From, 0) && e.Arrived <= arrivals.From-dating.Tolerance:
 			room.From = max(room.From, e.Span.From)
 		}
+	}
+	if ranOn > room.To {
+		room.To = max(room.To, min(ranOn, series.OnTimeAgain(entries, kinds, reached)))
 	}
 	room.To += dating.Tolerance
 	return room

@@ -199,3 +199,33 @@ func TestASourceIsNotCalledSilentJustAfterSamplesThatWentBackCame(t *testing.T) 
 		})
 	}
 }
+
+// A flush comes in two parts at 50 s, its older one last. The next ends 3 s before it comes, at 55 s, since the source has fallen silent.
+func TestLateSamplesKeepADoubtsRoomOpenOnlyUntilTheirSensorIsOnTime(t *testing.T) {
+	for _, rule := range withAndWithoutReader {
+		for name, c := range map[string]struct {
+			sent [][2]sample.Time // Stamps and arrivals.
+			want records.Reason
+		}{
+			"on time again":         {[][2]sample.Time{{41, 50}, {50, 50}, {51, 55}, {52, 55}}, records.SourceSilent},
+			"never on time":         {[][2]sample.Time{{41, 50}, {51, 55}, {52, 55}}, records.NotDated},
+			"back behind that, too": {[][2]sample.Time{{41, 50}, {50, 50}, {49, 55}, {52, 55}}, records.NotDated},
+		} {
+			story(t, func(f *farm) {
+				f.streamField(0, 40, 0)
+				f.raise()
+				f.SetRule(rule)
+				f.route(edges...)
+				f.streamField(40, 48, 0)
+				for _, s := range c.sent {
+					f.runUntil(s[1])
+					f.passOn(s[0], s[1])
+				}
+				f.runUntil(200)
+				if gap := f.gapIn(f.span(54, 56)); gap.Reason != c.want {
+					t.Errorf("with %q and %s, it says %+v", rule, name, gap)
+				}
+			})
+		}
+	}
+}
