@@ -230,3 +230,10 @@ Judged by reading, by somebody who wrote none of them.
 | `checkMachines` | Stricter. It excuses the same cuts, which must now close. As before, it asks nothing of any cut while some snapshot is not complete, a linked one included |
 | `mayBeUnsure` | Stricter for a mark's length. **Looser in one way:** a mark may now have only samples that followed the overtaking ones before the next birth. Their aliases are as much a guess. If no birth comes, nothing ends that |
 | `promise/linked.go` | Stricter. It allows bytes only for what a download has, and compares those samples. It takes a linked snapshot's span from the snapshot, so one that is too long passes. So does a download with no snapshot in its manifest, or another's id, which an alert's would not. No test plants a wrong linked snapshot |
+
+## `not_dated` on real processes
+
+The scenarios' check had no case for that reason, since no story has a wrong clock. But on a starved computer, small `site` had gateways two minutes behind, and small `blackout` 15 s.
+Their records then said what the manual promises: that a backlog's times were yet to be proved, and that one had leapt over the dark time. So the records were true, and the check was not.
+It now takes the reason while the gap is open, if by its own log a field gateway delivered samples over 10 s late within the last two minutes. A span must also be a true silence. `promise/undated_test.go` has eight forgeries.
+One detail was inexact: it said that the backlog "has yet to end", also while the farm only had yet to look at it. It is reworded.

@@ -42,7 +42,7 @@ func (p *Picture) uncompared() (list []Missing) {
 	return list
 }
 
-const inDoubtWords = "Nothing is known to be missing. But a backlog has yet to end, which may show that its clock was fast, and that other samples belong here."
+const inDoubtWords = "Nothing is known to be missing. But the farm has yet to prove the times of a backlog. If its clock was fast, other samples belong here."
 
 // inDoubt lists the groups whose times are unverified, with an empty span. A backlog that has reached the present shows none, so then it lists all.
 func (p *Picture) inDoubt() (list []Missing) {

@@ -106,6 +106,8 @@ func (c *checker) reasonHolds(a *alert, p *api.Picture, m *api.Missing) bool {
 			held := lasted(f)
 			return (f.Farm == farm || f.Farm == a.Farm) && held.From < span.To+history && span.To+history < held.To+reconnect
 		})
+	case "not_dated":
+		return c.isUndated(p, m, sofar.To)
 	case "not_arrived":
 		return onItsWay || c.isStillCrossing(a, m)
 	case "no_quorum":
