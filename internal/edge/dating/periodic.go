@@ -63,6 +63,9 @@ func Periodic(samples []Sample, period sample.Time, fresh Fresh, terms Terms) Co
 // usualStep returns the median step between stamps, since a sensor need not keep to its declared period.
 func usualStep(samples []Sample, period sample.Time) sample.Time {
 	const least, enough = 4, 256
+	if period < sample.Second && areRounded(samples) {
+		return sample.Second
+	}
 	var steps []sample.Time
 	for i := 1; i < len(samples); i += len(samples)/enough | 1 {
 		if step := samples[i].Stamp - samples[i-1].Stamp; step > 0 {
@@ -74,6 +77,21 @@ func usualStep(samples []Sample, period sample.Time) sample.Time {
 	}
 	slices.Sort(steps)
 	return min(steps[(len(steps)-1)/2], max(period, slowestStep))
+}
+
+// areRounded reports whether all stamps are whole seconds, which many samples share with the one before.
+// The few steps between those may be leaps from one of a twin's connections to the other.
+func areRounded(samples []Sample) bool {
+	shared := 0
+	for i, s := range samples {
+		if s.Stamp%sample.Second != 0 {
+			return false
+		}
+		if i > 0 && s.Stamp == samples[i-1].Stamp && s.Says != samples[i-1].Says {
+			shared++
+		}
+	}
+	return shared > len(samples)/4
 }
 
 // isScattered reports whether the stamps go back so often that their steps forward may be jumps too.

@@ -170,6 +170,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 	}
 	g.noteTiming(e)
 	place, id := int32(0), e.ID
+	lastSensor, lastTime := uint16(0), sample.Forever
 	for kind, section := range e.FieldSections {
 		if kind != g.shape.Kind {
 			continue
@@ -194,8 +195,8 @@ func (g *group) addField(e *log.Entry) sample.Time {
 				g.addSign(e, &r)
 				continue
 			}
-			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: id, place: place})
-			place++
+			g.addReading(logged{Reading: r, arrived: e.Arrived, entry: id, place: place, opens: r.Sensor == lastSensor && r.Time > lastTime})
+			place, lastSensor, lastTime = place+1, r.Sensor, r.Time
 			earliest = min(earliest, g.bearsFrom(&r))
 			if !r.IsSample() {
 				continue
@@ -269,7 +270,7 @@ func (g *group) read(span sample.Span, heard bool) Stretch {
 	}
 	var points [][]sample.Point
 	points, out.Holes = g.points(span)
-	out.Runs, out.Silences = g.pack(points), g.silences
+	out.Runs, out.Silences, out.Rounded = g.pack(points), g.silences, g.roundedIn(span)
 	out.Caveats, out.Emptied = slices.Concat(out.Caveats, g.timings(span), g.statuses(span), g.unsure).Joined(), g.moved
 	if heard && !g.heardAsSent(span) {
 		hearings := g.hearings(span)

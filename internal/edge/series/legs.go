@@ -88,11 +88,11 @@ func (s *sensor) stateOf(said []logged) *legState {
 }
 
 // newOnLeg moves a leg past what a message says of one time, and returns the end of that which no leg has brought before.
-func (s *sensor) newOnLeg(said []logged) (fresh []logged, p *legState) {
-	p = s.stateOf(said)
-	fresh = said[overlap(p.said, said):]
+func (s *sensor) newOnLeg(m message) (fresh []logged, p *legState) {
+	p = s.stateOf(m.said)
+	fresh = m.after(p.said)
 	p.said = append(p.said, fresh...)
-	for kept := s.keptAt(said[0].Farm()); len(fresh) > 0 && p.passed < len(kept); p.passed++ {
+	for kept := s.keptAt(m.said[0].Farm()); len(fresh) > 0 && p.passed < len(kept); p.passed++ {
 		if repeats(kept[p.passed], fresh[0]) {
 			fresh = fresh[1:]
 		}

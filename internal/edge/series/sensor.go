@@ -19,6 +19,8 @@ type logged struct {
 	place   int32 // Within its section.
 	// nudge is what its farm time needs to be later than that of the sample before.
 	nudge int32
+	// opens says that its message has an earlier time of its sensor just before it.
+	opens bool
 }
 
 // at is the farm time at which the sample is served.
@@ -129,7 +131,7 @@ func (s *sensor) resolve(span sample.Span) {
 
 // comeLast reports whether some samples follow all that are settled, in messages of their own. They then change nothing about those.
 func (s *sensor) comeLast(added []logged) bool {
-	if s.settled == 0 || len(added) == 0 || s.lacksTie(added) {
+	if s.settled == 0 || len(added) == 0 || s.lacksTie(added) || s.needsRecount(added) {
 		return false
 	}
 	first := slices.MinFunc(added, byTime)
@@ -144,19 +146,22 @@ func (s *sensor) takeAll(rest []logged) {
 	slices.SortFunc(rest, byTime)
 	rest = slices.CompactFunc(rest, func(a, b logged) bool { return byTime(a, b) == 0 })
 	for len(rest) > 0 {
-		n := 1
-		for n < len(rest) && rest[n].Time == rest[0].Time && rest[n].Offset == rest[0].Offset && rest[n].entry == rest[0].entry {
-			n++
+		one := rest[:lengthOf(rest, func(l *logged) bool { return l.Time == rest[0].Time && l.Offset == rest[0].Offset })]
+		rest = rest[len(one):]
+		for verdicts := s.count(one); len(one) > 0; {
+			n := lengthOf(one, func(l *logged) bool { return l.entry == one[0].entry && l.legName() == one[0].legName() })
+			s.take(one[:n], verdicts)
+			if one = one[n:]; verdicts != nil {
+				verdicts = verdicts[n:]
+			}
 		}
-		s.take(rest[:n])
-		rest = rest[n:]
 	}
 }
 
 // take keeps what is new among the samples that one message gave for one time. They are a resend
 // as far as they repeat the latest at that time: "on, off" sent twice is one pulse, not two.
-func (s *sensor) take(sent []logged) {
-	if n := len(s.kept); len(sent) == 1 && n > 0 && sent[0].HasTime() && sent[0].Farm() > s.kept[n-1].at() {
+func (s *sensor) take(sent []logged, verdicts []verdict) {
+	if n := len(s.kept); len(sent) == 1 && verdicts == nil && n > 0 && sent[0].HasTime() && sent[0].Farm() > s.kept[n-1].at() {
 		s.kept = append(s.kept, sent[0])
 		s.kept[n].nudge = 0
 		return
@@ -166,15 +171,12 @@ func (s *sensor) take(sent []logged) {
 		s.resends = append(s.resends, sent...)
 		return
 	}
-	said := sent
-	if len(sent) > 1 {
-		said = slices.CompactFunc(slices.Clone(sent), repeats)
-	}
-	if !sent[0].hasLeg() {
-		s.keep(sent, said[overlap(s.kept, said):])
+	m := messageOf(sent, verdicts)
+	if !sent[0].hasLeg() || len(m.said) == 0 {
+		s.keep(sent, m.after(s.kept))
 		return
 	}
-	fresh, leg := s.newOnLeg(said)
+	fresh, leg := s.newOnLeg(m)
 	if s.keep(sent, fresh); len(fresh) > 0 {
 		leg.passed = len(s.keptAt(sent[0].Farm()))
 	}

@@ -35,6 +35,8 @@ type Stretch struct {
 	Holes []Hole
 	// Silences say which field sensors lack samples in the holes. Only the source stage needs them.
 	Silences []Silence `cbor:"-"`
+	// Rounded is around the seconds to which a sensor's times are rounded. Samples may be missing there, and leave no hole.
+	Rounded sample.Spans `cbor:"-"`
 	// Caveats say where times or values can't be taken as they stand. They lie within Span, and are Joined.
 	Caveats records.Caveats `cbor:",omitempty"`
 	// Emptied is where samples may have been moved away, to their right times.
@@ -56,7 +58,7 @@ func joined(parts []Stretch) Stretch {
 	var runs, hearings [][]byte
 	for _, part := range parts {
 		all.Span, all.Holes = all.Span.Hull(part.Span), append(all.Holes, part.Holes...)
-		all.Emptied = all.Emptied.Union(part.Emptied)
+		all.Emptied, all.Rounded = all.Emptied.Union(part.Emptied), all.Rounded.Union(part.Rounded)
 		all.Silences = append(all.Silences, part.Silences...)
 		all.Caveats = append(all.Caveats, part.Caveats...)
 		all.HeardApart = all.HeardApart || part.HeardApart

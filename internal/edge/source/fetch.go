@@ -173,7 +173,7 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 	for _, stale := range slices.Backward(had.stale) {
 		forget(&stretch, stale, had.isForRules)
 	}
-	if len(stretch.Holes) == 0 {
+	if len(stretch.Holes)+len(stretch.Rounded) == 0 {
 		stretch.Holes = unheard
 		return stretch
 	}
@@ -186,7 +186,14 @@ func (c *channel) readOwn(ctx context.Context, had *found, span sample.Span, hea
 		holes = append(holes, explain(hole, c.group.Kind, had.Gathered, losses, elsewhere)...)
 	}
 	c.outOfReach(holes, had.unsure)
-	stretch.Holes = append(holes, unheard...)
+	stretch.Holes = holes
+	for _, second := range stretch.Rounded { // An edge that is away may have more samples of that time.
+		parts := explain(series.Hole{Span: second, Reason: records.SourceSilent, Open: true}, c.group.Kind, had.Gathered, losses, elsewhere)
+		if c.outOfReach(parts, had.unsure); slices.ContainsFunc(parts, func(h series.Hole) bool { return h.Reason == records.EdgesAway }) {
+			mistrust(&stretch, second, series.Hole{})
+		}
+	}
+	stretch.Holes = append(stretch.Holes, unheard...)
 	slices.SortFunc(stretch.Holes, byStart)
 	return stretch
 }

@@ -136,6 +136,9 @@ func (l *lane) forgetBorrowed() {
 
 // mayCloseOverStrays reports whether a stretch has a hole that a piece would give as final, though other edges may have samples for it.
 func (c *channel) mayCloseOverStrays(stretch *series.Stretch) bool {
+	if slices.ContainsFunc(stretch.Rounded, c.elsewhere.Meets) {
+		return true
+	}
 	return !c.shape.OnChange && slices.ContainsFunc(stretch.Holes, func(h series.Hole) bool { return h.Some && c.elsewhere.Meets(h.Span) })
 }
 

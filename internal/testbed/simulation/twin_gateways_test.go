@@ -57,10 +57,19 @@ func (g *gateway) round(x *reading, sensor int, beat sample.Time) {
 	x.taken, x.value = x.taken-x.taken%second, x.value+float32(tenth)/1024
 }
 
-// declaresRounding reports whether a record says what it does of any sensor with rounded times: that those are filled twice, or lie too far apart.
+// declaresRounding reports whether a record says what docs/gateways.md does of rounded times: that each second is filled twice, and nothing lies between.
+// It must still have each sample, which checkKept sees to.
 func (s *sensor) declaresRounding(m api.Missing) bool {
-	twin := s.gateway.twin
-	return twin != nil && twin.rounds && !s.kind.OnChange && (m.Reason == "source_restarted" || m.Reason == "source_silent" && spanOf(m.Span).Len() <= second)
+	return m.Reason == "source_restarted" && s.isRounded() || m.Reason == "source_silent" && s.liesBetweenRoundedTimes(spanOf(m.Span))
+}
+
+func (s *sensor) isRounded() bool {
+	return s.gateway.twin != nil && s.gateway.twin.rounds && !s.kind.OnChange
+}
+
+// liesBetweenRoundedTimes reports whether the sensor's times are rounded, and a span has no whole second. Samples were due there, and none has such a time.
+func (s *sensor) liesBetweenRoundedTimes(span sample.Span) bool {
+	return s.isRounded() && span.From/second == span.To/second
 }
 
 // twinSender has a queue for each connection, and neither waits for the other.

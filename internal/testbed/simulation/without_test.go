@@ -52,7 +52,7 @@ func (a *audit) sensorsNamed(farm int, hole api.Skip) (named []*sensor) {
 
 // mayLack reports whether the farm may be without some of a sensor's samples of a span.
 func (a *audit) mayLack(s *sensor, span sample.Span) bool {
-	if isZero(a.holdMB) || a.wentWithItsDisks(s.Stream, span) {
+	if isZero(a.holdMB) || a.wentWithItsDisks(s.Stream, span) || s.liesBetweenRoundedTimes(span) {
 		return true
 	}
 	return a.untrueOfTheSource("source_silent", s, span) == ""

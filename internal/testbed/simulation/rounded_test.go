@@ -1,5 +1,3 @@
-//go:build known
-
 package simulation
 
 import (
@@ -9,10 +7,8 @@ import (
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
-// This is expected to fail: see known/README.md.
-
 // The gateway sends every 5 s, with times rounded to seconds. It is not declared a twin, and its second connection sends nothing.
-func TestKnownRoundedTimesInSlowMessages(t *testing.T) {
+func TestRoundedTimesInSlowMessages(t *testing.T) {
 	s := draw(firstOfRoundedTwins+2, must.Get(parseKinds("line,mqtt,sparkplug,switches,faults")))
 	s.gateways[0].declared.twin, s.gateways[0].twin.holds = "", sample.Hour
 	play(t, s, nil, nil)

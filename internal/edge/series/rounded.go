@@ -1,0 +1,237 @@
+package series
+
+import (
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// A gateway may round a fast sensor's times to seconds. A value can then return within one time, which looks just like a copy.
+// Nor need a copy follow its original at once: a gateway resends several messages, and an edge that it has left delivers them later.
+// But the declared rate says how many samples a second has. So each leg's samples of one second are counted:
+//
+//   - If they are just so many, a message that begins as the last one ended is new.
+//   - If there are as many without all that look like copies, those are copies.
+//   - A leg that has them all gives their order.
+//   - Otherwise the count proves nothing, and only a message that repeats the latest samples is a resend.
+
+// mostCounted bounds that work, which is done again for each message. More are of a clock that has stopped.
+const mostCounted = 1024
+
+// verdict is what the count says of a sample.
+type verdict uint8
+
+const (
+	uncounted verdict = iota
+	isOwn
+	isCopy
+)
+
+// perSecond returns how many samples fill a rounded time, or zero if they are too few to share one.
+func (s *sensor) perSecond() int {
+	if s.period == 0 || s.period > sample.Second/2 {
+		return 0
+	}
+	return int((sample.Second + s.period*99/100) / s.period)
+}
+
+// mayShare reports whether a sample may have others of its run at its time.
+func (s *sensor) mayShare(l *logged) bool {
+	return l.MayBeRounded() && l.HasTime() && s.perSecond() > 0
+}
+
+func isOfBirth(l logged) bool { return l.Mode == Last }
+
+// needsRecount reports whether some samples that follow the settled ones may change what the count says of those.
+func (s *sensor) needsRecount(added []logged) bool {
+	last := &s.kept[s.settled-1]
+	if !s.mayShare(last) || !slices.ContainsFunc(added, func(l logged) bool { return l.Farm() == last.Farm() }) {
+		return false
+	}
+	kept, resends := s.kept[countThrough(s.kept[:s.settled], last.Farm()-1):], s.resends[countThrough(s.resends, last.Farm()-1):]
+	all := len(kept) + len(resends) // Those added are among the first.
+	return all-len(added) <= mostCounted && (all >= s.perSecond() || slices.ContainsFunc(kept, isOfBirth) || slices.ContainsFunc(resends, isOfBirth))
+}
+
+// count takes all samples of one time, in order of arrival. It returns a verdict for each, or nil.
+func (s *sensor) count(all []logged) []verdict {
+	if len(all) < 2 || len(all) > mostCounted || !s.mayShare(&all[0]) {
+		return nil
+	}
+	verdicts, isShared := make([]verdict, len(all)), !isSteady(all)
+	var legs [][]int // The places of each one's samples.
+	for i, l := range all {
+		leg := slices.IndexFunc(legs, func(places []int) bool { return all[places[0]].legName() == l.legName() })
+		switch {
+		case !isOfBirth(l) && leg < 0:
+			legs = append(legs, []int{i})
+		case !isOfBirth(l):
+			legs[leg] = append(legs[leg], i)
+		case isShared && slices.ContainsFunc(all, func(sent logged) bool { return !isOfBirth(sent) && repeats(sent, l) }):
+			verdicts[i] = isCopy // A birth states its sample out of turn.
+		}
+	}
+	if len(all) < s.perSecond() {
+		return verdicts
+	}
+	var whole []int // A leg that has the whole second.
+	for _, places := range legs {
+		var start, sent []logged
+		for _, i := range places {
+			sent = append(sent, all[i])
+		}
+		if first := all[legs[0][0]]; !sent[0].opens && !repeats(first, sent[0]) { // A primary logs a time's first sample only once. See WithoutRepeats.
+			start = []logged{first}
+		}
+		counted := countLeg(start, sent, s.perSecond())
+		for i, v := range counted {
+			verdicts[places[i]] = v
+		}
+		if counted != nil && start == nil && (whole == nil || sent[0].opens && !all[whole[0]].opens) {
+			whole = places
+		}
+	}
+	for _, places := range legs {
+		if whole != nil && places[0] != whole[0] && hasEach(all, verdicts, whole, places) {
+			for _, i := range places {
+				verdicts[i] = isCopy
+			}
+		}
+	}
+	return verdicts
+}
+
+// hasEach reports whether one leg has each sample of another, as often. The other may lack some, or have resent some out of turn.
+func hasEach(all []logged, verdicts []verdict, one, other []int) bool {
+	left := slices.DeleteFunc(slices.Clone(one), func(i int) bool { return verdicts[i] == isCopy })
+	for _, i := range other {
+		if verdicts[i] == isCopy {
+			continue
+		}
+		at := slices.IndexFunc(left, func(j int) bool { return repeats(all[i], all[j]) })
+		if at < 0 {
+			return false
+		}
+		left = slices.Delete(left, at, at+1)
+	}
+	return true
+}
+
+// countLeg is count for what one leg has sent after some start.
+func countLeg(start, sent []logged, full int) []verdict {
+	if len(start)+len(sent) < full || slices.ContainsFunc(sent, func(l logged) bool { return l.leg()&unsettledLeg != 0 }) {
+		return nil
+	}
+	verdicts := slices.Repeat([]verdict{isOwn}, len(sent))
+	if len(start)+len(sent) == full {
+		return verdicts
+	}
+	own, passed := start, map[uint64]int{} // How many of its own each edge has got past.
+	steady, hasResend := 0, false
+	for i := 0; i < len(sent); {
+		taker, fresh := sent[i].entry.Taker, 0
+		copies := lengthOf(sent[i:], func(l *logged) bool { return l.entry == sent[i].entry })
+		said, from := sent[i:i+copies], passed[taker]
+		if sent[i].opens || !isSteady(said) { // Else it may be a sensor's one sample too many.
+			from = 0
+		}
+		if at := indexOfRun(own[from:], said); at >= 0 {
+			passed[taker] = max(passed[taker], from+at+copies)
+		} else {
+			copies = resentOf(own, sent[i:][:lengthOf(sent[i:], func(l *logged) bool { return l.entry.Taker == taker })])
+			for sent[i].opens && copies < min(len(own), len(said)) && slices.EqualFunc(own[:copies+1], said[:copies+1], repeats) {
+				copies++ // A resend of the second's start may go on with new samples.
+			}
+			last := sent[i+max(0, copies-1)].entry
+			fresh = lengthOf(sent[i+copies:], func(l *logged) bool { return l.entry == last })
+			if hasResend = hasResend || copies > 0; copies == 0 && len(own) > 0 {
+				steady += overlap(own, sent[i:i+fresh])
+			}
+			own = append(own, sent[i+copies:][:fresh]...)
+			passed[taker] = len(own)
+		}
+		copy(verdicts[i:], slices.Repeat([]verdict{isCopy}, copies))
+		i += copies + fresh
+	}
+	if len(own) < full || hasResend && len(own)-steady < full { // A gateway that resends may have resent those too.
+		return nil
+	}
+	return verdicts
+}
+
+// resentOf returns how many of the next samples repeat the last. A steady value shows no resend.
+func resentOf(last, next []logged) int {
+	if n := overlap(last, next); !isSteady(next[:n]) {
+		return n
+	}
+	return 0
+}
+
+func isSteady(list []logged) bool {
+	return !slices.ContainsFunc(list, func(l logged) bool { return !repeats(l, list[0]) })
+}
+
+// lengthOf counts those at the start of a list that pass a test.
+func lengthOf[T any](list []T, passes func(*T) bool) (n int) {
+	for n < len(list) && passes(&list[n]) {
+		n++
+	}
+	return n
+}
+
+// indexOfRun returns where a list first has all of a run, or -1.
+func indexOfRun(list, run []logged) int {
+	for i := range len(list) - len(run) + 1 {
+		if slices.EqualFunc(list[i:i+len(run)], run, repeats) {
+			return i
+		}
+	}
+	return -1
+}
+
+// message is what one entry says of one sensor and time, on one leg.
+type message struct {
+	said      []logged // Without the copies that the count has found, and with a steady value once.
+	isCounted bool
+}
+
+// messageOf takes its samples, and their verdicts if they have any.
+func messageOf(sent []logged, verdicts []verdict) message {
+	m := message{said: sent}
+	if verdicts != nil {
+		m = message{isCounted: slices.Contains(verdicts[:len(sent)], isOwn)}
+		for i, l := range sent {
+			if verdicts[i] != isCopy {
+				m.said = append(m.said, l)
+			}
+		}
+	}
+	if len(m.said) > 1 {
+		m.said = slices.CompactFunc(slices.Clone(m.said), repeats)
+	}
+	return m
+}
+
+// after returns what it adds to the samples before it.
+func (m message) after(before []logged) []logged {
+	n := overlap(before, m.said)
+	if m.isCounted && n < len(m.said) { // A whole resend may make up for what a leg has yet to send.
+		n = overlap(before[max(0, len(before)-1):], m.said)
+	}
+	return m.said[n:]
+}
+
+// roundedIn returns the parts of a span that lie beside a time of a sensor whose times are rounded.
+func (g *group) roundedIn(span sample.Span) (rounded sample.Spans) {
+	for i := range g.sensors {
+		s := &g.sensors[i]
+		near := s.kept[countThrough(s.kept, span.From-g.shape.reach()):countThrough(s.kept, min(span.To+g.shape.reach(), sample.Forever))]
+		if lengthOf(near, s.mayShare) < len(near) || !slices.ContainsFunc(near, func(l logged) bool { return l.nudge > 0 }) {
+			continue
+		}
+		for _, l := range near {
+			rounded.Put(sample.Span{From: l.Farm() - sample.Clearance(s.period), To: l.Farm() + sample.Clearance(s.period)})
+		}
+	}
+	return rounded.Clip(span)
+}

@@ -1,0 +1,87 @@
+package series
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// Each word is a message: the edge that took it, and its samples of one second. Edges from X on take a twin's second leg.
+// A < is a sample of the second before, and a * marks the next as a birth's.
+func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
+	for name, c := range map[string]struct{ messages, want string }{
+		"an edge wakes with an old message":       {"F:a F:bcdefghij E:a", "abcdefghij"},
+		"and with two":                            {"F:abc F:defghij E:abc E:defghij", "abcdefghij"},
+		"and with single samples":                 {"E:a F:b F:c F:d F:e F:b F:g F:h F:i F:j E:b E:c", "abcdebghij"},
+		"and in the middle of the second":         {"F:a F:b F:c E:a F:d E:b F:efghij", "abcdefghij"},
+		"and with a value that is often steady":   {"F:a F:a F:b F:b F:b F:a F:c F:c F:a F:b E:a E:a E:b", "abacab"},
+		"several are resent to another edge":      {"E:a E:b E:c F:b F:c F:d F:e F:f F:g F:b F:i F:j", "abcdefgbij"},
+		"or to the same":                          {"E:abc E:defghij E:abc E:defghij", "abcdefghij"},
+		"or are cut otherwise":                    {"E:abc E:de E:b E:cd E:efg E:hij", "abcdefghij"},
+		"the same edge gets an old message":       {"E:abcdef E:ghij E:abcdef", "abcdefghij"},
+		"that has only the second's first sample": {"E:<a E:bcdefghij E:<a", "abcdefghij"},
+		"a resend goes on with new samples":       {"E:<a E:bcdef E:<agbij", "abcdefgbij"},
+		"a leg resends out of turn":               {"E:bcdefghij E:<a X:<a X:bcdefghij", "abcdefghij"},
+		"a leg that lacks the start comes first":  {"E:fghij X:<abcdefghij", "abcdefghij"},
+		"a birth goes ahead of a backlog":         {"E:a E:*d E:bcde", "abcde"},
+		"in its entry, and first":                 {"E:*dabcd E:efghij", "abcdefghij"},
+		"a birth has all that is left":            {"E:ab E:*d", "abd"},
+		"a value returns at another edge":         {"E:a E:b E:c F:a F:efghij", "abcaefghij"},
+		"in a second that lacks samples":          {"E:a E:b E:c F:a F:e", "abcae"},
+		"a second has one too many":               {"E:abcdefghij E:b", "abcdefghijb"},
+		"two values return":                       {"E:abcd E:cdghij", "abcdcdghij"},
+		"on one leg of a twin":                    {"E:abcd E:cdghij X:abcdcdghij", "abcdcdghij"},
+		"a leg's first sample was not logged":     {"E:a X:bcdefghij E:bcdefghij Y:a", "abcdefghij"},
+		"a resend in a second that lacks samples": {"E:ab F:ab F:c", "abc"},
+	} {
+		s := story{shape: tenHertz}
+		for i, word := range strings.Fields(c.messages) {
+			var message []Reading
+			for at, value := range word[2:] {
+				r := says(second, float64(value))
+				switch {
+				case value == '*':
+					continue
+				case value == '<':
+					r.Time -= second
+				case word[at+1] == '*':
+					r.Mode = Last
+				}
+				if strings.Contains(c.messages, "X") {
+					r.SetLeg(LegOf(uint32(word[0] / 'X')))
+				}
+				message = append(message, r)
+			}
+			s.send(2*second+sample.Time(i)*ms, message...).ID.Taker = uint64(word[0])
+		}
+		for seed := range uint64(20) { // The first has them as they came.
+			g, order := &group{shape: s.shape}, slices.Clone(s.entries)
+			if seed > 0 {
+				rand.New(rand.NewPCG(seed, 0)).Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+			}
+			for i := range order {
+				g.addAll(order[i : i+1])
+			}
+			for _, stretch := range []Stretch{s.read(between(0, 2*second)), g.read(between(0, 2*second), false)} {
+				var got string
+				for _, value := range valuesOf(pointsOf(stretch.Runs, 0)) {
+					got += fmt.Sprintf("%c", int(value))
+				}
+				if got != c.want {
+					t.Fatalf("%s, in order %d: %s, want %s", name, seed, got, c.want)
+				}
+			}
+		}
+	}
+}
+
+// Both legs are connected to one edge, which logs their messages together.
+func TestOneEntryMayHaveBothLegs(t *testing.T) {
+	s := story{shape: tenHertz}
+	s.send(second, on(legA, says(second, 1)), on(legA, says(second, 2)), on(legB, says(second, 1)), on(legB, says(second, 2)))
+	expect(t, fmt.Sprint(valuesOf(pointsOf(s.read(between(0, 2*second)).Runs, 0))), "[1 2]")
+}
