@@ -237,3 +237,14 @@ The scenarios' check had no case for that reason, since no story has a wrong clo
 Their records then said what the manual promises: that a backlog's times were yet to be proved, and that one had leapt over the dark time. So the records were true, and the check was not.
 It now takes the reason while the gap is open, if by its own log a field gateway delivered samples over 10 s late within the last two minutes. A span must also be a true silence. `promise/undated_test.go` has eight forgeries.
 One detail was inexact: it said that the backlog "has yet to end", also while the farm only had yet to look at it. It is reworded.
+
+## Rounded times
+
+The first three are judged by somebody who did not write them. The last has yet to be.
+
+| Check | Verdict |
+|---|---|
+| `declaresRounding`: `source_restarted` | Stays. Records do list that of times that are filled twice, as the manual now says, and must still have each sample |
+| `declaresRounding`: `source_silent` | Was **too wide:** a span of a second could hold a time with samples. It must now lie between two whole seconds |
+| Drawn values have only single returns | It avoids a true fault: two values that return in a row were taken for a resend. A full second now keeps them ([rounded-slow](bugs/rounded-slow.md)), which a unit test holds. The draws are still narrow |
+| `mayLack`: a span between two rounded times | Looser. An alert may name it, since samples were due there and none has such a time |
