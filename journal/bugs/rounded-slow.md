@@ -17,6 +17,8 @@ At first an exact count also overruled a whole message's repeat. A leg that rese
 **Open.** Seed 87500008 still lists a shorter span as ambiguous, and has two steps' values that the checker disputes, both at a whole second. Neither is traced.
 The values may only show the order of arrival, if both legs resend a second's first sample after the rest. A message that `opens` could then go first. Births ahead of backlogs are the suspect for the mark.
 
+Seed 87500009, a twin on line protocol, marks timely samples `unverified`. It did not before the change to dating's step, which may be the cause. With the model's own values, 87500006 has a warning with another value.
+
 **The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
 A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
 
