@@ -1,5 +1,5 @@
 // Command packaging builds windsnap's releases: for each processor, a static program in a
-// Debian package and in an archive. It needs only Go. Run it from the repository's root:
+// Debian package, in an archive, and in an unsigned package for upgrades over the link. It needs only Go. Run it from the repository's root:
 //
 //	go run ./packaging -version 1.0.0
 package main
@@ -12,9 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/windsnap/windsnap/internal/base/signed"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 func main() {
@@ -28,8 +30,6 @@ func main() {
 	}
 }
 
-var versionForm = regexp.MustCompile(`^[0-9][0-9A-Za-z.+-]*$`)
-
 func release(version string, arches []string, out string) error {
 	shared, err := sharedFiles()
 	if err != nil {
@@ -40,8 +40,8 @@ func release(version string, arches []string, out string) error {
 			return err
 		}
 	}
-	if !versionForm.MatchString(version) {
-		return fmt.Errorf("a version is a number such as 1.0.0, and not %q", version)
+	if !signed.IsRelease(version) {
+		return fmt.Errorf("a version is a number such as 1.0.0 or 1.0.0-rc1, and not %q", version)
 	}
 	if err := os.MkdirAll(out, 0o755); err != nil {
 		return err
@@ -63,6 +63,11 @@ func release(version string, arches []string, out string) error {
 		if err != nil {
 			return err
 		}
+		upgrade, err := signed.Pack(signed.Manifest{Release: version, Processor: "linux/" + arch, Formats: records.Release}, program)
+		if err != nil {
+			return err
+		}
+		packages[fmt.Sprintf("windsnap-%s-linux-%s.upgrade", version, arch)] = upgrade.Bytes()
 		for _, name := range slices.Sorted(maps.Keys(packages)) {
 			if err := os.WriteFile(filepath.Join(out, name), packages[name], 0o644); err != nil {
 				return err

@@ -55,6 +55,7 @@ func verifyUnits(t *testing.T, root string) {
 }
 
 func TestRelease(t *testing.T) {
+	t.Parallel()
 	dist, fromDeb, fromArchive := t.TempDir(), t.TempDir(), t.TempDir()
 	run(t, "..", "go", "run", "./packaging", "-version", "1.2.3-rc1", "-out", dist)
 	run(t, dist, "sha256sum", "--check", "SHA256SUMS")

@@ -33,6 +33,7 @@ type host struct {
 	*testing.T
 	program, role, name, address, dir string
 	service                           *exec.Cmd
+	powerSwitch                       io.Writer // A byte has the service drop its unsynced writes, and end.
 }
 
 func (h *host) command(args ...string) *exec.Cmd {
@@ -68,6 +69,7 @@ func (h *host) background(cmd *exec.Cmd) {
 
 func (h *host) start() {
 	h.service = h.command(h.role)
+	h.service.Env, h.powerSwitch = append(h.service.Env, "WINDSNAP_POWER_SWITCH=1"), must.Get(h.service.StdinPipe())
 	h.background(h.service)
 }
 

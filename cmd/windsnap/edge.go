@@ -1,15 +1,19 @@
 package main
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/base/version"
 	"github.com/windsnap/windsnap/internal/cli/install"
 	"github.com/windsnap/windsnap/internal/edge"
+	"github.com/windsnap/windsnap/internal/edge/program"
 	"github.com/windsnap/windsnap/internal/net/trust"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // edgeGCPercent keeps an edge's memory near the size of what it holds. That is mostly
@@ -23,14 +27,22 @@ func init() {
 		Short: "Run one edge machine of a farm",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			set, err := settings.Load[settings.Edge](path)
-			if err != nil {
-				return err
+			work := func(ctx context.Context, programs *program.Store) error {
+				set, err := settings.Load[settings.Edge](path)
+				if err != nil {
+					return err
+				}
+				if os.Getenv("GOGC") == "" {
+					debug.SetGCPercent(edgeGCPercent)
+				}
+				return edge.Run(ctx, set, programs)
 			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(edgeGCPercent)
+			data := settings.DataOf(path)
+			if data == "" { // Loading says why.
+				return work(cmd.Context(), nil)
 			}
-			return edge.Run(cmd.Context(), set)
+			self := program.Installed{Release: version.String(), Formats: records.Release}
+			return program.Launcher{Data: data, Self: self, Args: os.Args[1:], Stderr: os.Stderr, Work: work}.Run(cmd.Context())
 		},
 	}
 	cmd.Flags().StringVar(&path, "settings", install.SettingsFile(install.Dir(), trust.Edge), "the machine's settings `file`")

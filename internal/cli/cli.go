@@ -23,7 +23,7 @@ func Commands() []*cobra.Command {
 		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), handoverCommand(), openCommand(),
 		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), budgetCommand(), auditCommand(),
 		settingsCommand(), bundleCommand(),
-		initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
+		upgradeCommand(), initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),
 	}
 }
 

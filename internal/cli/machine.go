@@ -118,6 +118,7 @@ func joinCommand() *cobra.Command {
 	cmd.Flags().IntVar(&m.Farm, "farm", 0, "the farm of an edge; leave it out for a headquarters machine")
 	cmd.Flags().StringSliceVar(&hq, "hq", nil, "`addresses` of headquarters' machines; one is enough, unless they are behind NAT")
 	cmd.Flags().StringSliceVar(&m.Standby, "hq-standby", nil, "for an edge, the `addresses` at which headquarters would be restored if its site were lost")
+	cmd.Flags().StringSliceVar(&m.UpgradeKeys, "upgrade-key", nil, "for an edge, the public `keys` whose packages it may run, as \"windsnap upgrade key\" prints them")
 	cmd.Flags().BoolVar(&replace, "replace", false, "take the place of the machine that has this name, and revoke its certificate")
 	cmd.Flags().BoolVar(&m.LoseData, "lose-data", false, "with --replace, also if that machine may have the only copy of some samples")
 	cobra.CheckErr(cmd.MarkFlagRequired("hq"))

@@ -25,10 +25,12 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/prefix"
 	"github.com/windsnap/windsnap/internal/edge/presence"
+	"github.com/windsnap/windsnap/internal/edge/program"
 	"github.com/windsnap/windsnap/internal/edge/receivers"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/source"
 	"github.com/windsnap/windsnap/internal/edge/trending"
+	"github.com/windsnap/windsnap/internal/edge/updater"
 	"github.com/windsnap/windsnap/internal/edge/uplink"
 	"github.com/windsnap/windsnap/internal/net/ledger"
 	"github.com/windsnap/windsnap/internal/net/mtls"
@@ -64,6 +66,8 @@ type Options struct {
 	Scheduler *sched.Scheduler
 	// Used, if set, gives all the processor time that the process has had.
 	Used func() time.Duration
+	// Programs, if set, lets it take upgrades over the link.
+	Programs *program.Store
 	// Process, if set, gives the process's log and profiles, for a support bundle.
 	Process func(context.Context) []records.BundleFile
 }
@@ -95,6 +99,7 @@ type Edge struct {
 	runner   *flow.Runner
 	notices  *notices
 	uplink   *uplink.Uplink
+	updater  *updater.Updater // Nil without Options.Programs.
 	trends   *trending.Maker
 	teller   *receivers.Teller
 	accounts accounts
@@ -214,6 +219,9 @@ func start(opts Options, own *farmSettings) (*Edge, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	e.work.Go(func() { e.followSettings(ctx) })
+	if e.updater != nil {
+		e.work.Go(func() { e.updater.Run(ctx) })
+	}
 	e.work.Go(func() { e.runBundles(ctx) })
 	return e, nil
 }
@@ -242,6 +250,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.notices = newNotices(ctx, e)
 	e.mesh.Handle(mesh.Unlisted, e.receiveUnlisted)
 	e.mesh.Handle(mesh.Parked, e.receiveParked)
+	e.updater = e.newUpdater()
 	e.uplink = newUplink(e)
 	e.teller = e.newTeller()
 	e.serveAccounts()

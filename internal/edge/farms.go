@@ -49,7 +49,7 @@ func newUplink(e *Edge) *uplink.Uplink {
 	return uplink.New(uplink.Options{
 		Self: e.name, HQ: set.HQ, Standby: set.Standby, MaxBits: set.LinkMbps * 1e6, Copies: uplink.Copies(set.LinkCopies),
 		Dial: overLinks(&set, e.opts.Dial), Farm: uplinkFarm{e, scout, brief}, Log: e.opts.Log, Trends: e.tradeTrends, Heard: e.hearConfig,
-		Accounts: e.latestAccounts,
+		Accounts: e.latestAccounts, Upgrades: e.attachUpdater(),
 	})
 }
 

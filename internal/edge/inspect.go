@@ -46,6 +46,8 @@ var problemWords = map[records.Reason]string{
 
 const stalledDisk = "Its disk is stalled: writes fail, or take over 2 s. Check or replace the disk."
 
+const noEdgeRunsIt = "no edge machine in reach is running the rule"
+
 const smallDisk = "Its disk is too small for an hour of samples: they take about %s, and there is room for %s. Free some space, fit a larger disk or add an edge."
 
 func (e *Edge) answerInspect(_ context.Context, ask inspectionAsk) (inspection, error) {
@@ -250,7 +252,7 @@ func ruleStatuses(s *state.State, answers map[string]inspection, unheard sample.
 				sensors.Add(turbine, count)
 			}
 		}
-		notRunning := cmp.Or(rule.Plan.Check(cat), errors.New("no edge machine in reach is running the rule"))
+		notRunning := cmp.Or(rule.Plan.Check(cat), errors.New(noEdgeRunsIt))
 		for _, turbine := range turbines {
 			reason, known := reasons[turbine]
 			if !known {

@@ -17,6 +17,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/setback"
 	"github.com/windsnap/windsnap/internal/base/settings"
 	"github.com/windsnap/windsnap/internal/base/version"
+	"github.com/windsnap/windsnap/internal/edge/program"
 	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/support"
 	"github.com/windsnap/windsnap/internal/net/enrol"
@@ -25,8 +26,8 @@ import (
 	"github.com/windsnap/windsnap/internal/net/trust"
 )
 
-// Run runs an edge on this machine's disk and network until ctx ends.
-func Run(ctx context.Context, set settings.Edge) (err error) {
+// Run runs an edge on this machine's disk and network until ctx ends, or programs, which may be nil, has chosen another.
+func Run(ctx context.Context, set settings.Edge, programs *program.Store) (err error) {
 	logbook := support.OpenLogbook(filepath.Join(set.Data, datadir.Messages))
 	defer logbook.Close()
 	log := slog.New(slog.NewMultiHandler(slog.Default().Handler(), slog.NewTextHandler(logbook, nil)))
@@ -35,8 +36,10 @@ func Run(ctx context.Context, set settings.Edge) (err error) {
 	defer func() { kept.Info("stopped", "error", err) }()
 	return setback.Rerun(ctx, func(ctx context.Context) error {
 		for {
-			err := runOnce(ctx, set, log, logbook)
-			if !errors.Is(err, ErrRestart) {
+			err := runOnce(ctx, set, programs, log, logbook)
+			if programs != nil && programs.HasSwitched() {
+				return errors.Join(program.ErrSwitch, err)
+			} else if !errors.Is(err, ErrRestart) {
 				return err
 			} else if ctx.Err() != nil {
 				return nil
@@ -46,7 +49,7 @@ func Run(ctx context.Context, set settings.Edge) (err error) {
 	})
 }
 
-func runOnce(ctx context.Context, set settings.Edge, log *slog.Logger, logbook *support.Logbook) error {
+func runOnce(ctx context.Context, set settings.Edge, programs *program.Store, log *slog.Logger, logbook *support.Logbook) error {
 	creds, err := trust.Load(set.Data)
 	if err != nil {
 		return err
@@ -73,7 +76,7 @@ func runOnce(ctx context.Context, set settings.Edge, log *slog.Logger, logbook *
 	}
 	guard := enrol.Guard{Creds: creds}
 	e, err := Start(Options{
-		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: log, Process: logbook.Files,
+		Settings: set, FS: vfs.Default, Net: guard.Network(network), Ingest: gateways, Creds: creds, Log: log, Process: logbook.Files, Programs: programs,
 		Cores: runtime.GOMAXPROCS(0), MemoryLimit: int64(memory), Scheduler: sched.New(runtime.GOMAXPROCS(0), crowd.Wait), Used: crowd.Used,
 		Dial: func(ctx context.Context, addr string, opts satlink.Options) (satlink.Conn, error) {
 			return guard.Link(satlink.Dial(ctx, addr, creds, opts))

@@ -115,6 +115,7 @@ func (h *HQ) tendConfig(ctx context.Context) {
 		_ = h.removeOldTests(ctx)
 		_ = h.rereadRules(ctx, known)
 		_ = h.finishRetirements(ctx)
+		_ = h.desk().Advance(ctx)
 	}
 }
 

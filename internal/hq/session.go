@@ -69,8 +69,9 @@ type session struct {
 	wake    chan struct{}
 	steward steward
 
-	reopener reopener
-	accounts accountsAlone
+	reopener  reopener
+	accounts  accountsAlone
+	upgrading upgrading
 
 	number         atomic.Uint64 // Among its farm's connections, once it has claimed the farm.
 	heard          atomic.Int64  // The time of the last message.
@@ -211,6 +212,9 @@ func (s *session) handle(data []byte, cost int64) error {
 	}
 	if up.Copy != nil {
 		return s.storeCopy(up.Copy)
+	}
+	if up.Upgrade != nil {
+		s.takeUpgrade(up.Upgrade)
 	}
 	if up.Trends != nil {
 		s.passOnTrends(up.Trends)

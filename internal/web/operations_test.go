@@ -138,6 +138,13 @@ var operations = []operation{
 	{id: "setBudget", route: "PUT /budget", summary: "Set how much each farm may send of linked snapshots in a day", where: atHQ, takes: api.Budget{}, gives: api.Budget{}, body: `{"daily_mb":500}`},
 	{id: "showBudget", route: "GET /budget", summary: "How much each farm may send of linked snapshots in a day", where: atHQ, gives: api.Budget{}},
 	{id: "showRetention", route: "GET /retention", summary: "How long snapshots are kept", where: atHQ, gives: api.Retention{}},
+
+	{id: "addPackage", route: "POST /upgrades/packages", summary: "Add a signed upgrade package", where: atHQ, takes: api.PackageFile{}, gives: api.Package{}, body: `{"data":"AA=="}`},
+	{id: "startUpgrade", route: "POST /upgrades", summary: "Send a release to farms, stage by stage", where: atHQ, takes: api.UpgradeRequest{}, gives: api.Upgrades{}, body: `{"release":"0.7.0","stages":[[1]]}`},
+	{id: "showUpgrades", route: "GET /upgrades", summary: "The packages, the latest upgrade, and what each farm runs", where: atHQ, gives: api.Upgrades{}},
+	{id: "stopUpgrade", route: "POST /upgrades/stop", summary: "Begin no more farms, and have those go back that are half way", where: atHQ, gives: api.Upgrades{}},
+	{id: "undoUpgrade", route: "POST /upgrades/back", summary: "Have farms go back to the release that they have kept", where: atHQ, takes: api.UpgradeFarms{}, gives: api.Upgrades{}, body: `{"farms":[1]}`},
+	{id: "finishUpgrade", route: "POST /upgrades/final", summary: "Let farms raise their formats, and give up the way back", where: atHQ, takes: api.UpgradeFarms{}, gives: api.Upgrades{}, body: `{"farms":[1]}`},
 }
 
 var yesterday = time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)

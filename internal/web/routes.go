@@ -141,6 +141,13 @@ func (s *Server) routes() []Route {
 		s.v1("GET /budget", api.Viewer, s.atHQ(s.showBudget)),
 		s.v1("PUT /budget", api.Admin, s.atHQ(s.setBudget)),
 
+		s.v1("GET /upgrades", api.Admin, s.upgrading(nil)),
+		s.v1("POST /upgrades", api.Admin, s.upgrading(s.startUpgrade)),
+		{"POST " + api.Prefix + "/upgrades/packages", api.Admin, s.Stream(s.addPackage)},
+		s.v1("POST /upgrades/stop", api.Admin, s.upgrading(s.stopUpgrade)),
+		s.v1("POST /upgrades/back", api.Admin, s.upgrading(s.goBack)),
+		s.v1("POST /upgrades/final", api.Admin, s.upgrading(s.makeFinal)),
+
 		{serve.AnyOtherPath, signin.Public, s.Stream(noRoute)},
 	}
 }

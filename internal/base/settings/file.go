@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"github.com/windsnap/windsnap/internal/base/signed"
 )
 
 // Load reads an edge's or a headquarters machine's settings. A relative data folder is
@@ -38,6 +40,17 @@ func Load[T Edge | HQ](path string) (T, error) {
 		}
 	}
 	return s, nil
+}
+
+// DataOf returns an edge's data folder, also if the file has keys of a later release. It is "" if the file doesn't say.
+func DataOf(path string) string {
+	var s struct {
+		Data string `toml:"data"`
+	}
+	if _ = Read(path, &s); s.Data == "" || filepath.IsAbs(s.Data) { // Known keys are decoded beside unknown ones.
+		return s.Data
+	}
+	return filepath.Join(filepath.Dir(path), s.Data)
 }
 
 // Read decodes any TOML file into v. It refuses a key that v has no place for, with its line.
@@ -113,6 +126,11 @@ func (e *Edge) validateFarmKeys() error {
 	err := errors.Join(e.validateField(), e.validateLinks())
 	for _, addr := range e.HQ {
 		err = errors.Join(err, address("hq", addr))
+	}
+	for _, key := range e.UpgradeKeys {
+		if bad := signed.CheckPublicKey(key); bad != nil {
+			err = errors.Join(err, fmt.Errorf("upgrade_keys: %w", bad))
+		}
 	}
 	for _, addr := range e.Standby {
 		err = errors.Join(err, address("hq_standby", addr))

@@ -50,3 +50,15 @@ func TestLoad(t *testing.T) {
 		}
 	}
 }
+
+// The launcher needs it, whichever release the file was written for.
+func TestTheDataFolderIsFoundBesideUnknownKeys(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "edge.toml")
+	if err := os.WriteFile(path, []byte("later = 1\ndata = 'here'\n[table]\ndata = 2\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := DataOf(path); got != filepath.Join(dir, "here") {
+		t.Errorf("the data folder is %q", got)
+	}
+}

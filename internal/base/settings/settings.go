@@ -49,6 +49,8 @@ type Edge struct {
 	OutboxMB *int64 `toml:"outbox_mb,omitempty"`
 	// Receivers are told of alerts that can't reach headquarters.
 	Receivers []Receiver `toml:"receivers,omitempty"`
+	// UpgradeKeys are the public keys whose packages the edge may run.
+	UpgradeKeys []string `toml:"upgrade_keys,omitempty"`
 	// Faults lets an admin inject faults through the API, for tests.
 	Faults bool `toml:"faults,omitempty"`
 }

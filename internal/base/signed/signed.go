@@ -74,15 +74,17 @@ func Sum(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// IsRelease reports whether a text is a release's number, such as 0.7.0 or 0.7.0-rc1.
-func IsRelease(text string) bool { return semver.Canonical("v"+text) == "v"+text }
+// IsRelease reports whether a text is a release's number, such as 0.7.0 or 0.7.0-rc1+site.
+func IsRelease(text string) bool {
+	return semver.Canonical("v"+text)+semver.Build("v"+text) == "v"+text
+}
 
 // Compare orders releases. A program that was built from a checkout comes before all.
 func Compare(a, b string) int { return semver.Compare("v"+a, "v"+b) }
 
 // Pack makes an unsigned package. It fills in the manifest's sizes and digests.
 func Pack(m Manifest, program []byte) (Package, error) {
-	zip, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	zip, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return Package{}, err
 	}

@@ -124,7 +124,7 @@ func (s *site) start(machines ...*machine) {
 			if in.Role == trust.HQ {
 				err = hq.Run(ctx, must.Get(settings.Load[settings.HQ](in.File)))
 			} else {
-				err = edge.Run(ctx, in.Edge)
+				err = edge.Run(ctx, in.Edge, nil)
 			}
 			if err != nil {
 				s.Errorf("%s: %v", m.Name, err)

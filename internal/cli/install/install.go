@@ -27,6 +27,7 @@ import (
 	"github.com/windsnap/windsnap/internal/base/durable"
 	"github.com/windsnap/windsnap/internal/base/osfile"
 	"github.com/windsnap/windsnap/internal/base/settings"
+	"github.com/windsnap/windsnap/internal/base/signed"
 	"github.com/windsnap/windsnap/internal/net/enrol"
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/web/access"
@@ -69,6 +70,8 @@ type Machine struct {
 	LoseData bool
 	// Standby is where an edge looks for headquarters if its site is lost.
 	Standby []string
+	// UpgradeKeys are those whose packages an edge may run.
+	UpgradeKeys []string
 
 	backup string // For settings.HQ.
 }
@@ -208,6 +211,13 @@ func Join(ctx context.Context, m Machine, code enrol.Code, hq []string, replace 
 	if len(hq) == 0 {
 		return Result{}, errors.New("--hq must name a headquarters machine")
 	}
+	for _, key := range m.UpgradeKeys {
+		if err := signed.CheckPublicKey(key); err != nil {
+			return Result{}, fmt.Errorf("--upgrade-key: %w", err)
+		} else if m.Farm == 0 {
+			return Result{}, errors.New("--upgrade-key is only for an edge")
+		}
+	}
 	hq, err := withPorts("--hq", hq)
 	if err == nil {
 		m.Standby, err = withPorts("--hq-standby", m.Standby)
@@ -277,7 +287,7 @@ func (m *Machine) write(creds *trust.Credentials, admission enrol.Admission, hq 
 	}
 	text, err := render(settings.Edge{
 		Node: settings.Node{Name: m.Name, Data: m.Data, Listen: m.bind(0), Web: m.bind(enrol.WebOffset), Peers: admission.Peers, Join: !admission.Founder},
-		Farm: id.Farm, HQ: hq, Standby: m.Standby, Ingest: m.bind(enrol.ThirdOffset),
+		Farm: id.Farm, HQ: hq, Standby: m.Standby, UpgradeKeys: m.UpgradeKeys, Ingest: m.bind(enrol.ThirdOffset),
 	}, m.backup)
 	if err != nil {
 		return result, err

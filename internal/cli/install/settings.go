@@ -34,6 +34,9 @@ hq = {{template "list" .HQ}}
 {{if .Standby}}hq_standby = {{template "list" .Standby}}{{else}}# hq_standby = ["standby.example.com:7400"]{{end}}  # Where it would be restored, if its site were lost.
 # link_mbps = 2  # Caps the farm's use of its link. Set the same on every edge.
 
+# The public keys whose packages it may run. Without one, it takes no upgrade over the link.
+{{if .UpgradeKeys}}upgrade_keys = {{template "list" .UpgradeKeys}}{{else}}# upgrade_keys = []{{end}}
+
 # Disk budgets: for the log of all samples, and for older ones that unsent snapshots and slow rules need.
 # hold_mb   = 16000  # If not set, it grows to half of the disk that is left.
 # outbox_mb = 12000

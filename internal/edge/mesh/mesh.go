@@ -100,6 +100,7 @@ const (
 	KeepNotices
 	Parked
 	Bundle
+	Upgrade
 )
 
 // Mesh is one edge's end. Register all handlers before Run.

@@ -15,6 +15,8 @@ import (
 const actionBytesACommand = 1 << 20
 
 func (s *session) receive(ctx context.Context) error {
+	hearUpgrade, detach := s.lendToUpgrades()
+	defer detach()
 	for {
 		message, err := s.conn.Receive(ctx)
 		if err != nil {
@@ -27,6 +29,9 @@ func (s *session) receive(ctx context.Context) error {
 		if ask := down.Ask; ask != nil {
 			s.work.Go(func() error { return s.answer(ctx, ask) })
 		}
+		if down.Upgrade != nil {
+			hearUpgrade(down.Upgrade)
+		}
 		s.recall(ctx, &down)
 		s.passOnTrends(ctx, down.Trends)
 		s.take(&down)
@@ -34,6 +39,13 @@ func (s *session) receive(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (s *session) lendToUpgrades() (hear func(*records.UpgradeDown), detach func()) {
+	if s.Upgrades == nil {
+		return func(*records.UpgradeDown) {}, func() {}
+	}
+	return s.Upgrades(s.conn)
 }
 
 // sendDiffering acts on the checks and pieces whose digests have not matched.

@@ -88,6 +88,8 @@ type Options struct {
 	Heard func(*records.Config)
 	// Accounts, if set, returns the latest that any edge in reach has heard.
 	Accounts func(context.Context) (version int, access []byte)
+	// Upgrades, if set, is lent each of the farm's connections until detach. hear must not block.
+	Upgrades func(satlink.Conn) (hear func(*records.UpgradeDown), detach func())
 	// Trends, if set, trades trends over a connection until ctx ends. It is given headquarters' messages.
 	Trends func(ctx context.Context, conn satlink.Conn, received <-chan []byte)
 }
