@@ -73,6 +73,7 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71710180](seed-71710180.md) | an alert on old stamps is confirmed, and then withdrawn, when edges fail | Mended |
 | [K27](K27.md) | a `silent` alert is dated up to 2 s late on a clock that is slightly fast | Mended |
 | [chaos-silence](chaos-silence.md) | on an overloaded computer, the small `chaos` dates silences a second late | Mended |
+| [late-rule-silence](late-rule-silence.md) | the checker counted a silence from before its rule began | Mended |
 | [field-1](field-1.md) | a node's failure is dated at its last change | Mended |
 | [field-10](field-10.md) | a mail password with a mark is refused, or moves the webhook | Mended |
 | [field-11](field-11.md) | a refresh with no ID token signs the person out | Mended |

@@ -150,7 +150,7 @@ func (c *checker) disturbed(r *oracle.Rule, turbine int) bool {
 // evaluate returns the alerts that a rule should raise, if it reads what was sent after start.
 // Without the backlogs, they are those that it can raise while a gateway is cut off.
 func (c *checker) evaluate(p partition, start sample.Time, backlogs bool) []oracle.Alert {
-	run := &oracle.Run{Rule: c.on(p.rule, p.farm), Span: sample.Span{From: start, To: sample.At(c.rec.Ended)}}
+	run := &oracle.Run{Rule: c.on(p.rule, p.farm), Span: sample.Span{From: start, To: sample.At(c.rec.Ended)}, Began: c.began(p)}
 	outputs := map[api.Stream][]oracle.Point{}
 	run.Heard = func(key api.Key) []oracle.Point { return c.sentPoints(run, key, false) }
 	run.Read = func(step int, key api.Key) []oracle.Point {
@@ -178,6 +178,16 @@ func (c *checker) readsFrom(p partition) sample.Time {
 	inForce := sample.At(p.rule.InForce)
 	if start, ok := c.starts[partition{p.rule, p.farm, 0}]; ok {
 		return min(start, inForce)
+	}
+	return inForce
+}
+
+// began returns when a rule came into force on a farm. An alert's record tells that, within what its author saw.
+func (c *checker) began(p partition) sample.Time {
+	const history = 35 * second // What a new rule reads.
+	inForce := sample.At(p.rule.InForce)
+	if start, ok := c.starts[partition{p.rule, p.farm, 0}]; ok {
+		return min(max(start+history, sample.At(p.rule.Added)), inForce)
 	}
 	return inForce
 }
@@ -217,7 +227,7 @@ func (c *checker) compareEpisodes(p partition, expected []oracle.Alert, raised [
 		i := slices.IndexFunc(expected, func(e oracle.Alert) bool {
 			early, late := c.leeway(r, p, e)
 			return e.Key == a.Key && e.Severity.String() == a.Severity && e.Time-early <= a.time() &&
-				(a.time() <= c.putOff(p, e)+late || c.countsFromArrival(r, e, a))
+				(a.time() <= c.putOff(p, e)+late || c.countsFromArrival(r, p, e, a))
 		})
 		if i < 0 {
 			c.broken(AlertsAreRight, a, "is invented or repeated: no episode of severity %q starts then", a.Severity)

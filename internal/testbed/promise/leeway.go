@@ -19,32 +19,40 @@ func (c *checker) leeway(r *oracle.Rule, p partition, e oracle.Alert) (early, la
 	if !r.Silent() {
 		return 0, 0
 	}
-	beganIn := func(from, to sample.Time) bool {
-		return slices.ContainsFunc(r.Tests, func(t plan.Test) bool {
-			return t.Check == plan.Silent && t.Severity == e.Severity && from <= e.Time-t.For && e.Time-t.For <= to+plan.Tick
-		})
+	allow := func(lastSample sample.Span, earlier, later sample.Time) {
+		for _, t := range r.Tests {
+			switch began := e.Time - t.For; {
+			case t.Check != plan.Silent || t.Severity != e.Severity || began < lastSample.From:
+			case began <= lastSample.To+plan.Tick:
+				early, late = max(early, earlier), max(late, later)
+			case c.isRulesStart(p, began): // That sample may have come later still.
+				late = max(late, lastSample.To+later-began)
+			}
+		}
 	}
 	for _, g := range testedGroups(r, e.Key) {
 		for _, outage := range c.scripted(g, sim.Outage) {
-			if beganIn(outage.From-inFlight, outage.From) {
-				early, late = max(early, inFlight), max(late, inFlight)
-			} else if beganIn(outage.To, outage.To+inFlight) { // Its last samples came behind the backlog.
-				late = max(late, inFlight)
-			}
+			allow(sample.Span{From: outage.From - inFlight, To: outage.From}, inFlight, inFlight)
+			allow(sample.Span{From: outage.To, To: outage.To + inFlight}, 0, inFlight) // Its last samples came behind the backlog.
 		}
 		for _, death := range c.scripted(g, sim.Death) {
-			if lag := c.lagAt(p.farm, death.From); lag > 0 && beganIn(death.From-lag, death.From) {
+			if lag := c.lagAt(p.farm, death.From); lag > 0 {
 				lost, answered := c.lastAnswers(g, death)
-				early, late = max(early, min(lag, lost)), max(late, min(lag, answered))
+				allow(sample.Span{From: death.From - lag, To: death.From}, min(lag, lost), min(lag, answered))
 			}
 		}
 	}
 	return early, late
 }
 
+// isRulesStart reports whether a time is a rule's first tick.
+func (c *checker) isRulesStart(p partition, t sample.Time) bool {
+	return c.began(p) <= t && t < c.began(p)+plan.Tick
+}
+
 // countsFromArrival reports whether an alert is an expected silence, counted exactly from the arrival that it states.
 // A farm hears a sample at its arrival if that is over 250 ms after its time. Only the gateway's answer bounds that from outside.
-func (c *checker) countsFromArrival(r *oracle.Rule, e oracle.Alert, a *alert) bool {
+func (c *checker) countsFromArrival(r *oracle.Rule, p partition, e oracle.Alert, a *alert) bool {
 	const timely = 250 * sample.Millisecond
 	arrived := sample.Time(a.SilentSince)
 	i := slices.IndexFunc(r.Tests, func(t plan.Test) bool {
@@ -62,7 +70,8 @@ func (c *checker) countsFromArrival(r *oracle.Rule, e oracle.Alert, a *alert) bo
 		}
 		return slices.ContainsFunc(c.scripted(g, sim.Silence, sim.Reboot, sim.Death), func(stop sample.Span) bool {
 			lost, answered := c.lastAnswers(g, stop)
-			return stop.From-inFlight <= began && began <= stop.From+plan.Tick && lost == 0 && arrived <= stop.From+answered-plan.Tick
+			isItsSilence := stop.From-inFlight <= began && (began <= stop.From+plan.Tick || c.isRulesStart(p, began))
+			return isItsSilence && lost == 0 && arrived <= stop.From+answered-plan.Tick
 		})
 	})
 }

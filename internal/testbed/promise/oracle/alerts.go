@@ -409,7 +409,7 @@ func (r *Run) judge(members []*member, merged *merge, t, quiet sample.Time, onTi
 		isMet, isBack := met > 0, judged > 0 && back == judged
 		switch test.Check {
 		case plan.Silent:
-			isMet, isBack = onTick && quiet >= test.For, quiet >= 0 && quiet < test.For
+			isMet, isBack = onTick && min(quiet, t-r.Began) >= test.For, quiet >= 0 && quiet < test.For
 		case plan.Stuck:
 			isMet, isBack = judged > 0 && met == judged, back > 0
 		}

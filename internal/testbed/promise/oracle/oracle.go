@@ -156,6 +156,8 @@ type Run struct {
 	Read func(step int, key api.Key) []Point
 	// Heard, if set, returns those of a sensor's samples that arrived in time to count against a silence. Otherwise all do.
 	Heard func(key api.Key) []Point
+	// Began is when a new rule came into force. It reads some history, and counts no silence in that.
+	Began sample.Time
 	// Since is when an edit brought the rule's tests into force. They look back over it, and raise nothing up to it.
 	// Silence counts from then.
 	Since  sample.Time
