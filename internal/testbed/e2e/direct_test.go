@@ -135,6 +135,9 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 			for _, sensors := range []string{"counter", "ticks", "sampled"} {
 				picture := f.save(sensors, began)
 				for stream, samples := range f.reported(picture) {
+					if sensors == "ticks" {
+						samples = withoutSteady(samples)
+					}
 					for i := 1; i < len(samples); i++ {
 						if samples[i].Value != samples[i-1].Value+1 {
 							t.Errorf("%s, %v: %+v follows %+v", sensors, stream, samples[i], samples[i-1])
@@ -152,6 +155,18 @@ func TestACounterReachesHeadquartersWhileEachEdgeFails(t *testing.T) {
 			f.checkOnlyRead()
 		})
 	}
+}
+
+// withoutSteady leaves out the samples that a periodic sensor gets once its value has stood for a second, as when its server is starved.
+// The first value may have stood since before the record.
+func withoutSteady(samples []api.Sample) (changes []api.Sample) {
+	for _, s := range samples {
+		n := len(changes)
+		if n == 0 || s.Value != changes[n-1].Value || n > 1 && time.Duration(s.Time-changes[n-1].Time) < time.Second {
+			changes = append(changes, s)
+		}
+	}
+	return changes
 }
 
 func (f *directFarm) checkOnlyRead() {
