@@ -250,9 +250,7 @@ func (r *run) noteHole(g sample.Group, hole series.Hole) {
 	if !hole.Open {
 		return
 	}
-	if r.hasLacked.Store(true); !hole.Unheard {
-		r.stages.MayHaveHeard(g, hole.Span.To)
-	}
+	r.hasLacked.Store(true)
 	blind := hole.Span
 	if r.since > r.inForce { // What lies before since is an earlier run's to judge.
 		blind = sample.Span{From: max(blind.From, r.since), To: max(blind.To, r.since+1)}

@@ -161,11 +161,7 @@ func (d *detector) reach(t sample.Time) {
 func (d *detector) settle() {
 	for _, key := range d.changed {
 		d.isChanged[key] = false
-		var silent verdict
-		if d.silence != nil {
-			silent = d.silence.keys[key].verdict & recovered
-		}
-		d.decide(key, d.changedAt, silent)
+		d.decide(key, d.changedAt, 0)
 	}
 	d.changed = d.changed[:0]
 }
@@ -184,7 +180,7 @@ func (d *detector) tick(t sample.Time) {
 		}
 		var silent verdict
 		if d.silence != nil {
-			silent, d.tested = d.silence.tick(key, t, opened, e), d.tested || opened <= t
+			silent, d.tested = d.silence.tick(key, t, opened), d.tested || opened <= t
 		}
 		held := d.decide(key, t, silent)
 		if opened > t {
@@ -219,7 +215,7 @@ func (d *detector) decide(key int, t sample.Time, silent verdict) (held bool) {
 	d.watch = d.watch || e.Severity != 0 || some&^calm != 0
 	// Restatements don't make a key stuck, so they keep no other test's episode open.
 	isFree := some&moving != 0 || some != 0 && every&restating != 0 && !d.raisedAsStuck(e)
-	settled := !d.cond.Clear.Manual && (d.silence == nil || silent&recovered != 0) && (!d.judging || isFree && every&recovered != 0)
+	settled := !d.cond.Clear.Manual && (d.silence == nil || d.silence.letsEnd(key, e)) && (!d.judging || isFree && every&recovered != 0)
 	mayEnd := settled && t >= e.lasts && !d.leftAtFault(key, t)
 	d.restless[key] = min(d.restless[key], t)
 	if mayEnd {

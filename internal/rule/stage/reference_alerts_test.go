@@ -16,6 +16,7 @@ type finding struct {
 	met               []bool // By test.
 	still             []bool // By test of "stuck": the value has not changed for that long.
 	recovered, moving bool
+	excused           bool          // It is back from silence, if lost spans count as heard.
 	restating         bool          // It is still, and only restated.
 	stirred           sample.Time   // The last sample so far that was not back.
 	given             sample.Time   // When the value came from its source.
@@ -174,24 +175,25 @@ func (r *reference) judgeEach(key plan.Key, points, sent []sample.Point) []findi
 func (r *reference) silences(key plan.Key) []finding {
 	var list []finding
 	var joined []bool
-	var heard, quiet []sample.Time
+	var heard, listened, quiet []sample.Time
 	sensors := slices.DeleteFunc(r.keys(0), func(k plan.Key) bool { return r.widen(r.after(k, len(r.c.Steps)), r.c.Tests[0].Group) != key })
 	for t := nextTick(r.span.From); t <= r.span.To; t += plan.Tick {
-		last, since := -sample.Forever, max(r.span.From, r.opened(key, t))
+		last, lost, since := -sample.Forever, -sample.Forever, max(r.span.From, r.opened(key, t))
 		for _, k := range sensors {
 			if n := through(r.raw[k], t); n > 0 {
 				last = max(last, r.raw[k][n-1].Time)
 			}
 			for _, s := range r.skips {
 				if s.Lost && s.Group.Turbine == k.Turbine && s.Group.Kind == k.Kind && s.Span.From < t {
-					since = max(since, min(t, s.Span.To))
+					lost = max(lost, min(t, s.Span.To))
 				}
 			}
 		}
 		list = append(list, finding{Point: sample.Point{Time: t}, known: r.opened(key, t) <= t, met: make([]bool, len(r.c.Tests))})
-		joined, heard, quiet = append(joined, r.opened(key, t) <= t-plan.Tick), append(heard, t-last), append(quiet, t-max(last, since))
+		joined, heard, quiet = append(joined, r.opened(key, t) <= t-plan.Tick), append(heard, t-last), append(quiet, t-max(last, lost, since))
+		listened = append(listened, t-max(last, lost))
 	}
-	unheard := make([]bool, len(list))
+	unheard, inexcusable := make([]bool, len(list)), make([]bool, len(list))
 	for n, test := range r.c.Tests {
 		if test.Check != plan.Silent {
 			continue
@@ -203,10 +205,14 @@ func (r *reference) silences(key plan.Key) []finding {
 		for i, enough := range r.enough(key, &test, list, outside) {
 			list[i].met[n] = outside[i] && enough
 			unheard[i] = unheard[i] || heard[i] >= r.silentFor(test) || test.Times > 0 && enough
+			inexcusable[i] = inexcusable[i] || listened[i] >= r.silentFor(test) || test.Times > 0 && enough
 		}
 	}
 	for i, recovered := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !unheard[i] }) {
 		list[i].recovered = recovered
+	}
+	for i, excused := range lastedFor(list, joined, r.c.Clear.For, func(i int) bool { return !inexcusable[i] }) {
+		list[i].excused = excused
 	}
 	return list
 }
@@ -299,7 +305,8 @@ func (r *reference) events(key plan.Key, tested map[plan.Key][]sample.Point) (ou
 		onlyRestated := len(now) > 0 && !wasStuck && !slices.ContainsFunc(now, func(f *finding) bool { return !f.restating })
 		recovered := (onlyRestated || slices.ContainsFunc(now, func(f *finding) bool { return f.moving })) && !slices.ContainsFunc(now, func(f *finding) bool { return !f.recovered })
 		unchecked, closed := len(out) > 0 && out[len(out)-1].Type == stage.Unchecked, r.opened(key, m.t) > m.t
-		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered)
+		wasSilent := slices.ContainsFunc(r.c.Tests, func(test plan.Test) bool { return test.Severity == severity && isSilent(test) })
+		ends := event.Severity == 0 && !r.c.Clear.Manual && (!limits || recovered) && (!silent || quiet.recovered || quiet.excused && !wasSilent)
 		held := ends && severity != 0 && (lacksOne || calls.lacks(excused, m.t-r.c.Clear.For))
 		waits := unchecked && (lacksOne || calls.lacks(excused, m.t)) && r.opened(key, m.t) <= m.t-plan.Tick
 		closed = closed || held || waits

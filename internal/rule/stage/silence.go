@@ -15,8 +15,8 @@ type silence struct {
 	cond    *plan.Condition
 	read    *reader
 	sensors [][]int       // By alert key: columns of read.
-	excused []sample.Time // By column: the task's start, or the end of the last lost span.
-	away    []sample.Time // By column: the latest that MayHaveHeard was given.
+	excused []sample.Time // By column: the task's start, or a later time from which the count is to start afresh.
+	deaf    []sample.Time // By column: the end of the last lost span.
 	// hasOthers says, by column, that its key has a periodic sensor, which shows better whether anything is heard.
 	hasOthers []bool
 	edge      sample.Time // The last start or end of a lost span that was passed.
@@ -25,16 +25,28 @@ type silence struct {
 }
 
 type silentKey struct {
-	verdict verdict     // The tests that are met, and recovered.
-	since   sample.Time // The start of its silence.
-	heard   hold
-	tallies []tally // By test.
+	since sample.Time // The start of its silence.
+	heard comeback
+	// mayBeHeard takes the time in which the farm was deaf as heard.
+	mayBeHeard comeback
+	tallies    []tally // By test.
+}
+
+// comeback follows whether a key has been back from its tests of silence for long enough to end an episode.
+type comeback struct {
+	hold
+	isBack bool
+}
+
+func (c *comeback) note(reporting bool, t, opened, wait sample.Time) {
+	c.on = c.on && opened <= c.since
+	c.isBack = c.lasted(reporting, t, wait)
 }
 
 func newSilence(l *layout, read *reader, index map[plan.Key]int, from sample.Time) *silence {
 	s := &silence{
 		cond: l.cond, read: read, edge: never, sensors: make([][]int, len(index)),
-		excused: filled(len(read.keys), from), away: filled(len(read.keys), never),
+		excused: filled(len(read.keys), from), deaf: filled(len(read.keys), never),
 		keys: make([]silentKey, len(index)), lulls: newLulls(l, read, len(index)),
 	}
 	for column, key := range read.keys {
@@ -118,17 +130,6 @@ func (t *Task) Deaf(group sample.Group, span sample.Span) {
 	}
 }
 
-// MayHaveHeard says that edges which are away probably heard a group up to some time. An episode that began later then
-// ends as if they had. Else it would wait for the next arrival, and hide every other fault of a backlog.
-// A silence ends only by what is truly heard.
-func (t *Task) MayHaveHeard(group sample.Group, through sample.Time) {
-	for in := range t.ears(group) {
-		for i, had := range t.detector.silence.away[in.column:][:in.count] {
-			t.detector.silence.away[in.column+i] = max(had, through)
-		}
-	}
-}
-
 // ears yields the inlets through which the "silent" tests hear a group.
 func (t *Task) ears(group sample.Group) iter.Seq[*inlet] {
 	return func(yield func(*inlet) bool) {
@@ -148,7 +149,7 @@ func (s *silence) excuse(t sample.Time) {
 	for _, in := range s.read.inlets {
 		for len(in.lost) > 0 && in.lost[0].From < t {
 			for i := range in.count {
-				s.excused[in.column+i] = max(s.excused[in.column+i], min(t, in.lost[0].To))
+				s.deaf[in.column+i] = max(s.deaf[in.column+i], min(t, in.lost[0].To))
 			}
 			if s.edge = max(s.edge, in.lost[0].From); in.lost[0].To > t {
 				break
@@ -166,45 +167,45 @@ func (s *silence) describe(key int, e *Event) {
 	}
 }
 
-// tick judges one alert key, whose gate opened at some time.
-func (s *silence) tick(key int, t, opened sample.Time, e *Episode) verdict {
+// tick judges one alert key, whose gate opened at some time. It returns the tests that are met.
+func (s *silence) tick(key int, t, opened sample.Time) (tests verdict) {
 	k := &s.keys[key]
-	heard, likely, excused, periodic := never, never, opened, never
+	heard, deaf, excused, periodic := never, never, opened, never
 	for _, column := range s.sensors[key] {
 		if s.lulls.isPeriodic[column] {
 			periodic = max(periodic, s.read.at[column])
 		}
-		heard, excused = max(heard, s.read.at[column]), max(excused, s.excused[column])
-		if s.away[column] < min(t, e.Time) {
-			likely = max(likely, s.away[column])
-		}
+		heard, deaf, excused = max(heard, s.read.at[column]), max(deaf, s.deaf[column]), max(excused, s.excused[column])
 	}
 	s.lulls.note(key, periodic)
-	if likely > heard && s.hasRaised(e) {
-		likely = never
-	}
-	k.since, k.verdict = max(heard, excused), 0
-	reporting := opened <= t
+	k.since = max(heard, deaf, excused)
+	reporting, mayBeReporting := opened <= t, opened <= t
 	for i := range s.cond.Tests {
 		test := &s.cond.Tests[i]
 		if test.Check != plan.Silent || opened > t {
 			continue
 		}
 		met := t-k.since >= s.cond.QuietFor(test)
-		reporting = reporting && t-max(heard, likely) < s.cond.QuietFor(test)
+		reporting = reporting && t-heard < s.cond.QuietFor(test)
+		mayBeReporting = mayBeReporting && t-max(heard, deaf) < s.cond.QuietFor(test)
 		if test.Times > 0 {
 			reached := k.tallies[i].reached(test, met, t, opened, plan.Recall)
-			met, reporting = met && reached, reporting && !reached
+			met, reporting, mayBeReporting = met && reached, reporting && !reached, mayBeReporting && !reached
 		}
 		if met {
-			k.verdict |= 1 << i
+			tests |= 1 << i
 		}
 	}
-	k.heard.on = k.heard.on && opened <= k.heard.since
-	if k.heard.lasted(reporting, t, s.cond.Clear.For) {
-		k.verdict |= recovered
-	}
-	return k.verdict
+	k.heard.note(reporting, t, opened, s.cond.Clear.For)
+	k.mayBeHeard.note(mayBeReporting, t, opened, s.cond.Clear.For)
+	return tests
+}
+
+// letsEnd reports whether a key's episode may end, as of the last tick. A silence ends only by what is truly heard.
+// Another fault doesn't wait out a time in which the farm was deaf, or it would hide every later one of a backlog.
+func (s *silence) letsEnd(key int, e *Episode) bool {
+	k := &s.keys[key]
+	return k.heard.isBack || k.mayBeHeard.isBack && e.Severity != 0 && !s.hasRaised(e)
 }
 
 // hasRaised reports whether an episode's last alert is of a silence.

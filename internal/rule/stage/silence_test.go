@@ -80,10 +80,20 @@ func TestWhatAbsentEdgesMayHaveHeardEndsAFaultButNoSilence(t *testing.T) {
 		task.HearApart()
 		task.Resume(epoch+52*second, []stage.Episode{{Key: task.Sensors()[0], Severity: severity, Value: value}})
 		task.Deaf(group, sample.Span{From: epoch + 40*second, To: epoch + 50*second})
-		task.MayHaveHeard(group, epoch+50*second)
 		task.Feed(1, shaking(53, 60, 0)) // These came late.
 		return task.Advance(epoch+65*second, nil)
 	}
 	wantEvents(t, resumed(plan.Alert, 9), "54 cleared alert")
 	wantEvents(t, resumed(plan.Warn, 20))
+}
+
+func TestDeafnessJoinsNoFaultsOfABacklog(t *testing.T) {
+	task := shakeTask(epoch)
+	task.HearApart()
+	task.Hear(1, shaking(1, 5, 0))
+	task.Deaf(sample.Group{Turbine: 1, Kind: shake}, sample.Span{From: epoch + 5*second, To: epoch + 100*second})
+	for _, run := range []*sample.Run{shaking(1, 49, 0), shaking(50, 50, 9), shaking(51, 69, 0), shaking(70, 70, 9), shaking(71, 100, 0)} {
+		task.Feed(1, run)
+	}
+	wantEvents(t, task.Advance(epoch+200*second, nil), "50 raised alert", "52 cleared alert", "70 raised alert", "72 cleared alert", "120 raised warn")
 }

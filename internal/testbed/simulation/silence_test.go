@@ -109,3 +109,14 @@ func TestSilenceThatOnlyALostEdgeListenedThrough(t *testing.T) {
 	s.events = []sim.Event{{Type: sim.Gap, Kind: "wind speed", Farm: 1, Turbine: 1, At: 12 * second, For: 14 * second}}
 	play(t, s, nil, standing(1))
 }
+
+// Both faults are in the backlog, and further into the blackout than the rule's silence is long.
+func TestABlackoutJoinsNoFaultsOfARuleThatAlsoTestsSilence(t *testing.T) {
+	onEach(t, []kind{kind(batch), kind(sparkplug)}, func(t *testing.T, s *script) {
+		s.rules, s.turbines = []rule{hotOrSilent}, 1
+		s.trip(hotOrSilent, 1, 1, 70*second)
+		s.trip(hotOrSilent, 1, 1, 95*second)
+		s.add(fault{kind: blackout, at: 5 * second, length: 110 * second, farm: 1})
+		play(t, s, nil, standing(2))
+	})
+}
