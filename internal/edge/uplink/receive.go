@@ -118,7 +118,7 @@ func (s *session) take(down *records.Down) {
 	learnt.Shelves = append(learnt.Shelves, down.Shelves...)
 	learnt.ByHand = append(learnt.ByHand, down.ByHand...)
 	for i := range down.Pending {
-		learnt.Notices, learnt.HandedBack = append(learnt.Notices, state.NoticeOf(&down.Pending[i])), true
+		learnt.Notices = append(learnt.Notices, state.NoticeOf(&down.Pending[i]))
 	}
 	if !reflect.ValueOf(*learnt).IsZero() {
 		chans.Signal(s.learn)
@@ -154,6 +154,7 @@ func (s *session) tellLedger(ctx context.Context) error {
 				relay.At = max(relay.At, farm.RelayAt+1)
 			})
 		}
+		command.HandedBack = s.hasNews(command.Notices)
 		if err := s.commit(ctx, command); err != nil {
 			return err
 		}

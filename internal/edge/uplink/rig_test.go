@@ -38,6 +38,7 @@ type rig struct {
 	mu      sync.Mutex
 	state   *state.State
 	pending map[records.AlertID]*records.Alert
+	returns []records.Alert // What the next answer hands back.
 	copies  []records.Alert // All that arrived.
 	arrived map[records.AlertID]sample.Time
 	hellos  []string // The machines that got one, in turn.
@@ -143,6 +144,7 @@ func (r *rig) acknowledge(addr string, conn satlink.Conn) {
 			down.Saved = []uint64{up.N}
 		}
 		r.mu.Lock()
+		down.Pending, r.returns = r.returns, nil
 		if up.Hello != nil {
 			r.hellos, down.Welcome = append(r.hellos, addr), &records.Welcome{Release: cmp.Or(r.release, records.Release)}
 		}
