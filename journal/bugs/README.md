@@ -992,3 +992,5 @@ With "No wrong answer", what is left concerns only tests, cost or reach. Open on
 | [seed-71800291](seed-71800291.md) | a record calls a time `as_sent` that its farm has since doubted | Mended |
 | [seed-74000408](seed-74000408.md) | an edge that has lost the lead and its successor send the same samples | Mended |
 | [seed-71322074](seed-71322074.md) | a span crosses the link again, in a story with a frozen edge | Mended |
+| [seed-63000023](seed-63000023.md) | a blackout joins the faults of a rule that also tests silence | Mended |
+| [seed-63000126](seed-63000126.md) | a gap of a source is put down to a dead edge | Mended |
