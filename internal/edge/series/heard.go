@@ -171,8 +171,9 @@ func inOrder(heard [][]sample.Point) [][]sample.Point {
 // fieldHearings returns the times of a sensor's timely samples, and those at which its value is
 // restated for a gateway that was being heard.
 func (g *group) fieldHearings(s *sensor, span sample.Span) (heard []sample.Point) {
-	for _, l := range s.kept[countThrough(s.kept, span.From):countThrough(s.kept, span.To)] {
-		if l.isHeard() && timelyFor(l.arrived).Has(l.Farm()) {
+	kept := s.kept[countThrough(s.kept, span.From):countThrough(s.kept, span.To)]
+	for i := range kept {
+		if l := s.firstCopy(&kept[i]); l.isHeard() && timelyFor(l.arrived).Has(l.Farm()) {
 			heard = append(heard, hearing(l.Farm()))
 		}
 	}

@@ -12,8 +12,8 @@ import (
 //
 //   - If they are just so many, a message that begins as the last one ended is new.
 //   - If there are as many without all that look like copies, those are copies.
-//   - A leg that has them all gives their order.
-//   - Otherwise the count proves nothing, and only a message that repeats the latest samples is a resend.
+//   - A leg that has them all gives their order: the first, unless only a later one shows where the second begins.
+//   - Otherwise the count proves nothing. A resend is then a message that repeats the latest samples, or begins the second again.
 
 // mostCounted bounds that work, which is done again for each message. More are of a clock that has stopped.
 const mostCounted = 1024
@@ -71,9 +71,6 @@ func (s *sensor) count(all []logged) []verdict {
 			verdicts[i] = isCopy // A birth states its sample out of turn.
 		}
 	}
-	if len(all) < s.perSecond() {
-		return verdicts
-	}
 	var whole []int // A leg that has the whole second.
 	for _, places := range legs {
 		var start, sent []logged
@@ -87,7 +84,11 @@ func (s *sensor) count(all []logged) []verdict {
 		for i, v := range counted {
 			verdicts[places[i]] = v
 		}
-		if counted != nil && start == nil && (whole == nil || sent[0].opens && !all[whole[0]].opens) {
+		if counted == nil {
+			for _, i := range resentStarts(sent) {
+				verdicts[places[i]] = isCopy
+			}
+		} else if start == nil && (whole == nil || sent[0].opens && !all[whole[0]].opens && !sayTheSame(all, verdicts, whole, places)) {
 			whole = places
 		}
 	}
@@ -101,13 +102,43 @@ func (s *sensor) count(all []logged) []verdict {
 	return verdicts
 }
 
+// resentStarts returns the places of a leg's samples that begin their second again. A message that comes to it from an earlier time has its start.
+func resentStarts(sent []logged) (places []int) {
+	for i := 1; i < len(sent); i++ {
+		for n := 0; sent[i].opens && n < i && i+n < len(sent) && sent[i+n].entry == sent[i].entry && repeats(sent[n], sent[i+n]); n++ {
+			places = append(places, i+n)
+		}
+	}
+	return places
+}
+
+// withoutCopies returns the rest of some places.
+func withoutCopies(places []int, verdicts []verdict) []int {
+	return slices.DeleteFunc(slices.Clone(places), func(i int) bool { return verdicts[i] == isCopy })
+}
+
+// sayTheSame reports whether two legs have the same samples in the same order.
+func sayTheSame(all []logged, verdicts []verdict, one, other []int) bool {
+	return slices.EqualFunc(withoutCopies(one, verdicts), withoutCopies(other, verdicts), func(i, j int) bool { return repeats(all[i], all[j]) })
+}
+
+// firstCopy returns the first to come of a kept sample and its copies. That is another only where the leg that gives a second's order has lagged.
+func (s *sensor) firstCopy(l *logged) *logged {
+	if !l.hasLeg() || !s.mayShare(l) {
+		return l
+	}
+	for i := countThrough(s.resends, l.Farm()-1); i < len(s.resends) && byTime(s.resends[i], *l) < 0; i++ {
+		if other := &s.resends[i]; repeats(*other, *l) && other.legName() != l.legName() {
+			return other
+		}
+	}
+	return l
+}
+
 // hasEach reports whether one leg has each sample of another, as often. The other may lack some, or have resent some out of turn.
 func hasEach(all []logged, verdicts []verdict, one, other []int) bool {
-	left := slices.DeleteFunc(slices.Clone(one), func(i int) bool { return verdicts[i] == isCopy })
-	for _, i := range other {
-		if verdicts[i] == isCopy {
-			continue
-		}
+	left := withoutCopies(one, verdicts)
+	for _, i := range withoutCopies(other, verdicts) {
 		at := slices.IndexFunc(left, func(j int) bool { return repeats(all[i], all[j]) })
 		if at < 0 {
 			return false

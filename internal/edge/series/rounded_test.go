@@ -8,35 +8,38 @@ import (
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
 
 // Each word is a message: the edge that took it, and its samples of one second. Edges from X on take a twin's second leg.
 // A < is a sample of the second before, and a * marks the next as a birth's.
 func TestTheRateTellsCopiesFromReturnsInARoundedTime(t *testing.T) {
 	for name, c := range map[string]struct{ messages, want string }{
-		"an edge wakes with an old message":       {"F:a F:bcdefghij E:a", "abcdefghij"},
-		"and with two":                            {"F:abc F:defghij E:abc E:defghij", "abcdefghij"},
-		"and with single samples":                 {"E:a F:b F:c F:d F:e F:b F:g F:h F:i F:j E:b E:c", "abcdebghij"},
-		"and in the middle of the second":         {"F:a F:b F:c E:a F:d E:b F:efghij", "abcdefghij"},
-		"and with a value that is often steady":   {"F:a F:a F:b F:b F:b F:a F:c F:c F:a F:b E:a E:a E:b", "abacab"},
-		"several are resent to another edge":      {"E:a E:b E:c F:b F:c F:d F:e F:f F:g F:b F:i F:j", "abcdefgbij"},
-		"or to the same":                          {"E:abc E:defghij E:abc E:defghij", "abcdefghij"},
-		"or are cut otherwise":                    {"E:abc E:de E:b E:cd E:efg E:hij", "abcdefghij"},
-		"the same edge gets an old message":       {"E:abcdef E:ghij E:abcdef", "abcdefghij"},
-		"that has only the second's first sample": {"E:<a E:bcdefghij E:<a", "abcdefghij"},
-		"a resend goes on with new samples":       {"E:<a E:bcdef E:<agbij", "abcdefgbij"},
-		"a leg resends out of turn":               {"E:bcdefghij E:<a X:<a X:bcdefghij", "abcdefghij"},
-		"a leg that lacks the start comes first":  {"E:fghij X:<abcdefghij", "abcdefghij"},
-		"a birth goes ahead of a backlog":         {"E:a E:*d E:bcde", "abcde"},
-		"in its entry, and first":                 {"E:*dabcd E:efghij", "abcdefghij"},
-		"a birth has all that is left":            {"E:ab E:*d", "abd"},
-		"a value returns at another edge":         {"E:a E:b E:c F:a F:efghij", "abcaefghij"},
-		"in a second that lacks samples":          {"E:a E:b E:c F:a F:e", "abcae"},
-		"a second has one too many":               {"E:abcdefghij E:b", "abcdefghijb"},
-		"two values return":                       {"E:abcd E:cdghij", "abcdcdghij"},
-		"on one leg of a twin":                    {"E:abcd E:cdghij X:abcdcdghij", "abcdcdghij"},
-		"a leg's first sample was not logged":     {"E:a X:bcdefghij E:bcdefghij Y:a", "abcdefghij"},
-		"a resend in a second that lacks samples": {"E:ab F:ab F:c", "abc"},
+		"an edge wakes with an old message":        {"F:a F:bcdefghij E:a", "abcdefghij"},
+		"and with two":                             {"F:abc F:defghij E:abc E:defghij", "abcdefghij"},
+		"and with single samples":                  {"E:a F:b F:c F:d F:e F:b F:g F:h F:i F:j E:b E:c", "abcdebghij"},
+		"and in the middle of the second":          {"F:a F:b F:c E:a F:d E:b F:efghij", "abcdefghij"},
+		"and with a value that is often steady":    {"F:a F:a F:b F:b F:b F:a F:c F:c F:a F:b E:a E:a E:b", "abacab"},
+		"several are resent to another edge":       {"E:a E:b E:c F:b F:c F:d F:e F:f F:g F:b F:i F:j", "abcdefgbij"},
+		"or to the same":                           {"E:abc E:defghij E:abc E:defghij", "abcdefghij"},
+		"or are cut otherwise":                     {"E:abc E:de E:b E:cd E:efg E:hij", "abcdefghij"},
+		"the same edge gets an old message":        {"E:abcdef E:ghij E:abcdef", "abcdefghij"},
+		"that has only the second's first sample":  {"E:<a E:bcdefghij E:<a", "abcdefghij"},
+		"a resend goes on with new samples":        {"E:<a E:bcdef E:<agbij", "abcdefgbij"},
+		"the start is resent after a steady value": {"E:<a E:abcde E:<afhij", "abcdefhij"},
+		"or in a second that lacks samples":        {"E:<ab E:cd E:<abe", "abcde"},
+		"a leg resends out of turn":                {"E:bcdefghij E:<a X:<a X:bcdefghij", "abcdefghij"},
+		"a leg that lacks the start comes first":   {"E:fghij X:<abcdefghij", "abcdefghij"},
+		"a birth goes ahead of a backlog":          {"E:a E:*d E:bcde", "abcde"},
+		"in its entry, and first":                  {"E:*dabcd E:efghij", "abcdefghij"},
+		"a birth has all that is left":             {"E:ab E:*d", "abd"},
+		"a value returns at another edge":          {"E:a E:b E:c F:a F:efghij", "abcaefghij"},
+		"in a second that lacks samples":           {"E:a E:b E:c F:a F:e", "abcae"},
+		"a second has one too many":                {"E:abcdefghij E:b", "abcdefghijb"},
+		"two values return":                        {"E:abcd E:cdghij", "abcdcdghij"},
+		"on one leg of a twin":                     {"E:abcd E:cdghij X:abcdcdghij", "abcdcdghij"},
+		"a leg's first sample was not logged":      {"E:a X:bcdefghij E:bcdefghij Y:a", "abcdefghij"},
+		"a resend in a second that lacks samples":  {"E:ab F:ab F:c", "abc"},
 	} {
 		s := story{shape: tenHertz}
 		for i, word := range strings.Fields(c.messages) {
@@ -84,4 +87,37 @@ func TestOneEntryMayHaveBothLegs(t *testing.T) {
 	s := story{shape: tenHertz}
 	s.send(second, on(legA, says(second, 1)), on(legA, says(second, 2)), on(legB, says(second, 1)), on(legB, says(second, 2)))
 	expect(t, fmt.Sprint(valuesOf(pointsOf(s.read(between(0, 2*second)).Runs, 0))), "[1 2]")
+}
+
+// One leg comes on time, and has the second's samples from some place on. The other has them all, 20 s later.
+func TestALegThatLagsDoesNotMarkWhatCameOnTime(t *testing.T) {
+	for _, from := range []int{0, 4} {
+		s := story{shape: tenHertz}
+		var all []Reading
+		for n := range 10 {
+			all = append(all, says(10*second, float64(n)))
+		}
+		send := func(at sample.Time, leg Leg, message []Reading) {
+			message = slices.Clone(message)
+			for i := range message {
+				message[i].SetLeg(leg)
+			}
+			s.send(at, message...)
+		}
+		send(10*second+Timely, LegOf(1), all[from:])
+		send(30*second, LegOf(2), append([]Reading{says(9*second, 9)}, all...))
+		stretch := s.read(between(0, 12*second))
+		timely := pointsOf(stretch.Runs, 0)[1+from:]
+		expect(t, len(timely), 10-from)
+		g := &group{shape: s.shape}
+		g.addAll(s.entries)
+		if heard := g.hearings(between(9*second, 10*second)); len(heard[0]) != 1 {
+			t.Errorf("with those from %d on time, it was heard at %v", from, heard[0])
+		}
+		for _, c := range stretch.Caveats {
+			if c.Timing == records.Unverified && c.Span.To >= timely[0].Time {
+				t.Errorf("with those from %d on time, it marks %v", from, c.Span)
+			}
+		}
+	}
 }

@@ -55,12 +55,12 @@ func (g *group) appendTimings(list records.Caveats, sensor int, span sample.Span
 	s := g.sensors[sensor].served()
 	lo, hi := s.within(span)
 	last := hi - 1
-	for last >= 0 && !g.cameOnTime(&s.kept[last]) && s.leadsOn(last) {
+	for last >= 0 && !g.cameOnTime(s.firstCopy(&s.kept[last])) && s.leadsOn(last) {
 		last++
 	}
 	proved := false
 	for i := last; i >= max(0, lo-1); i-- {
-		l := &s.kept[i]
+		l := s.firstCopy(&s.kept[i])
 		proved = (g.cameOnTime(l) || proved && s.leadsOn(i) && !s.isOfTwoRuns(i)) && g.unverified[l.entry] == 0
 		if i >= hi || proved && l.Offset == 0 && !l.isUntimed() {
 			continue
