@@ -84,6 +84,19 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 	beginsRun := func(i int) bool {
 		return !leadsOn(i-1) && !leadsOn(i) && isTakenUp(samples, i, step, isNewValue)
 	}
+	// Where stamps are rounded, one has many values in one run. A birth's then shows by coming just ahead of new samples that lead up to it.
+	rounded := areRounded(samples)
+	wasStatedAhead := func(first, i int) bool {
+		if !rounded || samples[i].Arrived-samples[first].Arrived > Tolerance || !standsAlone(samples, first, step) {
+			return false
+		}
+		for i--; i > first && samples[i].runsOnTo(&samples[i+1], step); i-- {
+			if _, resent := originals[i]; !resent {
+				return true
+			}
+		}
+		return false
+	}
 	inSecondRun, echoesUntil := false, 0
 	for i, s := range samples {
 		if !twice.Has(s.Stamp) {
@@ -101,6 +114,8 @@ func resends(samples []Sample, step sample.Time, fresh Fresh) map[int]int {
 		carriesOn := repeats && !differs[s.Stamp] && (inSecondRun && leadsOn(i-1) || leadsOn(i) && isNewValue(&samples[i+1]) || beginsRun(i))
 		inSecondRun = carriesOn || isNewValue(&s)
 		switch {
+		case repeats && wasStatedAhead(first, i):
+			originals[first], seen[s.saying()] = i, i
 		case repeats && i >= echoesUntil && !differs[s.Stamp] && lieAmongOthers(samples, i, first, step):
 			twins[s.saying()], seen[s.saying()] = first, i
 		case i < echoesUntil, repeats && !carriesOn && (differs[s.Stamp] || !isOfAnotherRun(i, &samples[first])):
@@ -170,6 +185,16 @@ func endOfEchoes(samples []Sample, start int, seen map[saying]int, step sample.T
 // leadsTo reports whether another follows it in one message.
 func (s *Sample) leadsTo(next *Sample, step sample.Time) bool {
 	return s.Arrived == next.Arrived && followsOn(s.Stamp+1, next.Stamp, step)
+}
+
+// runsOnTo is leadsTo for rounded stamps: the other may have the same.
+func (s *Sample) runsOnTo(next *Sample, step sample.Time) bool {
+	return s.Arrived == next.Arrived && followsOn(s.Stamp, next.Stamp, step)
+}
+
+// standsAlone reports whether a sample with a rounded stamp has none beside it in its message.
+func standsAlone(samples []Sample, i int, step sample.Time) bool {
+	return (i == 0 || !samples[i-1].runsOnTo(&samples[i], step)) && !samples[i].runsOnTo(&samples[i+1], step)
 }
 
 // wasSentAhead reports whether a sample came alone after a pause, just before a later message, or leaps ahead within that.

@@ -20,3 +20,31 @@ func TestRoundedStampsAreASecondApart(t *testing.T) {
 		t.Errorf("a sample that is %v s ahead would follow on", step.Seconds())
 	}
 }
+
+// A gateway connects three times, and each birth goes ahead of the samples that lead up to it.
+func TestBirthsAheadOfRoundedStampsMarkNothing(t *testing.T) {
+	var samples []Sample
+	send := func(arrived sample.Time, from, through int) { // In tenths of a second.
+		for n := from; n <= through; n++ {
+			samples = append(samples, Sample{Stamp: epoch + sample.Time(n/10)*second, Arrived: epoch + arrived*ms, Says: uint64(n)})
+		}
+	}
+	for n := 4; n < 544; n += 10 {
+		send(sample.Time(n+10)*100, n, n+9)
+	}
+	for _, m := range [][3]int{
+		{57_900, 544, 553}, {59_600, 569, 569}, {59_700, 554, 557}, {59_710, 558, 569}, {60_090, 570, 581}, {60_100, 582, 592}, {60_110, 593, 598},
+		{61_080, 604, 604}, {61_090, 599, 604}, {62_080, 620, 620}, {62_090, 605, 616}, {62_100, 617, 620},
+	} {
+		send(sample.Time(m[0]), m[1], m[2])
+	}
+	for n := 621; n < 660; n += 10 {
+		send(sample.Time(n+10)*100, n, n+9)
+	}
+	Periodic(samples, 100*ms, nil, Terms{})
+	for _, s := range samples {
+		if s.Unverified || s.Offset != 0 {
+			t.Fatalf("sample %d has the offset %v, and is unverified: %v", s.Says, s.Offset, s.Unverified)
+		}
+	}
+}
