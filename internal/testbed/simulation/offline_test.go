@@ -90,6 +90,9 @@ func (o *offline) points(s *sensor) (points []oracle.Point) {
 	var last *reading
 	byArrival := slices.Concat(s.readings, s.restatements)
 	slices.SortStableFunc(byArrival, func(a, b *reading) int {
+		if s.isRounded() { // A second's samples are wanted in the order taken, though a birth may have gone ahead.
+			return cmp.Compare(o.timeOf(a), o.timeOf(b))
+		}
 		return cmp.Or(cmp.Compare(o.timeOf(a), o.timeOf(b)), cmp.Compare(a.sent, b.sent))
 	})
 	for _, x := range byArrival {

@@ -10,7 +10,7 @@ import (
 
 // A million seeds from this one on have field gateways that send everything to two edges.
 // In its second half, they round their times.
-const firstOfTwins, firstOfRoundedTwins = 87_000_000, 87_500_000
+const firstOfTwins, firstOfRoundedTwins, firstOfOwnValues = 87_000_000, 87_500_000, 87_750_000
 
 // secondFeed is how a gateway's second connection differs from its first.
 type secondFeed struct {
@@ -49,12 +49,16 @@ func (h *habit) becomeTwin(second secondFeed) {
 }
 
 // round gives a reading its whole second. One value returns in each, and no two in a row do, which would look like a resend on any gateway.
+// From firstOfOwnValues on, the values are the model's own, steady or returning.
 func (g *gateway) round(x *reading, sensor int, beat sample.Time) {
+	if x.taken -= x.taken % second; g.run.seed >= firstOfOwnValues {
+		return
+	}
 	tenth := beat % second / (100 * milli)
 	if tenth == 7 {
 		tenth, x.value = 1, g.model.Value(x.sensor.kind.ID, sensor, beat-600*milli)
 	}
-	x.taken, x.value = x.taken-x.taken%second, x.value+float32(tenth)/1024
+	x.value += float32(tenth) / 1024
 }
 
 // declaresRounding reports whether a record says what docs/gateways.md does of rounded times: that each second is filled twice, and nothing lies between.
