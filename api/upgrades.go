@@ -25,7 +25,7 @@ type UpgradeRequest struct {
 	PauseSeconds *int `json:"pause_s,omitempty"`
 }
 
-// UpgradeFarms names the farms that go back, or are made final. Without any, all do that can.
+// UpgradeFarms names the farms that go back, or are made final. Without any, all that run the latest upgrade's release go back, or all that are upgraded are made final.
 type UpgradeFarms struct {
 	Farms []int `json:"farms,omitempty"`
 }

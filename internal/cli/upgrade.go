@@ -26,9 +26,8 @@ func upgradeCommand() *cobra.Command {
 		return s.showUpgrades(s.FinishUpgrade(s.Ctx, farms...))
 	})
 	final.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
-	for _, cmd := range [...]*cobra.Command{back, final} {
-		cmd.Flags().IntSliceVar(&farms, "farm", nil, "only these `farms` (default all that can)")
-	}
+	back.Flags().IntSliceVar(&farms, "farm", nil, "these `farms` (default all that run the latest upgrade's release)")
+	final.Flags().IntSliceVar(&farms, "farm", nil, "only these `farms` (default all that are upgraded)")
 	return group("upgrade", "Upgrade farms over their links", upgradeKeyCommand(), upgradeSignCommand(),
 		Command("add PACKAGE...", "Give headquarters signed packages", cobra.MinimumNArgs(1), addPackages),
 		upgradeStart(), upgradeStatus(),

@@ -257,12 +257,13 @@ func (d *Desk) GoBack(ctx context.Context, ids []int, who string) ([]int, error)
 		if f.kept() == "" {
 			return errors.New("it has kept no earlier program")
 		}
+		if len(ids) == 0 && b.Latest != nil && release != b.Latest.Order.Release { // Or undoing one upgrade would undo the one before, where it never came.
+			return fmt.Errorf("it runs %s, and not the latest upgrade's release: name it to have it go back", release)
+		}
 		if b.isRunning() {
 			b.stop(who + " had farms go back")
 		}
-		if b.Orders[id].Goal != records.UndoOrder || order.Goal == records.UndoOrder {
-			b.Orders[id] = records.UpgradeOrder{ID: order.ID, Goal: records.LeaveRelease, Release: release}
-		}
+		b.Orders[id] = records.UpgradeOrder{ID: order.ID, Goal: records.LeaveRelease, Release: release}
 		return nil
 	})
 }

@@ -160,6 +160,20 @@ func TestAFarmGoesBackOnlyUntilItIsFinal(t *testing.T) {
 	})
 }
 
+func TestGoingBackSparesTheFarmsThatTheUpgradeHasNotReached(t *testing.T) {
+	next := pack("0.6.2", "linux/amd64").Bytes()
+	atHQ(t, func(h *hq) {
+		h.do(h.start("0.6.1", []int{1, 2}))
+		h.hear(1, "0.6.1", "")
+		h.hear(2, "0.6.1", "")
+		must.Get(h.AddPackage(h.Context(), next))
+		h.do(h.start("0.6.2", []int{1}, []int{2}))
+		h.hear(1, "0.6.2", "")
+		must.Get(h.GoBack(h.Context(), nil, "ann"))
+		h.after(time.Hour, "back,run")
+	})
+}
+
 func TestARestoredOrderMovesNoFarm(t *testing.T) {
 	atHQ(t, func(h *hq) {
 		h.do(h.start("0.6.1"))

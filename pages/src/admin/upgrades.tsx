@@ -76,8 +76,8 @@ export function Upgrades(): VNode {
   const final = "Edges may then store their data in the new release's formats. They can't go back after that.";
   const row = (f: FarmUpgrade): VNode => (
     <tr key={f.farm}>
-      <td>Farm {f.farm}</td>
-      <td title={f.edges.map((e) => `${e.name}: ${e.release ?? "out of reach"}`).join("\n")}>{f.releases.join(", ")}</td>
+      <td class="nowrap">Farm {f.farm}</td>
+      <td class="nowrap" title={f.edges.map((e) => `${e.name}: ${e.release ?? "out of reach"}`).join("\n")}>{f.releases.join(", ")}</td>
       <td class="wide">{f.state !== "idle" && <Tag tone={tones[f.state]}>{capital(f.state.replace("_", " "))}</Tag>} <span class="quiet">{f.detail}</span></td>
       <td class="num">{f.kept && ask("Go back", `Have farm ${f.farm} go back to ${f.kept}?`, "back", back, f.farm)}</td>
     </tr>
@@ -86,15 +86,17 @@ export function Upgrades(): VNode {
   return (
     <Card title="Upgrades" id="upgrades" aside={<button class="small" onClick={() => showDialog(<AddPackage done={reload} />)}>Add a package…</button>}>
       <Problem error={error} />
-      {data?.packages.length === 0 && <p class="empty">No package yet.</p>}
-      {data?.packages.map((p) => <p key={p.release + p.processor}>Release {p.release} for {p.processor} <span class="quiet">{bytes(p.bytes)}, signed by {p.key}</span></p>)}
-      {data?.latest && <Latest upgrade={data.latest} />}
+      <div class="body stack">
+        {data?.packages.length === 0 && <p class="quiet">No package yet.</p>}
+        {data?.packages.map((p) => <p key={p.release + p.processor}>Release {p.release} for {p.processor} <span class="quiet" style={{ overflowWrap: "anywhere" }}>{bytes(p.bytes)}, signed by {p.key}</span></p>)}
+        {data?.latest && <Latest upgrade={data.latest} />}
+      </div>
       <table class="managed"><tbody>{farms.map(row)}</tbody></table>
       {more}
-      <div class="buttons">
+      <div class="body buttons">
         {isRunning && ask("Stop", "Stop the upgrade?", "stop", "No more farms begin, and those that are half way go back. Those that have finished stay.")}
         {!isRunning && releases.length > 0 && <button class="small" onClick={() => showDialog(<Start releases={releases} done={reload} />)}>Upgrade farms…</button>}
-        {mayGoBack && ask("All go back", "Have every farm go back that can?", "back", back)}
+        {mayGoBack && ask("All go back", `Have every farm go back from ${data?.latest?.release}?`, "back", back)}
         {mayGoBack && !isRunning && ask("Make final", "Make the upgrade final on every farm that has finished?", "final", final)}
       </div>
     </Card>
