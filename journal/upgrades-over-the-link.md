@@ -44,3 +44,21 @@ If only HQ's answer is missing, the edge can't tell an outage from a broken link
 ## Formats
 
 No release follows 0.6.0 yet, so there is no format to hold back. What exists is the number that a later release must go by (`program.Store.Formats`), the command that raises it, and the refusal of a package that is over one ahead of it.
+
+## Figures
+
+`packaging/upgrade_test.go`, with farms of 3, 3 and 1 edges on links of 4 Mbps, 600 ms and 0.5% loss, on a busy shared computer. The package has 20.5 MB. Each row is one run.
+
+| Run | Bytes down, in packages | Alerts, all complete | Slowest picture: farm 1 | Farm 2, with power cuts | Farm 3, with a 15 s outage |
+|---|---|---|---|---|---|
+| 3 turbines a farm, alerts in bursts | 1.08 to 1.09 | 126 | 0.40 s | 0.34 s | 13.1 s |
+| The same, confined | 1.08 to 1.10 | 144 | 0.62 s | 0.61 s | 14.2 s |
+| 12 turbines, an alert a second, confined | 1.20 to 1.25 | 1,494 | 0.47 s | 1.42 s | 18.6 s |
+
+The bytes are all that HQ sent, with headers and ten minutes of acknowledgements in the last run. In that one each of farm 1's edges was first killed in turn, and 0.47 s covers those failovers too. Its median was 0.34 s.
+With windows ending all the time, each restart waits a minute for a gap that never comes, so a farm of three took four minutes, against about one. Full load has not been tried.
+
+systemd itself was not run. "Confined" edges had the unit's main limits, set by hand: another user, no new privileges, a read-only root but for the data folder, no writable code, and a seccomp filter of `@system-service`.
+An idle launcher holds 7.5 MB of its own.
+
+A first `upgrade back` took every farm that had kept a program. After an upgrade that had stopped half way, that would have undone the one before on the other farms.
