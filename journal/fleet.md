@@ -81,3 +81,8 @@ Gateways fell up to 31 s behind on the farms with the frozen and the cut-off edg
 ## Not done
 
 `fleet-faults` was not run on one machine. No run was repeated, and `fleet` was not run on one farm of these machines, so its misses can't be divided between the fleet's size, the wiring and the tunnel.
+
+## One farm again, for 0.6.0
+
+**The question.** Since those runs, an edge has one scheduler, parks frontiers and makes one pass over its past. All of that was measured on edges that shared cores, memory and a disk, with a third of the turbines or fewer.
+With ten edges that each have two cores and a real network, how soon does a full farm catch up after `fleet-faults`' blackout, where do those seconds go, and is any alert late? The goals are 10 s, and none.

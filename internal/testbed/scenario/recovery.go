@@ -10,7 +10,7 @@ import (
 	"github.com/windsnap/windsnap/internal/testbed/story"
 )
 
-// RecoveryFigures are of a farm that falls behind, because its gateways are cut off together or its edges are short of processor time.
+// RecoveryFigures are of a farm that falls behind, because its gateways are cut off together, or its edges are short of processor time or lose their power.
 // The times count from the end of that.
 type RecoveryFigures struct {
 	OutageAlerts float64  `json:"outage_alerts_s,omitempty"`
@@ -30,6 +30,8 @@ func recoveryFigures(rec *record.Run, model *sim.Model, alerts []*record.Alert) 
 	} else if i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return f.Type == story.Starve && !f.To.IsZero() }); i >= 0 {
 		back = sample.At(rec.Faults[i].To)
 		f.TakenShare = new(takenShare(rec, model, sample.Span{From: sample.At(rec.Faults[i].From), To: back}))
+	} else if i := slices.IndexFunc(rec.Faults, func(f record.Fault) bool { return f.Type == story.Blackout && !f.To.IsZero() }); i >= 0 {
+		back = sample.At(rec.Faults[i].To)
 	} else {
 		return f
 	}

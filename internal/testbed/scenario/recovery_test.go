@@ -61,3 +61,18 @@ func TestAHeldAlertCountsFromItsGatewaysLeaving(t *testing.T) {
 		t.Errorf("held alerts have %+v, the others %+v, and all %+v", held, f.Times, f.AllLone)
 	}
 }
+
+// The power returns at 30 s, and the farm then catches up at five times real time.
+func TestCatchingUpCountsFromThePowersReturn(t *testing.T) {
+	rec, _ := unplayed(t, "blackout")
+	rec.Faults = []record.Fault{{Fault: rec.Story.Faults[0], From: rec.Time(10 * second), To: rec.Time(30 * second)}}
+	var log []sim.Record
+	for at := sample.Time(0); at < 40*second; at += second {
+		taken := rec.Time(min(at, 10*second+5*max(0, at-30*second)))
+		log = append(log, sim.Record{Type: sim.Progress, At: rec.Time(at), Farm: 1, Acknowledged: map[int]time.Time{1: taken}})
+	}
+	rec.Generators = map[string][]sim.Record{"f1-sim-1": log}
+	if f := recoveryFigures(rec, must.Get(rec.Model()), nil); f.CaughtUp != 5 {
+		t.Errorf("it caught up after %v s, want 5", f.CaughtUp)
+	}
+}
