@@ -33,7 +33,7 @@ func (c *corrector) hasEvidence(shapes []Shape) bool {
 				}
 			}
 		}
-		if slices.ContainsFunc(repeated, func(l logged) bool { return l.Offset != 0 }) {
+		if slices.ContainsFunc(repeated, func(l logged) bool { return l.Offset != 0 && l.Mode != lived }) { // That one's is its length.
 			return true
 		}
 		isResending = isResending || slices.ContainsFunc(sensors, func(s rising) bool { return s.isResending })
