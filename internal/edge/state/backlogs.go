@@ -20,13 +20,12 @@ func (a *applier) notePastBacklogs(reported []Undated) {
 	if slices.ContainsFunc(a.PastBacklogs, isOld) {
 		a.PastBacklogs = slices.DeleteFunc(slices.Clone(a.PastBacklogs), isOld)
 	}
+	replacing := byHole(reported)
 	for i := range a.Undated {
 		old := &a.Undated[i]
 		past := PastBacklog{Turbine: old.Group.Turbine, Arrivals: sample.Span{From: old.Settled, To: min(a.now, old.Until)}}
-		ends := func(u Undated) bool {
-			return u.Group == old.Group && u.Hole == old.Hole && (u.Backlog == "" || u.Settled != old.Settled)
-		}
-		if old.Backlog != "" && !isOld(past) && (a.now >= old.Until || slices.ContainsFunc(reported, ends)) && !slices.Contains(a.PastBacklogs, past) {
+		ends := func(u *Undated) bool { return u.Backlog == "" || u.Settled != old.Settled }
+		if old.Backlog != "" && !isOld(past) && (a.now >= old.Until || slices.ContainsFunc(replacing[old.hole()], ends)) && !slices.Contains(a.PastBacklogs, past) {
 			a.PastBacklogs = append(slices.Clip(a.PastBacklogs), past)
 		}
 	}

@@ -279,27 +279,44 @@ func (a *applier) takeLinked(request *records.Alert, isRoutine bool) bool {
 	return a.Alerts[request.ID()] != nil
 }
 
-// outdateCourses has the curves read again that may rest on a late span.
-func (a *applier) outdateCourses(late *Late) {
+// outdateCourses has the curves read again that may rest on some late spans. A storm has thousands, and a backlog's report hundreds.
+func (a *applier) outdateCourses(listed []Late) {
+	if len(listed) == 0 || len(a.Following) == 0 {
+		return
+	}
+	var all sample.Span
+	byTurbine := map[int][]Late{}
+	for _, late := range listed {
+		all, byTurbine[late.Turbine] = all.Hull(late.Span), append(byTurbine[late.Turbine], late)
+	}
+	kindsOf := map[int]sample.Kinds{} // By watch.
 	for id, f := range a.Following {
-		if f.Reads.Clip(late.Span).Empty() || !a.mayRead(a.Alerts[id], late) {
+		if f.Reads.Clip(all).Empty() {
 			continue
 		}
-		stale := Stale{Index: a.Index, Span: late.Span}
-		kept := slices.Clone(f.Stale)
-		if len(kept) >= mostStale {
-			stale.Span, kept = stale.Span.Hull(kept[len(kept)-1].Span), kept[:len(kept)-1]
+		alert := a.Alerts[id]
+		p, bearing := &a.Rules[alert.Watch].Plan, listed
+		if alert.Slot.Turbine != 0 && !p.UsesStations() {
+			bearing = byTurbine[alert.Slot.Turbine]
 		}
-		f.Stale = append(kept, stale)
-		a.Following[id] = f
+		if _, isKnown := kindsOf[alert.Watch]; !isKnown {
+			kindsOf[alert.Watch] = sample.KindsOf(p.InputKinds(plan.Key{}, len(p.Steps))...)
+		}
+		kinds := kindsOf[alert.Watch]
+		for i := range bearing {
+			if late := &bearing[i]; !f.Reads.Clip(late.Span).Empty() && kinds.Meets(late.Kinds) {
+				f.Stale = withStale(f.Stale, Stale{Index: a.Index, Span: late.Span})
+				a.Following[id] = f
+			}
+		}
 	}
 }
 
-// mayRead reports whether an alert's rule may have read some late groups for it.
-func (s *State) mayRead(alert *Alert, late *Late) bool {
-	p := &s.Rules[alert.Watch].Plan
-	isItsTurbine := alert.Slot.Turbine == 0 || alert.Slot.Turbine == late.Turbine || p.UsesStations()
-	return isItsTurbine && slices.ContainsFunc(p.InputKinds(plan.Key{}, len(p.Steps)), late.Kinds.Has)
+func withStale(list []Stale, next Stale) []Stale {
+	if n := len(list); n >= mostStale {
+		next.Span, list = next.Span.Hull(list[n-1].Span), list[:n-1]
+	}
+	return append(slices.Clip(list), next)
 }
 
 // owesCourse reports whether an alert that has cleared has a course which is still to be finished, or sent.

@@ -86,7 +86,6 @@ func (a *applier) pastOf(id string) *Past {
 
 // reopen has every snapshot that holds a late span ask for it again, and seal its steps again.
 func (a *applier) reopen(late *Late) {
-	a.outdateCourses(late)
 	for _, past := range a.Past {
 		if past.Span.Clip(late.Span).Empty() {
 			continue

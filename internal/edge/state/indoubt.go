@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -28,13 +29,29 @@ func (d *Doubt) meets(part plan.Part) bool {
 	return !part.Span.Clip(d.Span).Empty() && slices.Contains(part.Turbines, d.Turbine) && slices.ContainsFunc(part.Kinds, d.Kinds.Has)
 }
 
+// doubtsOf returns a turbine's part of State.Doubts.
+func doubtsOf(doubts []Doubt, turbine int) []Doubt {
+	from := sort.Search(len(doubts), func(i int) bool { return doubts[i].Turbine >= turbine })
+	doubts = doubts[from:]
+	return doubts[:sort.Search(len(doubts), func(i int) bool { return doubts[i].Turbine > turbine })]
+}
+
 func meetsAny(doubts []Doubt, parts []plan.Part) bool {
-	for i := range doubts {
-		if slices.ContainsFunc(parts, doubts[i].meets) {
-			return true
+	return len(doubts) > 0 && slices.ContainsFunc(parts, func(part plan.Part) bool {
+		return doubtedTimes(doubts, part.Turbines, sample.KindsOf(part.Kinds...)).Meets(part.Span)
+	})
+}
+
+// doubtedTimes returns those at which any of some groups is in doubt.
+func doubtedTimes(doubts []Doubt, turbines []int, kinds sample.Kinds) (times sample.Spans) {
+	for _, turbine := range turbines {
+		for _, d := range doubtsOf(doubts, turbine) {
+			if d.Kinds.Meets(kinds) && !times.Covers(d.Span) {
+				times = times.Add(d.Span)
+			}
 		}
 	}
-	return false
+	return times
 }
 
 // isInDoubt takes an alert's parts. One by hand stays in doubt while its backlog passes the present, since a move may follow.
@@ -72,17 +89,25 @@ func (a *applier) openDoubts() (doubts []Doubt) {
 		if a.now >= u.Until { // It has stalled, so its end no longer moves with each report.
 			d.Span.To = u.Arrived
 		}
-		if at, found := slices.BinarySearchFunc(doubts, d, compareDoubts); found {
-			doubts[at].Kinds, doubts[at].Leapt = doubts[at].Kinds.Or(d.Kinds), doubts[at].Leapt.Or(d.Leapt)
+		doubts = append(doubts, d)
+	}
+	slices.SortFunc(doubts, compareDoubts)
+	joined := doubts[:0]
+	for _, d := range doubts {
+		if n := len(joined); n > 0 && compareDoubts(joined[n-1], d) == 0 {
+			joined[n-1].Kinds, joined[n-1].Leapt = joined[n-1].Kinds.Or(d.Kinds), joined[n-1].Leapt.Or(d.Leapt)
 		} else {
-			doubts = slices.Insert(doubts, at, d)
+			joined = append(joined, d)
 		}
 	}
-	return doubts
+	return joined
 }
 
 func compareDoubts(a, b Doubt) int {
-	return cmp.Or(a.Turbine-b.Turbine, cmp.Compare(a.Span.From, b.Span.From), cmp.Compare(a.Span.To, b.Span.To))
+	if a.Turbine != b.Turbine {
+		return a.Turbine - b.Turbine
+	}
+	return cmp.Or(cmp.Compare(a.Span.From, b.Span.From), cmp.Compare(a.Span.To, b.Span.To))
 }
 
 // followDoubts revises the alerts that have come into doubt, or out of it. A record that is complete stays so.
@@ -96,18 +121,30 @@ func (a *applier) followDoubts() {
 	for _, d := range doubts {
 		earliest = min(earliest, d.Span.From)
 	}
+	a.scopes = cmp.Or(a.scopes, newScopes())
+	doubted, asked := map[*groups]sample.Spans{}, 0
+	meets := func(part scopePart) bool {
+		times, isKnown := doubted[part.groups]
+		if !isKnown {
+			times = doubtedTimes(doubts, part.turbines, part.kinds)
+			doubted[part.groups] = times
+		}
+		return times.Meets(part.span)
+	}
 	for _, id := range a.Order {
-		alert := a.Alerts[id]
-		var parts []plan.Part
+		alert, is := a.Alerts[id], false
 		switch {
 		case alert.Trial || alert.State == records.Complete:
 		case alert.ByHand != nil:
-			parts = partsByHand(alert.ByHand)
+			is = a.isInDoubt(alert, partsByHand(alert.ByHand))
 		case plan.Window(alert.Time).To > earliest:
-			parts, _ = a.partsOf(alert, alert.Lead)
+			is, asked = slices.ContainsFunc(a.scopes.of(a.State, id, alert), meets), asked+1
 		}
-		if is := a.isInDoubt(alert, parts); is != alert.InDoubt {
+		if is != alert.InDoubt {
 			a.revise(id, func(alert *Alert) { alert.InDoubt = is })
 		}
+	}
+	if len(a.scopes.byAlert) >= 2*asked {
+		a.scopes = nil
 	}
 }

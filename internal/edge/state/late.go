@@ -93,6 +93,7 @@ func (a *applier) report(r *Report) {
 	a.followDoubts()
 	a.noteLagging(r.Lagging)
 	a.noteDelays(r)
+	var listed []Late
 	for _, late := range r.Late {
 		judged := a.judgedOf(late.Span)
 		if a.missesSomeRule(&late, judged) {
@@ -101,8 +102,10 @@ func (a *applier) report(r *Report) {
 		for _, late.Span = range judged {
 			a.list(late)
 			a.reopen(&late)
+			listed = append(listed, late)
 		}
 	}
+	a.outdateCourses(listed)
 	if a.View.Works(r.Edge, r.As) && r.PlacedAt == a.PlacedAt {
 		a.Audited[r.Edge] = r.Audited
 		a.noteThrough(r)
@@ -115,6 +118,7 @@ func (a *applier) noteLost(late Late) {
 	if a.Config != nil {
 		a.list(late)
 		a.reopen(&late)
+		a.outdateCourses([]Late{late})
 	}
 }
 

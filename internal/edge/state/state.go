@@ -135,6 +135,7 @@ type State struct {
 
 	duties func() map[Share]*Duty
 	news   News // Of Unsent.
+	scopes *scopes
 }
 
 // New returns the state of a farm to which nothing has happened.

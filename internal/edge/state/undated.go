@@ -93,12 +93,24 @@ func (s *State) AwaitsDates(g sample.Group, span sample.Span, now sample.Time) (
 	return w
 }
 
+// hole tells it from all others.
+func (u *Undated) hole() records.Skip { return records.Skip{Group: u.Group, Span: u.Hole} }
+
+func byHole(list []Undated) map[records.Skip][]*Undated {
+	found := make(map[records.Skip][]*Undated, len(list))
+	for i := range list {
+		u := &list[i]
+		found[u.hole()] = append(found[u.hole()], u)
+	}
+	return found
+}
+
 func (a *applier) noteUndated(reported []Undated) {
+	replacing := byHole(reported)
 	a.Undated = slices.DeleteFunc(slices.Clone(a.Undated), func(old Undated) bool {
-		isSame := func(u Undated) bool { return u.Group == old.Group && u.Hole == old.Hole }
 		isOfAnotherClock := old.Until > a.now+2*sample.Minute // The edges' were ahead.
 		hasLapsed := !old.IsMove() && (old.isForgotten(a.now) || isOfAnotherClock)
-		return hasLapsed || slices.ContainsFunc(reported, isSame)
+		return hasLapsed || replacing[old.hole()] != nil
 	})
 	proved := map[records.Skip]bool{}
 	for _, u := range reported {
