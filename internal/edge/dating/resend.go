@@ -262,6 +262,41 @@ func (c *Course) dateResends(samples []Sample, originals map[int]int, fresh Fres
 		}
 	}
 	keepWithMessage(samples, c.step, isResend, filled)
+	if areRounded(samples) {
+		keepWithSecond(samples, originals, isResend)
+	}
+}
+
+// keepWithSecond is keepWithMessage for rounded stamps. Each has many values, so two runs often share one, and its hole doesn't show.
+// Among those of its message within a second of it, a seeming resend goes with the one that was new last: no copy of an earlier run has that.
+func keepWithSecond(samples []Sample, originals map[int]int, isResend func(int) bool) {
+	newAt := func(i int) sample.Time {
+		if first, resent := originals[i]; resent {
+			i = first
+		}
+		return samples[i].Arrived
+	}
+	for from, to := 0, 0; from < len(samples); from = to {
+		for to++; to < len(samples) && samples[to-1].runsOnTo(&samples[to], sample.Second); {
+			to++
+		}
+		if !slices.ContainsFunc(samples[from:to], func(s Sample) bool { return !agree(s.Offset, samples[from].Offset) }) {
+			continue
+		}
+		latest := map[sample.Time]int{} // By stamp.
+		for i := from; i < to; i++ {
+			for _, near := range []sample.Time{-sample.Second, 0, sample.Second} {
+				if j, found := latest[samples[i].Stamp+near]; !found || newAt(i) > newAt(j) {
+					latest[samples[i].Stamp+near] = i
+				}
+			}
+		}
+		for i := from; i < to; i++ {
+			if s, j := &samples[i], latest[samples[i].Stamp]; isResend(i) && newAt(j) > newAt(i) && !agree(s.Offset, samples[j].Offset) {
+				s.Offset, s.Unverified = samples[j].Offset, samples[j].Unverified
+			}
+		}
+	}
 }
 
 // keepWithMessage dates the samples that only happen to have the values of their twins from another run. They seem to be resends,

@@ -1,6 +1,7 @@
 package dating
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/internal/sample"
@@ -45,6 +46,32 @@ func TestBirthsAheadOfRoundedStampsMarkNothing(t *testing.T) {
 	for _, s := range samples {
 		if s.Unverified || s.Offset != 0 {
 			t.Fatalf("sample %d has the offset %v, and is unverified: %v", s.Says, s.Offset, s.Unverified)
+		}
+	}
+}
+
+// A twin's clock steps back 12 s. With ten values to a stamp, some of the second run's equal the first's by chance.
+func TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage(t *testing.T) {
+	var samples []Sample
+	var want []sample.Time
+	for at := range sample.Time(90) {
+		for leg := range sample.Time(2) {
+			for n := at*10 + 1; n <= at*10+10; n++ {
+				s, offset := Sample{Stamp: epoch + n/10*second, Arrived: epoch + (at+1)*second + leg*ms, Says: uint64(n)}, sample.Time(0)
+				if at >= 50 {
+					s.Stamp, offset = s.Stamp-12*second, 12*second
+				}
+				if slices.Contains([]sample.Time{531, 554, 555, 580}, n) {
+					s.Says -= 120
+				}
+				samples, want = append(samples, s), append(want, offset)
+			}
+		}
+	}
+	Periodic(samples, 100*ms, nil, Terms{})
+	for i, s := range samples {
+		if s.Offset != want[i] {
+			t.Errorf("sample %d has the offset %v s, want %v s", i, s.Offset.Seconds(), want[i].Seconds())
 		}
 	}
 }
