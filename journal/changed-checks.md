@@ -240,11 +240,13 @@ One detail was inexact: it said that the backlog "has yet to end", also while th
 
 ## Rounded times
 
-The first three are judged by somebody who did not write them. The last has yet to be.
+The first four are judged by somebody who did not write them. The last two have yet to be.
 
 | Check | Verdict |
 |---|---|
 | `declaresRounding`: `source_restarted` | Stays. Records do list that of times that are filled twice, as the manual now says, and must still have each sample |
 | `declaresRounding`: `source_silent` | Was **too wide:** a span of a second could hold a time with samples. It must now lie between two whole seconds |
-| Drawn values have only single returns | It avoids a true fault: two values that return in a row were taken for a resend. A full second now keeps them ([rounded-slow](bugs/rounded-slow.md)), which a unit test holds. The draws are still narrow |
-| `mayLack`: a span between two rounded times | Looser. An alert may name it, since samples were due there and none has such a time |
+| Drawn values have only single returns | It avoids a true fault: two values that return in a row were taken for a resend. A full second now keeps them ([rounded-slow](bugs/rounded-slow.md)), which a unit test holds. Seeds from 87,750,000 on have the model's own values |
+| `mayLack`: a span between two rounded times | Stays. Every stamp is a whole second and the span has none, so it can't hide a lost sample. Records list the same spans, and the manual now says that alerts may. It does let a span begin among a second's samples, which are nanoseconds apart |
+| `offline.points`: the order within a rounded second | As strict. It wants the order taken, where it wanted that of the first sending, which put a birth's sample first |
+| `liesBetweenRoundedTimes`, with a wrong clock | Looser. Dated times are not whole seconds, so it also takes a span of under a second in which no sample is dated |

@@ -14,12 +14,22 @@
 **Options for the first.** To drop any repeat once a later time has come loses returns in a backlog that comes newest first. To take each edge for a leg loses them with a gateway that picks an edge for each write. The count needs neither.
 At first an exact count also overruled a whole message's repeat. A leg that resent, and then ended, made up ten by chance in 20 of 20,000 drawn twins, and now in none.
 
-**Open.** Seed 87500008 still lists a shorter span as ambiguous, and has two steps' values that the checker disputes, both at a whole second. Neither is traced.
-The values may only show the order of arrival, if both legs resend a second's first sample after the rest. A message that `opens` could then go first. Births ahead of backlogs are the suspect for the mark.
+**What that left.** Printing each second's messages beside the samples taken showed more causes:
 
-Seed 87500009, a twin on line protocol, marks timely samples `unverified`. It did not before the change to dating's step, which may be the cause. With the model's own values, 87500006 has a warning with another value.
+| Seed | What it was | Cause | Fix |
+|---|---|---|---|
+| 87500006, with the model's own values | A sample twice, so a warning was a nanosecond late | A second's start was resent out of turn. A steady value also looked like a resend, so the count proved nothing | A message that comes from an earlier time has the second's start, and needs no count |
+| 87500009 | A needless mark. A unit test shows that the second could also go unheard | The count took a lagging leg's samples for the second's, since only its message showed the start | The first leg stays if both say the same. Otherwise marks and hearings go by a sample's first copy |
+| 87500008 | A needless `ambiguous` | A birth came just ahead of its second, and forked dating's chain. One branch then lay on the other | Its copy in the backlog counts as the original, as with exact stamps |
+| 87500008 | The check's fault | It ordered a second's samples by when they were sent, and so put a birth's first. The farm had the true order | It wants the order taken |
+| 87500103 | A sample 12 s from its true time, unmarked | After a step back it equalled one of the first run. Its hole doesn't show among ten of one stamp | It goes with the newest beside it in its message (`keepWithSecond`) |
 
-**The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
+**Open.** With wrong clocks, a record lacks one of a second's two equal values, and lists `source_silent`: seed 87500103, and 87500203 and 87500204 with `-draw line,mqtt,sparkplug,clocks`. None is traced.
+In 87500204 the test's gateway rounds before it adds its clock's error, so stamps end in .5, and `MayBeRounded` doesn't take them. A real one would round last. That doesn't explain 87500103, whose stamps are whole. It also shows three alerts 1.8 s late.
+
+**Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008.
+
+**The limit.** The count proves nothing in a second that lacks samples, so a copy out of turn is kept there, unless its message shows that it begins the second. In one with more than the rate allows, a return can pass for a copy: if it is another edge's first sample, or two values return in a row.
 A whole message that repeats the latest samples is a resend, as on any gateway. Sensors of over about 500 Hz may have too many samples to count.
 
-**Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, and `TestRoundedTimesInSlowMessages` in the simulation.
+**Tests.** `TestTheRateTellsCopiesFromReturnsInARoundedTime`, `TestOneEntryMayHaveBothLegs`, `TestARoundedTimeIsNotSettledWhileAnEdgeMayHaveMoreOfIt`, `TestRoundedStampsAreASecondApart`, `TestALegThatLagsDoesNotMarkWhatCameOnTime`, `TestBirthsAheadOfRoundedStampsMarkNothing`, `TestARoundedSampleThatEqualsOneOfTheFirstRunStaysWithItsMessage`, and `TestRoundedTimesInSlowMessages` in the simulation.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/windsnap/windsnap/api"
@@ -72,7 +73,11 @@ func (s *sensor) isRounded() bool {
 }
 
 // liesBetweenRoundedTimes reports whether the sensor's times are rounded, and a span has no whole second. Samples were due there, and none has such a time.
+// Where the farm dates them, they are still a second apart, and the span must hold none.
 func (s *sensor) liesBetweenRoundedTimes(span sample.Span) bool {
+	if s.isRounded() && s.gateway.isDatedByFarm() && span.Len() < second && !slices.ContainsFunc(s.readings, func(x *reading) bool { return span.Has(x.at) }) {
+		return true
+	}
 	return s.isRounded() && span.From/second == span.To/second
 }
 
