@@ -24,8 +24,13 @@ At first an exact count also overruled a whole message's repeat. A leg that rese
 | 87500008 | The check's fault | It ordered a second's samples by when they were sent, and so put a birth's first. The farm had the true order | It wants the order taken |
 | 87500103 | A sample 12 s from its true time, unmarked | After a step back it equalled one of the first run. Its hole doesn't show among ten of one stamp | It goes with the newest beside it in its message (`keepWithSecond`) |
 
-**Open.** With wrong clocks, a record lacks one of a second's two equal values, and lists `source_silent`: seed 87500103, and 87500203 and 87500204 with `-draw line,mqtt,sparkplug,clocks`. None is traced.
-In 87500204 the test's gateway rounds before it adds its clock's error, so stamps end in .5, and `MayBeRounded` doesn't take them. A real one would round last. That doesn't explain 87500103, whose stamps are whole. It also shows three alerts 1.8 s late.
+**Open: rounded times from a wrong clock.** Seed 87500103 fails, and with `-draw line,mqtt,sparkplug,clocks` so do five or more of 87500200 to 87500209. None is traced.
+
+- A record lists one whole second as `source_silent`, though its samples came (87500103, 87500201, 87500203, 87500204, 87500207). Whether it also lacks them is not known. The words are those for a slow sensor, so `newChecker` in `assemble/check.go` has found a usual spacing far above the period.
+- A record lacks a sample taken at an hour's step back, and doesn't list it (87500202).
+- Some alerts are late, by 1.8 s in 87500103.
+
+The test's gateway rounds before it adds its clock's error, so in 87500204 and 87500207 stamps are not whole seconds, and `MayBeRounded` doesn't take them. A real one would round last. The others' are whole.
 
 **Wrong guesses.** Dating's step was blamed for 87500009, where dating marked nothing. The order of arrival was blamed for the values of 87500008.
 
