@@ -232,7 +232,7 @@ func (e *Edge) wire(ctx context.Context) {
 	e.presence = presence.New(e.name, e.boot, time.Now(), &e.stalls.Freezes, e.loadDiary())
 	e.mesh = mesh.New(e.name, e.boot, e.opts.Net, logger)
 	e.keeper = keep.New(keep.Options{
-		Self: e.name, Boot: e.boot, Mesh: e.mesh, Cores: e.opts.Cores, Arrived: e.arrived,
+		Self: e.name, Boot: e.boot, Mesh: e.mesh, Cores: e.opts.Cores, Scheduler: e.sched, Arrived: e.arrived,
 		Listed: func(ctx context.Context, turbines []int) (uint64, error) { return e.sources.AwaitReport(ctx, turbines) },
 		Read:   e.Read, Commit: e.Commit, Pin: e.pinNow,
 	}, e.log)

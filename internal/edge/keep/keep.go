@@ -11,6 +11,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/mesh"
 	"github.com/windsnap/windsnap/internal/edge/route"
+	"github.com/windsnap/windsnap/internal/edge/sched"
 	"github.com/windsnap/windsnap/internal/edge/state"
 )
 
@@ -24,6 +25,8 @@ type Options struct {
 	Mesh *mesh.Mesh
 	// Cores is how many processors the edge has.
 	Cores int
+	// Scheduler may be nil.
+	Scheduler *sched.Scheduler
 	// Arrived is given each entry that is logged here, after it has become readable. It must be quick.
 	// One turbine's come in turn, and several turbines' at once.
 	Arrived func(e *log.Entry)
@@ -66,6 +69,7 @@ type Keeper struct {
 	arriving sync.RWMutex
 	inTurn   [256]sync.Mutex
 	twins    twins
+	backlogs backlogs
 
 	mu         sync.Mutex
 	lastTicket uint64

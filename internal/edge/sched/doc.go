@@ -12,7 +12,8 @@
 //   - A class has as many turns at once as there are processors, less those of higher classes. It never waits for a lower one's.
 //   - Most of Control, Live and Intake takes no turns, and waits in Go's own queues. Past, Snapshots and Upkeep look at those
 //     between slices, and go on only while a processor is left over.
-//   - Each of those three has a least share, which it gets whatever else waits.
+//   - A backlog that is gaining on the clock has a processor reserved, also while it waits for a disk or another edge.
+//   - Each of the lower three has a least share, which it gets whatever else waits.
 //   - A turn that outlasts a few slices is probably waiting for a disk. It lapses, and another begins if a processor is free.
 //
 // queue.go decides all that, and reads no clock. No order of work can change an answer.

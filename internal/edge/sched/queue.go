@@ -11,6 +11,8 @@ const (
 	slice = 5 * time.Millisecond
 	// lapse is how long a turn holds a processor against others.
 	lapse = 4 * slice
+	// reservedFor is about the longest round trip of a backlog's message, on a farm that is busy with those.
+	reservedFor = 100 * time.Millisecond
 	// A class may save its share for saveFor, and pays for a long turn for oweFor at most, since that may have been a freeze.
 	saveFor, oweFor = 50 * time.Millisecond, 2 * time.Second
 )
@@ -31,6 +33,8 @@ type queue struct {
 	asked   uint64
 	waiting [Classes]line
 	held    []*Turn
+	// reserved has the latest, one for each processor at most, by rising end.
+	reserved []reservation
 	// credit is what is left of each class's least share.
 	credit [Classes]time.Duration
 	// unlooked is how long the lower classes have worked since one found a processor to spare.
@@ -38,10 +42,17 @@ type queue struct {
 	usage    [Classes]Usage
 }
 
+// reservation keeps a processor from the classes below Intake.
+type reservation struct {
+	who   any
+	until time.Time
+}
+
 // advance must come before each of the other methods.
 func (q *queue) advance(now time.Time) {
 	passed := min(max(0, now.Sub(q.now)), oweFor)
 	q.now = now
+	q.reserved = slices.DeleteFunc(q.reserved, func(r reservation) bool { return !now.Before(r.until) })
 	for _, t := range q.held {
 		if t.isOwed {
 			q.credit[t.need.Class] -= passed
@@ -58,6 +69,12 @@ func (q *queue) advance(now time.Time) {
 
 // shareOf is in processors.
 func (q *queue) shareOf(class Class) float64 { return leastShares[class] * float64(q.cores) }
+
+func (q *queue) reserve(who any) {
+	q.reserved = slices.DeleteFunc(q.reserved, func(r reservation) bool { return r.who == who })
+	q.reserved = append(q.reserved, reservation{who, q.now.Add(reservedFor)})
+	q.reserved = slices.Delete(q.reserved, 0, max(0, len(q.reserved)-q.cores))
+}
 
 func (q *queue) join(t *Turn) {
 	q.asked++
@@ -100,7 +117,11 @@ func (q *queue) count(test func(*Turn) bool) (n int) {
 func (q *queue) hasLapsed(t *Turn) bool { return !t.isLooking && q.now.Sub(t.began) >= lapse }
 
 func (q *queue) hasRoom(class Class) bool {
-	return q.count(func(t *Turn) bool { return t.need.Class <= class && !q.hasLapsed(t) }) < q.cores
+	taken := q.count(func(t *Turn) bool { return t.need.Class <= class && !q.hasLapsed(t) })
+	if class > Intake {
+		taken += len(q.reserved)
+	}
+	return taken < q.cores
 }
 
 func (q *queue) isOwed(class Class) bool {

@@ -36,6 +36,15 @@ func (s *Scheduler) Usage() [Classes]Usage {
 	return usage
 }
 
+// Reserve keeps a processor for some Intake for a moment, though that may have nothing in Go's queues. Nobody has more than one.
+// It is for work that goes from edge to edge and back: at each hop it would find the lower classes at work, and wait for their slices.
+// A nil Scheduler does nothing.
+func (s *Scheduler) Reserve(who any) {
+	if s != nil {
+		s.step(func(q *queue) { q.reserve(who) })
+	}
+}
+
 // step changes the queue, and hands out the turns that it then gives.
 func (s *Scheduler) step(change func(*queue)) {
 	s.mu.Lock()

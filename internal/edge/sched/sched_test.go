@@ -131,6 +131,36 @@ func TestTheHighestClassGetsAllThatIsSpare(t *testing.T) {
 	})
 }
 
+func TestEachBacklogKeepsOneProcessorFromTheLowerClasses(t *testing.T) {
+	for backlogs, want := range []float64{1, 0.75, 0.5, 0.25, leastShares[Past], leastShares[Past]} {
+		onRig(t, 4, func(t *testing.T, r *rig) {
+			r.all.Go(func() {
+				for range 1000 {
+					for who := range backlogs {
+						r.Reserve(who)
+					}
+					time.Sleep(10 * milli)
+				}
+			})
+			if got := r.grind(Past)[Past]; got < 0.9*want || got > 1.2*want {
+				t.Errorf("beside %d backlogs the past got %.3f, want %.2f", backlogs, got, want)
+			}
+		})
+	}
+}
+
+func TestAReservationSoonEndsAndHoldsUpNoLiveWork(t *testing.T) {
+	onRig(t, 1, func(t *testing.T, r *rig) {
+		r.Reserve("a backlog")
+		r.start(r.ctx, "b", milli)
+		r.start(As(r.ctx, Live), "a", milli)
+		r.expectOrder(t, "ab")
+		if usage := r.Usage(); usage[Live].Waited != 0 || usage[Past].Waited != reservedFor {
+			t.Errorf("live work waited for %v, and the past for %v", usage[Live].Waited, usage[Past].Waited)
+		}
+	})
+}
+
 func TestATurnThatWaitsHoldsUpOthersOnlyBriefly(t *testing.T) {
 	onRig(t, 1, func(t *testing.T, r *rig) {
 		r.start(r.ctx, "a", time.Minute)
