@@ -1,9 +1,6 @@
 package codec
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // chooser picks the style of each of a block's like columns. Only the encoder needs one, so
 // nothing here is part of the format.
@@ -25,7 +22,9 @@ type chooser struct {
 
 // begin moves on to another table.
 func (ch *chooser) begin(cs *columns, all [][]int64) {
-	ch.columns, ch.all, ch.index, ch.terms = cs, all, 0, [termLags][]float64{}
+	rows, floats := len(all[0]), &cs.room.floats
+	ch.columns, ch.all, ch.index, ch.positions = cs, all, 0, floats.empty(rows)
+	ch.terms = [termLags][]float64{termSlow: floats.zeros(rows), termFast: floats.zeros(rows)}
 }
 
 // isThorough reports whether the column in hand gets every trial. Ever fewer do, since like sensors end up with like styles.
@@ -89,14 +88,15 @@ func (ch *chooser) chooseGrid(s *style, column []int64) {
 		}
 	}
 	// Like sensors share a grid, which a short column can't show alone.
-	values := slices.Clone(column)
+	defer ch.room.release(ch.room.height())
+	values := append(ch.room.ints.empty(len(column)+surveyed/4), column...)
 	for _, next := range ch.all[ch.index+1:] {
 		if len(values) >= surveyed/4 {
 			break
 		}
 		values = append(values, next...)
 	}
-	s.grid = newSurvey(values, ch.wide).findGrid(s.grid, len(values))
+	s.grid = newSurvey(ch.room, values, ch.wide).findGrid(s.grid, len(values))
 	ch.place(s, column)
 	if ch.searchAt, ch.wasInexact = 0, s.inexact; s.grid == ch.style.grid {
 		ch.searchAt = 8 * ch.done
@@ -158,10 +158,8 @@ func (ch *chooser) typicalChange(column []int64) (typical, repeats float64) {
 // or to all so far, whichever is cheapest. left is the number of values still to code.
 func (ch *chooser) choosePredictor(s *style, left int, mayPool bool) (refitted bool) {
 	rows := len(ch.positions)
-	changes, size := make([]float64, maxLags+rows), quarters(s.size)
-	if ch.terms[termSlow] == nil {
-		ch.terms[termSlow], ch.terms[termFast] = make([]float64, rows), make([]float64, rows)
-	}
+	defer ch.room.release(ch.room.height())
+	changes, size := ch.room.floats.zeros(maxLags+rows), quarters(s.size)
 	at := newLevel(ch.positions[0])
 	for i, x := range ch.positions {
 		ch.terms[termSlow][i], ch.terms[termFast][i] = (at.slow-at.last)/size, (at.fast-at.last)/size
@@ -215,7 +213,7 @@ func (ch *chooser) choosePredictor(s *style, left int, mayPool bool) (refitted b
 // column's own past does not.
 func (ch *chooser) findPartners(alone *predictor, changes []float64) (partners [2]int) {
 	weights := alone.floats()
-	errs := make([]float64, min(len(ch.positions), 1200))
+	errs := ch.room.floats.zeros(min(len(ch.positions), 1200))
 	for i := range errs {
 		errs[i] = changes[maxLags+i] - float64(weights[termSlow]*ch.terms[termSlow][i]) - float64(weights[termFast]*ch.terms[termFast][i])
 		for lag := 1; lag <= alone.terms-termLags; lag++ {
@@ -244,11 +242,13 @@ func (ch *chooser) findPartners(alone *predictor, changes []float64) (partners [
 
 // chooseErrors tries the ways to code errors on the start of the column, one choice at a time.
 func (ch *chooser) chooseErrors(s *style, column []int64, repeats float64) {
-	trial := slices.Clone(column[:min(len(column), 1200)])
-	surprise := make([]float64, len(trial))
+	defer ch.room.release(ch.room.height())
+	trial := ch.room.ints.clone(column[:min(len(column), 1200)])
+	surprise, cache := ch.room.floats.zeros(len(trial)), ch.room.cache()
 	cost := func(candidate style) float64 {
 		copied := *ch.columns
-		copied.style, copied.cache = candidate, nil
+		copied.style, copied.cache = candidate, cache
+		clear(cache)
 		c := &coder{mode: counting, width: math.MaxUint64}
 		copied.codeRows(c, trial, surprise)
 		return c.bits

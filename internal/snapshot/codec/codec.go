@@ -29,8 +29,10 @@ var errMalformed = errors.New("malformed block of samples")
 
 // Encode compresses encoded runs of one kind, in which each sensor's times rise.
 func Encode(runs []byte) []byte {
-	kind, tables := tabulate(runs)
-	modeled := encodeModeled(kind, tables)
+	r := rooms.Get().(*room)
+	defer r.leave()
+	kind, tables := tabulate(r, runs)
+	modeled := r.encodeModeled(kind, tables)
 	if modeled != nil && !zstdMayBeat(runs, tables, len(modeled)) {
 		return modeled
 	}
@@ -41,24 +43,33 @@ func Encode(runs []byte) []byte {
 }
 
 // encodeModeled returns nil if the tables defeat the model.
-func encodeModeled(kind sample.KindID, tables []*table) []byte {
-	c, models := newWriter([]byte{formatModeled}), &tableModels{room: maxValues}
+func (r *room) encodeModeled(kind sample.KindID, tables []*table) []byte {
+	c, models := newWriter(append(r.written[:0], formatModeled)), &tableModels{room: r, left: maxValues}
 	for _, t := range tables {
 		models.unwritten += len(t.times) * len(t.columns)
 	}
+	r.ofTimes = chooser{}
 	c.once(int64(kind))
 	c.once(int64(len(tables)))
 	for _, t := range tables {
-		if !c.table(models, t.clone()) { // Coding writes its results over its input.
+		before := r.height()
+		if !c.table(models, t.clone(r)) { // Coding writes its results over its input.
 			return nil
 		}
+		r.release(before)
 	}
-	modeled := c.finish()
+	r.written = c.finish()
 	// The samples are gone for good once this block is saved, so it is proved first.
-	if _, back, err := decodeTables(modeled[1:]); err != nil || !slices.EqualFunc(back, tables, (*table).equal) {
+	isSame := true
+	err := r.decodeTables(r.written[1:], func(_ sample.KindID, back *table) {
+		if isSame = isSame && len(tables) > 0 && back.equal(tables[0]); isSame {
+			tables = tables[1:]
+		}
+	})
+	if err != nil || !isSame || len(tables) > 0 {
 		return nil
 	}
-	return modeled
+	return slices.Clone(r.written)
 }
 
 // zstdMayBeat judges long, unbroken runs by an eighth of them. On real signals zstd takes twice the model's bytes or more, and a sixth of the time.
@@ -102,25 +113,26 @@ func decodeZstd(data []byte) ([]byte, error) {
 	return runs, err
 }
 
-func decodeModeled(data []byte) ([]byte, error) {
-	kind, tables, err := decodeTables(data)
-	var runs []byte
-	for _, t := range tables {
-		runs = t.appendRuns(runs, kind)
+func decodeModeled(data []byte) (runs []byte, err error) {
+	r := rooms.Get().(*room)
+	defer r.leave()
+	if err := r.decodeTables(data, func(kind sample.KindID, t *table) { runs = t.appendRuns(runs, kind) }); err != nil {
+		return nil, err
 	}
-	return runs, err
+	return runs, nil
 }
 
-func decodeTables(data []byte) (sample.KindID, []*table, error) {
-	c, models := newReader(data), &tableModels{room: maxValues}
+// decodeTables gives visit each table, which is good until that returns.
+func (r *room) decodeTables(data []byte, visit func(sample.KindID, *table)) error {
+	c, models := newReader(data), &tableModels{room: r, left: maxValues}
 	kind, count := sample.KindID(c.once(0)), c.once(0)
-	var tables []*table
 	for range count {
-		t := &table{}
+		before, t := r.height(), &table{}
 		if count > maxTables || !c.table(models, t) {
-			return 0, nil, errMalformed
+			return errMalformed
 		}
-		tables = append(tables, t)
+		visit(kind, t)
+		r.release(before)
 	}
-	return kind, tables, nil
+	return nil
 }

@@ -6,9 +6,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strconv"
 	"testing"
 
+	"github.com/windsnap/windsnap/internal/base/allocs"
 	"github.com/windsnap/windsnap/internal/base/zstdbuf"
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -212,5 +214,38 @@ func BenchmarkCodec(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*1200*64), "ns/sample")
 		})
+	}
+}
+
+// A room that has held one block, or a damaged one, must leave no trace in the next.
+func TestABlockIsTheSameWhateverItsRoomHeldBefore(t *testing.T) {
+	used := new(room)
+	for i, s := range signals {
+		rng := rand.New(rand.NewPCG(5, uint64(i)))
+		r := runOf(500-60*i, 1+i%3, s.wide, func(int, int) float64 { return s.value(float64(8 * noise(rng))) })
+		for row := range r.Count {
+			r.Times = le.AppendUint64(r.Times, uint64(r.Start)+uint64(row*1e7+rng.IntN(1000)*1000))
+		}
+		runs, fresh := r.Append(nil), new(room)
+		want := fresh.encodeModeled(tabulate(fresh, runs))
+		if got := used.encodeModeled(tabulate(used, runs)); want == nil || !slices.Equal(got, want) {
+			t.Errorf("%s takes %d bytes in a used room, and %d in a new one", s.name, len(got), len(want))
+		}
+		_ = used.decodeTables(want[len(want)/2:], func(sample.KindID, *table) {})
+		used.release(height{})
+	}
+}
+
+func TestCodingLeavesLittleGarbage(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	r := runOf(2000, 8, false, func(int, int) float64 { return printed(20+noise(rng), 'f', 2) })
+	runs, own := r.Append(nil), new(room)
+	encode := func() {
+		own.encodeModeled(tabulate(own, runs))
+		own.release(height{})
+	}
+	encode()
+	if bytes := allocs.Bytes(encode); bytes > uint64(len(runs)) {
+		t.Errorf("coding %d bytes took %d more", len(runs), bytes)
 	}
 }

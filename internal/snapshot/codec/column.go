@@ -28,6 +28,7 @@ const (
 
 // columns codes the value columns of one table, in order. A value is its ordered bits.
 type columns struct {
+	room  *room
 	wide  bool
 	style style
 	learnt
@@ -50,8 +51,8 @@ type learnt struct {
 	lastConstant                                            int64
 }
 
-func newColumns(rows int, wide bool) *columns {
-	cs := &columns{wide: wide, common: make([]float64, rows+1), changes: make([]float64, maxLags+rows), zeros: make([]float64, rows)}
+func (r *room) newColumns(rows int, wide bool) columns {
+	cs := columns{room: r, wide: wide, common: r.floats.zeros(rows + 1), changes: r.floats.zeros(maxLags + rows), zeros: r.floats.zeros(rows), cache: r.cache()}
 	cs.style.predictor = firstPredictor
 	if !wide {
 		cs.style.grid.notation = binary32
@@ -77,13 +78,16 @@ func (cs *columns) codeValues(c *coder, column []int64, choose func([]int64) sty
 		next = choose(column)
 	}
 	cs.codeStyle(c, next)
-	surprise := make([]float64, len(column))
+	var surprise []float64
+	if old := len(cs.surprises) - maxPartner - 1; old >= 0 { // It is too far back to be a partner.
+		surprise, cs.surprises[old] = cs.surprises[old], nil
+		clear(surprise)
+	} else {
+		surprise = cs.room.floats.zeros(len(column))
+	}
 	cs.codeRows(c, column, surprise)
 
 	cs.surprises = append(cs.surprises, surprise)
-	if len(cs.surprises) > maxPartner {
-		cs.surprises[len(cs.surprises)-1-maxPartner] = nil
-	}
 	share := 1 / float64(min(len(cs.surprises), 32))
 	for i, s := range surprise {
 		cs.common[i+1] += float64((s - cs.common[i+1]) * share)
@@ -102,7 +106,8 @@ func (cs *columns) codeConstant(c *coder, stored int64) int64 {
 func (cs *columns) codeStyle(c *coder, next style) {
 	s := &cs.style
 	if c.flag(&cs.newGrid, next.grid != s.grid) {
-		s.grid, cs.cache = c.grid(next.grid), nil
+		s.grid = c.grid(next.grid)
+		clear(cs.cache)
 	}
 	s.inexact, s.repeats = c.flag(&cs.inexact, next.inexact), c.flag(&cs.repeated, next.repeats)
 	s.size = min(max(s.size+int(c.number(&cs.sizes, int64(next.size-s.size))), -1400), 1400)
@@ -260,8 +265,8 @@ func (cs *columns) codeExact(c *coder, stored int64, v float64, key int64) (int6
 	}
 	onGrid := g.stored(index, cs.wide)
 	stored = onGrid + c.number(&cs.flaws, stored-onGrid)
-	if cs.cache == nil || len(cs.cache) >= cacheSize {
-		cs.cache = map[int64]int64{}
+	if len(cs.cache) >= cacheSize {
+		clear(cs.cache)
 	}
 	cs.cache[key] = stored
 	return stored, position

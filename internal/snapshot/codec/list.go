@@ -11,9 +11,14 @@ import (
 var wholeNumbers = lattice{notation: places}
 
 // alone codes a column that has nothing to learn from, and no list.
-func (c *coder) alone(column []int64, wide bool) {
-	cs := newColumns(len(column), wide)
-	cs.codeValues(c, column, (&chooser{columns: cs, all: [][]int64{column}}).choose)
+func (c *coder) alone(r *room, column []int64, wide bool) {
+	defer r.release(r.height())
+	cs := r.newColumns(len(column), wide)
+	if c.mode == writing {
+		r.ofAlone = chooser{}
+		r.ofAlone.begin(&cs, [][]int64{column})
+	}
+	cs.codeValues(c, column, r.ofAlone.choose)
 }
 
 // code codes one column. A chooser is needed only for writing.
@@ -29,7 +34,7 @@ func (cs *columns) code(c *coder, column []int64, ch *chooser) {
 	if count := 1 + c.below(uint64(len(list)-1), uint64(len(column))); c.mode == reading {
 		list = make([]int64, count)
 	}
-	c.alone(list, cs.wide)
+	c.alone(cs.room, list, cs.wide)
 	if c.mode == writing {
 		for i, v := range column {
 			rank, _ := slices.BinarySearch(list, v)
@@ -49,16 +54,17 @@ func (ch *chooser) chooseList(column []int64) []int64 {
 	if len(column) < leastRows || ch.done >= 8 && ch.listed.bias < -28000 {
 		return nil
 	}
-	list := distinctOf(column)
+	defer ch.room.release(ch.room.height())
+	list := distinctOf(ch.room, column)
 	if len(list) < 3 || 4*len(list) > 3*len(column) || len(list) > mostRanks {
 		return nil
 	}
 	// A row saves the bits that tell its value from the unused points around it.
 	g := ch.style.grid
 	if ch.done == 0 || !ch.place(&style{grid: g}, column) {
-		g = newSurvey(list, ch.wide).findGrid(g, len(column))
+		g = newSurvey(ch.room, list, ch.wide).findGrid(g, len(column))
 	}
-	keys := make([]float64, len(list))
+	keys := ch.room.floats.zeros(len(list))
 	for i, stored := range list {
 		v, _ := valueOf(stored, ch.wide)
 		if keys[i] = float64(g.index(v)); g.even() {
@@ -75,8 +81,8 @@ func (ch *chooser) chooseList(column []int64) []int64 {
 		return nil
 	}
 	trial := newWriter([]byte{0})
-	if trial.alone(list, ch.wide); !(0.8*saved > float64(8*len(trial.data))) {
+	if trial.alone(ch.room, list, ch.wide); !(0.8*saved > float64(8*len(trial.data))) {
 		return nil
 	}
-	return list
+	return slices.Clone(list)
 }

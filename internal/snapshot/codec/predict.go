@@ -171,7 +171,7 @@ func (m *moments) bits(p *predictor, rows float64) float64 {
 func (m *moments) fit() predictor {
 	var lower [maxTerms][maxTerms]float64
 	var explained [maxTerms]float64
-	var kept []int
+	kept := make([]int, 0, maxTerms)
 	left, worth := m.sums[target][target], float64(0.5*log2(m.rows))+3
 	for _, i := range fitOrder {
 		if i >= termLags+m.lags {

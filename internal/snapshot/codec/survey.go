@@ -11,14 +11,15 @@ const surveyed = 600 // Distinct values that a search for the grid looks at.
 
 // survey is some of a sensor's values, from which the encoder finds its grid.
 type survey struct {
+	room   *room
 	wide   bool
 	stored []int64 // Distinct and rising.
 	values []float64
 }
 
-func newSurvey(stored []int64, wide bool) *survey {
-	s := &survey{wide: wide}
-	distinct := distinctOf(stored[:min(len(stored), 8*surveyed)])
+func newSurvey(r *room, stored []int64, wide bool) *survey {
+	distinct := distinctOf(r, stored[:min(len(stored), 8*surveyed)])
+	s := &survey{room: r, wide: wide, stored: distinct[:0], values: r.floats.empty(len(distinct))}
 	// Thinning keeps neighbours together: the smallest differences show the step.
 	const together = 20
 	for i, b := range distinct {
@@ -29,8 +30,8 @@ func newSurvey(stored []int64, wide bool) *survey {
 	return s
 }
 
-func distinctOf(stored []int64) []int64 {
-	rising := slices.Clone(stored)
+func distinctOf(r *room, stored []int64) []int64 {
+	rising := r.ints.clone(stored)
 	slices.Sort(rising)
 	return slices.Compact(rising)
 }
@@ -129,9 +130,9 @@ func (s *survey) lattices() []lattice {
 	if 10*(exact+near) >= 9*len(s.values) {
 		base = lattice{notation: binary32, single: s.wide, printed: near > 0}
 	}
-	var placeCounts, digitCounts []int
-	var text []byte
-	for i := 0; i < len(s.values); i += len(s.values)/100 + 1 {
+	const most = 100
+	placeCounts, digitCounts, text := make([]int, 0, most), make([]int, 0, most), make([]byte, 0, 32)
+	for i := 0; i < len(s.values); i += len(s.values)/most + 1 {
 		if base.notation == binary32 {
 			text = strconv.AppendFloat(text[:0], math.Abs(float64(float32(s.values[i]))), 'e', -1, 32)
 		} else {
@@ -171,7 +172,7 @@ func (s *survey) converter(l lattice) (step, origin, through0 float64, ok bool) 
 	if len(s.values) < 4 {
 		return 0, 0, 0, false
 	}
-	gaps := make([]float64, len(s.values)-1)
+	gaps := s.room.floats.zeros(len(s.values) - 1)
 	for i := range gaps {
 		gaps[i] = s.values[i+1] - s.values[i]
 	}

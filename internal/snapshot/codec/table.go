@@ -34,15 +34,30 @@ func (s *stretch) continuedBy(r *sample.Run) bool {
 	return follows && s.incarnation == r.Incarnation && s.offset == r.Offset
 }
 
-// add appends a run's rows, for the table's sensors.
-func (t *table) add(r *sample.Run) {
+// addStretch counts a run's rows.
+func (t *table) addStretch(r *sample.Run) {
 	if last := len(t.stretch) - 1; last >= 0 && t.stretch[last].continuedBy(r) {
 		t.stretch[last].rows += r.Count
 	} else {
 		t.stretch = append(t.stretch, stretch{r.Count, r.Incarnation, r.Seq, r.Offset})
 	}
+}
+
+// makeRoom is for the rows that have been counted.
+func (t *table) makeRoom(r *room) {
+	rows := 0
+	for _, s := range t.stretch {
+		rows += s.rows
+	}
+	t.times = r.ints.empty(rows)
+	for i := range t.columns {
+		t.columns[i] = r.ints.empty(rows)
+	}
+}
+
+// addRows appends a run's, for the table's sensors.
+func (t *table) addRows(r *sample.Run) {
 	had := len(t.times)
-	t.times = slices.Grow(t.times, r.Count)
 	for row := range r.Count {
 		t.times = append(t.times, int64(r.Time(row)))
 	}
@@ -53,7 +68,7 @@ func (t *table) add(r *sample.Run) {
 		}
 	}
 	for i := range t.columns {
-		at, column := t.first+i-r.First, slices.Grow(t.columns[i], r.Count)
+		at, column := t.first+i-r.First, t.columns[i]
 		for row := range r.Count {
 			if cell := row*r.Sensors + at; t.wide {
 				column = append(column, ordered(int64(le.Uint64(r.Values[8*cell:]))))
@@ -69,27 +84,41 @@ func (t *table) add(r *sample.Run) {
 }
 
 // tabulate turns runs into as few tables as it can. A sensor's tables are in time order.
-func tabulate(runs []byte) (kind sample.KindID, tables []*table) {
+func tabulate(own *room, runs []byte) (kind sample.KindID, tables []*table) {
 	type shape struct {
 		first, sensors int
 		wide           bool
 	}
-	shapes := map[shape]bool{}
+	var last shape
+	isOneShape, sensors := true, 0
 	for r := range sample.Runs(runs) {
-		kind, shapes[shape{r.First, r.Sensors, r.Wide}] = r.Kind, true
+		next := shape{r.First, r.Sensors, r.Wide}
+		kind, last, isOneShape, sensors = r.Kind, next, isOneShape && (sensors == 0 || next == last), max(sensors, r.First+r.Sensors)
 	}
-	open := map[int]*table{}
+	width := 1
+	if isOneShape {
+		width = last.sensors
+	}
+	// The tables are first made, and their rows counted.
+	open := make([]*table, sensors)
 	for r := range sample.Runs(runs) {
-		width := 1
-		if len(shapes) == 1 {
-			width = r.Sensors
-		}
 		for first := r.First; first < r.First+r.Sensors; first += width {
 			if t := open[first]; t == nil || t.wide != r.Wide {
 				open[first] = &table{first: first, wide: r.Wide, columns: make([][]int64, width)}
 				tables = append(tables, open[first])
 			}
-			open[first].add(r)
+			open[first].addStretch(r)
+		}
+	}
+	clear(open)
+	unfilled := tables
+	for r := range sample.Runs(runs) {
+		for first := r.First; first < r.First+r.Sensors; first += width {
+			if t := open[first]; t == nil || t.wide != r.Wide {
+				open[first], unfilled = unfilled[0], unfilled[1:]
+				open[first].makeRoom(own)
+			}
+			open[first].addRows(r)
 		}
 	}
 	slices.SortStableFunc(tables, func(a, b *table) int { return a.first - b.first })
@@ -106,10 +135,10 @@ func tabulate(runs []byte) (kind sample.KindID, tables []*table) {
 }
 
 // clone copies all that coding writes to.
-func (t *table) clone() *table {
-	c := &table{first: t.first, wide: t.wide, stretch: slices.Clone(t.stretch), times: slices.Clone(t.times)}
+func (t *table) clone(r *room) *table {
+	c := &table{first: t.first, wide: t.wide, stretch: slices.Clone(t.stretch), times: r.ints.clone(t.times), columns: make([][]int64, 0, len(t.columns))}
 	for _, column := range t.columns {
-		c.columns = append(c.columns, slices.Clone(column))
+		c.columns = append(c.columns, r.ints.clone(column))
 	}
 	for _, column := range t.quality {
 		c.quality = append(c.quality, slices.Clone(column))
@@ -178,10 +207,10 @@ type tableModels struct {
 	last                                                                                            stretch
 	next                                                                                            int
 	start, step                                                                                     int64
-	room                                                                                            int // Values that the block may still hold.
-	values                                                                                          *columns
-	ofValues, ofTimes                                                                               *chooser // Nil when reading.
-	unwritten                                                                                       int      // Values.
+	room                                                                                            *room
+	left                                                                                            int     // Values that the block may still hold.
+	values, offs                                                                                    columns // Of the table in hand: its values, and its times' distances from a line.
+	unwritten                                                                                       int     // Values.
 }
 
 // table codes t, which is empty when reading. It reports false if the bytes can't be a table.
@@ -189,7 +218,7 @@ func (c *coder) table(m *tableModels, t *table) bool {
 	t.first = m.next + int(c.number(&m.firsts, int64(t.first-m.next)))
 	sensors, stretches := 1+c.number(&m.sensors, int64(len(t.columns)-1)), 1+c.number(&m.stretches, int64(len(t.stretch)-1))
 	t.wide = c.flag(&m.wide, t.wide)
-	if t.first < 0 || t.first > math.MaxUint16 || sensors < 1 || sensors > math.MaxUint16 || stretches < 1 || stretches > int64(m.room) {
+	if t.first < 0 || t.first > math.MaxUint16 || sensors < 1 || sensors > math.MaxUint16 || stretches < 1 || stretches > int64(m.left) {
 		return false
 	}
 	m.next = t.first + int(sensors)
@@ -206,16 +235,16 @@ func (c *coder) table(m *tableModels, t *table) bool {
 		s.incarnation = m.last.incarnation + uint32(c.number(&m.incarnations, int64(int32(s.incarnation-m.last.incarnation))))
 		s.seq = expected + uint64(c.number(&m.seqs, int64(s.seq-expected)))
 		s.offset = m.last.offset + sample.Time(c.number(&m.offsets, int64(s.offset-m.last.offset)))
-		if s.rows < 1 || s.rows > m.room/int(sensors) {
+		if s.rows < 1 || s.rows > m.left/int(sensors) {
 			return false
 		}
-		m.last, rows, m.room = *s, rows+s.rows, m.room-s.rows*int(sensors)
+		m.last, rows, m.left = *s, rows+s.rows, m.left-s.rows*int(sensors)
 	}
 	flagged := c.flag(&m.flagged, t.quality != nil)
 	if c.mode == reading {
-		t.times, t.columns = make([]int64, rows), make([][]int64, sensors)
+		t.times, t.columns = m.room.ints.zeros(rows), make([][]int64, sensors)
 		for i := range t.columns {
-			t.columns[i] = make([]int64, rows)
+			t.columns[i] = m.room.ints.zeros(rows)
 			if flagged {
 				t.quality = append(t.quality, make([]byte, rows))
 			}
@@ -224,23 +253,20 @@ func (c *coder) table(m *tableModels, t *table) bool {
 	c.times(m, t.times)
 
 	// Sensors with times of their own still share their style.
-	values := newColumns(rows, t.wide)
-	if m.values != nil && m.values.wide == t.wide {
+	values, ch := m.room.newColumns(rows, t.wide), &m.room.ofValues
+	if isFirst := m.values.room == nil; !isFirst && m.values.wide == t.wide {
 		values.style, values.learnt = m.values.style, m.values.learnt
 	} else if c.mode == writing {
-		m.ofValues = new(chooser)
+		*ch = chooser{}
 	}
-	if c.mode == writing {
+	if m.values = values; c.mode == writing {
 		m.unwritten -= rows * len(t.columns)
-		m.ofValues.later = m.unwritten
-		m.ofValues.begin(values, t.columns)
+		ch.later = m.unwritten
+		ch.begin(&m.values, t.columns)
 	}
-	m.values = values
 	for i, column := range t.columns {
-		if c.mode == writing {
-			m.ofValues.index = i
-		}
-		values.code(c, column, m.ofValues)
+		ch.index = i
+		m.values.code(c, column, ch)
 	}
 	for _, column := range t.quality {
 		var last byte
@@ -270,19 +296,16 @@ func (c *coder) times(m *tableModels, times []int64) {
 	}
 	step = m.step/unit + c.number(&m.steps, step/unit-m.step/unit)
 	m.start, m.step = start*unit, step*unit
-	off := make([]int64, len(times))
+	defer m.room.release(m.room.height())
+	off := m.room.ints.zeros(len(times))
 	if !even {
 		for i, t := range times {
 			off[i] = wholeNumbers.stored(bounded64(t/unit-start-int64(i)*step), true)
 		}
-		cs := newColumns(len(off), true)
-		if c.mode == writing {
-			if m.ofTimes == nil {
-				m.ofTimes = new(chooser)
-			}
-			m.ofTimes.begin(cs, [][]int64{off})
+		if m.offs = m.room.newColumns(len(off), true); c.mode == writing {
+			m.room.ofTimes.begin(&m.offs, [][]int64{off})
 		}
-		cs.codeValues(c, off, m.ofTimes.chooseForTimes)
+		m.offs.codeValues(c, off, m.room.ofTimes.chooseForTimes)
 	}
 	far := !even && c.flag(&m.far, c.mode != reading && slices.ContainsFunc(times, func(t int64) bool {
 		return max(t-times[0], times[0]-t) > maxIndex/2 || t < times[0]
