@@ -164,6 +164,17 @@ func (b *Builder) AddAll(data []byte) {
 	}
 }
 
+// AddWithin adds the rows of some encoded runs that lie in a span.
+func (b *Builder) AddWithin(data []byte, span Span) {
+	for whole := range Runs(data) {
+		part := whole.Clip(span)
+		b.Add(&part)
+	}
+}
+
+// Grow makes room for so many more bytes.
+func (b *Builder) Grow(bytes int) { b.data = slices.Grow(b.data, bytes) }
+
 // Reset starts afresh in the same memory, unless little of that was used.
 func (b *Builder) Reset() {
 	const small = 4 << 10

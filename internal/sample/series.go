@@ -22,6 +22,16 @@ const (
 	Stepped    uint32 = 0xfffffffe
 )
 
+// HasUnnumbered reports whether some encoded runs have samples that came with no numbers, as field samples do.
+func HasUnnumbered(runs []byte) bool {
+	for r := range Runs(runs) {
+		if r.Incarnation >= Stepped {
+			return true
+		}
+	}
+	return false
+}
+
 // AppendPoints appends to dst the samples of one sensor in a run, if it has any.
 func (r *Run) AppendPoints(dst []Point, sensor int) []Point {
 	column := sensor - r.First

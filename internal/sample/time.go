@@ -3,6 +3,7 @@
 package sample
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -116,22 +117,29 @@ func (set Spans) Union(o Spans) Spans {
 	return slices.Clip(append(out, set...))
 }
 
-// Clip returns the part of the set that lies in s.
-func (set Spans) Clip(s Span) Spans {
-	var out Spans
-	for _, have := range set[set.after(s.From):] {
-		part := have.Clip(s)
-		if part.Empty() {
-			break
+// Within ranges over the part of the set that lies in s.
+func (set Spans) Within(s Span) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		for _, have := range set[set.after(s.From):] {
+			if part := have.Clip(s); part.Empty() || !yield(part) {
+				return
+			}
 		}
+	}
+}
+
+// Clip returns the part of the set that lies in s.
+func (set Spans) Clip(s Span) (out Spans) {
+	for part := range set.Within(s) {
 		out = append(out, part)
 	}
 	return out
 }
 
 // Holes returns the part of s that is not in the set.
-func (set Spans) Holes(s Span) Spans {
-	var out Spans
+func (set Spans) Holes(s Span) Spans { return set.appendHoles(nil, s) }
+
+func (set Spans) appendHoles(out Spans, s Span) Spans {
 	for _, have := range set[set.after(s.From):] {
 		if have.From >= s.To || s.Empty() {
 			break
@@ -148,10 +156,9 @@ func (set Spans) Holes(s Span) Spans {
 }
 
 // Minus returns the instants of the set that are not in o.
-func (set Spans) Minus(o Spans) Spans {
-	var out Spans
+func (set Spans) Minus(o Spans) (out Spans) {
 	for _, s := range set {
-		out = append(out, o.Holes(s)...)
+		out = o.appendHoles(out, s)
 	}
 	return out
 }

@@ -49,42 +49,29 @@ type Marker struct {
 	Sent    sample.Time
 }
 
-// section is what came between two markers.
-type section struct {
-	group sample.Group
-	place *list.Element // In byAge.
-	span  sample.Span
-	runs  []byte
-	gaps  []records.Gap
-	mark  records.Mark
-	// taken is the part that has gone to the uplink.
-	taken sample.Spans
-}
-
 // Recorder is safe for concurrent use.
 type Recorder struct {
 	self string
 
-	mu       sync.Mutex
-	open     map[Channel]*section // The one that each open channel is filling.
-	sections map[sample.Group][]*section
-	byAge    list.List // Of all those.
-	bytes    int
-	awaited  map[sample.Group]bool // The last Take found some of its span missing.
+	mu      sync.Mutex
+	open    map[Channel]*intake
+	reels   map[sample.Group][]*reel // In the order in which their sections came.
+	byAge   list.List                // Of all those.
+	bytes   int
+	awaited map[sample.Group]bool // The last Take found some of its span missing.
 }
 
 // New returns the recorder of an edge.
 func New(self string) *Recorder {
-	return &Recorder{self: self, open: map[Channel]*section{}, sections: map[sample.Group][]*section{}, awaited: map[sample.Group]bool{}}
+	return &Recorder{self: self, open: map[Channel]*intake{}, reels: map[sample.Group][]*reel{}, awaited: map[sample.Group]bool{}}
 }
 
-// Data takes samples from a channel, and the gaps among them. Outside markers they are dropped.
+// Data copies samples from a channel, and the gaps among them. Outside markers they are dropped.
 func (r *Recorder) Data(c Channel, runs []byte, gaps []records.Gap) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s := r.open[c]; s != nil {
-		s.runs = append(s.runs, runs...)
-		s.gaps = append(s.gaps, gaps...)
+	if in := r.open[c]; in != nil {
+		in.runs, in.gaps = append(in.runs, runs...), append(in.gaps, gaps...)
 	}
 }
 
@@ -92,27 +79,35 @@ func (r *Recorder) Data(c Channel, runs []byte, gaps []records.Gap) {
 func (r *Recorder) Marker(c Channel, m Marker) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	filled := r.open[c]
-	delete(r.open, c)
-	next := &section{group: c.Group, span: sample.Span{From: m.Position}, mark: records.Mark{By: r.self, Opened: m.Sent}}
 	if m.Opens {
-		r.open[c] = next
+		r.open[c] = &intake{from: m.Position, opened: m.Sent}
 		return
 	}
-	if filled == nil {
+	in := r.open[c]
+	if in == nil {
 		return
 	}
-	filled.span.To = m.Position
-	filled.mark.Digest, filled.mark.Edition, filled.mark.Closed = m.Digest, m.Edition, m.Sent
-	if m.Follows == filled.span.From { // Otherwise a marker between them was lost, and with it some of the digest.
-		r.sections[c.Group] = append(r.sections[c.Group], filled)
-		filled.place = r.byAge.PushBack(filled)
-		r.bytes += len(filled.runs)
+	if m.Follows == in.from {
+		r.keep(c.Group, in, m)
+	} else { // A marker between them was lost, and with it some of the digest.
+		in.last = nil
 	}
-	if !m.Closes {
-		next.mark.Opened = filled.mark.Opened
-		r.open[c] = next
+	if in.from, in.runs, in.gaps = m.Position, in.runs[:0], in.gaps[:0]; m.Closes {
+		delete(r.open, c)
 	}
+}
+
+// keep makes a section of an intake.
+func (r *Recorder) keep(g sample.Group, in *intake, m Marker) {
+	reels := r.reels[g]
+	if len(reels) > 0 && reels[len(reels)-1] == in.last && in.last.hasRoomFor(in) {
+		r.bytes -= cap(in.last.runs)
+	} else {
+		in.last = in.newReel(g, m.Closes)
+		r.reels[g], in.last.place = append(reels, in.last), r.byAge.PushBack(in.last)
+	}
+	in.last.add(in, m)
+	r.bytes += cap(in.last.runs)
 }
 
 // Recording is one span of a group, as its markers enclosed it.
@@ -122,26 +117,19 @@ type Recording struct {
 	Mark records.Mark
 }
 
-// share is the part of a section that a recording is made of.
-type share struct {
-	*section
-	part sample.Span
-}
-
 // Take hands over a span, from sections of at least some edition, and forgets it.
 // If any of it has not been recorded, it returns that instead.
 func (r *Recorder) Take(g sample.Group, span sample.Span, edition uint64) (*Recording, sample.Spans) {
 	r.mu.Lock()
 	var shares []share
 	var found sample.Spans
-	for _, s := range slices.Backward(r.sections[g]) {
-		within := s.span.Clip(span)
-		if within.Empty() || s.mark.Edition < edition {
-			continue
+	for _, reel := range slices.Backward(r.reels[g]) {
+		had := len(shares)
+		for _, part := range found.Holes(reel.span.Clip(span)).Minus(reel.taken) {
+			shares = reel.appendShares(shares, part, edition)
 		}
-		for _, part := range found.Holes(within).Minus(s.taken) {
-			shares = append(shares, share{s, part})
-			found = found.Add(part)
+		for _, s := range shares[had:] {
+			found.Put(s.part)
 		}
 	}
 	missing := found.Holes(span)
@@ -152,7 +140,7 @@ func (r *Recorder) Take(g sample.Group, span sample.Span, edition uint64) (*Reco
 	if len(missing) > 0 {
 		return nil, missing
 	}
-	return join(shares), nil
+	return r.join(shares), nil
 }
 
 // Forget drops what has been recorded of a span.
@@ -163,38 +151,36 @@ func (r *Recorder) Forget(g sample.Group, span sample.Span) {
 }
 
 func (r *Recorder) forget(g sample.Group, span sample.Span) {
-	r.drop(g, func(s *section) bool {
-		s.taken = s.taken.Add(span.Clip(s.span))
-		return s.taken.Covers(s.span)
+	r.drop(g, func(reel *reel) bool {
+		reel.taken.Put(span.Clip(reel.span))
+		return reel.taken.Covers(reel.span)
 	})
 }
 
-func (r *Recorder) drop(g sample.Group, spent func(*section) bool) {
-	r.sections[g] = slices.DeleteFunc(r.sections[g], func(s *section) bool {
-		gone := spent(s)
+func (r *Recorder) drop(g sample.Group, spent func(*reel) bool) {
+	r.reels[g] = slices.DeleteFunc(r.reels[g], func(reel *reel) bool {
+		gone := spent(reel)
 		if gone {
-			r.bytes -= len(s.runs)
-			r.byAge.Remove(s.place)
+			r.bytes -= cap(reel.runs)
+			r.byAge.Remove(reel.place)
 		}
 		return gone
 	})
-	if len(r.sections[g]) == 0 {
-		delete(r.sections, g)
+	if len(r.reels[g]) == 0 {
+		delete(r.reels, g)
 	}
 }
 
-func join(shares []share) *Recording {
+func (r *Recorder) join(shares []share) *Recording {
 	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(a.part.From, b.part.From) })
-	out := &Recording{Mark: shares[0].mark}
-	out.Mark.Digest = 0
-	var runs sample.Builder
+	out := &Recording{Runs: runsOf(shares), Mark: records.Mark{By: r.self, Edition: shares[0].edition, Opened: shares[0].opened}}
 	notes := map[records.Reason]sample.Spans{}
 	var caveats records.Caveats
+	var timed sample.Spans
 	for _, s := range shares {
 		caveats = append(caveats, records.CaveatsIn(s.gaps).Within(s.part)...)
-		for whole := range sample.Runs(s.runs) {
-			part := whole.Clip(s.part)
-			runs.Add(&part)
+		if sample.HasUnnumbered(s.runs) {
+			timed.Put(s.part)
 		}
 		for _, gap := range s.gaps {
 			if !gap.IsNote() {
@@ -205,22 +191,45 @@ func join(shares []share) *Recording {
 			}
 		}
 		// What is left of the marker's digest, once the samples that stay behind are taken out.
-		out.Mark.Digest += s.mark.Digest
+		out.Mark.Digest += s.digest
 		for _, rest := range (sample.Spans{s.part}).Holes(s.span) {
 			out.Mark.Digest -= sample.Digest(s.runs, rest)
 		}
-		out.Mark.Edition = min(out.Mark.Edition, s.mark.Edition)
-		out.Mark.Opened = min(out.Mark.Opened, s.mark.Opened)
-		out.Mark.Closed = max(out.Mark.Closed, s.mark.Closed)
+		out.Mark.Edition = min(out.Mark.Edition, s.edition)
+		out.Mark.Opened = min(out.Mark.Opened, s.opened)
+		out.Mark.Closed = max(out.Mark.Closed, s.closed)
 	}
 	for _, reason := range slices.Sorted(maps.Keys(notes)) {
 		for _, span := range notes[reason] {
 			out.Gaps = append(out.Gaps, records.Note(span, reason))
 		}
 	}
+	for _, span := range timed {
+		caveats = append(caveats, *records.TimedNote(span).Caveat)
+	}
 	out.Gaps = append(out.Gaps, caveats.Joined().Notes()...)
-	out.Runs = runs.Bytes()
 	return out
+}
+
+// runsOf returns the samples of some shares. Frames stay whole where they can, since their runs take several times the bytes.
+func runsOf(shares []share) []byte {
+	if s := shares[0]; len(shares) == 1 && s.part == s.span {
+		return slices.Clip(s.runs)
+	}
+	size := 0
+	for _, s := range shares {
+		size += int(float64(len(s.runs)) * s.part.Len().Seconds() / s.span.Len().Seconds())
+	}
+	var runs sample.Builder
+	runs.Grow(size + size/8)
+	for _, s := range shares {
+		if s.part == s.span {
+			runs.AddAll(s.runs)
+		} else {
+			runs.AddWithin(s.runs, s.part)
+		}
+	}
+	return runs.Bytes()
 }
 
 func addGap(gaps []records.Gap, gap records.Gap) []records.Gap {
@@ -242,14 +251,14 @@ func (r *Recorder) Trim(now sample.Time) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for e := r.byAge.Front(); e != nil; {
-		s := e.Value.(*section)
+		oldest := e.Value.(*reel)
 		e = e.Next()
-		mustGo := now-s.mark.Closed > keepFor || r.bytes > maxBytes
+		mustGo := now-oldest.closed() > keepFor || r.bytes > maxBytes
 		if !mustGo && r.bytes <= usualBytes {
 			break
 		}
-		if mustGo || !r.awaited[s.group] {
-			r.drop(s.group, func(other *section) bool { return other == s })
+		if mustGo || !r.awaited[oldest.group] {
+			r.drop(oldest.group, func(other *reel) bool { return other == oldest })
 		}
 	}
 	return r.bytes

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"go/build"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -179,5 +180,66 @@ func TestItCanReachNeitherTheLogNorTheLedger(t *testing.T) {
 				reached = append(reached, own)
 			}
 		}
+	}
+}
+
+// playLive brings a span in tenths of a second, on a channel that is open.
+func playLive(r *Recorder, to Channel, span sample.Span) {
+	for from := span.From; from < span.To; from += second / 10 {
+		tenth := sample.Span{From: from, To: from + second/10}
+		r.Data(to, temps(tenth), nil)
+		r.Marker(to, Marker{Position: tenth.To, Follows: from, Digest: sample.Digest(temps(tenth), tenth)})
+	}
+}
+
+func TestAChannelGoesOnWhileItsPastIsTakenInAnyParts(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	r, to := New("a"), Channel{Group: group}
+	r.Marker(to, Marker{Opens: true})
+	var taken sample.Time
+	for now := sample.Time(0); now < 300*second; {
+		next := now + sample.Time(1+rng.IntN(80))*second/10
+		playLive(r, to, sample.Span{From: now, To: next})
+		now = next
+		span := sample.Span{From: taken, To: min(now, taken+1+sample.Time(rng.Int64N(int64(12*second))))}
+		got, missing := r.Take(group, span, 0)
+		if got == nil || !slices.Equal(edgetest.Times(got.Runs), edgetest.Times(temps(span))) || got.Mark.Digest != sample.Digest(got.Runs, span) {
+			t.Fatalf("%v is %+v, and lacks %v", span, got, missing)
+		}
+		taken = span.To
+	}
+	if r.Forget(group, seconds(0, 400)); r.Trim(0) != 0 {
+		t.Errorf("%d bytes are kept after all was taken", r.Trim(0))
+	}
+}
+
+func TestALostMarkerLeavesOutOnlyWhatItsDigestWasOf(t *testing.T) {
+	r, to := New("a"), Channel{Group: group}
+	r.Marker(to, Marker{Opens: true})
+	playLive(r, to, seconds(0, 2))
+	r.Data(to, temps(seconds(2, 3)), nil)
+	playLive(r, to, seconds(3, 5))
+	lost := sample.Span{From: 2 * second, To: 3*second + second/10}
+	if _, missing := r.Take(group, seconds(0, 5), 0); !slices.Equal(missing, sample.Spans{lost}) {
+		t.Errorf("it lacks %v", missing)
+	}
+	rest := sample.Span{From: lost.To, To: 5 * second}
+	if got, _ := r.Take(group, rest, 0); !slices.Equal(got.Runs, temps(rest)) {
+		t.Errorf("after that it has %v", edgetest.Times(got.Runs))
+	}
+}
+
+func TestALiveChannelTakesFarFewerObjectsThanItHasMarkers(t *testing.T) {
+	const markers = 300
+	r, to, runs := New("a"), Channel{Group: group}, temps(seconds(0, 1))
+	objects := testing.AllocsPerRun(3, func() {
+		r.Marker(to, Marker{Opens: true})
+		for n := range sample.Time(markers) {
+			r.Data(to, runs, nil)
+			r.Marker(to, Marker{Position: (n + 1) * second, Follows: n * second})
+		}
+	})
+	if objects > markers/4 {
+		t.Errorf("%d markers took %v", markers, objects)
 	}
 }

@@ -17,7 +17,7 @@ func TestTheOldestSectionsGoUnlessTheyAreAwaited(t *testing.T) {
 	r.Take(sample.Group{}, seconds(0, 2), 0)
 	r.Trim(0)
 	for turbine, want := range []int{1, 0, 0, 1, 1, 1} {
-		if got := len(r.sections[sample.Group{Turbine: turbine}]); got != want {
+		if got := len(r.reels[sample.Group{Turbine: turbine}]); got != want {
 			t.Errorf("turbine %d has %d sections", turbine, got)
 		}
 	}

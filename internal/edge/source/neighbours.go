@@ -33,7 +33,7 @@ func (c *channel) endsOf(runs []byte) []ends {
 // neighbourNotes says where sensors have their next samples beyond a span, if their steps within it suggest one more inside.
 // Headquarters would take that for lost. It is rare, so the logs are read only then.
 func (c *channel) neighbourNotes(ctx context.Context, span sample.Span, runs []byte) (notes []records.Gap) {
-	if c.shape.OnChange || !hasFieldSamples(runs) {
+	if c.shape.OnChange || !sample.HasUnnumbered(runs) {
 		return nil
 	}
 	beyond := func(near sample.Span) func() []ends {

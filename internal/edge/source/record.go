@@ -30,7 +30,7 @@ const (
 // recording is a channel's dealings with the recorder.
 type recording struct {
 	wanted sample.Spans // By the open cuts.
-	marked sample.Spans // Sent between markers, or about to be.
+	marked sample.Spans // Sent between markers, or about to be. Nothing shares it.
 	// tape is the number under which live data is being recorded, or zero. tapeAt is its last marker's position.
 	tape   uint64
 	tapeAt sample.Time
@@ -108,7 +108,7 @@ func (c *channel) recordLive(stretch *series.Stretch) {
 		c.closeTape()
 		return
 	}
-	for _, span := range c.wanted.Clip(stretch.Span) {
+	for span := range c.wanted.Within(stretch.Span) {
 		if c.tapeAt != span.From {
 			c.closeTape()
 		}
@@ -117,7 +117,8 @@ func (c *channel) recordLive(stretch *series.Stretch) {
 		}
 		closes := !c.wanted.Meets(sample.Span{From: span.To, To: span.To + 1})
 		c.record(c.tape, c.partOf(stretch, span), c.takenIn(), closes)
-		c.marked, c.tapeAt, c.recordedThrough = c.marked.Add(span), span.To, max(c.recordedThrough, span.To)
+		c.marked.Put(span)
+		c.tapeAt, c.recordedThrough = span.To, max(c.recordedThrough, span.To)
 		if closes {
 			c.tape = 0
 		}
@@ -166,26 +167,18 @@ func (c *channel) partOf(stretch *series.Stretch, span sample.Span) part {
 		gaps = append(gaps, records.Note(emptied, records.Moved))
 	}
 	gaps = append(gaps, stretch.Caveats.Within(span).Notes()...)
-	if hasFieldSamples(runs) {
-		gaps = append(gaps, records.TimedNote(span))
-	}
 	return part{span, runs, gaps, sample.Digest(runs, span)}
-}
-
-// hasFieldSamples reports whether some runs have samples with no numbers.
-func hasFieldSamples(runs []byte) bool {
-	for r := range sample.Runs(runs) {
-		if r.Incarnation >= sample.Stepped {
-			return true
-		}
-	}
-	return false
 }
 
 // record sends a part, and behind it a marker with its digest.
 func (c *channel) record(tape uint64, p part, edition uint64, closes bool) {
 	to := recorder.Channel{Group: c.group, Number: tape}
 	marker := recorder.Marker{Closes: closes, Position: p.span.To, Follows: p.span.From, Digest: p.digest, Edition: edition, Sent: sample.Now()}
+	if !c.stalled() && !c.faulty(true) {
+		c.recorder.Data(to, p.runs, p.gaps)
+		c.recorder.Marker(to, marker)
+		return
+	}
 	c.emit(func() { c.recorder.Data(to, p.runs, p.gaps) })
 	c.emitMarker(func() { c.recorder.Marker(to, marker) })
 }
@@ -206,10 +199,7 @@ func clip(stretch *series.Stretch, span sample.Span) []byte {
 		return stretch.Runs
 	}
 	var runs sample.Builder
-	for whole := range sample.Runs(stretch.Runs) {
-		part := whole.Clip(span)
-		runs.Add(&part)
-	}
+	runs.AddWithin(stretch.Runs, span)
 	return runs.Bytes()
 }
 
@@ -267,12 +257,15 @@ func (s *Stages) runRecording(ctx context.Context) {
 	}
 }
 
-func (c *channel) unmarked(now sample.Time, unread mesh.Unread) sample.Spans {
+func (c *channel) unmarked(now sample.Time, unread mesh.Unread) (spans sample.Spans) {
 	recent := sample.Span{From: max(now-eagerFor, c.eagerFrom), To: min(c.frontier(now), c.readThrough(unread))}
 	if len(c.wanted) == 0 || c.feed == nil && c.needsFeed(now) {
 		return nil
 	}
-	return c.wanted.Clip(recent).Minus(c.marked)
+	for span := range c.wanted.Within(recent) {
+		spans = append(spans, c.marked.Holes(span)...)
+	}
+	return spans
 }
 
 // recordPast sends spans that lie behind a channel's frontier to the recorder, from the stage's history.
@@ -286,10 +279,10 @@ func (c *channel) recordPast(ctx context.Context, choose func() sample.Spans) (b
 	}
 	spans, edition := choose(), c.takenIn()
 	step := sample.Time(historySamples / max(c.table.Rate(c.group), 1) * float64(sample.Second))
-	c.marked = c.marked.Union(spans)
 	var all sample.Span
 	for _, span := range spans {
 		all = all.Hull(span)
+		c.marked.Put(span)
 	}
 	c.reading, c.recordedThrough = append(c.reading, pastRead{all, job}), max(c.recordedThrough, all.To)
 	if c.feed == nil {

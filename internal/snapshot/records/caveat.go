@@ -3,6 +3,7 @@ package records
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -94,7 +95,7 @@ func (c *Caveat) take(other *Caveat) {
 // Within returns the parts of the caveats that lie in some spans.
 func (list Caveats) Within(spans ...sample.Span) (parts Caveats) {
 	for _, c := range list {
-		for _, c.Span = range sample.Spans(spans).Clip(c.Span) {
+		for c.Span = range sample.Spans(spans).Within(c.Span) {
 			parts = append(parts, c)
 		}
 	}
@@ -120,17 +121,18 @@ func (list Caveats) Joined() Caveats {
 
 // join makes one, in place, of the caveats that are equal across, and that touch along.
 func (list Caveats) join(across func(a, b *Caveat) int, along func(*Caveat) sample.Span) Caveats {
-	slices.SortFunc(list, func(a, b Caveat) int {
-		return cmp.Or(across(&a, &b), compareWords(&a, &b), cmp.Compare(along(&a).From, along(&b).From))
+	sort.Slice(list, func(i, j int) bool { // Copies of the two would go to the heap, at each comparison.
+		a, b := &list[i], &list[j]
+		return cmp.Or(across(a, b), compareWords(a, b), cmp.Compare(along(a).From, along(b).From)) < 0
 	})
 	out := list[:1]
-	for _, c := range list[1:] {
-		last := &out[len(out)-1]
-		if across(last, &c) != 0 || compareWords(last, &c) != 0 || along(last).To < along(&c).From {
-			out = append(out, c)
+	for i := 1; i < len(list); i++ {
+		last, c := &out[len(out)-1], &list[i]
+		if across(last, c) != 0 || compareWords(last, c) != 0 || along(last).To < along(c).From {
+			out = append(out, *c)
 			continue
 		}
-		last.take(&c)
+		last.take(c)
 	}
 	return out
 }
