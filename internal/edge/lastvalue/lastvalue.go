@@ -144,14 +144,19 @@ func (s *Sensor) judgeAlone(c *Change, before []Change, held sample.Span, lives 
 	v.Doubted = s.doubted(c, held, lives)
 	v.Unknown = lives.unseen(c, held, false).Union(v.Doubted)
 	lives.judgeQuiet(&v, c, held)
-	s.judgePauses(&v, c, held, lives)
-	s.judgeBreaks(&v, c, held, lives)
-	s.judgeOrder(&v, c, held, lives)
-	judgeTie(&v, c, before, held)
+	s.judgeUnsure(&v, c, before, held, lives)
+	return v
+}
+
+// judgeUnsure adds all that does not depend on how far the last signs of life have come.
+func (s *Sensor) judgeUnsure(v *Verdict, c *Change, before []Change, held sample.Span, lives *Lives) {
+	s.judgePauses(v, c, held, lives)
+	s.judgeBreaks(v, c, held, lives)
+	s.judgeOrder(v, c, held, lives)
+	judgeTie(v, c, before, held)
 	if c.isWill() && s.isDisputed(c) {
 		v.addUnsure(held, records.WillDisputed, c.Dated)
 	}
-	return v
 }
 
 // Unheard returns the parts of such a span that count as the sensor's silence.

@@ -30,7 +30,10 @@ type life struct {
 }
 
 // Lives has those of one group's origins. The zero Lives has none.
-type Lives struct{ list []*life }
+type Lives struct {
+	list []*life
+	turn uint64 // It counts all that they are told, but for signs that carry on the last run.
+}
 
 // of returns an origin's life, which it adds if need be.
 func (all *Lives) of(o Origin) *life {
@@ -72,6 +75,9 @@ func (all *Lives) AddSign(sign Sign) {
 		l.heard.add(sign.Heard[0])
 		l.heard.add(sign.Heard[1])
 		if !sign.IsChange && !sign.IsWord {
+			if !l.beats.goOnWith(sign.Sent) {
+				all.turn++
+			}
 			l.beats.add(sign.Sent)
 			l.appear(max(sign.Sent.From, sign.Heard[0].Hull(sign.Heard[1]).From))
 		}
@@ -85,6 +91,7 @@ func (l *life) appear(at sample.Time) { l.appeared = min(cmp.Or(l.appeared, at),
 
 // Add takes a notice of a kind from Follow on.
 func (all *Lives) Add(n Notice) {
+	all.turn++
 	of := n.Origin
 	if n.Kind == HungUp || n.Kind == Joined || n.Kind == Left {
 		of.Source = 0
@@ -285,6 +292,7 @@ func (all *Lives) Bridge(span sample.Span) (lived []Notice) {
 
 // DropSources drops those that had long been silent at a time, unless a value is theirs. A gateway may name ever new ones.
 func (all *Lives) DropSources(t sample.Time, hasValue func(Origin) bool) {
+	all.turn++
 	t -= 2 * FollowEvery
 	all.list = slices.DeleteFunc(all.list, func(l *life) bool {
 		isOld := l.beats.endedBefore(t) == len(l.beats) && l.words.endedBefore(t) == len(l.words) && l.follows.first(t) == sample.Forever
@@ -297,12 +305,16 @@ func (all *Lives) ForgetSigns(t sample.Time) {
 	for _, l := range all.list {
 		l.sent.forget(t)
 		l.heard.forget(t)
-		l.beats, l.words = l.beats.thinned(t), l.words.thinned(t)
+		had := len(l.beats)
+		if l.beats, l.words = l.beats.thinned(t), l.words.thinned(t); len(l.beats) != had {
+			all.turn++
+		}
 	}
 }
 
 // Forget also drops notices. It keeps the Replays that could void a Doubt from some time on.
 func (all *Lives) Forget(t, oldestDoubt sample.Time) {
+	all.turn++
 	for _, l := range all.list {
 		l.following, l.unread = l.from(t), l.unread.thinned(t)
 		l.hangUps, l.clients = l.thinnedEnds(t)

@@ -46,6 +46,16 @@ func (s signs) alive(span sample.Span) (alive sample.Spans) {
 	return alive
 }
 
+// cover reports whether all of a span lies within the last run.
+func (s signs) cover(span sample.Span) bool {
+	return len(s) > 0 && s[len(s)-1].From <= span.From && span.To <= s[len(s)-1].To-AliveGap
+}
+
+// goOnWith reports whether a sign would do no more than lengthen the last run.
+func (s signs) goOnWith(span sample.Span) bool {
+	return len(s) > 0 && s[len(s)-1].From <= span.From && span.From <= s[len(s)-1].To
+}
+
 var never = sample.Span{From: sample.Forever, To: sample.Forever}
 
 // firstPause returns the first that has ended, as far as it lies after a time, or else never.

@@ -282,13 +282,16 @@ func (f *Feed) whole(now, waited sample.Time) sample.Time {
 		return f.through // Its chain may yet get there, and then needs no unpacking.
 	}
 	f.readUnread()
+	if g.isStill(f.through) && now >= g.still.from {
+		return max(f.through, f.changesWhole(now, true))
+	}
 	g.settle()
 	covered := g.batches.coveredFrom(f.through)
 	switch {
 	case g.sensors == nil:
 		return covered
 	case g.shape.OnChange:
-		return max(covered, f.changesWhole(now))
+		return max(covered, f.changesWhole(now, false))
 	}
 	return max(covered, f.periodicWhole(now, waited))
 }
@@ -299,6 +302,9 @@ func (f *Feed) read(span sample.Span, heard bool) Stretch {
 		return f.steady.read(span, heard)
 	}
 	f.readUnread()
+	if g := &f.group; g.isStill(f.through) && g.hasNothing(span) {
+		return Stretch{Span: span}
+	}
 	return f.group.read(span, heard)
 }
 
@@ -345,7 +351,7 @@ func (f *Feed) periodicWhole(now, waited sample.Time) sample.Time {
 }
 
 // changesWhole returns how far no more changes are to be expected. A change itself never waits.
-func (f *Feed) changesWhole(now sample.Time) sample.Time {
+func (f *Feed) changesWhole(now sample.Time, isStill bool) sample.Time {
 	g := &f.group
 	unfollowed := now - trail
 	sendsOften := now-f.samples.last < f.Patience()
@@ -353,8 +359,14 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 		unfollowed -= f.samples.lag
 	}
 	var changed sample.Time
-	var reached []sample.Time // By each sensor's gateway.
-	for i := range g.sensors {
+	reached := make([]sample.Time, 0, 16) // By each sensor's gateway.
+	if isStill {
+		changed = g.still.changed
+		for _, r := range g.still.reaches {
+			reached = append(reached, r.at(unfollowed))
+		}
+	}
+	for i := 0; i < len(g.sensors) && !isStill; i++ {
 		s := g.sensors[i].served()
 		n := s.servedThrough(now + mostAhead)
 		if n == 0 {
@@ -364,9 +376,8 @@ func (f *Feed) changesWhole(now sample.Time) sample.Time {
 		changed = max(changed, change.at())
 		furthest := -sample.Forever
 		for _, reporter := range s.value.Reporters(change.change(), now+1, &g.origins) {
-			if origin, isWatched := g.origins.Watching(reporter, now+1); isWatched {
-				c := g.clockOf(origin)
-				furthest = max(furthest, min(c.newest, unfollowed+c.ahead))
+			if r, isWatched := g.watchOf(reporter, now+1); isWatched {
+				furthest = max(furthest, r.at(unfollowed))
 			}
 		}
 		if furthest == -sample.Forever {

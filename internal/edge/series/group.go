@@ -104,6 +104,7 @@ type group struct {
 	unverified map[log.ID]sample.Time
 	// untimely has one for each sensor. It is nil until a sample is.
 	untimely []untimely
+	still    still
 
 	doubtedThrough sample.Time // A feed's owner may set it.
 	forgot         sample.Time // When forget last went through the sensors.
@@ -152,6 +153,7 @@ func (g *group) add(e *log.Entry) {
 	switch {
 	case !e.Kinds.Has(g.shape.Kind):
 	case e.Flags&log.Void != 0:
+		g.endStill()
 		g.addVoid(e)
 	case e.Form == log.Batch:
 		b := batchOf(e, g.shape.Kind)
@@ -213,6 +215,7 @@ func (g *group) addField(e *log.Entry) sample.Time {
 }
 
 func (g *group) addReading(l logged) {
+	g.endStill()
 	switch {
 	case l.Mode == Stalled:
 		g.addStall(l)
@@ -395,6 +398,7 @@ func (g *group) forget(t sample.Time) {
 		return
 	}
 	g.forgot = t
+	g.endStill()
 	t -= g.shape.memory()
 	maps.DeleteFunc(g.unverified, func(_ log.ID, end sample.Time) bool { return end < t })
 	maps.DeleteFunc(g.stalls, func(_ log.ID, stall sample.Span) bool { return stall.To < t })

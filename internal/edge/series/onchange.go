@@ -96,9 +96,13 @@ func (s *sensor) tenures(span sample.Span) iter.Seq2[int, sample.Span] {
 }
 
 func (s *sensor) judge(i int, held sample.Span, lives *lastvalue.Lives) lastvalue.Verdict {
+	return s.value.Judge(s.kept[i].change(), s.tiedWith(i), held, lives)
+}
+
+// tiedWith returns the changes before one that share its time.
+func (s *sensor) tiedWith(i int) []lastvalue.Change {
 	const mostTied = 16 // So that the work for a change is bounded.
-	tied := s.kept[max(i-mostTied, countThrough(s.kept[:i], s.kept[i].Farm()-1)):i]
-	return s.value.Judge(s.kept[i].change(), changesOf(tied), held, lives)
+	return changesOf(s.kept[max(i-mostTied, countThrough(s.kept[:i], s.kept[i].Farm()-1)):i])
 }
 
 // restatements ranges over the times in some spans at which a value is restated.

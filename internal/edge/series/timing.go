@@ -34,6 +34,7 @@ func (g *group) noteTiming(e *log.Entry) {
 		g.unverified = map[log.ID]sample.Time{}
 	}
 	g.unverified[e.ID] = e.Span.To
+	g.endStill()
 }
 
 // lag returns how long after its time a sample may have come.
