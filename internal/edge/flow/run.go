@@ -219,12 +219,7 @@ func (r *run) feedSpan(input int, stretch *series.Stretch, span sample.Span, dea
 		r.heardLate = max(r.heardLate, span.To)
 	}
 	r.notePresumed(g, stretch)
-	for heard := range sample.Runs(stretch.Hearings()) {
-		if heard.Start <= span.From || heard.End() > span.To {
-			*heard = heard.Clip(span)
-		}
-		r.stages.Hear(g.Turbine, heard)
-	}
+	r.stages.HearAll(g.Turbine, stretch.Hearings(), span)
 	for _, part := range deaf.Clip(span) {
 		r.stages.Deaf(g, part)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // An inlet queues frames whole, since a run for each sensor costs many times its few samples.
-// It has either those or runs, so that each sensor's samples stay in order.
+// Those follow all its runs, so that each sensor's samples stay in order.
 
 // queuedFrame's span has all its samples. The spans of an inlet's don't overlap.
 type queuedFrame struct {
@@ -17,13 +17,35 @@ type queuedFrame struct {
 
 // FeedAll is Feed for the samples in a span of some encoded runs, which may have frames among them.
 func (t *Task) FeedAll(turbine int, runs []byte, span sample.Span) {
+	t.feedAll(turbine, runs, span, false)
+}
+
+// HearAll is to Hear as FeedAll is to Feed.
+func (t *Task) HearAll(turbine int, runs []byte, span sample.Span) {
+	t.feedAll(turbine, runs, span, true)
+}
+
+func (t *Task) feedAll(turbine int, runs []byte, span sample.Span, isHeard bool) {
 	var frame sample.Frame
 	var run sample.Run
+	var inlets []*inlet
+	found := -1
+	find := func(kind sample.KindID) {
+		switch g := (sample.Group{Turbine: turbine, Kind: kind}); {
+		case int(kind) == found:
+		case isHeard:
+			inlets = t.ears(g)
+		default:
+			inlets = t.inlets[idOf(g)]
+		}
+		found = int(kind)
+	}
 	for len(runs) > 0 {
 		n, isFrame := frame.Parse(runs)
 		if isFrame {
 			q := queuedFrame{runs[:n], spanOf(&frame)}
-			for _, in := range t.inlets[idOf(sample.Group{Turbine: turbine, Kind: frame.Kind})] {
+			find(frame.Kind)
+			for _, in := range inlets {
 				in.feedFrame(q, span, t.now)
 			}
 			runs = runs[n:]
@@ -36,7 +58,12 @@ func (t *Task) FeedAll(turbine int, runs []byte, span sample.Span) {
 		if runs = runs[n:]; run.Start <= span.From || run.End() > span.To {
 			run = run.Clip(span)
 		}
-		t.Feed(turbine, &run)
+		find(run.Kind)
+		for _, in := range inlets {
+			if !isHeard || t.detector.silence.counts(in, &run) {
+				in.feed(&run, t.now)
+			}
+		}
 	}
 }
 
@@ -54,10 +81,12 @@ func (in *inlet) feedFrame(q queuedFrame, wanted sample.Span, now sample.Time) {
 	after := max(now, wanted.From)
 	if n := len(in.frames); n > 0 {
 		after = max(after, in.frames[n-1].span.To)
+	} else if len(in.queue) > 0 {
+		after = max(after, in.queuedThrough)
 	}
 	switch {
 	case q.span.Empty() || q.span.To <= wanted.From || q.span.From >= wanted.To:
-	case q.span.From >= after && q.span.To <= wanted.To && len(in.queue)+len(in.skipped) == 0:
+	case q.span.From >= after && q.span.To <= wanted.To && len(in.skipped) == 0:
 		in.frames = append(in.frames, q)
 	default:
 		in.feedRuns(q.encoded, wanted, now)
@@ -119,10 +148,15 @@ func (r *reader) readFrame(in *inlet, encoded []byte, to sample.Time) (next samp
 				next = min(next, t)
 				break
 			}
-			if decode(value, &values, cell); r.sink != nil {
+			if r.sink != nil {
+				decode(value, &values, cell)
 				r.sink.add(t, column, value, false)
+				r.value[column] = value[0]
 			}
-			r.value[column], r.at[column] = value[0], t
+			r.at[column] = t
+		}
+		if r.sink == nil && cell > in.cells[i] {
+			decode(r.value[column:][:1], &values, cell-1)
 		}
 		in.cells[i], r.heard = cell, max(r.heard, r.at[column])
 	}

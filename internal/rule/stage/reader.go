@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
 	"github.com/windsnap/windsnap/internal/sample"
@@ -29,13 +30,16 @@ type inlet struct {
 	first, count int // Sensors.
 	column       int // Of the first.
 
-	// queue[head:] is sorted by Start, but for its last few that are mixed. One sensor's runs never overlap,
-	// so that order suits every sensor, however they were put into runs.
+	// queue[head:] is waves, but for its last few that are mixed. A wave is runs of different sensors, none of which starts before
+	// a run of an earlier wave. One sensor's runs never overlap, so that order suits every sensor, however they were put into runs.
 	queue []queued
 	head  int
 	mixed int
+	// The last wave has sensors before waveEnd. No run starts after newest, or ends after queuedThrough.
+	waveEnd               int
+	newest, queuedThrough sample.Time
 
-	// frames are by rising time. cells has, by sensor, the first one's next that is to be read, once any has been.
+	// frames follow all runs, by rising time. cells has, by sensor, the first one's next that is to be read, once any has been.
 	frames []queuedFrame
 	cells  []int
 
@@ -44,7 +48,8 @@ type inlet struct {
 
 type queued struct {
 	sample.Run
-	next int // The first row not yet read.
+	next int         // The first row not yet read.
+	due  sample.Time // Its wave's. No run of that starts sooner, and none of an earlier one later.
 }
 
 // rowsThrough counts the rows at or before t. Few are ever due, so it looks on from next.
@@ -106,16 +111,23 @@ func (in *inlet) feed(r *sample.Run, now sample.Time) {
 }
 
 func (in *inlet) push(r *sample.Run) {
-	n := len(in.queue)
-	if in.mixed > 0 || n > in.head && r.Start < in.queue[n-1].Start {
+	n, due := len(in.queue), in.newest
+	switch {
+	case n == in.head:
+		due, in.newest, in.queuedThrough = never, never, never
+	case r.First >= in.waveEnd:
+		due = in.queue[n-1].due
+	}
+	if in.mixed > 0 || r.Start < due {
 		in.mixed++
 	}
+	in.waveEnd, in.newest, in.queuedThrough = r.First+r.Sensors, max(in.newest, r.Start), max(in.queuedThrough, r.End())
 	if n == cap(in.queue) && in.head > n/2 {
 		in.queue, in.head = slices.Delete(in.queue, 0, in.head), 0
 	}
 	in.queue = slices.Grow(in.queue, 1)[:len(in.queue)+1] // Appending would copy the run twice.
 	q := &in.queue[len(in.queue)-1]
-	q.Run, q.next = *r, 0
+	q.Run, q.next, q.due = *r, 0, due
 }
 
 // skip drops the input in a span, whether it is queued already or comes later.
@@ -157,10 +169,19 @@ func (in *inlet) sortIn() {
 	byStart := func(a, b queued) int { return cmp.Compare(a.Start, b.Start) }
 	waiting := in.queue[in.head:]
 	sorted := max(0, len(waiting)-in.mixed)
-	if in.mixed = 0; sorted < len(waiting) {
-		from, _ := slices.BinarySearchFunc(waiting[:sorted], slices.MinFunc(waiting[sorted:], byStart), byStart)
-		slices.SortFunc(waiting[from:], byStart)
+	if in.mixed = 0; sorted == len(waiting) {
+		return
 	}
+	first := slices.MinFunc(waiting[sorted:], byStart).Start
+	from := sort.Search(sorted, func(i int) bool { return waiting[i].due > first })
+	for last := max(0, from-1); from > 0 && waiting[from-1].due == waiting[last].due; {
+		from--
+	}
+	slices.SortFunc(waiting[from:], byStart)
+	for i := from; i < len(waiting); i++ {
+		waiting[i].due = waiting[i].Start
+	}
+	in.waveEnd = math.MaxInt
 }
 
 // shrink gives back the room that a backlog took. If each sensor has its own runs, that is many times its samples' bytes.
@@ -181,7 +202,7 @@ func (r *reader) nextRow() sample.Time {
 		if len(in.frames) > 0 {
 			next = min(next, in.frames[0].span.From+1)
 		}
-		for i := in.head; i < len(in.queue) && in.queue[i].Start < next; i++ {
+		for i := in.head; i < len(in.queue) && in.queue[i].due < next; i++ {
 			next = min(next, in.queue[i].Time(in.queue[i].next))
 		}
 	}
@@ -195,25 +216,26 @@ func (r *reader) drain(to sample.Time) {
 		return
 	}
 	for _, in := range r.inlets {
-		if len(in.frames) > 0 {
-			r.drainFrames(in, to)
-			continue
-		}
-		for i := in.head; i < len(in.queue) && in.queue[i].Start <= to; i++ {
+		for i := in.head; i < len(in.queue) && in.queue[i].due <= to; i++ {
 			q := &in.queue[i]
 			if end := q.rowsThrough(to); end > q.next {
 				r.read(in, &q.Run, q.next, end)
 				q.next = end
 			}
 		}
-		in.dropRead(to)
+		if len(in.queue) > 0 {
+			in.dropRead(to)
+		}
+		if len(in.frames) > 0 {
+			r.drainFrames(in, to)
+		}
 	}
 }
 
 func (r *reader) drainInOrder(to sample.Time) {
 	r.due = r.due[:0]
 	for _, in := range r.inlets {
-		for i := in.head; i < len(in.queue) && in.queue[i].Start <= to; i++ {
+		for i := in.head; i < len(in.queue) && in.queue[i].due <= to; i++ {
 			q := &in.queue[i]
 			for end := q.rowsThrough(to); q.next < end; q.next++ {
 				r.due = append(r.due, dueRow{q.Time(q.next), in, &q.Run, q.next})
@@ -229,10 +251,10 @@ func (r *reader) drainInOrder(to sample.Time) {
 	}
 }
 
-// dropRead removes the runs that have no rows left. All of them start by to.
+// dropRead removes the runs that have no rows left. All of them are due by to.
 func (in *inlet) dropRead(to sample.Time) {
 	end := in.head
-	for end < len(in.queue) && in.queue[end].Start <= to {
+	for end < len(in.queue) && in.queue[end].due <= to {
 		end++
 	}
 	head := end

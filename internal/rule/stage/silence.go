@@ -2,7 +2,6 @@ package stage
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/rule/plan"
@@ -113,35 +112,39 @@ func (t *Task) HearApart() {
 // Hear is Feed for the "silent" tests, after HearApart. The run's rows are the times at
 // which its sensors were heard. It must have values, but they mean nothing.
 func (t *Task) Hear(turbine int, r *sample.Run) {
-	presumed := len(r.Quality) > 0 && sample.Quality(r.Quality[0]) == sample.Presumed
-	for in := range t.ears(sample.Group{Turbine: turbine, Kind: r.Kind}) {
-		if !presumed || !t.detector.silence.hasOthers[in.column] {
+	for _, in := range t.ears(sample.Group{Turbine: turbine, Kind: r.Kind}) {
+		if t.detector.silence.counts(in, r) {
 			in.feed(r, t.now)
 		}
 	}
+}
+
+// counts reports whether an inlet goes by a run of hearings.
+func (s *silence) counts(in *inlet, r *sample.Run) bool {
+	return len(r.Quality) == 0 || sample.Quality(r.Quality[0]) != sample.Presumed || !s.hasOthers[in.column]
 }
 
 // Deaf says that a group could not have been heard in a span that Advance has not yet
 // passed, so that this is no silence. It drops no sample.
 func (t *Task) Deaf(group sample.Group, span sample.Span) {
 	span.From = max(span.From, t.now)
-	for in := range t.ears(group) {
+	for _, in := range t.ears(group) {
 		in.lose(span, t.now)
 	}
 }
 
-// ears yields the inlets through which the "silent" tests hear a group.
-func (t *Task) ears(group sample.Group) iter.Seq[*inlet] {
-	return func(yield func(*inlet) bool) {
-		if t.detector.silence == nil {
-			return
-		}
-		inlets := t.detector.silence.read.inlets // By rising group.
-		i, _ := slices.BinarySearchFunc(inlets, idOf(group), func(in *inlet, id groupID) int { return cmp.Compare(idOf(in.group), id) })
-		for i < len(inlets) && inlets[i].group == group && yield(inlets[i]) {
-			i++
-		}
+// ears returns the inlets through which the "silent" tests hear a group.
+func (t *Task) ears(group sample.Group) []*inlet {
+	if t.detector.silence == nil {
+		return nil
 	}
+	inlets := t.detector.silence.read.inlets // By rising group.
+	first, _ := slices.BinarySearchFunc(inlets, idOf(group), func(in *inlet, id groupID) int { return cmp.Compare(idOf(in.group), id) })
+	end := first
+	for end < len(inlets) && inlets[end].group == group {
+		end++
+	}
+	return inlets[first:end]
 }
 
 // excuse takes account of the lost spans up to t.
