@@ -40,8 +40,22 @@ func (s *sealer) queueResums(list []resum) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.resums = append(s.resums, list...)
+	for _, one := range list {
+		if !s.endsLone(one.sealing) {
+			s.resums = append(s.resums, one)
+			continue
+		}
+		ctx := sched.By(s.runner.ctx, sched.Live, time.Now())
+		s.runner.work.Go(func() { guarded(func() { s.resum(ctx, []resum{one}) }) })
+	}
 	chans.Signal(s.resumsWait)
+}
+
+// endsLone reports whether an alert's window ends about now, and its seals are few. They are then live work, as its last pieces are. The caller holds s.mu.
+func (s *sealer) endsLone(a *sealing) bool {
+	const few, near = 64, 3 * sample.Second
+	since := sample.Now() - plan.Window(a.Time).To
+	return len(s.alerts) <= few && -near < since && since < near && a.causes.Span.Len() <= 2*(plan.Before+plan.After) && len(a.causes.Turbines) == 1
 }
 
 // takeResums returns the one that has waited longest, and all that can share its run.

@@ -129,7 +129,7 @@ func AddLate(list []state.Late, late state.Late) []state.Late {
 	for i := range list {
 		have := &list[i]
 		isAlike := have.Turbine == late.Turbine && have.Replaces == late.Replaces && have.Stray == late.Stray && have.Spares == late.Spares
-		if isAlike && !have.Span.Clip(near).Empty() && (late.Stray || !widens(have, &late) && !widens(&late, have)) {
+		if isAlike && !have.Span.Clip(near).Empty() && !widens(have, &late) && !widens(&late, have) {
 			have.Kinds, have.Span, have.Field = have.Kinds.Or(late.Kinds), have.Span.Hull(late.Span), have.Field || late.Field
 			return list
 		}
@@ -138,7 +138,7 @@ func AddLate(list []state.Late, late state.Late) []state.Late {
 }
 
 // widens reports whether to join one span to another would list some of the other's kinds for much longer.
-// A switch's late change bears on all the time since, and every rule on its turbine's other sensors would judge that again.
+// A switch's late change bears on all the time since, and its carry may be of long before. Otherwise every rule on its turbine's other sensors would judge that again.
 func widens(one, other *state.Late) bool {
 	const little = 2 * sample.Second
 	return !other.Kinds.Within(one.Kinds) && one.Span.Hull(other.Span).Len() > other.Span.Len()+little

@@ -84,28 +84,3 @@ func TestDatingChangesNothingWithoutEvidence(t *testing.T) {
 		t.Errorf("%d gateways gave no evidence, and %d were corrected", plain, changed)
 	}
 }
-
-func TestOnlyRepeatsOfValuesThatChangeAreAnEcho(t *testing.T) {
-	shapes := []Shape{{Sensors: 1, Period: 100 * sample.Millisecond}}
-	message := func(number uint64, from, to int, value func(int) float64) log.Entry {
-		var readings []Reading
-		for i := from; i < to; i++ {
-			readings = append(readings, Reading{Time: watchBegins + sample.Time(i)*shapes[0].Period, Value: value(i)})
-		}
-		return log.Entry{ID: log.ID{Taker: 1, Number: number}, Form: log.Field, Kinds: sample.KindsOf(0), Data: log.AppendSection(nil, 0, AppendReadings(nil, readings))}
-	}
-	lively, steady := func(i int) float64 { return float64(i) }, func(int) float64 { return 1 }
-	for name, c := range map[string]struct {
-		had, again log.Entry
-		isEcho     bool
-	}{
-		"a resend, cut otherwise": {message(1, 0, 30, lively), message(2, 5, 20, lively), true},
-		"a steady sensor":         {message(1, 0, 30, steady), message(2, 5, 20, steady), false},
-		"one new value":           {message(1, 0, 30, lively), message(2, 5, 20, func(i int) float64 { return float64(min(i, 18)) }), false},
-		"one new stamp":           {message(1, 0, 30, lively), message(2, 5, 31, lively), false},
-	} {
-		if got := IsEcho(&c.again, []log.Entry{c.had, c.again}, shapes); got != c.isEcho {
-			t.Errorf("%s: got %t", name, got)
-		}
-	}
-}

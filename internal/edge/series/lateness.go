@@ -39,6 +39,9 @@ func (f *Feed) WaitFor(unreadFrom sample.Time) {
 	}
 }
 
+// MissHearing says that it is not given some resend. It then has no hearing times, as if it had waited.
+func (f *Feed) MissHearing() { f.hasWaited = true }
+
 // HasWaited reports whether it ever has.
 func (f *Feed) HasWaited() bool { return f.hasWaited }
 

@@ -56,23 +56,33 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 			c.noteReplays(e)
 		}
 	}
+	news := l.newsIn(e)
 	if e.Span.From < l.unfedServed {
-		behind = landings{{from: -sample.Forever, unsure: l.servedUnfed(e)}}
+		behind = landings{{from: -sample.Forever, unsure: l.servedUnfed(e, news)}}
 	}
-	at, isWatched := sample.At(now), l.dates.note(e)
+	at, isWatched := sample.At(now), l.dates.note(e) && news != nil
 	if isWatched {
-		l.watchUnread(e, at)
+		l.watchUnread(news, at)
 	}
 	l.noteSkips(e)
-	l.share(e)
+	l.share(e, e, news)
+	if news != e && news != nil {
+		l.share(news, e, news)
+	}
 	for _, c := range l.fed {
 		if !e.Kinds.Has(c.group.Kind) {
 			continue
 		}
 		isWatched := isWatched && c.beginWatch()
-		c.take(e, at, &behind)
+		own := c.intake(e, news)
+		if own != e {
+			c.feed.MissHearing()
+		}
+		if own != nil {
+			c.take(own, at, &behind)
+		}
 		if isWatched {
-			c.watchJump(e, at)
+			c.watchJump(news, at)
 		}
 		if c.isAwaited() {
 			c.advance(at, false)
@@ -87,9 +97,9 @@ func (l *lane) arrive(now time.Time, e *log.Entry) {
 }
 
 // servedUnfed lists an entry's kinds that have no feed, and of which somebody may have read what it changes.
-func (l *lane) servedUnfed(e *log.Entry) (kinds []sample.KindID) {
+func (l *lane) servedUnfed(e, news *log.Entry) (kinds []sample.KindID) {
 	for _, c := range l.all {
-		if c.feed == nil && e.Kinds.Has(c.group.Kind) && c.bearsOnServed(e) && !c.replaysIdly {
+		if own := c.intake(e, news); c.feed == nil && own != nil && c.bearsOnServed(own) && !c.replaysIdly {
 			kinds = append(kinds, c.group.Kind)
 		}
 	}
@@ -104,14 +114,14 @@ func (c *channel) bearsOnServed(e *log.Entry) bool {
 	return e.Span.From < c.served
 }
 
-// share hands each channel that has a feed its sections of an entry.
-func (l *lane) share(e *log.Entry) {
+// share hands its sections of an entry, or of that one's news, to each channel whose feed takes those.
+func (l *lane) share(of, e, news *log.Entry) {
 	if len(l.fed) == 0 {
 		return
 	}
-	for kind, section := range e.Sections() {
+	for kind, section := range of.Sections() {
 		switch c := l.channel(kind); {
-		case c == nil || c.feed == nil:
+		case c == nil || c.feed == nil || news != e && c.intake(e, news) != of:
 		case c.data == nil:
 			c.data = slices.Clip(section)
 		default:

@@ -33,6 +33,7 @@ type channel struct {
 	hearing hearing
 	roll    rollCall
 	valued  valued
+	opening opening
 	reached sample.Time // The latest end of its gateways' entries.
 	// pastThrough is up to when it is read under earlier ids, of which a feed knows nothing. An id that comes back gets a new channel.
 	pastThrough sample.Time

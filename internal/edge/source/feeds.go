@@ -50,7 +50,7 @@ func (l *lane) tendFeeds(now sample.Time) (shares [][]*channel) {
 		if c.feed != nil && (!c.needsFeed(now) || c.needsFreshFeed()) {
 			c.stopFeed()
 		}
-		if c.feed != nil || len(c.readers) == 0 {
+		if c.feed != nil || len(c.readers) == 0 && !c.hasEndAtTakeover(now) {
 			continue
 		}
 		own := l.table.Rate(c.group) * habitFrom.Seconds()
@@ -65,6 +65,12 @@ func (l *lane) tendFeeds(now sample.Time) (shares [][]*channel) {
 		}
 	}
 	return shares
+}
+
+// hasEndAtTakeover reports whether a channel has just begun, at about the end of a window. That can't wait for a read of its own.
+func (c *channel) hasEndAtTakeover(now sample.Time) bool {
+	ends := func(window sample.Span) bool { return now-unfedLag < window.To && window.To < now+unfedLag }
+	return now-sample.At(c.began) < sample.Second && slices.ContainsFunc(c.wanted, ends)
 }
 
 // feedFor starts a group's feed, if a cut wants it and it can't otherwise be read up to some time.

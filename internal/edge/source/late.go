@@ -169,7 +169,12 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 		for _, plain := range l.plainlyLate {
 			late = keep.AddLate(late, plain)
 		}
-		suspects, l.suspects, l.plainlyLate = append(suspects, l.suspects...), nil, nil
+		for _, one := range l.suspects {
+			if late = l.addChained(late, &one); one.kinds != "" {
+				suspects = append(suspects, one)
+			}
+		}
+		l.suspects, l.plainlyLate = nil, nil
 	}
 	// A backlog begins with a resend. That goes first, since it would have the tasks reviewed that the rest spares.
 	slices.SortStableFunc(suspects, func(a, b suspect) int {
@@ -195,12 +200,34 @@ func (s *Stages) sift(ctx context.Context, late []state.Late) []state.Late {
 	return late
 }
 
+// addChained takes out of a suspect the kinds whose feeds have since shown what it has changed. So it is with
+// the entries that waited for a lane to move, which come before its feeds have started. It needs the lane's lock.
+func (l *lane) addChained(late []state.Late, one *suspect) []state.Late {
+	var chained []sample.KindID
+	var all sample.Span
+	for kind := range one.kinds.All() {
+		if c := l.channel(kind); c != nil && c.feed != nil {
+			if span := c.feed.ReachInChain(&one.entry); !span.Empty() {
+				chained, all = append(chained, kind), all.Hull(span.Clip(sample.Span{From: one.from, To: max(c.served, c.feed.Through())}))
+			}
+		}
+	}
+	kinds := sample.KindsOf(chained...)
+	one.kinds = one.kinds.Minus(kinds)
+	return keep.AddLate(late, state.Late{Turbine: l.turbine, Kinds: kinds, Span: all, Replaces: true, Spares: one.spares})
+}
+
 // addUnsifted lists all that a suspect could change.
 func (l *lane) addUnsifted(late []state.Late, one *suspect) []state.Late {
 	e := &one.entry
 	shapes, read := l.readSoFar(one.kinds)
+	var hasClocks bool
+	l.Ledger.Read(func(farm *state.State) { hasClocks = len(farm.Clocks[l.turbine]) > 0 })
 	for i, shape := range shapes {
-		span := series.Around(shape, e.Span)
+		span := series.Reach(shape, e)
+		if hasClocks {
+			span = series.Around(shape, e.Span)
+		}
 		if shape.OnChange && e.Form == log.Field {
 			span.To = sample.Forever
 		}

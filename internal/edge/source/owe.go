@@ -20,6 +20,9 @@ import (
 // After each thousand marks, changes gather for restPerThousand, up to longestRest. A storm's seals bring one with every commit.
 const restPerThousand, longestRest = 5 * time.Millisecond, time.Second
 
+// Up to fewUnsealed alerts' marks take no time worth a wait.
+const fewUnsealed = 256
+
 // unsealed is an alert whose stages await markers.
 type unsealed struct {
 	Mark
@@ -43,7 +46,6 @@ func (s *Stages) SetUnsealed(farm *state.State) {
 
 // runOwing keeps the channels' marks in step with SetUnsealed.
 func (s *Stages) runOwing(ctx context.Context) {
-	ctx = sched.As(ctx, sched.Snapshots)
 	var known causes
 	for {
 		select {
@@ -56,7 +58,11 @@ func (s *Stages) runOwing(ctx context.Context) {
 			continue
 		}
 		var owed map[sample.Group][]mark
-		sched.Do(ctx, func() { owed, known = s.findOwed(*s.unsealed.Load(), table, known) })
+		class := sched.Snapshots
+		if len(*s.unsealed.Load()) <= fewUnsealed { // Lone pictures wait for their seals.
+			class = sched.Live
+		}
+		sched.Do(sched.As(ctx, class), func() { owed, known = s.findOwed(*s.unsealed.Load(), table, known) })
 		if thousands := s.setOwed(owed) / 1000; thousands > 0 {
 			chans.Sleep(ctx, min(time.Duration(thousands)*restPerThousand, longestRest))
 		}

@@ -41,22 +41,3 @@ func (l *lane) unwatchedBefore(e *log.Entry) (before []*log.Entry) {
 	}
 	return before
 }
-
-// isEcho reports whether a late entry only repeats samples that the watches have had, as when an edge that was cut off reads what its gateways had left.
-func (l *lane) isEcho(e *log.Entry) bool {
-	if late := e.Arrived - e.Span.From; e.Flags != 0 || late <= dating.Tolerance || late > longestHoldUp || len(l.dates.clocks) > 0 {
-		return false
-	}
-	query := log.Query{Turbine: l.turbine, Span: e.Span}
-	var shapes []series.Shape
-	for kind := range e.Kinds.All() {
-		if c := l.channel(kind); c != nil && !c.shape.OnChange {
-			if c.reached < e.Span.To {
-				return false
-			}
-			shapes, query.Kinds = append(shapes, c.shape), query.Kinds.Or(sample.KindsOf(kind))
-			query.Span.From = min(query.Span.From, e.Span.From-min(c.shape.Period, sample.Second))
-		}
-	}
-	return len(shapes) > 0 && series.IsEcho(e, l.Keeper.Local(query).Entries, shapes)
-}

@@ -22,8 +22,6 @@ type waits struct {
 	unreported map[records.Skip]unreportedWait
 	// lookedAt is the ledger's left-over waits for which a last look has been called.
 	lookedAt []records.Skip
-	// hasEcho says that the entry at hand is one, which no watch is to have.
-	hasEcho bool
 	// isDropped says that the edge has been live, and is not now. Until it has a leader again, it may still stand in for others.
 	isDropped bool
 }
@@ -46,9 +44,6 @@ func (c *channel) beginWatch() bool {
 
 // watchJump gives an entry to that watch.
 func (c *channel) watchJump(e *log.Entry, now sample.Time) {
-	if c.waits.hasEcho {
-		return
-	}
 	was := c.watch.Wait
 	c.watch.Add(e, c.dates.clocks, now)
 	c.noteEntrysWait(c.group, was, c.watch, now)
@@ -72,6 +67,10 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 		}
 		return
 	}
+	furthest := slices.MaxFunc(news, func(a, b *log.Entry) int { return cmp.Compare(a.Span.To, b.Span.To) })
+	if len(c.dates.clocks) == 0 && dating.OnTime(furthest.Arrived-furthest.Span.To, 0) {
+		news = series.FirstCopies(news, c.shape)
+	}
 	now := sample.Now()
 	c.watch = c.feed.NewWatch()
 	for _, e := range news {
@@ -82,9 +81,6 @@ func (c *channel) watchLogged(had, latest []log.Entry) {
 
 // watchUnread is watchJump for the rest of a turbine's channels. It comes first.
 func (l *lane) watchUnread(e *log.Entry, now sample.Time) {
-	if l.waits.hasEcho = l.isEcho(e); l.waits.hasEcho {
-		return
-	}
 	shapeOf := func(kind sample.KindID) (series.Shape, bool) {
 		c := l.channel(kind)
 		if c == nil {

@@ -51,7 +51,7 @@ func (c *channel) readPart(span sample.Span) sample.Span {
 	defer c.unlock()
 	through := c.readThrough(c.Backlogs.Unread())
 	switch {
-	case through >= min(span.To, sample.Now()-unfedLag):
+	case through >= min(span.To, sample.Now()-unfedLag), c.feed != nil && c.isCatchingUp(sample.Now()):
 		return span
 	case through < span.From+shortest:
 		return sample.Span{}

@@ -91,6 +91,7 @@ func (s *session) takeCuts() (moreChecks sample.Time, restedAt time.Time) {
 }
 
 func (s *session) sendPiece(ctx context.Context, p *pull) error {
+	asked := sample.Now()
 	piece, mark, err := s.Farm.PullOn(ctx, p.group, sample.Span{From: p.span.From, To: p.least}, p.span.To, p.edition)
 	if err := s.awaitLead(ctx); err != nil {
 		return err
@@ -100,7 +101,7 @@ func (s *session) sendPiece(ctx context.Context, p *pull) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
-		s.scheduler.failed(p, sample.Now())
+		s.scheduler.failed(p, asked)
 		chans.Signal(s.pump)
 		return nil
 	}

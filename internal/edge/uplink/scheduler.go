@@ -380,10 +380,10 @@ func (s *scheduler) retry(p *pull, spans sample.Spans, at sample.Time) {
 	sh.retries, p.job.wakeAt = append(sh.retries, retry{spans.Minus(p.reclaimed), at}), min(p.job.wakeAt, at)
 }
 
-// failed notes that a pull brought nothing.
-func (s *scheduler) failed(p *pull, now sample.Time) {
+// failed notes that a pull brought nothing. One that has waited at its holder since it was asked goes again at once.
+func (s *scheduler) failed(p *pull, asked sample.Time) {
 	delete(s.pulls, p)
-	s.retry(p, sample.Spans{p.span}, now+100*sample.Millisecond)
+	s.retry(p, sample.Spans{p.span}, asked+100*sample.Millisecond)
 }
 
 // pulled notes a piece, and reports whether it says anything that has not been sent.

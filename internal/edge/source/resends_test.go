@@ -1,0 +1,53 @@
+package source_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/windsnap/windsnap/internal/edge/edgetest"
+	"github.com/windsnap/windsnap/internal/edge/log"
+	"github.com/windsnap/windsnap/internal/edge/series"
+	"github.com/windsnap/windsnap/internal/edge/state"
+	"github.com/windsnap/windsnap/internal/sample"
+)
+
+// sendLively has a field gateway send an edge a span, in which each value is new.
+func (f *farm) sendLively(taker string, from, to sample.Time) {
+	var readings []series.Reading
+	for _, t := range edgetest.Times(edgetest.Temps(f.span(from, to), edgetest.Mild)) {
+		readings = append(readings, series.Reading{Time: t, Value: (t - f.t0).Seconds()})
+	}
+	f.keep(taker, log.Entry{
+		Turbine: 1, Form: log.Field, Arrived: sample.Now(), Span: sample.Span{From: readings[0].Time - 1, To: readings[len(readings)-1].Time},
+		Kinds: sample.KindsOf(nacelle.Kind), Data: log.AppendSection(nil, nacelle.Kind, series.AppendReadings(nil, readings)),
+	})
+	time.Sleep(100 * time.Millisecond)
+}
+
+// A gateway leaves an edge that is cut off, and resends. That edge then delivers what it had, now behind the gateway and now ahead.
+func TestCopiesFromTwoEdgesAreNoDoubtAndOnlyTheirNewsIsLate(t *testing.T) {
+	story(t, func(f *farm) {
+		for s := range sample.Time(40) {
+			f.runUntil(s + 1)
+			f.sendLively("c", s, s+1)
+		}
+		f.runUntil(48)
+		for _, m := range []struct {
+			taker    string
+			from, to sample.Time
+		}{{"b", 38, 42}, {"c", 40, 44}, {"b", 42, 46}, {"c", 44, 45}} {
+			f.sendLively(m.taker, m.from, m.to)
+			f.Read(func(farm *state.State) {
+				if len(farm.Undated) > 0 {
+					t.Fatalf("the ledger has the doubts %+v", farm.Undated)
+				}
+			})
+		}
+		f.sendLively("b", 46, 48)
+		f.runUntil(49)
+		if late, _ := f.late(); late.Meets(f.span(5, 39)) || !late.Covers(f.span(41, 45)) {
+			t.Errorf("the ledger lists %v as late, from %v", late, f.t0)
+		}
+		f.wantSamples(f.fetch(f.span(30, 48)).Runs, f.span(30, 48))
+	})
+}
