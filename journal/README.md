@@ -100,6 +100,7 @@ Release 0.1.0 kept samples in memory, and never judged a span twice. These say w
 | [pages](pages.md) | How does a huge snapshot open as fast as a small one? |
 | [shown-is-true](shown-is-true.md) | How does what is shown stay true? |
 | [snapshots-by-hand](snapshots-by-hand.md) | How can a person ask for a cut, with the link down, and hold up no alert? |
+| [cases](cases.md) | Which key signs an export, and how does a case keep alerts that come later? |
 | [exports](exports.md) | How can an export be checked, whatever its format? |
 | [joining](joining.md) | How do machines join, renew and get revoked? |
 | [farm-settings](farm-settings.md) | How are settings changed, and logs fetched, with no shell on an edge? |

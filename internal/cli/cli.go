@@ -20,7 +20,7 @@ import (
 // Commands returns the verbs.
 func Commands() []*cobra.Command {
 	return []*cobra.Command{
-		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), handoverCommand(), openCommand(),
+		rulesCommand(), alertsCommand(), snapshotCommand(), exportCommand(), casesCommand(), trendsCommand(), eventsCommand(), catalogCommand(), fleetCommand(), handoverCommand(), openCommand(),
 		usersCommand(), tokensCommand(), gatewaysCommand(), webhooksCommand(), retentionCommand(), budgetCommand(), auditCommand(),
 		settingsCommand(), bundleCommand(),
 		upgradeCommand(), initCommand(), joinCommand(), doctorCommand(), wipeCommand(), codesCommand(), certificatesCommand(),

@@ -39,7 +39,7 @@ func exportCommand() *cobra.Command {
 	f.attach(cmd)
 	exportFlags(cmd, &options, "csv", "csv, excel, parquet or comtrade")
 	cmd.Flags().BoolVar(&options.Full, "full", false, "add reviews, notes, and every farm's layout")
-	cmd.AddCommand(exportAlerts(), exportGrid())
+	cmd.AddCommand(exportAlerts(), exportGrid(), exportCertificate())
 	return cmd
 }
 

@@ -11,12 +11,12 @@ package export
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 
 	"github.com/windsnap/windsnap/api"
 	"github.com/windsnap/windsnap/internal/base/fair"
+	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 	"github.com/windsnap/windsnap/internal/snapshot/records"
 )
@@ -57,6 +57,7 @@ type Job struct {
 	Full bool
 	// Cores gives a turn for each table. Jobs share them, to leave the machine's other cores free.
 	Cores fair.Share
+	Key   *trust.ExportKey // Signs it, unless it is nil.
 }
 
 // Name is a name for the zip. It gives the state, unless that is complete.
@@ -70,7 +71,20 @@ func (j *Job) Name() string {
 
 // Write writes the zip. After an error, what it wrote does not open as one.
 func (j *Job) Write(ctx context.Context, w io.Writer) error {
-	m := &Manifest{Version: Version, Options: j.Options, Manifest: j.Status, Tables: layOut(j.Picture, j.Streams)}
+	m := j.manifest()
+	out := newArchive(w, m.alert().Time, &m.Files)
+	if err := j.writeFiles(ctx, out, m); err != nil {
+		return err
+	}
+	return out.finish(m, j.Key)
+}
+
+func (j *Job) manifest() *Manifest {
+	return &Manifest{Version: Version, Options: j.Options, Manifest: j.Status, Tables: layOut(j.Picture, j.Streams)}
+}
+
+// writeFiles writes all but the manifest, which it completes.
+func (j *Job) writeFiles(ctx context.Context, out *archive, m *Manifest) error {
 	cat := j.Picture.Catalog
 	if !j.Full {
 		m.Manifest, cat = withoutNotes(j.Status), ownFarms(cat, j.Picture.Parts)
@@ -83,10 +97,13 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 		m.RuleNeedsFleet = !readsAs(rule.Text, cat, own) && readsAs(rule.Text, j.Picture.Catalog, &rule.Plan)
 	}
 	m.Remarks = m.remarks(cat)
-	out, gaps := newArchive(w, m), indexGaps(m)
+	gaps := indexGaps(m)
 
 	front := &bundle{}
-	front.text(readmeFile, func(w io.Writer) { writeReadme(w, m, j.Picture.Catalog, j.Events != nil) })
+	front.text(readmeFile, func(w io.Writer) {
+		writeReadme(w, m, j.Picture.Catalog, j.Events != nil)
+		saySigned(w, j.Key)
+	})
 	if len(m.contents().Missing) > 0 {
 		front.text(missingFile, func(w io.Writer) { writeMissing(w, m) })
 	}
@@ -99,10 +116,10 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	if j.Course != nil {
 		front.text(courseFile, func(w io.Writer) { writeCourse(w, m.Options, j.Course) })
 	}
-	if err := front.json(catalogFile, cat); err != nil {
+	if err := out.add(front); err != nil {
 		return err
 	}
-	if err := out.add(front); err != nil {
+	if _, err := out.addJSON(catalogFile, cat); err != nil {
 		return err
 	}
 	err := inOrder(ctx, j.Cores, len(m.Tables), func(i int) (*bundle, error) {
@@ -118,23 +135,7 @@ func (j *Job) Write(ctx context.Context, w io.Writer) error {
 	}
 	back := &bundle{}
 	back.text(streamsFile, func(w io.Writer) { writeStreams(w, m, j.Picture.Catalog, gaps) })
-	if err := out.add(back); err != nil {
-		return err
-	}
-	last := &bundle{}
-	if err := last.json(manifestFile, m); err != nil {
-		return err
-	}
-	if err := out.add(last); err != nil {
-		return err
-	}
-	return out.Close()
-}
-
-func (b *bundle) json(name string, v any) error {
-	data, err := json.MarshalIndent(v, "", "\t")
-	b.text(name, func(w io.Writer) { _, _ = w.Write(append(data, '\n')) })
-	return err
+	return out.add(back)
 }
 
 // inOrder does n pieces of work a few at a time, and uses their results in order.

@@ -14,6 +14,9 @@ type Report struct {
 	State    string `json:"state"`
 	Status   string `json:"status"` // State in plain words.
 	Manifest string `json:"manifest_sha256"`
+	// SignedBy is the headquarters machine whose signature holds under the certificate with that SHA-256.
+	SignedBy    string `json:"signed_by,omitempty"`
+	Certificate string `json:"certificate_sha256,omitempty"`
 
 	Files      int `json:"files"`
 	Streams    int `json:"streams"`
@@ -56,6 +59,11 @@ func (r *Report) String() string {
 		list("Problem", r.Problems)
 		line("FAILED: %s.", api.Count(len(r.Problems), "problem"))
 		return b.String()
+	}
+	if r.Certificate == "" {
+		line("Origin      NOT CHECKED. Without --certificate this proves no origin: anybody could have made or changed these files.")
+	} else {
+		line("Origin      signed by headquarters (%s) of the fleet whose certificate has SHA-256 %s", r.SignedBy, r.Certificate)
 	}
 	line("Checksums   %s as exported", api.Count(r.Files, "file"))
 	line("Contiguity  %s in %s, with no undeclared gap", api.Count(r.Samples, "sample"), api.Count(r.Streams, "stream"))

@@ -2,12 +2,9 @@ package export
 
 import (
 	"context"
-	"io"
-	"io/fs"
-	"path"
+	"crypto/x509"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/windsnap/windsnap/api"
@@ -18,29 +15,53 @@ import (
 	"github.com/windsnap/windsnap/internal/snapshot/assemble"
 )
 
+// Check opens an export of any kind, zipped or not, and verifies it. Given a fleet's certificate, it also
+// checks that the fleet's headquarters has signed every byte of it, and that nothing has been added.
+func Check(ctx context.Context, name string, authority *x509.Certificate) (*Report, error) {
+	f, err := openPath(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.verify(ctx, authority)
+}
+
+func (f *folder) verify(ctx context.Context, authority *x509.Certificate) (*Report, error) {
+	if f.isCase {
+		return verifyCase(ctx, f, authority)
+	}
+	e, err := exportIn(f)
+	if err != nil {
+		return nil, err
+	}
+	return e.verify(ctx, authority)
+}
+
+// checkWrapping looks for added files and, unless the authority is nil, checks the signatures.
+func (f *folder) checkWrapping(r *Report, authority *x509.Certificate) {
+	if authority != nil {
+		f.checkOrigin(r, authority)
+	}
+	f.findStrangers(r, authority != nil)
+}
+
 // Verify checks that:
 //   - every file has its checksum, and every view is what the exact samples give;
 //   - the streams are those that the rule asks for, with no gap but the declared ones;
 //   - every derived sample follows from the export's own samples, and matches its seal.
 //
 // It fails only if ctx ends.
-func (e *Export) Verify(ctx context.Context) (*Report, error) {
+func (e *Export) Verify(ctx context.Context) (*Report, error) { return e.verify(ctx, nil) }
+
+func (e *Export) verify(ctx context.Context, authority *x509.Certificate) (*Report, error) {
 	named, _ := e.Catalog() // Damage is reported below.
 	r := &Report{Subject: e.headline(), State: e.State, Status: e.Status(), Manifest: e.Sum, Files: len(e.Files), Notes: e.remarks(named), Problems: []string{}}
 	cores := fair.Alone(runtime.GOMAXPROCS(0))
 	if e.State != e.state() {
 		r.problem("the manifest says %s, but what it lists is %s", e.State, e.state())
 	}
-	e.findStrangers(r)
-	damaged := len(r.Problems)
-	err := inOrder(ctx, cores, len(e.Files), func(i int) (error, error) { return e.check(io.Discard, e.Files[i].Name), nil }, func(err error) error {
-		if err != nil {
-			r.problem("%s", err)
-		}
-		return nil
-	})
-	if err != nil || len(r.Problems) > damaged {
-		r.note("The samples were not checked, since files are damaged.")
+	e.checkWrapping(r, authority)
+	if areWhole, err := e.checkFiles(ctx, r, e.Files); !areWhole {
 		return r, err
 	}
 
@@ -82,25 +103,6 @@ func (e *Export) Verify(ctx context.Context) (*Report, error) {
 		r.problem("the rule can't be recomputed: %s", err)
 	}
 	return r, nil
-}
-
-// findStrangers looks for files that the manifest doesn't list. One among the data
-// would be read with it. One beside the manifest is somebody's own work.
-func (e *Export) findStrangers(r *Report) {
-	err := fs.WalkDir(e.files, ".", func(name string, d fs.DirEntry, err error) error {
-		if _, listed := e.listed[name]; err != nil || d.IsDir() || listed || name == manifestFile || strings.HasPrefix(path.Base(name), ".") {
-			return err
-		}
-		if folder, _, nested := strings.Cut(name, "/"); nested && slices.Contains([]string{CSV, Parquet, COMTRADE}, strings.ToLower(folder)) {
-			r.problem("%s is not in the manifest", name)
-		} else {
-			r.note("%s is not part of the export.", name)
-		}
-		return nil
-	})
-	if err != nil {
-		r.problem("the files can't be listed: %s", err)
-	}
 }
 
 // checkScope compares the streams with those that the rule, or the snapshot's list, asks for.

@@ -6,10 +6,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"hash/crc32"
 	"io"
+	"time"
 
 	"github.com/klauspost/compress/flate"
+
+	"github.com/windsnap/windsnap/api"
 )
 
 // bundle is some files, compressed and summed in memory so that workers can do that
@@ -57,30 +61,63 @@ func (b *bundle) add(name string, method uint16, write func(io.Writer)) {
 	b.entries = append(b.entries, e)
 }
 
-// archive writes bundles as a zip, and lists their files in the manifest.
+// archive writes bundles as a zip, and lists their files for a manifest.
 type archive struct {
-	*zip.Writer
-	manifest *Manifest
+	zip   *zip.Writer
+	out   *summer
+	date  time.Time
+	files *[]File
+	// An archive that is a folder of another has that, and its own name with a slash.
+	parent *archive
+	prefix string
 }
 
-func newArchive(w io.Writer, m *Manifest) archive { return archive{zip.NewWriter(w), m} }
+func newArchive(w io.Writer, date api.Time, files *[]File) *archive {
+	out := &summer{out: w, sum: sha256.New()}
+	return &archive{zip: zip.NewWriter(out), out: out, date: date.UTC(), files: files}
+}
 
-func (a archive) add(b *bundle) error {
+// folder returns an archive whose files are listed by its own manifest too.
+func (a *archive) folder(name string, files *[]File) *archive {
+	return &archive{zip: a.zip, date: a.date, files: files, parent: a, prefix: name + "/"}
+}
+
+func (a *archive) add(b *bundle) error {
 	const zipVersion = 20 // The first with deflate and folders.
+	const utf8Names = 0x800
 	for _, e := range b.entries {
+		if *a.files = append(*a.files, e.File); a.parent != nil {
+			e.Name = a.prefix + e.Name
+			*a.parent.files = append(*a.parent.files, e.File)
+		}
 		h := &zip.FileHeader{
-			Name: e.Name, Method: e.method, CRC32: e.crc, CreatorVersion: zipVersion, ReaderVersion: zipVersion,
+			Name: e.Name, Method: e.method, CRC32: e.crc, CreatorVersion: zipVersion, ReaderVersion: zipVersion, Flags: utf8Names,
 			CompressedSize64: uint64(len(e.body)), UncompressedSize64: uint64(e.Size),
 		}
-		h.SetModTime(a.manifest.alert().Time.UTC()) //nolint:staticcheck // CreateRaw ignores Modified.
-		w, err := a.CreateRaw(h)
+		h.SetModTime(a.date) //nolint:staticcheck // CreateRaw ignores Modified.
+		w, err := a.zip.CreateRaw(h)
 		if err != nil {
 			return err
 		}
 		if _, err := w.Write(e.body); err != nil {
 			return err
 		}
-		a.manifest.Files = append(a.manifest.Files, e.File)
 	}
 	return nil
+}
+
+func (a *archive) addBytes(name string, data []byte) error {
+	b := &bundle{}
+	b.text(name, func(w io.Writer) { _, _ = w.Write(data) })
+	return a.add(b)
+}
+
+// addJSON returns what it has written.
+func (a *archive) addJSON(name string, v any) ([]byte, error) {
+	data, err := json.MarshalIndent(v, "", "\t")
+	if err != nil {
+		return nil, err
+	}
+	data = append(data, '\n')
+	return data, a.addBytes(name, data)
 }

@@ -38,7 +38,7 @@ func (h *HQ) tidy(ctx context.Context) {
 			continue
 		}
 		tidied, days = now, h.Policy().RetentionDays
-		err := h.expireShelves(ctx, now)
+		err := errors.Join(h.expireShelves(ctx, now), h.expireCases(ctx, now, h.cutoff(now)))
 		if cutoff := h.cutoff(now); cutoff > 0 {
 			err = errors.Join(err, h.expireAlerts(ctx, cutoff))
 		}
@@ -98,13 +98,14 @@ type sweep struct {
 	kept, deleted map[int]sample.Spans
 	// linked has the linked snapshots of the alerts that stay.
 	linked map[records.AlertID]bool
+	held   caseHolds
 }
 
 // expireAlerts deletes the alerts that were saved before cutoff, unless they are on
 // hold, active or still being revised. Then it deletes the samples that no other alert
 // needs. In that order, a crash leaves spare samples, and never a snapshot without them.
 func (h *HQ) expireAlerts(ctx context.Context, cutoff sample.Time) error {
-	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}, map[records.AlertID]bool{}}
+	s := sweep{h, cutoff, map[int]sample.Spans{}, map[int]sample.Spans{}, map[records.AlertID]bool{}, caseHolds{}}
 	for _, list := range []index.Term{index.Every, index.ByHand} { // Linked snapshots come last, when it is known which alerts stay.
 		if err := index.Each(h.archive, list, cutoff+nearby, func(rows []index.Record[index.Row]) error {
 			return s.rows(ctx, slices.DeleteFunc(rows, func(row index.Record[index.Row]) bool { return row.Value.Alert.IsLinked() != (list == index.ByHand) }))
@@ -163,7 +164,10 @@ func (s *sweep) keepByHand(rows []index.Record[index.Row]) error {
 }
 
 func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error {
-	var b archive.Batch
+	if err := s.held.refresh(ctx, s.HQ); err != nil {
+		return err
+	}
+	b := archive.Batch{If: []archive.Condition{s.held.asOf.Unchanged()}}
 	var going []*assemble.Scope
 	var links []records.Link // Of those.
 	for i, record := range rows {
@@ -190,7 +194,7 @@ func (s *sweep) rows(ctx context.Context, rows []index.Record[index.Row]) error 
 		}
 		own := cmp.Or(row.Course, &records.Course{}).Links
 		recent := max(a.Time, a.Saved) > s.cutoff || slices.ContainsFunc(own, func(l records.Link) bool { return l.Time > s.cutoff })
-		if a.Review.Hold || row.Open || a.Cleared == 0 || recent || s.linked[a.ID()] {
+		if a.Review.Hold || s.held.alerts[a.ID()] || row.Open || a.Cleared == 0 || recent || s.linked[a.ID()] {
 			addSpans(s.kept, scope)
 			s.keepLinked(own)
 			continue

@@ -89,6 +89,17 @@ func (s *Server) routes() []Route {
 		s.v1("PATCH /snapshots/{snapshot}/review", api.Responder, s.atHQ(s.alerts.ReviewSnapshot)),
 		s.v1("PATCH /alerts/review", api.Responder, s.atHQ(s.alerts.ReviewAlerts)),
 
+		s.withQuery("GET /cases", api.Viewer, s.atHQ(s.Costly(s.cases.List))),
+		s.v1("POST /cases", api.Responder, s.atHQ(s.cases.Open)),
+		s.v1("GET /cases/{case}", api.Viewer, s.Costly(s.cases.Show)),
+		s.v1("PATCH /cases/{case}", api.Responder, s.cases.Change),
+		s.v1("DELETE /cases/{case}", api.Operator, s.atHQ(s.cases.Delete)),
+		{"POST " + api.Prefix + "/cases/{case}/files", api.Responder, s.Stream(s.cases.Attach)},
+		{"GET " + api.Prefix + "/cases/{case}/files/{name}", api.Viewer, s.Stream(s.cases.Download)},
+		s.v1("DELETE /cases/{case}/files/{name}", api.Responder, s.atHQ(s.cases.Detach)),
+		{"GET " + api.Prefix + "/cases/{case}/export", api.Viewer, s.Stream(s.cases.Export)},
+		s.v1("GET /certificates/fleet", api.Viewer, s.atHQ(s.FleetCertificate)),
+
 		{"GET " + api.Prefix + "/trends", api.Viewer, s.Stream(trends.Server{Core: s.Core}.List)},
 		s.v1("POST /trends", api.Admin, s.atHQ(trends.Server{Core: s.Core}.Import)),
 		{"GET " + api.Prefix + "/events", api.Viewer, s.Stream(trends.Server{Core: s.Core}.Events)},

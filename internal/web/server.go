@@ -16,6 +16,7 @@ import (
 
 	"github.com/windsnap/windsnap/internal/net/trust"
 	"github.com/windsnap/windsnap/internal/web/alerts"
+	"github.com/windsnap/windsnap/internal/web/cases"
 	"github.com/windsnap/windsnap/internal/web/enrolment"
 	"github.com/windsnap/windsnap/internal/web/hangup"
 	"github.com/windsnap/windsnap/internal/web/rules"
@@ -42,6 +43,7 @@ type Server struct {
 	rules     *rules.Server
 	alerts    *alerts.Server
 	samples   *samples.Server
+	cases     *cases.Server
 }
 
 func newServer(core *serve.Core, accounts *signin.Server) *Server {
@@ -49,6 +51,7 @@ func newServer(core *serve.Core, accounts *signin.Server) *Server {
 	s.enrolment = enrolment.New(core, s.signin, s.rules)
 	s.alerts = alerts.New(core, s.signin)
 	s.samples = samples.New(core, s.alerts)
+	s.cases = cases.New(core, accounts.Core, s.alerts, s.samples)
 	return s
 }
 

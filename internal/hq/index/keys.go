@@ -33,6 +33,11 @@ const (
 	Shelves    Table = 'h' // shelf id: report.Shelf.
 	NewShelves Table = 'H' // shelf id: one farm's shelf, until it has been applied to the alerts that have cleared.
 
+	Cases        Table = 'C' // id: model.Case.
+	CasesChanged Table = 'E' // A number that each change of a case replaces. It is a condition for deleting alerts.
+	Files        Table = 'D' // number, part: some bytes of a case's file.
+	Uploads      Table = 'J' // number: when such a file was begun, until a case lists it.
+
 	ConfigVersion Table = 'n' // The version of the next three together.
 	Access        Table = 'u' // report.Config.Access.
 	Seals         Table = 'S' // The key that seals changes of Access. With a time, that headquarters has that change.

@@ -101,7 +101,7 @@ func Open(dir string) (*Layout, error) {
 	if l.Version != layoutVersion {
 		return nil, fmt.Errorf("%s has layout version %d, and this program reads %d: prepare it again", dir, l.Version, layoutVersion)
 	}
-	return l, nil
+	return l, l.giveExportKeys()
 }
 
 // TakePort returns one more loopback address that is the cluster's own until Release.

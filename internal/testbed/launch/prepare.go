@@ -83,11 +83,33 @@ func (l *Layout) write() error {
 			return fmt.Errorf("prepare %s: %w", n.Name, err)
 		}
 	}
+	if err := l.giveExportKeys(); err != nil {
+		return err
+	}
 	text, err := json.MarshalIndent(l, "", " ")
 	return errors.Join(err,
 		os.WriteFile(l.TokenFile(), []byte(token+"\n"), 0o600),
 		os.WriteFile(filepath.Join(l.Dir, scriptFile), script, 0o600),
 		os.WriteFile(filepath.Join(l.Dir, layoutFile), text, 0o600))
+}
+
+// giveExportKeys gives one to each headquarters machine that has none, as in a folder of an earlier release.
+// They don't hold the authority's key, since they have no port for a registrar.
+func (l *Layout) giveExportKeys() error {
+	for _, n := range l.Find(HQ, 0) {
+		data := l.Path(n, dataDir)
+		if key, err := trust.LoadExportKey(data, n.Name); key != nil || err != nil {
+			continue // A damaged one is for the machine to report.
+		}
+		authority, err := trust.LoadAuthority(filepath.Join(l.Dir, adminDir))
+		if err == nil {
+			err = authority.GiveExportKey(data, n.Name)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // A host may have been given only some of the folders.
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Layout) writeNode(n *Node, authority *trust.Authority, token string) error {

@@ -132,6 +132,8 @@ type Headquarters interface {
 	SetPolicy(ctx context.Context, p Policy) error
 	// TestWebhook sends a test message, and returns why it was not accepted.
 	TestWebhook(ctx context.Context, w Webhook) error
+
+	CaseKeeper
 }
 
 // Gauges is implemented by a Backend that can tell what sensors read now.

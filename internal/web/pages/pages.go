@@ -22,7 +22,7 @@ func Routes() map[string]http.Handler {
 	for _, f := range files {
 		routes["GET /assets/"+f.Name()] = file("dist/" + f.Name())
 	}
-	for _, path := range []string{"/{$}", "/alerts", "/alerts/{alert}", "/snapshots", "/snapshots/{snapshot}", "/rules", "/rules/{rule}", "/trends", "/events", "/handover", "/fleet", "/sensors", "/admin"} {
+	for _, path := range []string{"/{$}", "/alerts", "/alerts/{alert}", "/snapshots", "/snapshots/{snapshot}", "/cases", "/cases/{case}", "/rules", "/rules/{rule}", "/trends", "/events", "/handover", "/fleet", "/sensors", "/admin"} {
 		routes["GET "+path] = routes["GET /assets/index.html"]
 	}
 	return routes

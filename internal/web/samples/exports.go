@@ -12,8 +12,8 @@ import (
 	"github.com/windsnap/windsnap/internal/web/trends"
 )
 
-// exportOptionsOf reads the format, of which the first is the default, and the decimal mark.
-func exportOptionsOf(p *serve.Params, formats ...string) export.Options {
+// ExportOptionsOf reads the format, of which the first is the default, and the decimal mark.
+func ExportOptionsOf(p *serve.Params, formats ...string) export.Options {
 	o := export.Options{Format: cmp.Or(p.Choice("format", formats...), formats[0]), DecimalComma: p.Choice("decimal", "point", "comma") == "comma"}
 	if o.DecimalComma && o.Format != export.CSV && o.Format != export.Excel {
 		p.Refuse("decimal", "point for the format "+o.Format)
@@ -24,7 +24,17 @@ func exportOptionsOf(p *serve.Params, formats ...string) export.Options {
 func (s *Server) ExportAlert(c *serve.Call) error {
 	p := c.Params()
 	revision := p.Number("revision", math.MaxInt32)
-	return s.export(c, p, func(j *export.Job) error {
+	return s.export(c, p, s.alertOpener(c, revision))
+}
+
+// WithExport gives use the whole export of an alert, for a request that is already among those that export.
+func (s *Server) WithExport(c *serve.Call, id string, use func(*export.Job) error) error {
+	c.SetPathValue("alert", id)
+	return s.prepare(c, &export.Job{Status: api.Manifest{Format: 1}}, streamFilter{}, s.alertOpener(c, 0), use)
+}
+
+func (s *Server) alertOpener(c *serve.Call, revision int) func(*export.Job) error {
+	return func(j *export.Job) error {
 		a, err := s.alerts.FindAlert(c, c.PathValue("alert"))
 		if err == nil && a.Course != nil && len(a.Course.Curve.Points) > 0 {
 			j.Course = new(api.Course)
@@ -34,7 +44,7 @@ func (s *Server) ExportAlert(c *serve.Call) error {
 			j.Status.Picture, j.Picture, err = s.openPicture(c, revision)
 		}
 		return err
-	})
+	}
 }
 
 func (s *Server) ExportSnapshot(c *serve.Call) error {
@@ -45,11 +55,14 @@ func (s *Server) ExportSnapshot(c *serve.Call) error {
 }
 
 func (s *Server) export(c *serve.Call, p *serve.Params, open func(*export.Job) error) (err error) {
-	job, filter := export.Job{Options: exportOptionsOf(p, export.Formats()...), Status: api.Manifest{Format: 1}}, streamFilterOf(p)
+	job, filter := export.Job{Options: ExportOptionsOf(p, export.Formats()...), Status: api.Manifest{Format: 1}}, streamFilterOf(p)
 	if full := p.Flag("full"); full != nil {
 		job.Full = *full
 	}
 	if err := p.Done(); err != nil {
+		return err
+	}
+	if job.Key, err = s.ExportKey(); err != nil {
 		return err
 	}
 	leave, err := s.Exporting.Enter(c)
@@ -57,7 +70,15 @@ func (s *Server) export(c *serve.Call, p *serve.Params, open func(*export.Job) e
 		return err
 	}
 	defer leave()
-	if err := s.Compute(c, func() error { return open(&job) }); err != nil {
+	return s.prepare(c, &job, filter, open, func(job *export.Job) error {
+		c.Attach("application/zip", job.Name())
+		return job.Write(c.Context(), c)
+	})
+}
+
+// prepare completes a job, and has use write it while its memory is set aside.
+func (s *Server) prepare(c *serve.Call, job *export.Job, filter streamFilter, open, use func(*export.Job) error) (err error) {
+	if err := s.Compute(c, func() error { return open(job) }); err != nil {
 		return err
 	} else if job.Picture == nil {
 		return model.ErrAtHQ
@@ -75,14 +96,13 @@ func (s *Server) export(c *serve.Call, p *serve.Params, open func(*export.Job) e
 		return err
 	}
 	defer release()
-	c.Attach("application/zip", job.Name())
-	return job.Write(c.Context(), c)
+	return use(job)
 }
 
 // ExportAlerts writes every alert that a search finds, newest first.
 func (s *Server) ExportAlerts(c *serve.Call) error {
 	p := c.Params()
-	q, options := alerts.SearchOf(p), exportOptionsOf(p, export.Excel, export.CSV)
+	q, options := alerts.SearchOf(p), ExportOptionsOf(p, export.Excel, export.CSV)
 	if err := p.Done(); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ type Backend struct {
 
 	mu    sync.Mutex
 	state State
+	cases cases
 }
 
 // State is all that a Backend holds.

@@ -1,0 +1,197 @@
+package cases
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/windsnap/windsnap/api"
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/export"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/store"
+	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/samples"
+	"github.com/windsnap/windsnap/internal/web/serve"
+	"github.com/windsnap/windsnap/internal/web/trends"
+)
+
+const (
+	usualDays, maxDays = 30, 366
+	day                = 24 * sample.Hour
+	maxOthers          = 10_000
+	// A turbine's trends are of all that its rules read, and of the other kinds that they save until there are so many sensors.
+	mostTrendSensors = 64
+)
+
+// subject is one turbine that a case's alerts are about.
+type subject struct {
+	rules       []int
+	read, saved []sample.KindID
+}
+
+// Export writes a case as one signed zip.
+func (s *Server) Export(c *serve.Call) error {
+	p := c.Params()
+	job := export.CaseJob{Options: samples.ExportOptionsOf(p, export.Formats()...), Full: *cmp.Or(p.Flag("full"), new(false)), By: c.Who.Name, At: api.Time(sample.Now())}
+	reach := sample.Time(cmp.Or(p.Number("days", maxDays), usualDays)) * day
+	since, _ := p.Period("since")
+	_, until := p.Period("until")
+	if err := p.Done(); err != nil {
+		return err
+	}
+	k, err := s.find(c)
+	if err != nil {
+		return err
+	}
+	config, err := s.Config()
+	if err != nil {
+		return err
+	}
+	if job.Key, err = s.ExportKey(); err != nil {
+		return err
+	} else if job.Key == nil {
+		return serve.Conflict("%s can't sign, since it lacks credentials/signer.pem: use another machine of headquarters, or copy that file from one", s.Node.Name)
+	}
+	leave, err := s.Exporting.Enter(c)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	job.Since, job.Until = api.Time(since), api.Time(until)
+	if err := s.Compute(c, func() error {
+		return s.gather(c, k, &job, config.Catalog, sample.Span{From: max(0, since-1), To: cmp.Or(until, sample.Forever)}, reach)
+	}); err != nil {
+		return err
+	}
+	job.Open = func(id string, use func(*export.Job) error) (leftOut string, err error) {
+		var isBegun bool
+		err = s.samples.WithExport(c, id, func(one *export.Job) error {
+			isBegun = true
+			return use(one)
+		})
+		if refusal, ok := errors.AsType[*api.Error](err); !isBegun && (ok && refusal.Code == api.CodeNotFound || errors.Is(err, model.ErrNotFound) || errors.Is(err, model.ErrRefused)) {
+			return err.Error(), nil
+		}
+		return "", err
+	}
+	job.ReadFile = func(i int) ([]byte, error) { return s.HQ.ReadFile(k.ID, k.Files[i]) }
+	c.Attach("application/zip", job.Name())
+	return job.Write(c.Context(), c)
+}
+
+// gather gives a job its alerts, and its turbines' past.
+func (s *Server) gather(c *serve.Call, k *model.Case, job *export.CaseJob, cat *catalog.Catalog, within sample.Span, reach sample.Time) (err error) {
+	var members []model.Alert
+	if job.Case, members, err = s.detail(c, k, within, api.MaxCaseAlerts+1); err != nil {
+		return err
+	} else if len(members) > api.MaxCaseAlerts {
+		return serve.BadRequest("one export has at most %s: choose some with since and until", api.Count(api.MaxCaseAlerts, "alert"))
+	}
+	if len(members) == 0 || cat.Farm(k.Farm) == nil {
+		return nil
+	}
+	from := trend.PeriodOf(max(0, min(members[0].Time, sample.Time(job.At))-reach))
+	span := sample.Span{From: from.Start(), To: min(sample.Time(job.At), members[len(members)-1].Time+reach)}
+	job.Span = serve.SpanOf(span)
+	subjects, own := s.subjectsOf(members), map[string]bool{}
+	for _, a := range job.Case.Alerts {
+		own[a.ID] = true
+	}
+	var others []model.Alert
+	for _, id := range slices.Sorted(maps.Keys(subjects)) {
+		turbine := cat.Farm(k.Farm).Turbine(id)
+		if turbine == nil {
+			continue
+		}
+		found, err := s.Backend.Alerts(c.Context(), model.Query{Farm: k.Farm, Turbine: id, Since: span.From, Until: span.To, Limit: maxOthers + len(own) + 1})
+		if err != nil {
+			return err
+		}
+		others = (&model.Query{Limit: maxOthers + 1}).Select(slices.Values(slices.Concat(others, slices.DeleteFunc(found, func(a model.Alert) bool { return own[a.ID().String()] }))))
+		q := store.Query{Farm: k.Farm, Turbines: []int{id}, From: from, To: trend.PeriodOf(span.To) + 1, Step: 1}
+		job.Turbines = append(job.Turbines, export.CaseTurbine{
+			ID: id, Name: turbine.Name,
+			Trends: func(visit func(rows []api.TrendRow, isRead bool) error) error {
+				return s.trendsOf(c, cat, q, subjects[id], visit)
+			},
+			Watching: func() (all []export.Watching, err error) {
+				for _, rule := range subjects[id].rules {
+					if err := s.Compute(c, func() error {
+						some, err := s.watching(c, cat, q, rule, span)
+						all = append(all, some...)
+						return err
+					}); err != nil {
+						return nil, err
+					}
+				}
+				return all, nil
+			},
+		})
+	}
+	job.Others, job.MoreOthers = s.alerts.AlertsOf(others[:min(len(others), maxOthers)]), len(others) > maxOthers
+	return nil
+}
+
+func addOnce[T comparable](list *[]T, items ...T) {
+	for _, item := range items {
+		if !slices.Contains(*list, item) {
+			*list = append(*list, item)
+		}
+	}
+}
+
+// subjectsOf returns them by turbine. An alert of a feeder or a farm is about all that it has read.
+func (s *Server) subjectsOf(members []model.Alert) map[int]*subject {
+	subjects := map[int]*subject{}
+	for i := range members {
+		a := &members[i]
+		scope, err := s.Scope(a)
+		if err != nil || len(scope.Parts) == 0 { // The export says why it has no samples either.
+			continue
+		}
+		turbines := []int{a.Key.Turbine}
+		if a.ByHand != nil {
+			turbines = scope.Parts[len(scope.Parts)-1].Turbines
+		} else if a.Key.Turbine == 0 {
+			turbines = scope.Parts[0].Turbines
+		}
+		for _, id := range turbines {
+			if subjects[id] = cmp.Or(subjects[id], &subject{}); a.ByHand == nil {
+				addOnce(&subjects[id].rules, a.Rule)
+				for _, read := range scope.Rule.Plan.Read {
+					addOnce(&subjects[id].read, read.Kind)
+				}
+			}
+			for _, part := range scope.Parts {
+				if part.Farm == a.Farm && slices.Contains(part.Turbines, id) {
+					addOnce(&subjects[id].saved, part.Kinds...)
+				}
+			}
+		}
+	}
+	return subjects
+}
+
+// trendsOf visits a turbine's, a kind at a time.
+func (s *Server) trendsOf(c *serve.Call, cat *catalog.Catalog, q store.Query, of *subject, visit func(rows []api.TrendRow, isRead bool) error) error {
+	kinds, sensors := slices.Clone(of.read), 0
+	addOnce(&kinds, of.saved...)
+	for i, kind := range kinds {
+		if int(kind) >= len(cat.Kinds) || i >= len(of.read) && sensors+cat.Kinds[kind].Count > mostTrendSensors {
+			continue
+		}
+		sensors += cat.Kinds[kind].Count
+		q.Kind = kind
+		rows, err := trends.Server{Core: s.Core}.OfKind(c, cat, q)
+		if err == nil {
+			err = visit(rows, i < len(of.read))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package cases
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/windsnap/windsnap/internal/catalog"
+	"github.com/windsnap/windsnap/internal/export"
+	"github.com/windsnap/windsnap/internal/rule/plan"
+	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/snapshot/records"
+	"github.com/windsnap/windsnap/internal/trend"
+	"github.com/windsnap/windsnap/internal/trend/store"
+	"github.com/windsnap/windsnap/internal/web/model"
+	"github.com/windsnap/windsnap/internal/web/serve"
+)
+
+// wholeShare of its samples lets a sensor count as heard throughout ten minutes. The export's page states it.
+const wholeShare = 0.95
+
+// witness is what headquarters knows of one rule on one turbine. It keeps no diary of that, so the answer comes
+// from the rule's history, the farm's last report, and the counts of good samples in the trends.
+type witness struct {
+	versions []version
+	status   records.RuleStatus
+	// shares has, for each kind and period, the part of its samples that each sensor had. A period with none is left out.
+	shares map[sample.KindID]map[trend.Period][]float64
+	// measured is from the first to the last period with any. Beyond it, trends may have been deleted, or not have come.
+	measured sample.Span
+}
+
+type version struct {
+	model.RuleChange
+	covers bool
+	read   []plan.Sensors // Those that the turbine has.
+}
+
+// watching tells when a rule was watching the turbine of a query.
+func (s *Server) watching(c *serve.Call, cat *catalog.Catalog, q store.Query, rule int, span sample.Span) ([]export.Watching, error) {
+	history, err := s.fleet.HQ.RuleHistory(c.Context(), rule)
+	if err != nil {
+		return nil, err
+	}
+	fleet, err := s.Backend.Fleet(c.Context())
+	if err != nil {
+		return nil, err
+	}
+	w, id := witness{shares: map[sample.KindID]map[trend.Period][]float64{}}, q.Turbines[0]
+	for _, status := range fleet.Farm(q.Farm).Rules {
+		if status.Rule == rule {
+			w.status = status
+		}
+	}
+	for _, change := range history {
+		then, err := s.fleet.Backend.Catalog(change.Rule.Catalog)
+		if err != nil {
+			return nil, err
+		}
+		v := version{RuleChange: change, covers: then.Farm(q.Farm) != nil && slices.Contains(change.Rule.Plan.Watched(then, q.Farm), id)}
+		for _, read := range change.Rule.Plan.Read {
+			if v.covers && then.Has(then.Farm(q.Farm).Turbine(id), read.Kind) {
+				v.read, q.Kind = append(v.read, read), read.Kind
+				if err := s.countSamples(c, &w, cat, q); err != nil {
+					return nil, err
+				}
+			}
+		}
+		w.versions = append(w.versions, v)
+	}
+	return w.spans(rule, span), nil
+}
+
+func (s *Server) countSamples(c *serve.Call, w *witness, cat *catalog.Catalog, q store.Query) error {
+	if w.shares[q.Kind] != nil || int(q.Kind) >= len(cat.Kinds) {
+		return nil
+	}
+	kind, shares := &cat.Kinds[q.Kind], map[trend.Period][]float64{}
+	w.shares[q.Kind] = shares
+	expected := trend.Period(1).Start().Seconds()
+	if !kind.OnChange {
+		expected = max(1, expected*cat.Hz(cat.Farm(q.Farm).Turbine(q.Turbines[0]), q.Kind))
+	}
+	for i := range kind.Count {
+		q.Sensors = append(q.Sensors, i)
+	}
+	return store.Follow(c.Context(), s.Backend.ReadTrends, cat, q, func(row *trend.Row) error {
+		of := make([]float64, kind.Count)
+		for i := range of {
+			if stat := row.Stat(i); !stat.Imported {
+				of[i] = float64(stat.Count) / expected
+			}
+		}
+		if start := row.Period.Start(); slices.Max(of) > 0 {
+			shares[row.Period] = of
+			w.measured = sample.Span{From: min(cmp.Or(w.measured.From, start), start), To: max(w.measured.To, (row.Period + 1).Start())}
+		}
+		return nil
+	})
+}
+
+// spans cuts a span wherever the answer can change, and joins the parts that have the same.
+func (w *witness) spans(rule int, span sample.Span) (out []export.Watching) {
+	cuts := []sample.Time{span.From, span.To, w.status.Since}
+	for p := trend.PeriodOf(span.From); p.Start() < span.To; p++ {
+		cuts = append(cuts, p.Start())
+	}
+	for _, v := range w.versions {
+		cuts = append(cuts, v.At)
+	}
+	for _, lost := range slices.Concat(w.status.Unjudged, w.status.LostDisks) {
+		cuts = append(cuts, lost.From, lost.To)
+	}
+	cuts = slices.DeleteFunc(cuts, func(t sample.Time) bool { return t < span.From || t > span.To })
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+	for i := 1; i < len(cuts); i++ {
+		part := export.Watching{Rule: rule, Span: serve.SpanOf(sample.Span{From: cuts[i-1], To: cuts[i]})}
+		var v *version
+		for j := range w.versions {
+			if w.versions[j].At <= cuts[i-1] {
+				v, part.Version = &w.versions[j], w.versions[j].Rule.Version
+			}
+		}
+		part.State, part.Reason = w.at(v, cuts[i-1])
+		if n := len(out) - 1; n >= 0 && out[n].Version == part.Version && out[n].State == part.State && out[n].Reason == part.Reason {
+			out[n].Through = part.Through
+		} else {
+			out = append(out, part)
+		}
+	}
+	return out
+}
+
+// at judges the time just after t, under a version that may be nil.
+func (w *witness) at(v *version, t sample.Time) (state, reason string) {
+	switch {
+	case v == nil && (len(w.versions) == 0 || w.versions[0].What != model.RuleAdded || w.versions[0].Rule.Version != 1):
+		return export.NotKnown, "headquarters lacks the rule's earlier history"
+	case v == nil:
+		return export.NotWatching, "the rule had not been written"
+	case v.What == model.RuleRemoved:
+		return export.NotWatching, "the rule had been removed"
+	case !v.covers:
+		return export.NotWatching, "the rule left this turbine out"
+	case v.Rule.Trial:
+		return export.NotWatching, "the rule was on trial, and raised nothing"
+	case w.status.Version == v.Rule.Version && t < w.status.Since || w.status.Version != 0 && w.status.Version < v.Rule.Version:
+		return export.NotKnown, "the farm does not report having run this version"
+	case w.status.Unjudged.Union(w.status.LostDisks).Meets(sample.Span{From: t, To: t + 1}):
+		return export.NotKnown, "the farm lost some of the rule's input or alerts"
+	case !w.measured.Has(t + 1):
+		return export.NotKnown, "headquarters has no measured trends of its sensors for this time"
+	}
+	least, most := 1.0, 0.0
+	for _, read := range v.read {
+		shares := w.shares[read.Kind][trend.PeriodOf(t)]
+		if shares == nil {
+			least = 0
+		}
+		for i, share := range shares {
+			if read.Only == nil || slices.Contains(read.Only, i) {
+				least, most = min(least, share), max(most, share)
+			}
+		}
+	}
+	switch {
+	case most == 0 && slices.ContainsFunc(v.Rule.Plan.Tests, func(test plan.Test) bool { return test.Check == plan.Silent }):
+		return export.Partly, "the trends have no good sample of its sensors, so only their silence could be tested"
+	case most == 0:
+		return export.NotWatching, "the trends have no good sample of its sensors"
+	case least < wholeShare:
+		return export.Partly, "some of its sensors' samples were missing or bad"
+	case len(v.Rule.Plan.While) > 0:
+		return export.IsWatching, `as far as its "only while" held`
+	}
+	return export.IsWatching, ""
+}
