@@ -86,9 +86,16 @@ func (list batches) settled() batches {
 	if !slices.IsSortedFunc(list, bySpan) {
 		slices.SortFunc(list, bySpan)
 	}
-	return slices.CompactFunc(list, func(a, b batch) bool {
-		return a.span == b.span && a.before == b.before && bytes.Equal(a.runs, b.runs)
-	})
+	return slices.CompactFunc(list, batch.repeats)
+}
+
+func (b batch) repeats(other batch) bool {
+	return b.span == other.span && b.before == other.before && bytes.Equal(b.runs, other.runs)
+}
+
+// has reports whether a batch is only a later copy of one of them.
+func (list batches) has(b batch) bool {
+	return slices.ContainsFunc(list, func(had batch) bool { return had.arrived <= b.arrived && had.timing == b.timing && had.repeats(b) })
 }
 
 // near reports whether a batch can have samples in a span, once they are nudged.

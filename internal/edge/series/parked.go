@@ -66,6 +66,9 @@ func (p *Parked) Add(e *log.Entry, sections []byte, of *Feed, wasBehind bool, no
 		}
 		p.hasGivenUp = p.hasGivenUp || wasBehind && !f.group.shape.OnChange // It is out of order.
 	}
+	if e.Form == log.Batch && e.Flags == 0 && f.group.batches.has(batchOf(part{e, sections}.entry(), f.group.shape.Kind)) {
+		return true // Most backlogs begin with a resend.
+	}
 	cells := of.cellsOf(e)
 	if f.mayRepeat(e) && (cells == nil || slices.ContainsFunc(cells, func(c cell) bool { return c.at <= f.through })) {
 		had := f.countKept(e.Span.From)
@@ -76,7 +79,7 @@ func (p *Parked) Add(e *log.Entry, sections []byte, of *Feed, wasBehind bool, no
 	return !f.AddPart(e, sections)
 }
 
-// mayRepeat reports whether an entry begins just behind the frontier, and could change nothing there but by a new sample. Most backlogs begin with a resend.
+// mayRepeat reports whether an entry begins just behind the frontier, and could change nothing there but by a new sample.
 func (f *Feed) mayRepeat(e *log.Entry) bool {
 	g := &f.group
 	isRecent := e.Span.From < f.through && e.Span.From > f.through-g.shape.steadyMemory() && e.Arrived > f.steady.all.arrived

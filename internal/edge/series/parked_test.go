@@ -139,6 +139,19 @@ func TestMostOfASteadyBacklogComesInOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyAnExactResendOfAPassedBatchIsInOrder(t *testing.T) {
+	for incarnation, want := range map[uint32]int{1: 1, 2: 0} {
+		d := &drawer{story: story{shape: Shape{Kind: kind, Sensors: 2, Period: 100 * ms}}}
+		c := &twoFrontiers{T: t, drawer: d, feed: NewFeed(d.shape, nil, t0), doubted: 1}
+		c.add(d.batch(second, between(0, second), 1, ""))
+		c.advance(t0+second, false)
+		c.advance(t0+10*second, true)
+		if c.add(d.batch(10*second, between(0, second), incarnation, "")); c.late != 1 || c.inOrder != want {
+			t.Errorf("of the source's run %d, %d batches came late, and %d in order", incarnation, c.late, c.inOrder)
+		}
+	}
+}
+
 // memoryOf adds the slices, maps and pointers that can be reached from a value, but for entries and their bytes.
 func memoryOf(v reflect.Value, path string, all map[uintptr]string) {
 	switch kind := v.Kind(); {
