@@ -12,7 +12,7 @@ import (
 
 func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 	const start, period, rows = 1000 * sample.Second, 100 * sample.Millisecond, 5
-	shape, quick := Shape{Kind: 1, Sensors: 3, Period: period}, 0
+	shape, quick, proved := Shape{Kind: 1, Sensors: 3, Period: period}, 0, 0
 	for seed := range uint64(500) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		upTo := func(most sample.Time) sample.Time { return sample.Time(dice.Int64N(int64(most))) }
@@ -31,7 +31,13 @@ func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 		}
 		from := start + sample.Second + upTo(10*sample.Second)
 		span := sample.Span{From: from, To: from + 1 + upTo(8*sample.Second)}
-		got, ok := new(room).chainsIn(entries, shape, span, false)[0].allLate(span)
+		chain := &new(room).chainsIn(entries, shape, span, false)[0]
+		if chain.allProved(span) {
+			if proved++; gather(entries, shape).timings(span) != nil {
+				t.Fatalf("seed %d: it has caveats", seed)
+			}
+		}
+		got, ok := chain.allLate(span)
 		if !ok {
 			continue
 		}
@@ -40,7 +46,7 @@ func TestTheQuickTimingOfABacklogIsThatOfTheLongWay(t *testing.T) {
 			t.Fatalf("seed %d: got %+v, want %+v", seed, got, want)
 		}
 	}
-	if quick < 100 || quick > 400 {
-		t.Errorf("%d of 500 went the quick way", quick)
+	if quick < 100 || quick > 400 || proved < 50 {
+		t.Errorf("of 500, %d were quickly found late, and %d proved", quick, proved)
 	}
 }

@@ -1,7 +1,6 @@
 package series
 
 import (
-	"math"
 	"slices"
 
 	"github.com/windsnap/windsnap/internal/edge/log"
@@ -98,10 +97,13 @@ func (s *sensor) leadsOn(i int) bool {
 		next.Time-l.Time <= s.period+records.OnTime
 }
 
+// twoRunsAmong is how many samples isOfTwoRuns looks back over.
+const twoRunsAmong = 8
+
 // isOfTwoRuns reports whether some of the last few samples up to one lie on those of other messages. Their clock has then shown those times twice.
 // If they all have one stamp, that may only be coarse.
 func (s *sensor) isOfTwoRuns(last int) bool {
-	const few = 8
+	const few = twoRunsAmong
 	if last < few || s.kept[last].Time-s.kept[last-few].Time >= (few-1)*s.period {
 		return false
 	}
@@ -136,7 +138,7 @@ func (s *steady) timings(span sample.Span, hasOffset, hasEverySensor bool) recor
 		own := e.Span.Clip(span)
 		return !own.Empty() && (e.Timing != "" || own.From < e.Arrived-records.OnTime || own.To > e.Arrived+records.OnTime)
 	})
-	if plain && (hasEverySensor || !s.hadCaveats) {
+	if plain && (hasEverySensor || !s.hadCaveats) || s.allProved(span) {
 		s.hadCaveats = false
 		return nil
 	}
@@ -164,7 +166,7 @@ func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
 	mayProve := func(e log.Entry) bool {
 		return e.Span.To > span.From-margin && e.Span.To >= e.Arrived-records.OnTime
 	}
-	if span.Empty() || len(s.entries) > math.MaxUint16 || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
+	if span.Empty() || len(s.entries) > mostTurns || slices.ContainsFunc(s.entries, func(e part) bool { return mayProve(*e.Entry) }) || slices.ContainsFunc(s.around, mayProve) {
 		return late, false
 	}
 	late = records.Caveat{Count: s.shape.Sensors, Span: span, Timing: records.Unverified, LeastLag: sample.Forever}
@@ -175,7 +177,7 @@ func (s *steady) allLate(span sample.Span) (late records.Caveat, ok bool) {
 		if c.at > span.To || c.at <= span.From-margin {
 			continue
 		}
-		switch lag := s.entries[len(s.entries)-1-int(s.turn-c.turn)].Arrived - c.at; {
+		switch lag := s.arrivalOf(c) - c.at; {
 		case c.offset != 0:
 			return late, false
 		case c.at <= span.From+1:
