@@ -34,6 +34,7 @@ type look struct {
 	alerts        []records.AlertID // By rising time.
 	saved         map[sample.KindID]bool
 	seen          uint64
+	points        []sample.Point // Of the sensor in hand.
 }
 
 // odd is the sensor of one kind that stands out most, and when the first of them left its range.
@@ -150,7 +151,7 @@ func (f *Follower) lookAt(ctx context.Context, l *look) (_ state.Linking, ok boo
 		if err != nil || stretch.Span.To < window.To {
 			return state.Linking{}, false
 		}
-		if oddest, standsOut := judge(ctx, g, kind, &stretch, window, &counts); standsOut {
+		if oddest, standsOut := l.judge(ctx, g, kind, &stretch, window, &counts); standsOut {
 			found = append(found, oddest)
 		}
 	}
@@ -181,7 +182,7 @@ func (l *look) linking(chosen []odd) (linking state.Linking) {
 }
 
 // judge counts a group's sensors, and returns the oddest. Each takes a turn of its own.
-func judge(ctx context.Context, g sample.Group, kind *catalog.Kind, stretch *series.Stretch, window sample.Span, counts *records.Looked) (oddest odd, standsOut bool) {
+func (l *look) judge(ctx context.Context, g sample.Group, kind *catalog.Kind, stretch *series.Stretch, window sample.Span, counts *records.Looked) (oddest odd, standsOut bool) {
 	var gaps sample.Spans
 	for _, hole := range stretch.Holes {
 		if !hole.Some {
@@ -189,11 +190,15 @@ func judge(ctx context.Context, g sample.Group, kind *catalog.Kind, stretch *ser
 		}
 	}
 	oddest.at = sample.Forever
-	var bySensor [][]sample.Point
-	sched.Do(ctx, func() { bySensor = pointsOf(stretch.Runs, kind.Count, int(kind.Hz*stretch.Span.Len().Seconds())+1) })
-	for sensor, points := range bySensor {
+	var bySensor [][]*sample.Run
+	sched.Do(ctx, func() { bySensor = runsOf(stretch.Runs, kind.Count) })
+	for sensor, runs := range bySensor {
 		sched.Do(ctx, func() {
-			d, verdict := trend.DepartureOf(kind, points, window, gaps)
+			l.points = l.points[:0]
+			for _, run := range runs {
+				l.points = run.AppendPoints(slices.Grow(l.points, run.Count), sensor)
+			}
+			d, verdict := trend.DepartureOf(kind, l.points, window, gaps)
 			if verdict == departure.Unknown {
 				counts.Unjudged++
 				return
@@ -209,18 +214,13 @@ func judge(ctx context.Context, g sample.Group, kind *catalog.Kind, stretch *ser
 	return oddest, oddest.oddness > 0
 }
 
-// pointsOf returns the samples of some sensors, each of which is expected to have so many. A channel has them in order of time.
-func pointsOf(runs []byte, sensors, expected int) [][]sample.Point {
-	bySensor := make([][]sample.Point, sensors)
-	for i := range bySensor {
-		bySensor[i] = make([]sample.Point, 0, expected)
-	}
+// runsOf returns the runs that have each of some sensors. A channel has them in order of time.
+func runsOf(runs []byte, sensors int) [][]*sample.Run {
+	bySensor := make([][]*sample.Run, sensors)
 	for run := range sample.Runs(runs) {
-		for column := range min(run.Sensors, sensors-run.First) {
-			points := &bySensor[run.First+column]
-			for row := range run.Count {
-				*points = append(*points, sample.Point{Time: run.Time(row), Value: run.Value(row, column), Quality: run.QualityAt(row, column)})
-			}
+		kept := new(*run)
+		for sensor := run.First; sensor < min(run.First+run.Sensors, sensors); sensor++ {
+			bySensor[sensor] = append(bySensor[sensor], kept)
 		}
 	}
 	return bySensor

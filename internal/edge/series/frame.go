@@ -81,22 +81,24 @@ func (f *frame) sortTimes() {
 // encode returns the samples as a table if all sensors have the same times, as a sample.Frame if each has few, and else as a run of each.
 func (f *frame) encode(kind sample.KindID, own *room) []byte {
 	const few = 12
-	own.runs = own.runs[:0]
 	switch {
 	case len(f.times) == 0:
+		return nil
 	case f.sharesTimes():
 		times, _ := f.column(0)
-		own.appendRun(&sample.Run{Kind: kind, Sensors: len(f.ends), Offset: f.offset, Wide: f.wide}, times, f.byRow(own))
+		own.runs = own.appendRun(own.runs[:0], &sample.Run{Kind: kind, Sensors: len(f.ends), Offset: f.offset, Wide: f.wide}, times, f.byRow(own))
+		return slices.Clone(own.runs)
 	case len(f.times) <= few*len(f.ends):
 		return sample.AppendFrame(nil, kind, f.offset, f.ends, f.times, f.values, f.wide)
-	default:
-		for sensor := range f.ends {
-			if times, values := f.column(sensor); len(times) > 0 {
-				own.appendRun(&sample.Run{Kind: kind, First: sensor, Sensors: 1, Offset: f.offset, Wide: f.wide}, times, values)
-			}
+	}
+	const timeSize = 8
+	runs := make([]byte, 0, len(f.ends)*sample.HeaderSize+len(f.times)*(timeSize+(&sample.Run{Wide: f.wide}).Width()))
+	for sensor := range f.ends {
+		if times, values := f.column(sensor); len(times) > 0 {
+			runs = own.appendRun(runs, &sample.Run{Kind: kind, First: sensor, Sensors: 1, Offset: f.offset, Wide: f.wide}, times, values)
 		}
 	}
-	return append([]byte(nil), own.runs...)
+	return runs
 }
 
 func (f *frame) sharesTimes() bool {
@@ -121,8 +123,8 @@ func (f *frame) byRow(own *room) []float64 {
 	return own.rows
 }
 
-// appendRun gives a run its rows, and adds it to the room's.
-func (r *room) appendRun(run *sample.Run, times []sample.Time, values []float64) {
+// appendRun gives a run its rows, and appends it.
+func (r *room) appendRun(dst []byte, run *sample.Run, times []sample.Time, values []float64) []byte {
 	run.Count, run.Incarnation, run.Start = len(times), sample.Unnumbered, times[0]
 	if len(times) > 1 {
 		run.Step = times[1] - times[0]
@@ -137,5 +139,5 @@ func (r *room) appendRun(run *sample.Run, times []sample.Time, values []float64)
 	}
 	r.bytes = sample.AppendValues(r.bytes, values, run.Wide)
 	run.Values = r.bytes[len(run.Times):]
-	r.runs = run.Append(r.runs)
+	return run.Append(dst)
 }

@@ -9,6 +9,8 @@ package departure
 
 import (
 	"math"
+	"slices"
+	"sync"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -60,7 +62,10 @@ const (
 
 // Find gives a departure if the verdict is Left.
 func Find(s *Stream) (Departure, Verdict) {
-	past := s.past()
+	room := rooms.Get().(*[]step)
+	defer rooms.Put(room)
+	*room = s.appendPast((*room)[:0])
+	past := *room
 	if len(past) == 0 || !past[len(past)-1].isEnough {
 		return Departure{}, Unknown
 	}
@@ -91,10 +96,15 @@ type step struct {
 	isEnough           bool
 }
 
-func (s *Stream) past() []step {
-	steps := make([]step, 0, len(s.Points))
+// rooms has buffers for a stream's steps. A look at a turbine goes through a million.
+var rooms = sync.Pool{New: func() any { return new([]step) }}
+
+// appendPast takes an empty buffer.
+func (s *Stream) appendPast(steps []step) []step {
+	steps = slices.Grow(steps, len(s.Points))
 	last := step{low: math.Inf(1), high: math.Inf(-1)}
-	for i, p := range s.Points {
+	for i := range s.Points {
+		p := &s.Points[i]
 		next := s.Window.To
 		if i+1 < len(s.Points) {
 			next = min(next, s.Points[i+1].Time)
@@ -104,7 +114,7 @@ func (s *Stream) past() []step {
 		}
 		from := max(p.Time, s.Window.From)
 		holds := sample.Span{From: from, To: next}
-		if s.Gaps.Meets(holds) {
+		if len(s.Gaps) > 0 && s.Gaps.Meets(holds) {
 			holds.To = s.Gaps.Clip(holds)[0].From
 		}
 		last = step{time: from, until: from, known: last.known + holds.Len(), value: p.Value, low: min(last.low, p.Value), high: max(last.high, p.Value)}
