@@ -8,6 +8,7 @@ import (
 	"github.com/windsnap/windsnap/internal/edge/log"
 	"github.com/windsnap/windsnap/internal/edge/series"
 	"github.com/windsnap/windsnap/internal/sample"
+	"github.com/windsnap/windsnap/internal/sample/column"
 )
 
 // lately is how long ago a sensor may have sent, and still count as sending.
@@ -76,14 +77,19 @@ func kindsOf(shapes []series.Shape) (kinds sample.Kinds) {
 
 // holding counts the report-on-change sensors of which rules have lately had a value.
 func (s *Stages) holding(channels []*channel) (total int) {
-	now := sample.Now()
-	span := sample.Span{From: now - lately, To: now}
 	for _, c := range channels {
-		entries := s.Keeper.Local(log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}).Entries
-		held, since := series.Held(entries, c.shape.Present(), span)
-		count := len(slices.DeleteFunc(held, func(has bool) bool { return !has }))
+		c.lock()
+		before, all, now := c.valued.count, c.shape.Present().Sensors, sample.Now()
+		c.unlock()
+		count, since := 0, now
+		if before == all { // Values are restated each second, so two seconds show that they all still hold.
+			count, since = c.held(sample.Span{From: now - 2*column.RestateEvery, To: now})
+		}
+		if count < all {
+			count, since = c.held(sample.Span{From: now - lately, To: now})
+		}
 		until := since + lately
-		if count < len(held) {
+		if count < all {
 			until = min(until, now+recountAfter)
 		}
 		c.lock()
@@ -92,6 +98,13 @@ func (s *Stages) holding(channels []*channel) (total int) {
 		total += count
 	}
 	return total
+}
+
+// held counts a report-on-change group's sensors that have a value in a span. Each has one at since, or later.
+func (c *channel) held(span sample.Span) (count int, since sample.Time) {
+	entries := c.Keeper.Local(log.Query{Turbine: c.group.Turbine, Kinds: sample.KindsOf(c.group.Kind), Span: span}).Entries
+	held, since := series.Held(entries, c.shape.Present(), span)
+	return len(slices.DeleteFunc(held, func(has bool) bool { return !has })), since
 }
 
 func (c *channel) isInCatalog() bool {
