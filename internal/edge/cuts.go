@@ -129,6 +129,9 @@ func (e *Edge) pin(ctx context.Context, noticed *noticePins) {
 
 // withForerunners adds to some pins what their sensors sent under earlier ids.
 func withForerunners(table *route.Table, pins state.Pins) state.Pins {
+	if len(table.Imports) == 0 {
+		return pins
+	}
 	earlier := state.Pins{}
 	for g, spans := range pins {
 		for _, s := range table.Successions(g) {
@@ -152,7 +155,7 @@ func withNeighbours(table *route.Table, pins state.Pins) state.Pins {
 		shape := table.Shape(g)
 		var wider sample.Spans
 		for _, span := range spans {
-			wider = wider.Add(series.Around(shape, span))
+			wider.Put(series.Around(shape, span))
 		}
 		pins[g] = wider
 	}

@@ -24,6 +24,28 @@ func (p Pins) add(g sample.Group, span sample.Span) {
 	}
 }
 
+// with adds a span to some groups, and returns the set. A cut may have thousands, so those that had the same spans share their new ones.
+func (p Pins) with(groups []sample.Group, span sample.Span) Pins {
+	if len(groups) >= len(p) {
+		roomy := make(Pins, len(p)+len(groups))
+		maps.Copy(roomy, p)
+		p = roomy
+	}
+	var before sample.Spans
+	after := before.Add(span)
+	for _, g := range groups {
+		had := p[g]
+		if had.Covers(span) {
+			continue
+		}
+		if !slices.Equal(had, before) {
+			before, after = had, had.Add(span)
+		}
+		p[g] = after
+	}
+	return p
+}
+
 // Join adds all of another set.
 func (p Pins) Join(other Pins) {
 	for g, spans := range other {
@@ -55,13 +77,17 @@ func (w *Wanting) Of(s *State) Pins {
 		known = nil
 	}
 	w.config, w.byCut = s.Config, map[*cut.Cut]Pins{}
-	all := Pins{}
+	each := []Pins{{}}
 	for _, c := range s.CutList() {
 		pins, isKnown := known[c]
 		if !isKnown {
 			pins = s.wantedBy(c)
 		}
-		w.byCut[c] = pins
+		w.byCut[c], each = pins, append(each, pins)
+	}
+	slices.SortStableFunc(each, func(a, b Pins) int { return len(b) - len(a) })
+	all := maps.Clone(each[0]) // That is far quicker than adding to a map.
+	for _, pins := range each[1:] {
 		all.Join(pins)
 	}
 	return all
@@ -70,9 +96,7 @@ func (w *Wanting) Of(s *State) Pins {
 func (s *State) wantedBy(c *cut.Cut) Pins {
 	pins := Pins{}
 	for i := range c.Wants {
-		for _, g := range s.Groups(&c.Wants[i].Part) {
-			pins.add(g, c.Wants[i].Span)
-		}
+		pins = pins.with(s.Groups(&c.Wants[i].Part), c.Wants[i].Span)
 	}
 	return pins
 }
@@ -85,20 +109,14 @@ func (s *State) Ranked() []Pins {
 	for _, c := range s.CutList() {
 		for i := range c.Wants {
 			want := &c.Wants[i]
-			pins := causes
-			switch {
+			switch groups := s.Groups(&want.Part); {
 			case want.Cause:
+				causes = causes.with(groups, want.Span)
 			case want.ByHand:
-				pins = byHand
+				byHand = byHand.with(groups, want.Span)
 			default:
-				if related[want.Rule] == nil {
-					related[want.Rule] = Pins{}
-				}
-				pins = related[want.Rule]
+				related[want.Rule] = related[want.Rule].with(groups, want.Span)
 				weights[want.Rule] += want.Weight
-			}
-			for _, g := range s.Groups(&want.Part) {
-				pins.add(g, want.Span)
 			}
 		}
 	}
