@@ -7,6 +7,7 @@ package crowd
 import (
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 )
 
@@ -25,8 +26,14 @@ func Wait() int {
 	return count() - int(behind.Load())
 }
 
+// gauges saves an allocation for each turn that any work takes.
+var gauges = sync.Pool{New: func() any {
+	return &[2]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+}}
+
 func count() int {
-	both := [...]metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	both := gauges.Get().(*[2]metrics.Sample)
+	defer gauges.Put(both)
 	metrics.Read(both[:])
 	return int(both[0].Value.Uint64() + both[1].Value.Uint64())
 }

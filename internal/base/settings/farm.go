@@ -170,8 +170,10 @@ func (f Farm) Over(file Edge, except []string) (Edge, error) {
 	return e, e.validateFarmKeys()
 }
 
+var edgeFields = reflect.VisibleFields(reflect.TypeFor[Edge]())
+
 func (e *Edge) field(key string) reflect.Value {
-	for _, field := range reflect.VisibleFields(reflect.TypeFor[Edge]()) {
+	for _, field := range edgeFields {
 		if name, _, _ := strings.Cut(field.Tag.Get("toml"), ","); name == key {
 			return reflect.ValueOf(e).Elem().FieldByIndex(field.Index)
 		}
