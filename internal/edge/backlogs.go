@@ -15,6 +15,8 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 		e.backlogs.Tell(e.gate.Behind())
 		unread := e.backlogs.Unread()
 		e.runner.SetUnread(unread)
+		turbines, _ := unread.FarBehind(sample.Now())
+		e.sched.SetBehind(turbines / max(1, len(e.mesh.Statuses())))
 	}
 }
 

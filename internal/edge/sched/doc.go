@@ -13,6 +13,7 @@
 //   - Most of Control, Live and Intake takes no turns, and waits in Go's own queues. Past, Snapshots and Upkeep look at those
 //     between slices, and go on only while a processor is left over.
 //   - A backlog that is gaining on the clock has a processor reserved, also while it waits for a disk or another edge.
+//     So has one that the farm is far behind with, however slowly it comes.
 //   - Each of the lower three has a least share, which it gets whatever else waits.
 //   - A turn that outlasts a few slices is probably waiting for a disk. It lapses, and another begins if a processor is free.
 //

@@ -35,6 +35,8 @@ type queue struct {
 	held    []*Turn
 	// reserved has the latest, one for each processor at most, by rising end.
 	reserved []reservation
+	// behind is how many backlogs wait for the farm.
+	behind int
 	// credit is what is left of each class's least share.
 	credit [Classes]time.Duration
 	// unlooked is how long the lower classes have worked since one found a processor to spare.
@@ -119,7 +121,7 @@ func (q *queue) hasLapsed(t *Turn) bool { return !t.isLooking && q.now.Sub(t.beg
 func (q *queue) hasRoom(class Class) bool {
 	taken := q.count(func(t *Turn) bool { return t.need.Class <= class && !q.hasLapsed(t) })
 	if class > Intake {
-		taken += len(q.reserved)
+		taken += max(len(q.reserved), q.behind)
 	}
 	return taken < q.cores
 }

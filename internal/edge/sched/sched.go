@@ -45,6 +45,9 @@ func (s *Scheduler) Reserve(who any) {
 	}
 }
 
+// SetBehind keeps a processor for each of some backlogs that the farm is holding back. Those wait at their gateways, where no queue shows them.
+func (s *Scheduler) SetBehind(backlogs int) { s.step(func(q *queue) { q.behind = backlogs }) }
+
 // step changes the queue, and hands out the turns that it then gives.
 func (s *Scheduler) step(change func(*queue)) {
 	s.mu.Lock()

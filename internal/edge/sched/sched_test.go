@@ -149,6 +149,17 @@ func TestEachBacklogKeepsOneProcessorFromTheLowerClasses(t *testing.T) {
 	}
 }
 
+func TestEachBacklogThatTheFarmHoldsBackKeepsOneProcessorToo(t *testing.T) {
+	for backlogs, want := range map[int]float64{0: 1, 2: 0.5, 9: leastShares[Past]} {
+		onRig(t, 4, func(t *testing.T, r *rig) {
+			r.SetBehind(backlogs)
+			if got := r.grind(Past)[Past]; got < 0.9*want || got > 1.2*want {
+				t.Errorf("beside %d backlogs the past got %.3f, want %.2f", backlogs, got, want)
+			}
+		})
+	}
+}
+
 func TestAReservationSoonEndsAndHoldsUpNoLiveWork(t *testing.T) {
 	onRig(t, 1, func(t *testing.T, r *rig) {
 		r.Reserve("a backlog")
