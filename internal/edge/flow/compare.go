@@ -26,6 +26,10 @@ type difference struct {
 func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 	t.sortLateSwitches()
 	front, judges := t.front, farm.Tasks[t.slot].Span
+	var listed sample.Spans
+	if len(front.changed) > 0 {
+		listed = t.lateInput(farm.LateAfter(diff.seen))
+	}
 	for id, f := range front.changed {
 		have := farm.Alerts[id]
 		isAnothers := have == nil && !judges.Has(f.Time) || have != nil && !farm.Follows(t.slot, have)
@@ -36,7 +40,7 @@ func (t *task) compare(farm *state.State, now sample.Time, diff *difference) {
 		if t.awaitsReview(farm, f, have) {
 			continue
 		}
-		c := t.caveatsOf(farm, f, diff.seen, now)
+		c := t.caveatsOf(farm, f, diff.seen, listed, now)
 		if have == nil && c.fleeting() && now < f.Found+holdFor {
 			diff.hold(f.Found + holdFor)
 			continue

@@ -32,8 +32,8 @@ type caveats struct {
 }
 
 // caveatsOf alone decides whether an alert is provisional, and what it names as missing.
-// The tasks know of all that the ledger lists as late up to the index seen.
-func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.Time) (c caveats) {
+// The tasks know of all that the ledger lists as late up to the index seen, and listed is the lateInput of the rest.
+func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, listed sample.Spans, now sample.Time) (c caveats) {
 	reached := f.Time <= t.front.done
 	if reached && !f.assessed && f.origin != inherited {
 		t.front.assess(f)
@@ -44,7 +44,7 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	c.add(mayBeOutdated, f.unnamedUnsure(), false)
 	c.add(mayBeApart, nil, t.mayRestOnAChangeApart(farm, f))
 	input := t.bearsOn(f.restless, f.Time)
-	c.add(inputChanged, nil, t.outdated(input) || t.readsAny(farm.LateAfter(seen), input))
+	c.add(inputChanged, nil, t.outdated(input) || listed.Meets(input))
 
 	without, waits := t.bequestTo(farm, f)
 	c.add(mayBeInherited, without, waits)
@@ -55,13 +55,16 @@ func (t *task) caveatsOf(farm *state.State, f *finding, seen uint64, now sample.
 	return c
 }
 
-// readsAny reports whether some late spans change a span of the task's input. The ledger lists them a moment before
+// lateInput returns where some late spans change the task's input. The ledger lists them a moment before
 // the task is told, and may end in the same entry the wait that has kept an alert provisional.
-func (t *task) readsAny(listed []state.Late, span sample.Span) bool {
-	return slices.ContainsFunc(listed, func(late state.Late) bool {
-		isOfIt := func(g sample.Group) bool { return g.Turbine == late.Turbine && late.Kinds.Has(g.Kind) }
-		return !late.Span.Clip(span).Empty() && slices.ContainsFunc(t.raw, isOfIt)
-	})
+func (t *task) lateInput(listed []state.Late) (spans sample.Spans) {
+	for i := range listed {
+		late := &listed[i]
+		if slices.ContainsFunc(t.raw, func(g sample.Group) bool { return g.Turbine == late.Turbine && late.Kinds.Has(g.Kind) }) {
+			spans.Put(late.Span)
+		}
+	}
+	return spans
 }
 
 // add names some missing input, and the reason if the alert waits for it.

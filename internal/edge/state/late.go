@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/windsnap/windsnap/internal/sample"
 )
@@ -74,11 +75,7 @@ type Audited struct {
 
 // LateAfter returns what has been listed since a ledger index.
 func (s *State) LateAfter(index uint64) []Late {
-	first := len(s.Late)
-	for first > 0 && s.Late[first-1].Index > index {
-		first--
-	}
-	return s.Late[first:]
+	return s.Late[sort.Search(len(s.Late), func(i int) bool { return s.Late[i].Index > index }):]
 }
 
 func (a *applier) report(r *Report) {
@@ -147,5 +144,7 @@ func (a *applier) forgetLate() {
 	for _, waiver := range a.Waivers {
 		seen = min(seen, waiver.Seen)
 	}
-	a.Late = slices.Clone(a.LateAfter(seen))
+	if unseen := a.LateAfter(seen); len(unseen) < len(a.Late) {
+		a.Late = slices.Clone(unseen)
+	}
 }
