@@ -130,8 +130,15 @@ func isSlow(farm *state.State, alert *state.Alert, now sample.Time) bool {
 	if !isOfNow || alert.ByHand != nil || now < window.To+settled {
 		return false
 	}
-	outlasts := alert.Cleared == 0 || alert.Cleared > window.To
-	return (outlasts || farm.Rules[alert.Watch].Plan.Patience(alert.Severity) > plan.Before) && isFollowable(farm, alert)
+	return isFollowable(farm, alert) && (outlasts(farm, alert, window.To) || farm.Rules[alert.Watch].Plan.Patience(alert.Severity) > plan.Before)
+}
+
+// outlasts reports whether an alert is known to have been active at some time. After a blackout, a whole storm's only seem so.
+func outlasts(farm *state.State, alert *state.Alert, at sample.Time) bool {
+	if alert.Cleared != 0 {
+		return alert.Cleared > at
+	}
+	return farm.WaiverOf(alert.Slot).Through >= min(at, farm.Tasks[alert.Slot].Span.To)
 }
 
 // isFollowable reports whether an alert is a task's, and stands.
