@@ -3,14 +3,19 @@ package flow
 import (
 	"slices"
 
+	"github.com/windsnap/windsnap/internal/edge/state"
 	"github.com/windsnap/windsnap/internal/sample"
 )
 
 // After a failover, resends are listed as late while most tasks have yet to catch up that far. A front that fetches
 // such a span afterwards has the late samples, and a review would only do its work again.
+// Most such spans begin just before the task's waiver, so a front that has judged nothing yet backs up to them.
 
 // mootAfter is how far beyond a late span the front must have fetched too. Samples bear on the holes and caveats beside them.
 const mootAfter = 5 * sample.Second
+
+// mostBackUp is how much further back a front may start at one go. A live alert may come to wait for that.
+const mostBackUp = 10 * sample.Second
 
 // mooting is what a task knows of that. Its mutex guards it, and all that follows needs that.
 type mooting struct {
@@ -18,6 +23,8 @@ type mooting struct {
 	unmet sample.Spans
 	// fresh has, by input, what the front has last been fed from legs that were begun after all its doubts.
 	fresh []sample.Span
+	// endStep, if set, ends a catch-up's wait for what an earlier front needed.
+	endStep func()
 }
 
 // doubtInput is distrust for late input.
@@ -27,6 +34,26 @@ func (t *task) doubtInput(span sample.Span) {
 	if t.distrust(span); isUnmet {
 		t.unmet = own
 	}
+}
+
+// backUp starts the front again before its first doubt, if it is still warming up. It is then as a review that has taken the front's place.
+func (t *task) backUp(farm *state.State) {
+	old := t.front
+	if old == nil || len(t.dirty) == 0 || old.done >= old.since || old.since != t.secured || !t.reviewing.Empty() || t.rest != nil || t.isSuspect() {
+		return
+	}
+	since := t.dirty[0].From - 2
+	isWhole := old.start == max(t.dataFrom, old.since-t.warmUp) && t.skipped.Empty() && t.lastAsked == 0 && t.prefix == nil
+	if !isWhole || since >= old.since || since < max(old.since-mostBackUp, farm.Tasks[t.slot].Span.From) {
+		return
+	}
+	t.front, t.secured = nil, since
+	t.startFront(farm, since, t.warmUp, t.believed(farm))
+	t.front.pin = old.pin
+	if t.distrust(); t.endStep != nil {
+		t.endStep()
+	}
+	t.unmet = slices.Clone(t.dirty)
 }
 
 // noteFresh takes a stretch that the front is about to be fed.

@@ -187,6 +187,12 @@ func (own *ride) legFor(ctx context.Context, input int, span sample.Span) *leg {
 	if i := slices.IndexFunc(one.legs, serves); i >= 0 {
 		return one.legs[i]
 	}
+	for _, l := range one.legs {
+		if l.number == math.MaxUint64 && l.class <= class && span.From < l.span.From && l.span.From <= span.From+mostBackUp {
+			l.span.From = span.From // It is yet to begin, and a front has backed up.
+			return l
+		}
+	}
 	l := &leg{number: math.MaxUint64, class: class, span: span, came: make(chan struct{})}
 	if class > sched.Live {
 		l.span = one.widen(span, strideOf(state.Rate(own.spec.catalog, own.spec.farm, one.id.Group)).usual)
@@ -221,11 +227,11 @@ func (one *rider) widen(asked sample.Span, longest sample.Time) sample.Span {
 }
 
 func (r *Runner) fetchLeg(ctx context.Context, p *pass, id channelID, l *leg, sensors int) {
-	asked, isWanted := l.span, false
+	asked, isWanted := sample.Span{}, false
 	sched.Do(ctx, func() {
 		r.passes.mu.Lock()
 		defer r.passes.mu.Unlock()
-		l.number = r.passes.begun.Add(1)
+		asked, l.number = l.span, r.passes.begun.Add(1)
 		isWanted = slices.ContainsFunc(p.riders, func(one *rider) bool { return one.left.From < asked.To })
 	})
 	// Once begun it goes first in its class, since nothing could hurry it at another edge.

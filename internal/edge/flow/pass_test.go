@@ -129,3 +129,32 @@ func TestAFrontThatFetchesALateSpanAfterwardsNeedsNoReview(t *testing.T) {
 		})
 	}
 }
+
+// The old owner had waived the late span, and gone.
+func TestAFrontThatIsStillWarmingUpBacksUpToALateSpan(t *testing.T) {
+	for _, isListedFirst := range []bool{false, true} {
+		story(t, "read nacelle temp | rolling max 60s | alert if above 70", func(f *farm) {
+			f.cutOff(1, 192, 194)
+			f.heatUp(1, 192, 193)
+			f.runUntil(200)
+			f.stop()
+			f.runUntil(205)
+			f.decoded.Store(0)
+			f.inject(faults{noFetches: true})
+			if isListedFirst {
+				f.replay(1, 192, 194)
+			}
+			f.start()
+			if f.runUntil(206); !isListedFirst {
+				f.replay(1, 192, 194)
+			}
+			f.runUntil(207)
+			f.inject(faults{})
+			f.runUntil(240)
+			f.wantConfirmed(1)
+			if seconds := f.decoded.Load() / int64(second); seconds > 2*100 {
+				t.Errorf("%d s of two turbines' samples were decoded", seconds)
+			}
+		})
+	}
+}

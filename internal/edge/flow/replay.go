@@ -104,7 +104,7 @@ func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 	ctx, job := sched.NewJob(due())
 	waiting, endWait := context.WithCancel(ctx)
 	defer endWait()
-	if !t.isSuspect() {
+	if t.endStep = endWait; !t.isSuspect() {
 		t.hurry = func() {
 			job.Raise(due())
 			endWait() // The next step raises the legs.
@@ -119,7 +119,10 @@ func (r *Runner) catchUpOnce(t *task, c *catching) bool {
 	t.mu.Lock()
 	t.suspectsFetched(got)
 	job.Raise(due())
-	t.mu.Unlock()
+	isReplaced := t.front != front
+	if t.mu.Unlock(); isReplaced {
+		return true
+	}
 
 	stuck := false
 	sched.Do(ctx, func() {

@@ -119,6 +119,7 @@ func (r *Runner) startReview(t *task, farm *state.State) {
 	if len(t.dirty) == 0 || !t.reviewing.Empty() {
 		return
 	}
+	t.backUp(farm)
 	if sample.Now() < t.reviewAt && r.farm.Recovered() > t.lastAsked { // Its last review was slow in a holdup that is over.
 		t.reviewAt, t.restUntil, t.lastTook = 0, 0, 0
 	}

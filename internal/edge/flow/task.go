@@ -167,13 +167,18 @@ func newTask(ctx context.Context, all *passes, farm *state.State, table *route.T
 		if warmUp < t.warmUp {
 			t.dirty = t.dirty.Add(sample.Span{From: since, To: since + 1})
 		}
-		t.front = newRun(&t.spec, since, warmUp, believed, t.clears(farm))
-		t.front.recall(waiver.Holes)
-		t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
-		t.lookAhead()
+		t.startFront(farm, since, warmUp, believed)
 	}
 	t.doubt(farm.LateAfter(waiver.Seen))
+	t.backUp(farm)
 	return t
+}
+
+func (t *task) startFront(farm *state.State, since, warmUp sample.Time, believed []*finding) {
+	t.front = newRun(&t.spec, since, warmUp, believed, t.clears(farm))
+	t.front.recall(t.recalled)
+	t.front.expect(farm, sample.Span{From: since, To: sample.Forever})
+	t.lookAhead()
 }
 
 func (t *task) findInputs(farm *state.State, table *route.Table) {
