@@ -13,10 +13,12 @@ func (e *Edge) runBacklogs(ctx context.Context) {
 	for chans.Sleep(ctx, chans.UntilNext(time.Second/2)) {
 		e.backlogs.TellBrokenOff(e.gate.TakeBrokenOff())
 		e.backlogs.Tell(e.gate.Behind())
-		unread := e.backlogs.Unread()
-		e.runner.SetUnread(unread)
-		turbines, _ := unread.FarBehind(sample.Now())
-		e.sched.SetBehind(turbines / max(1, len(e.mesh.Statuses())))
+		e.runner.SetUnread(e.backlogs.Unread())
+		own, each := e.backlogs.FarBehind()
+		e.sched.SetBehind(max(own, each[len(each)/2])) // Any edge's backlogs are work for all, unless it alone has them.
+		if sent := e.gate.Spread(own, each); sent > 0 {
+			e.opts.Log.Info("asking gateways to take their backlogs to other edges", "connections", sent, "turbines_behind", own)
+		}
 	}
 }
 

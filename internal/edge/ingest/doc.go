@@ -22,4 +22,5 @@
 //     are read further than others. If one does have such a seam, the gap beside it is filled only after that
 //     (edge/uplink/seams.go). If a connection breaks while the gate holds it back, the gap of what it still owed says so
 //     (edge/mesh/brokenoff.go).
+//  5. An edge that has far more of the backlogs than its fellows asks some of their gateways to go to those (spread.go).
 package ingest

@@ -56,6 +56,7 @@ type Gate struct {
 	inside    int             // The connections that have a turn.
 	waited    map[*Place]bool // Those that wait, or have lately been held.
 	brokenOff mesh.Unread
+	spreading
 }
 
 // NewGate returns the gate of an edge with some processors. workedOff returns when every edge has dealt with what it had
@@ -133,6 +134,7 @@ type Place struct {
 	// unanswered is when its oldest message came that is not yet on two disks, or zero.
 	unanswered atomic.Int64
 	heldUntil  atomic.Int64 // It is pacedUntil, for use without the lock.
+	awayUntil  atomic.Int64 // Until then its gateway should prefer another edge.
 
 	// The gate's mutex guards the rest.
 	owed         int // Since its last turn.

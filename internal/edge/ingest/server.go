@@ -133,7 +133,9 @@ type ping struct{ number, came sample.Time }
 
 func (g *gateway) uptime() sample.Time { return sample.Time(time.Since(g.started)) }
 
-func (g *gateway) isHealthy() bool { return g.sink.Healthy() && g.SlowSince().IsZero() }
+func (g *gateway) isHealthy() bool {
+	return g.sink.Healthy() && g.SlowSince().IsZero() && !g.window.place.IsSentAway()
+}
 
 func (g *gateway) authenticate(ctx context.Context, config *tls.Config) (err error) {
 	g.started = time.Now()

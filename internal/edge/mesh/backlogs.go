@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -108,6 +109,24 @@ func (b *Backlogs) receive(edge string, body []byte) {
 		defer b.mu.Unlock()
 		b.told[edge] = word
 	}
+}
+
+// FarBehind returns with how many turbines this edge is, and each edge in reach, by rising count.
+func (b *Backlogs) FarBehind() (own int, each []int) {
+	inReach, now := b.mesh.Statuses(), sample.Now()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for name := range inReach {
+		var turbines int
+		if word := b.told[name]; time.Since(word.at) < unreadFor {
+			turbines, _ = word.unread.FarBehind(now)
+		}
+		if each = append(each, turbines); name == b.mesh.self {
+			own = turbines
+		}
+	}
+	slices.Sort(each)
+	return own, each
 }
 
 // Unread returns what any edge has yet to read.

@@ -156,7 +156,7 @@ func (h *handler) write(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, who, &refusal{http.StatusBadRequest, field.Malformed, "precision must be ns, us, ms, s, m or h"})
 		return
 	}
-	if slowSince := h.inputs.SlowSince(); connectionOf(r).made.UTC().Before(slowSince) {
+	if slowSince := h.inputs.SlowSince(); connectionOf(r).made.UTC().Before(slowSince) || connectionOf(r).place.Load().IsSentAway() {
 		w.Header().Set("Connection", "close") // A gateway that connects again has found no other edge.
 		answerError(w, http.StatusServiceUnavailable, slowText)
 		return
